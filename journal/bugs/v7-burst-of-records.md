@@ -12,6 +12,9 @@
 **Cost.** A few bytes for each partition in reports and broadcasts, and more of both while a partition fills quickly. A request that may leave 64 KiB is refused as `over_quota` once less than that is left for each
 sequencer, which with 30 of them is the last 2 MB. A window is at least 10 KiB, so that small records can fill the share.
 
+**Found by attacking the fix.** A request that found its window full was refused at once. With 30 sequencers and the least budget, a window holds about 100 calls, so at peak load a change of leader got
+honest calls refused. Up to 800 of a token's now wait for it, for the usual 400 ms (`a_brief_stall_gets_no_call_refused…` in `checkout.rs`). Those for a hot key or a crowded gate are still refused at once.
+
 **What is left.** A copy that is stuck, in a lane or behind a dead partition, makes its record late. If other gateways have filled the share meanwhile, it is passed by what was stuck: at most one window
 for each sequencer, which is the room that was left when the outage began. Counting stuck tasks as full records would refuse honest callers during every outage, as in [H16](h16-records-doubled.md).
 That is `known_issue_v7_…` in `tenants.rs`.

@@ -117,6 +117,8 @@ pub enum ThrottleReason {
     SentLogFull(PartitionId, PartitionId),
     /// The tenant has used its quota of the idempotency records that the request would add to.
     OverQuota(PartitionId),
+    /// The copies in flight have taken the request's part of this gateway's window for records.
+    RecordWindow(PartitionId),
     /// The tenant has more loads waiting for the partition's disks than they can soon run.
     DiskShare(PartitionId),
     /// The request could add to what the partition stores, and its disks have no room for that.
@@ -513,11 +515,14 @@ impl Admission {
         submission: &Submission,
         charge: &Charge,
     ) -> Option<ThrottleReason> {
-        let mut gates = charge.gated(submission).map(GateId::Partition).chain([GateId::Sequencer]);
         self.health_issue(submission, charge.payer()).or_else(|| {
-            let crowded = gates.find(|&gate| self.lines.was_crowded(gate, charge.flow))?;
-            Some(ThrottleReason::GateFull(crowded, charge.flow))
+            Some(ThrottleReason::GateFull(self.crowded_gate(submission, charge)?, charge.flow))
         })
+    }
+
+    fn crowded_gate(&self, submission: &Submission, charge: &Charge) -> Option<GateId> {
+        let mut gates = charge.gated(submission).map(GateId::Partition).chain([GateId::Sequencer]);
+        gates.find(|&gate| self.lines.was_crowded(gate, charge.flow))
     }
 
     /// Charges for one hop of a reconnaissance query, unless the hop would have to wait.
@@ -582,8 +587,10 @@ impl Admission {
             None
         } else if windows.is_nearly_full(claim.partition) {
             Some(ThrottleReason::OverQuota(claim.partition))
-        } else {
+        } else if charge.flow.hot.is_some() || self.crowded_gate(submission, charge).is_some() {
             Some(ThrottleReason::GateFull(GateId::Partition(claim.partition), charge.flow))
+        } else {
+            Some(ThrottleReason::RecordWindow(claim.partition))
         }
     }
 
@@ -705,7 +712,8 @@ impl ThrottleReason {
             ThrottleReason::DiskShare(_) => Event::ThrottledDiskShare,
             ThrottleReason::DiskFull(_) => Event::ThrottledDiskFull,
             ThrottleReason::BusyCatalog => Event::ThrottledBusyCatalog,
-            ThrottleReason::GateFull(GateId::Partition(_) | GateId::Locks(_), _) => {
+            ThrottleReason::RecordWindow(_)
+            | ThrottleReason::GateFull(GateId::Partition(_) | GateId::Locks(_), _) => {
                 Event::PartitionGateFull
             }
             ThrottleReason::GateFull(GateId::Sequencer, _) => Event::SequencerGateFull,
@@ -726,6 +734,9 @@ impl ThrottleReason {
                 Refusal::HotKey { retry_after_ms }
             }
             ThrottleReason::GateFull(gate, _) => Refusal::OverShare { gate, retry_after_ms },
+            ThrottleReason::RecordWindow(partition) => {
+                Refusal::OverShare { gate: GateId::Partition(partition), retry_after_ms }
+            }
             ThrottleReason::OverQuota(partition) => Refusal::RecordQuota(partition),
             ThrottleReason::DiskFull(partition) => Refusal::DiskFull(partition),
             ThrottleReason::Behind(_)
@@ -765,6 +776,9 @@ impl ThrottleReason {
                 format!(
                     "{caller} has used its quota of idempotency records on partition {partition}"
                 )
+            }
+            ThrottleReason::RecordWindow(partition) => {
+                format!("{caller} has as many writes in flight as partition {partition} can record")
             }
             ThrottleReason::DiskShare(partition) => {
                 format!(

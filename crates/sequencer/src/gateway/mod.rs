@@ -424,8 +424,11 @@ impl Gateway {
         let route = self.contention.route(&submission.tags, submission.only_partition(), is_down);
         let lane = self.proposals.choose_lane(route.cadence(), &outlook.leaders, context);
         let lane_issue = self.admission.lane_issue(submission, lane, outlook, context);
-        let reason =
-            lane_issue.or(self.admission.throttle_reason(submission, queue.payer, context));
+        let reason = lane_issue
+            .or(self.admission.throttle_reason(submission, queue.payer, context))
+            .or_else(|| self.window_issue(slot, queue, context));
+        let request = &mut self.requests[slot];
+        let submission = &request.submission;
         let tuning = &context.tuning.sequencer.admission;
         let max_wait = match reason {
             Some(ThrottleReason::NoLeader) => tuning.max_leader_wait,
@@ -455,6 +458,20 @@ impl Gateway {
         true
     }
 
+    /// For a request that waits for the window for records: that reason, if it still holds.
+    fn window_issue(
+        &mut self,
+        slot: usize,
+        queue: Queue,
+        context: &mut Context,
+    ) -> Option<ThrottleReason> {
+        let ThrottleReason::RecordWindow(_) = queue.throttle_reason else { return None };
+        let charge = self.quote(slot, context);
+        let Request { submission, copies, .. } = &self.requests[slot];
+        let reason = self.admission.record_issue(submission, &charge, *copies > 0);
+        reason.filter(|&it| it == queue.throttle_reason)
+    }
+
     /// Charges for the request's next copy and puts it in line, or else throttles or refuses it.
     #[inline]
     fn offer(&mut self, slot: usize, context: &mut Context) {
@@ -467,6 +484,9 @@ impl Gateway {
         }
         let reason = self.admission.record_issue(submission, &charge, *copies > 0);
         if let Some(reason) = reason.filter(|_| *live_copies == 0) {
+            if let ThrottleReason::RecordWindow(_) = reason {
+                return self.throttle(slot, reason, charge.payer(), context);
+            }
             self.note(slot, reason, context);
             let refusal = reason.refusal(context.tuning.sequencer.admission.room);
             return self.finish(slot, Answer::Refused(refusal), context);

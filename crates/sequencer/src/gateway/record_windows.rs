@@ -10,7 +10,8 @@
 //! Replicas report the [room](RecordRoom) that is left, and each gateway has an equal part of that as
 //! its *window*. A copy in flight takes the largest record that it could leave. Once it has run, it
 //! takes what it did leave, until a report has counted that. Tenants share a window by [`quota`], and
-//! so do a tenant's flows its part.
+//! so do a tenant's flows its part. With many gateways a window is small, and a brief stall fills it. So
+//! a request waits for room, unless it is part of an overload or the share is nearly full.
 //!
 //! Invariant: a gateway admits no copy that would pass its window, so all together keep within the room.
 

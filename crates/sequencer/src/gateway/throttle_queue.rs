@@ -15,6 +15,9 @@ use lockstep_model::{Time, message::Payer, tuning::AdmissionTuning};
 use super::{Handle, ThrottleReason};
 
 const OUTWAITED_ROOM: usize = 32;
+/// A flood fills a window for records too, so this many may wait for one. It is what a partition's
+/// peak of 2,000 requests a second brings in the time for which they may wait.
+const WINDOW_ROOM: usize = 800;
 const MAX_NOTES: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,8 +48,12 @@ impl ThrottleQueue {
     }
 
     pub fn turns_away(&self, queue: Queue) -> bool {
-        self.outwaited.contains_key(&queue)
-            && self.queues.get(&queue).map(VecDeque::len) >= Some(OUTWAITED_ROOM)
+        let room = match queue.throttle_reason {
+            _ if self.outwaited.contains_key(&queue) => OUTWAITED_ROOM,
+            ThrottleReason::RecordWindow(_) => WINDOW_ROOM,
+            _ => return false,
+        };
+        self.queues.get(&queue).map(VecDeque::len) >= Some(room)
     }
 
     pub fn note_outwaited(&mut self, queue: Queue, now: Time) {
