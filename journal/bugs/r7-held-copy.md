@@ -27,9 +27,10 @@ a time of day given by mistake. Now a serving sequencer's status replaces the ti
 **What no client can do.** Let a client be stopped for an hour, in a way that none of its clocks shows or just after it has looked at them, and let its one copy get no answer. If it was stopped before the copy left,
 the request has not run. If it was stopped just after, the request may have run, and its record is gone. The client sees the same in both cases, and so does the cluster from then on. To run the request
 would pay twice in the second case, and *refused* would be false. So *unknown* is the only true answer, as it is for any copy that is lost with its record.
+That part stays open, as `known_issue_r7_…` in `crates/client/src/pending.rs`.
 
 **Tests.** `a_copy_that_is_held_on_its_way_for_any_time_never_runs_again` and `nor_does_the_copy_of_a_second_call…` in `crates/sim/tests/ids.rs`. The simulator dates a third of its requests, some copies afresh, and the audit lets none
-of those run twice, however late. `changes_that_were_held_on_their_way…` in `control.rs` uses real processes. Each client has tests of the last date, of a remembered one, and of hearing no time.
+of those run twice, however late. `changes_that_were_held_on_their_way…` in `control.rs` uses real processes, and so does `late_repeat_by_command.py`. Each client has tests of the last date, of a remembered one, and of hearing no time.
 
 **Cost.** About 6 bytes in each request and gRPC answer, a header over HTTP, and a new refusal. Only dated requests are protected. A copy that takes over 10 s to arrive must be sent again, and a caller can shorten its batch's deadline
 from 20 s to 10 s. A new client's first write waits for a status. While no sequencer serves, writes of a client that has not heard the time for five minutes are refused as `unreachable`. A client keeps up to

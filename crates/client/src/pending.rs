@@ -149,4 +149,16 @@ mod tests {
             assert_eq!((pending.submission.request.sent_after_ms, pending.shed), (date, false));
         }
     }
+
+    /// The client was stopped for longer than the ttl just after it had taken the date.
+    #[test]
+    #[should_panic(expected = "no further copy can run")]
+    fn known_issue_r7_a_request_whose_one_stale_copy_was_lost_can_still_run() {
+        let submission = Submission { request: Request::default(), done: Box::new(|_, _| {}) };
+        let mut pending = Pending::new(submission, Instant::now(), Instant::now());
+        pending.date(1000, 600_000);
+        pending.copy_ended(0, Answer::Unknown(reason("disconnected", "", true)));
+        pending.date(3_600_000, 600_000);
+        assert_eq!(pending.submission.request.sent_after_ms, 3_600_000, "no further copy can run");
+    }
 }

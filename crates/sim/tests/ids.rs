@@ -218,6 +218,26 @@ fn a_repeat_learns_its_outcome_while_its_like_are_shed() {
     assert_eq!(world.answer(repeat), Some(&first));
 }
 
+/// Each try comes just behind a burst of its token's, which has taken all the recalls.
+#[test]
+#[should_panic(expected = "it was paid twice")]
+fn known_issue_r1_an_undated_repeat_that_is_shed_at_every_try_runs_once() {
+    let (mut world, wallets) = running_with(|memory| memory.record_bytes = 2 << 20);
+    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+    let end = world.now() + LIFE + SECOND;
+    while world.now() < end {
+        for number in 0..2000 {
+            let id = Some(format!("{}{}-{number}{RANDOM}", wallets[0], world.now()).into());
+            let txn = world.seal(Draft { id, ..payment(&wallets[..1]) });
+            world.submit(VIA, &txn, Wait::Outcome, SECOND);
+        }
+        let repeat = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+        assert!(matches!(repeat, Answer::Refused(_)), "it was not shed: {repeat:?}");
+        world.run_for(SECOND);
+    }
+    assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first, "it was paid twice");
+}
+
 /// Writes steadily to partition 0, and then gives the size of its records.
 fn write_for(world: &mut World, span_us: Micros) -> u64 {
     let other = [world.tag_on(PartitionId(0), "other")];
@@ -385,6 +405,12 @@ fn repeat_a_deposit_on_a_dead_partition(is_dated: bool, timeout_us: Micros) {
     for _ in 0..3 {
         assert_eq!(ask_within(&mut world, fee(number), Wait::Outcome, timeout_us), first);
         world.run_for(500 * MS);
+    }
+    if is_dated {
+        world.run_for(OUTAGE);
+        world.demand_serving();
+        let repeat = ask(&mut world, fee(number), Wait::Outcome);
+        assert!(repeat == first || repeat == Answer::Refused(Refusal::TooOld), "{repeat:?}");
     }
 }
 
