@@ -21,3 +21,7 @@ many hostile tokens have filled it, revoke them first.
 **Two holes in the first fix.** Roll-backs and disabling found no room either, and an open cluster has no token to revoke first (`tests/bugs/rollback_without_room.py`). They
 now have the administrators' room (`frontend/guard.rs`, `client/urgent.rs`). And an administrator's connection without room was the first to give way to a crowd of silent
 strangers. It is now the last: `a_crowd_of_strangers_does_not_push_out_an_administrator_who_has_no_room`. A flood can still cut a handshake short, before any token is shown.
+
+**A third hole.** A change to the catalog begins with a read, which any partition can answer. While a flood kept all of them behind, that read was held for 400 ms and then refused as `overloaded`,
+like any other request. An administrator's now goes to a partition that is only behind, and waits its turn there (`gateway/admission.rs`). The test is in `crates/sim/tests/remedies.rs`. The remedy still takes as long as that
+backlog: on four starved cores, `make hostile` saw 0.9 to 3.3 s, and 0.7 to 1.1 s on `826ebbd`.

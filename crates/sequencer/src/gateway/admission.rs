@@ -538,11 +538,13 @@ impl Admission {
             && self.lines.join(part, (flow, submission.caller.weight), Part::Debt, context)
     }
 
-    /// A partition that is known to be healthy, for a request that any could answer.
+    /// For a request that any partition could answer: a healthy one, or else one that is only behind.
     pub fn any_healthy_partition(&self, context: &mut Context) -> PartitionId {
         let healthy: Vec<_> =
             self.topology.all_partitions().filter(|&it| !self.is_down(it)).collect();
-        context.random.choice(healthy).unwrap_or_default()
+        let is_moving = |&it: &_| self.health.health_issue(it) != Some(&HealthIssue::Unavailable);
+        let any_moving = || self.topology.all_partitions().find(is_moving);
+        context.random.choice(healthy).or_else(any_moving).unwrap_or_default()
     }
 
     /// Whether the partition cannot run new work yet.
@@ -641,8 +643,9 @@ impl Admission {
                     return None;
                 }
                 HealthIssue::Unavailable => return Some(ThrottleReason::Unavailable(partition)),
+                // A flood can keep every partition behind, and an administrator must be able to end it.
                 HealthIssue::Behind | HealthIssue::Draining => {
-                    return Some(ThrottleReason::Behind(partition));
+                    return (!submission.is_urgent).then_some(ThrottleReason::Behind(partition));
                 }
                 HealthIssue::Partial { is_disk_full: true, .. }
                     if submission.may_grow(partition, self.topology) =>
