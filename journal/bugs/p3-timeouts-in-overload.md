@@ -13,6 +13,7 @@ Letting the sequencer's gate see the wait was considered and not tried. The core
 
 **A gate also rested a token for a long request that had expired in line.** If rests were longer than a copy's life, every grant went to such a request, and the token starved. That failed
 four simulator seeds. A grant that finds its request gone, or whose copy is not sent after all, is now given back. A request that ends between two of its gates has still paid the first.
+That starved no token in a trial with reads of 7 MB and timeouts of 150 to 600 ms, and a late refund would let a token save up for long runs in a row.
 
 **Tests.** The three newest of `frontend/src/queue.rs`, and `a_token_does_not_rest_for_calls_that_expired_in_line`.
 

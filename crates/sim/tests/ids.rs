@@ -287,7 +287,7 @@ fn a_healthy_partitions_records_stop_growing_while_a_payment_waits_for_a_dead_on
 #[test]
 fn what_only_reads_is_not_answered_saved_when_its_partition_stops() {
     let (mut world, wallets) = running();
-    // An administrator's request has the full allowance, as these do.
+    // Only the listing has the full allowance, so `Submission` has its own test of the others.
     let look_up = world.seal(Draft { op: Op::LookUp, ..payment(&wallets[..1]) });
     let listing = world.seal(Draft { id: None, accesses: Vec::new(), op: Op::ListModules });
     let accesses = vec![Access::read(wallets[0].clone())];

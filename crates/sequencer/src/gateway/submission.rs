@@ -479,3 +479,19 @@ impl Refusal {
         !matches!(self, Refusal::IdReused | Refusal::TooOld)
     }
 }
+
+#[test]
+fn no_allowance_lets_a_read_or_a_write_that_may_lose_its_id_be_saved() {
+    use lockstep_model::txn::{Access, Draft, Mutation};
+
+    let submission = |id: Option<&str>, accesses, op| {
+        let txn = Draft { id: id.map(Into::into), accesses, op }.seal(1).unwrap();
+        let (topology, timeout) = (Topology { partitions: 1, lanes: 1 }, Duration::from_secs(1));
+        Submission::new(&txn, topology, Wait::Outcome, timeout, Caller::default())
+    };
+    assert!(!submission(Some("id"), Vec::new(), Op::LookUp).can_be_saved());
+    assert!(!submission(None, vec![Access::read("key")], Op::Read).can_be_saved());
+    let add = Op::Update { checks: Vec::new(), mutations: vec![Mutation::Add("key".into(), 1)] };
+    let write = submission(Some("id"), Vec::new(), add);
+    assert!(!write.can_be_saved() && write.with_random_id().can_be_saved());
+}
