@@ -25,6 +25,3 @@ however often it was sent. Such a run now raises the allowance that the next req
 **The volleys of endless loops** get 8 runs in 4 s, and not 12. Each run takes 16 ms, but a gate must judge it beforehand by its worst case of 33 ms, and rests its token for 730 ms.
 Halving that worst case passed the story, and failed three others: checkout's median wait beside endless loops rose to 26 ms against a limit of 15, and its longest to 115 ms against 100. It was dropped.
 Resting by the partition's average pace [was evaded before](../gates.md#earlier-wrong-guesses). What is left to try is to have replicas report each long run's own time, and to give back the difference.
-
-**`reads_that_borrow_from_many_partitions_do_not_all_run_at_once` depends on its seed,** and failed on 3 of 16. In two, the gates of different partitions gave their first grants to different reads,
-so that none had all its grants until the rests were over, up to 460 ms after the story's end. The third failed in its set-up.

@@ -87,6 +87,13 @@ impl World {
         });
     }
 
+    /// The background load deploys its module by chance, and so at no fixed time.
+    pub fn demand_module(&mut self) {
+        self.demand("the module is deployed", |world| {
+            world.oracle.version_of(crate::workload::MODULE) > 0
+        });
+    }
+
     /// Submits each request through its sequencer, again and again if need be, until it commits.
     pub(crate) fn demand_commits(&mut self, requests: Vec<(NodeId, Draft)>) {
         let sealed =

@@ -33,6 +33,7 @@ fn running(topology: Topology, costs: Costs) -> World {
     let mut world = World::new(scenario);
     world.demand_serving();
     world.run_for(SECOND);
+    world.demand_module();
     world
 }
 
@@ -221,8 +222,9 @@ fn expensive_calls_are_refused_without_the_trades_that_they_travel_with() {
     assert!(any_was_refused(&world, &calls, |it| matches!(it, Refusal::OverShare { .. })));
 }
 
-#[test]
-fn reads_that_borrow_from_many_partitions_do_not_all_run_at_once() {
+/// Sends six reads of all four partitions through the first so many sequencers, beside checkout.
+/// Gives the number that have run by the end.
+fn volley_of_wide_reads(sequencers: usize, run_ms: u64) -> usize {
     const WIDE: Topology = Topology { lanes: 2, partitions: 4 };
     let mut world = running(WIDE, Costs::REALISTIC);
     let prefixes = Vec::from_iter(WIDE.all_partitions().map(|partition| {
@@ -232,20 +234,27 @@ fn reads_that_borrow_from_many_partitions_do_not_all_run_at_once() {
         assert!(matches!(ask(&mut world, Tenant::ROOT, fill), Answer::Decided(_, Ok(_))));
         Access::read(tag).as_prefix()
     }));
+    let vias = Vec::from_iter(WIDE.sequencers().take(sequencers));
     let mut reads = Vec::new();
     let volley = |world: &mut World, millis| {
-        let vias = WIDE.sequencers().filter(|_| millis == 200);
-        reads.extend(vias.map(|via| send(world, OTHER, via, read(prefixes.clone()))));
+        let vias = vias.iter().cycle().take(6).filter(|_| millis == 200);
+        reads.extend(vias.map(|&via| send(world, OTHER, via, read(prefixes.clone()))));
         // Each read moves 15 MB to its host.
         let have_run =
             reads.iter().filter(|&&it| matches!(world.answer(it), Some(Answer::Decided(..))));
         assert!(millis > 400 || have_run.count() <= 3);
     };
-    assert!(checkout(&mut world, 2000, volley) < 100 * MS);
-    assert!(reads.iter().any(|&it| matches!(
-        world.answer(it),
-        Some(Answer::Decided(_, Err(abort))) if abort.code == AbortCode::TooLarge
-    )));
+    assert!(checkout(&mut world, run_ms, volley) < 100 * MS);
+    let is_too_large = |answer: &&Answer| matches!(answer, Answer::Decided(_, Err(abort)) if abort.code == AbortCode::TooLarge);
+    reads.iter().filter_map(|&it| world.answer(it)).filter(is_too_large).count()
+}
+
+#[test]
+fn reads_that_borrow_from_many_partitions_do_not_all_run_at_once() {
+    assert!(volley_of_wide_reads(1, 2000) > 0);
+    // Gates hear the sequencers in different orders, so the first read may have to wait for the
+    // last rest. All must run within their timeout.
+    assert_eq!(volley_of_wide_reads(6, 10_200), 6);
 }
 
 #[test]

@@ -7,9 +7,9 @@ use std::time::Duration;
 use enum_map::EnumMap;
 use lockstep_model::{
     Counters, Event, LaneId, NodeId, PartitionId, Topology, Zone,
-    txn::{Access, Draft, Op},
+    txn::{Access, Draft, Mutation, Op},
 };
-use lockstep_sequencer::{Answer, Wait};
+use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use lockstep_sim::{Costs, Kind, MS, Micros, SECOND, Scenario, Slowness, World};
 
 #[global_allocator]
@@ -19,6 +19,7 @@ const TOPOLOGY: Topology = Topology { lanes: 3, partitions: 6 };
 const FOR_GOOD: Micros = 3600 * SECOND;
 /// Answers are looked for this often.
 const STEP_US: Micros = 250;
+const STRAGGLER_GAP_US: Micros = 25 * MS;
 const SLOWNESSES: [Slowness; 3] =
     [Slowness::Disk(10 * MS), Slowness::Links(4 * MS), Slowness::Stutter(10 * MS)];
 
@@ -40,6 +41,15 @@ struct Market {
     routes: Vec<NodeId>,
     /// Whether the clients keep their routes when a leader changes.
     keeps_routes: bool,
+    stragglers: Option<Stragglers>,
+}
+
+/// Writes that enter at followers, whose batches may cross their lane's handover. Only one can do
+/// that: they go one at a time, and once one has been sent again, they avoid the slow leaders.
+struct Stragglers {
+    slow: Vec<NodeId>,
+    resubmitted_before: u64,
+    last: Option<SubmissionId>,
 }
 
 /// What happened while some trades were sent.
@@ -57,9 +67,12 @@ impl Market {
         let mut world = World::new(scenario);
         world.demand_serving();
         world.run_for(2 * SECOND);
+        world.demand_module();
         let routes = TOPOLOGY.all_lanes().map(|lane| NodeId::Sequencer(lane, Zone(0))).collect();
         let random = fastrand::Rng::with_seed(1);
-        let mut market = Market { world, random, trades_per_ms: 1, routes, keeps_routes: false };
+        let (keeps_routes, stragglers) = (false, None);
+        let mut market =
+            Market { world, random, trades_per_ms: 1, routes, keeps_routes, stragglers };
         market.trade(SECOND);
         market
     }
@@ -84,6 +97,26 @@ impl Market {
         (*via, Draft { id, accesses, op })
     }
 
+    fn send_straggler(&mut self) {
+        let Market { world, random, stragglers: Some(stragglers), .. } = self else { return };
+        match stragglers.last.map(|it| world.answer(it)) {
+            Some(None) => return,
+            Some(Some(answer)) => assert!(matches!(answer, Answer::Decided(_, Ok(_)))),
+            None => {}
+        }
+        let lane = LaneId(random.u16(..TOPOLOGY.lanes));
+        let Some(leader) = world.lane_leader(lane) else { return };
+        let has_crossed =
+            world.tally().counters.get(Event::Resubmitted) > stragglers.resubmitted_before;
+        if !(has_crossed && stragglers.slow.contains(&leader)) {
+            let via = NodeId::Sequencer(lane, leader.zone().plus(random.u32(1..=2)));
+            let put = Mutation::Put(format!("{{note{}}}", random.u64(..)).into(), "text".into());
+            let op = Op::Update { checks: Vec::new(), mutations: vec![put] };
+            let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
+            stragglers.last = Some(world.submit(via, &txn, Wait::Outcome, 5 * SECOND));
+        }
+    }
+
     /// Sends trades for this long, and waits for their answers.
     fn trade(&mut self, span_us: Micros) -> Period {
         let (before, end) = (self.world.tally().counters, self.world.now() + span_us);
@@ -98,6 +131,9 @@ impl Market {
                     let submission_id = self.world.submit(via, &txn, Wait::Outcome, 5 * SECOND);
                     open.push((submission_id, self.world.now()));
                 }
+            }
+            if self.stragglers.is_some() && self.random.u64(..STRAGGLER_GAP_US) < STEP_US {
+                self.send_straggler();
             }
             self.world.run_for(STEP_US);
             open.retain(|&(submission_id, sent)| {
@@ -158,7 +194,7 @@ impl std::fmt::Display for Period {
 
 /// Slows the chosen machines in each way in turn. They lead `groups` groups at most.
 fn slow_machines_are_routed_around(groups: u64, choose: impl Fn(&Market) -> Vec<NodeId>) {
-    for (slowness, has_background) in
+    for (slowness, has_stragglers) in
         SLOWNESSES.into_iter().flat_map(|it| [(it, false), (it, true)])
     {
         let mut market = Market::open(scenario());
@@ -166,12 +202,12 @@ fn slow_machines_are_routed_around(groups: u64, choose: impl Fn(&Market) -> Vec<
         println!("{slow:?} get {slowness:?}");
         slow.iter().for_each(|&node| market.world.slow_down(node, slowness, FOR_GOOD));
 
-        // The background load also enters at followers, whose batches may cross their lane's handover.
-        // It is so light that only one request can be on its way. Trades enter at the
-        // leaders, which must send nothing twice.
-        if !has_background {
-            TOPOLOGY.sequencers().for_each(|node| market.world.reserve(node, 3 * SECOND));
-        }
+        // Trades enter at the leaders, which must send nothing twice. The background load would
+        // enter at followers too, and any number of its requests could then cross a handover.
+        TOPOLOGY.sequencers().for_each(|node| market.world.reserve(node, 3 * SECOND));
+        let resubmitted_before = market.world.tally().counters.get(Event::Resubmitted);
+        market.stragglers =
+            has_stragglers.then_some(Stragglers { slow, resubmitted_before, last: None });
         let resubmitted = |market: &Market, node| {
             market.world.sequencer_status(node).unwrap().counters.get(Event::Resubmitted)
         };
@@ -179,12 +215,13 @@ fn slow_machines_are_routed_around(groups: u64, choose: impl Fn(&Market) -> Vec<
             TOPOLOGY.sequencers().map(|it| (it, resubmitted(&market, it))).collect();
         let leaders: Vec<_> = (0..TOPOLOGY.lanes).map(|lane| market.leader(lane)).collect();
         let handover = market.trade(3 * SECOND);
+        market.stragglers = None;
         assert_eq!(handover.uncommitted, 0);
-        assert!(handover.count(Event::Resubmitted) <= u64::from(has_background), "{handover}");
+        assert!(handover.count(Event::Resubmitted) <= u64::from(has_stragglers), "{handover}");
         for ((lane, leader), members) in (0..).zip(leaders).zip(before.chunks(3)) {
             let again =
                 members.iter().map(|&(node, count)| (node, resubmitted(&market, node) - count));
-            let may_cross = has_background && market.leader(lane) != leader;
+            let may_cross = has_stragglers && market.leader(lane) != leader;
             assert!(again.clone().any(|it| it == (leader, 0)), "{leader}: {handover}");
             assert!(
                 again.map(|it| it.1).sum::<u64>() <= may_cross.into(),
