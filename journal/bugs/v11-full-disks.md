@@ -13,7 +13,16 @@ One full disk refuses nothing while two others have room: that replica stops, as
 
 A first version took the tables' whole size for what a compaction writes, and refused H15's trades on the disks that the documents ask for. A small store that is nearly full now counts its live rows.
 
-**Tests.** `sim/tests/full_disks.rs`, and one seed in fifty has full disks throughout its storm. `full_disks_go_on.py` fills real disks with eight callers, restarts the replicas, deletes the rows and writes again.
+That was not enough. The trades were still refused every few seconds, with constant data, and `disk_outgrows_sizing.py` gave up. There were four causes:
+
+| Cause | Now |
+|---|---|
+| The checkpoint that would find the room again began only when none was left | it begins when a quarter is used |
+| An overwrite was charged like a new row, for being stored and for being compacted | it is charged for the first only |
+| RocksDB set up to 35 MiB aside for the table that it was writing, which looked like another program's | it sets nothing aside |
+| Up to 32 MiB of dead rows set off no compaction, so the room could stay at 0 | 16 MiB |
+
+**Tests.** `sim/tests/full_disks.rs`, and one seed in fifty has full disks throughout its storm. `full_disks_go_on.py` fills real disks with eight callers, restarts the replicas, deletes the rows and writes again. `disk_outgrows_sizing.py` is the honest user.
 
 **Cost.** A store of under 4 GiB can use only half of its disk. Space is not divided among tokens: one can still get every token's writes to a partition refused, until an administrator revokes it
-and deletes its rows. Procedures that would only delete are refused too, since that is not known beforehand. Overwrites count as growth until the next checkpoint, so a small store on a tight disk can be refused for a moment. New room is noticed at the next checkpoint. Health reports have one more field.
+and deletes its rows. Procedures that would only delete are refused too, since that is not known beforehand. Overwritten rows take room until they are compacted, so a nearly full store checkpoints more often, and refuses overwrites that outrun its compaction. A store of under 320 MiB is compacted up to twice as often. New room is noticed at the next checkpoint. Health reports have one more field.

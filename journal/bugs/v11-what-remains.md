@@ -28,9 +28,3 @@ A table that is written into a stopped node's folder, with a right checksum and 
 
 Gossip could refuse copies that nobody has checked. But a revocation that only a restarted node knows of would then not spread while no partition runs. And whoever can write a replica's folder can as well
 forge the catalog in its checkpoint, or any row. Closing this needs a key that is kept off the disk, and signatures on what is stored.
-
-## Open: refusals on a tight disk
-
-This is a cost of [refusing growth](v11-full-disks.md). With H15's 122 MiB on disks of 2.5 times that, trades were refused as `disk_full` every few seconds, for up to about a second, and no replica stopped.
-`disk_outgrows_sizing.py` gives up after five tries, so on a busy machine it ends as *broken*. Dead rows, the margin of 16 MiB and a checkpoint's overwrites, which count as growth, use up what the disk has to spare.
-The remedy to try is to count only a checkpoint's net growth, which the cache knows. The refusals were kept, since the old bug stopped the partition.

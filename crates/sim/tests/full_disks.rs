@@ -101,3 +101,18 @@ fn one_full_disk_refuses_nothing_while_two_others_have_room() {
 
     assert!(fill(&mut with_small_disks(&[1, 2])).is_some_and(|(_, answer)| answer == FULL));
 }
+
+#[test]
+fn rows_that_do_not_grow_may_be_rewritten_many_times_between_two_regular_checkpoints() {
+    let mut world = with_small_disks(&[0, 1, 2]);
+    let rewrite = |number| {
+        let txn = world.seal(Draft { id: None, ..put(0, number % (ROWS / 2)) });
+        world.run_for(10 * MS);
+        world.submit(NodeId::Sequencer(LaneId(0), Zone(0)), &txn, Wait::Outcome, 10 * SECOND)
+    };
+    for submission_id in Vec::from_iter((0..10 * ROWS).map(rewrite)) {
+        world.demand("it is answered", |world| world.answer(submission_id).is_some());
+        let answer = world.answer(submission_id).unwrap();
+        assert!(commits(answer), "{answer:?}");
+    }
+}

@@ -229,7 +229,9 @@ fn options(cache_bytes: usize) -> Result<Options, Fault> {
     let mut env = Env::new().map_err(fault)?;
     env.lower_thread_pool_cpu_priority();
 
-    let mut options = Options::default();
+    // Space that is set aside for a table would seem to be another program's: see `Space`.
+    let mut options =
+        Options::default().get_options_from_string("allow_fallocate=false").map_err(fault)?;
     options.set_env(&env);
     options.set_block_based_table_factory(&table);
     // Universal compaction costs less, but keeps dead rows for longer and then rewrites the whole
@@ -237,7 +239,8 @@ fn options(cache_bytes: usize) -> Result<Options, Fault> {
     options.set_compaction_style(DBCompactionStyle::Level);
     options.set_level_compaction_dynamic_level_bytes(true);
     options.set_level_zero_file_num_compaction_trigger(4);
-    options.set_max_bytes_for_level_base(32 << 20);
+    // However small the store, this much may be dead for good.
+    options.set_max_bytes_for_level_base(16 << 20);
     options.set_target_file_size_base(16 << 20);
     options.set_target_file_size_multiplier(2);
     options.set_compression_type(DBCompressionType::None);
@@ -249,7 +252,6 @@ fn options(cache_bytes: usize) -> Result<Options, Fault> {
     // Hundreds of replicas may share a machine.
     options.set_max_background_jobs(2);
     options.set_max_file_opening_threads(1);
-    options.set_manifest_preallocation_size(64 << 10);
     options.set_max_manifest_file_size(8 << 20);
     options.set_log_level(LogLevel::Warn);
     options.set_max_log_file_size(1 << 20);

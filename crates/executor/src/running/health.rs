@@ -120,7 +120,11 @@ impl Running {
     /// How many more bytes may be written, once all that has been written is stored.
     pub fn disk_room_left(&self) -> u64 {
         let state = self.scheduler.state();
-        let unstored = state.cache.write_buffer_bytes() + state.records.unstored_bytes();
+        let written = state.cache.write_buffer_bytes();
+        // A new byte needs room to be stored and room to be compacted. One that replaces another needs
+        // only the first.
+        let replaced = state.cache.replaced_bytes().min(written);
+        let unstored = written - replaced / 2 + state.records.unstored_bytes();
         self.disk_room.saturating_sub(unstored as u64)
     }
 

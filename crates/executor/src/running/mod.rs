@@ -500,8 +500,9 @@ impl Running {
         // Siblings write the same, and would otherwise all get there at the same moment.
         let staggered =
             |bytes: usize| bytes / 16 * tuning.checkpoint_sixteenths[context.me.zone().index()];
-        // Only a checkpoint shows how much of what was written is growth.
-        let seems_full = self.disk_room > 0 && self.disk_room_left() == 0;
+        // Only a checkpoint shows how much of what was written is growth, and only checkpoints set off
+        // the compaction that frees the rest. Several must fit in the room, with what is written meanwhile.
+        let is_short_of_room = self.disk_room - self.disk_room_left() > self.disk_room / 4;
         let wants_scrub = self.scrub == Scrub::Wanted || self.inspection.is_wanted();
         if std::mem::take(&mut self.checkpoint_wanted)
             || is_asked
@@ -514,7 +515,7 @@ impl Running {
             || self.scheduler.has_spent_ration()
             || self.donor.needs_checkpoint()
             || wants_scrub
-            || seems_full
+            || is_short_of_room
         {
             self.next_checkpoint = context.now + settings.checkpoint_interval;
             self.checkpointing = true;

@@ -59,6 +59,8 @@ pub struct Cache {
     /// Running loads, counted by the checkpoint number that was durable when they started.
     loads: BTreeMap<CheckpointNumber, usize>,
     write_buffer: WriteBuffer,
+    /// The size of the values that the buffered writes replace or delete.
+    replaced_bytes: usize,
     hash_key: HashKey,
 }
 
@@ -91,6 +93,7 @@ impl Cache {
             durable: CheckpointNumber(0),
             loads: BTreeMap::new(),
             write_buffer: WriteBuffer::new(),
+            replaced_bytes: 0,
             hash_key: HashKey::default(),
         }
     }
@@ -110,6 +113,10 @@ impl Cache {
 
     pub fn write_buffer_bytes(&self) -> usize {
         self.write_buffer.bytes()
+    }
+
+    pub fn replaced_bytes(&self) -> usize {
+        self.replaced_bytes
     }
 
     /// Has the memory of these tags fetched, all at once. One by one, each trade would wait for a
@@ -188,6 +195,7 @@ impl Cache {
         let (before, place) = (group.contents_bytes(), group.rows.locate(key));
         let old = group.rows.at(&place).and_then(|old| old.value);
         let was_large = old.is_some_and(layout::is_large);
+        let replaced_bytes = old.map_or(0, <[u8]>::len);
         match old {
             Some(old) => *hash -= hash_key.of_row(key, old),
             None => {
@@ -207,6 +215,7 @@ impl Cache {
         group.checkpoint_number = checkpoint_number;
         let after = group.contents_bytes();
         self.bytes = self.bytes + after - before;
+        self.replaced_bytes += replaced_bytes;
 
         if let Some(value) = value {
             *hash += hash_key.of_row(key, value);
@@ -270,6 +279,7 @@ impl Cache {
         let taken = self.current;
         assert_eq!(taken.0, self.durable.0 + 1, "one checkpoint is stored at a time");
         self.current = CheckpointNumber(taken.0 + 1);
+        self.replaced_bytes = 0;
         (self.write_buffer.take(), taken)
     }
 
