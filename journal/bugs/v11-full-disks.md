@@ -22,7 +22,10 @@ That was not enough. The trades were still refused every few seconds, with const
 | RocksDB set up to 35 MiB aside for the table that it was writing, which looked like another program's | it sets nothing aside |
 | Up to 32 MiB of dead rows set off no compaction, so the room could stay at 0 | 16 MiB |
 
+A replica with 25 MiB on a disk of 64 then stopped, in one run of four. The likely cause: a compaction's inputs stay until the next checkpoint, and a second compaction can begin before it.
+So a store now leaves twice its size free, up to 64 MiB. In a larger one the first of the two rewrites only the upper level, which is left to the margin. That is not a proven bound.
+
 **Tests.** `sim/tests/full_disks.rs`, and one seed in fifty has full disks throughout its storm. `full_disks_go_on.py` fills real disks with eight callers, restarts the replicas, deletes the rows and writes again. `disk_outgrows_sizing.py` is the honest user.
 
-**Cost.** A store of under 4 GiB can use only half of its disk. Space is not divided among tokens: one can still get every token's writes to a partition refused, until an administrator revokes it
+**Cost.** A store of under 4 GiB can use only half of its disk, and one of under 32 MiB a third. Space is not divided among tokens: one can still get every token's writes to a partition refused, until an administrator revokes it
 and deletes its rows. Procedures that would only delete are refused too, since that is not known beforehand. Overwritten rows take room until they are compacted, so a nearly full store checkpoints more often, and refuses overwrites that outrun its compaction. A store of under 320 MiB is compacted up to twice as often. New room is noticed at the next checkpoint. Health reports have one more field.

@@ -13,6 +13,9 @@ use crate::files;
 const COMPACTION_BYTES: u64 = 4 << 30;
 /// On a large disk this part is left for compaction instead, since many replicas may share it.
 const COMPACTION_DIVISOR: u64 = 20;
+/// A compaction's inputs are [kept](crate::kept) until the next commit, and a second may begin before that.
+/// Both rewrite everything only in a tiny store, for which they take up to this much.
+const TWO_COMPACTIONS_BYTES: u64 = 64 << 20;
 const MARGIN_DIVISOR: u64 = 64;
 const MIN_MARGIN_BYTES: u64 = 16 << 20;
 const MAX_MARGIN_BYTES: u64 = 512 << 20;
@@ -59,8 +62,11 @@ impl Space {
         let margin = (self.disk_bytes / MARGIN_DIVISOR).clamp(MIN_MARGIN_BYTES, MAX_MARGIN_BYTES);
         let spare = self.usable_bytes.saturating_sub(margin + table_bytes);
         let for_large_store = COMPACTION_BYTES.max(self.disk_bytes / COMPACTION_DIVISOR);
-        // A small store needs each new byte twice.
-        (spare.saturating_sub(rewritten_bytes) / 2).max(spare.saturating_sub(for_large_store))
+        // A small store needs each new byte twice, and a tiny one three times.
+        let small = spare.saturating_sub(rewritten_bytes) / 2;
+        let tiny = spare.saturating_sub(2 * rewritten_bytes) / 3;
+        let beside_one = small.max(spare.saturating_sub(for_large_store));
+        beside_one.min(tiny.max(spare.saturating_sub(TWO_COMPACTIONS_BYTES)))
     }
 }
 
@@ -76,10 +82,15 @@ mod tests {
 
     #[test]
     fn a_small_store_leaves_its_own_size_free_and_a_large_one_a_twentieth_of_the_disk() {
-        assert_eq!([room(64, 64, 0, 0), room(64, 64, 24, 24)], [24, 0]);
+        assert_eq!([room(256, 256, 0, 0), room(256, 256, 120, 120)], [120, 0]);
         assert_eq!(room(1_000_000, 1_000_000, 900_000, 900_000), 49_488);
         // Others have taken nearly all of it.
         assert_eq!([room(1_000_000, 1512, 0, 0), room(1_000_000, 100, 0, 0)], [500, 0]);
+    }
+
+    #[test]
+    fn a_tiny_store_leaves_twice_its_size_free() {
+        assert_eq!([room(64, 64, 0, 0), room(64, 64, 16, 16)], [16, 0]);
     }
 
     #[test]
