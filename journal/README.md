@@ -57,6 +57,8 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [L6. A request was answered *saved*, and never ran](bugs/l6-saved-without-effect.md)
 - [L7. A deposit destroyed most of a long value](bugs/l7-deposit-cut-value.md)
 - [L8. `replace` removed the last replicas that could replay](bugs/l8-replace-beside-old-checkpoint.md)
+- [L9. Three narrow ways to a second history, or to a stale vote](bugs/l9-narrow-second-histories.md)
+- [L10. A copy that was vouched for left its original free to vote](bugs/l10-vouched-copy.md)
 - [R1. A payment ran twice after a long outage](bugs/r1-outage-outlasts-id.md)
 - [R2. A replica with a changed row answered wrongly for ever, and `verify` passed](bugs/r2-changed-row.md)
 - [R3. A call with `discover` aborted for rows that it never touched](bugs/r3-phantom-keys.md)
@@ -66,30 +68,56 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [R7. A copy that was held on its way ran again](bugs/r7-held-copy.md)
 - [H1. A deputy copied nothing forward for ever](bugs/h1-endless-copy-forward.md)
 - [H1. One dead or recovering replica stopped every request](bugs/h1-retention.md)
+- [H1. A slow replica got callers refused, or never caught up](bugs/h1-slow-replica.md)
 - [H2. With a fee wallet, one paused partition froze all the others](bugs/h2-fee-wallet-froze-trades.md)
 - [H3. Stuck keys spread until every partition had stopped](bugs/h3-stuck-keys-spread.md)
 - [H4. A leader with a few bad links stopped the trimming of every log, and then all service](bugs/h4-half-cut-leaders.md)
+- [H5. A cut between two lanes stopped the lanes that it did not concern](bugs/h5-cut-between-lanes.md)
 - [H6. A sequencer whose disk hung reported perfect health, and grew without bound](bugs/h6-hung-disk.md)
 - [H7. A bulk load shut out checkout](bugs/h7-bulk-load.md)
 - [H8. A flow stayed shut for ever after a lane's outage](bugs/h8-line-shut-for-ever.md)
 - [H9. Clients lost a cluster for good](bugs/h9-clients-lose-a-cluster.md)
+- [H10. A lane's outage ended by stopping the other lanes](bugs/h10-lane-outages.md)
+- [H11. Two stalls for which no fix is known](bugs/h11-two-stalls.md)
 - [H12. Healthy connections used up a sequencer for good](bugs/h12-connections-ratchet.md)
 - [H13. Nothing asked for a checkpoint when a log filled](bugs/h13-nobody-asked-for-checkpoints.md)
+- [H14. One read of 200 partitions held up checkout](bugs/h14-wide-read.md)
 - [H15. All three replicas outgrew the disk that the documents ask for](bugs/h15-disk-amplification.md)
+- [H16. While a partition was down, honest callers on the others were refused](bugs/h16-records-doubled.md)
 - [V1. Any one token shut out all others, and could not be revoked](bugs/v1-header-overdraft.md)
 - [V2. A read-only token took a node past its memory](bugs/v2-unreserved-memory.md)
 - [V3. One flipped bit in `tokens.json` made the cluster ignore revocations](bugs/v3-false-token-table.md)
 - [V4. One replica switched off its siblings' quota of records](bugs/v4-sibling-hides-quota.md)
+- [V5. Reads from disk were charged to nobody](bugs/v5-unpaid-loads.md)
 - [V6. Work was done before it was paid for](bugs/v6-unpaid-work.md)
+- [V7. A burst of large records passed a partition's share](bugs/v7-burst-of-records.md)
+- [V7. Quotas that could be passed](bugs/v7-quotas-passed.md)
 - [V8. Untrimmed epochs had no share of memory](bugs/v8-untrimmed-epochs.md)
 - [V9. A token that may not read can learn other players' keys](bugs/v9-keys-in-status.md)
-- [V10. A revoked token kept its connections](bugs/v10-revoked-hoard.md)
 - [V10. Any local user could keep a sequencer from starting](bugs/v10-note-squatter.md)
+- [V10. A revoked token kept its connections](bugs/v10-revoked-hoard.md)
+- [V11. Single bytes between other HTTP/2 frames took a node past its budget](bugs/v11-crafted-frames.md)
+- [V11. A token that may write stopped a partition by filling its disks](bugs/v11-full-disks.md)
+- [V11. A full pool blocked deploys, a flood cut handshakes, and a new token was called unknown](bugs/v11-small-gaps.md)
+- [V11. A sequencer with a small budget held what one with a large budget had accepted](bugs/v11-smaller-deputy.md)
+- [V11. A tag whose prefixes were always in use never left the cache](bugs/v11-tag-never-shed.md)
+- [V11. The other items: what did not show, and what is open](bugs/v11-what-remains.md)
+- [V11. Two builds of one format version could word an abort differently](bugs/v11-wording-of-aborts.md)
 - [V12. With ten lanes, one dead replica put sequencers in a crash loop](bugs/v12-uncounted-slices.md)
 - [V13. Reads alone took a partition's replicas past their budget](bugs/v13-loans-to-every-host.md)
 - [V14. A tag whose rows came and went took up to 44 times the memory that was counted](bugs/v14-thin-pages.md)
 - [P1. `saved_only` writes were refused on an idle cluster](bugs/p1-saved-burst.md)
+- [P2. A hot key got another key's requests refused](bugs/p2-hot-key-refused-others.md)
+- [P3. In an overload, timeouts were not kept](bugs/p3-timeouts-in-overload.md)
+- [P4. Busy partitions were called unavailable](bugs/p4-busy-called-unavailable.md)
+- [P5. The state hash could be forged](bugs/p5-forged-hash.md)
 - [P6. Documents that were untrue](bugs/p6-untrue-documents.md)
 - [P7. Operators were told the wrong thing, or nothing](bugs/p7-operators-told-wrong.md)
+- [T1. With tiny shares, a backlog of deposits never drained](bugs/t1-backlog-never-drained.md)
 - [T1. Seeds that failed](bugs/t1-failing-seeds.md)
+- [T1. A follower's log passed its bound](bugs/t1-followers-log.md)
+- [T1. A sent log passed its share](bugs/t1-sent-log-bound.md)
+- [T2. Tests that were eased](bugs/t2-eased-tests.md)
+- [T2. A mix raced its own outage](bugs/t2-mix-raced-its-outage.md)
 - [T2. The story of an overload passed by luck](bugs/t2-overload-story.md)
+- [T2. Stories that passed by their draw](bugs/t2-stories-by-draw.md)
