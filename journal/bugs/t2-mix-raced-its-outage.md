@@ -12,5 +12,6 @@ A read that was sent 100 ms early left under 40 KB with the lender, and one that
 
 **Cost.** None.
 
-**What is left.** On a busy machine, `exports-partition-down-delay` still misses its evidence, with either set-up. Only the first of its three reads is *saved*, on `826ebbd` and since, where all three were in a run of `7b5c920`.
-The later two seem to give up the full allowance at a gate. That has not been traced.
+**Its sister depended on the machine's speed.** `exports-partition-down-delay` needs three reads with the full allowance in flight before the outage is noticed, which takes ten round trips. A gate books that allowance
+as 4,096 units at the pace that it has measured, and a read waits three round trips for it, as [documented](../../docs/fairness.md). With links of 6 ms, all three pass only below about 18 µs a unit. A busy machine measured 30, and
+`7b5c920` missed the evidence there too. The links now take 25 ms and the reads are four times as far apart, which allows about 55 µs. The evidence is still 21 MB, and no checkout may fail.

@@ -82,9 +82,10 @@ MIXES = {
     ),
     "exports-partition-down-delay": Mix(
         "",
-        # Gates admit them one at a time, so only a long network leaves all three in flight.
-        [exports([0, 0.04, 0.08], stuck=True, names_last=True), transfers()],
-        f"{SMALL} --delay-ms 6",
+        # Gates admit them one at a time, up to 0.2 s apart on a busy machine. So only a long
+        # network leaves all three in flight.
+        [exports([0, 0.16, 0.32], stuck=True, names_last=True), transfers()],
+        f"{SMALL} --delay-ms 25",
         down=3,
         evidence=LENT,
         min_evidence=21_000_000,
