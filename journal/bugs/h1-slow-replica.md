@@ -8,9 +8,9 @@ And under very large loans, a sound replica that was cut off for half a second h
 
 **Fix.** No watermark passes an epoch until two replicas have used its slices and row sets. So those two keep them for the third, in an *archive* (`repair/archive.rs`), and nobody waits for it any more.
 
-- Siblings report their progress to each other. Usually an input is dropped a moment after its use. For a sibling that is behind it moves to the store, outside the checkpoint.
+- Siblings report their progress to each other. Usually an input is dropped a moment after its use. For a sibling that is behind it moves to a scratch file.
 - A replica whose inputs are gone from their usual source asks a sibling, and fetches state only if neither has them. A round of a transfer is outdated only once the donor's archive has passed it too.
-- An archive holds nothing up. It gives way if its sibling is silent for 15 s, if the disk is too slow, or at half the memory budget.
+- An archive holds nothing up. It gives way if its sibling is silent for 15 s, if the disk is too slow or nearly full, or at half the memory budget.
 - The waiting, with its message and its four timers, is gone. A replica that only waits for its own disk no longer counts as stopped, and a round starts no job that has nothing to do.
 
 The replica could have spooled its own inputs instead. But it is the one with the slow disk, it hears nothing while it is cut off, and it would have to find out which row sets it had missed before it could run their slices.
@@ -19,8 +19,17 @@ Its siblings have a complete set without asking anyone.
 **Tests.** In `crates/sim/tests/retention.rs`: `a_slow_replica_catches_up_under_the_load_and_nobody_is_refused`, which was two expected failures, the three stories after it that are about archives, and
 `large_loans_do_not_strand_a_replica_that_is_seconds_behind_its_siblings`. All 30 redraws of scenario 613 pass.
 
-**Cost.** Every slice and row set is copied once more, which `node/tests/copies.rs` counts. An archive takes up to 2/64 of the memory budget, and half the budget on disk, which the store gives back slowly.
+**Cost.** Every slice and row set is copied once more, which `node/tests/copies.rs` counts. An archive takes up to 2/64 of the memory budget, and half the budget on disk.
 While a replica is behind, and for 15 s after one dies, its siblings write their inputs to disk as well as their rows. Siblings have three new messages.
+
+**Archives held up checkpoints.** At first an archive was committed to the store, where it was compacted with the rows and used up the unmerged files that a checkpoint needs. With 512 MiB and 12 MB/s of writes,
+one dead replica got up to 27% of them refused for a while, which `826ebbd` did not. A full disk would also have stopped both siblings at once. Making the archive wait for spare room in the store cured the
+refusals, but then it overflowed whenever it was needed. So it now goes to files of its own, which have no names and are never synced. If one cannot be written or read back, only the archive is lost.
+The tests are `archive_clogs_store.py`, `a_replica_that_outlasts_even_the_archives_costs_callers_nothing`, and unit tests in `archive.rs` and the store.
+
+**A test's time.** The story with a disk of 2 s a step allows 120 s, where its expected failure allowed 60. The replica serves after about 80 s. With a disk of 0.5 s the limit is still 60 s, and it takes 12.
 
 **The limit.** A replica catches up if it executes faster than the load, and if one short round of a transfer and the restore after it end before its own partition's inputs fill an archive: 2 GiB by default.
 One that is slower goes on fetching, and callers notice nothing. No bounded store could do better.
+
+Archived slices are not checked against the replica's own place in the log, any more than those of a copy-forward. If a majority of sequencers has lost history that the replica has run, it is the audit of hashes that finds out.

@@ -17,7 +17,7 @@ use lockstep_model::{
 
 use crate::{
     checkpoint::{self, Checkpoint, Summary},
-    repair::{self, DigestScan, Donation, KeyRun, Retrieval, Shelving},
+    repair::{self, DigestScan, Donation, KeyRun, Place, Retrieval, Shelving},
     schedule::{LoadTicket, StoredArguments, TaskId},
     state::{CheckpointNumber, LoadGroup, Loaded, Records, witness::Witnessed},
 };
@@ -105,7 +105,7 @@ pub(crate) enum Product {
         digest_scan: Option<DigestScan>,
     },
     Donated(NodeId, Rows),
-    Shelved,
+    Shelved(Option<Vec<Place>>),
     Retrieved(Vec<(NodeId, Message)>),
     Scrubbed,
     Inspected,
@@ -170,10 +170,8 @@ impl Job {
                 Product::Patched { stream, replaced, digest_scan }
             }
             Work::Donate(donation) => Product::Donated(donation.to, donation.run()?),
-            Work::Shelve(shelving) => shelving.run(&**store).map(|()| Product::Shelved)?,
-            Work::Retrieve(retrieval) => {
-                Product::Retrieved(retrieval.run(Some(&*store.clone().snapshot()))?)
-            }
+            Work::Shelve(shelving) => Product::Shelved(shelving.run(&**store)),
+            Work::Retrieve(retrieval) => Product::Retrieved(retrieval.run()),
             Work::Scrub(summary, view) => {
                 repair::scrub(&summary, &*view, hash_key).map(|()| Product::Scrubbed)?
             }

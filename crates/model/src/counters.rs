@@ -168,7 +168,7 @@ pub enum Event {
     TransferDiffered,
     /// A segment of slices and row sets was moved to disk, for a sibling that is behind.
     ArchiveStored,
-    /// One was dropped though a sibling may need it, since the disk was too slow or its share full.
+    /// One was dropped though a sibling may need it, since the disk was too slow or too full.
     ArchiveOverflowed,
     /// Slices or row sets came from a sibling's archive.
     ArchiveReplayed,

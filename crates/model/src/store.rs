@@ -1,6 +1,6 @@
 //! What the protocol needs from a disk. The server supplies real stores, the simulator faulty ones.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,24 @@ pub trait StateStore: View {
 
     /// A view that later commits leave unchanged, for long scans.
     fn snapshot(self: Arc<Self>) -> Arc<dyn View>;
+
+    /// Writes the parts end to end, apart from the rows, so that no commit waits for them. It fails if
+    /// less than `spare_bytes` of [room](StateStore::room) would be left, which does no harm.
+    fn scratch(&self, parts: &[Bytes], spare_bytes: usize) -> Result<Arc<dyn Scratch>, Fault> {
+        _ = spare_bytes;
+        Ok(Arc::new(Bytes::from(parts.concat())))
+    }
+}
+
+/// Bytes that take room on a disk until this is dropped, or the process ends. Reads are not checked.
+pub trait Scratch: Send + Sync {
+    fn read(&self, range: Range<usize>) -> Result<Bytes, Fault>;
+}
+
+impl Scratch for Bytes {
+    fn read(&self, range: Range<usize>) -> Result<Bytes, Fault> {
+        Ok(self.slice(range))
+    }
 }
 
 /// The logs that a sequencer may hold. The first two are Raft's.

@@ -2,14 +2,15 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::Bound,
+    ops::{Bound, Range},
     sync::{Arc, Mutex, MutexGuard},
 };
 
+use bytes::Bytes;
 use lockstep_executor::{Witnessed, checksum};
 use lockstep_model::{
     Blob, Change,
-    store::{Fault, StateStore, View, Write},
+    store::{Fault, Scratch, StateStore, View, Write},
 };
 
 use crate::{cost::Meter, dice::Dice};
@@ -19,6 +20,7 @@ pub type Rows = Arc<BTreeMap<Blob, Blob>>;
 
 /// How many changes a disk remembers, to undo one.
 const MAX_REPLACED: usize = 256;
+const MAX_SCRATCH_ROOM_BYTES: u64 = 1 << 40;
 
 #[derive(Default)]
 pub struct StateDisk {
@@ -179,10 +181,33 @@ impl StateStore for StateDisk {
         Ok(state.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(used())))
     }
 
+    fn scratch(&self, parts: &[Bytes], spare_bytes: usize) -> Result<Arc<dyn Scratch>, Fault> {
+        if spare_bytes as u64 > self.room()?.min(MAX_SCRATCH_ROOM_BYTES)
+            || self.state().defect.is_some()
+        {
+            return Err(Fault::Disk("a simulated failed write".into()));
+        }
+        let bytes = Bytes::from(parts.concat());
+        self.count(&[], Some(&bytes));
+        Ok(Arc::new(ScratchFile { bytes, moved_bytes: self.moved_bytes.clone() }))
+    }
+
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
         let state = self.state();
         let (rows, defect) = (state.rows.clone(), state.defect);
         let state = Mutex::new(State { rows, defect, ..State::default() });
         Arc::new(StateDisk { state, moved_bytes: self.moved_bytes.clone() })
+    }
+}
+
+struct ScratchFile {
+    bytes: Bytes,
+    moved_bytes: Arc<Meter>,
+}
+
+impl Scratch for ScratchFile {
+    fn read(&self, range: Range<usize>) -> Result<Bytes, Fault> {
+        self.moved_bytes.add(range.len() as u64);
+        self.bytes.read(range)
     }
 }

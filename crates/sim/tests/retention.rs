@@ -491,12 +491,12 @@ fn a_replica_that_the_log_outruns_in_every_round_replays_from_its_donor() {
 
 /// Writes to partition 0, while a replica of partition 1 fetches state to a disk so slow
 /// that the log outruns each round. Gives the requests from before it served, and from after.
-fn load_beside_a_slow_fetch(disk_us: Micros) -> (World, [Vec<SubmissionId>; 2]) {
+fn load_beside_a_slow_fetch(disk_us: Micros, max_us: Micros) -> (World, [Vec<SubmissionId>; 2]) {
     let mut world = running(with_small_logs(SMALL));
     world.restore(VICTIM, Backup::default(), 5 * SECOND);
     world.slow_down(VICTIM, Slowness::Disk(disk_us), FOR_GOOD_US);
     let (mut sent, mut has_served) = (<[Vec<_>; 2]>::default(), false);
-    for number in 0..120 * SECOND / GAP_US {
+    for number in 0..max_us / GAP_US {
         if sent[1].len() as u64 * GAP_US > 2 * OUTAGE_US {
             break;
         }
@@ -512,8 +512,8 @@ fn load_beside_a_slow_fetch(disk_us: Micros) -> (World, [Vec<SubmissionId>; 2]) 
 
 #[test]
 fn a_slow_replica_catches_up_under_the_load_and_nobody_is_refused() {
-    for disk_us in [500 * MS, 2 * SECOND] {
-        let (mut world, [before, after]) = load_beside_a_slow_fetch(disk_us);
+    for (disk_us, max_us) in [(500 * MS, 60 * SECOND), (2 * SECOND, 120 * SECOND)] {
+        let (mut world, [before, after]) = load_beside_a_slow_fetch(disk_us, max_us);
         assert!(!after.is_empty(), "it did not catch up");
         assert_committed(&world, &[before, after].concat());
         // With the quicker disk, a lucky round can end just before the log gives way.
@@ -568,14 +568,17 @@ fn a_slow_replica_replays_slices_and_loans_from_the_disk_of_either_sibling() {
 
 #[test]
 fn a_replica_that_outlasts_even_the_archives_costs_callers_nothing() {
-    let mut world = with_a_slow_fetch(SHARE_BYTES / 2);
-    let end = world.now() + 40 * SECOND;
-    serve_until(&mut world, &[VIA], borrows_and_writes, |world| {
-        assert!(archived_bytes(world).iter().all(|&bytes| bytes < SHARE_BYTES as u64 * 5 / 8));
-        world.now() >= end
-    });
-    assert!(count(&world, SIBLINGS[0], Event::ArchiveOverflowed) > 0, "it was not too slow");
-    world.settle();
+    // No disk has room for the second.
+    for archive_disk_bytes in [SHARE_BYTES / 2, usize::MAX / 4] {
+        let mut world = with_a_slow_fetch(archive_disk_bytes);
+        let end = world.now() + 40 * SECOND;
+        serve_until(&mut world, &[VIA], borrows_and_writes, |world| {
+            assert!(archived_bytes(world).iter().all(|&bytes| bytes < SHARE_BYTES as u64 * 5 / 8));
+            world.now() >= end
+        });
+        assert!(count(&world, SIBLINGS[0], Event::ArchiveOverflowed) > 0, "it was not too slow");
+        world.settle();
+    }
 }
 
 #[test]

@@ -20,9 +20,10 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use lockstep_model::{
     Blob,
-    store::{Fault, StateStore, View, Write},
+    store::{Fault, Scratch, StateStore, View, Write},
 };
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompactionStyle, DBCompressionType, Env,
@@ -33,6 +34,7 @@ use rocksdb::{
 use crate::{
     files::{self, disk_fault},
     manifest,
+    scratch::ScratchFile,
     space::Space,
 };
 
@@ -77,6 +79,12 @@ impl RocksStore {
         let store = RocksStore { db, options, commits, committing };
         store.save_tail()?;
         Ok(store)
+    }
+
+    /// A new name, whose file the next start removes.
+    fn staged_path(&self) -> PathBuf {
+        let number = self.commits.fetch_add(1, Ordering::Relaxed);
+        self.db.path().join(format!("table-{number}.{STAGED}"))
     }
 
     fn save_tail(&self) -> Result<(), Fault> {
@@ -129,8 +137,7 @@ impl StateStore for RocksStore {
         if writes.peek().is_none() {
             return Ok(());
         }
-        let number = self.commits.fetch_add(1, Ordering::Relaxed);
-        let path = self.db.path().join(format!("table-{number}.{STAGED}"));
+        let path = self.staged_path();
         let mut table = SstFileWriter::create(&self.options);
         table.open(&path).map_err(fault)?;
         for (key, value) in writes {
@@ -167,6 +174,15 @@ impl StateStore for RocksStore {
 
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
         Arc::new(Frozen::new(self, |store| store.db.snapshot()))
+    }
+
+    fn scratch(&self, parts: &[Bytes], spare_bytes: usize) -> Result<Arc<dyn Scratch>, Fault> {
+        let bytes: usize = parts.iter().map(Bytes::len).sum();
+        let file = match self.room()? >= (bytes + spare_bytes) as u64 {
+            true => ScratchFile::write(&self.staged_path(), parts),
+            false => Err(io::ErrorKind::StorageFull.into()),
+        };
+        Ok(Arc::new(file.map_err(disk_fault(self.db.path()))?))
     }
 }
 
@@ -324,6 +340,17 @@ mod tests {
             let bytes: usize = store.db.live_files().unwrap().iter().map(|file| file.size).sum();
             assert!(bytes < ITEMS * ITEM_BYTES * 3 / 2, "{bytes} bytes after step {step}");
         }
+    }
+
+    #[test]
+    fn scratch_files_stay_out_of_the_tables_and_the_folder_and_leave_the_disk_room() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = RocksStore::open(dir.path()).unwrap();
+        let (before, parts) = (files::list(dir.path()).unwrap(), ["ab", "cd"].map(Bytes::from));
+        assert_eq!(store.scratch(&parts, 0).unwrap().read(1..3).unwrap(), "bc");
+        assert!(store.scratch(&parts, usize::MAX / 2).is_err());
+        assert_eq!(files::list(dir.path()).unwrap(), before);
+        put(&store, "after the failure");
     }
 
     fn put(store: &RocksStore, key: &str) {

@@ -7,34 +7,31 @@
 //! which then replays from their *archives* at its own pace.
 //!
 //! Inputs are gathered in segments. Usually the siblings report within a moment that they have got
-//! past a segment, and it is dropped without ever having left memory. Otherwise it moves to the
-//! store, outside the checkpoint.
+//! past a segment, and it is dropped without ever having left memory. Otherwise it moves to a
+//! [scratch](lockstep_model::store::Scratch) file. Among the rows it would be compacted with them,
+//! and checkpoints would wait for that.
 //!
 //! An archive holds up nothing. It drops what is still needed if its sibling falls silent, if the
-//! disk is too slow, or once its share of the disk is full. A restart empties it. The sibling then
-//! has to fetch a newer state.
+//! disk is too slow or nearly full, or once its share of the disk is full. A restart empties it.
+//! The sibling then has to fetch a newer state.
 //!
 //! Invariant: the archive holds every input that the replica has taken in for the epochs after
 //! `dropped`.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use lockstep_model::{
     Epoch, Event, NodeId,
     codec::{self, Raw},
-    message::{Message, Slices},
+    message::{Message, Slices, fingerprint},
     slice::LoanId,
-    store::{Fault, StateStore},
+    store::StateStore,
 };
 use serde::Serialize;
 
 use super::retrieval::{Input, Place, Query, Retrieval, Span};
-use crate::{
-    context::Context,
-    job::Work,
-    state::{checksum, layout},
-};
+use crate::{context::Context, job::Work};
 
 /// Further queries are dropped, and asked again.
 const MAX_QUERIES: usize = 64;
@@ -47,16 +44,11 @@ pub struct Archive {
     /// A run of ([`Input`], its encoding).
     open: Vec<u8>,
     open_span: Span,
-    /// Of the sealed segments, and of those of them that have no slot.
+    /// Of the sealed segments, and of those of them that no job has taken.
     bytes: usize,
     unstored_bytes: usize,
-    /// Slots are used again, lowest first, since the store is slow to give back deleted space.
-    slots: u32,
-    free_slots: BTreeSet<u32>,
-    /// The free slots that still hold a segment.
-    stale_slots: BTreeSet<u32>,
-    /// Where this run began, until a job has been started that deletes what an earlier run has left.
-    uncleared_at: Option<Epoch>,
+    /// Of dropped segments. To free a file takes time, so a job does it.
+    discarded: Vec<Place>,
     is_storing: bool,
     is_retrieving: bool,
     queries: Vec<(NodeId, Query)>,
@@ -65,20 +57,21 @@ pub struct Archive {
 struct Segment {
     span: Span,
     bytes: usize,
-    /// Until it has been stored.
-    inputs: Option<Bytes>,
-    slot: Option<u32>,
+    place: Place,
+    /// Whether a job has taken it to the disk, or is doing so.
+    is_taken: bool,
 }
 
-/// The job that stores and deletes segments.
+/// The job that stores segments, and frees dropped ones.
 pub struct Shelving {
-    clears: bool,
-    slots: BTreeMap<u32, Option<Bytes>>,
+    segments: Vec<Bytes>,
+    spare_bytes: usize,
+    discarded: Vec<Place>,
 }
 
 impl Archive {
     pub fn after(dropped: Epoch) -> Archive {
-        Archive { dropped, uncleared_at: Some(dropped), ..Archive::default() }
+        Archive { dropped, ..Archive::default() }
     }
 
     pub fn dropped(&self) -> Epoch {
@@ -108,9 +101,8 @@ impl Archive {
         self.dropped = self.dropped.max(through);
         while let Some(segment) = self.sealed.pop_front_if(|it| it.span.last() <= self.dropped) {
             self.bytes -= segment.bytes;
-            self.unstored_bytes -= if segment.slot.is_none() { segment.bytes } else { 0 };
-            self.free_slots.extend(segment.slot);
-            self.stale_slots.extend(segment.slot);
+            self.unstored_bytes -= if segment.is_taken { 0 } else { segment.bytes };
+            self.discarded.extend(Some(segment.place).filter(Place::is_on_disk));
         }
     }
 
@@ -149,19 +141,25 @@ impl Archive {
     pub fn start_jobs(&mut self, context: &mut Context) {
         self.answer(context);
         let is_crowded = self.unstored_bytes > context.settings.memory.archive_bytes / 2;
-        let may_be_reused = self.stale_slots.len() < self.sealed.len();
-        // A replica that cannot get going has better uses for its disk.
-        let may_clear = self.uncleared_at.is_some_and(|began| began < self.dropped);
-        let has_garbage = may_clear || !(self.stale_slots.is_empty() || may_be_reused);
-        if !self.is_storing && (is_crowded || has_garbage) {
+        if !self.is_storing && (is_crowded || !self.discarded.is_empty()) {
             self.store(is_crowded, context);
         }
     }
 
-    pub fn stored(&mut self) {
+    /// Takes the places of the segments that the last job took, unless it could not store them.
+    pub fn stored(&mut self, places: Option<Vec<Place>>, context: &mut Context) {
         self.is_storing = false;
-        let stored = self.sealed.iter_mut().filter(|segment| segment.slot.is_some());
-        stored.for_each(|segment| segment.inputs = None);
+        let taken = self.sealed.iter_mut().filter(|segment| segment.is_taken);
+        if let Some(mut places) = places {
+            // The oldest of them may have been dropped meanwhile.
+            for segment in taken.rev().filter(|segment| !segment.place.is_on_disk()) {
+                segment.place = places.pop().expect("each has been stored");
+            }
+            self.discarded.extend(places);
+        } else if let Some(last) = taken.map(|segment| segment.span.last()).max() {
+            context.counters.count(Event::ArchiveOverflowed);
+            self.trim(last);
+        }
     }
 
     pub fn retrieved(&mut self, replies: Vec<(NodeId, Message)>, context: &mut Context) {
@@ -178,24 +176,23 @@ impl Archive {
         let (span, bytes) = (std::mem::take(&mut self.open_span), self.open.len());
         // Only the bytes are counted, but a little spare room is not worth a copy.
         self.open.shrink_to(bytes + bytes / 16);
-        let inputs = Some(std::mem::take(&mut self.open).into());
-        self.sealed.push_back(Segment { span, bytes, inputs, slot: None });
+        let place = Place::Memory(std::mem::take(&mut self.open).into());
+        self.sealed.push_back(Segment { span, bytes, place, is_taken: false });
         (self.bytes, self.unstored_bytes) = (self.bytes + bytes, self.unstored_bytes + bytes);
     }
 
     fn store(&mut self, is_crowded: bool, context: &mut Context) {
-        let stale = std::mem::take(&mut self.stale_slots);
-        let mut slots = BTreeMap::from_iter(stale.into_iter().map(|slot| (slot, None)));
-        for segment in self.sealed.iter_mut().filter(|it| is_crowded && it.slot.is_none()) {
-            let slot = self.free_slots.pop_first().unwrap_or(self.slots);
-            (segment.slot, self.slots) = (Some(slot), self.slots.max(slot + 1));
-            self.unstored_bytes -= segment.bytes;
-            slots.insert(slot, segment.inputs.clone());
-            context.counters.count(Event::ArchiveStored);
+        let mut segments = Vec::new();
+        for segment in self.sealed.iter_mut().filter(|it| is_crowded && !it.is_taken) {
+            (segment.is_taken, self.unstored_bytes) = (true, self.unstored_bytes - segment.bytes);
+            segments.push(segment.place.clone().read().expect("it is in memory"));
         }
-        let clears = self.uncleared_at.take().is_some();
+        context.counters.add(Event::ArchiveStored, segments.len());
+        // Both siblings archive alike, so both would run out of room for callers' writes at once.
+        let spare_bytes = context.settings.memory.archive_disk_bytes / 4;
+        let discarded = std::mem::take(&mut self.discarded);
         self.is_storing = true;
-        context.start(Work::Shelve(Shelving { clears, slots }));
+        context.start(Work::Shelve(Shelving { segments, spare_bytes, discarded }));
     }
 
     /// Queries that need the disk share one job, so that each segment is read once.
@@ -207,40 +204,46 @@ impl Archive {
             self.seal();
         }
         let mut retrieval = Retrieval::new(std::mem::take(&mut self.queries), context);
-        for Segment { span, bytes, inputs, slot } in &self.sealed {
-            let place = inputs.clone().map(Place::Memory).or(slot.map(Place::Slot));
-            retrieval.offer(span, *bytes, place.expect("a segment is somewhere"));
+        for Segment { span, bytes, place, .. } in &self.sealed {
+            retrieval.offer(span, *bytes, place);
         }
-        if retrieval.needs_store() {
+        if retrieval.needs_disk() {
             self.is_retrieving = true;
             context.start(Work::Retrieve(Box::new(retrieval)));
         } else {
-            self.retrieved(retrieval.run(None).expect("only the store can fail"), context);
+            self.retrieved(retrieval.run(), context);
         }
     }
 }
 
 impl Shelving {
-    pub fn run(self, store: &dyn StateStore) -> Result<(), Fault> {
-        let mut writes = BTreeMap::new();
-        if self.clears {
-            store.scan(
-                layout::ARCHIVE,
-                &layout::after_prefix(layout::ARCHIVE),
-                &mut |key, _| {
-                    writes.insert(key.into(), None);
-                    true
-                },
-            )?;
+    /// Gives the segments' places, or nothing if the disk has no room for them or fails.
+    pub fn run(self, store: &dyn StateStore) -> Option<Vec<Place>> {
+        drop(self.discarded);
+        if self.segments.is_empty() {
+            return Some(Vec::new());
         }
-        for (slot, inputs) in self.slots {
-            let key = layout::archive_key(slot);
-            let stored = inputs.map(|inputs| checksum::add(&key, &inputs));
-            writes.insert(key, stored);
-        }
-        if writes.is_empty() {
-            return Ok(());
-        }
-        store.commit(&mut writes.iter().map(|(key, value)| (&key[..], value.as_deref())))
+        let file = store.scratch(&self.segments, self.spare_bytes);
+        let file = file.inspect_err(|fault| tracing::warn!(%fault, "dropping the archive")).ok()?;
+        let mut end = 0;
+        let place = |inputs: &Bytes| {
+            let range = end..end + inputs.len();
+            end = range.end;
+            Place::Disk { file: file.clone(), range, fingerprint: fingerprint(inputs) }
+        };
+        Some(self.segments.iter().map(place).collect())
     }
+}
+
+#[test]
+fn stored_segments_are_read_back_unless_the_disk_has_changed_them() {
+    let segments = Vec::from(["first", "second"].map(Bytes::from));
+    let shelving = Shelving { segments: segments.clone(), spare_bytes: 0, discarded: Vec::new() };
+    let mut places = shelving.run(&crate::checkpoint::tests::Disk::default()).unwrap();
+    assert_eq!(Vec::from_iter(places.iter().cloned().filter_map(Place::read)), segments);
+    for place in &mut places {
+        let Place::Disk { file, .. } = place else { panic!("it has not been stored") };
+        *file = std::sync::Arc::new(Bytes::from("firstsecund"));
+    }
+    assert_eq!(Vec::from_iter(places.into_iter().filter_map(Place::read)), segments[..1]);
 }

@@ -29,7 +29,7 @@ pub use audit::Audit;
 pub use changed_keys::KeyRun;
 pub use digest_scan::{DigestScan, Donation, Selection, weight_replaced};
 pub use donor::Donor;
-pub use retrieval::{Query, Retrieval};
+pub use retrieval::{Place, Query, Retrieval};
 pub use scrub::{Inspection, Scrub, scrub, scrub_stored};
 pub use siblings::Siblings;
 pub use state_transfer::{DonorSearch, Offer, StateTransfer};

@@ -1,11 +1,13 @@
 //! Finding what a sibling asks for in the segments of an [archive](super::archive).
 
+use std::{ops::Range, sync::Arc};
+
 use bytes::Bytes;
 use lockstep_model::{
     Epoch, NodeId, codec,
     message::{Message, Relayed, Resent, Sibling, Slices, Want, Watermark, fingerprint},
     slice::LoanId,
-    store::{Fault, View},
+    store::Scratch,
     tuning::ExecutorTuning,
 };
 use serde::{Deserialize, Serialize};
@@ -13,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     context::Context,
     exchange::{Reply, max_whole_bytes},
-    state::{checksum::Checked, layout},
 };
 
 /// Names an entry of a segment.
@@ -38,9 +39,11 @@ pub enum Query {
     RowSets(Vec<LoanId>, Want),
 }
 
+/// Where a segment's inputs are.
+#[derive(Clone)]
 pub enum Place {
     Memory(Bytes),
-    Slot(u32),
+    Disk { file: Arc<dyn Scratch>, range: Range<usize>, fingerprint: u64 },
 }
 
 /// Some queries, and the segments that may answer them.
@@ -76,6 +79,26 @@ impl Span {
 
     pub fn last(&self) -> Epoch {
         self.row_sets.map_or(self.fed_through, |(_, last)| last.max(self.fed_through))
+    }
+}
+
+impl Place {
+    pub fn is_on_disk(&self) -> bool {
+        matches!(self, Place::Disk { .. })
+    }
+
+    /// Gives nothing if the inputs are damaged. The replica's own state does not depend on them.
+    pub fn read(self) -> Option<Bytes> {
+        match self {
+            Place::Memory(inputs) => Some(inputs),
+            Place::Disk { file, range, fingerprint: written } => {
+                let inputs = file.read(range).ok().filter(|inputs| fingerprint(inputs) == written);
+                if inputs.is_none() {
+                    tracing::error!("the disk has lost inputs that were archived for a sibling");
+                }
+                inputs
+            }
+        }
     }
 }
 
@@ -120,7 +143,7 @@ impl Retrieval {
     }
 
     /// Takes the next segment, if some query may need it. One for slices needs only the first few.
-    pub fn offer(&mut self, span: &Span, bytes: usize, place: Place) {
+    pub fn offer(&mut self, span: &Span, bytes: usize, place: &Place) {
         let mut is_needed = false;
         for Search { query, searched_bytes, .. } in &mut self.searches {
             let has_enough = matches!(query, Query::SlicesAfter(_))
@@ -129,25 +152,16 @@ impl Retrieval {
                 (*searched_bytes, is_needed) = (*searched_bytes + bytes, true);
             }
         }
-        self.places.extend(is_needed.then_some(place));
+        self.places.extend(is_needed.then(|| place.clone()));
     }
 
-    pub fn needs_store(&self) -> bool {
-        self.places.iter().any(|place| matches!(place, Place::Slot(_)))
+    pub fn needs_disk(&self) -> bool {
+        self.places.iter().any(Place::is_on_disk)
     }
 
-    /// Gives the replies. A slot may have been emptied or used again meanwhile. That does no harm,
-    /// since every input is named.
-    pub fn run(mut self, store: Option<&dyn View>) -> Result<Vec<(NodeId, Message)>, Fault> {
-        for place in self.places {
-            let inputs = match place {
-                Place::Memory(inputs) => inputs,
-                Place::Slot(slot) => {
-                    let store = Checked(store.expect("it needs the store"));
-                    let stored = store.get(&layout::archive_key(slot))?;
-                    stored.map(|inputs| Bytes::copy_from_slice(&inputs)).unwrap_or_default()
-                }
-            };
+    /// Gives the replies. A segment that cannot be read does no harm, since every input is named.
+    pub fn run(mut self) -> Vec<(NodeId, Message)> {
+        for inputs in self.places.into_iter().filter_map(Place::read) {
             for (input, encoded) in codec::each::<(Input, &[u8])>(&inputs) {
                 for search in &mut self.searches {
                     match input {
@@ -159,7 +173,7 @@ impl Retrieval {
                 }
             }
         }
-        Ok(self.searches.into_iter().map(|search| search.reply_from(self.me)).collect())
+        self.searches.into_iter().map(|search| search.reply_from(self.me)).collect()
     }
 }
 

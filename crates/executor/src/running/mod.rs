@@ -190,7 +190,7 @@ impl Running {
                 self.inspection.pass(context.now, context.tuning.executor.min_inspection_rest);
             }
             Product::Donated(to, rows) => self.donor.scanned(to, rows, context),
-            Product::Shelved => self.archive.stored(),
+            Product::Shelved(places) => self.archive.stored(places, context),
             Product::Retrieved(replies) => self.archive.retrieved(replies, context),
             Product::Restored(..) | Product::Patched { .. } | Product::Rechecked => {
                 unreachable!("not started while running")

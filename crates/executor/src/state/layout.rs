@@ -17,8 +17,6 @@ pub const FRAGMENTS: &[u8] = &[0x82];
 /// The arguments of stuck transactions. They count as fragments, and follow all the others.
 pub const ARGUMENTS: &[u8] = &[0x82, 0xff];
 pub const SUMMARY: &[u8] = &[0x83];
-/// Inputs that are kept for a sibling. They are no part of the checkpoint.
-pub const ARCHIVE: &[u8] = &[0x84];
 /// Comes before any of the other keys, to give the key of its [witness](super::witness).
 pub const WITNESSES: &[u8] = &[0xf0];
 pub const STUB: &[u8] = b"\xff\0large";
@@ -68,10 +66,6 @@ pub fn build_key(digest: Digest) -> Blob {
 
 pub fn fragment_key(index: usize) -> Blob {
     [FRAGMENTS, &(index as u64).to_be_bytes()].concat().into()
-}
-
-pub fn archive_key(slot: u32) -> Blob {
-    [ARCHIVE, &slot.to_be_bytes()].concat().into()
 }
 
 pub fn argument_key(Position { epoch, index }: Position, part: usize) -> Blob {

@@ -17,9 +17,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use lockstep_model::{
     Blob, Digest, StateHash,
-    store::{Fault, StateStore, View, Write},
+    store::{Fault, Scratch, StateStore, View, Write},
 };
 
 use super::layout;
@@ -100,6 +101,10 @@ impl StateStore for Witnessed<dyn StateStore> {
 
     fn room(&self) -> Result<u64, Fault> {
         self.0.room()
+    }
+
+    fn scratch(&self, parts: &[Bytes], spare_bytes: usize) -> Result<Arc<dyn Scratch>, Fault> {
+        self.0.scratch(parts, spare_bytes)
     }
 
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
