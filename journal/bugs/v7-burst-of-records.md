@@ -18,3 +18,6 @@ honest calls refused. Up to 800 of a token's now wait for it, for the usual 400 
 **What is left.** A copy that is stuck, in a lane or behind a dead partition, makes its record late. If other gateways have filled the share meanwhile, it is passed by what was stuck: at most one window
 for each sequencer, which is the room that was left when the outage began. Counting stuck tasks as full records would refuse honest callers during every outage, as in [H16](h16-records-doubled.md).
 That is `known_issue_v7_…` in `tenants.rs`.
+
+**A report that missed one gateway's burst.** `a_burst_of_large_records_through_every_sequencer_stops_in_time` failed for 3 seeds of 30. One gateway's window of requests ran an epoch after the others', so the report
+in between gave its room away again. Large claims in flight now take only half of a window, and 120 seeds pass. Requests that several reports miss are like stuck ones, and can still pass the share.

@@ -13,7 +13,10 @@
 //! so do a tenant's flows its part. With many gateways a window is small, and a brief stall fills it. So
 //! a request waits for room, unless it is part of an overload or the share is nearly full.
 //!
-//! Invariant: a gateway admits no copy that would pass its window, so all together keep within the room.
+//! A report cannot count the copies that are in flight, so it gives their room to the other gateways too.
+//! Those with large claims therefore take only half of a window, which leaves room for being missed by one report.
+//!
+//! Invariant: a gateway admits no copy that would pass its window.
 
 use std::{collections::VecDeque, hash::Hash};
 
@@ -25,6 +28,8 @@ use lockstep_model::{
 
 /// What a record takes beside its outcome.
 const OVERHEAD_BYTES: usize = 64;
+/// More than a request with the least allowance claims.
+const MAX_SMALL_BYTES: usize = 10 << 10;
 
 pub struct RecordWindows {
     topology: Topology,
@@ -39,6 +44,7 @@ struct Window {
     used_by: HashMap<Tenant, usize>,
     /// Of that, what copies in flight have claimed.
     claimed_by: HashMap<Flow, usize>,
+    large_claimed: usize,
     /// The records that no report has counted, in about the order of their epochs.
     made: VecDeque<(Epoch, Tenant, usize)>,
 }
@@ -55,6 +61,11 @@ impl Claim {
     #[inline]
     fn bytes(self) -> usize {
         self.outcome_bytes as usize + OVERHEAD_BYTES
+    }
+
+    #[inline]
+    fn large_bytes(self) -> usize {
+        if self.bytes() > MAX_SMALL_BYTES { self.bytes() } else { 0 }
     }
 }
 
@@ -82,7 +93,9 @@ impl RecordWindows {
     #[inline]
     pub fn has_room(&self, claim: Claim, count: usize) -> bool {
         let window = &self.windows[claim.partition.index()];
-        window.used + count * claim.bytes() <= window.room.part(self.topology)
+        let (part, large) = (window.room.part(self.topology), claim.large_bytes());
+        window.used + count * claim.bytes() <= part
+            && (large.min(window.large_claimed) == 0 || window.large_claimed + large <= part / 2)
     }
 
     /// Whether the claim's tenant and its flow are both within their quotas.
@@ -105,6 +118,7 @@ impl RecordWindows {
         let window = &mut self.windows[claim.partition.index()];
         window.take(claim.flow.tenant, claim.bytes());
         *window.claimed_by.entry(claim.flow).or_default() += claim.bytes();
+        window.large_claimed += claim.large_bytes();
     }
 
     #[inline]
@@ -112,6 +126,7 @@ impl RecordWindows {
         let window = &mut self.windows[claim.partition.index()];
         window.give_back(claim.flow.tenant, claim.bytes());
         subtract(&mut window.claimed_by, claim.flow, claim.bytes());
+        window.large_claimed -= claim.large_bytes();
     }
 
     /// Notes a record that was made in this epoch.
