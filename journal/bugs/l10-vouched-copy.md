@@ -34,6 +34,10 @@ member, which counts its *resumptions* under the note. A folder that is behind i
 The tests are the story `a_copy_that_takes_over_under_the_same_note_outdates_its_original`, and the search `a_copy_that_takes_over_under_the_same_guard_outdates_its_original`, which demands a loss without the count.
 Seeds draw the swap too. It costs five numbers in each message of consensus, and one sync on each member after a restart. A backup from before its node's last restart now needs `--adopt-log` beside `--trust-disk`.
 
+**The count can outdate the wrong folder.** An outdated original that starts on its old machine, with its old note, counts a resumption before it hears that it is outdated. The peers store that, and the newer folder is then behind too.
+It catches up unaided if all its peers run. Beside a dead one it needs `--adopt-log`, where `--trust-disk` or `recover` was enough. Nothing is lost. The expected failure is `known_issue_l10_…` in `replacing.rs`.
+Counting only the resumptions of the latest enrolment would avoid it. But by reading, a copy that had stopped while it enrolled would then outrank an original that has gone on. That was not tried.
+
 ## What no protocol can fix
 
 Take sequencers A, B and C, and two histories:

@@ -310,3 +310,58 @@ fn a_replica_whose_disk_hangs_serves_but_is_not_restartable() {
     world.demand("it stores a checkpoint", |world| is_restartable(world, hung));
     world.settle();
 }
+
+/// A resumption is counted in the note, on the disk and at the peer, and a kill may fall between any two.
+#[test]
+fn a_majority_that_is_killed_at_each_step_of_its_restart_serves_beside_a_dead_member() {
+    let (mut world, [first, second, dead]) = running();
+    give_sword(&mut world, first, "alice");
+    world.kill(dead, 3600 * SECOND);
+    for life_us in (0..8 * MS).step_by(100).chain((8 * MS..400 * MS).step_by(7000)) {
+        [first, second].into_iter().for_each(|node| world.kill(node, MS));
+        world.run_for(MS + life_us);
+    }
+    world.run_for(3 * SECOND);
+    give_sword(&mut world, second, "bob");
+    world.settle();
+}
+
+/// Beside a dead peer, a name starts by mistake on the machine that it had left, which still has its
+/// note. It then gets its newer folder back. Returns that name.
+fn start_the_old_machine_for_a_moment() -> (World, NodeId) {
+    let (mut world, [knowing, dead, moving]) = running();
+    world.move_away(moving, true);
+    world.demand("the other machine has caught up", |world| world.is_whole(moving));
+    world.kill(dead, 3600 * SECOND);
+    give_sword(&mut world, knowing, "bob");
+    world.kill(moving, MS);
+    let newer = world.back_up(moving);
+    world.move_back(moving);
+    world.run_for(SECOND);
+    world.restore(moving, newer, MS);
+    world.reboot(moving);
+    (world, moving)
+}
+
+#[test]
+#[should_panic = "has missed an enrolment"]
+fn known_issue_l10_a_start_on_an_outdated_folder_does_not_outdate_the_newer_one() {
+    let (mut world, moving) = start_the_old_machine_for_a_moment();
+    world.trust_disk(moving);
+    world.run_for(5 * SECOND);
+    let status = world.sequencer_status(moving).unwrap();
+    assert!(status.lane_voter && status.epoch_voter, "{:?}", status.notes);
+}
+
+#[test]
+fn a_folder_that_an_older_one_has_outdated_serves_once_it_is_adopted_and_recovered() {
+    let (mut world, moving) = start_the_old_machine_for_a_moment();
+    world.run_for(SECOND);
+    world.replace(moving);
+    world.bring_back(moving);
+    world.run_for(3 * SECOND);
+    world.recover(&[]);
+    world.run_for(5 * SECOND);
+    let question = ask_for_owner(&mut world, moving);
+    assert_eq!(owner(&mut world, question).as_deref(), Some("bob"));
+}
