@@ -3,7 +3,7 @@
 use std::{fs, io::Write, thread, time::Duration};
 
 use lockstep_model::{NodeId, PartitionId, Zone};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
 use crate::{
@@ -148,7 +148,7 @@ fn a_revocation_that_waits_at_a_paused_sequencer_does_not_end_a_later_token_of_t
     let shop = Shop::open(1);
     let site = &shop.site;
     shop.token("game", "--role read-only");
-    let pid = Pid::from_raw(site.node("seq-0-2")["pid"].as_i64().unwrap() as i32).unwrap();
+    let pid = site.pid("seq-0-2");
     let mut stream = shop.connect_tls("seq-0-2").unwrap();
     stream.flush().unwrap();
     stream.sock.set_read_timeout(None).unwrap();

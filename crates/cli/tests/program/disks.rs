@@ -15,7 +15,7 @@ const SEQUENCER: &str = "seq-0-0";
 const REPLICA: &str = "rep-0-0";
 
 fn kill(site: &Site, name: &str) {
-    let pid = Pid::from_raw(site.node(name)["pid"].as_i64().unwrap() as i32).unwrap();
+    let pid = site.pid(name);
     site.signal(name, Signal::KILL);
     eventually(|| rustix::process::test_kill_process(pid).is_err());
 }

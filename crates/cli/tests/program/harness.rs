@@ -121,9 +121,21 @@ impl Site {
             .clone()
     }
 
+    /// Of a node that is running. `status` waits only briefly for each node, which on a busy machine
+    /// may miss one.
+    #[track_caller]
+    pub fn pid(&self, name: &str) -> Pid {
+        let mut pid = None;
+        eventually(|| {
+            pid = self.node(name)["pid"].as_i64();
+            pid.is_some()
+        });
+        Pid::from_raw(pid.unwrap() as i32).unwrap()
+    }
+
+    #[track_caller]
     pub fn signal(&self, name: &str, signal: Signal) {
-        let pid = Pid::from_raw(self.node(name)["pid"].as_i64().unwrap() as i32).unwrap();
-        kill_process(pid, signal).unwrap();
+        kill_process(self.pid(name), signal).unwrap();
     }
 
     /// Whether a node of the cluster in `shop` has let go of its ports and its folder.

@@ -46,7 +46,7 @@ fn replace_the_first_that(is_wanted: impl Fn(&Value) -> bool) {
         assert!(!site.path("new").exists());
 
         site.signal("rep-1-2", Signal::KILL);
-        let old = Pid::from_raw(site.node(&name)["pid"].as_i64().unwrap() as i32).unwrap();
+        let old = site.pid(&name);
         kill_process(old, Signal::STOP).unwrap();
         let new = site.spawn(&command);
         site.await_serving(&name);
