@@ -32,7 +32,7 @@ is an older version of itself, or has come back after its deletion. One flipped 
 **Fix.**
 - Each commit also writes a *witness* of each key, a digest of the key and its value, in a far part of the store. Every read of a key or a range must agree with the witnesses
   (`executor/src/state/witness.rs`). That covers idempotency records and the summary too. The keys of deletions in the write buffer, which had no checksum, are now summed.
-- The cache checks each key that it compares and each value that it gives (`state/guarded.rs`). That includes tags, deleted keys and the ends of known ranges. A mismatch stops the process, and a restart replays.
+- The cache checks each key that it compares and each value that it gives (`state/guarded.rs`). That includes tags, deleted keys and the ends of known ranges. On a mismatch the replica [begins again from its store](p8-cached-row-changed.md).
 - Only an admin may ask for a scrub. Any reader could keep one running half of the time.
 
 **Tests.** `a_replica_does_not_answer_as_if_a_vanished_row_had_never_been` kills both siblings. Unit tests damage each row and witness of a store under every read, and each byte of a cached tag. The simulator removes any stored key,

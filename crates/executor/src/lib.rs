@@ -39,7 +39,7 @@ pub use job::{Done, Job, Urgency};
 use lockstep_model::{Counters, Epoch, NodeId, message::Message};
 pub use replica::Replica;
 pub use schedule::NoHash;
-pub use state::{checksum, witness::Witnessed};
+pub use state::{checksum, unless_cache_changes, witness::Witnessed};
 
 #[derive(Default)]
 pub struct Effects {

@@ -17,9 +17,23 @@ use crate::{
 };
 use lockstep_frontend::{Command, HashQuery, Report, Vitals};
 
+/// Begins again from the store whenever a bit has flipped in the cache.
+pub fn run(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeError> {
+    loop {
+        if let Some(result) = lockstep_executor::unless_cache_changes(|| run_core(node, inspected))
+        {
+            return result;
+        }
+        tracing::error!(
+            "a cached row has changed in memory, so {} replays from its store: test the machine's memory",
+            node.name
+        );
+    }
+}
+
 /// `inspected` is the latest epoch since which anyone has demanded a scrub. A core runs again only
 /// after damage, so every demand from before this run has failed, however well the repair goes.
-pub fn run(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeError> {
+fn run_core(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeError> {
     let failed = *inspected;
     let Node { name, cluster, folder, reactor, transport, commands, .. } = node;
     let hash_key = transport.charter().expect("the node has joined").hash_key();

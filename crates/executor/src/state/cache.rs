@@ -439,11 +439,10 @@ mod tests {
 
     /// It would otherwise load the tag again, without the writes since the last checkpoint.
     #[test]
-    #[should_panic(expected = "changed in memory")]
     fn a_tag_whose_name_has_changed_does_not_pass_for_cold() {
         let mut cache = with_a_large_tag();
         cache.groups[0].tag.flip_bit(0);
-        _ = cache.get(&order(0));
+        assert!(crate::unless_cache_changes(|| _ = cache.get(&order(0))).is_none());
     }
 
     #[test]

@@ -133,7 +133,6 @@ mod tests {
 
     /// It would otherwise load the key, and find the row that it had before its deletion.
     #[test]
-    #[should_panic(expected = "changed in memory")]
     fn a_deleted_key_that_has_changed_does_not_pass_for_cold() {
         let (mut coverage, key) = (Coverage::default(), Blob::from("sold"));
         coverage.set_absent(&key, CheckpointNumber(1));
@@ -141,7 +140,7 @@ mod tests {
         let (mut changed, stored_by) = absent.pop_first().unwrap();
         changed.flip_bit(0);
         absent.insert(changed, stored_by);
-        coverage.contains(&key);
+        assert_eq!(crate::unless_cache_changes(|| coverage.contains(&key)), None);
     }
 
     #[test]

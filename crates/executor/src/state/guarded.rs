@@ -4,12 +4,12 @@
 //! search the wrong way and hide others. So a key is checked whenever it is compared, and a value
 //! whenever it is used.
 //!
-//! A mismatch panics, as a machine with error-correcting memory would halt the process. The store is
-//! not in doubt, and a restart replays from it.
+//! A comparison cannot return an error, so a mismatch unwinds to [`unless_cache_changes`]. The store is
+//! not in doubt, and a new replica replays from it.
 //!
 //! Invariant: the cache decides nothing by a key, and gives no value, that has changed since it was put there.
 
-use std::{borrow::Borrow, cmp::Ordering, ops::Deref};
+use std::{borrow::Borrow, cmp::Ordering, ops::Deref, panic};
 
 use lockstep_model::{Blob, message::fingerprint};
 
@@ -25,10 +25,21 @@ fn checksum(bytes: &[u8]) -> Checksum {
 
 #[inline]
 fn check(bytes: &[u8], expected: Checksum) {
-    assert!(
-        checksum(bytes) == expected,
-        "a cached row has changed in memory: start the node again, and test the machine's memory"
-    );
+    if checksum(bytes) != expected {
+        // Unlike a panic, this calls no hook that would end the process.
+        panic::resume_unwind(Box::new(Changed));
+    }
+}
+
+struct Changed;
+
+/// Runs a replica, which `run` must own. Gives `None` if its cache has changed in memory.
+pub fn unless_cache_changes<T>(run: impl FnOnce() -> T) -> Option<T> {
+    match panic::catch_unwind(panic::AssertUnwindSafe(run)) {
+        Ok(result) => Some(result),
+        Err(cause) if cause.is::<Changed>() => None,
+        Err(cause) => panic::resume_unwind(cause),
+    }
 }
 
 /// A [`PackedRow`] behind two checksums: one of its header and key, and one of its value. They are

@@ -27,6 +27,7 @@ use std::{
 };
 
 pub use cache::{Cache, CheckpointNumber, Pin};
+pub use guarded::unless_cache_changes;
 pub use load::{Load, LoadGroup, Loaded};
 use lockstep_model::{
     Allowance, Blob, DEPOSIT_TAIL_BYTES, Size, Workspace,
