@@ -687,11 +687,11 @@ def rot():
                         flips += os.pwrite(memory.fileno(), changed, at + found.start()) > 0
         c.signal(signal.SIGCONT, victim), time.sleep(1)
         c.update({"key": "sum", "add": 1}), time.sleep(5)
-        caught = bool(re.search("hashes differ|is corrupt", open(f"{c.dir}/{victim}.log").read()))
+        caught = re.findall("hashes differ|is corrupt|a cached row has changed", open(f"{c.dir}/{victim}.log").read())
         serves, code = c.ready(victim), c.run("verify").returncode
         c.kill("rep-0-0", "rep-0-2")
-        expect("G16", f"a replica whose memory was changed in {flips} places is caught, and repairs itself",
-               (caught, serves, code, c.value("sum")), (True, True, 0, "731649205818"))
+        expect("G16", f"a replica whose memory was changed in {flips} places is caught {caught}, and repairs itself",
+               (bool(caught), serves, code, c.value("sum")), (True, True, 0, "731649205818"))
 
 
 def shares():
