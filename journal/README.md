@@ -114,6 +114,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [P6. Documents that were untrue](bugs/p6-untrue-documents.md)
 - [P7. Operators were told the wrong thing, or nothing](bugs/p7-operators-told-wrong.md)
 - [P8. A replica ended if a bit flipped in its cache](bugs/p8-cached-row-changed.md)
+- [P9. A new token is refused by a node that has not heard of it](bugs/p9-new-token-refused.md)
 - [T1. With tiny shares, a backlog of deposits never drained](bugs/t1-backlog-never-drained.md)
 - [T1. Seeds that failed](bugs/t1-failing-seeds.md)
 - [T1. A follower's log passed its bound](bugs/t1-followers-log.md)
