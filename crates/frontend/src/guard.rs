@@ -19,12 +19,13 @@ use tonic::{Code, Status};
 use crate::{Frontend, convert, http::Reply, json};
 use lockstep_platform::{
     address,
-    security::{Grant, Role},
+    security::{Grant, Keyring, Role, claimed_version},
 };
 
 const UNCONFIRMED: &str = "it has not yet compared its tokens with a sequencer's";
 const UNCHECKED: &str = "it has not yet compared its tokens with the catalog's, for which some \
                          partition must run";
+const UNHEARD: &str = "this token is newer than its copy of the tokens";
 const NO_ROOM: &str = "this token has used its share of the node's memory: try again later";
 /// Room comes back as the token's requests are answered, and nearly all are answered within this.
 const NO_ROOM_RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -113,21 +114,31 @@ pub fn admit(
         let message = "this cluster is secure: use TLS, with LOCKSTEP_CA set to its ca.pem";
         return Err(Denial { grpc: Code::Unauthenticated, ..denial("tls_required", message) });
     }
-    // Read first, so that a table which arrives in between cannot make a good token look bad.
-    let doubt = doubt_about_tokens(frontend);
     let token = bearer(&call.headers).filter(|_| encrypted);
-    match (need, token.and_then(|token| keyring.find(token))) {
-        (Need::Nothing | Need::Encryption, grant) => Ok(grant),
-        (_, None) if token.is_none() => Err(Denial::unauthenticated(
+    match (need, token) {
+        (Need::Nothing | Need::Encryption, _) => Ok(token.and_then(|token| keyring.find(token))),
+        (_, Some(token)) => authenticate(frontend, keyring, token).map(Some),
+        (_, None) => Err(Denial::unauthenticated(
             "this cluster is secure: set LOCKSTEP_TOKEN, or send `authorization: Bearer TOKEN`",
         )),
-        (_, None) => {
-            match doubt.filter(|_| !token.is_some_and(|it| keyring.has_seen_revoked(it))) {
-                Some(doubt) => Err(Denial::waiting(doubt)),
-                None => Err(Denial::unauthenticated(BAD_TOKEN)),
-            }
-        }
-        (_, grant) => Ok(grant),
+    }
+}
+
+/// A token that is not found is refused at once, and for good unless the node may yet hear of it.
+fn authenticate(
+    frontend: &Frontend,
+    keyring: &Keyring,
+    token: &[u8],
+) -> Result<Arc<Grant>, Denial> {
+    // Read first, so that a table which arrives in between cannot make a good token look bad.
+    let (doubt, held) = (doubt_about_tokens(frontend), keyring.table().version);
+    if let Some(grant) = keyring.find(token) {
+        return Ok(grant);
+    }
+    let is_newer = claimed_version(&frontend.cluster.id, token).is_some_and(|made| made > held);
+    match doubt.or(is_newer.then_some(UNHEARD)) {
+        Some(why) if !keyring.has_seen_revoked(token) => Err(Denial::waiting(why)),
+        _ => Err(Denial::unauthenticated(BAD_TOKEN)),
     }
 }
 

@@ -106,9 +106,13 @@ impl<'a> Desk<'a> {
         let api::Token { name, role, procedures, read, weight, .. } = wanted;
         let weight = if weight == 0 { Weight::default() } else { weight_of(weight)? };
         let rights = Rights::new(&role, procedures, read).map_err(invalid)?;
-        let (secret, hash) = security::new_token();
-        let version =
-            self.change(by, |table| table.with(&name, &hash, rights.clone(), weight)).await?;
+        let mut secret = String::new();
+        let add = |table: Table| {
+            let (token, hash) = security::new_token(&self.frontend.cluster.id, table.version + 1);
+            secret = token;
+            table.with(&name, &hash, rights.clone(), weight)
+        };
+        let version = self.change(by, add).await?;
         tracing::info!("`{}` created the {role} token `{name}`", by.grant.name);
         Ok(api::NewToken { secret, version })
     }
@@ -149,7 +153,7 @@ impl<'a> Desk<'a> {
     async fn change(
         &self,
         by: &Client,
-        edit: impl Fn(Table) -> Result<Table, String>,
+        mut edit: impl FnMut(Table) -> Result<Table, String>,
     ) -> Result<u64, Denial> {
         let deadline = Instant::now() + TIMEOUT;
         // A change that lay unread beyond its timeout could undo what its caller has done since.

@@ -4,7 +4,7 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use lockstep_client::{Answer, Call, Read, Request};
 use lockstep_model::{NodeId, PartitionId, Zone, catalog::TOKENS};
-use lockstep_platform::security::{Table, Versioned};
+use lockstep_platform::security::{Table, Versioned, claimed_version, new_token};
 use rustix::process::Signal;
 
 use crate::{
@@ -308,6 +308,29 @@ fn sequencers_whose_copies_all_lack_a_revocation_run_nothing_until_they_have_rea
     eventually(|| shop.https("seq-0-0", &stolen, "PUT /v1/keys/k") == 401);
     eventually(|| shop.https("seq-0-0", &shop.root, "GET /v1/keys/k") == 404);
     assert_eq!(shop.https("seq-0-0", &newest, "GET /v1/keys/k"), 404);
+}
+
+#[test]
+fn a_token_is_refused_for_good_only_by_a_node_that_could_have_heard_of_it() {
+    let shop = Shop::open(1);
+    let id = &shop.cluster.id;
+    let revoked = shop.token("revoked", "--role admin");
+    assert_eq!(claimed_version(id, revoked.as_bytes()), Some(1));
+    shop.site.expect(0, "token revoke revoked");
+
+    // The last is what the next `create` would give, before any node has heard of it.
+    let [foreign, forged, next] =
+        [("another", 3), (id, 2), (id, 3)].map(|(id, version)| new_token(id, version).0);
+    for node in shop.names() {
+        eventually(|| shop.https(&node, &revoked, "GET /v1/status") == 401);
+        eventually(|| shop.https(&node, &forged, "GET /v1/status") == 401);
+        let codes = [&foreign, &next].map(|token| shop.https(&node, token, "GET /v1/status"));
+        assert_eq!(codes, [401, 503], "{node}");
+    }
+    assert_eq!(shop.https("seq-0-0", &next, "PUT /v1/keys/k"), 503);
+    shop.token("real", "--role admin");
+    eventually(|| shop.https("seq-0-0", &next, "PUT /v1/keys/k") == 401);
+    assert_eq!(shop.https("seq-0-0", &shop.root, "GET /v1/keys/k"), 404);
 }
 
 #[test]

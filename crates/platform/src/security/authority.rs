@@ -18,7 +18,9 @@ use rcgen::{
     KeyUsagePurpose,
 };
 
-use super::{CertsError, PUBLIC, SECRET, identity::certified_name, read, table, unusable, write};
+use super::{
+    CertsError, PUBLIC, SECRET, identity::certified_name, new_token, read, unusable, write,
+};
 use crate::{ClusterFile, NodeEntry, address};
 
 const DAY: Duration = Duration::from_secs(86_400);
@@ -86,7 +88,7 @@ impl Certs {
             write(&self.hosts(), PUBLIC, lines.as_bytes())?;
         }
         if !self.root_hash().exists() {
-            let (token, hash) = table::new_token();
+            let (token, hash) = new_token(&cluster.id, 0);
             write(&self.root_token(), SECRET, format!("{token}\n").as_bytes())?;
             write(&self.root_hash(), PUBLIC, sealed::seal(&format!("{hash} ")).as_bytes())?;
         }

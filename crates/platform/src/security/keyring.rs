@@ -21,7 +21,7 @@ use std::{
 use crossbeam_channel::{Receiver, Sender};
 use lockstep_membership::copy::{Claims, TableCopy};
 
-use super::{Grant, Identity, Listed, SECRET, Table, Versioned, table, write};
+use super::{Grant, Identity, Listed, SECRET, Table, Versioned, secret, write};
 use crate::{reactor::Inbox, threads};
 
 const FILE: &str = "tokens.json";
@@ -77,13 +77,13 @@ impl Keyring {
     }
 
     pub fn find(&self, token: &[u8]) -> Option<Arc<Grant>> {
-        let hash = table::hash(token);
+        let hash = secret::hash(token);
         self.held.read().unwrap().grants.get(&hash).cloned()
     }
 
     /// Whether the token is known to be older than the copy. Any other that is not found may be newer.
     pub fn has_seen_revoked(&self, token: &[u8]) -> bool {
-        let hash = table::hash(token);
+        let hash = secret::hash(token);
         self.held.read().unwrap().just_revoked.contains(&hash)
     }
 

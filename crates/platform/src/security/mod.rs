@@ -9,6 +9,7 @@ mod gossip;
 mod grant;
 mod identity;
 mod keyring;
+mod secret;
 mod table;
 
 use std::{
@@ -23,7 +24,8 @@ pub use identity::{Expiry, Identity};
 pub use keyring::Keyring;
 pub use lockstep_membership::copy::Versioned;
 use lockstep_storage::files;
-pub use table::{Listed, Table, new_token};
+pub use secret::{claimed_version, new_token};
+pub use table::{Listed, Table};
 
 #[derive(Debug, thiserror::Error)]
 pub enum CertsError {

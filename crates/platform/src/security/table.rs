@@ -1,6 +1,6 @@
 //! The table of tokens: one value with a version, so that of two copies the newer is always known.
 //!
-//! It holds only hashes. A token is 256 random bits, so a fast hash is as good as a slow one.
+//! It holds only hashes. A token has 256 random bits, so a fast hash is as good as a slow one.
 //! It has one encoding, with a checksum, in the catalog, in gossip and in each node's file.
 //!
 //! The root token is not in it. Each node has its hash in a file, so that a new cluster can be used
@@ -8,12 +8,10 @@
 
 use std::collections::BTreeMap;
 
-use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use bytes::Bytes;
 use lockstep_membership::copy::Versioned;
 use lockstep_model::{Tenant, Weight, limits, txn::validate_name};
 use lockstep_storage::sealed;
-use ring::{digest, rand};
 use serde::{Deserialize, Serialize, de};
 
 use super::Rights;
@@ -46,19 +44,6 @@ pub struct Listed<'a> {
     pub rights: Rights,
     pub tenant: Tenant,
     pub weight: Weight,
-}
-
-/// A token and its hash. The prefix lets a scanner find one that has leaked.
-pub fn new_token() -> (String, String) {
-    let random = rand::generate::<[u8; 32]>(&rand::SystemRandom::new());
-    let random = random.expect("the system has randomness").expose();
-    let token = format!("lockstep_{}", BASE64.encode(random));
-    let hash = hash(token.as_bytes());
-    (token, hash)
-}
-
-pub(super) fn hash(token: &[u8]) -> String {
-    BASE64.encode(digest::digest(&digest::SHA256, token))
 }
 
 impl Versioned for Table {
