@@ -276,6 +276,10 @@ def security():
         c.kill("rep-0-1")
         refusal = c.run("node", "--name", "rep-0-1", "--dir", elsewhere)
         expect("S12", "an open node beyond loopback", (refusal.returncode, "--insecure" in refusal.stderr), (1, True))
+    with Shop({"link_delay_us": 20000}, partitions=1, lanes=2, secure=True) as c:
+        made = (c.send("POST", "/v1/tokens", {"name": f"new{n}", "role": "admin"})["secret"] for n in range(20))
+        heard = Counter(word(c.send("PUT", "/v1/keys/x", b"1", node=c.sequencers[-1], token=token)) for token in made)
+        expect("A19", f"first uses of new tokens at another sequencer: {dict(heard)}", heard["refused:unauthenticated"], 0)
 
 
 def operations():
@@ -722,6 +726,45 @@ def shares():
             [link.close() for link in held if link], time.sleep(2)
 
 
+class SmallDisks(Shop):
+    def start(self, *names):
+        for name in self.replicas * (names == tuple(self.names)):
+            os.mkdir(f"{self.dir}/{name}")
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=96m", "disk", f"{self.dir}/{name}"], check=True)
+        super().start(*names)
+
+    def close(self):
+        self.kill(*list(self.processes))
+        subprocess.run(["umount", *(f"{self.dir}/{name}" for name in self.replicas)])
+        super().close()
+
+
+def full():
+    """Writes across two partitions fill the replicas' disks, while replicas are killed."""
+    with SmallDisks({"checkpoint_interval_s": 1, "memory_mb": 512}, partitions=2, lanes=1) as c:
+        tags, sent, end = [tag_on(p, 2) for p in range(2)], [], time.time() + 90
+        refusals = lambda: sum(word(answer) == "refused:disk_full" for _, answer in sent)
+        def caller():
+            while refusals() < 300 and time.time() < end:
+                name, hoard = secrets.token_hex(8), {"base64": base64.b64encode(os.urandom(100000)).decode()}
+                marks = [{"key": "{%s}mark/%s" % (tag, name), "add": 1} for tag in tags]
+                body = {"id": name, "id_is_random": True, "saved_only": random.random() < 0.3, "mutations": [*marks, {"key": "{%s}hoard/%s" % (tags[0], name), "put": hoard}]}
+                sent.append((body, c.send("POST", "/v1/update", body, node=random.choice(c.sequencers)))), time.sleep(0.05)
+        callers = [threading.Thread(target=caller) for _ in range(6)]
+        [t.start() for t in callers]
+        while any(t.is_alive() for t in callers):
+            time.sleep(2), c.kill(victim := random.choice(c.replicas)), c.start(victim), c.ready(victim)
+        assert refusals(), "the disks did not fill"
+        marks = {row["key"]: row["value"] for row in c.read(prefixes=["{%s}mark/" % tag for tag in tags])["rows"]}
+        seen = Counter((answer["status"], *(marks.get(m["key"], "0") for m in body["mutations"][:2])) for body, answer in sent)
+        allowed = {("committed", "1", "1"), ("saved", "1", "1"), ("refused", "0", "0"), ("unknown", "0", "0"), ("unknown", "1", "1")}
+        expect("O11 G6", f"answers and effects as the disks fill: {dict(seen)}", set(seen) - allowed, set())
+        committed = [(body, answer) for body, answer in sent if answer["status"] == "committed"][-30:]
+        repeats = [(c.until("POST", "/v1/update", {**body, "saved_only": False}, seconds=5), answer) for body, answer in committed]
+        expect("A25", "repeats on full disks get their outcomes", [pair for pair in repeats if pair[0] != pair[1]][:1], [])
+        expect("O14", "verify", (c.ready(*c.names), c.run("verify").returncode), (True, 0))
+
+
 def idle():
     with Shop(partitions=1, lanes=1) as c:
         for saved_only in (False, True):
@@ -796,7 +839,9 @@ def copies():
 
 
 groups = {group.__name__: group for group in (limits, keys, drain, revocation, discovery, catalog, lifetime, security, operations, clients, fairness, recovery,
-                                              outage, phantoms, absence, fees, rot, shares, idle, following, copies)}
+                                              outage, phantoms, absence, fees, rot, shares, idle, following, copies, full)}
+if "full" in (sys.argv[3:] or groups) and "OWN_MOUNTS" not in os.environ:
+    os.execvpe("unshare", ["unshare", "-rm", sys.executable, "-B", *sys.argv], {**os.environ, "OWN_MOUNTS": "1"})
 try:
     for name in sys.argv[3:] or groups:
         groups[name]()

@@ -105,6 +105,23 @@ func (l *Load) moved() bool {
 	return true
 }
 
+// copied runs a sequencer on a faithful copy of its folder, for which an operator vouches while all its peers are up.
+// The original then comes back after a reboot, unvouched.
+func (l *Load) copied() bool {
+	member := l.anyLane()
+	n := member(0)[0]
+	heal := l.harm("reboot", "to-copy", member(0))
+	mount := l.unmount(n)
+	must(0, os.CopyFS(l.folder(n), os.DirFS(l.folder(n)+".volume")))
+	n.vouched = true
+	if heal(); !l.recover() {
+		return false
+	}
+	record.count("fault: a vouched copy, and its original", 1)
+	l.withoutWitness(member, "reboot", mount)
+	return true
+}
+
 // blanked cuts a sequencer's power, and zeroes the block in which its log ends.
 func (l *Load) blanked() {
 	const block, header = 4096, 28

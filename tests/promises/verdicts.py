@@ -26,7 +26,7 @@ subprocess.check_call(["cc", "-shared", "-fPIC", "-O2", "-o", f"{built.name}/shi
 DURABILITY = "B2 G1 G8 G13 O1 O4 O8 O10"
 JUDGEMENTS = [f"A18 B3 B7 G2 A1 A2 A3 A4 A5 A6 A7 A10 A11 A16 A21 A22 A23 A35 A36 A37 S9 F2 {DURABILITY}", f"G1 A17 {DURABILITY}", "G2 B3", "G3 B4 A34", "G5 B1 B6",
               "G6 A25", "G7 A25 A1 B5 G4", "O14 B5 G4 A36", "O7 B8 B11 G10 G11 O4 O8 O10 S10", "B7 A16", "A14", "A32", "B8", "G9", "A7", "A9", "A13", "A17", "A19", "A20",
-              "A21", "A27", "A29", "O2", "O15", "F7", "F5"]
+              "A21", "A25", "A27", "A29", "O2", "O15", "F7", "F5"]
 JUDGED_BY = {rows.split()[0]: rows.split() for rows in JUDGEMENTS}
 # The rows that are in doubt when probes of healthy partitions fail, by the kind of round.
 STALLED = {"calm": "F1", "single": "O3 B10", "outage": "O6 B10"}
@@ -40,11 +40,14 @@ RANDOM = {
     "folders": ["-worlds", "mix,tally", "-faults", "unmounted,moved,tidied,blanked", "-seconds", "90", "-lanes", "1"],
     "lanes": ["-worlds", "fee,tally", "-faults", "unmounted,unmounted,moved,tidied,blanked", "-seconds", "90", "-lanes", "3"],
     "vouched": ["-worlds", "mix,tally", "-faults", "moved,blanked,blanked,unmounted", "-seconds", "70", "-lanes", "1", "-settings", SMALL + ",disks_never_restored = true"],
+    "archives": ["-worlds", "large,huge,fee,tally", "-faults", "outrun", "-lanes", "1", "-partitions", "2", "-settings", SHORT_WINDOW],
+    "deputies": ["-worlds", "mix,fee,tally", "-faults", "apart,deputies", "-lanes", "4", "-partitions", "4", "-settings", SMALL],
+    "tokens": ["-worlds", "chase,cut,market,tally", "-faults", "copied,copied,storm,outage", "-lanes", "1", "-secure"],
     "doctor": ["-worlds", "mix,fee,tally", "-faults", "storm,majority", "-seconds", "30", "-doctor"],
 }
 # The groups of directed.py with their cores, the longest first.
 DIRECTED = {"recovery": 4, "fairness": 4, "absence": 2, "outage": 1, "lifetime": 2, "operations": 2, "rot": 1, "clients": 2, "following": 1, "security": 1, "shares": 2,
-            "revocation": 2, "fees": 2, "limits": 2, "phantoms": 1, "drain": 2, "keys": 1, "catalog": 1, "discovery": 2, "copies": 1, "idle": 1}
+            "revocation": 2, "fees": 2, "limits": 2, "phantoms": 1, "drain": 2, "keys": 1, "catalog": 1, "discovery": 2, "copies": 1, "idle": 1, "full": 1}
 
 
 def parts():
