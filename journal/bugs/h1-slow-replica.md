@@ -25,7 +25,8 @@ While a replica is behind, and for 15 s after one dies, its siblings write their
 **Archives held up checkpoints.** At first an archive was committed to the store, where it was compacted with the rows and used up the unmerged files that a checkpoint needs. With 512 MiB and 12 MB/s of writes,
 one dead replica got up to 27% of them refused for a while, which `826ebbd` did not. A full disk would also have stopped both siblings at once. Making the archive wait for spare room in the store cured the
 refusals, but then it overflowed whenever it was needed. So it now goes to files of its own, which have no names and are never synced. If one cannot be written or read back, only the archive is lost.
-The tests are `archive_clogs_store.py`, `a_replica_that_outlasts_even_the_archives_costs_callers_nothing`, and unit tests in `archive.rs` and the store.
+The tests are `archive_waits_for_compaction.py`, `a_replica_that_outlasts_even_the_archives_costs_callers_nothing`, and unit tests in `archive.rs` and the store.
+That script slows compaction, and 63% of its requests were refused before the change and none after. `archive_clogs_store.py` has the load that first showed it, but needs a busy disk to do so.
 
 **A test's time.** The story with a disk of 2 s a step allows 120 s, where its expected failure allowed 60. The replica serves after about 80 s. With a disk of 0.5 s the limit is still 60 s, and it takes 12.
 
