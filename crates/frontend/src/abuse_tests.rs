@@ -339,6 +339,9 @@ fn a_flood_of_connections_from_elsewhere_pushes_out_only_its_own() {
     };
     let mut flood: Vec<_> = (0..300).map(connect).collect();
     assert_eq!(flood[0].read(&mut [0]).unwrap(), 0, "the oldest gives way");
+    // A connection that was told to give way still has its last turn, in which a call would save it.
+    slow.frame(PING, 0, 0, &[0; 8]);
+    slow.next_of(PING).expect("it has not given way");
     assert_eq!(slow.burst("/healthz", 1), 1);
 }
 
