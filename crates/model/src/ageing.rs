@@ -312,5 +312,6 @@ mod tests {
             ages.compact(time, &[open]);
         }
         assert_eq!(seen(&ages), in_its_turn);
+        assert!(ages.common.0.len() < 630, "{} spans", ages.common.0.len());
     }
 }

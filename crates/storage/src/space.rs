@@ -91,6 +91,8 @@ mod tests {
     #[test]
     fn a_tiny_store_leaves_twice_its_size_free() {
         assert_eq!([room(64, 64, 0, 0), room(64, 64, 16, 16)], [16, 0]);
+        // A slightly larger one leaves only the most that two compactions take.
+        assert_eq!([room(128, 128, 0, 0), room(128, 128, 48, 48)], [48, 0]);
     }
 
     #[test]
