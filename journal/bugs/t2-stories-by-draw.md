@@ -11,12 +11,26 @@ The stories now send their own writes through followers, more often than that lo
 - The story demanded that one of six reads had run after 1.8 s. Each gate serves the sequencers in the order in which it heard them, so the first read to have all its grants may have to wait out most of the rests.
   Nothing promises otherwise. The story keeps that demand for six reads through one sequencer. Through six, it now demands that *all* run within their timeouts, with checkout judged throughout.
 
-## Still open
+## Stuttering sequencers
 
-Two stories in `crates/sim/tests/path.rs` pull one rule in opposite directions. A leader hands over for a narrow gain once it has lasted for a window of samples, which is 1.6 s (`path/speed.rs`).
+**How it showed.** With a stuttering leader in each lane, one handed over later than 3 s on about 1 seed of 20 (`a_slow_member_of_each_lane…`). With all sequencers stuttering alike, a leader handed over
+needlessly on 1 of 48 (`leadership_stays_put…`). Both stories were right.
 
-- `leadership_stays_put…` fails on about 1 seed of 48. When all machines stutter, one can look quicker by luck. That lasts longest just after the stutter has begun, up to 3.1 s, when its worst latency of late has no history yet.
-- `a_slow_member_of_each_lane…` fails on about 1 seed of 20. A stuttering leader can take most of a window to look slow, and then only narrowly so. It hands over just after the story's 3 s.
+**Cause.** A sequencer's round trip was the upper quartile of 32 pings (`path/speed.rs`). A stall hits only some pings, so the samples fall into quick ones and slow ones, and the quartile lay near the gap between them.
+One machine's figure swung between 6 and 14 ms while nothing changed. So a slow leader could look only narrowly slow, and an equal rival clearly quicker. No choice of patience serves both.
 
-Waiting for two windows failed the second on 2 seeds of 8. Starting the wait again whenever the rival has become slower too still failed the first on 1 seed of 32. Both were dropped.
-What is left to try is a steadier measure than an upper quartile of 32 pings, such as the time that a process has lost to stalls.
+**Fix.** Siblings ping four times as often, so the same 1.6 s hold 128 samples. The figure is the mean of the samples around the quartile, which does not jump. A stuttering leader now looks clearly slow,
+so a narrow lead can be made to last two windows: a lucky set of samples lingers for one. A small model of the pings and stalls alone, which reproduced both rates of failure, chose among the remedies:
+
+| Samples | Figure | Windows | Late, per leader | Needless, per leader |
+|---|---|---|---|---|
+| 32 | quartile | 1 | 1 in 80 | 1 in 220 |
+| 128 | quartile | 1 | none in 6,000 | 1 in 110 |
+| 128 | mean around it | 1 | none in 6,000 | 1 in 750 |
+| 128 | quartile | 2 | none in 20,000 | 1 in 1,300 |
+| 128 | mean around it | 2 | none in 20,000 | 1 in 20,000 |
+
+**Test.** The two stories, unchanged. Their stutter is now played on twenty seeds (`…however_it_stutters`), and `STUTTER_SEEDS` chooses others.
+
+**Cost.** Each sequencer sends 240 more small messages a second, also when idle. A leader that is under three times slower than a sibling hands over after 3.2 s, and not 1.6.
+A single pause counts as slowness from 200 ms, and not from 400.

@@ -20,12 +20,16 @@ const FOR_GOOD: Micros = 3600 * SECOND;
 /// Answers are looked for this often.
 const STEP_US: Micros = 250;
 const STRAGGLER_GAP_US: Micros = 25 * MS;
-const SLOWNESSES: [Slowness; 3] =
-    [Slowness::Disk(10 * MS), Slowness::Links(4 * MS), Slowness::Stutter(10 * MS)];
+const STUTTER: Slowness = Slowness::Stutter(10 * MS);
+const SLOWNESSES: [Slowness; 3] = [Slowness::Disk(10 * MS), Slowness::Links(4 * MS), STUTTER];
+
+fn scenario() -> Scenario {
+    scenario_of(1)
+}
 
 /// The background load only deploys the module, and writes now and then.
-fn scenario() -> Scenario {
-    let mut scenario = Scenario::calm(1, TOPOLOGY);
+fn scenario_of(seed: u64) -> Scenario {
+    let mut scenario = Scenario::calm(seed, TOPOLOGY);
     scenario.kinds = EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
     (scenario.link_us, scenario.request_gap_us) = (400, 50 * MS);
     scenario.settings.checkpoint_interval = Duration::from_secs(2);
@@ -192,12 +196,27 @@ impl std::fmt::Display for Period {
     }
 }
 
+/// Each slowness, with a seed.
+fn each_slowness() -> impl Iterator<Item = (Slowness, u64)> {
+    SLOWNESSES.into_iter().map(|it| (it, 1))
+}
+
+/// A stutter hits samples by chance, so it is played on more seeds: `STUTTER_SEEDS=2..300` chooses them.
+fn stutters() -> impl Iterator<Item = (Slowness, u64)> {
+    let seeds = std::env::var("STUTTER_SEEDS").unwrap_or("2..21".into());
+    let (first, end) = seeds.split_once("..").expect("a range");
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    seeds.inspect(|seed| println!("seed {seed}")).map(|seed| (STUTTER, seed))
+}
+
 /// Slows the chosen machines in each way in turn. They lead `groups` groups at most.
-fn slow_machines_are_routed_around(groups: u64, choose: impl Fn(&Market) -> Vec<NodeId>) {
-    for (slowness, has_stragglers) in
-        SLOWNESSES.into_iter().flat_map(|it| [(it, false), (it, true)])
-    {
-        let mut market = Market::open(scenario());
+fn slow_machines_are_routed_around(
+    ways: impl Iterator<Item = (Slowness, u64)>,
+    groups: u64,
+    choose: impl Fn(&Market) -> Vec<NodeId>,
+) {
+    for ((slowness, seed), has_stragglers) in ways.flat_map(|it| [(it, false), (it, true)]) {
+        let mut market = Market::open(scenario_of(seed));
         let (healthy, slow) = (market.trade(SECOND), choose(&market));
         println!("{slow:?} get {slowness:?}");
         slow.iter().for_each(|&node| market.world.slow_down(node, slowness, FOR_GOOD));
@@ -239,7 +258,7 @@ fn slow_machines_are_routed_around(groups: u64, choose: impl Fn(&Market) -> Vec<
 
 #[test]
 fn a_slow_lane_leader_hands_over_and_no_caller_feels_it() {
-    slow_machines_are_routed_around(1, |market| {
+    slow_machines_are_routed_around(each_slowness(), 1, |market| {
         let mut leaders = (0..TOPOLOGY.lanes).map(|lane| market.leader(lane));
         vec![leaders.find(|&node| Some(node) != market.world.epoch_leader()).unwrap()]
     });
@@ -247,16 +266,25 @@ fn a_slow_lane_leader_hands_over_and_no_caller_feels_it() {
 
 #[test]
 fn a_slow_epoch_leader_hands_over_and_no_caller_feels_it() {
-    slow_machines_are_routed_around(2, |market| vec![market.world.epoch_leader().unwrap()]);
+    slow_machines_are_routed_around(each_slowness(), 2, |market| {
+        vec![market.world.epoch_leader().unwrap()]
+    });
 }
 
 /// If each zone were a pipeline, all three would be slow.
+fn one_of_each_lane_and_zone(market: &Market) -> Vec<NodeId> {
+    let first = market.leader(0).zone();
+    TOPOLOGY.all_lanes().map(|it| NodeId::Sequencer(it, first.plus(it.0 as _))).collect()
+}
+
 #[test]
 fn a_slow_member_of_each_lane_in_each_zone_leaves_one_quick_pipeline() {
-    slow_machines_are_routed_around(4, |market| {
-        let first = market.leader(0).zone();
-        TOPOLOGY.all_lanes().map(|it| NodeId::Sequencer(it, first.plus(it.0 as _))).collect()
-    });
+    slow_machines_are_routed_around(each_slowness(), 4, one_of_each_lane_and_zone);
+}
+
+#[test]
+fn a_slow_member_of_each_lane_is_routed_around_however_it_stutters() {
+    slow_machines_are_routed_around(stutters(), 4, one_of_each_lane_and_zone);
 }
 
 /// The links are longer than the time between two batches, so some are always on their way.
@@ -276,16 +304,25 @@ fn a_followers_batches_that_cross_a_handover_are_sent_again_without_a_timeout() 
     assert!(handover.percentile_us(100) < 40 * MS, "{handover}");
 }
 
-#[test]
-fn leadership_stays_put_while_all_members_are_equally_slow() {
-    for slowness in SLOWNESSES {
-        let mut market = Market::open(scenario());
+fn leadership_stays_put(ways: impl Iterator<Item = (Slowness, u64)>) {
+    for (slowness, seed) in ways {
+        let mut market = Market::open(scenario_of(seed));
         TOPOLOGY.sequencers().for_each(|node| market.world.slow_down(node, slowness, FOR_GOOD));
         // For a moment, one member's figures show the change and another's do not.
         assert!(market.trade(3 * SECOND).count(Event::HandedOver) <= 4);
         let later = market.trade(10 * SECOND);
         assert_eq!((later.uncommitted, later.count(Event::Elected)), (0, 0), "{slowness:?}");
     }
+}
+
+#[test]
+fn leadership_stays_put_while_all_members_are_equally_slow() {
+    leadership_stays_put(each_slowness());
+}
+
+#[test]
+fn leadership_stays_put_however_it_stutters() {
+    leadership_stays_put(stutters());
 }
 
 /// Whoever leads becomes the slowest, so no handover helps. Each member finds that out once.

@@ -55,7 +55,7 @@ impl PathTuning {
             silent_after,
             lease: base.report_interval * 7 / 2,
             resend: Retention { max_age: silent_after * 4, max_bytes: base.limit(2 << 20, 1024) },
-            ping_interval: base.report_interval / 2,
+            ping_interval: base.report_interval / 8,
             slow_margin: Duration::from_millis(1),
             slow_for: base.report_interval * 30,
             cost_of_leading_lasts: base.report_interval * 600,

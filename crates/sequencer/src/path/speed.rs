@@ -4,7 +4,7 @@
 //! its network is congested, or it shares its processor with a noisy neighbour. One such leader sets
 //! the whole cluster's tail latency. So each sequencer has a *latency*, which is what it would add to
 //! a commit: the round trip to it, and one sync of its log. Both are upper quartiles of recent
-//! samples, so a single pause does not count.
+//! samples, so a single short pause does not count.
 //!
 //! A machine cannot time its own stalls, so its siblings ping it and tell it what they found. The
 //! better of their two figures counts, because a sibling with a slow network finds everyone slow.
@@ -25,17 +25,19 @@ use lockstep_model::{NodeId, Time, Zone, message::Order, store::LogId, tuning::P
 
 use crate::context::Context;
 
-const SAMPLES: usize = 32;
+/// How many samples count. A stall hits only some pings, and those by chance, so it takes more of them.
+const SYNCS: usize = 32;
+const PINGS: usize = 128;
 /// One handover can raise the cost of leading by at most this factor.
 const MAX_COST_STEP: f32 = 16.0;
 
 pub struct Speed {
     /// By zone: the round trips to that sibling, and what it last found of this sequencer, and when.
-    round_trips: [Samples; 3],
+    round_trips: [Samples<PINGS>; 3],
     found: [Option<(Duration, Time)>; 3],
-    syncs: Samples,
+    syncs: Samples<SYNCS>,
     /// This sequencer's latency at each of the last pings.
-    latencies: Samples,
+    latencies: Samples<PINGS>,
     next_ping: Time,
     slow_until: Time,
     /// By log: since when another member of its group has been much quicker, without a break.
@@ -51,25 +53,31 @@ pub struct Speed {
 }
 
 #[derive(Default)]
-struct Samples(VecDeque<Duration>);
+struct Samples<const COUNT: usize>(VecDeque<Duration>);
 
-impl Samples {
+impl<const COUNT: usize> Samples<COUNT> {
     fn add(&mut self, sample: Duration) {
-        self.0.truncate(SAMPLES - 1);
+        self.0.truncate(COUNT - 1);
         self.0.push_front(sample);
     }
 
-    /// `None` while there are too few samples to tell.
+    /// The mean of the quarter of the samples that lies around the upper quartile, or `None` while
+    /// there are too few to tell. Stalls sort samples into quick and slow ones, and the quartile
+    /// itself would jump between those.
     fn upper_quartile(&self) -> Option<Duration> {
+        if self.0.len() < COUNT / 4 {
+            return None;
+        }
         let mut sorted = Vec::from(self.0.clone());
         sorted.sort_unstable();
-        (sorted.len() >= SAMPLES / 4).then(|| sorted[sorted.len() * 3 / 4 - 1])
+        let around = &sorted[sorted.len() * 5 / 8 - 1..sorted.len() * 7 / 8];
+        Some(around.iter().sum::<Duration>() / around.len() as u32)
     }
 }
 
 /// How long it takes until all the samples of a round trip are new.
 fn sample_window(tuning: &PathTuning) -> Duration {
-    tuning.ping_interval * SAMPLES as u32
+    tuning.ping_interval * PINGS as u32
 }
 
 fn is_much_slower(latency: Duration, than: Duration, tuning: &PathTuning) -> bool {
@@ -177,10 +185,11 @@ impl Speed {
         tuning: &PathTuning,
     ) -> Option<NodeId> {
         let rival = rival.filter(|&(latency, _)| self.is_outrun_by(latency, now, tuning));
-        // A narrow lead can be the luck of one set of samples, so it must outlast them.
+        // A narrow lead can be the luck of one set of samples, which lingers until all are new. So
+        // it must outlast a second set.
         let is_clear =
             rival.is_some_and(|(latency, _)| self.is_outrun_by(2 * latency, now, tuning));
-        let patience = if is_clear { tuning.hand_over_after } else { sample_window(tuning) };
+        let patience = if is_clear { tuning.hand_over_after } else { 2 * sample_window(tuning) };
         let since = &mut self.outrun_since[log as usize];
         *since = rival.map(|_| since.unwrap_or(now));
         (now - (*since)? >= patience).then_some(rival?.1)
@@ -242,7 +251,7 @@ mod tests {
     /// One sibling finds a round trip of 1 ms, and the other, whose own network is slow, 50 ms.
     fn speed(sync: Duration, now: Time) -> Speed {
         let mut speed = Speed::new(now);
-        (0..SAMPLES).for_each(|_| speed.synced(sync));
+        (0..SYNCS).for_each(|_| speed.synced(sync));
         speed.hear_ping(Zone(1), Some(MS), now);
         speed.hear_ping(Zone(2), Some(50 * MS), now);
         speed
@@ -261,7 +270,7 @@ mod tests {
         let (mut speed, tuning) = (speed(MS, at(0)), tuning().path);
         speed.synced(500 * MS);
         assert_eq!(speed.latency(at(0), &tuning), Some(2 * MS));
-        (0..SAMPLES / 2).for_each(|_| speed.synced(20 * MS));
+        (0..SYNCS / 2).for_each(|_| speed.synced(20 * MS));
         assert_eq!(speed.latency(at(0), &tuning), Some(21 * MS));
     }
 
@@ -278,11 +287,11 @@ mod tests {
     /// Gives way with one sync time, and then has another. Returns the time at the end.
     fn give_way(speed: &mut Speed, [before, after]: [Duration; 2], now: Time) -> Time {
         let tuning = tuning().path;
-        let later = now + tuning.ping_interval * SAMPLES as u32;
-        (0..SAMPLES).for_each(|_| speed.synced(before));
+        let later = now + tuning.ping_interval * PINGS as u32;
+        (0..SYNCS).for_each(|_| speed.synced(before));
         speed.hear_ping(Zone(1), Some(MS), now);
         speed.gave_way(LogId::Lane, now, &tuning);
-        (0..SAMPLES).for_each(|_| speed.synced(after));
+        (0..SYNCS).for_each(|_| speed.synced(after));
         speed.hear_ping(Zone(1), Some(MS), later);
         speed.measure_cost_of_leading(MS + after, later, &tuning);
         later
@@ -293,7 +302,7 @@ mod tests {
         for (sync_after, when_quick) in [(3 * MS, 4 * MS), (7 * MS, 2 * MS), (20 * MS, 2 * MS)] {
             let mut speed = speed(MS, at(0));
             let now = give_way(&mut speed, [7 * MS, sync_after], at(0));
-            (0..SAMPLES).for_each(|_| speed.synced(MS));
+            (0..SYNCS).for_each(|_| speed.synced(MS));
             assert_eq!(speed.advertised_latency(now, &tuning().path), Some(when_quick));
         }
     }
