@@ -33,4 +33,4 @@ That script slows compaction, and 63% of its requests were refused before the ch
 **The limit.** A replica catches up if it executes faster than the load, and if one short round of a transfer and the restore after it end before its own partition's inputs fill an archive: 2 GiB by default.
 One that is slower goes on fetching, and callers notice nothing. No bounded store could do better.
 
-Archived slices are not checked against the replica's own place in the log, any more than those of a copy-forward. If a majority of sequencers has lost history that the replica has run, it is the audit of hashes that finds out.
+A replica whose siblings cannot read their archives back fetches state again (`a_replica_whose_siblings_have_spoilt_its_archives…`). One of another history [is stopped](r8-lost-history.md) before it asks for them.

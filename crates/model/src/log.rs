@@ -118,6 +118,9 @@ pub struct Cut {
     pub leader: Zone,
 }
 
+/// A power cut adds one too. A replica goes unchecked if it stays away for this many further ones.
+const MAX_BRANCHES: usize = 8;
+
 /// An entry of the epoch log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochRecord {
@@ -138,6 +141,18 @@ pub struct EpochRecord {
     /// Ascending: the partitions of which no replica is heard. Deposits into their keys are
     /// [pooled](crate::slice::Pooling). No outcome depends on whether that is right.
     pub absent: Vec<PartitionId>,
+    /// The sum of the members' enrolments, as the leader knew them.
+    pub enrolments: u64,
+    /// Ascending: the last few epochs at which an operator may have [given up a history](Self::resume).
+    pub branches: Vec<Branch>,
+}
+
+/// The first epoch of what may be another history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branch {
+    pub epoch: Epoch,
+    /// Random. Each history that goes on from one backup branches at the same epoch.
+    pub lot: u64,
 }
 
 /// An epoch, and through its hash the whole order up to it.
@@ -145,6 +160,9 @@ pub struct EpochRecord {
 pub struct Stamp {
     pub epoch: Epoch,
     pub hash: Digest,
+    /// The last of the [branches](EpochRecord::branches) up to the epoch. Unlike the hash, it can
+    /// still be checked when the epoch has been trimmed.
+    pub branch: Branch,
 }
 
 /// For each of a batch's rounds, and then for its local transactions: how many there are, and the
@@ -246,6 +264,8 @@ impl EpochRecord {
             enrolled_in: vec![Default::default(); topology.lanes.into()],
             truncation_point: Epoch(0),
             absent: Vec::new(),
+            enrolments: 0,
+            branches: Vec::new(),
         }
     }
 
@@ -257,7 +277,24 @@ impl EpochRecord {
     pub fn stamp(&self) -> Stamp {
         match self.epoch {
             Epoch(0) => Stamp::default(),
-            epoch => Stamp { epoch, hash: Digest::of(&[&codec::encode(self)]) },
+            epoch => {
+                let hash = Digest::of(&[&codec::encode(self)]);
+                Stamp { epoch, hash, branch: self.branch_at(epoch) }
+            }
+        }
+    }
+
+    /// The last of the branches up to an epoch, or the default.
+    pub fn branch_at(&self, epoch: Epoch) -> Branch {
+        self.branches.iter().copied().rfind(|branch| branch.epoch <= epoch).unwrap_or_default()
+    }
+
+    /// Makes this a new leader's first record. Committed epochs can be missing before it only if a
+    /// member that elected the leader has lost them, and such a member has enrolled since.
+    pub fn resume(&mut self, before: &EpochRecord, lot: u64) {
+        if self.enrolments != before.enrolments && before.epoch > Epoch(0) {
+            self.branches.push(Branch { epoch: self.epoch, lot });
+            self.branches.drain(..self.branches.len().saturating_sub(MAX_BRANCHES));
         }
     }
 

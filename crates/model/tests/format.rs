@@ -17,7 +17,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (12, "1ce3bed512f813e5"),
+        (12, "ceeac7566554aa9c"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,

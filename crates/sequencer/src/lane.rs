@@ -38,7 +38,7 @@ use crate::{
 };
 
 /// An epoch is held twice, in the chain and in the epoch log, with a cut for each lane.
-const EPOCH_BYTES: usize = 512;
+const EPOCH_BYTES: usize = 768;
 const CUT_BYTES: usize = 128;
 /// For an entry's place in the log, and for its like in the copy of a ward's log.
 const ENTRY_BYTES: usize = 256;

@@ -89,6 +89,11 @@ impl World {
         self.machine(node).state_disk.state().capacity = capacity;
     }
 
+    /// From now on, what a replica archives on its disk cannot be read back.
+    pub fn spoil_archives(&mut self, node: NodeId) {
+        self.machine(node).state_disk.state().loses_scratch = true;
+    }
+
     /// A partition's disks have no room for a while, until its replicas have had time to notice more.
     pub(crate) fn run_with_full_disks(&mut self, span_us: Micros) {
         let replicas = group_of(self.scenario.topology.replicas().next().expect("there is one"));

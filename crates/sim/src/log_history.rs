@@ -82,7 +82,7 @@ impl LogHistory {
                 panic!("epoch {} was released, but no member has written it", stamp.epoch);
             };
             records.push(record.clone());
-            stamp = Stamp { epoch: stamp.epoch.back(1), hash: record.previous };
+            (stamp.epoch, stamp.hash) = (stamp.epoch.back(1), record.previous);
         }
         let known = self.history[stamp.epoch.0 as usize];
         assert_eq!(

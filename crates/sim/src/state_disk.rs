@@ -37,6 +37,8 @@ pub struct State {
     replaced: VecDeque<Change>,
     /// The bytes of rows that it has room for, if that is limited.
     pub capacity: Option<u64>,
+    /// Whether scratch files read back as zeros.
+    pub loses_scratch: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -187,7 +189,11 @@ impl StateStore for StateDisk {
         {
             return Err(Fault::Disk("a simulated failed write".into()));
         }
-        let bytes = Bytes::from(parts.concat());
+        let mut bytes = parts.concat();
+        if self.state().loses_scratch {
+            bytes.fill(0);
+        }
+        let bytes = Bytes::from(bytes);
         self.count(&[], Some(&bytes));
         Ok(Arc::new(ScratchFile { bytes, moved_bytes: self.moved_bytes.clone() }))
     }

@@ -566,6 +566,18 @@ fn a_slow_replica_replays_slices_and_loans_from_the_disk_of_either_sibling() {
     }
 }
 
+/// The siblings go on offering what they cannot read.
+#[test]
+fn a_replica_whose_siblings_have_spoilt_its_archives_fetches_state_again() {
+    let mut world = with_a_slow_fetch(1 << 30);
+    SIBLINGS.into_iter().for_each(|node| world.spoil_archives(node));
+    let transfers = |world: &World| {
+        world.replica_status(VICTIM).map_or(0, |it| it.counters.get(Event::TransferStarted))
+    };
+    serve_until(&mut world, &[VIA], borrows_and_writes, |it| transfers(it) > 1);
+    world.settle();
+}
+
 #[test]
 fn a_replica_that_outlasts_even_the_archives_costs_callers_nothing() {
     // No disk has room for the second.

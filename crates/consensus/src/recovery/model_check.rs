@@ -1054,10 +1054,11 @@ impl Model for Search {
 }
 
 /// Searches every state, and fails with the steps that break an invariant, if there are any.
+/// It goes depth first, which keeps only a hash of each state. A breadth's whole states fill memory.
 fn assert_safe(members: u8, budget: Budget) {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let checker = Search { members, budget, without: None }.checker().threads(threads);
-    let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     println!("{members} members, {budget:?}: {} states", checker.unique_state_count());
     checker.assert_no_discovery(ONE_LEADER);
     checker.assert_no_discovery(NOTHING_LOST);

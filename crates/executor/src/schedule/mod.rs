@@ -706,7 +706,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (12, "bd2421798c318c82"),
+        (12, "a077b5e28ddca5ac"),
         [
             NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Discovery, Duty, Age,
             Summary, Label

@@ -11,7 +11,7 @@ use std::{
 
 use lockstep_consensus::Learner;
 use lockstep_model::{
-    Epoch, Event, LaneId, NodeId, Pull, Time,
+    Digest, Epoch, Event, LaneId, NodeId, Pull, Time,
     log::{EpochRecord, Stamp},
     message::Order,
 };
@@ -85,6 +85,19 @@ impl Chain {
 
     pub fn stamp_of(&self, epoch: Epoch) -> Option<Stamp> {
         self.entry(epoch).map(|&(_, stamp)| stamp)
+    }
+
+    /// Whether the stamp is of another history. One from a copy-forward has no hash, and says nothing.
+    pub fn contradicts(&self, stamp: Stamp) -> bool {
+        match self.stamp_of(stamp.epoch) {
+            _ if stamp.hash == Digest::default() => false,
+            Some(known) => known != stamp,
+            None => {
+                // A later branch than is known here may have been forgotten, or not been heard of yet.
+                let known = self.head().branch_at(stamp.epoch);
+                known.epoch >= stamp.branch.epoch && known != stamp.branch
+            }
+        }
     }
 
     pub fn leader(&self) -> Option<NodeId> {

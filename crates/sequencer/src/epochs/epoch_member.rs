@@ -265,7 +265,12 @@ impl EpochMember {
             enrolled_in: last.enrolled_in.clone(),
             truncation_point: releasable.clamp(last.truncation_point, last.epoch),
             absent: self.absent.clone(),
+            enrolments: self.group.log().vote.roster.enrolments.iter().sum(),
+            branches: last.branches.clone(),
         };
+        if leader_state.cut_at == Time::default() {
+            record.resume(last, context.boot);
+        }
         for ((lane, zone), nonce) in self.fences.drain(..) {
             let generation = last.generations[lane.index()] + 1;
             record.generations[lane.index()] = generation;
