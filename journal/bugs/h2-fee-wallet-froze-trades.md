@@ -31,10 +31,28 @@ A reader that is ordered in spite of the outage ends the spell, and so sees exac
 **Pools could deadlock.** The wallet's partition A was down, then also B, which held a pool for it. A came back first, and some readers of the wallet got in, on C. B's queue then filled with collections
 that needed C to reach the end of B's spell, so B never reached the end of A's, and C's queue was full of those readers. All three stopped for good, with every node up. It took full queues, so the story has a small share for tasks.
 All spells now end together, and those that go on begin anew (`two_partitions_whose_outages_overlapped_…`). That costs one more collection for each pool whenever an absent partition returns or gets work.
-So while a busy partition is wrongly called absent, little is pooled for any.
 
-**Still open.** Each further *key* takes memory, in a pool or under a stuck tag, and nothing can merge different keys. Keeping those on disk would need a store that sequencers do not have. When the room
-is full, deposits for that lane's dead partitions are refused, those into pooled keys included. And a partition whose replicas all talk but do no work is not absent, since it could be waiting for its own spell to end.
+**New keys must be refused in the end.** When the partition returns, a reader of each key must see the deposits that were acknowledged. After deposits of 0 or 1 into each of *n* keys, the nodes that are up must therefore
+tell 2^*n* histories apart, which takes *n* bits. So no bounded store takes new keys for ever. Disks would raise the bound, and not remove it.
+
+**But they took the fees with them.** When the room was full, all deposits for the partition were refused, though one into a pooled key takes no memory. Now:
+
+- Gateways learn from the log which keys have had a deposit during the outage, and from which partition (`gateway/outages.rs`). Those go on when the sequencers' room, or a host's, is used up.
+  Dispatchers remember at least as many pools, where they used to forget all at 65,536.
+- Under a stuck tag, the replica names the 256 keys with the most waiting sums, and those go on.
+
+**Two cases in which nothing was pooled.**
+
+- *Replicas that talk but do no work* were not absent, since they could be waiting for their own spell to end. A replica can wait for that only if it has admitted a slice of the spell, and its dispatcher knows whether it has.
+  Otherwise a partition that has admitted nothing for a second is now absent (`Subscriber::is_hung`).
+- *A busy partition that the epoch leader could not hear* was called absent in every epoch, and its work ended all spells in every epoch. The leader now waits until a partition has had no work for some time, which doubles whenever it proves too short.
+
+The stories are `fees_go_on_once_new_keys_…` and `fees_go_on_however_long_…`. Each fails without its fix. While a partition is down, every sequencer reads the keys of each cross-partition transaction twice more,
+and keeps up to a sixth of its share for the log in fingerprints. Health reports and status broadcasts have new fields.
+
+**Still open.** A partition whose replicas work but store no checkpoint is not absent, so its collections pile up until all deposits are refused (`known_issue_h2_…`). It serves readers meanwhile, each of which would end a spell.
+The end of any spell costs a collection for each pool, so a partition that comes and goes for hours has the same effect. Under a stuck tag, known keys beyond the 256 are refused with the new ones. The filter of stuck keys would
+name them all, but it lets in new keys by mistake, and errs more with each.
 
 **Tests.** `fees_go_on_in_bounded_memory_while_…` in `crates/sim/tests/deposits.rs`, for a paused and a dead partition. Each demands every fee through an outage in which the wallet's replicas restart and one loses its disk.
 `fees_go_on_while_…` do the same without the wallet's partition, and without its lane. All fail on the old code. `fees_go_on_however_long_…` outlast the logs four times over, while sequencers and hosts restart. Seeds with small limits merge after 4 epochs, and every hash that a replica gives is compared with the serial run's.

@@ -28,9 +28,25 @@ another eighth as windows for wide requests in flight, and pace only those that 
 
 **A large backlog.** A partition with one replica cannot move its watermark, and its slices could grow to three times what can be copied forward, which then filled the logs. It is now throttled before that.
 
+**Narrow and local requests** were not paced by their locks, and a sequencer paced by its own budget, which may be sixteen times a replica's. A flood of them stopped a healthy partition too. Nor did a death's first moment bound anything:
+a request that met a stuck key in the 0.1 s before that was reported got stuck itself, and so on, for as long as the load lasted. Keeping out wide transactions had stood in for both. Now (`gateway/lock_room.rs`):
+
+- Every request takes a place in its partitions' windows, or else passes their gates for locks. Each is a quarter of what stuck tasks have left of the *replicas'* share. So one death takes at most half, and the next half of the rest.
+- A replica says when stuck locks have grown by an eighth of that. Partitions with stuck locks are then sent nothing until no further task gets stuck, about 0.2 s. All stuck keys are known by then, and the chain is broken.
+- Wide transactions are no longer kept out, unless one alone needs half of what is left.
+
+The stories are `a_flood_of_narrow_…`, `stuck_locks_stop_spreading_…` and `a_wide_transaction_on_other_keys_…`. The cost is that pause, and a limit for all requests: with the least budget, about 20,000 trades a second
+for each partition, beyond what the windows take.
+
+**A death in a bulk load.** A backlog of over a fifth of the log's share was copied forward only after a minute, since its two copies would have used up the tenants' quotas. Copies now take the log's spare room first
+(`sequencer/src/copies.rs`), and a dead partition's backlog is copied as soon as the log needs it, whatever its size. While a large one is copied, what was written before no longer counts against any token,
+or the loader's token would be refused until the end. The stories are `a_partition_that_dies_in_…` and `a_lane_that_dies_in_…`. Such an outage can now cost 25 MB a second of writes to the lane's disks.
+
+**Ten minutes, with real processes.** `ten_minute_outage.py` ran on `082b1e37` at 512 MiB and with the default budget, under 0.7 and 11 MB a second, on a very busy machine. With two replicas dead, which returned on an old and an empty disk,
+and with a whole partition dead beside fees and a drop, no other request was refused, and all hashes were equal. The largest node took 131 MiB of 512, and 733 MiB with the default budget.
+
 **Still open.**
 
-- Wide transactions are refused beside very many stuck locks, and the filters, which have a greatest size, err more beyond 10,000 stuck keys. Moving the locks to disk was designed and given up: sums, renewals,
-  the cache and restarts all read the lock table. Narrow and local transactions are not paced by their locks, and a sequencer paces by its own budget, not by the replicas'.
-- A partition or lane that dies in a burst of writes can leave a backlog that cannot be copied forward. Bounding the slices of healthy partitions as tightly would refuse checkout beside a bulk load, which was [H7](h7-bulk-load.md).
-  A copy-forward in pieces would need no spare room, and was not built.
+- The filters have a greatest size, since they travel with every acknowledgement, and err more beyond 10,000 stuck keys (`known_issue_h3_…`). Larger ones would have to be sent as changes, which was not built.
+- A backlog is copied whole, so requests get only the rest of the log while that lasts. One partition can leave three fifths of the share. Several can leave more, and above three quarters no copy fits.
+  A copy-forward in pieces would need no spare room. It would change what lets the logs be trimmed, where a mistake loses data, and was not built.

@@ -171,6 +171,7 @@ impl Subscription {
                     admitted,
                     rewind,
                     health_issue: self.health_issue.clone(),
+                    task_share_bytes: context.settings.memory.lock_bytes(),
                 };
                 context.send(NodeId::Sequencer(self.lane, zone), pull);
             }

@@ -138,7 +138,7 @@ pub struct EpochRecord {
     pub enrolled_in: Vec<[u32; Zone::ALL.len()]>,
     /// Nobody needs the log up to this epoch any more.
     pub truncation_point: Epoch,
-    /// Ascending: the partitions of which no replica is heard. Deposits into their keys are
+    /// Ascending: the partitions of which no replica is heard to work. Deposits into their keys are
     /// [pooled](crate::slice::Pooling). No outcome depends on whether that is right.
     pub absent: Vec<PartitionId>,
     /// The sum of the members' enrolments, as the leader knew them.
@@ -196,6 +196,11 @@ impl Section {
 impl LaneEntry {
     pub fn of(entry: &Entry) -> Option<LaneEntry> {
         codec::shared::within(&entry.data, || codec::each(&entry.data).next())
+    }
+
+    /// Decodes only the number of the variant.
+    pub fn is_copy_forward(entry: &Entry) -> bool {
+        codec::take::<u32>(&mut &entry.data[..]).is_ok_and(|variant| variant == 1)
     }
 }
 

@@ -122,11 +122,22 @@ impl Memory {
         Memory { log_bytes: self.log_bytes / halves(wards.max(1)) * halves(1), ..self }
     }
 
+    /// Gateways stop at the log's share. A little more is left for an administrator's requests.
+    pub fn full_log_bytes(&self) -> usize {
+        self.log_bytes / 8 * 9
+    }
+
     /// The size that a lane's log never passes, and so neither does a deputy's copy. The room
     /// beyond `log_bytes` is for copy-forwards, without which a full log could not be trimmed while
     /// a partition is down.
     pub fn max_log_bytes(&self) -> usize {
         self.log_bytes / 2 * 3
+    }
+
+    /// The share for tasks by which requests are paced. Only the simulator has smaller ones, with which
+    /// a pace would let nothing through.
+    pub fn lock_bytes(&self) -> usize {
+        self.task_bytes.max(Memory::of(Memory::MIN_BUDGET_BYTES).task_bytes)
     }
 
     /// The smallest budget that holds a cache of this size beside the other shares of `self`.

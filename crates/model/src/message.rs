@@ -316,15 +316,19 @@ pub struct StatusBroadcast {
     /// what it has heard, since the epoch leader may be cut off from that lane.
     pub releasable: Vec<Epoch>,
     pub health_issues: Vec<(PartitionId, HealthIssue)>,
-    /// The partitions of the sender's lane of which no replica subscribes to it.
+    /// The partitions of the sender's lane of which no replica that works subscribes to it.
     pub unheard: Vec<PartitionId>,
     pub room_for_deposits: RoomForDeposits,
     /// Whether its log is so full that it may refuse any request. No [record ages](crate::ageing) then.
     pub is_shut: bool,
-    /// The size of its copy of its lane's log.
+    /// How much of its copy of its lane's log counts against the log's share.
     pub log_bytes: u64,
+    /// While it copies a large backlog forward: the last epoch that this will release.
+    pub copying_through: Option<Epoch>,
     /// The share for the log in the sender's own budget.
     pub log_share_bytes: usize,
+    /// The smallest share for tasks of the replicas that subscribe to it.
+    pub task_share_bytes: Option<usize>,
     /// For the partitions that its lane feeds.
     pub record_rooms: Vec<(PartitionId, RecordRoom)>,
     /// How many light requests the sender has had since its last broadcast.
@@ -346,9 +350,18 @@ pub struct Reclaims {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoomForDeposits {
     /// For the partitions that its lane feeds.
-    pub own: bool,
+    pub own: DepositRoom,
     /// For those of the wards that it stands in for.
-    pub ward: bool,
+    pub ward: DepositRoom,
+}
+
+/// The deposits that a partition which is down can still take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DepositRoom {
+    None,
+    /// Those that merge with earlier ones, and so take no more memory.
+    KnownKeys,
+    AnyKeys,
 }
 
 /// A processor whose time is shared: a partition's, or a sequencer's own with its way to the log.
@@ -508,8 +521,12 @@ pub struct StuckLocks {
     pub claims: Fingerprints,
     /// The tags that can take no more deposits either.
     pub deposits: Fingerprints,
-    /// Whether they take so much memory that no further wide transaction may risk joining them.
-    pub is_full: bool,
+    /// Ascending: the keys under those tags that still can, since their deposits merge.
+    pub merging: Vec<u64>,
+    /// The memory that the stuck tasks take, without their arguments.
+    pub bytes: usize,
+    /// Whether many tasks have lately joined them, so that there may be more that are not reported yet.
+    pub is_spreading: bool,
 }
 
 /// What tasks that have waited long do with a key, a tag or an id.
@@ -557,7 +574,14 @@ pub struct Slices {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Up {
     /// Subscribes to slices, or keeps the subscription alive and makes room for more.
-    Pull { received: Stamp, admitted: Epoch, rewind: bool, health_issue: Option<HealthIssue> },
+    Pull {
+        received: Stamp,
+        admitted: Epoch,
+        rewind: bool,
+        health_issue: Option<HealthIssue>,
+        /// The share for tasks in the replica's budget.
+        task_share_bytes: usize,
+    },
     /// The replica admits no slice because its task queue is full, and is working that off.
     Busy,
     /// For the replica's sent log. It is repeated for as long as it is not empty.
@@ -903,12 +927,18 @@ impl StuckLocks {
     pub fn add_all(&mut self, other: &StuckLocks) {
         self.names.add_all(&other.names);
         self.claims.add_all(&other.claims);
+        if self.deposits.size() == 0 {
+            self.merging.clone_from(&other.merging);
+        } else if other.deposits.size() > 0 {
+            self.merging.retain(|key| other.merging.binary_search(key).is_ok());
+        }
         self.deposits.add_all(&other.deposits);
-        self.is_full |= other.is_full;
+        self.bytes = self.bytes.max(other.bytes);
+        self.is_spreading |= other.is_spreading;
     }
 
     fn size(&self) -> usize {
-        self.names.size() + self.claims.size() + self.deposits.size() + usize::from(self.is_full)
+        self.names.size() + self.claims.size() + self.deposits.size()
     }
 
     /// Whether a request for the tag or id with this fingerprint is sure to wait.

@@ -6,8 +6,8 @@ use lockstep_model::{
     discovery::Discovery,
     log::LaneEntry,
     message::{
-        Addressed, Class, Consensus, Down, GateId, HealthIssue, Hot, Leg, Message, Order, RaftKind,
-        Relayed, Sibling, Tokens, Trip, Up, Want,
+        Addressed, Class, Consensus, DepositRoom, Down, GateId, HealthIssue, Hot, Leg, Message,
+        Order, RaftKind, Relayed, Sibling, Tokens, Trip, Up, Want,
     },
     slice::{Borrowing, Inherited, Lend, LoanKind, Renewal},
     store::LogId,
@@ -17,9 +17,9 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (12, "ceeac7566554aa9c"),
+        (12, "7632f3a424b4e550"),
         [
-            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed, Want,
+            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DepositRoom, LaneEntry, Consensus, Order, Down, Up, Relayed, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,
             Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
         ]

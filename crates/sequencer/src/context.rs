@@ -46,6 +46,8 @@ pub struct Context {
     pub tick: Tick,
     /// From all sequencers, this one included.
     pub reclaims: HeardReclaims,
+    /// The partitions that make no progress, as of the last status broadcast.
+    pub unavailable: Vec<PartitionId>,
     /// The log of each write that is not durable yet, and when the write began, oldest first.
     pub unsynced: VecDeque<(LogId, Time)>,
     pub wake: Time,
@@ -69,6 +71,7 @@ impl Context {
             detours: Detours::default(),
             tick: Tick::new(now),
             reclaims: HeardReclaims::default(),
+            unavailable: Vec::new(),
             me,
             lane,
             topology,

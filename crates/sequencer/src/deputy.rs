@@ -31,7 +31,7 @@ use std::collections::btree_map::Entry;
 use lockstep_model::{
     Digest, Epoch, Event, LaneId, NodeId, PartitionId, Zone,
     log::Part,
-    message::{Order, Up, WantParts},
+    message::{DepositRoom, Order, Up, WantParts},
     store::EntryId,
 };
 
@@ -224,12 +224,18 @@ impl Deputy {
         Some(dispatcher.releasable(assembler.done()))
     }
 
+    /// While this sequencer stands in: what holds the ward's slices.
+    pub fn dispatcher(&self) -> Option<&Dispatcher> {
+        self.stand_in.as_ref().map(|stand_in| &stand_in.dispatcher)
+    }
+
     /// Only a member that stands in has anything to say against it.
-    pub fn has_room_for_deposits(&self, context: &Context) -> bool {
-        self.stand_in.as_ref().is_none_or(|StandIn { assembler, dispatcher }| {
-            !assembler.is_stalled(context.now)
-                && dispatcher.has_room_for_deposits(|_| true, context)
-        })
+    pub fn room_for_deposits(&self, context: &Context) -> DepositRoom {
+        match &self.stand_in {
+            None => DepositRoom::AnyKeys,
+            Some(stand_in) if stand_in.assembler.is_stalled(context.now) => DepositRoom::None,
+            Some(stand_in) => stand_in.dispatcher.room_for_deposits(|_| true, context),
+        }
     }
 
     /// What an operator should know.

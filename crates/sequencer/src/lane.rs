@@ -33,8 +33,8 @@ use lockstep_model::{
 };
 
 use crate::{
-    commit_timer::CommitTimer, contention::Cadences, context::Context, deputy::Deputy,
-    epochs::Chain, path::Urgency,
+    commit_timer::CommitTimer, contention::Cadences, context::Context, copies::Copies,
+    deputy::Deputy, epochs::Chain, path::Urgency,
 };
 
 /// An epoch is held twice, in the chain and in the epoch log, with a cut for each lane.
@@ -45,6 +45,7 @@ const ENTRY_BYTES: usize = 256;
 
 pub struct Lane {
     pub group: Group,
+    pub copies: Copies,
     /// For a leader: the last batch taken from each life of each sequencer, in `taken_term`.
     taken: HashMap<(NodeId, u64), u64>,
     taken_term: u64,
@@ -73,6 +74,7 @@ impl Lane {
         let preferred = context.lane.index() % members.len();
         Lane {
             group: Group::new(LogId::Lane, members, preferred, stored, context),
+            copies: Copies::default(),
             taken: HashMap::default(),
             taken_term: 0,
             waiting: Vec::new(),
@@ -89,15 +91,19 @@ impl Lane {
         }
     }
 
-    /// Gateways stop at the log's share. A little more is left for an administrator's requests.
+    /// How much of the log counts against its share.
+    pub fn log_bytes(&self, context: &Context) -> usize {
+        self.group.log().bytes().saturating_sub(self.copies.exempt_bytes(&context.settings.memory))
+    }
+
     pub fn is_full(&self, context: &Context) -> bool {
-        self.group.log().bytes() > context.settings.memory.log_bytes / 8 * 9
+        self.log_bytes(context) > context.settings.memory.full_log_bytes()
     }
 
     /// Whether gateways may be refusing requests for lack of room in the log, or for its epochs.
     pub fn may_refuse(&self, chain: &Chain, context: &Context) -> bool {
         let memory = &context.settings.memory;
-        self.group.log().bytes() >= quota(memory.log_bytes, 0) / 8 * 7
+        self.log_bytes(context) >= quota(memory.log_bytes, 0) / 8 * 7
             || self.is_full_of_epochs(chain, context)
     }
 
@@ -109,9 +115,13 @@ impl Lane {
     /// Large requests stop an eighth short of it.
     pub fn reclaim(&self, chain: &Chain, context: &Context) -> Reclaim {
         let (memory, bytes) = (&context.settings.memory, self.epoch_bytes(chain, context));
-        let for_entries = Reclaim::within(quota(memory.log_bytes, 0), |kept| {
-            Some(chain.covering(context.lane, self.group.log().horizon(kept)?))
-        });
+        let for_entries =
+            Reclaim::within(quota(memory.log_bytes, 0), |kept| {
+                Some(chain.covering(
+                    context.lane,
+                    self.group.log().horizon(self.copies.widen(kept, memory))?,
+                ))
+            });
         for_entries.and(Reclaim::within(memory.epoch_bytes, |kept| {
             let epochs = || kept as u64 * chain.untrimmed() / bytes as u64;
             (bytes > kept).then(|| chain.head().epoch.back(epochs()))
@@ -257,6 +267,7 @@ impl Lane {
         }
         // A member that is behind on the epochs gets entries all the same.
         self.group.trim_as_leader_has(context);
+        self.copies.follow(self.group.log());
         if (!self.was_fenced || self.group.is_recovering())
             && self.group.needs_fence(context.now)
             && let Some(leader) = chain.leader().filter(|_| chain.is_in_touch(context.now))

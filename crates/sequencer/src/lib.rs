@@ -28,6 +28,7 @@ mod commit_timer;
 mod components;
 mod contention;
 mod context;
+mod copies;
 mod deputy;
 mod dispatch;
 mod epochs;

@@ -20,8 +20,8 @@ use lockstep_model::{
     Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Settings, Time, Topology, Zone,
     log::Batch,
     message::{
-        HealthIssue, Message, Order, Reclaims, Relayed, RoomForDeposits, Standing, StatusBroadcast,
-        Up,
+        DepositRoom, HealthIssue, Message, Order, Reclaims, Relayed, RoomForDeposits, Standing,
+        StatusBroadcast, Up,
     },
     store::{Fault, LogId, Promises},
 };
@@ -470,6 +470,9 @@ impl Sequencer {
                     self.gateway.admission.log_bytes[lane.index()] = broadcast.log_bytes as usize;
                 }
                 self.gateway.admission.record_windows.hear(&broadcast.record_rooms);
+                if let Some(epoch) = broadcast.copying_through {
+                    self.gateway.admission.tenants.forgive(epoch);
+                }
                 if broadcast.is_shut {
                     self.dispatcher.service.hear_of_shut_log(context);
                 }
@@ -477,11 +480,18 @@ impl Sequencer {
                 context.settings.memory.log_bytes =
                     self.log_shares.values().copied().min().expect("its own is known");
                 context.detours.hear(from, broadcast.cut_off, context.now);
-                let StatusBroadcast { health_issues, unheard, room_for_deposits, .. } = broadcast;
-                let view = LaneView { health_issues, unheard, room_for_deposits };
+                let StatusBroadcast {
+                    health_issues,
+                    unheard,
+                    room_for_deposits,
+                    task_share_bytes,
+                    ..
+                } = broadcast;
+                let view = LaneView { health_issues, unheard, room_for_deposits, task_share_bytes };
                 self.gateway.admission.hear(from, view, context.now);
+                context.unavailable = self.gateway.admission.health.unavailable().collect();
                 if let Some(epoch_member) = &mut self.epoch_member {
-                    epoch_member.absent = self.gateway.admission.health.absent().collect();
+                    epoch_member.absent = self.gateway.admission.absent(context.now);
                 }
             }
         }
@@ -696,14 +706,22 @@ impl Sequencer {
             leaders: self.context.topology.all_lanes().map(leader).collect(),
             log_time: self.chain.is_in_touch(self.context.now).then_some(head.time),
             head: head.epoch,
-            log_bytes: group.log().bytes(),
+            log_bytes: self.lane.log_bytes(&self.context),
             epoch_bytes: self.lane.epoch_bytes(&self.chain, &self.context),
             handed_over: group.handed_over_in().map(|term| (self.context.lane, term)),
         }
     }
 
+    /// Its own, and those of the wards that it stands in for.
+    fn dispatchers(&self) -> impl Iterator<Item = &Dispatcher> {
+        self.deputies.iter().filter_map(Deputy::dispatcher).chain([&self.dispatcher])
+    }
+
     /// Asks for what would let this sequencer, and the replicas that it feeds, drop their oldest data.
     fn reclaim(&mut self) {
+        let oldest = self.chain.oldest().epoch;
+        let peaks = self.dispatchers().map(|it| it.peak_copy_bytes(oldest, &self.context));
+        self.lane.copies.peak_bytes = peaks.sum();
         let context = &mut self.context;
         context.reclaims.forget_old(context.now, &context.tuning.sequencer.dispatch);
         let log = self.lane.reclaim(&self.chain, context);
@@ -760,11 +778,16 @@ impl Sequencer {
             cut_off: self.context.detours.cut_off(&self.context),
             releasable: self.releasable.clone(),
             health_issues: self.health_issues.clone(),
-            unheard: self.dispatcher.unheard().collect(),
+            unheard: self.dispatcher.unheard(&self.context),
             room_for_deposits: self.room_for_deposits(),
             log_share_bytes: self.log_shares[&self.context.me],
+            task_share_bytes: self.dispatcher.task_share_bytes(),
             is_shut: self.dispatcher.service.is_shut(&self.context),
-            log_bytes: self.lane.group.log().bytes() as u64,
+            log_bytes: self.lane.log_bytes(&self.context) as u64,
+            copying_through: self
+                .dispatchers()
+                .filter_map(|it| it.copying_through(&self.context))
+                .max(),
             record_rooms: self.dispatcher.service.tell_record_rooms(&self.context),
             long_senders: self.gates.long_senders(),
             light_requests: std::mem::take(&mut self.gateway.light_requests),
@@ -786,11 +809,12 @@ impl Sequencer {
         let is_down = |partition| {
             self.health_issues.iter().any(|(it, issue)| *it == partition && issue.stops_all())
         };
-        RoomForDeposits {
-            own: !self.assembler.is_stalled(context.now)
-                && self.dispatcher.has_room_for_deposits(is_down, context),
-            ward: self.deputies.iter().all(|deputy| deputy.has_room_for_deposits(context)),
-        }
+        let own = match self.assembler.is_stalled(context.now) {
+            true => DepositRoom::None,
+            false => self.dispatcher.room_for_deposits(is_down, context),
+        };
+        let wards = self.deputies.iter().map(|deputy| deputy.room_for_deposits(context));
+        RoomForDeposits { own, ward: wards.min().unwrap_or(DepositRoom::AnyKeys) }
     }
 }
 

@@ -297,18 +297,100 @@ fn deposits_into_ever_new_keys_of_a_partition_that_stays_away_are_refused_before
     }
 }
 
-/// Different keys cannot merge.
-#[test]
-#[should_panic(expected = "PartitionUnavailable")]
-fn known_issue_h2_deposits_go_on_into_any_number_of_keys_of_a_partition_that_is_down() {
-    let mut world = without_the_wallet_for_long(replicas_of(0));
-    let [order, payer] = [0, 1].map(|on| world.tag_on(PartitionId(on), "order"));
+/// Deposits from partition 1 into ever new keys with this prefix, until that is refused.
+fn use_up_the_room_for_new_keys(world: &mut World, prefix: &str) {
     for number in 0..2000 {
-        let order = Mutation::Deposit(format!("{order}{number}").into(), 1);
-        let payment = update([Mutation::Add(payer.clone().into(), -1), order]);
-        let payment = send(&mut world, Vec::new(), payment);
+        let payer = Mutation::Add(world.tag_on(PartitionId(1), "payer").into(), -1);
+        let order = Mutation::Deposit(format!("{prefix}{number}").into(), 1);
+        let payment = send(world, Vec::new(), update([payer, order]));
+        if let Answer::Refused(_) = answer_to(world, payment) {
+            return;
+        }
+    }
+    panic!("new keys have no bound");
+}
+
+/// The room runs out in the sequencers, in a deputy's, or in the host.
+#[test]
+fn fees_go_on_once_new_keys_of_the_wallets_partition_are_refused() {
+    let lane = Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(0), zone));
+    for (nodes, is_host_small) in [(replicas_of(0), false), (lane, false), (replicas_of(0), true)] {
+        let mut scenario = three_lanes();
+        match is_host_small {
+            true => scenario.settings.memory.sent_log_bytes = 64 << 10,
+            false => scenario.settings.memory.log_bytes = 256 << 10,
+        }
+        let mut world = started(scenario);
+        nodes.into_iter().for_each(|node| world.crash(node, 3600 * SECOND));
+        world.run_for(2 * SECOND);
+        let mut paid = fees_commit(&mut world, &[&[1], &[2]], SECOND);
+        let orders = world.tag_on(PartitionId(0), "orders");
+        use_up_the_room_for_new_keys(&mut world, &orders);
+        paid += fees_commit(&mut world, &[&[1], &[2]], 20 * SECOND);
+
+        world.heal();
+        world.demand_serving();
+        let read = read_fees(&mut world);
+        assert_eq!(commits(&mut world, read), paid.to_string());
+        world.settle();
+    }
+}
+
+/// The wallet's replicas go on talking, but hear nothing. The logs have room for a few seconds of fees
+/// that are not pooled.
+#[test]
+fn fees_go_on_however_long_the_wallets_replicas_talk_and_do_no_work() {
+    let mut scenario = three_lanes();
+    scenario.settings.memory.log_bytes = 256 << 10;
+    let mut world = started(scenario);
+    for replica in replicas_of(0) {
+        for zone in Zone::ALL {
+            world.cut(NodeId::Sequencer(LaneId(0), zone), replica, 3600 * SECOND);
+        }
+    }
+    world.run_for(SECOND);
+    let paid = fees_commit(&mut world, &[&[1], &[2]], 30 * SECOND);
+    world.heal();
+    world.demand_serving();
+    let read = read_fees(&mut world);
+    assert_eq!(commits(&mut world, read), paid.to_string());
+    world.settle();
+}
+
+/// A partition that works is not absent, so nothing is pooled for it.
+#[test]
+#[should_panic(expected = "Refused")]
+fn known_issue_h2_fees_go_on_however_long_the_wallets_replicas_store_no_checkpoint() {
+    let mut scenario = three_lanes();
+    scenario.settings.memory.log_bytes = 256 << 10;
+    let mut world = started(scenario);
+    replicas_of(0).into_iter().for_each(|node| world.hang_checkpoints(node, 3600 * SECOND));
+    fees_commit(&mut world, &[&[1], &[2]], 60 * SECOND);
+}
+
+/// The payers' partition is busy, and the epoch leader cannot hear its lane.
+#[test]
+fn fees_go_on_however_long_a_busy_partition_is_taken_for_dead_beside_the_wallets() {
+    let mut world = without_the_wallet_for_long(replicas_of(0));
+    let leader = world.epoch_leader().unwrap();
+    let busy = if matches!(leader, NodeId::Sequencer(LaneId(1), _)) { 2 } else { 1 };
+    let lane = Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(busy), zone));
+    lane.into_iter().for_each(|node| world.cut(node, leader, 3600 * SECOND));
+    let [fees, payer] =
+        [(0, "fees"), (busy, "payer")].map(|(on, it)| world.tag_on(PartitionId(on), it));
+    for _ in 0..3000 {
+        let fee =
+            [Mutation::Add(payer.clone().into(), -1), Mutation::Deposit(fees.clone().into(), 1)];
+        let txn = world.seal(Draft { id: None, accesses: Vec::new(), op: update(fee) });
+        let payment = world.submit(lane[0], &txn, Wait::Outcome, 10 * SECOND);
         commits(&mut world, payment);
     }
+    assert_eq!(world.epoch_leader(), Some(leader));
+    world.heal();
+    world.demand_serving();
+    let read = read_fees(&mut world);
+    assert_eq!(commits(&mut world, read), "3000");
+    world.settle();
 }
 
 /// The bytes that a sequencer of each living lane keeps for replay, and each host.
@@ -449,6 +531,22 @@ fn deposits_into_ever_new_keys_behind_a_stuck_scan_are_refused_before_they_pile_
     };
     assert_eq!(refusal, Answer::Refused(Refusal::PartitionUnavailable(PartitionId(0))));
     fees_commit(&mut world, &[&[0], &[1]], 2 * SECOND);
+    world.settle();
+}
+
+#[test]
+fn fees_go_on_once_new_keys_under_the_wallets_own_stuck_tag_are_refused() {
+    let mut scenario = calm();
+    scenario.settings.memory.task_bytes = 1 << 20;
+    let mut world = started(scenario);
+    delay_a_fee(&mut world, 3600 * SECOND);
+    let [fees, far] = [0, 2].map(|on| world.tag_on(PartitionId(on), "fees"));
+    let own = (0..2).map(|at| Access::read(world.tag_on(PartitionId(0), &format!("own{at}"))));
+    let scan = own.chain([Access::read(fees.clone()).as_prefix(), Access::read(far)]).collect();
+    send(&mut world, scan, Op::Read);
+    fees_commit(&mut world, &[&[0], &[1]], SECOND);
+    use_up_the_room_for_new_keys(&mut world, &fees);
+    fees_commit(&mut world, &[&[0], &[1]], 10 * SECOND);
     world.settle();
 }
 

@@ -2,7 +2,7 @@
 //! queue behind those locks must stay out of the log, or they would stop the healthy partitions too.
 
 use lockstep_model::{
-    Blob, LaneId, Memory, NodeId, PartitionId, Tenant, Topology, Zone,
+    Blob, LaneId, Memory, NodeId, PartitionId, Settings, Tenant, Topology, Zone,
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
@@ -260,28 +260,82 @@ fn wide_trade(world: &World, name: &str) -> Draft {
 }
 
 /// The locks of this transaction take a third of the share for tasks.
-fn with_many_stuck_locks() -> World {
+#[test]
+fn a_wide_transaction_on_other_keys_commits_beside_many_stuck_locks() {
     let mut scenario = calm();
     scenario.settings.memory.task_bytes = 1 << 20;
-    stuck_on(scenario, |world| adds(players(world, 2000).chain([key(world, 2, "far")])))
-}
-
-/// Each could meet a key that has yet to be reported, and get the next one stuck in turn.
-#[test]
-fn wide_transactions_are_kept_out_while_stuck_locks_take_much_of_the_memory() {
-    let mut world = with_many_stuck_locks();
+    let mut world =
+        stuck_on(scenario, |world| adds(players(world, 2000).chain([key(world, 2, "far")])));
     let wide = wide_trade(&world, "other");
-    all_are_kept_out(&mut world, vec![wide]);
+    commits(&mut world, wide);
     other_trades_commit(&mut world);
     world.settle();
 }
 
+/// Replicas have the least memory for tasks.
+fn with_least_memory() -> World {
+    let mut scenario = calm();
+    scenario.settings.memory.task_bytes = Memory::of(Memory::MIN_BUDGET_BYTES).task_bytes;
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
+    world
+}
+
+fn pause_partition_2(world: &mut World) {
+    for zone in Zone::ALL {
+        world.pause(NodeId::Replica(PartitionId(2), zone), 3600 * SECOND);
+    }
+}
+
+/// So many keys of partition 0, each of which takes a kilobyte while it is locked.
+fn long_keys(world: &World, name: &str, count: usize) -> Vec<Blob> {
+    let tag = world.tag_on(PartitionId(0), name);
+    (0..count).map(|at| format!("{tag}{at:0400}").into()).collect()
+}
+
 #[test]
-#[should_panic(expected = "PartitionUnavailable")]
-fn known_issue_h3_a_wide_transaction_on_other_keys_commits_however_many_locks_are_stuck() {
-    let mut world = with_many_stuck_locks();
+fn a_flood_of_narrow_transactions_as_a_partition_dies_stops_no_other() {
+    let mut world = with_least_memory();
+    for turn in 0..20_000u32 {
+        if turn == 2000 {
+            pause_partition_2(&mut world);
+        }
+        let mut keys = long_keys(&world, &format!("guild{turn}"), 3);
+        keys.push(key(&world, 2, "far"));
+        let txn = world.seal(read(keys));
+        let via = NodeId::Sequencer(LaneId(0), Zone((turn % 3) as u8));
+        world.submit(via, &txn, Wait::Outcome, 2 * SECOND);
+        world.run_for(10);
+    }
+    world.run_for(3 * SECOND);
+    assert!(task_bytes(&world) > 0, "nothing is stuck");
+    other_trades_commit(&mut world);
+    world.settle();
+}
+
+/// Each request writes a key of the one before it, which is stuck and not reported yet.
+#[test]
+fn stuck_locks_stop_spreading_from_one_local_request_to_the_next() {
+    let mut world = with_least_memory();
+    pause_partition_2(&mut world);
+    let link = |world: &World, number: u32| long_keys(world, &format!("link{number}"), 12);
+    let first = adds(link(&world, 0).into_iter().chain([key(&world, 2, "far")]));
+    send(&mut world, first);
+    let mut last = None;
+    for number in 1..2000 {
+        world.run_for(2 * MS);
+        let keys = link(&world, number).into_iter().chain(link(&world, number - 1).pop());
+        last = Some(send(&mut world, adds(keys)));
+    }
+    world.run_for(3 * SECOND);
+    assert!(task_bytes(&world) > 1 << 20, "the locks did not spread");
+    let last = world.answer(last.unwrap());
+    assert!(matches!(last, Some(Answer::Decided(_, Ok(_)))), "{last:?}");
+    other_trades_commit(&mut world);
     let wide = wide_trade(&world, "other");
     commits(&mut world, wide);
+    world.settle();
 }
 
 /// Partition 2 is left with one replica, is sent more than half a log at this pace, and then dies.
@@ -317,7 +371,64 @@ fn a_partition_that_cannot_checkpoint_gets_no_more_backlog_than_can_be_copied_fo
 
 /// The backlog is there before the two replicas' reports have lapsed.
 #[test]
-#[should_panic(expected = "Overloaded")]
-fn known_issue_h3_a_partition_that_dies_in_a_burst_of_writes_fills_no_log() {
+fn a_partition_that_dies_in_a_burst_of_writes_fills_no_log() {
     others_go_on_after_a_backlog(10 * MS);
+}
+
+/// Partition 0 is sent over half a log that it cannot checkpoint, and these nodes then die. A copy of that
+/// backlog takes most of a second, and the token that wrote it goes on writing to another partition.
+fn others_go_on_after_a_bulk_load(lanes: u16, victim: fn(Zone) -> NodeId) {
+    let mut scenario = Scenario { topology: Topology { lanes, partitions: 3 }, ..calm() };
+    scenario.settings.memory.log_bytes = 32 << 20;
+    scenario.settings.replay_epochs = Settings::default().replay_epochs;
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(2 * SECOND);
+    let put = |world: &mut World, on: u16, bytes| {
+        let mutations = vec![Mutation::Put(key(world, on, "bulk"), vec![b'x'; bytes].into())];
+        let txn =
+            world.seal(Draft { op: Op::Update { checks: Vec::new(), mutations }, ..adds([]) });
+        let via = NodeId::Sequencer(LaneId(on % lanes), Zone(0));
+        let id = world.submit(via, &txn, Wait::Outcome, 2 * SECOND);
+        world.demand("it is answered", |world| world.answer(id).is_some());
+        let (answer, now) = (world.answer(id), world.now() / MS);
+        assert!(matches!(answer, Some(Answer::Decided(_, Ok(_)))), "at {now} ms: {answer:?}");
+    };
+    for zone in Zone::ALL {
+        world.hang_checkpoints(NodeId::Replica(PartitionId(0), zone), 10 * SECOND);
+    }
+    (0..84).for_each(|_| put(&mut world, 0, 200_000));
+    Zone::ALL.into_iter().for_each(|zone| world.crash(victim(zone), 3600 * SECOND));
+    // An idle partition's death would go unnoticed for a second.
+    let last = world.seal(adds([key(&world, 0, "last")]));
+    world.submit(NodeId::Sequencer(LaneId(lanes - 1), Zone(0)), &last, Wait::Outcome, SECOND);
+    // The epoch log may need a new leader.
+    world.run_for(SECOND * u64::from(lanes > 1));
+    (0..2000).for_each(|_| put(&mut world, 1, 20_000));
+    world.settle();
+}
+
+#[test]
+fn a_partition_that_dies_in_a_bulk_load_holds_up_no_other() {
+    others_go_on_after_a_bulk_load(1, |zone| NodeId::Replica(PartitionId(0), zone));
+}
+
+#[test]
+fn a_lane_that_dies_in_a_bulk_load_holds_up_no_other() {
+    others_go_on_after_a_bulk_load(3, |zone| NodeId::Sequencer(LaneId(0), zone));
+}
+
+/// The filters in which stuck keys are reported have a greatest size.
+#[test]
+#[should_panic(expected = "PartitionUnavailable")]
+fn known_issue_h3_no_other_key_is_kept_out_by_chance_however_many_are_stuck() {
+    let mut world = stuck_on_all(calm(), |world| {
+        let players = Vec::from_iter(players(world, 60_000));
+        let reward = |some: &[Blob]| read(some.iter().cloned().chain([key(world, 2, "far")]));
+        players.chunks(4000).map(reward).collect()
+    });
+    for page in 0..20 {
+        let others = adds((0..1000).map(|at| key(&world, 0, &format!("other{page}-{at}"))));
+        commits(&mut world, others);
+    }
 }

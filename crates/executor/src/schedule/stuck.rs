@@ -19,16 +19,20 @@
 //! deposits into a stuck tag go on, however long it stays stuck. But each further *key* takes a sum
 //! of its own, and a stuck prefix holds up any number of keys. Nor can collections merge while their
 //! hosts run but cannot be heard. So once stuck sums and collections take a quarter of the room for
-//! tasks, deposits are throttled for the tags that have more than an even share of that.
+//! tasks, deposits are throttled for the tags that have more than an even share of that. The keys that
+//! get deposits again and again, as a fee wallet does, are exempt while half as much again is free.
 //!
-//! The locks of stuck tasks stay in memory. Once they take a quarter of the room for tasks, wide
-//! transactions across partitions are kept out, whatever their keys. Gateways pace those, so that few
-//! can get in before that is heard (`sequencer/src/gateway/admission.rs`).
+//! The locks of stuck tasks stay in memory, and the replica reports how much they take. Gateways pace
+//! all requests by what is left, so that one death cannot fill it. But a task is reported only some time
+//! after it was queued. A request that meets it meanwhile gets stuck too, and under a heavy load that can
+//! go on for ever. So once stuck locks have grown by an eighth of what was left, they count as *spreading*
+//! until no further task has got stuck for a while. Gateways hold requests back for that moment
+//! (`sequencer/src/gateway/lock_room.rs`).
 //!
 //! A task is counted once as it becomes stuck, and once more as it finishes. Looking through all
 //! the tasks instead would take longest just when there is a backlog to work off.
 
-use std::{cmp::Reverse, collections::VecDeque, hash::Hash};
+use std::{cmp::Reverse, collections::VecDeque, hash::Hash, time::Duration};
 
 use indexmap::IndexMap;
 use lockstep_model::{
@@ -62,8 +66,14 @@ pub struct Stuck {
     claims: Counts<(Claim, u64)>,
     /// The bytes of the stuck sums and collections of each tag.
     sum_bytes: Counts<u64>,
+    /// How many stuck sums each key has.
+    sums: Counts<u64>,
     /// What the other stuck tasks take, without their arguments.
     lock_bytes: usize,
+    /// What `lock_bytes` was when the locks last stopped spreading, or the least that it has been since.
+    settled_bytes: usize,
+    /// While they are spreading: when a task last joined them.
+    spread_at: Option<Time>,
     /// The last report, until something changes.
     report: Option<StuckLocks>,
 }
@@ -103,6 +113,9 @@ impl Stuck {
         if let Some(deposit) = first.filter(|access| access.is_deposit()) {
             let tag = fingerprint(tag_of(&deposit.key));
             add(&mut self.sum_bytes, tag, sign * task.bytes() as isize);
+            if task.is_sum() {
+                add(&mut self.sums, fingerprint(&deposit.key), sign);
+            }
         } else {
             let bytes = (task.bytes() - task.argument_bytes()) as isize;
             self.lock_bytes = self.lock_bytes.strict_add_signed(sign * bytes);
@@ -125,14 +138,30 @@ impl Stuck {
         let long = self.claims.iter().filter(|&(&(claim, _), &count)| {
             claim == Claim::WritesInTag || (claim == Claim::All && count > 2)
         });
-        let mut ranked = Vec::from_iter(long.map(|(&(_, name), &count)| (Reverse(count), name)));
-        if ranked.len() > max {
-            ranked.select_nth_unstable(max);
-        }
-        ranked.into_iter().take(max).map(|(_, name)| (Claim::All, name)).collect()
+        let longest = most_counted(long.map(|(&(_, name), &count)| (name, count)), max);
+        longest.map(|name| (Claim::All, name)).collect()
     }
 
-    /// Stuck sums may take `room` bytes, and so may stuck locks.
+    /// Ascending. A key has several sums if its deposits have gone on past a landmark.
+    fn busiest_sums(&self, max: usize) -> Vec<u64> {
+        let busy = self.sums.iter().filter(|&(_, &count)| count > 1);
+        let mut keys = Vec::from_iter(most_counted(busy.map(|(&key, &count)| (key, count)), max));
+        keys.sort_unstable();
+        keys
+    }
+
+    /// Judges whether the locks are spreading. `has_grown` says whether a task has just joined them.
+    fn watch_spread(&mut self, has_grown: bool, share: usize, calm_after: Duration, now: Time) {
+        self.settled_bytes = self.settled_bytes.min(self.lock_bytes);
+        let step = share.saturating_sub(self.settled_bytes) / 8;
+        if has_grown && (self.spread_at.is_some() || self.lock_bytes > self.settled_bytes + step) {
+            self.spread_at = Some(now);
+        } else if self.spread_at.take_if(|at| now - *at > calm_after).is_some() {
+            (self.settled_bytes, self.report) = (self.lock_bytes, None);
+        }
+    }
+
+    /// Stuck sums may take `room` bytes.
     fn make_report(&self, max_listed: usize, room: usize) -> StuckLocks {
         let all =
             if self.has_stopped { self.all_claims() } else { self.longest_queues(max_listed) };
@@ -141,16 +170,32 @@ impl Stuck {
         let names = Vec::from_iter(names.map(|&(_, name)| name));
         let claims = Vec::from_iter(all.iter().map(|&(claim, name)| claim.on(name)));
 
-        let is_full = self.sum_bytes.values().sum::<usize>() > room;
-        let is_greedy = |bytes| is_full && bytes > room / self.sum_bytes.len();
+        let sum_bytes = self.sum_bytes.values().sum::<usize>();
+        let is_greedy = |bytes| sum_bytes > room && bytes > room / self.sum_bytes.len();
         let greedy = self.sum_bytes.iter().filter(|&(_, &bytes)| is_greedy(bytes));
         StuckLocks {
             names: Fingerprints::new(&names, max_listed),
             claims: Fingerprints::new(&claims, max_listed),
-            is_full: self.lock_bytes > room,
+            merging: match (room..room / 2 * 3).contains(&sum_bytes) {
+                true => self.busiest_sums(max_listed),
+                false => Vec::new(),
+            },
+            bytes: self.lock_bytes + sum_bytes,
+            is_spreading: self.spread_at.is_some(),
             deposits: Fingerprints::new(&Vec::from_iter(greedy.map(|(&tag, _)| tag)), max_listed),
         }
     }
+}
+
+fn most_counted(
+    counts: impl Iterator<Item = (u64, usize)>,
+    max: usize,
+) -> impl Iterator<Item = u64> {
+    let mut ranked = Vec::from_iter(counts.map(|(name, count)| (Reverse(count), name)));
+    if ranked.len() > max {
+        ranked.select_nth_unstable(max);
+    }
+    ranked.into_iter().take(max).map(|(_, name)| name)
 }
 
 fn add<Key: Copy + Eq + Hash>(counts: &mut Counts<Key>, key: Key, amount: isize) {
@@ -191,6 +236,7 @@ impl Scheduler {
     pub fn stuck_locks(&mut self, now: Time) -> (StuckLocks, bool) {
         let ExecutorTuning { stuck_after, max_backlog, max_listed_locks, .. } = self.tuning;
         let stuck = &mut self.stuck;
+        let bytes_before = stuck.lock_bytes;
         while let Some((_, id, order)) =
             stuck.young.pop_front_if(|(since, ..)| now - *since > stuck_after)
         {
@@ -201,6 +247,9 @@ impl Scheduler {
                 stuck.count(&queued.task, &queued.locks, &self.locks, 1);
             }
         }
+        // Whatever was on its way when gateways heard of the spread must have had time to get stuck.
+        let (has_grown, calm_after) = (stuck.lock_bytes > bytes_before, 2 * stuck_after);
+        stuck.watch_spread(has_grown, self.memory.lock_bytes(), calm_after, now);
         let (open, ordered) = self.hash_history.sums().oldest().unzip();
         if stuck.oldest_open.map(|(epoch, _)| epoch) != open {
             stuck.oldest_open = open.map(|epoch| (epoch, now));

@@ -160,8 +160,8 @@ pub struct DispatchTuning {
     /// batches.
     pub copy_forward_entry_bytes: usize,
     pub copy_forward_interval: Duration,
-    /// Partitions that are down take deposits until their slices fill this fraction of the log's
-    /// share. Two copy-forwards of that much, and two of a ward's, fit in the log's spare room.
+    /// Partitions that are down take deposits into new keys until their slices fill this fraction of
+    /// the log's share. Two copy-forwards of that much, and two of a ward's, fit in the log's spare room.
     pub deposits_divisor: usize,
 
     /// How long a routed row set is remembered. A later copy is passed on again, which is harmless.

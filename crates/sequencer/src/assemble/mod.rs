@@ -35,6 +35,7 @@ use parts::Parts;
 pub use parts::{Held, follow_back};
 use plan::CrossPartition;
 use spells::Spells;
+pub use spells::for_each_with_work;
 
 use crate::{context::Context, epochs::Chain};
 
@@ -132,7 +133,7 @@ impl Assembler {
             done: Epoch(0),
             skipped_to: Epoch(0),
             parts,
-            spells: Spells::default(),
+            spells: Spells::new(context),
             unblocked_at: context.now,
             stalled_after: context.tuning.sequencer.ordering.stalled_after,
         }
@@ -163,7 +164,7 @@ impl Assembler {
         if skips {
             context.counters.count(Event::EpochsSkipped);
             (self.done, self.skipped_to) = (oldest.epoch, oldest.epoch);
-            self.spells = Spells::default();
+            self.spells = Spells::new(context);
             self.parts
                 .iter_mut()
                 .zip(&oldest.cuts)

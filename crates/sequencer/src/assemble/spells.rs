@@ -17,10 +17,11 @@ use lockstep_model::{
     txn::{AccessKind, Outline},
 };
 
-/// About two megabytes.
-const MAX_KNOWN_POOLS: usize = 1 << 16;
+use crate::context::Context;
 
-#[derive(Default)]
+/// A pool is remembered for each so many bytes of the log's share, and takes an eighth of that.
+const LOG_BYTES_PER_POOL: usize = 256;
+
 pub struct Spells {
     /// The partitions that are in a spell in the epoch that is being assembled.
     quiet: BTreeSet<PartitionId>,
@@ -28,9 +29,16 @@ pub struct Spells {
     pub ended: Vec<PartitionId>,
     /// By home: digests of the hosts and keys that have had a collection in the present spell.
     pools: BTreeSet<(PartitionId, Digest)>,
+    max_pools: usize,
 }
 
 impl Spells {
+    pub fn new(context: &Context) -> Spells {
+        let (quiet, ended, pools) = Default::default();
+        let max_pools = context.settings.memory.log_bytes / LOG_BYTES_PER_POOL;
+        Spells { quiet, ended, pools, max_pools }
+    }
+
     /// Moves on to the epoch of `record`, which holds these batches.
     pub fn enter(
         &mut self,
@@ -66,7 +74,7 @@ impl Spells {
 
     /// Notes a pooled collection, and says whether it may be the first of its pool.
     pub fn may_begin_pool(&mut self, home: PartitionId, host: PartitionId, key: &[u8]) -> bool {
-        if self.pools.len() >= MAX_KNOWN_POOLS {
+        if self.pools.len() >= self.max_pools {
             self.pools.clear();
         }
         self.pools.insert((home, Digest::of(&[&host.0.to_le_bytes(), key])))
@@ -74,7 +82,7 @@ impl Spells {
 }
 
 /// Visits every partition that the batch may ask to lend, or to run a transaction on keys.
-fn for_each_with_work(batch: &Batch, topology: Topology, visit: impl FnMut(PartitionId)) {
+pub fn for_each_with_work(batch: &Batch, topology: Topology, visit: impl FnMut(PartitionId)) {
     let txns = (0..ROUNDS).flat_map(|round| batch.round(round));
     let named = txns.flat_map(|(_, hint, txn)| {
         let outline: Outline = codec::decode(txn).expect("a sequencer encoded this");

@@ -5,11 +5,8 @@
 //! time. They cannot help where time is not what is lacking, so a request is also *throttled* while
 //! there is a [`ThrottleReason`] for it.
 //!
-//! A partition's death goes unnoticed for a moment, and what is admitted meanwhile keeps its locks on
-//! the other partitions for the whole outage. So a [wide](Submission::wide_bytes) request also passes
-//! a gate for locks at each partition, which lets through an eighth of the memory for tasks in that time.
-//! That pace assumes that all will get stuck, and is low. So the gateways share another eighth as their
-//! *windows* for wide requests in flight, and pace only those that do not fit. A death fills those once.
+//! A request that does not fit in this gateway's [window for locks](super::lock_room) also passes a gate
+//! for locks at each of its partitions.
 //!
 //! An administrator's requests on the catalog are how an operator ends an overload, so they pass no
 //! gate, and have a window of their own. A change to the catalog goes to every partition, and is
@@ -18,8 +15,8 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Event, HashMap, LaneId, Memory, NodeId, PartitionId, Tenant, Time, Topology, Zone,
-    message::{Class, Flow, GateId, HealthIssue, Hot, Pace, Payer, fingerprint},
+    Allowance, Event, HashMap, LaneId, NodeId, PartitionId, Tenant, Time, Topology,
+    message::{Class, DepositRoom, Flow, GateId, HealthIssue, Hot, Payer, fingerprint},
     quota, tag_of,
 };
 use smallvec::SmallVec;
@@ -29,6 +26,8 @@ use super::{
     estimates::{MAX_LIGHT, MAX_SHORT},
     health::{Health, LaneView},
     lines::{Lines, Part},
+    lock_room::LockRoom,
+    outages::Outages,
     record_windows::{Claim, RecordWindows},
     tenants::Tenants,
 };
@@ -50,6 +49,7 @@ pub struct Admission {
     pub lines: Lines,
     pub tenants: Tenants,
     pub health: Health,
+    pub outages: Outages,
     /// By lane: the size of its log, as its leader last said.
     pub log_bytes: Vec<usize>,
     /// How many of the requests that wait at gates write each key, by its fingerprint.
@@ -67,11 +67,7 @@ pub struct Admission {
     /// those out.
     undelivered_bytes: [usize; 2],
     max_undelivered_bytes: usize,
-    /// What a byte costs at a gate for locks.
-    work_per_lock_byte: f32,
-    /// The locks of the wide copies in flight that have passed no such gate, and the window for them.
-    unpaced_bytes: usize,
-    max_unpaced_bytes: usize,
+    lock_room: LockRoom,
 }
 
 /// What one copy of a request is admitted with.
@@ -83,10 +79,10 @@ pub struct Charge {
     /// The need that it pays for.
     expected: Allowance,
     answer_bytes: u32,
-    /// What a wide copy pays at each gate for locks. Any of its partitions may become its host.
+    /// What it pays at each gate for locks. Any of its partitions may become its host.
     lock_work: Option<u32>,
-    /// What it holds in [`Admission::unpaced_bytes`] instead.
-    unpaced_bytes: u32,
+    /// Its place in the windows for locks, if it has that instead.
+    window: Option<u32>,
     record: Option<Claim>,
     /// While the copy waits at the sequencer's gate: what will join its partitions' lines next, and
     /// the need with which it counts in [`Admission::deferred_work`].
@@ -111,8 +107,10 @@ pub enum ThrottleReason {
         tag: u64,
         is_outage: bool,
     },
-    /// The request is wide, and the partition has no room for more locks that wait for an outage.
+    /// Locks that wait for an outage have left the partition too little room for this request's.
     LocksFull(PartitionId),
+    /// The partition has locks that wait for an outage, and some of those may not be reported yet.
+    Spreading(PartitionId),
     /// The first keeps too many of the tenant's rows for the second.
     SentLogFull(PartitionId, PartitionId),
     /// The tenant has used its quota of the idempotency records that the request would add to.
@@ -173,16 +171,12 @@ impl Admission {
     pub fn new(context: &Context) -> Admission {
         let (topology, memory, tuning) =
             (context.topology, &context.settings.memory, &context.tuning.sequencer);
-        let unnoticed_work = Pace::PARTITION.work_in(tuning.status.report_lifetime * 4 / 3);
-        // Only the simulator has smaller shares.
-        let task_bytes = memory.task_bytes.max(Memory::of(Memory::MIN_BUDGET_BYTES).task_bytes);
         Admission {
-            work_per_lock_byte: unnoticed_work as f32 / (task_bytes / 8) as f32,
-            unpaced_bytes: 0,
-            max_unpaced_bytes: task_bytes / 8 / (Zone::ALL.len() * usize::from(topology.lanes)),
+            lock_room: LockRoom::new(context),
             topology,
             lines: Lines::new(context),
             tenants: Tenants::default(),
+            outages: Outages::new(context),
             health: Health::new(topology, tuning.status.report_lifetime),
             log_bytes: vec![0; topology.lanes.into()],
             waiting_writers: HashMap::default(),
@@ -232,10 +226,8 @@ impl Admission {
             modest: allowance,
             expected,
             answer_bytes,
-            lock_work: submission
-                .wide_bytes()
-                .map(|bytes| (bytes as f32 * self.work_per_lock_byte).ceil() as u32),
-            unpaced_bytes: 0,
+            lock_work: None,
+            window: None,
             record: None,
             deferred: None,
             skips_gates,
@@ -355,9 +347,7 @@ impl Admission {
             self.catalog_bytes += submission.encoded.len();
             return Ok(0);
         }
-        let fits = |&bytes: &u32| self.unpaced_bytes + bytes as usize <= self.max_unpaced_bytes;
-        let unpaced_bytes = submission.wide_bytes().filter(fits);
-        charge.lock_work.take_if(|_| unpaced_bytes.is_some());
+        charge.lock_work = self.lock_room.price(charge.gated(submission), submission.lock_bytes);
         let mut parts = Admission::parts(submission, charge, charge.expected);
         for &(gate, _) in parts.iter().filter(|_| refusable) {
             let deferred = self.deferred_work.get(&(gate, charge.flow)).copied().unwrap_or(0);
@@ -365,8 +355,10 @@ impl Admission {
                 return Err((gate, wait));
             }
         }
-        charge.unpaced_bytes = unpaced_bytes.unwrap_or(0);
-        self.unpaced_bytes += charge.unpaced_bytes as usize;
+        if charge.lock_work.is_none() {
+            charge.window =
+                Some(self.lock_room.take(charge.gated(submission), submission.lock_bytes));
+        }
         charge.record = charge.claim(submission, charge.allowance);
         charge.record.into_iter().for_each(|claim| self.record_windows.take(claim));
         // The sequencer's gate comes first. Parts that had passed their partitions' gates would gather
@@ -444,7 +436,7 @@ impl Admission {
         self.end_deferral(submission, charge);
         self.catalog_bytes -= if submission.is_urgent { submission.encoded.len() } else { 0 };
         charge.record.into_iter().for_each(|claim| self.record_windows.give_back(claim));
-        self.unpaced_bytes -= charge.unpaced_bytes as usize;
+        charge.window.into_iter().for_each(|place| self.lock_room.give_back(place));
     }
 
     /// Call it a few times a second.
@@ -638,7 +630,7 @@ impl Admission {
             {
                 HealthIssue::Unavailable | HealthIssue::Behind
                     if submission.does_without(partition)
-                        && self.health.has_room_for_deposits(partition) =>
+                        && self.has_room_for_deposits(submission, partition) =>
                 {
                     return None;
                 }
@@ -664,11 +656,15 @@ impl Admission {
             let is_outage = has_stopped && self.health.has_outage();
             if let Some(tag) = submission.first_stuck(stuck, partition, self.topology) {
                 return Some(ThrottleReason::Stuck { partition, tag, is_outage });
-            } else if is_outage && stuck.is_full && submission.wide_bytes().is_some() {
+            } else if is_outage && self.lock_room.is_too_small(partition, submission.lock_bytes) {
                 return Some(ThrottleReason::LocksFull(partition));
+            } else if is_outage && self.health.is_spreading() && !submission.is_urgent {
+                return Some(ThrottleReason::Spreading(partition));
             }
             let mut others = submission.partitions.iter().filter(|&&to| to != partition);
-            if let Some(&to) = others.find(|&&to| full.binary_search(&(to, payer)).is_ok()) {
+            let is_full = |to| full.binary_search(&(to, payer)).is_ok();
+            if let Some(&to) = others.find(|&&to| is_full(to) && !self.joins_pools(submission, to))
+            {
                 return Some(ThrottleReason::SentLogFull(partition, to));
             }
             // Heavy requests may be among what a replica takes for light ones.
@@ -683,18 +679,42 @@ impl Admission {
         })
     }
 
+    fn has_room_for_deposits(&self, submission: &Submission, partition: PartitionId) -> bool {
+        match self.health.room_for_deposits(partition) {
+            DepositRoom::AnyKeys => true,
+            DepositRoom::KnownKeys => {
+                self.outages.is_learning() || self.outages.knows(submission.outline(), partition)
+            }
+            DepositRoom::None => false,
+        }
+    }
+
+    /// Whether the request adds nothing to what its host keeps for this partition.
+    fn joins_pools(&self, submission: &Submission, partition: PartitionId) -> bool {
+        submission.does_without(partition)
+            && self.health.is_unheard(partition)
+            && self.outages.knows(submission.outline(), partition)
+    }
+
+    /// For the next epoch's [record](lockstep_model::log::EpochRecord::absent).
+    pub fn absent(&self, now: Time) -> Vec<PartitionId> {
+        let unheard = self.topology.all_partitions().filter(|&it| self.health.is_unheard(it));
+        unheard.filter(|&it| !self.outages.has_lately_worked(it, now)).collect()
+    }
+
     /// To be called when no request is pending. A leak would show only as requests that are
     /// throttled, or called hot, for no reason.
     pub fn assert_drained(&self) {
         assert_eq!(self.catalog_bytes, 0, "the catalog's window has leaked");
         assert!(self.record_windows.is_drained(), "the room for records has leaked");
-        assert_eq!(self.unpaced_bytes, 0, "the window for locks has leaked");
+        assert!(self.lock_room.is_drained(), "the window for locks has leaked");
         assert!(self.deferred_work.is_empty(), "the room at a gate has leaked");
         assert!(self.waiting_writers.is_empty(), "a key is awaited by a request that has ended");
     }
 
     pub fn hear(&mut self, from: NodeId, view: LaneView, now: Time) {
         self.health.hear(from, view, now);
+        self.lock_room.follow(&self.health);
         if self.undelivered_bytes != [0; 2] && self.down().next().is_none() {
             self.undelivered_bytes = [0; 2];
         }
@@ -709,7 +729,9 @@ impl ThrottleReason {
             ThrottleReason::LogFull { .. } | ThrottleReason::EpochsFull => Event::ThrottledLogFull,
             ThrottleReason::Unavailable(_) => Event::ThrottledUnavailable,
             ThrottleReason::Behind(_) => Event::ThrottledBehind,
-            ThrottleReason::Stuck { .. } | ThrottleReason::LocksFull(_) => Event::ThrottledStuck,
+            ThrottleReason::Stuck { .. }
+            | ThrottleReason::LocksFull(_)
+            | ThrottleReason::Spreading(_) => Event::ThrottledStuck,
             ThrottleReason::SentLogFull(..) => Event::ThrottledSentLogFull,
             ThrottleReason::OverQuota(_) => Event::ThrottledRecordQuota,
             ThrottleReason::DiskShare(_) => Event::ThrottledDiskShare,
@@ -743,6 +765,7 @@ impl ThrottleReason {
             ThrottleReason::OverQuota(partition) => Refusal::RecordQuota(partition),
             ThrottleReason::DiskFull(partition) => Refusal::DiskFull(partition),
             ThrottleReason::Behind(_)
+            | ThrottleReason::Spreading(_)
             | ThrottleReason::SentLogFull(..)
             | ThrottleReason::DiskShare(_)
             | ThrottleReason::BusyCatalog
@@ -770,7 +793,12 @@ impl ThrottleReason {
                 }
             }
             ThrottleReason::LocksFull(partition) => {
-                format!("partition {partition} holds too many stuck locks to take wide requests")
+                format!(
+                    "partition {partition} holds too many stuck locks to take so wide a request"
+                )
+            }
+            ThrottleReason::Spreading(partition) => {
+                format!("partition {partition} is finding out which of its keys are stuck")
             }
             ThrottleReason::SentLogFull(partition, to) => {
                 format!("partition {partition} keeps too many loans to partition {to} for {caller}")

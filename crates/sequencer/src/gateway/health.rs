@@ -7,8 +7,8 @@
 //! for its partitions would enter the log and hold keys on other partitions.
 //!
 //! A partition that is down still takes *deposits*, since no depositor waits for it. Each further key
-//! leaves a few bytes in the partition's slices, so that lasts while the sequencers that keep those
-//! have room.
+//! leaves a few bytes in the partition's slices, so new keys are taken while the sequencers that keep
+//! those have room (see [`outages`](super::outages)).
 //!
 //! A report ages only while this sequencer is running. After a pause, the silence was its own.
 
@@ -17,7 +17,7 @@ use std::time::Duration;
 use lockstep_model::{
     LaneId, NodeId, PartitionId, Time, Topology,
     clock::RunningClock,
-    message::{HealthIssue, RoomForDeposits, StuckLocks},
+    message::{DepositRoom, HealthIssue, RoomForDeposits, StuckLocks},
 };
 
 pub struct Health {
@@ -33,6 +33,7 @@ pub struct Health {
     /// By partition.
     health_issues: Vec<Option<HealthIssue>>,
     has_outage: bool,
+    is_spreading: bool,
 }
 
 struct Report {
@@ -46,6 +47,7 @@ pub struct LaneView {
     pub health_issues: Vec<(PartitionId, HealthIssue)>,
     pub unheard: Vec<PartitionId>,
     pub room_for_deposits: RoomForDeposits,
+    pub task_share_bytes: Option<usize>,
 }
 
 impl Health {
@@ -60,6 +62,7 @@ impl Health {
             next_expiry: Duration::MAX,
             health_issues: vec![None; topology.partitions.into()],
             has_outage: false,
+            is_spreading: false,
         }
     }
 
@@ -90,30 +93,52 @@ impl Health {
         self.health_issues[partition.index()].as_ref()
     }
 
+    pub fn unavailable(&self) -> impl Iterator<Item = PartitionId> {
+        let all = self.topology.all_partitions();
+        all.filter(|&it| self.health_issue(it) == Some(&HealthIssue::Unavailable))
+    }
+
     /// Whether some partition makes no progress, so that others may be waiting for it.
     pub fn has_outage(&self) -> bool {
         self.has_outage
     }
 
-    /// The partitions that no sequencer is known to hear from, ascending. One that is merely slow must
-    /// not count: it could be waiting for the end of its own [spell](lockstep_model::slice::Pooling).
-    pub fn absent(&self) -> impl Iterator<Item = PartitionId> {
-        self.topology.all_partitions().filter(|partition| {
-            let mut reports = self.recent(self.topology.dispatcher_of(*partition));
-            reports.all(|report| report.view.unheard.contains(partition))
-        })
+    /// Whether the locks that wait for an outage are [spreading](StuckLocks::is_spreading) anywhere.
+    pub fn is_spreading(&self) -> bool {
+        self.is_spreading
     }
 
-    /// Whether all who keep the partition's slices have room for more deposits while it is down. If
-    /// its lane is silent, that is the first of the lane's deputies that is not.
-    pub fn has_room_for_deposits(&self, partition: PartitionId) -> bool {
+    /// What stuck tasks leave of the partition's share for tasks, if that share is known.
+    pub fn lock_room(&self, partition: PartitionId) -> Option<usize> {
+        let reports = self.recent(self.topology.dispatcher_of(partition));
+        let share = reports.filter_map(|report| report.view.task_share_bytes).min()?;
+        Some(share.saturating_sub(self.stopped_locks(partition).map_or(0, |stuck| stuck.bytes)))
+    }
+
+    /// The partition's stuck locks, if they may be waiting for an outage.
+    fn stopped_locks(&self, partition: PartitionId) -> Option<&StuckLocks> {
+        match self.health_issue(partition)? {
+            HealthIssue::Partial { stuck, has_stopped: true, .. } if self.has_outage => Some(stuck),
+            _ => None,
+        }
+    }
+
+    /// Whether no sequencer is known to hear from a replica of the partition that works.
+    pub fn is_unheard(&self, partition: PartitionId) -> bool {
+        let mut reports = self.recent(self.topology.dispatcher_of(partition));
+        reports.all(|report| report.view.unheard.contains(&partition))
+    }
+
+    /// The deposits for which all who keep the partition's slices have room while it is down. If its
+    /// lane is silent, that is the first of the lane's deputies that is not.
+    pub fn room_for_deposits(&self, partition: PartitionId) -> DepositRoom {
         let lane = self.topology.dispatcher_of(partition);
-        let all_say = |lane, has_room: fn(RoomForDeposits) -> bool| {
-            self.recent(lane).map(|report| has_room(report.view.room_for_deposits)).min()
+        let all_say = |lane, room: fn(RoomForDeposits) -> DepositRoom| {
+            self.recent(lane).map(|report| room(report.view.room_for_deposits)).min()
         };
         let of_deputy =
             || self.topology.deputies_of(lane).find_map(|it| all_say(it, |room| room.ward));
-        all_say(lane, |room| room.own).or_else(of_deputy).unwrap_or(false)
+        all_say(lane, |room| room.own).or_else(of_deputy).unwrap_or(DepositRoom::None)
     }
 
     fn recent(&self, lane: LaneId) -> impl Iterator<Item = &Report> + Clone {
@@ -141,6 +166,8 @@ impl Health {
         if self.has_outage {
             self.topology.all_partitions().for_each(|partition| self.add_stuck_tags(partition));
         }
+        let mut stopped = self.topology.all_partitions().filter_map(|it| self.stopped_locks(it));
+        self.is_spreading = stopped.any(|stuck| stuck.is_spreading);
         let expiries =
             self.reports.iter().flatten().flatten().map(|it| it.heard + self.report_lifetime);
         self.next_expiry =
@@ -194,7 +221,11 @@ mod tests {
                 LaneView {
                     health_issues: Vec::new(),
                     unheard: Vec::new(),
-                    room_for_deposits: RoomForDeposits { own: true, ward: true },
+                    room_for_deposits: RoomForDeposits {
+                        own: DepositRoom::AnyKeys,
+                        ward: DepositRoom::AnyKeys,
+                    },
+                    task_share_bytes: None,
                 },
                 Time { micros: 1000 * millis },
             );
@@ -202,9 +233,7 @@ mod tests {
     }
 
     fn unavailable(health: &Health) -> Vec<u16> {
-        let is_down =
-            |&it: &PartitionId| health.health_issue(it) == Some(&HealthIssue::Unavailable);
-        TOPOLOGY.all_partitions().filter(is_down).map(|partition| partition.0).collect()
+        health.unavailable().map(|partition| partition.0).collect()
     }
 
     #[test]

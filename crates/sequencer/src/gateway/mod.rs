@@ -51,6 +51,8 @@ mod exec_results;
 mod gate;
 mod health;
 mod lines;
+mod lock_room;
+mod outages;
 mod proposals;
 mod recall;
 mod recon;
@@ -269,7 +271,7 @@ impl Gateway {
         }
     }
 
-    /// Looks for contention in an epoch's batches.
+    /// Looks for contention, and for signs of outages, in an epoch's batches.
     pub fn observe(
         &mut self,
         time: LogTime,
@@ -277,6 +279,8 @@ impl Gateway {
         is_recent: bool,
         context: &mut Context,
     ) {
+        let down = Vec::from_iter(self.admission.down());
+        self.admission.outages.observe(batches, &down, context);
         let is_down = |partition| self.admission.is_down(partition);
         self.contention.observe(time, batches, is_recent, is_down, context);
     }

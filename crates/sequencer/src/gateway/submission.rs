@@ -16,15 +16,15 @@ use lockstep_model::{
     limits,
     message::{GateId, StuckLocks, fingerprint},
     tag_of,
-    txn::{Access, Mutation, Op, ReadWriteSet, Txn},
+    txn::{Access, AccessKind, Mutation, Op, Outline, ReadWriteSet, Txn},
 };
 use smallvec::SmallVec;
 
 use super::estimates::MAX_LIGHT;
 use crate::contention::TagUse;
 
-/// About twenty short keys.
-const MAX_NARROW_BYTES: u32 = 4 << 10;
+/// About what a queued task takes besides its keys and its arguments.
+const TASK_BYTES: u32 = 512;
 
 /// The driver's name for a caller who is waiting for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -77,8 +77,8 @@ pub struct Submission {
     /// A hash of its procedure, or else of its kind of operation, by which costs are estimated.
     /// A request that is heavy by its own size counts as another kind for each size.
     pub(super) kind: u8,
-    /// What its keys would take on a replica where it had to wait.
-    lock_bytes: u32,
+    /// What it would take on a replica where it had to wait, without its arguments.
+    pub(super) lock_bytes: u32,
     /// What its size and its keys suggest that it needs.
     pub(super) min_allowance: Allowance,
     /// Whether it only reads the catalog, so that any partition can answer it.
@@ -203,7 +203,8 @@ impl Submission {
                 _ => limits::RECORDED_BYTES as u32,
             },
             lock_bytes: read_write_set.accesses.iter().map(Access::queued_bytes).sum::<usize>()
-                as u32,
+                as u32
+                + TASK_BYTES,
             may_lose_id: recorded_on.is_some(),
             may_be_repeat: recorded_on.is_some(),
             likely_host,
@@ -306,6 +307,10 @@ impl Submission {
         set.accesses.into_iter().map(|access| access.key).find(|key| is_it(key))
     }
 
+    pub(super) fn outline(&self) -> Outline<'_> {
+        codec::decode(&self.encoded).expect("encoded here")
+    }
+
     pub(super) fn txn(&self) -> Txn {
         codec::decode(&self.encoded).expect("encoded here")
     }
@@ -352,7 +357,18 @@ impl Submission {
             tags.map(|used| used.fingerprint).find(|&tag| set.contains(tag))
         };
         let id = self.id_lock.filter(|&(on, id)| on == partition && stuck.stops_all_of(id));
-        stuck_tag(true, &stuck.deposits).or(id.map(|(_, id)| id)).or_else(|| {
+        let full_tag = stuck_tag(true, &stuck.deposits).and_then(|_| {
+            let deposits =
+                self.outline().accesses.into_iter().filter(|it| it.2 == AccessKind::Deposit);
+            let mut new = deposits.map(|(key, ..)| key).filter(|key| {
+                is_here(Slot::of_key(key))
+                    && stuck.merging.binary_search(&fingerprint(key)).is_err()
+            });
+            new.find_map(|key| {
+                Some(fingerprint(tag_of(key))).filter(|&it| stuck.deposits.contains(it))
+            })
+        });
+        full_tag.or(id.map(|(_, id)| id)).or_else(|| {
             stuck_tag(false, &stuck.names)?;
             let set: ReadWriteSet = codec::decode(&self.encoded).expect("encoded here");
             let mut locked = set.accesses.iter().filter(|it| !it.is_deposit());
@@ -360,12 +376,6 @@ impl Submission {
             let tag = fingerprint(tag_of(&first.key));
             Some(if stuck.stops_all_of(tag) { tag } else { fingerprint(&first.key) })
         })
-    }
-
-    /// The memory for its locks, if it is *wide*: it crosses partitions, with more keys than a trade has.
-    #[inline]
-    pub(super) fn wide_bytes(&self) -> Option<u32> {
-        (self.partitions.len() > 1 && self.lock_bytes > MAX_NARROW_BYTES).then_some(self.lock_bytes)
     }
 
     /// Whether it could leave the partition with more to store. What a procedure will do with a key

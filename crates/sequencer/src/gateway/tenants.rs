@@ -35,12 +35,20 @@ impl Tenants {
         self.0.entry(tenant).or_default()
     }
 
-    /// Forgets what the log has dropped, and the tenants that have long been quiet.
-    pub fn trim(&mut self, truncation_point: Epoch, now: Time, tuning: &AdmissionTuning) {
-        self.0.retain(|_, Account { logged, logged_bytes, logged_at, .. }| {
-            while let Some((_, bytes)) = logged.pop_front_if(|(sent, _)| *sent < truncation_point) {
+    /// Stops counting what was sent before this epoch. A large copy-forward takes many seconds to
+    /// release that, for which whoever wrote the backlog would otherwise be over its quota.
+    pub fn forgive(&mut self, epoch: Epoch) {
+        for Account { logged, logged_bytes, .. } in self.0.values_mut() {
+            while let Some((_, bytes)) = logged.pop_front_if(|(sent, _)| *sent < epoch) {
                 *logged_bytes -= bytes;
             }
+        }
+    }
+
+    /// Forgets what the log has dropped, and the tenants that have long been quiet.
+    pub fn trim(&mut self, truncation_point: Epoch, now: Time, tuning: &AdmissionTuning) {
+        self.forgive(truncation_point);
+        self.0.retain(|_, Account { logged_bytes, logged_at, .. }| {
             *logged_bytes > 0 || now - *logged_at < tuning.traffic_memory * ESTIMATE_MEMORIES
         });
     }
