@@ -34,22 +34,43 @@ member, which counts its *resumptions* under the note. A folder that is behind i
 The tests are the story `a_copy_that_takes_over_under_the_same_note_outdates_its_original`, and the search `a_copy_that_takes_over_under_the_same_guard_outdates_its_original`, which demands a loss without the count.
 Seeds draw the swap too. It costs five numbers in each message of consensus, and one sync on each member after a restart. A backup from before its node's last restart now needs `--adopt-log` beside `--trust-disk`.
 
-**The count can outdate the wrong folder.** An outdated original that starts on its old machine, with its old note, counts a resumption before it hears that it is outdated. The peers store that, and the newer folder is then behind too.
-It catches up unaided if all its peers run. Beside a dead one it needs `--adopt-log`, where `--trust-disk` or `recover` was enough. Nothing is lost. The expected failure is `known_issue_l10_…` in `replacing.rs`.
-Counting only the resumptions of the latest enrolment would avoid it. But by reading, a copy that had stopped while it enrolled would then outrank an original that has gone on. That was not tried.
+### The count outdated the wrong folder
+
+An outdated original that started on its old machine, with its old note, counted a resumption before it heard that it was outdated. The peers kept the highest count, whatever its enrolment, so the newer folder
+was then behind too. Beside a dead peer it needed `--adopt-log`, where `--trust-disk` or `recover` had been enough.
+
+A roster now drops a count once it knows of both raises of a later enrolment, or of a later fence. To drop it after one raise would lose writes: a copy that stopped before any peer had stored its number would outrank
+an original that has gone on. The second raise follows a round in which the peers stored the first, and told the folder what they had counted.
+
+The story `a_start_on_an_outdated_folder_does_not_outdate_the_newer_one` fails without the fix, and `an_original_that_goes_on_outdates_a_copy_that_stopped_while_it_enrolled` fails if one raise is enough. The fix costs nothing.
 
 ## What no protocol can fix
 
-Take sequencers A, B and C, and two histories:
+No protocol keeps all three of these:
 
-1. All stop at one moment. C is gone for good, and A and B start again.
-2. All stop at that moment. A copy of A starts with C, on an operator's word, and they acknowledge a trade. Both stop, and the original A and B start again.
+1. **Recovery.** After a power cut in which one zone is lost for good, the other two can serve again, on an operator's word if need be.
+2. **Restart.** If every process is killed, any two zones serve again unaided.
+3. **Durability.** An acknowledged write is never lost while a majority keeps its disks.
 
-The word exists so that the copy and C can serve without B. The disks and notes of A and B are then the same in both histories, and nobody else runs. In the first they must serve: unaided if
-their machines have not rebooted, and otherwise on the same word. So they serve in the second, without the trade. A peer that was away must therefore hear of the enrolment, or the operator must discard the original.
+Take zones A, B and C, with all their nodes, and a protocol that keeps 1 and 2. At one moment every process is killed. Call the disks and notes of that moment A0, B0 and C0.
+
+| Run | What follows | So |
+|---|---|---|
+| R1 | A and C reboot, and B is lost. The operator gives the word | by 1, they serve, and acknowledge a write |
+| R2 | as R1, but A starts on a copy of A0, on other machines. B is only stopped | A and C read the same bytes and hear the same as in R1, so they acknowledge the write |
+| R3 | A0 and B0 start, and C stays away | by 2, they serve, without that write |
+| R4 | R2, and then A's copy and C stop, and A0 and B0 start | nothing has written to A0 or B0, so they serve as in R3 |
+
+In R4 a read misses an acknowledged write, though B and C have their disks. That breaks 3. The proof grants the protocol every node of a zone, so replicas and other lanes cannot be witnesses.
+It needs only that a copy can equal its original, as a snapshot of a volume does. An inode number would catch `cp`, and leave the bug.
+
+If the word is given for the original, 1 stands in for 2. The copy then takes over under the note while B is away, which A and C must allow by 2, and A0 and B0 start after a power cut, as in R3 with the word.
+
+**Could availability pay instead?** Only by giving up 1 or 2. To refuse the word while a peer is away gives up 1, and a cluster that loses one machine in a power cut would then have lost all its data.
+To give up 2 gains nothing, since A0 and B0 would get the word too. What is left is to refuse the word unless the loss is accepted, and that is the rule: `recover` and `--trust-disk` need `--accept-data-loss`,
+and `disks_never_restored` is off by default. With no word, the search `a_name_that_moves_and_returns_is_not_vouched_for_by_the_guard_that_it_left` finds no loss.
+`recover` did not name this risk when it asked, and now does.
+
 `trusted_copy_unseen.py` is the expected failure, and the search `an_original_must_be_discarded_if_its_copy_has_enrolled_without_a_peer` finds the same loss.
-
-The same goes for a copy that takes over under the note while B is away. A restarted majority must serve without B, so the disks and notes of A and B are again the same in both histories,
-once A's machine has rebooted.
 
 Replicas need no such rule. They do not vote, and any stored checkpoint is a true state of the one log, from which a replica replays or fetches.

@@ -173,7 +173,8 @@ fn explain(client: &Client, evidence: &Evidence, plan: &Plan) -> String {
          Recovery must ASSUME that none of these was restored from a backup, a snapshot or any other\n\
          copy since it last ran: {}.\n\
          If that is true, nothing is lost. If it is false, writes that were acknowledged after epoch \
-         {epoch}\nare lost for good, and a node that still has them stops with a fork when it returns.",
+         {epoch}\nare lost for good, and a node that still has them stops with a fork when it returns.\n\
+         Afterwards, never start these nodes on another of their folders: that can lose writes too.",
         describe(attendance),
         heard.len(),
         names(&unheard),

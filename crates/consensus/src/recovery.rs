@@ -82,7 +82,7 @@ pub type Rank = (u64, u64);
 pub const EMPTY: Rank = (0, 0);
 
 /// How often a member raises its enrolment before it takes part. [`crate::trust`] says why.
-const RAISES: u8 = 2;
+const RAISES: u8 = Roster::RAISES;
 
 /// A term's generation is its high half. A fence starts a new generation, so it outranks every term
 /// that an unreachable member can have reached by ordinary elections.

@@ -42,6 +42,10 @@
 //! original is outdated to all who have heard from the copy since. That count is apart from the
 //! enrolment, since a folder that nobody hears must not come to outrank one that has enrolled.
 //!
+//! Nor may an outdated folder, started beside its old guard, outdate the newer one. So a count is
+//! dropped once both raises of a later enrolment are known. One raise is not enough: it may come from
+//! a folder that stopped before any peer had stored it, while another went on.
+//!
 //! # What an operator's word is worth
 //!
 //! `disks_never_restored`, `lockstep recover` and `--trust-disk` each answer the last question,

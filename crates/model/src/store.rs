@@ -116,19 +116,29 @@ pub struct Roster {
 
 impl Roster {
     pub const MAX_MEMBERS: usize = 5;
+    /// How often a member raises its enrolment before it takes part.
+    pub const RAISES: u8 = 2;
 
     /// All that either roster knows.
     pub fn merged(self, other: Roster) -> Roster {
+        let resumptions =
+            |it| self.resumptions_beside(&other, it).max(other.resumptions_beside(&self, it));
         Roster {
             enrolments: std::array::from_fn(|it| self.enrolments[it].max(other.enrolments[it])),
-            resumptions: std::array::from_fn(|it| self.resumptions[it].max(other.resumptions[it])),
+            resumptions: std::array::from_fn(resumptions),
         }
     }
 
     /// Whether `other` knows of a later start of this member.
     pub fn is_behind(&self, other: &Roster, member: usize) -> bool {
         self.enrolments[member] < other.enrolments[member]
-            || self.resumptions[member] < other.resumptions[member]
+            || self.resumptions[member] < other.resumptions_beside(self, member)
+    }
+
+    /// Resumptions no longer count once `other` knows of every raise of a later enrolment.
+    fn resumptions_beside(&self, other: &Roster, member: usize) -> u32 {
+        let missed_raises = other.enrolments[member].saturating_sub(self.enrolments[member]);
+        if missed_raises < Roster::RAISES.into() { self.resumptions[member] } else { 0 }
     }
 }
 

@@ -344,13 +344,38 @@ fn start_the_old_machine_for_a_moment() -> (World, NodeId) {
 }
 
 #[test]
-#[should_panic = "has missed an enrolment"]
-fn known_issue_l10_a_start_on_an_outdated_folder_does_not_outdate_the_newer_one() {
+fn a_start_on_an_outdated_folder_does_not_outdate_the_newer_one() {
     let (mut world, moving) = start_the_old_machine_for_a_moment();
     world.trust_disk(moving);
     world.run_for(5 * SECOND);
     let status = world.sequencer_status(moving).unwrap();
     assert!(status.lane_voter && status.epoch_voter, "{:?}", status.notes);
+    let question = ask_for_owner(&mut world, moving);
+    assert_eq!(owner(&mut world, question).as_deref(), Some("bob"));
+}
+
+/// The copy has the higher enrolment, of which no peer has heard, and the original has its note.
+#[test]
+fn an_original_that_goes_on_outdates_a_copy_that_stopped_while_it_enrolled() {
+    let (mut world, [knowing, ignorant, moving]) = running();
+    give_sword(&mut world, knowing, "alice");
+    let before = world.enrolment(moving);
+    world.move_away(moving, true);
+    while world.enrolment(moving) == before {
+        world.run_for(1);
+    }
+    world.isolate(moving, 10 * MS);
+    let copy = world.back_up(moving);
+    world.move_back(moving);
+    world.run_for(SECOND);
+    assert_eq!(world.enrolment(moving), before, "the peers have heard of the copy");
+
+    world.isolate(ignorant, SECOND);
+    give_sword(&mut world, knowing, "bob");
+    world.pause(knowing, 5 * SECOND);
+    world.move_away_to(moving, copy);
+    world.trust_disk(moving);
+    demand_bob(world, moving);
 }
 
 #[test]

@@ -235,7 +235,7 @@ impl Group {
         floor: Option<Rank>,
         env: &mut impl Environment,
     ) {
-        let mut roster = Roster { enrolments: Default::default(), ..self.log().vote.roster };
+        let mut roster = Roster::default();
         for (enrolment, &generation) in roster.enrolments.iter_mut().zip(enrolled_in) {
             *enrolment = first_term_of(generation);
         }
