@@ -11,6 +11,7 @@ stranger, away = "seq-0-2", "seq-0-1"
 pay_times(cluster, "old", 200)
 power_cut(cluster)
 unmount(cluster, *cluster.names)
+forget_founding(cluster)
 cluster.start(*cluster.names)
 cluster.found()
 require(cluster.ready(*cluster.names), "the second cluster did not start")

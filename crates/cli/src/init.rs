@@ -28,6 +28,8 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How many nodes write the charter at once.
 const MAX_DELIVERIES: usize = 32;
+const ADVICE: &str = "Check that their volumes are mounted. To give up all data and begin anew, stop \
+    every node, empty every folder, and give the cluster file a new `id`";
 
 /// Found a new cluster, once all of its nodes run
 #[derive(clap::Args)]
@@ -36,8 +38,9 @@ A node on an empty folder cannot tell a new cluster from a volume that failed to
 Start every node of a new cluster, and run this command once, with an admin's token. `lockstep up`
 does that for a new folder.
 
-It refuses if any node's folder belongs to an earlier founding, and it is safe to repeat. Never put it
-in a unit file or a start-up script: if all volumes failed to mount, it would found a second cluster.
+It refuses if any node's folder belongs to an earlier founding, or any node's machine remembers one,
+and it is safe to repeat. Never put it in a unit file or a start-up script: on new machines without
+their volumes, it would found a second cluster.
 
 Example:
   lockstep init --endpoint a1:7400")]
@@ -116,10 +119,21 @@ pub async fn attempt(client: &Client) -> anyhow::Result<Progress> {
         }
         Judgement::Emptied { founding, empty } => bail!(
             "refusing to found the cluster again: it is founding {founding}, and these nodes run on \
-             empty folders: {}. Nothing was changed. Check that their volumes are mounted. To give \
-             up all data and begin anew, stop every node and empty every folder",
+             empty folders: {}. Nothing was changed. {ADVICE}",
             names(&empty)
         ),
+        Judgement::Remembered(nodes) => {
+            // A silent node may hold the charter of a founding that stopped half way.
+            let silent: Vec<_> =
+                client.topology().nodes().filter(|it| !standings.contains_key(it)).collect();
+            ensure!(
+                !silent.is_empty(),
+                "refusing to found the cluster again: every folder is empty, but the machines of \
+                 these nodes remember its founding: {}. Nothing was changed. {ADVICE}",
+                names(&nodes)
+            );
+            return Ok(Progress::WaitsFor(silent));
+        }
         Judgement::Mixed(mixed) => bail!("{}", describe(&mixed)),
     };
     let deliveries = stream::iter(&waiting).map(|&node| deliver(client, node, &charter));
@@ -151,11 +165,12 @@ fn describe(Mixed(members): &Mixed) -> String {
 }
 
 async fn standings(client: &Client) -> anyhow::Result<BTreeMap<NodeId, Standing>> {
-    let read = |api::Standing { node, ticket, charter, .. }| {
-        let standing = charter
-            .map_or(Standing::Empty(ticket), |api::Charter { salt, founders }| {
-                Standing::Member(Charter { salt, founders })
-            });
+    let read = |api::Standing { node, ticket, charter, remembers_founding, .. }| {
+        let standing = match charter {
+            Some(api::Charter { salt, founders }) => Standing::Member(Charter { salt, founders }),
+            None if remembers_founding => Standing::EmptyAfterFounding(ticket),
+            None => Standing::Empty(ticket),
+        };
         Ok((node.parse().ok().context("the cluster has a node with a strange name")?, standing))
     };
     client.standings(NODE_TIMEOUT).await?.into_iter().map(read).collect()

@@ -116,7 +116,7 @@ impl Home {
         }
 
         memory::set_budget(file.settings_of(options.name).memory.budget_bytes);
-        run_node(file, options)?;
+        run_node(file, &self.cluster_path(), options)?;
         Ok(Exit::Done)
     }
 }

@@ -80,12 +80,14 @@ async fn vouch(frontend: &Frontend, voucher: api::Voucher) -> Result<api::Vouche
 
 fn standing(frontend: &Frontend) -> Result<api::Standing, Status> {
     let standing = frontend.standing.borrow().clone();
-    let (ticket, charter) = match standing.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))? {
-        Standing::Empty(ticket) => (ticket, None),
+    let standing = standing.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))?;
+    let remembers_founding = matches!(standing, Standing::EmptyAfterFounding(_));
+    let (ticket, charter) = match standing {
+        Standing::Empty(ticket) | Standing::EmptyAfterFounding(ticket) => (ticket, None),
         Standing::Member(Charter { salt, founders }) => (0, Some(api::Charter { salt, founders })),
     };
     let (cluster, node) = (frontend.cluster.id.clone(), frontend.me.to_string());
-    Ok(api::Standing { cluster, node, ticket, charter })
+    Ok(api::Standing { cluster, node, ticket, charter, remembers_founding })
 }
 
 /// Unlike a voucher, it needs no confirmed table of tokens, since a new cluster has none.

@@ -21,17 +21,21 @@
 //! name has done nothing in this history, and its empty logs are intact. Any other empty folder has
 //! lost its data, and must catch up.
 //!
+//! Folders cannot remember a founding while none of them is mounted. So each machine also remembers
+//! it beside the cluster file, without which no node starts. An empty node on such a machine joins
+//! that founding, wherever its members have moved, and no other. A new history needs a new cluster id.
+//!
 //! # The invariants
 //!
 //! - A name is a founder on one folder only, and that folder never changes its charter.
-//! - No charter is written while any node's folder holds one.
+//! - No charter is written while any node's folder holds one, or any node's machine remembers one.
 //! - A group whose folders are all empty stays down, unless they are its founders. Three empty
 //!   replicas could otherwise replay a short log and let it be trimmed, which would leave their real
 //!   disks too far behind to catch up. So a replica also waits for a sibling if only its store is gone.
 //! - A node takes a charter from `init` only once it has seen for itself that every other node is
 //!   empty. It knows of no revoked token, so the caller's word is not enough.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, num::ParseIntError, str::FromStr};
 
 use lockstep_model::{Digest, HashKey, NodeId, codec};
 use serde::{Deserialize, Serialize};
@@ -46,6 +50,14 @@ pub struct Founding(u64);
 impl fmt::Display for Founding {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for Founding {
+    type Err = ParseIntError;
+
+    fn from_str(hex: &str) -> Result<Founding, ParseIntError> {
+        u64::from_str_radix(hex, 16).map(Founding)
     }
 }
 
@@ -75,6 +87,8 @@ impl Charter {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Standing {
     Empty(Ticket),
+    /// Empty, on a machine that remembers a founding of this cluster.
+    EmptyAfterFounding(Ticket),
     Member(Charter),
 }
 
@@ -88,12 +102,30 @@ pub struct Offer {
     pub is_located: bool,
 }
 
-impl Offer {
-    /// Whether `me`, on the folder with this ticket, takes the charter. `trust_disk` is an
-    /// operator's order to go on although the whole group has lost its data.
-    pub fn is_taken_by(&self, me: NodeId, ticket: Ticket, trust_disk: bool) -> bool {
-        let is_in_group = self.from == me.in_zone(self.from.zone());
-        self.charter.has_founder(ticket) || (self.is_located && (is_in_group || trust_disk))
+/// A node on an empty folder.
+pub struct Applicant {
+    pub name: NodeId,
+    pub ticket: Ticket,
+    /// The foundings of this cluster id that have run on the node's machine.
+    pub remembered: Vec<Founding>,
+    /// An operator's order to go on although the whole group has lost its data.
+    pub trust_disk: bool,
+}
+
+impl Applicant {
+    /// Whether the offer shows which history the cluster has.
+    pub fn believes(&self, offer: &Offer) -> bool {
+        if self.remembered.is_empty() {
+            offer.is_located || offer.charter.has_founder(self.ticket)
+        } else {
+            self.remembered.contains(&offer.charter.founding())
+        }
+    }
+
+    pub fn takes(&self, offer: &Offer) -> bool {
+        let is_in_group = offer.from == self.name.in_zone(offer.from.zone());
+        self.believes(offer)
+            && (offer.charter.has_founder(self.ticket) || is_in_group || self.trust_disk)
     }
 }
 
@@ -113,6 +145,8 @@ pub enum Judgement {
         founding: Founding,
         empty: Vec<NodeId>,
     },
+    /// Every folder is empty, but the machines of these nodes remember a founding.
+    Remembered(Vec<NodeId>),
     Mixed(Mixed),
 }
 
@@ -122,13 +156,21 @@ pub struct Mixed(pub BTreeMap<Founding, Vec<NodeId>>);
 
 pub fn judge(standings: &BTreeMap<NodeId, Standing>) -> Judgement {
     let (mut members, mut empty, mut found) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), None);
+    let mut remembering = Vec::new();
     for (&node, standing) in standings {
         match standing {
             Standing::Empty(ticket) => empty.push((node, *ticket)),
+            Standing::EmptyAfterFounding(ticket) => {
+                empty.push((node, *ticket));
+                remembering.push(node);
+            }
             Standing::Member(charter) => {
                 members.entry(found.insert(charter).founding()).or_default().push(node)
             }
         }
+    }
+    if found.is_none() && !remembering.is_empty() {
+        return Judgement::Remembered(remembering);
     }
     let Some(charter) = found else {
         return Judgement::Unfounded(empty.into_iter().map(|(_, ticket)| ticket).collect());
@@ -190,7 +232,8 @@ mod tests {
     fn a_folder_that_is_no_founder_joins_only_through_a_known_member_of_its_group() {
         let takes = |from, is_located, ticket, trust_disk| {
             let offer = Offer { from: node(from), charter: charter(1), is_located };
-            offer.is_taken_by(node("rep-0-0"), ticket, trust_disk)
+            let remembered = Vec::new();
+            Applicant { name: node("rep-0-0"), ticket, remembered, trust_disk }.takes(&offer)
         };
         assert!(takes("seq-0-0", false, 3, false));
         assert!(takes("rep-0-1", true, 99, false));
@@ -198,5 +241,29 @@ mod tests {
         assert!(!takes("rep-1-1", true, 99, false));
         assert!(!takes("seq-0-0", true, 99, false));
         assert!(takes("seq-0-0", true, 99, true));
+    }
+
+    #[test]
+    fn one_machine_that_remembers_is_enough_to_refuse_a_second_founding() {
+        let remembering = ("rep-0-2", Standing::EmptyAfterFounding(5));
+        let judgement = judge_with(std::slice::from_ref(&remembering));
+        assert_eq!(judgement, Judgement::Remembered(vec![node("rep-0-2")]));
+
+        let half_way = judge_with(&[("seq-0-0", Standing::Member(charter(1))), remembering]);
+        assert!(matches!(half_way, Judgement::Founded { .. }));
+    }
+
+    #[test]
+    fn a_machine_that_remembers_a_founding_joins_it_at_any_address_and_joins_no_other() {
+        let takes = |from, is_located, ticket, salt| {
+            let offer = Offer { from: node(from), charter: charter(salt), is_located };
+            let remembered = vec![charter(1).founding()];
+            Applicant { name: node("rep-0-0"), ticket, remembered, trust_disk: false }.takes(&offer)
+        };
+        assert!(takes("rep-0-1", false, 99, 1));
+        assert!(takes("seq-0-0", false, 3, 1));
+        assert!(!takes("seq-0-0", true, 99, 1));
+        assert!(!takes("rep-0-1", true, 99, 2));
+        assert!(!takes("rep-0-1", true, 3, 2));
     }
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use lockstep_frontend::{Command, Report, Vitals};
-use lockstep_membership::founding::{Charter, Founding, Offer, Standing, Ticket};
+use lockstep_membership::founding::{Applicant, Charter, Founding, Offer, Standing, Ticket};
 use lockstep_model::{
     NodeId, PartitionId, Zone,
     store::{LogId, LogWrite, Vote},
@@ -20,7 +20,7 @@ use lockstep_model::{
 use lockstep_sequencer::{Provenance, Refusal};
 use lockstep_storage::{LogStore, RocksStore, files::disk_fault, sealed};
 
-use crate::{NodeError, node::Node, transport::Transport};
+use crate::{NodeError, founded::Founded, node::Node, transport::Transport};
 
 const FILE: &str = "founding";
 /// How often the node calls on those of its peers that it has no connection with.
@@ -33,20 +33,27 @@ pub struct Record {
     path: PathBuf,
     ticket: Option<Ticket>,
     charter: Option<Charter>,
+    /// What the machine remembered at the start, if the folder had no charter.
+    remembered: Vec<Founding>,
 }
 
 impl Record {
     /// Reads the record of the folder, whose store is in `data`. An empty folder gets a ticket.
-    pub fn open(folder: &Path, data: &Path) -> Result<Record, NodeError> {
+    pub fn open(folder: &Path, data: &Path, founded: &Founded) -> Result<Record, NodeError> {
         let path = folder.join(FILE);
         let unusable = |cause| NodeError::Founding { path: path.clone(), cause };
         let text = sealed::read_doubled(&path).map_err(unusable)?;
-        let mut record = Record { path: path.clone(), ticket: None, charter: None };
+        let mut record =
+            Record { path: path.clone(), ticket: None, charter: None, remembered: Vec::new() };
         if let Some(text) = &text {
             record.parse(text).ok_or_else(|| unusable(io::Error::other("it is malformed")))?;
         }
         if record.charter.is_none() && !is_empty(data).map_err(unusable)? {
             return Err(unusable(io::Error::other("it is missing, or older than the data")));
+        }
+        if record.charter.is_none() {
+            let unreadable = |cause| NodeError::Founded { path: founded.dir.clone(), cause };
+            record.remembered = founded.recall().map_err(unreadable)?;
         }
         if text.is_none() {
             record.ticket = Some(lockstep_platform::entropy());
@@ -56,9 +63,11 @@ impl Record {
     }
 
     pub fn standing(&self) -> Standing {
-        match (&self.charter, self.ticket) {
-            (Some(charter), _) => Standing::Member(charter.clone()),
-            (None, ticket) => Standing::Empty(ticket.expect("an empty folder has a ticket")),
+        let ticket = || self.ticket.expect("an empty folder has a ticket");
+        match &self.charter {
+            Some(charter) => Standing::Member(charter.clone()),
+            None if self.remembered.is_empty() => Standing::Empty(ticket()),
+            None => Standing::EmptyAfterFounding(ticket()),
         }
     }
 
@@ -92,13 +101,14 @@ impl Record {
 pub fn join(
     node: &mut Node,
     mut record: Record,
+    founded: &Founded,
     provenance: Provenance,
     publish: impl Fn(Standing),
 ) -> Result<Option<Founding>, NodeError> {
-    if let Standing::Empty(ticket) = record.standing() {
-        let Some(charter) = await_charter(node, ticket, provenance.trust_disk)? else {
-            return Ok(None);
-        };
+    if let Standing::Empty(ticket) | Standing::EmptyAfterFounding(ticket) = record.standing() {
+        let (remembered, trust_disk) = (record.remembered.clone(), provenance.trust_disk);
+        let applicant = Applicant { name: node.name, ticket, remembered, trust_disk };
+        let Some(charter) = await_charter(node, &applicant)? else { return Ok(None) };
         record.charter = Some(charter);
         record.store()?;
         publish(record.standing());
@@ -121,6 +131,13 @@ pub fn join(
         tracing::info!("{} joins founding {}: it {how}", node.name, charter.founding());
     }
     let founding = charter.founding();
+    if let Err(error) = founded.remember(founding) {
+        tracing::warn!(
+            "cannot write in {}: {error}. Without its volume, this machine will not remember that \
+             the cluster has been founded",
+            founded.dir.display()
+        );
+    }
     node.transport.join(node.reactor.now(), charter);
     // A sequencer needs no such wait, since consensus knows an empty log for a lost one.
     let has_lost_store = is_replica && is_empty(&data).map_err(disk_fault(&data))?;
@@ -134,11 +151,7 @@ fn is_empty(dir: &Path) -> io::Result<bool> {
     Ok(fs::read_dir(dir)?.next().is_none())
 }
 
-fn await_charter(
-    node: &mut Node,
-    ticket: Ticket,
-    trust_disk: bool,
-) -> Result<Option<Charter>, NodeError> {
+fn await_charter(node: &mut Node, applicant: &Applicant) -> Result<Option<Charter>, NodeError> {
     let (name, topology) = (node.name, node.cluster.topology());
     // Its group can admit it. The others can only tell it why it waits, or admit a founder.
     let other_group = match name {
@@ -154,9 +167,9 @@ fn await_charter(
     let others: Vec<_> = topology.nodes().filter(|&other| other != name).collect();
     let (mut reach, mut proposed) = (0, None);
     wait(node, |transport, turn| {
-        proposed = turn.proposed.filter(|it| it.has_founder(ticket)).or(proposed.take());
+        proposed = turn.proposed.filter(|it| it.has_founder(applicant.ticket)).or(proposed.take());
         let offers = transport.offers();
-        if let Some(offer) = offers.iter().find(|it| it.is_taken_by(name, ticket, trust_disk)) {
+        if let Some(offer) = offers.iter().find(|it| applicant.takes(it)) {
             return Break(offer.charter.clone());
         }
         let empty = transport.found_empty();
@@ -164,7 +177,7 @@ fn await_charter(
         if let Some(charter) = proposed.take_if(|_| unseen.is_none()) {
             return Break(charter);
         }
-        let witness = offers.iter().find(|offer| offer.is_located);
+        let witness = offers.iter().find(|offer| applicant.believes(offer));
         if turn.is_time_to_call {
             // A charter that is not confirmed yet sends the node further afield. It starts with the
             // first node, which settles the matter for all the other founders.
@@ -177,6 +190,10 @@ fn await_charter(
             (Some(Offer { from, .. }), ..) => format!(
                 "its folder is empty, though {from} shows that the cluster has a history, and no \
                  node of its group has its own folder. Check that their volumes are mounted"
+            ),
+            _ if let Some(founding) = applicant.remembered.first() => format!(
+                "its folder is empty, though its machine remembers founding {founding} of the \
+                 cluster. Check that the node's volume is mounted, and start the rest of its group"
             ),
             (_, Some(peer), _) => {
                 format!("its folder is empty, and it cannot be founded until it reaches {peer}")
@@ -273,7 +290,8 @@ mod tests {
     #[test]
     fn the_record_keeps_its_format_and_outlives_any_flipped_bit() {
         let (folder, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let open = || Record::open(folder.path(), data.path()).unwrap();
+        let founded = Founded::beside(&folder.path().join("cluster.toml"), "shop");
+        let open = || Record::open(folder.path(), data.path(), &founded).unwrap();
         let mut record = open();
         assert_eq!(open().standing(), record.standing());
 

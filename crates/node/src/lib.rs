@@ -11,6 +11,7 @@
 
 mod doubted;
 mod drain;
+mod founded;
 mod founding;
 mod jobs;
 mod log_writer;

@@ -6,7 +6,7 @@
 use std::{
     io,
     net::{SocketAddr, TcpListener},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Instant, SystemTime},
 };
@@ -15,7 +15,7 @@ use lockstep_model::{NodeId, store::Fault};
 use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
 
-use crate::{founding, replica, sequencer, transport::Transport};
+use crate::{founded::Founded, founding, replica, sequencer, transport::Transport};
 use lockstep_frontend::{Commands, Frontend, LeaderHint, LogClock, Server};
 use lockstep_platform::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
@@ -83,6 +83,11 @@ pub enum NodeError {
          Put the file back. Or move the whole folder away, and the node will catch up from its group"
     )]
     Founding { path: PathBuf, cause: io::Error },
+    #[error(
+        "cannot read {path}, which says whether the cluster has been founded: {cause}. Let this \
+         user read and write that folder"
+    )]
+    Founded { path: PathBuf, cause: io::Error },
     #[error(transparent)]
     Folder(#[from] FolderError),
     #[error(transparent)]
@@ -105,8 +110,12 @@ pub struct Node {
 }
 
 /// Runs a node on the calling thread, until SIGINT or SIGTERM or until it fails. It logs through
-/// `tracing`.
-pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), NodeError> {
+/// `tracing`. `cluster_path` is where the cluster file was read.
+pub fn run_node(
+    cluster: &ClusterFile,
+    cluster_path: &Path,
+    options: &NodeOptions,
+) -> Result<(), NodeError> {
     let (name, started) = (options.name, Instant::now());
     let [api, peers] = claim_ports(cluster, options)?;
     let tls = protect(options, [&api, &peers])?;
@@ -137,7 +146,8 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     if let Protection::Secure(certs) = &options.protection {
         frontend.ca = Some(certs.ca());
     }
-    let record = founding::Record::open(&options.folder, &folder.data_dir())?;
+    let founded = Founded::beside(cluster_path, &cluster.id);
+    let record = founding::Record::open(&options.folder, &folder.data_dir(), &founded)?;
     let standing = frontend.standing.clone();
     let publish = |news| drop(standing.send_replace(Some(news)));
     publish(record.standing());
@@ -147,7 +157,7 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
 
     let mut node =
         Node { name, cluster, known, folder, reactor, transport, commands, leader_hint, log_clock };
-    let Some(founding) = founding::join(&mut node, record, provenance, publish)? else {
+    let Some(founding) = founding::join(&mut node, record, &founded, provenance, publish)? else {
         tracing::info!("{name} stops, as it was asked to");
         return Ok(());
     };
@@ -271,7 +281,9 @@ mod tests {
         let (name, protection) = (cluster.nodes[0].name, Protection::Loopback);
         let options = NodeOptions::new(name, folder, protection);
 
-        let error = run_node(&cluster, &options).unwrap_err().to_string();
+        let error = run_node(&cluster, &root.path().join(ClusterFile::NAME), &options)
+            .unwrap_err()
+            .to_string();
         assert!(error.starts_with(&format!("{} is in use", cluster.nodes[0].api)), "{error}");
         assert!(!options.folder.exists());
     }

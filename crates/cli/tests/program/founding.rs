@@ -53,8 +53,13 @@ impl Cluster {
         }
     }
 
-    /// Stops the nodes, and hides their folders.
+    /// Stops the nodes, and hides their folders. Their machines remember no founding either.
     fn unmount(&mut self, names: &[&'static str]) {
+        self.unmount_only_volumes(names);
+        fs::remove_dir_all(self.site.path("shop/founded")).unwrap();
+    }
+
+    fn unmount_only_volumes(&mut self, names: &[&'static str]) {
         for name in names {
             self.nodes.remove(name);
             fs::rename(self.site.path("shop").join(name), self.site.path(name)).unwrap();
@@ -93,15 +98,18 @@ impl Cluster {
         owner.flatten().unwrap()
     }
 
-    /// Waits until the node's entry in `status --json` contains these words.
+    /// The node's entry in `status --json`, or null.
+    fn report(&self, name: &str) -> Value {
+        let status = self.succeeds("status --json").unwrap_or_default();
+        let status: Value = serde_json::from_str(&status).unwrap_or_default();
+        let mut nodes = status["nodes"].as_array().into_iter().flatten();
+        nodes.find(|node| node["name"] == name).cloned().unwrap_or_default()
+    }
+
+    /// Waits until the node's report contains these words.
     #[track_caller]
     fn await_report(&self, name: &str, words: &str) {
-        eventually(|| {
-            let status = self.succeeds("status --json").unwrap_or_default();
-            let status: Value = serde_json::from_str(&status).unwrap_or_default();
-            let mut nodes = status["nodes"].as_array().into_iter().flatten();
-            nodes.any(|node| node["name"] == name && node.to_string().contains(words))
-        });
+        eventually(|| self.report(name).to_string().contains(words));
     }
 
     fn forget_notes(&self) {
@@ -154,6 +162,66 @@ fn one_replica_that_has_its_disk_keeps_the_cluster_from_being_founded_again() {
 #[test]
 fn a_whole_cluster_on_empty_folders_waits_for_an_operator() {
     volumes_fail_to_mount(&ALL, "lockstep init");
+}
+
+#[test]
+fn a_cluster_whose_volumes_all_fail_to_mount_after_a_reboot_is_not_founded_again() {
+    let mut cluster = Cluster::founded();
+    cluster.unmount_only_volumes(&ALL);
+    cluster.forget_notes();
+    cluster.start(&ALL);
+    cluster.site.expect_error("init", "refusing to found the cluster again");
+    ALL.into_iter().for_each(|name| cluster.await_report(name, "its machine remembers founding"));
+
+    // Nor can a caller, whose token may have been revoked, do without the command.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let timeout = Duration::from_secs(120);
+        let client = Client::connect(&cluster.file.nodes[0].api).await.unwrap();
+        let standings = client.standings(timeout).await.unwrap();
+        let founders = standings.iter().map(|it| it.ticket).collect();
+        let charter = api::Charter { salt: 1, founders };
+        assert_eq!(client.offer_charter(SEQUENCERS[0], charter, timeout).await.unwrap(), None);
+    });
+    cluster.mount(&ALL);
+    assert_eq!(cluster.owner(), "alice");
+}
+
+/// As on new machines, which were given the cluster file but not their volumes.
+#[test]
+#[should_panic = "a second history began"]
+fn known_issue_l11_a_cluster_that_no_machine_remembers_is_not_founded_again() {
+    let mut cluster = Cluster::founded();
+    cluster.unmount(&ALL);
+    cluster.forget_notes();
+    cluster.start(&ALL);
+    assert_eq!(cluster.succeeds("init"), None, "a second history began");
+}
+
+/// Under the old id the emptied replicas have only lost their disks, and join the one that runs.
+#[test]
+fn a_cluster_that_is_built_again_as_init_advises_ignores_a_former_process_at_its_addresses() {
+    let mut cluster = Cluster::founded();
+    let (rest, forgotten) = ALL.split_at(5);
+    cluster.unmount_only_volumes(rest);
+    cluster.start(rest);
+    let record = cluster.site.path("shop/rep-0-0/founding");
+    eventually(|| fs::read_to_string(&record).is_ok_and(|it| it.contains("charter")));
+    cluster.site.expect_error("init", "give the cluster file a new `id`");
+
+    cluster.nodes.retain(|name, _| forgotten.contains(name));
+    rest.iter().for_each(|name| fs::remove_dir_all(cluster.site.path("shop").join(name)).unwrap());
+    cluster.forget_notes();
+    cluster.file.id += "-2";
+    cluster.file.save(&cluster.site.path("shop/cluster.toml")).unwrap();
+    cluster.start(rest);
+    let refusals = || cluster.report(REPLICAS[0])["counters"]["peer_connections_refused"].as_u64();
+    eventually(|| refusals() > Some(0));
+
+    cluster.unmount_only_volumes(forgotten);
+    cluster.start(forgotten);
+    cluster.site.expect(0, "init");
+    eventually(|| cluster.succeeds("put shield bob").is_some());
+    assert_ne!(cluster.succeeds("get sword").as_deref(), Some("alice"));
 }
 
 #[test]
@@ -249,6 +317,40 @@ fn former_replacements_do_not_capture_the_empty_folders_of_a_new_cluster() {
     cluster.site.expect(0, "init");
     eventually(|| cluster.succeeds("put shield bob").is_some());
     assert_ne!(cluster.succeeds("get sword").as_deref(), Some("alice"));
+}
+
+/// Every other node moves, and the first then loses its disk.
+fn empty_the_last_node_that_has_not_moved(
+    empty: fn(&mut Cluster, &[&'static str]),
+) -> (Cluster, Vec<Running>) {
+    let mut cluster = Cluster::founded();
+    let moved = (0..).zip(&ALL[1..]).map(|(at, name)| cluster.replace(name, at)).collect();
+    empty(&mut cluster, &ALL[..1]);
+    cluster.start(&ALL[..1]);
+    (cluster, moved)
+}
+
+#[track_caller]
+fn assert_heals(cluster: &Cluster) {
+    eventually(|| {
+        let report = cluster.report(ALL[0]);
+        assert!(!report.to_string().contains("cluster file up to date"), "it needs help");
+        report["serving"] == true
+    });
+    assert_eq!(cluster.owner(), "alice");
+}
+
+#[test]
+fn an_empty_folder_heals_though_every_other_node_has_moved() {
+    let (cluster, _moved) = empty_the_last_node_that_has_not_moved(Cluster::unmount_only_volumes);
+    assert_heals(&cluster);
+}
+
+#[test]
+#[should_panic = "it needs help"]
+fn known_issue_h18_a_reinstalled_machine_heals_though_every_other_node_has_moved() {
+    let (cluster, _moved) = empty_the_last_node_that_has_not_moved(Cluster::unmount);
+    assert_heals(&cluster);
 }
 
 /// Nothing tells these callers from a former cluster's strays, until the cluster file lists one.
