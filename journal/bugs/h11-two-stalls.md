@@ -1,6 +1,6 @@
 # H11. Two stalls for which no fix is known
 
-Both arguments were checked. Each stall is forced by a promise, though neither argument covers all that it was taken to. No code changed.
+Both arguments were checked. Each stall is forced by a promise, though each argument leaves out two cases. Fixes for three of those were tried, and undone. No code changed.
 
 ## A reboot beside a dead sequencer
 
@@ -12,12 +12,16 @@ how long C has seemed dead, since B can bring C up to date.
 
 It carries over to `power_cut.py`, where four of the epoch log's five reboot. The missing member and two restored ones, one in each lane, may be the only three that had an epoch.
 
-Two waits are not forced by that argument, and stay on purpose:
+Two waits are not forced by that argument, because an old disk in them would mean that some group has lost its majority. Each has a fix of one line. Both fixes were written, ended the wait, and lost acknowledged writes.
 
-| The wait | Why it is not forced | Why it stays |
+| The wait | The fix that was tried | The run in which it failed |
 |---|---|---|
-| the missing member is back on an empty disk | an old disk beside it would be a majority without its data, which the promises leave out | emptying or replacing the paused C would then lose the trade, [as it once did](../lost-data.md) |
-| one of five is missing, and two of one lane reboot | they cannot both be old, or their lane has lost its majority | restoring both would then lose epochs silently, and a zone's failure never reboots two of one lane |
+| the missing member is back on an empty disk | a voter's response is enough if the other peer has lost its data | A is cut off while B and C acknowledge a trade. B is restored, and C is replaced. A and B released a second record for an epoch |
+| one of five is missing, and two of one lane reboot | each counts the other as a voter, since both can be old only if their lane has lost its majority | the two acknowledge a trade with the fifth, which is then paused, and both are restored. The four released a second record for an epoch |
+
+No narrower fix is safe. The members that run have the same disks, and have heard the same from each other, in the wait and in its twin. The system comes through both twins with every write today,
+and without a majority it must delay rather than give a wrong answer. So the waits stay: `lockstep recover` ends them, and `disks_never_restored` avoids them.
+`sim/tests/waits.rs` has each wait as an expected failure, and each twin as a test.
 
 ## A paused partition among busy players
 
@@ -31,7 +35,17 @@ tell a pause from a delay, they reach 70% of the 30 other players, and trades wi
 
 To end that wait, a trade's outcome would have to be agreed after it has run, with an abort if a partition is silent. That is two-phase commit, which this database exists to avoid, and it has no answer *saved*.
 
-The argument leaves out two things:
+The argument leaves out two things.
 
-- **Trades of healthy players that were sent to the paused host.** Their rows all come from healthy partitions, so another could run them again. That would mend only the host's pause, and the trades above stop the same players anyway.
-- **The time until the pause is noticed.** A shorter one would stop fewer players, but only near 10 ms, where an ordinary delay would get a healthy partition refused.
+**The time until the pause is noticed.** A shorter time was tried in the simulator, with the script's load: each partition was paused on two seeds, and the timers for a silent partition and for a stuck task were cut together.
+Even one round trip, which a healthy disk can take for a sync, does not end the stall, so the change was undone.
+
+| The timers | Healthy players' trades that failed |
+|---|---|
+| 50 ms, as shipped | 100% |
+| 25 ms | 96 to 100% |
+| 10 ms | 55 to 97% |
+| 5 ms | 21 to 96% |
+
+**Trades of healthy players that were sent to the paused host.** Their rows all come from healthy partitions, so another could run them again. That was not tried: it needs a second host for a loan, agreed through the log and replayed alike.
+It could at best make the host's pause like any other partition's, and in those runs all four fail 100% of the trades. A host is always the home of one of the busy players, so the argument above applies to it too.
