@@ -12,15 +12,6 @@ All with the smallest budget, of 512 MiB.
 
 The last was not tried with 200 partitions, where the loans can take 200 MiB. The smallest budget leaves less than that outside its shares, so the README still names it.
 
-## Open: the descriptions of versions
-
-**How it shows.** After 12,323 switches of a procedure, beside 255 disabled ones, a replica took 527 MiB (`many_versions.py`). Only an administrator can do this. An ordinary version takes a few hundred bytes.
-
-**Cause.** A change has no idempotency record. A late copy is answered from the description of the version that it names, so all descriptions are kept, and each lists the disabled procedures.
-
-**Not fixed.** Three ways were weighed, and none was built. Forgetting old versions would answer a late copy of a committed change with a conflict, which is a wrong answer, unless such copies are first made to expire.
-A limit on versions would in the end refuse roll-backs and revocations, since a module cannot be deleted. Storing only what each version changes makes the growth fifty times slower, and does not bound it.
-
 ## Open: a forged table of tokens
 
 A table that is written into a stopped node's folder, with a right checksum and a higher version, spreads by gossip until a sequencer next reads the catalog. That is within 2 s while a partition runs.

@@ -16,6 +16,9 @@ pub const KEPT_DIGESTS: usize = 4;
 pub const MODULES: usize = 1024;
 pub const CATALOG_BYTES: usize = 32 << 20;
 pub const DISABLED_PROCEDURES: usize = 256;
+/// How many replaced versions the catalog remembers, of all modules together, to answer late copies
+/// of the changes that created them.
+pub const REPLACED_VERSIONS: usize = 4 * MODULES;
 
 /// Keys and prefixes declared, and also arguments passed.
 pub const KEYS: usize = 4096;

@@ -26,6 +26,9 @@ pub enum ExecResult {
     IdReused,
     /// A [recall](crate::txn::Op::Recall) found no record. Nothing was written or recorded.
     NotOnRecord,
+    /// A change to the catalog named a version so old that nothing tells whether an earlier copy
+    /// created it. Nothing was written.
+    Forgotten,
 }
 
 /// What a stale run found out.

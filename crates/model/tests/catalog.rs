@@ -3,7 +3,7 @@
 use lockstep_model::{
     AbortCode, Blob, Epoch, ExecResult, Output, Position, StateHash,
     catalog::{self, Catalog, Revision},
-    codec,
+    codec, limits,
     txn::{Draft, Op, Txn},
 };
 
@@ -152,6 +152,87 @@ fn a_procedure_is_disabled_from_its_position_on_through_deploys_and_roll_backs()
     assert_eq!(replica.call("p", u64::MAX), Err(AbortCode::ProcedureDisabled));
     replica.revise(Revision::Enable("p".into())).unwrap();
     assert_eq!(replica.call("p", u64::MAX), Ok("a".into()));
+}
+
+impl Replica {
+    /// Disables and enables a procedure in turn. With `prunes`, a checkpoint follows each change.
+    fn switch_often(&mut self, times: usize, prunes: bool) {
+        for time in 0..times {
+            self.epoch += 1;
+            let revision = [Revision::Disable, Revision::Enable][time % 2]("p".into());
+            let op = Op::Revise { name: "m".into(), version: self.next_version(), revision };
+            self.catalog.change(&op, at(self.epoch), &mut self.hash);
+            if prunes {
+                self.catalog.take_build_changes();
+                self.catalog.checkpointed();
+                self.catalog.prune(Epoch(self.epoch));
+            }
+        }
+        assert_eq!(self.hash, self.catalog.hash());
+    }
+}
+
+#[test]
+fn the_catalog_stops_growing_however_often_a_module_changes() {
+    let mut replica = Replica::with("abc");
+    for procedure in 1..limits::DISABLED_PROCEDURES {
+        replica.revise(Revision::Disable(format!("{procedure:064}").into())).unwrap();
+    }
+    let [early, late] = [(); 2].map(|()| {
+        replica.switch_often(limits::REPLACED_VERSIONS + 2, true);
+        codec::encode(&replica.catalog).len()
+    });
+    assert!(late <= early && late < 1 << 20, "{early} bytes, and then {late}");
+}
+
+#[test]
+fn a_copy_of_a_forgotten_change_is_never_called_a_conflict_whatever_a_replica_still_holds() {
+    let [pruned, stuck] = [true, false].map(|prunes| {
+        let mut replica = Replica::with("ab");
+        let other = Op::Deploy { name: "other".into(), version: 1, code: "a".into() };
+        replica.run(other.clone()).unwrap();
+        replica.run(Op::Deploy { name: "other".into(), version: 2, code: "b".into() }).unwrap();
+        replica.switch_often(limits::REPLACED_VERSIONS + 1, prunes);
+        if !prunes {
+            let calls = [2, 5, 6, 7].map(|epoch| replica.call("p", epoch).ok());
+            assert_eq!(calls, [Some("a".into()), Some("b".into()), None, Some("b".into())]);
+        }
+
+        let revise = |version, revision| Op::Revise { name: "m".into(), version, revision };
+        let copies = [
+            Op::Deploy { name: "m".into(), version: 2, code: "b".into() },
+            Op::Deploy { name: "m".into(), version: 2, code: "z".into() },
+            revise(3, Revision::Disable("p".into())),
+            revise(4, Revision::Enable("p".into())),
+            revise(5, Revision::Disable("p".into())),
+            other,
+        ];
+        let results = copies.map(|op| replica.catalog.change(&op, at(u64::MAX), &mut replica.hash));
+        (results, replica.hash)
+    });
+    assert_eq!(pruned, stuck);
+    let disabled = pruned.0.map(|result| match result {
+        ExecResult::Decided(_, Ok(Output::Modules(modules))) => Some(modules[0].disabled.len()),
+        ExecResult::Forgotten => None,
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(disabled, [None, None, None, Some(0), Some(1), Some(0)]);
+}
+
+#[test]
+fn every_kept_build_can_be_restored_after_its_versions_have_been_forgotten() {
+    let mut replica = Replica::default();
+    for build in ["a", "b", "c", "d"] {
+        replica.deploy(build);
+        replica.switch_often(4, false);
+    }
+    replica.switch_often(limits::REPLACED_VERSIONS + 2, false);
+    assert_eq!(replica.revise(back_to(2)), Err(AbortCode::VersionUnavailable));
+    for (revision, build) in [(BACK, "c"), (BACK, "b"), (BACK, "a"), (back_to(16), "d")] {
+        let version = replica.next_version();
+        assert_eq!(replica.revise(revision.clone()), Ok(build.into()));
+        assert_eq!(replica.revise_at(version, revision).unwrap().0, version, "a repeat");
+    }
 }
 
 #[test]

@@ -17,7 +17,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (12, "7632f3a424b4e550"),
+        (12, "9a76d89f848ed99a"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DepositRoom, LaneEntry, Consensus, Order, Down, Up, Relayed, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,

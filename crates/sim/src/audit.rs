@@ -239,6 +239,6 @@ fn count(run: &Run, tally: &mut Tally) {
             }
             _ => {}
         },
-        ExecResult::Decided(..) | ExecResult::NotOnRecord => {}
+        ExecResult::Decided(..) | ExecResult::NotOnRecord | ExecResult::Forgotten => {}
     }
 }

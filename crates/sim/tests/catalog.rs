@@ -86,3 +86,36 @@ fn a_roll_back_finds_its_code_on_disk_after_a_restart_and_after_a_state_transfer
     }
     world.settle();
 }
+
+#[test]
+fn old_versions_are_forgotten_alike_through_a_restart_and_a_state_transfer() {
+    let mut world = running_with_many_builds();
+    let via = NodeId::Sequencer(LaneId(0), Zone(0));
+    let submit = |world: &mut World, op| {
+        let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
+        world.submit(via, &txn, Wait::Outcome, 10 * SECOND)
+    };
+    let last = BUILDS + limits::REPLACED_VERSIONS as u32 + 10;
+    for version in BUILDS + 1..=last {
+        let revision = [Revision::Disable, Revision::Enable][version as usize % 2]("unused".into());
+        submit(&mut world, Op::Revise { name: "shop".into(), version, revision });
+        world.run_for(MS);
+    }
+    world.run_for(SECOND);
+    let [restarted, emptied] = [1, 2].map(|zone| NodeId::Replica(PartitionId(0), Zone(zone)));
+    world.crash(restarted, 10 * MS);
+    world.restore(emptied, Backup::default(), 10 * MS);
+    world.run_for(5 * SECOND);
+    world.demand_serving();
+
+    let late = Op::Deploy { name: "shop".into(), version: BUILDS, code: code(BUILDS).into() };
+    let late = submit(&mut world, late);
+    world.demand("it is answered", |world| world.answer(late).is_some());
+    assert_eq!(world.answer(late), Some(&Answer::Unknown));
+
+    let revision = Revision::RollBack { to: None };
+    ask(&mut world, Op::Revise { name: "shop".into(), version: last + 1, revision });
+    let read = ask(&mut world, Op::ReadModule { name: "shop".into(), newer_than: 0 });
+    assert!(matches!(read, Output::Module(Some(it)) if it.code == code(BUILDS - 1)));
+    world.settle();
+}

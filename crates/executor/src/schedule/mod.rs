@@ -698,7 +698,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
         NodeId,
         ageing::Age,
         assert_formats,
-        catalog::Revision,
+        catalog::{Revision, Step},
         discovery::Discovery,
         slice::LoanKind,
         txn::{AccessKind, Condition, Mutation, Op},
@@ -706,10 +706,10 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (12, "a077b5e28ddca5ac"),
+        (12, "5d90b683ef2d65df"),
         [
             NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Discovery, Duty, Age,
-            Summary, Label
+            Step, Summary, Label
         ]
     );
 }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Module};
+use super::{Catalog, History, Module, Version};
 use crate::{Digest, Epoch, Position, txn::Op};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,8 +45,8 @@ impl Builds {
     }
 
     /// Where a module's live versions start.
-    fn first_live(&self, versions: &[Module]) -> usize {
-        let settled = versions.partition_point(|it| it.info.deployed.epoch <= self.complete);
+    fn first_live(&self, versions: &[Version]) -> usize {
+        let settled = versions.partition_point(|it| it.module.info.deployed.epoch <= self.complete);
         settled.saturating_sub(1)
     }
 }
@@ -59,26 +59,26 @@ impl Module {
 
 impl Catalog {
     /// Frees the code that nothing after epoch `complete` can run or read, unless a roll-back can
-    /// restore it and it is not on disk yet.
+    /// restore it and it is not on disk yet. A version that has been forgotten goes with its code.
     pub fn prune(&mut self, complete: Epoch) {
         let Catalog { modules, unpruned, builds } = self;
         builds.complete = builds.complete.max(complete);
         unpruned.retain(|name| {
-            let versions = modules.get_mut(name).expect("modules are never removed");
-            let first_live = builds.first_live(versions);
-            let (replaced, live) = versions.split_at_mut(first_live);
-            let mut holds_more = live.len() > 1;
-            for Module { info, code } in replaced {
-                // A later version can restore only what this one can, or the code of a live one.
-                let can_restore =
-                    live[0].info.restorable.iter().any(|it| it.version == info.version);
-                if can_restore && !builds.is_durable(info.digest) {
-                    holds_more = true;
-                } else {
-                    *code = Bytes::new();
+            let history = modules.get_mut(name).expect("modules are never removed");
+            let oldest_live = &history.versions[builds.first_live(&history.versions)].module.info;
+            // A later version can restore only what this one can, or the code of a live one.
+            let (first_live, restorable) = (oldest_live.version, oldest_live.restorable.clone());
+            let (forgotten, mut holders) = (history.forgotten, 0);
+            history.versions.retain_mut(|Version { module: Module { info, code }, .. }| {
+                let can_restore = restorable.iter().any(|it| it.version == info.version);
+                if info.version >= first_live || (can_restore && !builds.is_durable(info.digest)) {
+                    holders += 1;
+                    return true;
                 }
-            }
-            holds_more
+                *code = Bytes::new();
+                info.version > forgotten
+            });
+            holders > 1
         });
     }
 
@@ -88,12 +88,13 @@ impl Catalog {
         // A load that is under way must find its build, even if no version needs that any more.
         let mut kept: BTreeSet<Digest> = builds.cold.keys().copied().collect();
         let mut changes = BTreeMap::new();
-        for versions in modules.values() {
-            let live = &versions[builds.first_live(versions)..];
-            for build in live.iter().flat_map(|module| module.info.kept_code()) {
+        for history in modules.values() {
+            let live = &history.versions[builds.first_live(&history.versions)..];
+            for build in live.iter().flat_map(|it| it.module.info.kept_code()) {
                 if kept.insert(build.digest) && !builds.stored.contains(&build.digest) {
-                    let holder = &versions[build.version as usize - 1];
-                    assert!(holder.has_code(), "code was dropped before it was stored");
+                    let holder = history.held(build.version).map(|it| &it.module);
+                    let holder = holder.filter(|it| it.has_code());
+                    let holder = holder.expect("code is not dropped before it is stored");
                     changes.insert(build.digest, Some(holder.code.clone()));
                 }
             }
@@ -117,7 +118,8 @@ impl Catalog {
     /// A copy for a checkpoint's summary.
     pub fn without_code(&self) -> Catalog {
         let mut copy = self.clone();
-        copy.modules.values_mut().flatten().for_each(|module| module.code = Bytes::new());
+        let versions = copy.modules.values_mut().flat_map(|history| &mut history.versions);
+        versions.for_each(|version| version.module.code = Bytes::new());
         copy
     }
 
@@ -127,9 +129,9 @@ impl Catalog {
         mut read: impl FnMut(Digest) -> Result<Bytes, E>,
     ) -> Result<(), E> {
         let mut read_so_far = BTreeMap::new();
-        for versions in self.modules.values_mut() {
+        for History { versions, .. } in self.modules.values_mut() {
             let first_live = self.builds.first_live(versions);
-            for Module { info, code } in &mut versions[first_live..] {
+            for Version { module: Module { info, code }, .. } in &mut versions[first_live..] {
                 *code =
                     read_so_far.get(&info.digest).cloned().map_or_else(|| read(info.digest), Ok)?;
                 read_so_far.insert(info.digest, code.clone());
@@ -160,9 +162,10 @@ impl Catalog {
 
     pub fn build_loaded(&mut self, digest: Digest, code: Bytes) {
         self.builds.cold.remove(&digest).expect("the load was started");
-        for versions in self.modules.values_mut() {
+        for History { versions, .. } in self.modules.values_mut() {
             let first_live = self.builds.first_live(versions);
-            for module in versions[first_live..].iter_mut().filter(|it| it.info.digest == digest) {
+            let live = versions[first_live..].iter_mut().map(|version| &mut version.module);
+            for module in live.filter(|it| it.info.digest == digest) {
                 module.code = code.clone();
             }
         }
@@ -170,7 +173,8 @@ impl Catalog {
 
     /// The code that is in memory.
     pub fn code_bytes(&self) -> usize {
-        let held = self.modules.values().flatten().filter(|module| module.has_code());
+        let versions = self.modules.values().flat_map(|history| &history.versions);
+        let held = versions.map(|version| &version.module).filter(|module| module.has_code());
         let builds: BTreeMap<_, _> = held.map(|it| (it.info.digest, it.code.len())).collect();
         builds.values().sum()
     }

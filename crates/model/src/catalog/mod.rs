@@ -13,20 +13,25 @@
 //! - A change names the version that it creates, and only the next version can be created. That
 //!   makes a repeated or late copy harmless without an idempotency record, which only one partition
 //!   could consult. The API sees to it that the version before has been created already.
+//! - Only so many versions are [remembered](history). A copy that comes later still changes nothing,
+//!   and is told that its outcome is no longer known.
 //! - Which code can be restored is part of each version's description, so it depends on the log
 //!   alone. Replicas free other code at different times, but no outcome depends on when.
 
 mod builds;
+mod history;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use builds::BuildChange;
 use builds::Builds;
 use bytes::Bytes;
+pub use history::Step;
+use history::{History, Source, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Abort, AbortCode, Blob, Digest, ExecResult, Output, Position, StateHash, codec, limits, txn::Op,
+    Abort, AbortCode, Blob, Digest, ExecResult, Output, Position, StateHash, limits, txn::Op,
 };
 
 /// The entry whose "code" is the table of tokens. This is not a valid module name, so no caller can
@@ -77,6 +82,17 @@ pub enum Revision {
     Enable(Blob),
 }
 
+impl Revision {
+    /// The procedure that it disables or enables, and whether it disables it.
+    fn switch(&self) -> Option<(&Blob, bool)> {
+        match self {
+            Revision::RollBack { .. } => None,
+            Revision::Disable(procedure) => Some((procedure, true)),
+            Revision::Enable(procedure) => Some((procedure, false)),
+        }
+    }
+}
+
 impl Module {
     /// Version 1 of `name`, for running code outside any catalog.
     pub fn standalone(name: impl Into<Blob>, code: &[u8]) -> Module {
@@ -87,7 +103,8 @@ impl Module {
 }
 
 impl ModuleInfo {
-    /// Describes the version after this one. Version 0 stands for a module that does not exist yet.
+    /// Describes the version after this one, but for its disabled procedures. Version 0 stands for a
+    /// module that does not exist yet.
     fn next(&self, digest: Digest, size_bytes: u32, origin: u32, deployed: Position) -> ModuleInfo {
         let others = self.kept_code().filter(|code| code.version > 0 && code.digest != digest);
         ModuleInfo {
@@ -97,7 +114,7 @@ impl ModuleInfo {
             size_bytes,
             deployed,
             origin,
-            disabled: self.disabled.clone(),
+            disabled: BTreeSet::new(),
             restorable: others.take(limits::KEPT_DIGESTS - 1).collect(),
         }
     }
@@ -107,133 +124,66 @@ impl ModuleInfo {
         let ModuleInfo { version, digest, size_bytes, .. } = *self;
         [EarlierCode { version, digest, size_bytes }].into_iter().chain(self.restorable.clone())
     }
-
-    fn hash(&self) -> StateHash {
-        StateHash::of_module(&codec::encode(self))
-    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
-    /// Each module's versions, oldest first. A replaced version keeps its description, to answer
-    /// late copies of the change that created it, but loses its code once nothing can run that.
-    modules: BTreeMap<Blob, Vec<Module>>,
+    /// A replaced version loses its code once nothing can run that.
+    modules: BTreeMap<Blob, History>,
     /// The modules that have changed since [`Catalog::prune`] last finished with them.
     unpruned: BTreeSet<Blob>,
     builds: Builds,
 }
 
 impl Catalog {
-    /// Runs a deploy or a revision, adding any new version to `hash`. Changes must come in the order
-    /// of their positions.
+    /// Runs a deploy or a revision, and brings `hash` up to date. Changes must come in the order of
+    /// their positions.
     pub fn change(&mut self, op: &Op, position: Position, hash: &mut StateHash) -> ExecResult {
-        let version = match op {
-            Op::Deploy { name, version, code } => self.deploy(name, *version, code, position, hash),
-            Op::Revise { name, version, revision } => {
-                self.revise(name, *version, revision, position, hash)
+        let (Op::Deploy { name, version, .. } | Op::Revise { name, version, .. }) = op else {
+            panic!("only deploys and revisions change the catalog")
+        };
+        let none = History::default();
+        let history = self.modules.get(name).unwrap_or(&none);
+        if *version == history.current() + 1 {
+            match next_version(name, history, op, position) {
+                Ok(next) => self.push(next, hash),
+                Err(abort) => return ExecResult::Decided(position, Err(abort)),
             }
-            _ => panic!("only deploys and revisions change the catalog"),
-        };
-        match version {
-            Ok(info) => ExecResult::Decided(info.deployed, Ok(Output::Modules(vec![info]))),
-            Err(abort) => ExecResult::Decided(position, Err(abort)),
+        }
+        match confirm(name, self.modules.get(name).unwrap_or(&none), op, *version) {
+            Some(Ok(info)) => ExecResult::Decided(info.deployed, Ok(Output::Modules(vec![info]))),
+            Some(Err(abort)) => ExecResult::Decided(position, Err(abort)),
+            None => ExecResult::Forgotten,
         }
     }
 
-    fn deploy(
-        &mut self,
-        name: &Blob,
-        version: u32,
-        code: &Bytes,
-        position: Position,
-        hash: &mut StateHash,
-    ) -> Result<ModuleInfo, Abort> {
-        let (digest, versions) = (Digest::of(&[code]), self.versions(name));
-        if version as usize == versions.len() + 1 {
-            let none = ModuleInfo { name: name.clone(), ..ModuleInfo::default() };
-            let current = versions.last().map_or(&none, |module| &module.info);
-            let info = current.next(digest, code.len() as u32, version, position);
-            self.push(Module { info, code: code.clone() }, hash);
+    fn push(&mut self, version: Version, hash: &mut StateHash) {
+        let name = version.module.info.name.clone();
+        if !version.module.has_code() {
+            self.builds.want(version.module.info.digest);
         }
-        self.confirm(name, version, |info| info.digest == digest)
-    }
-
-    /// The result depends only on the versions before `version`, so every copy has the same one.
-    fn revise(
-        &mut self,
-        name: &Blob,
-        version: u32,
-        revision: &Revision,
-        position: Position,
-        hash: &mut StateHash,
-    ) -> Result<ModuleInfo, Abort> {
-        let versions = self.versions(name);
-        let Some(before) = versions.get(..(version as usize).wrapping_sub(1)) else {
-            return Err(self.conflict(name, version));
-        };
-        let source = match revision {
-            Revision::RollBack { to } => Some(roll_back_target(name, before, *to)?),
-            Revision::Disable(_) | Revision::Enable(_) => before.last().map(|module| &module.info),
-        };
-        let digest = source.map(|source| source.digest);
-        if let Some(source) = source.filter(|_| before.len() == versions.len()) {
-            let current = &before[before.len() - 1].info;
-            let mut info = current.next(source.digest, source.size_bytes, source.origin, position);
-            match revision {
-                Revision::RollBack { .. } => {}
-                Revision::Disable(procedure) => _ = info.disabled.insert(procedure.clone()),
-                Revision::Enable(procedure) => _ = info.disabled.remove(procedure),
-            }
-            let holder = current.kept_code().find(|code| code.digest == source.digest);
-            let code = before[holder.expect("the code is kept").version as usize - 1].code.clone();
-            self.push(Module { info, code }, hash);
-        }
-        self.confirm(name, version, |info| match revision {
-            Revision::RollBack { .. } => Some(info.digest) == digest,
-            Revision::Disable(procedure) => info.disabled.contains(procedure),
-            Revision::Enable(procedure) => !info.disabled.contains(procedure),
-        })
-    }
-
-    fn push(&mut self, module: Module, hash: &mut StateHash) {
-        let name = module.info.name.clone();
-        let versions = self.modules.entry(name.clone()).or_default();
-        let in_order = versions.last().is_none_or(|last| last.info.deployed < module.info.deployed);
-        assert!(in_order, "the catalog is changed in the order of the log");
-        *hash += module.info.hash();
-        if !module.has_code() {
-            self.builds.want(module.info.digest);
-        }
-        versions.push(module);
+        self.modules.entry(name.clone()).or_default().push(version, hash);
         self.unpruned.insert(name);
-    }
 
-    /// A change commits if the version that it names is as it wanted, whichever copy created that.
-    fn confirm(
-        &self,
-        name: &Blob,
-        version: u32,
-        is_as_wanted: impl Fn(&ModuleInfo) -> bool,
-    ) -> Result<ModuleInfo, Abort> {
-        match self.versions(name).get((version as usize).wrapping_sub(1)) {
-            Some(module) if is_as_wanted(&module.info) => Ok(module.info.clone()),
-            _ => Err(self.conflict(name, version)),
+        // The longest history gives way, so a module that is changed in a loop forgets only its own.
+        let replaced: usize = self.modules.values().map(|it| it.recent_count() - 1).sum();
+        if replaced > limits::REPLACED_VERSIONS {
+            let longest = self.modules.iter_mut().max_by_key(|(_, it)| it.recent_count());
+            let (name, history) = longest.expect("there is a module");
+            history.forget_one(hash);
+            self.unpruned.insert(name.clone());
         }
     }
 
-    fn conflict(&self, name: &Blob, version: u32) -> Abort {
-        let current = self.versions(name).len();
-        let message = format!("`{name}` is at version {current}: cannot create version {version}");
-        Abort::new(AbortCode::VersionConflict, message)
-    }
-
-    fn versions(&self, name: &[u8]) -> &[Module] {
-        self.modules.get(name).map_or(&[], Vec::as_slice)
-    }
-
-    /// The version that is current at `position`.
+    /// The version that is current at `position`. Its description lists no disabled procedures.
     pub fn find(&self, name: &[u8], position: Position) -> Option<&Module> {
-        self.versions(name).iter().rfind(|module| module.info.deployed < position)
+        Some(&self.current_at(name, position)?.1.module)
+    }
+
+    #[inline]
+    fn current_at(&self, name: &[u8], position: Position) -> Option<(&History, &Version)> {
+        let history = self.modules.get(name)?;
+        Some((history, history.at(position)?))
     }
 
     /// The version that a call at `position` runs, or the reason why the call must not run.
@@ -243,64 +193,149 @@ impl Catalog {
         procedure: &Blob,
         position: Position,
     ) -> Result<&Module, Abort> {
-        let Some(module) = self.find(name, position) else {
+        let Some((history, version)) = self.current_at(name, position) else {
             let message = format!("no module `{name}` is deployed");
             return Err(Abort::new(AbortCode::UnknownProcedure, message));
         };
-        if module.info.disabled.contains(procedure) {
+        if history.is_disabled(version, procedure) {
             let message = format!("an administrator has disabled `{name}.{procedure}`");
             return Err(Abort::new(AbortCode::ProcedureDisabled, message));
         }
-        Ok(module)
+        Ok(&version.module)
     }
 
     pub fn list(&self, position: Position) -> Vec<ModuleInfo> {
-        let names = self.modules.keys().filter(|name| name[..] != *TOKENS.as_bytes());
-        names.filter_map(|name| Some(self.find(name, position)?.info.clone())).collect()
+        let modules = self.modules.iter().filter(|(name, _)| name[..] != *TOKENS.as_bytes());
+        modules.filter_map(|(_, history)| Some(history.describe(history.at(position)?))).collect()
     }
 
     /// The version that is current at `position`, with its code, if it is later than `newer_than`.
     pub fn read(&self, name: &[u8], newer_than: u32, position: Position) -> Option<Box<Module>> {
-        let module = self.find(name, position).filter(|module| module.info.version > newer_than)?;
-        Some(Box::new(module.clone()))
+        let (history, version) = self.current_at(name, position)?;
+        (version.number() > newer_than).then(|| {
+            Box::new(Module { info: history.describe(version), code: version.module.code.clone() })
+        })
     }
 
     pub fn hash(&self) -> StateHash {
-        let versions = self.modules.values().flatten();
-        versions.fold(StateHash::default(), |sum, module| sum + module.info.hash())
+        self.modules.values().fold(StateHash::default(), |sum, history| sum + history.hash())
     }
 }
 
-/// The version whose code a roll-back restores, if the last of `versions` is the current one.
-fn roll_back_target<'a>(
+/// The version that a change creates, if it is the next.
+fn next_version(
     name: &Blob,
-    versions: &'a [Module],
-    to: Option<u32>,
-) -> Result<&'a ModuleInfo, Abort> {
-    let unavailable = |message| Abort::new(AbortCode::VersionUnavailable, message);
-    let Some(Module { info: current, .. }) = versions.last() else {
-        return Err(unavailable(format!("`{name}` has no earlier version")));
-    };
-    let mut infos = versions.iter().map(|module| &module.info);
-    let target = match to {
-        Some(to) => infos.find(|info| info.version == to).ok_or_else(|| {
-            unavailable(format!("`{name}` has versions 1 to {}, and not {to}", current.version))
-        })?,
-        None => infos
-            .rfind(|info| info.version < current.origin && info.digest != current.digest)
-            .ok_or_else(|| {
-                let origin = current.origin;
+    history: &History,
+    op: &Op,
+    position: Position,
+) -> Result<Version, Abort> {
+    let (current, number) = (history.versions.last(), history.current() + 1);
+    let none = ModuleInfo { name: name.clone(), ..ModuleInfo::default() };
+    let before = current.map_or(&none, |it| &it.module.info);
+    let (source, step) = match (op, current) {
+        (Op::Deploy { code, .. }, _) => {
+            let info = before.next(Digest::of(&[code]), code.len() as u32, number, position);
+            let previous = info.restorable.first().map(|code| code.version);
+            let module = Module { info, code: code.clone() };
+            return Ok(Version { module, step: Step::Nothing, previous });
+        }
+        (Op::Revise { revision: Revision::RollBack { to }, .. }, _) => {
+            let target = roll_back_target(name, current, *to)?;
+            let source = history.source(target).ok_or_else(|| {
                 unavailable(format!(
-                    "`{name}` has the code of version {origin}, and had no other code before that: \
-                     name the version to restore, or deploy"
+                    "version {target} of `{name}` is no longer remembered: name a version that is \
+                     listed as restorable, or deploy"
                 ))
-            })?,
+            })?;
+            check_kept(before, target, source)?;
+            (source, Step::Restored(target))
+        }
+        (Op::Revise { revision, .. }, Some(current)) => {
+            let (procedure, disables) = revision.switch().expect("it is no roll-back");
+            let switches = history.is_disabled(current, procedure) != disables;
+            (
+                current.source(),
+                if switches { Step::Switched(procedure.clone()) } else { Step::Nothing },
+            )
+        }
+        _ => return Err(conflict(name, history, number)),
     };
-    if current.kept_code().all(|code| code.digest != target.digest) {
-        let version = target.version;
-        return Err(unavailable(format!(
-            "the code of version {version} of `{name}` is no longer kept: deploy it from its file"
-        )));
+    let info = before.next(source.digest, source.size_bytes, source.origin, position);
+    let module = Module { info, code: history.code(source.digest) };
+    Ok(Version { module, step, previous: source.previous })
+}
+
+/// A change commits if the version that it names is as it wanted, whichever copy created that. So
+/// every copy has the same outcome, or `None` once that takes a version which has been forgotten.
+fn confirm(
+    name: &Blob,
+    history: &History,
+    op: &Op,
+    number: u32,
+) -> Option<Result<ModuleInfo, Abort>> {
+    if !(1..=history.current()).contains(&number) {
+        return Some(Err(conflict(name, history, number)));
     }
-    Ok(target)
+    let version = history.recent(number)?;
+    let digest = version.module.info.digest;
+    let is_as_wanted = match op {
+        Op::Deploy { code, .. } => Ok(digest == Digest::of(&[code])),
+        Op::Revise { revision: Revision::RollBack { to }, .. } => {
+            let before = if number > 1 { Some(history.recent(number - 1)?) } else { None };
+            match roll_back_target(name, before, *to) {
+                Ok(target) if version.step == Step::Restored(target) => Ok(true),
+                Ok(target) => {
+                    let (source, before) = (history.source(target)?, &before?.module.info);
+                    check_kept(before, target, source).map(|()| digest == source.digest)
+                }
+                Err(abort) => Err(abort),
+            }
+        }
+        Op::Revise { revision, .. } => {
+            let (procedure, disables) = revision.switch().expect("it is no roll-back");
+            Ok(history.is_disabled(version, procedure) == disables)
+        }
+        _ => unreachable!("it changes the catalog"),
+    };
+    Some(match is_as_wanted {
+        Ok(true) => Ok(history.describe(version)),
+        Ok(false) => Err(conflict(name, history, number)),
+        Err(abort) => Err(abort),
+    })
+}
+
+/// The version whose code a roll-back from `current` restores.
+fn roll_back_target(name: &Blob, current: Option<&Version>, to: Option<u32>) -> Result<u32, Abort> {
+    let current = current.ok_or_else(|| unavailable(format!("`{name}` has no earlier version")))?;
+    let ModuleInfo { version, origin, .. } = current.module.info;
+    match to {
+        Some(to) if (1..=version).contains(&to) => Ok(to),
+        Some(to) => Err(unavailable(format!("`{name}` has versions 1 to {version}, and not {to}"))),
+        None => current.previous.ok_or_else(|| {
+            unavailable(format!(
+                "`{name}` has the code of version {origin}, and had no other code before that: \
+                 name the version to restore, or deploy"
+            ))
+        }),
+    }
+}
+
+fn check_kept(current: &ModuleInfo, target: u32, source: Source) -> Result<(), Abort> {
+    if current.kept_code().any(|code| code.digest == source.digest) {
+        return Ok(());
+    }
+    let name = &current.name;
+    Err(unavailable(format!(
+        "the code of version {target} of `{name}` is no longer kept: deploy it from its file"
+    )))
+}
+
+fn unavailable(message: String) -> Abort {
+    Abort::new(AbortCode::VersionUnavailable, message)
+}
+
+fn conflict(name: &Blob, history: &History, version: u32) -> Abort {
+    let current = history.current();
+    let message = format!("`{name}` is at version {current}: cannot create version {version}");
+    Abort::new(AbortCode::VersionConflict, message)
 }

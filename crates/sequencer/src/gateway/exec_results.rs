@@ -148,7 +148,10 @@ impl Gateway {
             ExecResult::OverAllowance => {
                 estimate.learn_bound(allowance.raised_by(1).max(cost.0), context.now)
             }
-            ExecResult::IdReused | ExecResult::NotOnRecord | ExecResult::Expired => {}
+            ExecResult::IdReused
+            | ExecResult::NotOnRecord
+            | ExecResult::Forgotten
+            | ExecResult::Expired => {}
         }
         if let Some(charge) = charge.filter(|_| is_latest_copy && !submission.is_urgent) {
             self.admission.settle(submission, &charge, (cost.0.min(allowance), cost.1), context);
@@ -178,6 +181,7 @@ impl Gateway {
                 let refusal = request.submission.if_not_on_record.expect("it is a recall");
                 self.finish(slot, Answer::Refused(refusal), context)
             }
+            ExecResult::Forgotten => self.finish(slot, Answer::Unknown, context),
             ExecResult::Expired => {
                 context.counters.count(Event::ExpiredCopy);
                 request.forget_copy(context.now);
