@@ -10,7 +10,7 @@ All with the smallest budget, of 512 MiB.
 | a shared loan's rows, and its writes | 80 calls at once on one key, each of which borrows or writes 7 MB, at the price of a cheap call (`large_shared_loans.py`) | most were refused. Peak: 262 MiB, against 202 before the calls | a call that passes its allowance must pass the gates again at its true price |
 | one transaction's loans | 7 MB from each of seven partitions, in the same script | no higher peak | 8 MiB from each of up to 8 partitions, and 1 MiB from each of 64 or more |
 
-The last was not tried with 200 partitions, where the loans can take 200 MiB. The smallest budget leaves less than that outside its shares, so the README still names it.
+With 200 partitions the last can take 200 MiB, so it has since been [given a share](v11-loans-without-share.md).
 
 ## Open: a forged table of tokens
 

@@ -87,7 +87,7 @@ impl Home {
     pub fn cluster_file(&self) -> anyhow::Result<ClusterFile> {
         let mut file = ClusterFile::load(&self.cluster_path())?;
         file.settings.memory_mb = self.memory_mb.or(file.settings.memory_mb);
-        file.settings.check_memory().map_err(anyhow::Error::msg)?;
+        file.settings.check_memory(file.partitions).map_err(anyhow::Error::msg)?;
         Ok(file)
     }
 

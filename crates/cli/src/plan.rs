@@ -95,7 +95,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let file_for = |layout| {
         let homes = homes(topology, &args.hosts, layout)?;
         let mut file = ClusterFile::on_hosts(topology, &homes, args.port)?;
-        args.shape.tune(&mut file.settings)?;
+        args.shape.tune(&mut file)?;
         anyhow::Ok((homes, file))
     };
     // The budgets are the same in both layouts, and this one is always possible.

@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use clap::value_parser;
 use lockstep_model::{Slot, Topology};
-use lockstep_platform::Overrides;
+use lockstep_platform::ClusterFile;
 
 pub const DEFAULT_PORT: u16 = 7400;
 /// About as many partitions as one lane's sequencers can feed.
@@ -51,11 +51,12 @@ impl Shape {
         Ok(())
     }
 
-    pub fn tune(&self, tuning: &mut Overrides) -> anyhow::Result<()> {
+    pub fn tune(&self, file: &mut ClusterFile) -> anyhow::Result<()> {
+        let tuning = &mut file.settings;
         tuning.epoch_interval_ms = self.epoch_ms.or(tuning.epoch_interval_ms);
         tuning.memory_mb = self.memory_mb.or(tuning.memory_mb);
         tuning.cache_mb = self.cache_mb.or(tuning.cache_mb);
-        tuning.check_memory().map_err(anyhow::Error::msg)
+        tuning.check_memory(file.partitions).map_err(anyhow::Error::msg)
     }
 }
 

@@ -105,6 +105,12 @@ impl Allowance {
         Allowance(self.0.saturating_sub(halvings as u8)).min(full)
     }
 
+    /// The most that the partitions of a cluster can lend to one transaction.
+    pub fn max_lent_bytes(partitions: usize) -> usize {
+        let from_few = partitions.min(limits::FULL_PARTITIONS) * limits::TXN_BYTES;
+        from_few.max(partitions.min(limits::KEYS) * limits::PARTITION_BYTES)
+    }
+
     #[inline]
     fn halvings(self) -> u8 {
         Allowance::FULL.0 - self.0
@@ -145,6 +151,15 @@ mod tests {
         let mib = |partitions| Allowance::FULL.per_partition(partitions).bytes() >> 20;
         assert_eq!([1, 8, 9, 16, 17, 33, 200].map(mib), [8, 8, 4, 4, 2, 1, 1]);
         assert_eq!(Allowance::MIN.per_partition(200), Allowance::MIN);
+    }
+
+    #[test]
+    fn no_choice_of_partitions_lends_more_than_the_bound() {
+        let mut most = 0;
+        for partitions in 1..=limits::KEYS {
+            most = most.max(partitions * Allowance::FULL.per_partition(partitions).bytes());
+            assert_eq!(Allowance::max_lent_bytes(partitions), most, "{partitions}");
+        }
     }
 
     #[test]

@@ -49,7 +49,7 @@ pub struct Memory {
     /// A replica's unfinished tasks.
     pub task_bytes: usize,
     /// The row sets that have reached a replica and not been used. As much again is kept for tasks
-    /// that lack nothing else, or more if one transaction alone needs more.
+    /// that lack nothing else. If one transaction alone needs more, the cache gives way.
     pub inbox_bytes: usize,
     /// The rows that a replica is reading from disk.
     pub load_bytes: usize,

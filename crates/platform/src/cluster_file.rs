@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use lockstep_model::{Memory, NodeId, Settings, Slot, Topology, tuning::Tuning};
+use lockstep_model::{Allowance, Memory, NodeId, Settings, Slot, Topology, tuning::Tuning};
 use lockstep_storage::files;
 use serde::{Deserialize, Serialize};
 
@@ -58,27 +58,41 @@ impl Overrides {
         Memory::of(self.memory_mb.map_or(Memory::SEQUENCER_DEFAULT_BYTES, mb_to_bytes))
     }
 
-    fn replica_memory(&self) -> Memory {
+    /// The cache gives way to the loans of one transaction, so its room must hold the largest.
+    fn replica_memory(&self, partitions: u16) -> Memory {
         let usual = Memory::of(self.memory_mb.map_or(Memory::REPLICA_DEFAULT_BYTES, mb_to_bytes));
-        let Some(cache_bytes) = self.cache_mb.map(mb_to_bytes) else { return usual };
-        match self.memory_mb {
-            Some(_) => usual.with_cache(cache_bytes),
-            None => Memory::of(usual.budget_with_cache(cache_bytes)).with_cache(cache_bytes),
-        }
+        let chosen = self.cache_mb.map(mb_to_bytes);
+        let loan_bytes = Allowance::max_lent_bytes(partitions.into());
+        let room = chosen.unwrap_or(usual.cache_bytes).max(loan_bytes);
+        let memory = match self.memory_mb {
+            Some(_) => usual.with_cache(room),
+            None => Memory::of(usual.budget_with_cache(room)).with_cache(room),
+        };
+        Memory { cache_bytes: chosen.unwrap_or(room), ..memory }
     }
 
-    /// Checks that the budget is large enough for a node, and for the cache if that is set too.
-    pub fn check_memory(&self) -> Result<(), String> {
+    /// Checks that the budget is large enough for a node, for one transaction's loans, and for the
+    /// cache if that is set too.
+    pub fn check_memory(&self, partitions: u16) -> Result<(), String> {
         let min_mb = Memory::MIN_BUDGET_BYTES as u64 >> 20;
         within("the memory budget (`memory_mb`, --memory-mb)", self.memory_mb, min_mb..=1 << 22)?;
         within("`cache_mb`", self.cache_mb, 1..=1 << 20)?;
-        let Some((memory_mb, cache_mb)) = self.memory_mb.zip(self.cache_mb) else { return Ok(()) };
+        let Some(memory_mb) = self.memory_mb else { return Ok(()) };
         let smallest = Memory::of(Memory::MIN_BUDGET_BYTES);
-        let needed_mb = smallest.budget_with_cache(mb_to_bytes(cache_mb)) as u64 >> 20;
-        if memory_mb < needed_mb {
+        let needed_mb = |room| smallest.budget_with_cache(room) as u64 >> 20;
+        let for_loans_mb = needed_mb(Allowance::max_lent_bytes(partitions.into()));
+        if memory_mb < for_loans_mb {
+            return Err(format!(
+                "the rows that one transaction can borrow from {partitions} partitions do not fit in \
+                 a memory budget of {memory_mb} MB: raise `memory_mb` to at least {for_loans_mb}"
+            ));
+        }
+        let cache_mb = self.cache_mb.unwrap_or(0);
+        let for_cache_mb = needed_mb(mb_to_bytes(cache_mb));
+        if memory_mb < for_cache_mb {
             return Err(format!(
                 "a cache of {cache_mb} MB does not fit in a memory budget of {memory_mb} MB: \
-                 raise `memory_mb` to at least {needed_mb}, or lower `cache_mb`"
+                 raise `memory_mb` to at least {for_cache_mb}, or lower `cache_mb`"
             ));
         }
         Ok(())
@@ -195,7 +209,7 @@ impl ClusterFile {
             NodeId::Sequencer(..) => {
                 self.settings.sequencer_memory().with_wards(self.topology().deputies())
             }
-            NodeId::Replica(..) => self.settings.replica_memory(),
+            NodeId::Replica(..) => self.settings.replica_memory(self.partitions),
         };
         Settings { memory, ..self.settings() }
     }
@@ -225,7 +239,7 @@ impl ClusterFile {
             disks_never_restored: overrides
                 .disks_never_restored
                 .unwrap_or(default.disks_never_restored),
-            memory: overrides.replica_memory(),
+            memory: overrides.replica_memory(self.partitions),
             ..default
         }
     }
@@ -238,7 +252,7 @@ impl ClusterFile {
         within("`epoch_interval_ms`", overrides.epoch_interval_ms, 1..=1000)?;
         within("`election_timeout_ms`", overrides.election_timeout_ms, 10..=60_000)?;
         within("`link_delay_us`", overrides.link_delay_us, 0..=Overrides::MAX_LINK_DELAY_US)?;
-        overrides.check_memory()?;
+        overrides.check_memory(self.partitions)?;
         Tuning::derive(&self.settings()).map_err(|broken| broken.to_string())?;
         within("`checkpoint_interval_s`", overrides.checkpoint_interval_s, 1..=3600)?;
         within("`request_ttl_s`", overrides.request_ttl_s, 1..=7 * 86_400)?;
@@ -349,6 +363,21 @@ mod tests {
         assert_eq!(memory("rep-0-0", Some(4096), Some(1)), [4096, 1, 256]);
         assert_eq!(memory("seq-0-0", None, Some(2048))[0], 8192);
         assert_eq!(memory("seq-0-0", Some(512), None)[0], 512);
+    }
+
+    #[test]
+    fn a_budget_has_room_for_what_one_transaction_can_borrow_from_every_partition() {
+        let mut file = ClusterFile::local(Topology { partitions: 200, lanes: 10 }, 7000).unwrap();
+        let mut memory = |memory_mb, cache_mb| {
+            file.settings = Overrides { memory_mb, cache_mb, ..Overrides::default() };
+            file.validate()?;
+            let Memory { cache_bytes, record_bytes, .. } = file.settings().memory;
+            Ok::<_, String>([cache_bytes >> 20, record_bytes >> 20])
+        };
+        assert!(memory(Some(647), None).unwrap_err().contains("at least 648"));
+        assert_eq!(memory(Some(648), None), Ok([200, 160]));
+        assert_eq!(memory(Some(648), Some(1)), Ok([1, 160]));
+        assert_eq!(memory(None, None), Ok([512, 1280]));
     }
 
     #[test]

@@ -78,7 +78,7 @@ fn lay_out(args: &Args, existing: Option<&ClusterFile>) -> anyhow::Result<(Clust
     if let Some(existing) = existing {
         file = ClusterFile { nodes: file.nodes, ..existing.clone() };
     }
-    args.shape.tune(&mut file.settings)?;
+    args.shape.tune(&mut file)?;
     file.settings.link_delay_us = args.link_delay_us;
     Ok((file, port))
 }

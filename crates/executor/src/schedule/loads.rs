@@ -211,10 +211,12 @@ impl Scheduler {
         self.ready.extend(self.loads.awaiting_code.drain(..));
     }
 
-    /// Makes room in the cache, keeping what queued tasks need.
+    /// Makes room in the cache, keeping what queued tasks need. The cache also gives way to a task
+    /// whose loans are larger than the inbox.
     pub fn evict(&mut self, counters: &mut Counters) {
         let is_locked = |key: &[u8]| self.locks.is_used((Kind::Key, key));
         let cache = &mut self.performer.state.cache;
+        cache.ceded_bytes = self.performer.exchange.inbox.overdraft_bytes();
         cache.evict(
             |tag| self.locks.pin_of(tag),
             is_locked,

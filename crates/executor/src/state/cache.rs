@@ -49,6 +49,8 @@ pub struct Cache {
     hasher: foldhash::fast::FixedState,
     bytes: usize,
     limit: usize,
+    /// The part of the limit that eviction keeps free for others.
+    pub ceded_bytes: usize,
     /// A tag's keys tend to be used one after another.
     last_used: usize,
     /// Where eviction looks next.
@@ -87,6 +89,7 @@ impl Cache {
             hasher: foldhash::fast::FixedState::with_seed(seed),
             bytes: 0,
             limit,
+            ceded_bytes: 0,
             last_used: 0,
             hand: 0,
             current: CheckpointNumber(1),
@@ -301,7 +304,7 @@ impl Cache {
     ) {
         let (settled, shed_above) = (self.settled(), self.shed_above());
         for _ in 0..self.groups.capacity().min(max_steps) {
-            if self.bytes <= self.limit {
+            if self.bytes + self.ceded_bytes <= self.limit {
                 return;
             }
             self.hand = (self.hand + 1) % self.groups.capacity();

@@ -22,6 +22,7 @@
 //!
 //! - No row set is requested unless room is reserved for all of it.
 //! - The pool of bookings holds no more than its size, or else the row sets of a single task.
+//!   The cache then gives up the difference.
 //! - Whatever is in that pool without a booking can be dropped, and is when a booking needs the
 //!   room.
 
@@ -110,6 +111,11 @@ impl Inbox {
     /// Whether the open pool may have to drop even a small row set.
     pub fn is_full(&self) -> bool {
         !self.fits(Allowance::MIN.bytes(), self.max_bytes)
+    }
+
+    /// How far a single task has taken the pool of bookings past its size.
+    pub fn overdraft_bytes(&self) -> usize {
+        self.bytes[Pool::Booked as usize].saturating_sub(self.max_bytes)
     }
 
     /// Row sets that come before their slice leave room for those that tasks are waiting for.
