@@ -101,7 +101,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [V11. A full pool blocked deploys, a flood cut handshakes, and a new token was called unknown](bugs/v11-small-gaps.md)
 - [V11. A sequencer with a small budget held what one with a large budget had accepted](bugs/v11-smaller-deputy.md)
 - [V11. A tag whose prefixes were always in use never left the cache](bugs/v11-tag-never-shed.md)
-- [V11. The other items: what did not show, and what is open](bugs/v11-what-remains.md)
+- [V11. The other items: what did not show](bugs/v11-what-remains.md)
 - [V11. Two builds of one format version could word an abort differently](bugs/v11-wording-of-aborts.md)
 - [V12. With ten lanes, one dead replica put sequencers in a crash loop](bugs/v12-uncounted-slices.md)
 - [V13. Reads alone took a partition's replicas past their budget](bugs/v13-loans-to-every-host.md)

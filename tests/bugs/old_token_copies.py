@@ -11,7 +11,9 @@ cluster = Cluster(secure=True)
 files = [f"{cluster.dir}/{name}/tokens.json" for name in cluster.names]
 root, stolen = cluster.token, cluster.grant("stolen", "admin")
 cluster.token = cluster.grant("boss", "admin")
-old_copy = open(files[0], "rb").read()
+time.sleep(2)
+old_copies = {file: open(file, "rb").read() for file in files}
+assert all(b'"boss"' in copy for copy in old_copies.values()), "set-up: a node has not stored the tokens"
 for name in ("stolen", "root"):
     assert word(cluster.send("DELETE", f"/v1/tokens/{name}")) == "done", "set-up: the revocation failed"
 
@@ -33,7 +35,7 @@ def restart(spoil, revoked):
 
 def put_back(file):
     with open(file, "wb") as opened:
-        opened.write(old_copy)
+        opened.write(old_copies[file])
 
 wrote, turned_away = map(sum, zip(restart(put_back, stolen), restart(os.remove, root)))
 conclude(wrote + turned_away > 0, f"revoked tokens wrote {wrote} times, and a good one was called unknown {turned_away} times")

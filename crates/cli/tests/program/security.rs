@@ -4,7 +4,9 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use lockstep_client::{Answer, Call, Read, Request};
 use lockstep_model::{NodeId, PartitionId, Zone, catalog::TOKENS};
-use lockstep_platform::security::{Table, Versioned, claimed_version, new_token};
+use lockstep_platform::security::{
+    Certs, Identity, Rights, Seal, Versioned, claimed_version, new_token,
+};
 use rustix::process::Signal;
 
 use crate::{
@@ -18,6 +20,10 @@ const CHECKOUT: &str = "--role application --allow marketplace.transfer";
 fn refusal(answer: &Answer) -> Option<&str> {
     let Answer::Refused(reason) = answer else { return None };
     Some(&reason.code)
+}
+
+fn seal_of(site: &Site, node: &str) -> Seal {
+    Identity::load(&Certs(site.path("shop/certs")), node.parse().unwrap()).unwrap().seal
 }
 
 #[test]
@@ -283,11 +289,13 @@ fn sequencers_whose_copies_all_lack_a_revocation_run_nothing_until_they_have_rea
     let mut shop = Shop::open(1);
     let stolen = shop.token("stolen", "--role admin");
     let old_copy = fs::read(shop.site.path("shop/seq-0-0/tokens.json")).unwrap();
+    let old_copy = seal_of(&shop.site, "seq-0-0").open(&old_copy).unwrap();
     shop.site.expect(0, "token revoke stolen");
     let newest = shop.token("newest", "--role admin");
     assert!(shop.up.stop(Signal::INT));
     for node in &shop.cluster.nodes {
-        fs::write(shop.site.path(&format!("shop/{}/tokens.json", node.name)), &old_copy).unwrap();
+        let stored = seal_of(&shop.site, &node.name.to_string()).close(&old_copy);
+        fs::write(shop.site.path(&format!("shop/{}/tokens.json", node.name)), stored).unwrap();
     }
     let site = &shop.site;
     let start = |name| site.spawn(&format!("node --dir shop --name {name}"));
@@ -343,9 +351,10 @@ fn the_catalog_overrules_a_copy_of_the_tokens_whatever_version_it_claims() {
     site.signal("rep-0-2", Signal::KILL);
     eventually(|| site.has_ended("rep-0-2"));
     // It is whole, so no checksum gives it away, and no version can ever pass it.
-    let mut table = Table::decode(&fs::read(&file).unwrap()).unwrap();
+    let seal = seal_of(&shop.site, "rep-0-2");
+    let mut table = seal.open(&fs::read(&file).unwrap()).unwrap();
     table.version = u64::MAX;
-    fs::write(&file, table.encode()).unwrap();
+    fs::write(&file, seal.close(&table)).unwrap();
     let _restarted = site.spawn("node --dir shop --name rep-0-2");
     site.await_serving("rep-0-2");
 
@@ -356,6 +365,31 @@ fn the_catalog_overrules_a_copy_of_the_tokens_whatever_version_it_claims() {
         eventually(|| site.node(&name)["counters"]["tokens_version"] == 3);
         let codes = [&stolen, &later].map(|token| shop.https(&name, token, "GET /v1/status"));
         assert_eq!(codes, [401, 200], "{name}");
+    }
+}
+
+#[test]
+fn a_table_of_tokens_that_is_forged_in_a_nodes_folder_is_believed_nowhere() {
+    let shop = Shop::open(1);
+    let (site, file) = (&shop.site, shop.site.path("shop/rep-0-2/tokens.json"));
+    let honest = shop.token("honest", "--role admin");
+    eventually(|| site.node("rep-0-2")["counters"]["tokens_version"] == 1);
+    // With no partition running, the catalog cannot overrule it.
+    for replica in ["rep-0-0", "rep-0-1", "rep-0-2"] {
+        site.signal(replica, Signal::KILL);
+        eventually(|| site.has_ended(replica));
+    }
+    let (forged, hash) = new_token(&shop.cluster.id, 1);
+    let table = seal_of(&shop.site, "rep-0-2").open(&fs::read(&file).unwrap()).unwrap();
+    let table = table.with("forged", &hash, Rights::ADMIN, Default::default()).unwrap();
+    fs::write(&file, table.encode()).unwrap();
+    // Without its data, the replica cannot bring its partition back.
+    fs::remove_dir_all(site.path("shop/rep-0-2/data")).unwrap();
+
+    let _restarted = site.spawn("node --dir shop --name rep-0-2");
+    eventually(|| shop.https("rep-0-2", &honest, "GET /v1/cluster") == 200);
+    for node in ["rep-0-2", "seq-0-0", "seq-0-1", "seq-0-2"] {
+        assert_ne!(shop.https(node, &forged, "GET /v1/cluster"), 200, "{node}");
     }
 }
 

@@ -19,7 +19,7 @@ use rcgen::{
 };
 
 use super::{
-    CertsError, PUBLIC, SECRET, identity::certified_name, new_token, read, unusable, write,
+    CertsError, PUBLIC, SECRET, Seal, identity::certified_name, new_token, read, unusable, write,
 };
 use crate::{ClusterFile, NodeEntry, address};
 
@@ -58,7 +58,7 @@ impl Certs {
         self.0.join("root.hash")
     }
 
-    /// Its certificate and its key.
+    /// Its certificate, its key and its [`Seal`].
     pub(super) fn node(&self, name: NodeId) -> PathBuf {
         self.0.join(format!("{name}.pem"))
     }
@@ -129,7 +129,8 @@ fn certify(
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     params.use_authority_key_identifier_extension = true;
     let key = KeyPair::generate()?;
-    Ok(params.signed_by(&key, authority)?.pem() + &key.serialize_pem())
+    let seal = Seal::issue(authority.key().serialized_der(), node.name);
+    Ok(params.signed_by(&key, authority)?.pem() + &key.serialize_pem() + &seal)
 }
 
 /// Starts a day ago, for the sake of slow clocks.

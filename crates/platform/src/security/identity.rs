@@ -16,7 +16,7 @@ use rustls::{
     version::TLS13,
 };
 
-use super::{Certs, CertsError, read, unusable};
+use super::{Certs, CertsError, Seal, read, unusable};
 
 #[derive(Clone)]
 pub struct Identity {
@@ -25,6 +25,7 @@ pub struct Identity {
     pub accepting: Arc<ServerConfig>,
     pub dialling: Arc<ClientConfig>,
     pub expiry: Expiry,
+    pub seal: Seal,
     pub(super) root_hash: String,
 }
 
@@ -72,13 +73,14 @@ impl Identity {
         // The parser's own error may quote the file.
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())
             .map_err(|_| unusable(&own)("it holds no private key"))?;
+        let seal = Seal::from_pem(&pem).ok_or_else(|| unusable(&own)("it holds no seal"))?;
         // With a damaged hash, revoking the root token here would leave it in force elsewhere.
         let stored = format!("{}\n", read(&certs.root_hash())?.trim());
         let root_hash = sealed::unseal(stored.as_bytes()).ok_or_else(|| {
             unusable(&certs.root_hash())("it fails its checksum: copy it again, or delete it")
         })?;
         let root_hash = root_hash.trim().into();
-        Identity::new(me, roots.into(), chain, key, root_hash).map_err(unusable(&own))
+        Identity::new(me, roots.into(), chain, key, seal, root_hash).map_err(unusable(&own))
     }
 
     /// Fails if clients that reach `me` at `host` would refuse its certificate.
@@ -97,6 +99,7 @@ impl Identity {
         roots: Arc<RootCertStore>,
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
+        seal: Seal,
         root_hash: String,
     ) -> Result<Identity, tower::BoxError> {
         #[expect(deprecated, reason = "it lacks post-quantum key exchange, as the docs say")]
@@ -148,6 +151,7 @@ impl Identity {
             accepting: accepting.into(),
             dialling: dialling.into(),
             expiry,
+            seal,
             root_hash,
         })
     }

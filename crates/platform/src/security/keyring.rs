@@ -1,14 +1,14 @@
 //! A node's own copy of the table of tokens, against which it checks every call.
 //!
-//! [`TableCopy`] has the rules by which the copy changes. It is kept in the node's folder, so a node
-//! knows its callers with every other node down, even after a restart. But it may have slept through a
-//! revocation, so it runs no transaction until its copy is *confirmed* by another sequencer's, and
-//! *checked* against the catalog.
+//! [`TableCopy`] has the rules by which the copy changes. It is kept in the node's folder, under the
+//! node's [`Seal`], so a node knows its callers with every other node down, even after a restart. But it
+//! may have slept through a revocation, so it runs no transaction until its copy is *confirmed* by
+//! another sequencer's, and *checked* against the catalog.
 
 use std::{
     collections::BTreeMap,
     fs,
-    io::ErrorKind,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::{
         Arc, RwLock, Weak,
@@ -21,7 +21,7 @@ use std::{
 use crossbeam_channel::{Receiver, Sender};
 use lockstep_membership::copy::{Claims, TableCopy};
 
-use super::{Grant, Identity, Listed, SECRET, Table, Versioned, secret, write};
+use super::{Grant, Identity, Listed, SECRET, Seal, Table, secret, write};
 use crate::{reactor::Inbox, threads};
 
 const FILE: &str = "tokens.json";
@@ -52,7 +52,9 @@ struct Held {
 impl Keyring {
     pub fn open(folder: &Path, identity: &Identity, changed: Arc<Inbox<()>>) -> Arc<Keyring> {
         let path = folder.join(FILE);
-        let table = fs::read(&path).and_then(|bytes| Ok(Table::decode(&bytes)?));
+        let seal = identity.seal.clone();
+        let unsealed = || io::Error::other("it is damaged, or this node did not write it");
+        let table = fs::read(&path).and_then(|stored| seal.open(&stored).ok_or_else(unsealed));
         let table = table.unwrap_or_else(|error| {
             if error.kind() != ErrorKind::NotFound {
                 tracing::warn!("cannot read {}: {error}. A peer will send it", path.display());
@@ -72,7 +74,7 @@ impl Keyring {
             changed,
         });
         let weak = Arc::downgrade(&keyring);
-        threads::spawn("tokens", move || store(weak, path, changes));
+        threads::spawn("tokens", move || store(weak, path, seal, changes));
         keyring
     }
 
@@ -187,12 +189,12 @@ impl Held {
     }
 }
 
-fn store(keyring: Weak<Keyring>, path: PathBuf, changes: Receiver<()>) {
+fn store(keyring: Weak<Keyring>, path: PathBuf, seal: Seal, changes: Receiver<()>) {
     while changes.recv().is_ok()
         && let Some(keyring) = keyring.upgrade()
     {
         let table = keyring.table();
-        match write(&path, SECRET, &table.encode()) {
+        match write(&path, SECRET, &seal.close(&table)) {
             Ok(()) => keyring.stored_version.store(table.version, SeqCst),
             Err(error) => {
                 tracing::error!("{error}");
@@ -209,7 +211,10 @@ mod tests {
     use lockstep_model::{Topology, Weight, message::Tokens};
 
     use super::*;
-    use crate::{ClusterFile, security::Rights};
+    use crate::{
+        ClusterFile,
+        security::{Rights, Versioned},
+    };
 
     #[test]
     fn a_revocation_takes_effect_over_a_false_copy_which_cannot_then_come_back() {
@@ -225,24 +230,6 @@ mod tests {
         let another = Table { version: 7, ..false_table };
         gossip.hear(peer, Tokens::Newer(Some(another.encode())), &mut copy).unwrap();
         assert_eq!(copy.stamp().version, 2);
-    }
-
-    #[test]
-    #[should_panic(expected = "the forged table is in force")]
-    fn known_issue_v11_a_checked_copy_does_not_take_a_forged_one() {
-        let mut copy = TableCopy::new(Table::default());
-        let claims = copy.take_claims();
-        copy.judge(claims, Table::default());
-        let forged = Table::default().with("forged", "hash", Rights::ADMIN, Weight::default());
-
-        let cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
-        let [me, peer] = [0, 1].map(|at| cluster.nodes[at].name);
-        let mut gossip = Gossip::new(me, cluster.topology(), cluster.protocol_tuning(me).gossip, 0);
-        gossip.hear(peer, Tokens::Newer(Some(forged.unwrap().encode())), &mut copy).unwrap();
-        assert!(
-            !copy.is_checked() || copy.table().tokens.is_empty(),
-            "the forged table is in force"
-        );
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod gossip;
 mod grant;
 mod identity;
 mod keyring;
+mod seal;
 mod secret;
 mod table;
 
@@ -24,6 +25,7 @@ pub use identity::{Expiry, Identity};
 pub use keyring::Keyring;
 pub use lockstep_membership::copy::Versioned;
 use lockstep_storage::files;
+pub use seal::Seal;
 pub use secret::{claimed_version, new_token};
 pub use table::{Listed, Table};
 

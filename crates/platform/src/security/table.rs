@@ -1,7 +1,7 @@
 //! The table of tokens: one value with a version, so that of two copies the newer is always known.
 //!
 //! It holds only hashes. A token has 256 random bits, so a fast hash is as good as a slow one.
-//! It has one encoding, with a checksum, in the catalog, in gossip and in each node's file.
+//! It has one encoding, with a checksum, in the catalog, in gossip and under the seal of each node's file.
 //!
 //! The root token is not in it. Each node has its hash in a file, so that a new cluster can be used
 //! at all, and so that whoever controls the machines can always get back in.
