@@ -12,11 +12,21 @@ that the procedure touches, and only those decide the outcome. Without `discover
 
 A caller can time further runs, which would tell it the same. So a prefix that ends within a name is not gathered until the procedure asks for it.
 
-**Still open.** The time of a call tells the size of rows whose whole names its caller guesses. Any rule that gathers declared rows has that leak, since gathering must be bounded.
-Ignoring all that such a token declares would close it, but would make every checkout discover its keys, which loses *saved* and gets contended trades refused as `stale`.
+The answer still told, if the procedure touched more than 4,096 keys under a prefix. The call committed while the prefix was declared. Once other rows had got that dropped as a guess, its keys could not all be declared, and it was `too_large`.
+Now it is too large in both cases (`a_call_on_thousands_of_keys_…`). Declaring the prefix again instead would let its untouched rows decide.
 
-The answer tells it too, if the procedure touches more than 4,096 keys under a prefix: once that has been dropped as a guess, they cannot all be declared, and the call is `too_large`.
-Aborting every such call would refuse honest ones, and declaring the prefix again would let its untouched rows decide.
+**Still open.** The time of a call tells the size of rows whose whole names its caller guesses. Rows are gathered before the procedure runs, and that takes time in proportion to them, so no rule that gathers declared rows can hide it.
+
+We tried the rule that gathers none: all that such a token declares only limits the procedure, and its keys are found run by run. In the simulator:
+
+| Call | As it is | With nothing gathered |
+|---|---|---|
+| on one key, beside an empty prefix | 1 run, 10 ms | 2 runs, 30 ms |
+| the same, beside a prefix of 8 MiB | 8 runs, 460 ms | 2 runs, 30 ms |
+| follows a pointer that keeps moving within a declared prefix | 1 run, committed | refused as `stale` after 26 runs |
+
+That closes the leak. But no call of such a token could be *saved*, each would run at least twice, and honest calls on busy data would be refused. Checkout has such a token, so we judged that worse than the leak, and left it out.
+What remains untried is to lock the declared keys, and fetch a row only when the procedure asks for it. That needs loans of several round trips.
 
 **Attacked afterwards.** Any procedure that builds a key from an argument still gave the secret away. A key of over 1,024 bytes read as absent while its guessed prefix was declared, and aborted the call once that was dropped.
 Such a key now has the same effect in every run (`a_key_that_is_too_long_tells_nothing_…`). So a call that discovers its keys now aborts on one even under a declared prefix.
@@ -25,4 +35,5 @@ A gateway also kept two copies of the guessed keys that no quota counted (`a_req
 **Tests.** `status_names_no_key_to_a_token_that_may_not_read` and `what_a_token_that_may_not_read_declares_is_only_a_guess` in the frontend, the last five tests of `crates/sim/tests/discovery.rs`, and the script.
 
 **Cost.** For such a token, whatever a note quotes is left out, the names of commands included. Its calls with prefixes, or with about 32 keys or more, are never *saved*, and carry their keys twice.
-Under a prefix that does not end with `/` or `}`, they take at least two runs.
+Under a prefix that does not end with `/` or `}`, they take at least two runs. They cannot touch more than 4,096 keys, even under a declared prefix: a token that may read can.
+Any call with guesses and a prefix that makes over 4,096 accesses takes further runs.

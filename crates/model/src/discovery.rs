@@ -19,10 +19,13 @@
 //! A caller who may not read could learn about rows by declaring them, and seeing whether that makes
 //! the call too large. So its accesses are [guesses too](Txn::conceal_untouched_rows).
 //!
+//! Under a guessed prefix, a call can touch more keys than could be declared one by one. It is too
+//! large all the same, or its outcome would depend on whether that guess had been dropped.
+//!
 //! Invariant: a call aborts for its size only because of accesses that it makes at its position in
 //! the order, or that were declared by a caller who may read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -127,26 +130,34 @@ impl Discovery {
                 undeclared.truncate(limits::KEYS);
                 return Some(Wanted { accesses: undeclared, depth, is_too_large: false });
             }
-            Discovery::Guessed => return (workspace.overfull() || may_lack_fuel).then(too_large),
+            Discovery::Guessed => {
+                // Only a trace tells how many different keys it has touched.
+                let may_lack_keys =
+                    depth as usize > limits::KEYS && accesses.iter().any(|access| access.prefix);
+                return (workspace.overfull() || may_lack_fuel || may_lack_keys).then(too_large);
+            }
             Discovery::Declared => return None,
         };
         if workspace.overfull() {
             return (accesses != tracing.declared).then(too_large);
         }
         let trace = workspace.take_trace();
-        if undeclared.is_empty() {
-            if !may_lack_fuel || accesses == tracing.with(&trace) {
-                return None;
-            }
-        } else if let Some(certain) = trace.get(..=depth as usize)
-            && tracing.too_large == Some(Tracing::digest(certain))
-        {
+        let needs_too_much = if undeclared.is_empty() {
+            tracing.room_for(&trace) < trace.len()
+        } else {
+            let certain = trace.get(..=depth as usize);
+            certain.is_some_and(|certain| tracing.too_large == Some(Tracing::digest(certain)))
+        };
+        if needs_too_much {
             let (keys, rows, bytes) = (limits::KEYS, limits::TXN_ROWS, limits::TXN_BYTES);
             let message = format!(
                 "the call needs more than {keys} keys and prefixes, or reads more than {rows} rows \
                  or {bytes} bytes, or more than its share of that from one of many partitions"
             );
             *result = Err(Halt::abort(AbortCode::TooLarge, message));
+            return None;
+        }
+        if undeclared.is_empty() && (!may_lack_fuel || accesses == tracing.with(&trace)) {
             return None;
         }
         Some(Wanted { accesses: trace, depth, is_too_large: false })
@@ -163,6 +174,16 @@ impl Discovery {
 impl Tracing {
     pub fn digest(certain: &[Access]) -> Digest {
         Digest::of(&[&codec::encode(&certain)])
+    }
+
+    /// How much of a trace can be declared within the limit on keys.
+    pub fn room_for(&self, trace: &[Access]) -> usize {
+        let mut names = BTreeSet::from_iter(self.declared.iter().map(|it| (&it.key, it.prefix)));
+        let fitting = trace.iter().take_while(|it| {
+            names.insert((&it.key, it.prefix));
+            names.len() <= limits::KEYS
+        });
+        fitting.count()
     }
 
     /// The caller's accesses and these, as a transaction holds them.

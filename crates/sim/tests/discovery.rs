@@ -304,15 +304,19 @@ fn a_key_that_is_too_long_tells_nothing_to_a_token_that_may_not_read() {
     assert_eq!(outcomes(true), [Err(AbortCode::UndeclaredKey); 2]);
 }
 
-/// Once its prefix has been dropped as a guess, the call has more keys than can be declared.
+/// Once its prefix has been dropped as a guess, each of its keys has to be declared.
 #[test]
-#[should_panic(expected = "the answer tells")]
-fn known_issue_v9_a_call_on_thousands_of_keys_tells_nothing_to_a_token_that_may_not_read() {
-    let args = ["{t1}/a/".into(), (limits::KEYS + 1).to_string().into(), "1".into()].into();
-    let call = Op::Call { module: "shop".into(), procedure: "fill".into(), args, discover: false };
-    let needed = [Access::write("{t1}/a/").as_prefix()];
-    let [absent, present] = outcomes_beside_ballast(call, &needed, false);
-    assert_eq!(absent, present, "the answer tells");
+fn a_call_on_thousands_of_keys_tells_nothing_to_a_token_that_may_not_read() {
+    for (keys, outcome) in [(limits::KEYS, Ok(())), (limits::KEYS + 1, Err(AbortCode::TooLarge))] {
+        for discovers in [false, true] {
+            let args = ["{t1}/a/".into(), keys.to_string().into(), "1".into()].into();
+            let (module, procedure) = ("shop".into(), "fill".into());
+            let call = Op::Call { module, procedure, args, discover: discovers };
+            let needed = [Access::write("{t1}/a/").as_prefix()];
+            let outcomes = outcomes_beside_ballast(call, &needed, discovers);
+            assert_eq!(outcomes, [outcome; 2], "{keys} keys, discovered: {discovers}");
+        }
+    }
 }
 
 /// How many further runs a call takes because it declares this prefix. Its caller can time them.

@@ -5,8 +5,6 @@
 //! that follow in the trace: half as many after a run that was too large, and twice as many after
 //! one that was not.
 
-use std::collections::BTreeSet;
-
 use lockstep_model::{
     Wanted,
     discovery::{Discovery, Tracing},
@@ -43,7 +41,7 @@ impl Search {
         self.tracing.too_large = None;
         if !is_too_large {
             self.trace = accesses;
-            let room = self.room();
+            let room = self.tracing.room_for(&self.trace);
             self.fitted = room.min(depth as usize);
             self.max_guesses = (2 * self.max_guesses + 1).min(limits::KEYS);
             self.length = room.min(self.fitted + 1 + self.max_guesses);
@@ -78,18 +76,4 @@ impl Search {
         self.tracing.too_large = Some(Tracing::digest(&self.trace[..=self.fitted]));
         self.length = self.fitted;
     }
-
-    /// How much of the trace can be declared within the limit on keys.
-    fn room(&self) -> usize {
-        let mut names = BTreeSet::from_iter(self.tracing.declared.iter().map(name));
-        let fitting = self.trace.iter().take_while(|access| {
-            names.insert(name(access));
-            names.len() <= limits::KEYS
-        });
-        fitting.count()
-    }
-}
-
-fn name(access: &Access) -> (&[u8], bool) {
-    (&access.key, access.prefix)
 }
