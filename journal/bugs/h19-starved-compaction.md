@@ -5,6 +5,7 @@ Beside endless loops on every core, trades on constant data get `disk_full` with
 
 **Cause.** `storage/src/state.rs` gives RocksDB's compaction threads the lowest priority, so that they never delay a trade. With no idle time they do not run, and dead rows keep their room.
 
-**Fix.** None has been tried. Ordinary priority, at least while room is short, should cure it at some cost in latency.
+**Not fixed.** Ordinary priority was tried, in one run on a machine that was overloaded besides. Trades were still refused, after 15 s instead of 11, so the change was not kept.
+The priority is then not the only cause: overwrites can also [outrun a compaction](v11-full-disks.md) that gets its share of the processor.
 
 **Test.** `starved_compaction.py`, an expected failure.
