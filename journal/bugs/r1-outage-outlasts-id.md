@@ -38,10 +38,7 @@ retried is preceded by a *recall*, if the caller gave an id (`gateway/recall.rs`
 | finds a full log, in any lane | no mark is written anywhere. Sequencers broadcast that their log is full | `a_payment_just_before_another_lanes_log_fills_up…` |
 | is shed, in its own token's flood | it has a flow of its own, and up to 32 of a token's are under way at each sequencer, so some of a caller's tries get through | `a_repeat_learns_its_outcome_while_its_like_are_shed` |
 
-**What no cluster can do.** A caller may fail to reach any sequencer that is in touch, or lose every try in a flood of its own token, at a gate, in the sequencer's memory or in [its queue](p3-timeouts-in-overload.md), for a whole `request_ttl_s`. To the cluster, that is the same as a caller who has
-gone away. To keep its record would be to keep all records for ever. Only the caller knows that it is repeating, and [its date](r7-held-copy.md) says so.
-To look up every request that is shed would make a flood as dear to refuse as to run, and to hold a token's records while it floods would fill its quota. So this part stays open:
-`known_issue_r1_…` in `ids.rs` sends each try just behind a burst.
+A repeat that is shed without a recall [renews its record](r1-shed-repeat.md).
 
 **Cost.** A new kind of log entry, and a field in slices, checkpoints, replicas' reports and sequencers' broadcasts. Records live up to 19 s longer, which is 3% more memory.
 Nothing ages while the feeding lane has no leader, or any lane has a full log. The quota of records still bounds memory then, by refusing writes. The refusal of a request with an id takes a trip through

@@ -410,7 +410,9 @@ impl Cluster {
                 }
                 Relayed::RowSets(reply) => (*to, show_row_sets(from, &reply.row_sets)),
                 Relayed::ReconQuery(_) => unreachable!("every key is declared"),
-                Relayed::Suspect => unreachable!("only sequencers send that"),
+                Relayed::Suspect | Relayed::Reminder(..) => {
+                    unreachable!("only sequencers send that")
+                }
             },
             Message::ExecResults { exec_results, .. } => {
                 let results = codec::each(exec_results).map(show_result);

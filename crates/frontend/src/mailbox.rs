@@ -115,7 +115,10 @@ impl Waiters {
         }
         let retry_after_ms = MAX_WAIT.as_millis() as u16;
         let refusal = Refusal::OverShare { gate: GateId::Sequencer, retry_after_ms };
-        answers.extend(batch.overdue.into_iter().map(|it| (enrol(it), Answer::Refused(refusal))));
+        for (ticket, asked) in batch.overdue {
+            asked.into_iter().for_each(|it| sequencer.note_turned_away(it));
+            answers.push((enrol(ticket), Answer::Refused(refusal)));
+        }
     }
 
     /// How long a submission that is still unanswered has been waited for.

@@ -154,6 +154,7 @@ impl Spared {
 mod tests {
     use lockstep_model::{
         LaneId, NodeId, Settings, Time, Topology, Zone,
+        message::{Message, Relayed},
         txn::{Access, Draft, Op},
     };
     use lockstep_platform::reactor::Reactor;
@@ -203,7 +204,10 @@ mod tests {
             for command in turn {
                 let Command::Submit(batch) = command else { unreachable!() };
                 assert_eq!(batch.submissions.len() + batch.overdue.len(), 128);
-                batch.overdue.iter().for_each(|it| refused[usize::from(it.sequence == 0)] += 1);
+                batch
+                    .overdue
+                    .iter()
+                    .for_each(|(it, _)| refused[usize::from(it.sequence == 0)] += 1);
             }
         }
         (turns, refused)
@@ -233,6 +237,20 @@ mod tests {
         Waiters::default().submit(now, batch, &mut core, &mut effects.answers);
         core.poll(now, &mut effects).unwrap();
         assert!(matches!(effects.answers[..], [(_, Answer::Refused(Refusal::Late))]));
+    }
+
+    #[test]
+    fn the_replicas_are_reminded_of_an_id_that_the_core_had_no_time_for() {
+        let (me, now) = (NodeId::Sequencer(LaneId(0), Zone(0)), Time::default());
+        let mut core = Sequencer::new(me, TOPOLOGY, Settings::default(), Default::default(), now);
+        let mut effects = Effects::default();
+        let mut batch = old_batch([("trade", "ann".into())].into_iter());
+        batch.keep_only(|_| false);
+        Waiters::default().submit(now, batch, &mut core, &mut effects.answers);
+        core.poll(now, &mut effects).unwrap();
+        let is_reminder = |message: &Message| matches!(message, Message::Relay { body, .. } if matches!(**body, Relayed::Reminder(..)));
+        core.poll(now + MAX_WAIT, &mut effects).unwrap();
+        assert_eq!(effects.messages.iter().filter(|(_, it)| is_reminder(it)).count(), 3);
     }
 
     #[test]

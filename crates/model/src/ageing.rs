@@ -21,11 +21,15 @@
 //!   refused meanwhile, so what is held takes the place of what would have been made.
 //!
 //! A repeat that is refused for any other reason is [answered from its record](crate::txn::Op::Recall).
+//! In a flood there is no time for that, and the replicas only get a [`Reminder`] of the id. If it is on
+//! record, the next mark *renews* its tenant's records in that bucket: their life begins again. Such a
+//! tenant has ages of its own, so that it keeps nobody else's records.
 //!
 //! # Invariants
 //!
 //! - A record lives at least until its [earliest expiry](Settings::record_expiry). Records that
 //!   share that time are a *bucket*, and expire together.
+//! - A record that has expired never counts again.
 //! - A mark changes nothing for transactions of its own log time or earlier. So a transaction that
 //!   runs late sees what it would have seen in its turn.
 
@@ -33,13 +37,26 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LogTime, PartitionId, Settings};
+use crate::{LogTime, PartitionId, Settings, Tenant};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServiceMark {
     /// For how long the partition has served since the previous mark.
     pub served: Duration,
     pub hold: Hold,
+    pub renewed: Renewed,
+}
+
+/// The buckets in which each tenant's records begin their life again.
+pub type Renewed = BTreeMap<Tenant, Vec<BucketRange>>;
+
+/// Tells a replica under which ids a tenant has asked without getting an outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reminder {
+    /// Each is [short](crate::Digest::short).
+    Ids(Vec<u64>),
+    /// There were too many to name, so any id may have been among them.
+    All,
 }
 
 /// The records that do not age.
@@ -61,6 +78,14 @@ pub struct BucketRange {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RecordAges {
     last_mark: LogTime,
+    shared: View,
+    /// With the renewals of each tenant. An entry lasts until it equals `shared` again.
+    by_tenant: BTreeMap<Tenant, View>,
+}
+
+/// The ages by which a tenant's records are judged.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct View {
     common: Ages,
     /// Without the outages of each partner. An entry lasts until it equals `common` again.
     by_partner: BTreeMap<PartitionId, Ages>,
@@ -87,25 +112,48 @@ pub enum Age {
 impl ServiceMark {
     /// What it takes in memory beside its own size.
     pub fn heap_bytes(&self) -> usize {
-        size_of_val(&self.hold.buckets[..]) + size_of_val(&self.hold.partners[..])
+        let renewed = self.renewed.values().map(|it| size_of_val(it) + size_of_val(&it[..]));
+        size_of_val(&self.hold.buckets[..])
+            + size_of_val(&self.hold.partners[..])
+            + renewed.sum::<usize>()
+    }
+
+    pub fn renews(&self, tenant: Tenant, buckets: BucketRange) -> bool {
+        self.renewed.get(&tenant).into_iter().flatten().any(|range| range.covers(buckets))
     }
 }
 
 impl BucketRange {
     const MAX_RANGES: usize = 64;
+    pub const ALL: BucketRange =
+        BucketRange { start: LogTime { millis: 0 }, end: LogTime { millis: u64::MAX / 2 } };
+
+    pub fn of(bucket: LogTime, settings: &Settings) -> BucketRange {
+        BucketRange {
+            start: bucket,
+            end: bucket + Duration::from_millis(settings.expiry_step_ms()),
+        }
+    }
+
+    fn covers(self, other: BucketRange) -> bool {
+        self.start <= other.start && other.end <= self.end
+    }
 
     /// Few enough ranges for a message, which cover these buckets and as few others as they can.
-    pub fn covering(mut buckets: Vec<LogTime>, settings: &Settings) -> Vec<BucketRange> {
-        buckets.sort_unstable();
-        buckets.dedup();
-        let step = Duration::from_millis(settings.expiry_step_ms());
-        let ranges = buckets.into_iter().map(|start| BucketRange { start, end: start + step });
-        let (mut ranges, mut gap) = (Vec::from_iter(ranges), Duration::ZERO);
+    pub fn covering(buckets: Vec<LogTime>, settings: &Settings) -> Vec<BucketRange> {
+        let ranges = buckets.into_iter().map(|bucket| BucketRange::of(bucket, settings));
+        BucketRange::joined(ranges.collect(), settings)
+    }
+
+    /// The same for the buckets of these ranges.
+    pub fn joined(mut ranges: Vec<BucketRange>, settings: &Settings) -> Vec<BucketRange> {
+        ranges.sort_unstable();
+        let (step, mut gap) = (Duration::from_millis(settings.expiry_step_ms()), Duration::ZERO);
         loop {
             ranges.dedup_by(|next, kept| {
                 let is_near = next.start <= kept.end + gap;
                 if is_near {
-                    kept.end = next.end;
+                    kept.end = kept.end.max(next.end);
                 }
                 is_near
             });
@@ -123,7 +171,61 @@ impl RecordAges {
         let gap_ms = time.millis - std::mem::replace(&mut self.last_mark, time).millis;
         // A new leader may count some time again.
         let served_ms = gap_ms.min(mark.served.as_millis() as u64);
-        let Hold { buckets, partners } = &mark.hold;
+        for (&tenant, ranges) in &mark.renewed {
+            let view = self.by_tenant.entry(tenant).or_insert_with(|| self.shared.clone());
+            let all = [&mut view.common].into_iter().chain(view.by_partner.values_mut());
+            all.for_each(|ages| ages.renew(ranges));
+        }
+        self.shared.advance(served_ms, &mark.hold, time, settings);
+        for (tenant, view) in &mut self.by_tenant {
+            // The time that the mark counts has passed before the renewal.
+            let mut hold = mark.hold.clone();
+            hold.buckets.extend(mark.renewed.get(tenant).into_iter().flatten());
+            view.advance(served_ms, &hold, time, settings);
+        }
+    }
+
+    /// Whether a tenant's record with these partners counts for a transaction with this time.
+    #[inline]
+    pub fn is_live(
+        &self,
+        bucket: LogTime,
+        tenant: Tenant,
+        partners: &[PartitionId],
+        time: LogTime,
+    ) -> bool {
+        let View { common, by_partner } = self.by_tenant.get(&tenant).unwrap_or(&self.shared);
+        let of_partners = partners.iter().filter_map(|partner| by_partner.get(partner));
+        [common].into_iter().chain(of_partners).any(|ages| ages.is_live(bucket, time))
+    }
+
+    /// Whether some of the tenant's records are younger than others' records of the same bucket.
+    pub fn has_renewed(&self, tenant: Tenant) -> bool {
+        self.by_tenant.contains_key(&tenant)
+    }
+
+    /// Once a bucket has expired, for how many outages and renewals some of its records still count.
+    pub fn holders(&self, bucket: LogTime, time: LogTime) -> Option<usize> {
+        let views = [&self.shared].into_iter().chain(self.by_tenant.values());
+        let all = views.flat_map(|it| [&it.common].into_iter().chain(it.by_partner.values()));
+        let live = all.filter(|ages| ages.is_live(bucket, time));
+        (!self.shared.common.is_live(bucket, time)).then(|| live.count())
+    }
+
+    /// Forgets what no transaction can tell apart: neither one after `now`, nor an unfinished one.
+    /// `open` holds the times of those, ascending.
+    pub fn compact(&mut self, now: LogTime, open: &[LogTime]) {
+        self.shared.compact(now, open);
+        self.by_tenant.retain(|_, view| {
+            view.compact(now, open);
+            *view != self.shared
+        });
+    }
+}
+
+impl View {
+    fn advance(&mut self, served_ms: u64, hold: &Hold, time: LogTime, settings: &Settings) {
+        let Hold { buckets, partners } = hold;
         for &partner in partners {
             self.by_partner.entry(partner).or_insert_with(|| self.common.clone());
         }
@@ -134,23 +236,7 @@ impl RecordAges {
         }
     }
 
-    /// Whether a record with these partners counts for a transaction with this time.
-    #[inline]
-    pub fn is_live(&self, bucket: LogTime, partners: &[PartitionId], time: LogTime) -> bool {
-        let of_partners = partners.iter().filter_map(|partner| self.by_partner.get(partner));
-        [&self.common].into_iter().chain(of_partners).any(|ages| ages.is_live(bucket, time))
-    }
-
-    /// Once a bucket has expired, the partners for whose outages some of its records still count.
-    /// There are ever fewer.
-    pub fn holders(&self, bucket: LogTime, time: LogTime) -> Option<usize> {
-        let live = self.by_partner.values().filter(|ages| ages.is_live(bucket, time));
-        (!self.common.is_live(bucket, time)).then(|| live.count())
-    }
-
-    /// Forgets what no transaction can tell apart: neither one after `now`, nor an unfinished one.
-    /// `open` holds the times of those, ascending.
-    pub fn compact(&mut self, now: LogTime, open: &[LogTime]) {
+    fn compact(&mut self, now: LogTime, open: &[LogTime]) {
         self.common.compact(now, open);
         self.by_partner.retain(|_, ages| {
             ages.compact(now, open);
@@ -160,6 +246,17 @@ impl RecordAges {
 }
 
 impl Ages {
+    fn renew(&mut self, ranges: &[BucketRange]) {
+        ranges.iter().flat_map(|range| [range.start, range.end]).for_each(|it| self.split_at(it));
+        for Span { end, age } in &mut self.0 {
+            if let Age::Millis(ms) = age
+                && ranges.iter().any(|range| range.start < *end && *end <= range.end)
+            {
+                *ms = 0;
+            }
+        }
+    }
+
     fn advance(
         &mut self,
         served_ms: u64,
@@ -226,6 +323,8 @@ mod tests {
 
     use super::*;
 
+    const GAME: Tenant = Tenant(2);
+
     fn at(seconds: u64) -> LogTime {
         LogTime { millis: 1000 * seconds }
     }
@@ -236,7 +335,11 @@ mod tests {
 
     /// A mark in each of these seconds.
     fn serve(ages: &mut RecordAges, seconds: Range<u64>, hold: Option<Hold>) {
-        let mark = ServiceMark { served: Duration::from_secs(1), hold: hold.unwrap_or_default() };
+        let mark = ServiceMark {
+            served: Duration::from_secs(1),
+            hold: hold.unwrap_or_default(),
+            ..Default::default()
+        };
         for time in seconds.map(at) {
             ages.advance(&mark, time, &Settings::default());
             ages.compact(time, &[]);
@@ -244,7 +347,7 @@ mod tests {
     }
 
     fn is_live(ages: &RecordAges, made: u64, time: u64) -> bool {
-        ages.is_live(bucket(made), &[], at(time))
+        ages.is_live(bucket(made), GAME, &[], at(time))
     }
 
     #[test]
@@ -262,16 +365,47 @@ mod tests {
         let (mut ages, [up, down]) = (RecordAges::default(), [1, 2].map(PartitionId));
         serve(&mut ages, 0..1000, None);
         serve(&mut ages, 1000..9000, Some(Hold { buckets: Vec::new(), partners: vec![down] }));
-        let live = [&[][..], &[up], &[up, down]].map(|it| ages.is_live(bucket(900), it, at(9000)));
+        let live =
+            [&[][..], &[up], &[up, down]].map(|it| ages.is_live(bucket(900), GAME, it, at(9000)));
         assert_eq!(live, [false, false, true]);
-        assert!(!ages.is_live(bucket(300), &[down], at(9000)));
-        assert!(ages.by_partner[&down].0.len() < 625);
+        assert!(!ages.is_live(bucket(300), GAME, &[down], at(9000)));
+        assert!(ages.shared.by_partner[&down].0.len() < 625);
 
         serve(&mut ages, 9000..9500, None);
-        assert!(ages.is_live(bucket(900), &[down], at(9500)));
+        assert!(ages.is_live(bucket(900), GAME, &[down], at(9500)));
         serve(&mut ages, 9500..9625, None);
-        assert!(!ages.is_live(bucket(900), &[down], at(9625)));
-        assert!(ages.by_partner.is_empty());
+        assert!(!ages.is_live(bucket(900), GAME, &[down], at(9625)));
+        assert!(ages.shared.by_partner.is_empty());
+    }
+
+    fn renew(ages: &mut RecordAges, made: &[u64], time: u64) {
+        let settings = Settings::default();
+        let buckets = BucketRange::covering(made.iter().copied().map(bucket).collect(), &settings);
+        let (served, renewed) = (Duration::from_secs(1), [(GAME, buckets)].into());
+        ages.advance(&ServiceMark { served, renewed, ..Default::default() }, at(time), &settings);
+    }
+
+    #[test]
+    fn a_renewal_gives_a_new_life_only_to_its_tenants_records_that_still_count() {
+        let mut ages = RecordAges::default();
+        serve(&mut ages, 0..1000, None);
+        renew(&mut ages, &[300, 400], 1000);
+        serve(&mut ages, 1001..1620, None);
+        assert_eq!([300, 400, 401].map(|made| is_live(&ages, made, 1620)), [false, true, false]);
+        assert!(!ages.is_live(bucket(400), Tenant(3), &[], at(1620)));
+        serve(&mut ages, 1620..1625, None);
+        assert!(!is_live(&ages, 400, 1625) && !ages.has_renewed(GAME));
+    }
+
+    #[test]
+    fn a_record_that_only_an_outage_has_kept_can_be_renewed() {
+        let (mut ages, down) = (RecordAges::default(), vec![PartitionId(1)]);
+        serve(&mut ages, 0..1000, None);
+        serve(&mut ages, 1000..9000, Some(Hold { buckets: Vec::new(), partners: down.clone() }));
+        renew(&mut ages, &[400], 9000);
+        serve(&mut ages, 9001..9600, None);
+        let live = [&[][..], &down].map(|it| ages.is_live(bucket(400), GAME, it, at(9600)));
+        assert_eq!(live, [false, true]);
     }
 
     #[test]
@@ -290,19 +424,19 @@ mod tests {
         serve(&mut ages, 1000..9000, Some(Hold { buckets, partners: Vec::new() }));
         let live = [399, 400, 401, 1000, 1002, 8300, 8400].map(|made| is_live(&ages, made, 9000));
         assert_eq!(live, [false, true, false, true, false, false, true]);
-        assert!(ages.common.0.len() < 630, "{} spans", ages.common.0.len());
+        assert!(ages.shared.common.0.len() < 630, "{} spans", ages.shared.common.0.len());
 
         serve(&mut ages, 9000..9600, None);
         assert!(is_live(&ages, 1000, 9600));
         serve(&mut ages, 9600..9625, None);
         assert!(!is_live(&ages, 1000, 9625));
-        assert!(ages.common.0.len() < 625, "{} spans", ages.common.0.len());
+        assert!(ages.shared.common.0.len() < 625, "{} spans", ages.shared.common.0.len());
     }
 
     #[test]
     fn a_transaction_that_runs_late_sees_what_it_would_have_seen_in_its_turn() {
         let (mut ages, open) = (RecordAges::default(), at(1000));
-        let mark = ServiceMark { served: Duration::from_secs(1), hold: Hold::default() };
+        let mark = ServiceMark { served: Duration::from_secs(1), ..Default::default() };
         serve(&mut ages, 0..100, None);
         serve(&mut ages, 400..1000, None);
         let seen = |ages: &RecordAges| Vec::from_iter((0..=1000).map(|it| is_live(ages, it, 1000)));
@@ -312,6 +446,6 @@ mod tests {
             ages.compact(time, &[open]);
         }
         assert_eq!(seen(&ages), in_its_turn);
-        assert!(ages.common.0.len() < 630, "{} spans", ages.common.0.len());
+        assert!(ages.shared.common.0.len() < 630, "{} spans", ages.shared.common.0.len());
     }
 }

@@ -2,6 +2,7 @@
 
 use lockstep_model::{
     AbortCode, ExecResult, NodeId, Outcome, Output, assert_formats,
+    ageing::Reminder,
     catalog::Revision,
     discovery::Discovery,
     log::LaneEntry,
@@ -19,7 +20,7 @@ fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
         (12, "9a76d89f848ed99a"),
         [
-            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DepositRoom, LaneEntry, Consensus, Order, Down, Up, Relayed, Want,
+            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DepositRoom, LaneEntry, Consensus, Order, Down, Up, Relayed, Reminder, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,
             Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
         ]

@@ -147,9 +147,14 @@ impl Context {
     /// Tells a partition's replicas that one of them may be wrong. If this is lost, the next
     /// difference tells them again.
     pub fn suspect(&mut self, partition: PartitionId) {
+        self.tell_replicas(partition, &Relayed::Suspect);
+    }
+
+    /// Each gets it through the dispatcher in its own zone.
+    pub fn tell_replicas(&mut self, partition: PartitionId, body: &Relayed) {
         for via in Zone::ALL {
             let (from, to) = (self.me, NodeId::Replica(partition, via));
-            self.send(from, Message::Relay { from, to, via, body: Box::new(Relayed::Suspect) });
+            self.send(from, Message::Relay { from, to, via, body: Box::new(body.clone()) });
         }
     }
 

@@ -41,7 +41,7 @@ mod slowness;
 mod wards_log;
 
 pub use contention::ContendedSet;
-pub use gateway::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
+pub use gateway::{Answer, AskedId, Caller, Refusal, Submission, SubmissionId, Wait};
 pub use lockstep_consensus::Provenance;
 use std::time::Duration;
 

@@ -33,7 +33,7 @@ use crate::{
     deputy::Deputy,
     dispatch::{Dispatcher, Router},
     epochs::{Chain, EpochMember},
-    gateway::{Gates, Gateway, LaneView, Leader, Outlook, Submission, SubmissionId},
+    gateway::{AskedId, Gates, Gateway, LaneView, Leader, Outlook, Submission, SubmissionId},
     lane::Lane,
     path::{Speed, Urgency},
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
@@ -132,6 +132,11 @@ impl Sequencer {
             self.chain.head().time,
             &mut self.context,
         );
+    }
+
+    /// For a request that the driver has refused by itself: its caller is still asking.
+    pub fn note_turned_away(&mut self, asked: AskedId) {
+        self.gateway.reminders.note(asked, &self.context);
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {

@@ -127,7 +127,7 @@ impl Oracle {
         let prior = request.and_then(|request| {
             let (record, bucket) = self.records.get(&(request.slot, request.id))?;
             let ages = &self.ages[self.topology.partition_of_slot(request.slot).index()];
-            ages.is_live(*bucket, &record.partners, time).then(|| record.clone())
+            ages.is_live(*bucket, record.tenant, &record.partners, time).then(|| record.clone())
         });
 
         let (exec_result, record) =

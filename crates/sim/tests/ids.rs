@@ -218,24 +218,75 @@ fn a_repeat_learns_its_outcome_while_its_like_are_shed() {
     assert_eq!(world.answer(repeat), Some(&first));
 }
 
-/// Each try comes just behind a burst of its token's, which has taken all the recalls.
+/// Sends a burst of new payments, which takes all the recalls, and just behind it a try that is shed.
+fn try_behind_a_burst(world: &mut World, wallets: &[String], draft: Draft) {
+    for number in 0..2000 {
+        let id = Some(format!("{}{}-{number}{RANDOM}", wallets[0], world.now()).into());
+        let txn = world.seal(Draft { id, ..payment(&wallets[..1]) });
+        world.submit(VIA, &txn, Wait::Outcome, SECOND);
+    }
+    let repeat = ask(world, draft, Wait::Outcome);
+    assert!(matches!(repeat, Answer::Refused(_)), "it was not shed: {repeat:?}");
+}
+
 #[test]
-#[should_panic(expected = "it was paid twice")]
-fn known_issue_r1_an_undated_repeat_that_is_shed_at_every_try_runs_once() {
+fn an_undated_repeat_that_is_shed_at_every_try_runs_once() {
     let (mut world, wallets) = running_with(|memory| memory.record_bytes = 2 << 20);
     let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
     let end = world.now() + LIFE + SECOND;
     while world.now() < end {
-        for number in 0..2000 {
-            let id = Some(format!("{}{}-{number}{RANDOM}", wallets[0], world.now()).into());
-            let txn = world.seal(Draft { id, ..payment(&wallets[..1]) });
-            world.submit(VIA, &txn, Wait::Outcome, SECOND);
-        }
-        let repeat = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
-        assert!(matches!(repeat, Answer::Refused(_)), "it was not shed: {repeat:?}");
+        try_behind_a_burst(&mut world, &wallets, payment(&wallets[..1]));
         world.run_for(SECOND);
     }
     assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first, "it was paid twice");
+}
+
+/// A caller need only ask once in each `request_ttl`, with a repeat or a look-up.
+#[test]
+fn a_record_that_is_asked_for_in_vain_outlasts_restarts_and_keeps_no_other() {
+    let (mut world, wallets) = running_with(|memory| memory.record_bytes = 2 << 20);
+    let other = Draft { id: Some(format!("{}other", wallets[0]).into()), ..payment(&wallets[..1]) };
+    ask(&mut world, other.clone(), Wait::Outcome);
+    world.run_for(100 * MS);
+    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+    for _ in 0..4 {
+        world.run_for(2 * SECOND);
+        TOPOLOGY.replicas().for_each(|node| world.crash(node, 10 * MS));
+        world.run_for(SECOND);
+        world.demand_serving();
+        world.run_for(500 * MS);
+        // With so little time there is no recall.
+        let look_up = Draft { op: Op::LookUp, ..payment(&wallets[..1]) };
+        let answer = ask_within(&mut world, look_up, Wait::Outcome, 0);
+        assert_eq!(answer, Answer::Refused(Refusal::Late));
+    }
+    world.run_for(4 * SECOND);
+    assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first, "it was paid twice");
+    assert!(!is_on_record(&mut world, &other));
+    world.run_for(LIFE);
+    assert!(!is_on_record(&mut world, &payment(&wallets[..1])));
+    world.settle();
+}
+
+#[test]
+fn a_repeat_among_more_refusals_than_can_be_looked_up_runs_once() {
+    let (mut world, wallets) = running_on(Topology { lanes: 5, partitions: 5 }, |_| {});
+    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+    world.run_for(3 * SECOND);
+    let flood = (0..20_000).map(|number| Draft {
+        id: Some(format!("{}{number}", wallets[0]).into()),
+        ..payment(&wallets[..1])
+    });
+    for draft in
+        flood.clone().take(10_000).chain([payment(&wallets[..1])]).chain(flood.skip(10_000))
+    {
+        let txn = world.seal(draft);
+        world.submit(VIA, &txn, Wait::Outcome, 0);
+    }
+    world.run_for(4 * SECOND);
+    assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first, "it was paid twice");
+    world.run_for(LIFE);
+    assert!(!is_on_record(&mut world, &payment(&wallets[..1])));
 }
 
 /// Writes steadily to partition 0, and then gives the size of its records.

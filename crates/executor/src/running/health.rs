@@ -164,6 +164,7 @@ impl Running {
         let wait = context.tuning.executor.hold_records_after;
         self.serves(context.now).then(|| Serving {
             stuck_buckets: self.scheduler.buckets_locked_for(wait),
+            asked_for: self.scheduler.state().records.asked_for(),
             record_room: self.record_room(context),
         })
     }

@@ -136,6 +136,9 @@ impl Running {
                     None => {}
                 }
             }
+            (Relayed::Reminder(tenant, reminder), _) => {
+                self.scheduler.state_mut().records.remind(tenant, &reminder)
+            }
             _ if self.audit.is_mute(context.now) => {}
             (Relayed::WantRowSets { wanted, want }, _) if is_sibling => {
                 self.archive.ask(from, Query::RowSets(wanted, want));

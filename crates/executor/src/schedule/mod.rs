@@ -464,9 +464,15 @@ impl Scheduler {
     pub fn expire(&mut self, counters: &mut Counters) {
         let State { records, catalog, .. } = &mut self.performer.state;
         let now = self.locals.time().unwrap_or(self.time);
+        catalog.prune(self.hash_history.complete());
+        if now < self.next_sweep {
+            return;
+        }
+        // Renewals can keep too many buckets to look through in every turn.
+        self.next_sweep = now + records.expiry_step();
         let open = self.hash_history.sums().open().map(|(_, time)| time);
         records.compact_ages(now, &Vec::from_iter(open));
-        if now >= self.next_sweep && records.has_expired(now) {
+        if records.has_expired(now) {
             let locked = self.tasks.iter().filter_map(|(_, queued)| queued.task.own_request());
             counters.add(Event::RecordsExpired, records.expire(now, locked.collect()));
             // Stuck tasks keep theirs, and there may be too many tasks to look through often.
@@ -474,7 +480,6 @@ impl Scheduler {
                 self.next_sweep = now + self.tuning.checkpoint_report_interval;
             }
         }
-        catalog.prune(self.hash_history.complete());
     }
 
     pub fn keeps_expired_records(&self) -> bool {

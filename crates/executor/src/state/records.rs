@@ -10,11 +10,15 @@
 //!
 //! A record cannot be evicted, so each tenant has a quota: see [`Records::quota_use`].
 
-use std::{collections::BTreeMap, ops::RangeBounds};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeBounds,
+    time::Duration,
+};
 
 use lockstep_model::{
     Blob, Change, Digest, HashKey, LogTime, PartitionId, Settings, StateHash, Tenant, Zone,
-    ageing::{BucketRange, RecordAges, ServiceMark},
+    ageing::{BucketRange, RecordAges, Reminder, Renewed, ServiceMark},
     codec::{self, Raw},
     quota,
     txn::IdempotencyRecord,
@@ -27,10 +31,14 @@ use super::{index::Index, layout};
 
 /// An index entry, at the table's average load.
 const INDEX_BYTES: usize = 24;
+/// A bucket and its page, without their records.
+const BUCKET_BYTES: usize = 256;
 
 pub struct Records {
     settings: Settings,
     ages: RecordAges,
+    /// What it has been reminded of, and no mark has renewed yet. This is no part of the state.
+    asked_for: BTreeMap<Tenant, BTreeSet<BucketRange>>,
     /// By earliest expiry.
     buckets: BTreeMap<LogTime, Bucket>,
     pages: Slab<Page>,
@@ -87,6 +95,8 @@ struct Bucket {
     chunked_bytes: usize,
     /// Its [holders](RecordAges::holders) when it was last found to have no expired record.
     holders: Option<usize>,
+    /// Who pays for the bucket itself, once a renewal keeps it. There can be any number of such buckets.
+    payer: Option<Tenant>,
 }
 
 struct Page {
@@ -102,6 +112,7 @@ impl Records {
         Records {
             settings: settings.clone(),
             ages: RecordAges::default(),
+            asked_for: BTreeMap::new(),
             buckets: BTreeMap::new(),
             pages: Slab::new(),
             index: Index::new(),
@@ -126,6 +137,40 @@ impl Records {
     /// Takes in the mark of a slice with this time.
     pub fn age(&mut self, mark: &ServiceMark, time: LogTime) {
         self.ages.advance(mark, time, &self.settings);
+        self.asked_for.retain(|&tenant, asked| {
+            asked.retain(|&buckets| !mark.renews(tenant, buckets));
+            !asked.is_empty()
+        });
+    }
+
+    /// Notes which of the tenant's records it is still asking for.
+    pub fn remind(&mut self, tenant: Tenant, reminder: &Reminder) {
+        let found = match reminder {
+            Reminder::All => vec![BucketRange::ALL],
+            Reminder::Ids(ids) => {
+                let buckets = ids.iter().filter_map(|&short| {
+                    let is_it = |it: &[u8]| id_of(it).short() == short && tenant_of(it) == tenant;
+                    let place = self.index.find(short, |place| is_it(self.at(place)))?;
+                    Some(BucketRange::of(self.pages[place.page as usize].expiry, &self.settings))
+                });
+                buckets.collect()
+            }
+        };
+        if !found.is_empty() {
+            self.asked_for.entry(tenant).or_default().extend(found);
+        }
+    }
+
+    pub fn asked_for(&self) -> Renewed {
+        let joined = |asked: &BTreeSet<_>| {
+            BucketRange::joined(asked.iter().copied().collect(), &self.settings)
+        };
+        self.asked_for.iter().map(|(&tenant, asked)| (tenant, joined(asked))).collect()
+    }
+
+    /// The time between two buckets.
+    pub fn expiry_step(&self) -> Duration {
+        Duration::from_millis(self.settings.expiry_step_ms())
     }
 
     pub fn bytes(&self) -> usize {
@@ -180,7 +225,7 @@ impl Records {
         let record: IdempotencyRecord =
             codec::decode(self.at(place)).expect("records are encoded here");
         let bucket = self.pages[place.page as usize].expiry;
-        self.ages.is_live(bucket, &record.partners, time).then_some(record)
+        self.ages.is_live(bucket, record.tenant, &record.partners, time).then_some(record)
     }
 
     /// The buckets that transactions with these ids and times would read or add to.
@@ -254,10 +299,10 @@ impl Records {
             while !rest.is_empty() {
                 let place = Place { page, offset: (data.len() - rest.len()) as u32 };
                 let record = codec::take(&mut rest).expect("records are encoded here");
-                let id = id_of(record);
+                let (id, tenant) = (id_of(record), tenant_of(record));
                 let is_locked = locked.binary_search(&id).is_ok();
                 let is_held =
-                    || may_be_held && self.ages.is_live(expiry, &partners_of(record), now);
+                    || may_be_held && self.ages.is_live(expiry, tenant, &partners_of(record), now);
                 // A later record of the same id may have taken this one's place in the index.
                 if (is_locked || is_held())
                     && self.index.find(id.short(), |it| it == place).is_some()
@@ -266,11 +311,10 @@ impl Records {
                     holders = holders.filter(|_| !is_locked);
                 }
                 self.index.remove(id.short(), place);
-                self.bytes -= record.len() + INDEX_BYTES;
-                let used = self.tenant_bytes.get_mut(&tenant_of(record)).expect("it was counted");
-                *used -= record.len() + INDEX_BYTES;
+                self.refund(tenant, record.len() + INDEX_BYTES);
             }
         }
+        bucket.payer.into_iter().for_each(|tenant| self.refund(tenant, BUCKET_BYTES));
         self.tenant_bytes.retain(|_, used| *used > 0);
         self.retired += bucket.hash;
         self.changes.extend(bucket.chunks.iter().map(|&at| (layout::chunk_key(expiry, at), None)));
@@ -280,7 +324,20 @@ impl Records {
             self.retired -= hash;
         }
         self.unstored_bytes += held.len();
-        self.buckets.entry(expiry).and_modify(|bucket| bucket.holders = holders);
+        let payer = codec::each(&held).map(tenant_of).find(|&it| self.ages.has_renewed(it));
+        payer.into_iter().for_each(|tenant| self.charge(tenant, BUCKET_BYTES));
+        self.buckets.entry(expiry).and_modify(|it| (it.holders, it.payer) = (holders, payer));
+    }
+
+    #[inline]
+    fn charge(&mut self, tenant: Tenant, bytes: usize) {
+        self.bytes += bytes;
+        *self.tenant_bytes.entry(tenant).or_default() += bytes;
+    }
+
+    fn refund(&mut self, tenant: Tenant, bytes: usize) {
+        self.bytes -= bytes;
+        *self.tenant_bytes.get_mut(&tenant).expect("it was counted") -= bytes;
     }
 
     /// The expiries that divide the records into four runs of about equal size.
@@ -343,8 +400,7 @@ impl Records {
         bucket.hash += hash;
         bucket.holders = None;
         self.index.insert(id.short(), Place { page, offset });
-        self.bytes += record.len() + INDEX_BYTES;
-        *self.tenant_bytes.entry(tenant_of(record)).or_default() += record.len() + INDEX_BYTES;
+        self.charge(tenant_of(record), record.len() + INDEX_BYTES);
         hash
     }
 
@@ -418,7 +474,7 @@ mod tests {
         for mut records in [records, restored] {
             assert!((0..count).map(record).all(|made| records.get(made.id, time) == Some(made)));
             assert!(records.take_changes().is_empty());
-            let mark = ServiceMark { served: 2 * settings.request_ttl, hold: Default::default() };
+            let mark = ServiceMark { served: 2 * settings.request_ttl, ..Default::default() };
             let (first, last) = (time + settings.copy_lifetime, time + mark.served);
             [first, last].into_iter().for_each(|time| records.age(&mark, time));
             assert_eq!(records.expire(last, Vec::new()), 0);
@@ -451,7 +507,10 @@ mod tests {
         let serve = |records: &mut Records, lives: u32, partners| {
             let hold = Hold { buckets: Vec::new(), partners };
             let time = made + settings.copy_lifetime + lives * settings.record_life();
-            records.age(&ServiceMark { served: settings.record_life(), hold }, time);
+            records.age(
+                &ServiceMark { served: settings.record_life(), hold, ..Default::default() },
+                time,
+            );
             let now = time + settings.epoch_interval;
             records.expire(now, Vec::new());
             assert!(!records.has_expired(now));
@@ -468,6 +527,38 @@ mod tests {
         assert_eq!(serve(&mut records, 2, held.partners.to_vec()), [false, true]);
         assert_eq!(serve(&mut records, 3, Vec::new()), [false, false]);
         assert_eq!((records.bytes(), records.take_changes()), (0, vec![(key, None)]));
+    }
+
+    #[test]
+    fn a_tenant_renews_only_its_own_records_and_pays_for_their_bucket() {
+        let (settings, made) = (Settings::default(), LogTime::default());
+        let [own, other] = [2, 3].map(|number| IdempotencyRecord {
+            id: Digest([number; 16]),
+            tenant: Tenant(number.into()),
+            fingerprint: [0; 8],
+            position: Position::default(),
+            outcome: Blob::default(),
+            partners: SmallVec::new(),
+        });
+        let mut records = Records::new(&settings, StateHash::default());
+        [&own, &other].into_iter().for_each(|record| _ = records.insert(record, made));
+        let each_bytes = records.bytes() / 2;
+        let serve = |records: &mut Records, half_lives: u32| {
+            let (served, renewed) = (settings.record_life() / 2, records.asked_for());
+            let time = made + settings.copy_lifetime + half_lives * served;
+            records.age(&ServiceMark { served, renewed, ..Default::default() }, time);
+            let now = time + settings.epoch_interval;
+            records.expire(now, Vec::new());
+            [&own, &other].map(|record| records.get(record.id, now).is_some())
+        };
+        serve(&mut records, 0);
+        records.remind(own.tenant, &Reminder::Ids(vec![other.id.short()]));
+        assert!(records.asked_for().is_empty());
+        records.remind(own.tenant, &Reminder::Ids(vec![own.id.short()]));
+        assert_eq!(serve(&mut records, 1), [true, true]);
+        assert_eq!(serve(&mut records, 2), [true, false]);
+        assert_eq!(records.bytes(), each_bytes + BUCKET_BYTES);
+        assert_eq!((serve(&mut records, 3), records.bytes()), ([false, false], 0));
     }
 
     #[test]

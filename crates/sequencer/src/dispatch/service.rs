@@ -3,15 +3,17 @@
 //! A partition *serves* while one of its replicas says that it is up to date, and gateways let
 //! requests through to it, which they cannot once a log is full. Each of its lane's sequencers
 //! adds up that time, and the one that leads writes the sum in a mark. The mark holds the records
-//! of the ids that are stuck on the partition, and those that have a partner that is down.
+//! of the ids that are stuck on the partition, and those that have a partner that is down. It renews
+//! those that the replicas say have been asked for.
 //!
-//! Invariant: a missing mark, or one that holds too much, only keeps records for longer.
+//! Invariant: a missing mark, or one that holds too much, only keeps records for longer. Replicas ask
+//! for a renewal until they see it.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
     Epoch, LogTime, PartitionId, Time, Zone,
-    ageing::{Hold, ServiceMark},
+    ageing::{BucketRange, Hold, Renewed, ServiceMark},
     log::LaneEntry,
     message::{RecordRoom, Serving},
 };
@@ -106,7 +108,10 @@ impl Service {
         let is_shut = lane.is_full(context) || (is_untrimmed && lane.may_refuse(chain, context));
         self.shut_at = is_shut.then_some(context.now);
         let down = Vec::from_iter(context.topology.all_partitions().filter(|&it| is_down(it)));
-        let marks = self.look(&down, is_shut || context.now < self.shut_until, time, context);
+        let mut marks = self.look(&down, is_shut || context.now < self.shut_until, time, context);
+        for (partition, mark) in &mut marks {
+            mark.renewed = asked_for(&self.reports[partition], context);
+        }
         if lane.group.is_leader() && !marks.is_empty() {
             lane.append(&LaneEntry::ServiceMarks(Vec::from_iter(marks)), context);
         }
@@ -160,6 +165,15 @@ impl Service {
         });
         holds.collect()
     }
+}
+
+fn asked_for(reports: &Reports, context: &Context) -> Renewed {
+    let mut all = Renewed::new();
+    for (&tenant, ranges) in recent(reports, context).flat_map(|serving| &serving.asked_for) {
+        let so_far = all.entry(tenant).or_default();
+        *so_far = BucketRange::joined([&so_far[..], ranges].concat(), &context.settings);
+    }
+    all
 }
 
 fn recent<'a>(

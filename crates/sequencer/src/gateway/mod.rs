@@ -31,7 +31,8 @@
 //!   request (`IdReused`), or the keys have changed under it too often (`Stale`).
 //! - When it was sent too long ago to run, and its id is not on record (`TooOld`).
 //!
-//! A request that may be a repeat is refused only after a `recall` has looked for its record.
+//! A request that may be a repeat is refused only after a `recall` has looked for its record. If there
+//! is no time for that, `reminders` keep the record.
 //!
 //! The frontend refuses some requests before they get here: for a bad token, a malformed request or
 //! a lack of memory.
@@ -57,6 +58,7 @@ mod proposals;
 mod recall;
 mod recon;
 mod record_windows;
+mod reminders;
 mod request;
 mod search;
 mod submission;
@@ -81,6 +83,8 @@ use lockstep_model::{
 pub use proposals::Leader;
 use proposals::{Builders, Proposals};
 use recon::Next;
+pub use reminders::AskedId;
+use reminders::Reminders;
 use request::{Handle, Request, Requests, Stage};
 pub use submission::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
 use throttle_queue::{Queue, ThrottleQueue};
@@ -95,6 +99,7 @@ pub struct Gateway {
     pub throttle_queue: ThrottleQueue,
     pub admission: Admission,
     proposals: Proposals,
+    pub reminders: Reminders,
     last_round: Option<Time>,
     next_sweep: Time,
     next_expiry: Time,
@@ -139,6 +144,7 @@ impl Gateway {
             throttle_queue: ThrottleQueue::default(),
             admission: Admission::new(context),
             proposals: Proposals::new(context),
+            reminders: Reminders::default(),
             last_round: None,
             leads: false,
             successor_due: None,
@@ -177,6 +183,7 @@ impl Gateway {
             context.wake_by(context.now);
         }
         self.admission.forget_idle();
+        self.reminders.send(context);
         if self.requests.is_empty() {
             self.admission.assert_drained();
         } else if self
@@ -199,8 +206,9 @@ impl Gateway {
         log_time: LogTime,
         context: &mut Context,
     ) {
+        let asked = submission.asked_id();
         if self.draining {
-            return reply(submission_id, Answer::Refused(Refusal::Draining), context);
+            return self.answer(submission_id, asked, Answer::Refused(Refusal::Draining), context);
         }
         let tenant = submission.caller.tenant;
         let estimate = *self.admission.tenants.account(tenant).estimates.of(submission.kind);
@@ -209,10 +217,15 @@ impl Gateway {
         self.light_requests += u32::from(!heavy);
         if !self.requests.has_room_for(&submission, payer) {
             context.counters.count(Event::PendingFull);
-            return reply(submission_id, Answer::Refused(Refusal::Overloaded), context);
+            return self.answer(
+                submission_id,
+                asked,
+                Answer::Refused(Refusal::Overloaded),
+                context,
+            );
         }
         let Some(mut deadline) = self.arrival.deadline(waited, log_time, context.now) else {
-            return reply(submission_id, Answer::Refused(Refusal::Late), context);
+            return self.answer(submission_id, asked, Answer::Refused(Refusal::Late), context);
         };
         match submission.dated_deadline(&context.settings) {
             // A batch has its members' earliest deadline, which must leave the others enough time.
@@ -226,7 +239,7 @@ impl Gateway {
             submission = submission.queued_for(self.arrival.delay(waited, context.now));
         }
         if submission.timeout.is_zero() {
-            return reply(submission_id, Answer::Refused(Refusal::Late), context);
+            return self.answer(submission_id, asked, Answer::Refused(Refusal::Late), context);
         }
         if !submission.discovers {
             self.busiest.see(&submission, context.now);
@@ -623,7 +636,8 @@ impl Gateway {
                 match request.submission_id.take_if(|_| is_sent) {
                     Some(submission_id) => {
                         request.expires = now + forget_after;
-                        reply(submission_id, answer, context);
+                        let asked = request.submission.asked_id();
+                        self.answer(submission_id, asked, answer, context);
                     }
                     None => self.finish(slot, answer, context),
                 }
@@ -736,15 +750,31 @@ impl Gateway {
     fn finish(&mut self, slot: usize, answer: Answer, context: &mut Context) {
         self.end_charge(slot, context);
         let Some(answer) = self.recall_before(slot, answer, context) else { return };
-        let Request { submission_id, live_copies, .. } = self.requests.remove(slot);
+        let Request { submission_id, submission, live_copies, .. } = self.requests.remove(slot);
         if let Some(submission_id) = submission_id {
             if let Answer::Refused(refusal) = answer {
                 // A reused id is learned from the one live copy, which has thereby done nothing.
                 let harmless = u32::from(refusal == Refusal::IdReused);
                 assert!(live_copies <= harmless, "refused as {refusal:?} while a copy may yet run");
             }
-            reply(submission_id, answer, context);
+            self.answer(submission_id, submission.asked_id(), answer, context);
         }
+    }
+
+    /// Replies, and keeps the record of a caller who must ask again.
+    #[inline]
+    fn answer(
+        &mut self,
+        submission_id: SubmissionId,
+        asked: Option<AskedId>,
+        answer: Answer,
+        context: &mut Context,
+    ) {
+        let is_settled = matches!(answer, Answer::Decided(..) | Answer::Refused(Refusal::IdReused));
+        if let Some(asked) = asked.filter(|_| !is_settled) {
+            self.reminders.note(asked, context);
+        }
+        reply(submission_id, answer, context);
     }
 }
 

@@ -207,7 +207,9 @@ impl Recon {
         if let Some(search) = &self.search {
             search.declare(&mut txn);
         }
-        Submission::new(&txn, context.topology, old.wait, old.timeout, old.caller)
+        let mut new = Submission::new(&txn, context.topology, old.wait, old.timeout, old.caller);
+        new.asked_id = old.asked_id();
+        new
     }
 
     /// All three replicas are asked and the first to answer is used, as for everything else.

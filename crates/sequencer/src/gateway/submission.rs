@@ -20,7 +20,7 @@ use lockstep_model::{
 };
 use smallvec::SmallVec;
 
-use super::estimates::MAX_LIGHT;
+use super::{AskedId, estimates::MAX_LIGHT};
 use crate::contention::TagUse;
 
 /// About what a queued task takes besides its keys and its arguments.
@@ -66,6 +66,8 @@ pub struct Submission {
     pub(super) tags: SmallVec<[TagUse; 2]>,
     /// The partition that locks its request id, and the fingerprint of that lock.
     id_lock: Option<(PartitionId, u64)>,
+    /// Its id, if its caller gave one.
+    pub(super) asked_id: Option<AskedId>,
     /// The partition on which it would leave an idempotency record.
     pub(super) recorded_on: Option<PartitionId>,
     /// The most that the outcome in that record can take, whatever its allowance.
@@ -195,6 +197,11 @@ impl Submission {
         let request_on = read_write_set.request.map(|it| topology.partition_of_slot(it.slot));
         Submission {
             id_lock: request_on.zip(read_write_set.request.map(|it| fingerprint(&it.id.0))),
+            asked_id: request_on.zip(read_write_set.request).map(|(partition, request)| AskedId {
+                partition,
+                tenant: caller.tenant,
+                short_id: request.id.short(),
+            }),
             only_deposits_on: only_deposits_on(&tags, request_on, topology),
             encoded,
             recorded_on,
@@ -269,13 +276,21 @@ impl Submission {
     /// Says that its caller gave no id, so that it is no repeat and can be saved.
     #[inline]
     pub fn anonymous(self) -> Submission {
-        Submission { may_be_repeat: false, ..self.with_random_id() }
+        Submission { may_be_repeat: false, asked_id: None, ..self.with_random_id() }
     }
 
     /// Gives the newest log time that its caller knew when it sent this copy.
     #[inline]
     pub fn sent_after(self, sent_after: Option<LogTime>) -> Submission {
         Submission { sent_after, ..self }
+    }
+
+    /// The id whose record must be [kept](super::reminders) if this gets no outcome. A caller that has
+    /// drawn the id itself and dates its copies knows its first date, and needs no record to be safe.
+    #[inline]
+    pub fn asked_id(&self) -> Option<AskedId> {
+        let knows_first_date = self.may_be_repeat && !self.may_lose_id && self.sent_after.is_some();
+        self.asked_id.filter(|_| !knows_first_date)
     }
 
     /// Whether any of its accesses may be a guess.
@@ -298,7 +313,7 @@ impl Submission {
         let read_write_set = ReadWriteSet { request, ..ReadWriteSet::default() };
         let txn = Txn { read_write_set, op: Op::Recall, discovery: Default::default() };
         let recall = Submission::new(&txn, topology, Wait::Outcome, self.timeout, self.caller);
-        Submission { if_not_on_record: Some(refusal), ..recall }
+        Submission { if_not_on_record: Some(refusal), asked_id: self.asked_id(), ..recall }
     }
 
     /// The first of its keys for which `is_it` holds. Its arguments are not decoded.
