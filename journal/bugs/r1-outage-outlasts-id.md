@@ -41,7 +41,7 @@ retried is preceded by a *recall*, if the caller gave an id (`gateway/recall.rs`
 A repeat that is shed without a recall [renews its record](r1-shed-repeat.md).
 
 **Cost.** A new kind of log entry, and a field in slices, checkpoints, replicas' reports and sequencers' broadcasts. Records live up to 19 s longer, which is 3% more memory.
-Nothing ages while the feeding lane has no leader, or any lane has a full log. The quota of records still bounds memory then, by refusing writes. The refusal of a request with an id takes a trip through
+Nothing ages while any lane has a full log. The quota of records still bounds memory then, by refusing writes. The refusal of a request with an id takes a trip through
 the log, of some 40 bytes. Such a request waits for admission up to 400 ms less.
 
 Up to 6 s at the start of a wait do count. They come out of the 20 s by which a record outlasts `request_ttl_s`.

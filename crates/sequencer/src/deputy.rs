@@ -14,7 +14,7 @@
 //! - While the ward has no leader, the leader of its first deputy that has one *stands in*. It
 //!   assembles the ward's slices from the truncation point on, and releases the log as the ward's
 //!   leader would, with entries in its own log. If the ward has a member left, that one passes on the
-//!   replicas' reports, and the watermarks move. Otherwise the slices are copied forward. When the ward
+//!   replicas' reports, the watermarks move and records age. Otherwise the slices are copied forward. When the ward
 //!   returns, it skips to the truncation point and finds its slices there, as it would in a
 //!   copy-forward of its own.
 //!
@@ -38,7 +38,7 @@ use lockstep_model::{
 use crate::{
     assemble::{Assembler, Held, follow_back},
     context::Context,
-    dispatch::Dispatcher,
+    dispatch::{Dispatcher, Service},
     epochs::Chain,
     lane::Lane,
     path::Urgency,
@@ -216,6 +216,11 @@ impl Deputy {
 
     pub fn stands_in(&self) -> bool {
         self.stand_in.is_some()
+    }
+
+    /// While this sequencer stands in: what writes the ward's service marks.
+    pub fn service(&mut self) -> Option<&mut Service> {
+        self.stand_in.as_mut().map(|stand_in| &mut stand_in.dispatcher.service)
     }
 
     /// While this sequencer stands in: the epoch up to which the ward can do without the log.

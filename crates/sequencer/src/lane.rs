@@ -373,7 +373,9 @@ fn part_for(reader: LaneId, lane: LaneId, whole: &Part, topology: Topology) -> P
             whole.content.clone()
         }
         Some(LaneEntry::Watermarks(_)) => whole.content.clone(),
-        Some(LaneEntry::ServiceMarks(_)) if reader == lane => whole.content.clone(),
+        Some(LaneEntry::ServiceMarks(marks)) if marks.iter().any(|(of, _)| feeds(*of)) => {
+            whole.content.clone()
+        }
         Some(LaneEntry::CopyForward(_) | LaneEntry::ServiceMarks(_)) | None => None,
     };
     Part { content, ..*whole }

@@ -547,6 +547,10 @@ impl Sequencer {
         if in_touch {
             let is_down = |partition| self.gateway.admission.is_down(partition);
             dispatcher.service.poll(is_down, chain, lane, context);
+            for service in self.deputies.iter_mut().filter_map(Deputy::service) {
+                service.hear_from(&dispatcher.service);
+                service.poll(is_down, chain, lane, context);
+            }
         }
         self.deputies.iter_mut().for_each(|deputy| deputy.poll(lane, chain, context));
         let assembled = chain.get(assembler.done()).unwrap_or(chain.oldest());

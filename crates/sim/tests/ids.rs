@@ -195,6 +195,25 @@ fn a_payment_just_before_another_lanes_log_fills_up_runs_once() {
     assert_eq!(repeats.find(|answer| matches!(answer, Answer::Decided(..))), Some(first));
 }
 
+/// The lane can write no marks, so its deputy does.
+#[test]
+fn ids_expire_in_their_time_on_a_lane_that_has_one_sequencer_left() {
+    let (mut world, wallets) = running_on(Topology { lanes: 3, partitions: 3 }, |_| {});
+    let usual = write_for(&mut world, LIFE + SECOND);
+    for zone in [1, 2] {
+        world.kill(NodeId::Sequencer(LaneId(0), Zone(zone)), OUTAGE);
+    }
+    write_for(&mut world, LIFE);
+    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+    write_for(&mut world, 4 * SECOND);
+    assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first);
+    let during = write_for(&mut world, LIFE);
+    assert!(during < usual * 5 / 4, "{during} after {usual}");
+    assert!(!is_on_record(&mut world, &payment(&wallets[..1])));
+    world.run_for(OUTAGE / 2);
+    world.settle();
+}
+
 #[test]
 fn a_repeat_learns_its_outcome_while_its_like_are_shed() {
     let (mut world, wallets) = running_with(|memory| memory.record_bytes = 1 << 20);
@@ -241,7 +260,7 @@ fn an_undated_repeat_that_is_shed_at_every_try_runs_once() {
     assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first, "it was paid twice");
 }
 
-/// A caller need only ask once in each `request_ttl`, with a repeat or a look-up.
+/// Each look-up that is turned away gives the record a whole new life.
 #[test]
 fn a_record_that_is_asked_for_in_vain_outlasts_restarts_and_keeps_no_other() {
     let (mut world, wallets) = running_with(|memory| memory.record_bytes = 2 << 20);

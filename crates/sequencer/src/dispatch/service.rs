@@ -2,7 +2,8 @@
 //!
 //! A partition *serves* while one of its replicas says that it is up to date, and gateways let
 //! requests through to it, which they cannot once a log is full. Each of its lane's sequencers
-//! adds up that time, and the one that leads writes the sum in a mark. The mark holds the records
+//! adds up that time, and the one that leads writes the sum in a mark. While none leads, a
+//! [deputy](crate::deputy) does. The mark holds the records
 //! of the ids that are stuck on the partition, and those that have a partner that is down. It renews
 //! those that the replicas say have been asked for.
 //!
@@ -86,6 +87,11 @@ impl Service {
     pub fn hear_of_shut_log(&mut self, context: &Context) {
         self.shut_until =
             context.now + context.tuning.sequencer.dispatch.checkpoint_report_lifetime;
+    }
+
+    /// For a stand-in, whose sequencer hears the broadcasts.
+    pub fn hear_from(&mut self, own: &Service) {
+        self.shut_until = own.shut_until;
     }
 
     /// To be called while this sequencer is in touch.
