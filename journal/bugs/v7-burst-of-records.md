@@ -15,9 +15,13 @@ sequencer, which with 30 of them is the last 2 MB. A window is at least 10 KiB, 
 **Found by attacking the fix.** A request that found its window full was refused at once. With 30 sequencers and the least budget, a window holds about 100 calls, so at peak load a change of leader got
 honest calls refused. Up to 800 of a token's now wait for it, for the usual 400 ms (`a_brief_stall_gets_no_call_refused…` in `checkout.rs`). Those for a hot key or a crowded gate are still refused at once.
 
-**What is left.** A copy that is stuck, in a lane or behind a dead partition, makes its record late. If other gateways have filled the share meanwhile, it is passed by what was stuck: at most one window
-for each sequencer, which is the room that was left when the outage began. Counting stuck tasks as full records would refuse honest callers during every outage, as in [H16](h16-records-doubled.md).
-That is `known_issue_v7_…` in `tenants.rs`.
-
 **A report that missed one gateway's burst.** `a_burst_of_large_records_through_every_sequencer_stops_in_time` failed for 3 seeds of 30. One gateway's window of requests ran an epoch after the others', so the report
-in between gave its room away again. Large claims in flight now take only half of a window, and 120 seeds pass. Requests that several reports miss are like stuck ones, and can still pass the share.
+in between gave its room away again. Large claims in flight now take only half of a window, and 120 seeds pass.
+
+**Stuck requests.** A copy that waited behind a dead partition made its record late, when other gateways had filled the share. Replicas now report the most that their stuck tasks could leave (`schedule/owed_records.rs`), and
+gateways keep that free. Copies of one request count once, and an update counts as the 512 bytes that its outcome can take, so the load of [H16](h16-records-doubled.md) still fits. The least of the three replicas' sums
+counts, or one that hangs would shut the partition. The test is `large_reads_that_were_stuck_find_room_for_their_records`, which was an expected failure. The cost: during an outage, windows are smaller by what is stuck.
+
+**What is left.** No replica can count a copy that is still in a lane, where it may stay for 20 s, and one that has just arrived is not yet stuck. A replica that has just died also hides its siblings' sums, until its last report lapses after 3 s.
+If others fill the share in that time, it is passed by at most one window for each sequencer concerned. That is `known_issue_v7_…` in `tenants.rs`. A fix would have gateways broadcast the claims of their unordered batches, and keep a silent
+sequencer's whole window free for 20 s. Every lost batch would then take room for that long. It has not been tried.

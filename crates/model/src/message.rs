@@ -605,24 +605,46 @@ pub struct Serving {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordRoom {
     pub bytes: usize,
+    /// The most that stuck tasks can take of that, once they run.
+    pub owed_bytes: usize,
     /// The records of later epochs have yet to be taken off.
     pub as_of: Epoch,
 }
 
 impl RecordRoom {
+    /// What a record takes beside its outcome.
+    pub const OVERHEAD_BYTES: usize = 64;
     /// Enough for one request with the least allowance, so that small records can fill the share.
     const MIN_PART_BYTES: usize = 10 << 10;
 
     /// How much of it each gateway may fill before it hears more.
     #[inline]
     pub fn part(self, topology: Topology) -> usize {
-        (self.bytes / (Zone::ALL.len() * usize::from(topology.lanes))).max(Self::MIN_PART_BYTES)
+        if self.owed_bytes > self.bytes {
+            return 0;
+        }
+        (self.free_bytes() / (Zone::ALL.len() * usize::from(topology.lanes)))
+            .max(Self::MIN_PART_BYTES)
+    }
+
+    #[inline]
+    fn free_bytes(self) -> usize {
+        self.bytes.saturating_sub(self.owed_bytes)
+    }
+
+    /// What two replicas' reports come to. The quicker has made more records, and so owes fewer.
+    pub fn merged(self, other: RecordRoom) -> RecordRoom {
+        RecordRoom {
+            bytes: self.bytes.min(other.bytes),
+            owed_bytes: self.owed_bytes.min(other.owed_bytes),
+            as_of: self.as_of.max(other.as_of),
+        }
     }
 
     /// Whether so much has been filled since `told` that gateways should hear of it at once.
     #[inline]
     pub fn is_news_since(self, told: Option<RecordRoom>, topology: Topology) -> bool {
-        told.is_none_or(|told| self.bytes + self.part(topology) / 8 < told.bytes)
+        told.is_none_or(|told| self.free_bytes() + self.part(topology) / 8 < told.free_bytes())
     }
 }
 

@@ -1,8 +1,9 @@
 //! The log and the messages. The executor, the storage and the server pin their own formats.
 
 use lockstep_model::{
-    AbortCode, ExecResult, NodeId, Outcome, Output, assert_formats,
+    AbortCode, ExecResult, NodeId, Outcome, Output,
     ageing::Reminder,
+    assert_formats,
     catalog::Revision,
     discovery::Discovery,
     log::LaneEntry,
@@ -18,7 +19,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (12, "9a76d89f848ed99a"),
+        (12, "94a4afb2e124898b"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DepositRoom, LaneEntry, Consensus, Order, Down, Up, Relayed, Reminder, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,

@@ -9,7 +9,7 @@ use lockstep_model::{
     txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
-use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, Seen, World};
+use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, Seen, Slowness, World};
 
 const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
 const THREE: Topology = Topology { lanes: 1, partitions: 3 };
@@ -154,10 +154,8 @@ fn a_burst_of_large_records_through_every_sequencer_stops_in_time() {
     world.settle();
 }
 
-/// No report of room counts the records that stuck tasks are yet to make.
 #[test]
-#[should_panic(expected = "bytes of idempotency records")]
-fn known_issue_v7_large_reads_that_were_stuck_find_room_for_their_records() {
+fn large_reads_that_were_stuck_find_room_for_their_records() {
     let mut world = running(SMALL, |scenario| scenario.settings.memory.record_bytes = 2 << 20);
     let ([key, filler], abroad) =
         (["key", "filler"].map(|name| world.tag_on(PartitionId(0), name)), tag_on(SMALL, 1));
@@ -179,6 +177,41 @@ fn known_issue_v7_large_reads_that_were_stuck_find_room_for_their_records() {
     for number in 0..400 {
         let id = Some(format!("{filler}{number}").into());
         ask(&mut world, Tenant::ANYONE, Draft { id, ..read(vec![Access::read(&*filler)]) });
+    }
+    world.run_for(20 * SECOND);
+}
+
+/// No replica can count a request that is still in a lane.
+#[test]
+#[should_panic(expected = "bytes of idempotency records")]
+fn known_issue_v7_large_reads_that_were_held_in_a_lane_find_room_for_their_records() {
+    let topology = Topology { lanes: 3, partitions: 3 };
+    let mut world = running(topology, |scenario| scenario.settings.memory.record_bytes = 4 << 20);
+    let key = world.tag_on(PartitionId(0), "key");
+    assert!(committed(&ask(&mut world, GAME, put(&key, vec![7; 60_000]))));
+    let large = |id| Draft { id, ..read(vec![Access::read(&*key)]) };
+    let held = Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(2), zone));
+    for via in held.into_iter().flat_map(|via| [via; 10]) {
+        send(&mut world, HOSTILE, via, large(None), SECOND);
+        world.run_for(100 * MS);
+    }
+    held.into_iter().for_each(|node| world.slow_down(node, Slowness::Disk(16 * SECOND), SECOND));
+    for (number, via) in held.into_iter().flat_map(|via| [via; 3]).enumerate() {
+        send(&mut world, HOSTILE, via, large(Some(format!("{key}{number}").into())), 30 * MS);
+    }
+    world.run_for(SECOND);
+    assert!(committed(&ask(&mut world, GAME, put(&format!("{key}filler"), vec![7; 7000]))));
+    for number in 0..600 {
+        let (id, accesses) =
+            (format!("{key}-{number}"), vec![Access::read(format!("{key}filler"))]);
+        send(
+            &mut world,
+            Tenant::ANYONE,
+            VIA,
+            Draft { id: Some(id.into()), ..read(accesses) },
+            SECOND,
+        );
+        world.run_for(10 * MS);
     }
     world.run_for(20 * SECOND);
 }

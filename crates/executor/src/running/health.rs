@@ -155,6 +155,7 @@ impl Running {
         let is_under_way = self.scheduler.hash_history.complete() < self.admitted();
         (self.serves(context.now) && !self.defers_on_records(context)).then(|| RecordRoom {
             bytes: self.scheduler.state().records.room(&context.record_shares),
+            owed_bytes: self.scheduler.owed_records.bytes(),
             as_of: self.admitted().back(is_under_way.into()),
         })
     }

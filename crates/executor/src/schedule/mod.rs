@@ -24,6 +24,7 @@ mod hash_history;
 mod loads;
 mod locks;
 mod long;
+mod owed_records;
 mod perform;
 mod ration;
 mod stopwatch;
@@ -47,6 +48,7 @@ use lockstep_model::{
     slice::{Inherited, LoanId},
     tuning::{ExecutorTuning, Tuning},
 };
+use owed_records::OwedRecords;
 use perform::Performer;
 pub use perform::{Need, Outgoing, Sent};
 use ration::Ration;
@@ -82,6 +84,7 @@ pub struct Scheduler {
     group: Vec<Task>,
     tasks: Slab<Queued>,
     stuck: Stuck,
+    pub owed_records: OwedRecords,
     queued_so_far: u64,
     /// When a queued task last finished.
     finished_at: Time,
@@ -156,6 +159,7 @@ impl Scheduler {
             group: Vec::new(),
             tasks: Slab::new(),
             stuck: Stuck::default(),
+            owed_records: OwedRecords::default(),
             queued_so_far: 0,
             finished_at: now,
             locks: Locks::default(),
@@ -497,6 +501,7 @@ impl Scheduler {
         assert!(self.stuck.is_empty(), "a finished task still counts as stuck");
         assert!(self.exchange().inbox.awaits_nothing(), "a finished task still awaits a row set");
         assert!(self.ration.is_unclaimed(), "a finished sum still claims a part of the ration");
+        assert_eq!(self.owed_records.bytes(), 0, "room is kept for a finished task's record");
         assert_eq!(self.task_bytes, 0, "finished tasks still count against the budget");
     }
 
@@ -670,6 +675,7 @@ impl Scheduler {
         self.task_work -= u64::from(work);
         self.performer.exchange.inbox.end_booking(id);
         if stuck {
+            self.owed_records.remove(id);
             self.stuck.freed(&task, &locks, &self.locks);
             self.arguments.storable_bytes -= storable_bytes;
         }
@@ -711,7 +717,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (12, "5d90b683ef2d65df"),
+        (12, "e97ebda08925f164"),
         [
             NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Discovery, Duty, Age,
             Step, Summary, Label

@@ -51,11 +51,12 @@ impl Service {
         it: Option<Serving>,
         context: &Context,
     ) {
+        let reports = self.reports.entry(partition).or_default();
+        reports[zone.index()] = it.map(|it| (it, context.now));
         let told = self.told_rooms.iter().find(|(of, _)| *of == partition);
-        if let Some(room) = it.as_ref().and_then(|it| it.record_room) {
+        if let Some(room) = record_room(reports, context) {
             self.has_news_of_room |= room.is_news_since(told.map(|&(_, it)| it), context.topology);
         }
-        self.reports.entry(partition).or_default()[zone.index()] = it.map(|it| (it, context.now));
     }
 
     /// Whether gateways should not wait for the next regular status broadcast.
@@ -63,16 +64,12 @@ impl Service {
         self.has_news_of_room
     }
 
-    /// For a status broadcast. The quickest replica has the most records, and so the least room.
+    /// For a status broadcast.
     pub fn tell_record_rooms(&mut self, context: &Context) -> Vec<(PartitionId, RecordRoom)> {
-        let rooms = self.reports.iter().filter_map(|(&partition, reports)| {
-            let rooms = recent(reports, context).filter_map(|serving| serving.record_room);
-            let room = rooms.reduce(|a, b| RecordRoom {
-                bytes: a.bytes.min(b.bytes),
-                as_of: a.as_of.max(b.as_of),
-            });
-            Some((partition, room?))
-        });
+        let rooms = self
+            .reports
+            .iter()
+            .filter_map(|(&partition, reports)| Some((partition, record_room(reports, context)?)));
         (self.told_rooms, self.has_news_of_room) = (rooms.collect(), false);
         self.told_rooms.clone()
     }
@@ -171,6 +168,10 @@ impl Service {
         });
         holds.collect()
     }
+}
+
+fn record_room(reports: &Reports, context: &Context) -> Option<RecordRoom> {
+    recent(reports, context).filter_map(|serving| serving.record_room).reduce(RecordRoom::merged)
 }
 
 fn asked_for(reports: &Reports, context: &Context) -> Renewed {

@@ -15,6 +15,7 @@
 //!
 //! A report cannot count the copies that are in flight, so it gives their room to the other gateways too.
 //! Those with large claims therefore take only half of a window, which leaves room for being missed by one report.
+//! A copy that is stuck on the replicas can outlast its gateway, so they count that themselves.
 //!
 //! Invariant: a gateway admits no copy that would pass its window.
 
@@ -26,8 +27,6 @@ use lockstep_model::{
     quota,
 };
 
-/// What a record takes beside its outcome.
-const OVERHEAD_BYTES: usize = 64;
 /// More than a request with the least allowance claims.
 const MAX_SMALL_BYTES: usize = 10 << 10;
 
@@ -60,7 +59,7 @@ pub struct Claim {
 impl Claim {
     #[inline]
     fn bytes(self) -> usize {
-        self.outcome_bytes as usize + OVERHEAD_BYTES
+        self.outcome_bytes as usize + RecordRoom::OVERHEAD_BYTES
     }
 
     #[inline]
@@ -72,7 +71,7 @@ impl Claim {
 impl RecordWindows {
     /// Each has `room_bytes` until its first report, which comes as soon as a replica serves.
     pub fn new(topology: Topology, room_bytes: usize) -> RecordWindows {
-        let room = RecordRoom { bytes: room_bytes, as_of: Epoch(0) };
+        let room = RecordRoom { bytes: room_bytes, ..RecordRoom::default() };
         let window = Window { room, ..Window::default() };
         RecordWindows { topology, windows: vec![window; topology.partitions.into()] }
     }
@@ -138,7 +137,8 @@ impl RecordWindows {
         tenant: Tenant,
         outcome_bytes: usize,
     ) {
-        let (window, bytes) = (&mut self.windows[on.index()], outcome_bytes + OVERHEAD_BYTES);
+        let (window, bytes) =
+            (&mut self.windows[on.index()], outcome_bytes + RecordRoom::OVERHEAD_BYTES);
         if epoch <= window.room.as_of {
             return;
         }
