@@ -24,13 +24,21 @@ a time of day given by mistake. Now a serving sequencer's status replaces the ti
 - A client sent an old date after waiting 2 s for a status, or after its machine was suspended, which stops the monotonic clock. If that copy got no answer, a fresh request ended *unknown*. Now only the status
   of a sequencer that serves tells the time. Its age counts from when it was asked for, and by the wall clock too. Without one, the request is not sent, and ends *refused*.
 
-**What no client can do.** Let a client be stopped for an hour, in a way that none of its clocks shows or just after it has looked at them, and let its one copy get no answer. If it was stopped before the copy left,
-the request has not run. If it was stopped just after, the request may have run, and its record is gone. The client sees the same in both cases, and so does the cluster from then on. To run the request
-would pay twice in the second case, and *refused* would be false. So *unknown* is the only true answer, as it is for any copy that is lost with its record.
-That part stays open, as `known_issue_r7_…` in `crates/client/src/pending.rs`.
+**What no client can do.** A client takes a date, sends one copy, gets no answer, and then finds that an hour has passed. Compare two runs:
+
+1. It was stopped just before the copy left. The copy was lost, or came too late to run.
+2. It was stopped just after. The copy ran, its answer was lost, and its record has since expired.
+
+The client has seen the same in both, whatever clocks it has, since no reading of a clock is simultaneous with sending. The cluster has [forgotten the difference](r1-shed-repeat.md#why-an-ids-life-still-ends). To run the request would pay twice
+in the second run, where *refused* is false too, and an outcome would be false in the first. So *unknown* is the only true answer. If the stop came during the call, that breaks no promise: a client sends a date only while it is under
+half of `request_ttl_s` old, so the stop took the other half, and the call's time was up.
+
+**What the argument does not excuse.** The stop may have come *before* the call, if neither clock shows it and no status has been heard since. The call then has all its time, and still ends *unknown* if its first copy is lost. Once that copy has left, the
+argument applies. So the only remedy is to hear the time after each call has begun and before its first copy, which is a further round trip for every write. That is not done, since the answer is true. This part stays open, as
+`known_issue_r7_…` in `crates/client/src/pending.rs`.
 
 **Tests.** `a_copy_that_is_held_on_its_way_for_any_time_never_runs_again` and `nor_does_the_copy_of_a_second_call…` in `crates/sim/tests/ids.rs`. The simulator dates a third of its requests, some copies afresh, and the audit lets none
-of those run twice, however late. `changes_that_were_held_on_their_way…` in `control.rs` uses real processes, and so does `late_repeat_by_command.py`. Each client has tests of the last date, of a remembered one, and of hearing no time.
+of those run twice, however late. `changes_that_were_held_on_their_way…` in `control.rs` uses real processes, and so does `late_repeat_by_command.py`. Each client has tests of the last date, of a remembered one, and of hearing no time. The Rust client's, and those of a token's date, fail when their checks are taken out.
 
 **Cost.** About 6 bytes in each request and gRPC answer, a header over HTTP, and a new refusal. Only dated requests are protected. A copy that takes over 10 s to arrive must be sent again, and a caller can shorten its batch's deadline
 from 20 s to 10 s. A new client's first write waits for a status. While no sequencer serves, writes of a client that has not heard the time for five minutes are refused as `unreachable`. A client keeps up to
