@@ -70,7 +70,7 @@ chaos: build checker model-check
 	bin/checker run --seed 7 --lanes 3 --partitions 2
 	bin/checker run --seed 8 --lanes 2 --partitions 3 --delay-ms 3 --require-contention --rounds 4 --faults stale-hints,stop-cadence-leader,lose-zone,storm
 	@$(MAKE) --no-print-directory mixes
-	@$(MAKE) --no-print-directory hostile SECONDS=132
+	@$(MAKE) --no-print-directory hostile SECONDS=180
 	@$(MAKE) --no-print-directory hostile-wide
 
 # Honest loads, beside which checkout must never be refused. MIX names some, and OTHER is a program to compare with.
@@ -89,11 +89,12 @@ hostile: build
 	go build -C tests/hostile -o ../../bin/hostile .
 	bin/hostile --seed 1 --seconds $(SECONDS)
 
-# The same limits, for the attack that grows with the number of partitions and of sequencers.
+# The same limits, for the attacks that grow with the number of partitions and of sequencers.
 hostile-wide: build
 	@tools/setup.sh go
 	go build -C tests/hostile -o ../../bin/hostile .
 	bin/hostile --seed 1 --seconds 40 --attacks wide-reads --partitions 8 --lanes 4 --memory-mb 512 --rate 500 --cold-chunks 2
+	bin/hostile --seed 1 --seconds 40 --attacks every-host --partitions 8 --lanes 4 --memory-mb 512 --rate 500 --cold-chunks 2
 
 fuzz: build
 	@tools/fuzz.sh

@@ -7,6 +7,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"math/rand"
@@ -20,8 +21,8 @@ import (
 // longWork is a number of turns of `work` that just fits in the default fuel, 16,000,000.
 const longWork = "1600000"
 
-// wideReads needs more partitions than the default two, so it runs only when it is asked for.
-const wideReads = "wide-reads"
+// These need more partitions than the default two, so they run only when they are asked for.
+const wideReads, everyHost = "wide-reads", "every-host"
 
 var attacks = map[string]func(*attacker){
 	// Endless loops, within a partition and across two.
@@ -60,6 +61,16 @@ var attacks = map[string]func(*attacker){
 			return call([]string{"touch", "hoard"}[i]).reading(a.own(p, "k"))
 		}))
 	},
+	// Calls that seem the cheapest there are, and spend their time in one function of the host.
+	"host-calls": func(a *attacker) {
+		a.flood(application, 1024, a.variants(1, func(p, _ int) operation { return call("decode").reading(a.own(p, "k")) }))
+	},
+	// Calls that do nothing, of more modules than a replica keeps compiled.
+	"modules": func(a *attacker) {
+		a.flood(application, 1024, a.variants(bulkyModules, func(p, i int) operation {
+			return operation{Procedure: bulkyName(i) + ".run"}.reading(a.own(p, "k"))
+		}))
+	},
 	// The most bytes, arguments and keys that a request may have. All go into the log.
 	"large-requests": func(a *attacker) {
 		a.flood(application, 8, a.largestCalls())
@@ -91,6 +102,31 @@ var attacks = map[string]func(*attacker){
 			// Without its closing slash, a prefix such as graves/1 covers eleven of the groups.
 			return operation{Prefixes: []string{a.own(p, fmt.Sprint("graves/", i))}}
 		}))
+	},
+	// Rows come and go under one tag. One in 500 stays, so the cache's pages become thin and not empty.
+	"thin-pages": func(a *attacker) {
+		var groups atomic.Int64
+		a.keep(a.connect(application, http2), 1, func(c *client, random *rand.Rand) error {
+			prefix := a.own(random.Intn(a.Partitions), fmt.Sprintf("thin/%d/%06d/", a.now()/1e9, groups.Add(1)))
+			for _, args := range [][]string{{prefix, "501", "x"}, {prefix, "500"}} {
+				o := operation{Procedure: "hostile.fill", Args: args, WritePrefixes: []string{prefix}}
+				sent := a.now()
+				result := c.post("/v1/call", o)
+				result.sequence = sent
+				a.record(application, result)
+			}
+			return nil
+		})
+	},
+	// Keys that never existed. Each is a load from disk, and a prefix beside them is compared with all.
+	"absent": func(a *attacker) {
+		a.flood(readOnly, 8, func(random *rand.Rand) request {
+			o := operation{Keys: numbered(strconv.FormatUint(random.Uint64(), 36), maxDeclared-1)}
+			if random.Intn(2) == 0 {
+				o.Prefixes = []string{a.deepPrefix(random.Intn(a.Partitions)) + "1"}
+			}
+			return o.request()
+		})
 	},
 	// Rows that are not cached, which also evict checkout's. Some requests name them all, and abort.
 	"cold": func(a *attacker) {
@@ -154,6 +190,53 @@ var attacks = map[string]func(*attacker){
 		a.volleys(readOnly, 1, 1, period, reads, record)
 		a.volleys(readOnly, 1, 16, period/7, cheap, record)
 	},
+	// One partition lends 8 MiB to each of the others, and must keep all that until their checkpoints.
+	everyHost: func(a *attacker) {
+		a.flood(readOnly, 4, a.variants(1, func(p, _ int) operation {
+			return operation{Keys: numbered(a.own(p, "k"), 2*chunkRows), Prefixes: []string{a.coldChunk(0, 0)}}
+		}))
+	},
+	// Calls that write one key, and so share their loans. Among many cheap ones, some borrow 8 MiB each.
+	"shared-loans": func(a *attacker) {
+		a.flood(application, 256, a.variants(8*a.ColdChunks, func(p, i int) operation {
+			o := call("release").writing(append(numbered(a.own(p, "hot"), 4), a.own(p+1, "hot"))...)
+			if i%8 == 0 {
+				o.WritePrefixes = []string{a.coldChunk(p+1, i/8)}
+			}
+			return o
+		}))
+	},
+	// Thousands of small groups of busy tags, which all meet one common tag, so contended sets keep merging.
+	"star": func(a *attacker) {
+		const groups, size, visited = 5000, 5, 14
+		tags, far := a.shortTags(0, groups*size), a.own(1, "k")
+		var requests []request
+		for at := 0; at < len(tags); at += size {
+			requests = append(requests, call("release").writing(tags[at:at+size]...).reading(far).request())
+		}
+		for at := 0; at+visited*size <= len(tags); at += visited * size {
+			keys := []string{a.own(0, "hub")}
+			for group := 0; group < visited; group++ {
+				keys = append(keys, tags[at+group*size])
+			}
+			requests = append(requests, call("release").writing(keys...).reading(far).request())
+		}
+		a.flood(application, 256, func(random *rand.Rand) request { return requests[random.Intn(len(requests))] })
+	},
+	// Wide calls that wait for each other keep to one lane's cadence, and so take large ones into that lane's log.
+	"foreign-log": func(a *attacker) {
+		tags, argument := append(a.shortTags(0, 10), a.shortTags(1, 10)...), strings.Repeat("x", 100_000)
+		a.flood(application, 8, a.variants(1, func(p, _ int) operation {
+			return call("release").writing(a.own(p, "k")).reading(numbered(a.own(p+1, "k"), 16)...)
+		}))
+		a.flood(application, 8, a.variants(64, func(_, i int) operation {
+			o := call("release", argument, argument, argument, argument)
+			for _, tag := range tags {
+				o.Writes = append(o.Writes, tag+strconv.Itoa(i))
+			}
+			return o
+		}))
+	},
 	// Swaps among the attacker's wallets: the widest, and ones just too narrow to have to take turns.
 	"wide": func(a *attacker) {
 		for _, width := range []int{wallets, 64} {
@@ -176,6 +259,12 @@ var attacks = map[string]func(*attacker){
 				call("spin"), call("chase", a.chainLink(p)), call("chase", a.chainLink(chainLinks-3)),
 				call("drift", a.own(p, "drift")), call("scan", a.coldChunk(p, a.random.Int())),
 			}[i]
+		}))
+	},
+	// Calls of 1 KB that grow to 500 KB with the keys that they discover, and wait in line at that size.
+	"discovered": func(a *attacker) {
+		a.flood(application, 1024, a.variants(8, func(int, int) operation {
+			return call("discover", hex.EncodeToString(randomBytes(a.random, 500)))
 		}))
 	},
 	// Silence, and then expensive requests through every sequencer at once, before any can hear of the others.
@@ -322,6 +411,32 @@ var attacks = map[string]func(*attacker){
 			for i := 0; i < 256; i++ {
 				l.frame(frameData, 0, l.call("POST", "/lockstep.v1.Lockstep/%50ipeline", 0), append(grpcHeader(128<<10), 'x'))
 			}
+		})
+	},
+	// Pipelines that have stopped reading get single bytes, each between large frames that mean nothing.
+	"frames": func(a *attacker) {
+		const unknownKind = 0xee
+		empty, filler := bytes.Repeat(appendLength(nil, 1, 0), 30_000), make([]byte, 8000)
+		a.keep(a.connect(readOnly, http2), 24, func(c *client, _ *rand.Rand) error {
+			l, err := openLink(c)
+			if err != nil {
+				return err
+			}
+			stream := l.call("POST", "/lockstep.v1.Lockstep/Pipeline", 0)
+			l.data(stream, append(grpcHeader(len(empty)), empty...))
+			l.Flush()
+			sleep(a.ctx, 100*time.Millisecond)
+			for i := 0; i < 3500; i++ {
+				l.frame(frameData, 0, stream, []byte{0})
+				l.frame(unknownKind, 0, 0, filler)
+			}
+			if err = l.Flush(); err != nil {
+				l.conn.Close()
+				return err
+			}
+			a.count("frames_left_unread")
+			<-a.ctx.Done()
+			return nil
 		})
 	},
 	// Idle connections that have sent large headers, all on one sequencer, and handshakes on the rest.

@@ -157,11 +157,13 @@ func (c *cluster) command(args ...string) (string, error) {
 	return strings.TrimSpace(string(output)), err
 }
 
-func (c *cluster) deployRelease(release int) error {
-	if err := os.WriteFile(c.path("hostile.wasm"), assemble(release), 0o600); err != nil {
+func (c *cluster) deployRelease(release int) error { return c.deploy("hostile", assemble(release)) }
+
+func (c *cluster) deploy(name string, module []byte) error {
+	if err := os.WriteFile(c.path("module.wasm"), module, 0o600); err != nil {
 		return err
 	}
-	_, err := c.command("deploy", "hostile", c.path("hostile.wasm"))
+	_, err := c.command("deploy", name, c.path("module.wasm"))
 	return err
 }
 

@@ -63,6 +63,16 @@ func (d dataset) own(partition int, rest string) string {
 	}
 }
 
+// shortTags gives tags of a partition that hold no rows.
+func (d dataset) shortTags(partition, count int) (keys []string) {
+	for n := 0; len(keys) < count; n++ {
+		if tag := fmt.Sprintf("t%06d", n); d.partitionOf(tag) == partition%d.Partitions {
+			keys = append(keys, "{"+tag+"}")
+		}
+	}
+	return keys
+}
+
 func (d dataset) coldChunk(partition, chunk int) string {
 	return d.own(partition, fmt.Sprintf("cold/%d/", chunk%d.ColdChunks))
 }

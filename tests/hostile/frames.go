@@ -41,6 +41,13 @@ func (l *rawLink) frame(kind, flags byte, stream uint32, payload []byte) {
 	l.Write(payload)
 }
 
+func (l *rawLink) data(stream uint32, payload []byte) {
+	for ; len(payload) > maxFrameBytes; payload = payload[maxFrameBytes:] {
+		l.frame(frameData, 0, stream, payload[:maxFrameBytes])
+	}
+	l.frame(frameData, 0, stream, payload)
+}
+
 // call sends a call's headers, and gives its stream.
 func (l *rawLink) call(method, path string, flags byte) uint32 {
 	var block []byte

@@ -56,7 +56,7 @@ func main() {
 	flag.Float64Var(&o.delayMs, "delay-ms", 0, "added to every link between nodes")
 	flag.IntVar(&o.port, "port", 26000, "the cluster's port; each node takes two of those above it")
 	flag.Int64Var(&o.seed, "seed", time.Now().UnixNano()%1e9, "decides the trades, and the attacks' order and choices")
-	flag.StringVar(&o.attacks, "attacks", strings.Join(defaultAttacks(), ","), "the attacks to run, joined by commas; there is also "+wideReads)
+	flag.StringVar(&o.attacks, "attacks", strings.Join(defaultAttacks(), ","), "the attacks to run, joined by commas; there are also "+wideReads+" and "+everyHost)
 	flag.BoolVar(&o.json, "json", false, "print one JSON object")
 	flag.Parse()
 
@@ -94,7 +94,7 @@ func attackNames() (names []string) {
 
 func defaultAttacks() (names []string) {
 	for _, name := range attackNames() {
-		if name != wideReads {
+		if name != wideReads && name != everyHost {
 			names = append(names, name)
 		}
 	}
@@ -149,10 +149,17 @@ func prepare(c *cluster, o options, d dataset, random *rand.Rand) (tokens map[st
 			return nil, err
 		}
 	}
+	allowed := "marketplace.*,hostile.*"
+	for number := 0; number < bulkyModules; number++ {
+		if err := c.deploy(bulkyName(number), assembleBulky(number)); err != nil {
+			return nil, err
+		}
+		allowed += "," + bulkyName(number) + ".run"
+	}
 	tokens = map[string]string{}
 	for _, args := range [][]string{
 		{"checkout", "--role", "application", "--allow", "marketplace.trade"},
-		{application, "--role", "application", "--allow", "marketplace.*,hostile.*"},
+		{application, "--role", "application", "--allow", allowed},
 		{readOnly, "--role", "read-only"},
 	} {
 		if tokens[args[0]], err = c.command(append([]string{"token", "create"}, args...)...); err != nil {

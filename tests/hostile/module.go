@@ -6,6 +6,7 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
+	"strconv"
 )
 
 // The module's two releases export the same procedures. In the harmless one they do nothing. In
@@ -19,6 +20,9 @@ func sized(c code) code       { return append(binary.AppendUvarint(nil, uint64(l
 func vector(items ...code) code {
 	return append(binary.AppendUvarint(nil, uint64(len(items))), join(items...)...)
 }
+func section(id byte, items ...code) code { return join(code{id}, sized(vector(items...))) }
+
+var magic = code("\x00asm\x01\x00\x00\x00")
 
 // constant encodes an instruction whose operand, at least 0, is in signed LEB128.
 func constant(opcode byte, n int) code {
@@ -45,6 +49,7 @@ var imports = []struct {
 	{"parse_number", code{typeI32}, code{typeI64}},
 	{"print_number", code{typeI64}, code{typeI32}},
 	{"memory_read", code{typeI32, typeI32}, code{typeI32}},
+	{"slice", code{typeI32, typeI32, typeI32}, code{typeI32}},
 	{"format", bytes.Repeat(code{typeI32}, 6), code{typeI32}},
 }
 
@@ -102,6 +107,8 @@ var procedures = []struct {
 	{"touch", join(growTo16MiB, repeat(i64(4096), counter, toI32, i32(4096), multiply32, i32(1), store32), none)},
 	// hoard: makes the host hold 28 MiB of strings.
 	{"hoard", join(growTo16MiB, repeat(i64(7), host("memory_read", i32(0), i32(4<<20)), drop), none)},
+	// decode: one call of the host that takes as long as all the fuel would.
+	{"decode", join(growTo16MiB, host("format", i32(0), i32(16_000_000), none, none, none, none))},
 	// result BYTES: returns that many bytes.
 	{"result", join(growTo16MiB, host("memory_read", i32(0), numberArgument(1), toI32))},
 	// scan PREFIX: returns the number of rows.
@@ -112,6 +119,8 @@ var procedures = []struct {
 	// chase KEY: follows rows that each name the next, so reconnaissance finds one key a trip.
 	{"chase", join(i32(1), setHandle,
 		loop(host("get", handle), setHandle, handle, isZero32, breakIf, repeat(i64(20_000))), none)},
+	// discover TEXT: reads the 1,000 keys that are the last parts of a text of 1,000 bytes.
+	{"discover", join(repeat(i64(1000), host("get", host("slice", i32(1), counter, toI32, i32(1000))), drop), none)},
 	// drift KEY: reads a key named by a counter that it raises, so other calls' reconnaissance goes stale.
 	{"drift", join(host("get", numberedKey(host("add", i32(1), i64(1)))), drop, repeat(i64(500_000)), none)},
 }
@@ -137,8 +146,21 @@ func assemble(release int) []byte {
 			define(procedure.name, none)
 		}
 	}
-	section := func(id byte, items ...code) code { return join(code{id}, sized(vector(items...))) }
 	onePage, template := code{0, 1}, join(code{0}, i32(0), code{0x0b}, sized(code("%\x00%\x00")))
-	return join(code("\x00asm\x01\x00\x00\x00"), section(1, types...), section(2, imported...), section(3, functions...),
+	return join(magic, section(1, types...), section(2, imported...), section(3, functions...),
 		section(5, onePage), section(7, exports...), section(10, bodies...), section(11, template))
+}
+
+// bulkyModules is more modules of 1 MB than a replica keeps compiled.
+const bulkyModules = 10
+
+func bulkyName(number int) string { return "bulky" + strconv.Itoa(number) }
+
+// assembleBulky gives a module whose `run` returns at once. Its other function only takes time to compile.
+func assembleBulky(number int) []byte {
+	body := func(c code) code { return sized(join(vector(), c, none, code{0x0b})) }
+	countZeros := join(argumentCount, code{0x67, 0x21, 0})
+	return join(magic, section(1, code{0x60, 1, typeI32, 1, typeI32}), section(3, code{0}, code{0}),
+		section(7, join(sized(code("run")), code{0, 0})),
+		section(10, body(join(i32(number), drop)), body(bytes.Repeat(countZeros, 200_000))))
 }
