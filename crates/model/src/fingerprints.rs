@@ -33,13 +33,17 @@ impl Fingerprints {
         set.listed.sort_unstable();
         if !rest.is_empty() {
             let bytes = (rest.len() * BYTES_PER_ENTRY).clamp(MIN_FILTER_BYTES, MAX_FILTER_BYTES);
-            let mut filter = vec![0; bytes];
-            for (at, bit) in rest.iter().flat_map(|&fingerprint| probes(fingerprint, bytes)) {
-                filter[at] |= bit;
-            }
-            set.filters.push(filter.into());
+            set.filters.push(filled(vec![0; bytes], rest));
         }
         set
+    }
+
+    /// Adds to its filter, which does not grow, and so errs more often. Begins one if there is none.
+    pub fn extend(&mut self, more: &[u64]) {
+        match self.filters.last_mut() {
+            Some(filter) => *filter = filled(filter.to_vec(), more),
+            None => self.add_all(&Fingerprints::new(more, 0)),
+        }
     }
 
     #[inline]
@@ -66,6 +70,14 @@ impl Fingerprints {
     pub fn size(&self) -> usize {
         self.listed.len() + self.filters.iter().map(|it| it.len() / BYTES_PER_ENTRY).sum::<usize>()
     }
+}
+
+fn filled(mut filter: Vec<u8>, fingerprints: &[u64]) -> Bytes {
+    let bytes = filter.len();
+    for (at, bit) in fingerprints.iter().flat_map(|&fingerprint| probes(fingerprint, bytes)) {
+        filter[at] |= bit;
+    }
+    filter.into()
 }
 
 /// The bytes, and the bit of each, that stand for a fingerprint in a filter of this length.

@@ -19,6 +19,7 @@
 //!   tasks.
 
 mod arguments;
+mod claim_sets;
 mod deposits;
 mod hash_history;
 mod loads;

@@ -44,6 +44,7 @@ use lockstep_model::{
 
 use super::{
     Scheduler, Task, TaskId,
+    claim_sets::ClaimSets,
     locks::{Claims, Kind, Locks, Mode},
     task::Duty,
 };
@@ -64,6 +65,11 @@ pub struct Stuck {
     is_draining: bool,
     /// How many stuck tasks have each claim, on a name with this fingerprint.
     claims: Counts<(Claim, u64)>,
+    /// The last sets that were made of all those, until they expire.
+    sets: Option<ClaimSets>,
+    /// The claims that they lack, and whether they hold any that has ended.
+    added_claims: Vec<(Claim, u64)>,
+    has_ended_claims: bool,
     /// The bytes of the stuck sums and collections of each tag.
     sum_bytes: Counts<u64>,
     /// How many stuck sums each key has.
@@ -107,7 +113,7 @@ impl Stuck {
                 (Kind::Key, _) => Claim::WritesKey,
                 (Kind::Loan, _) => continue,
             };
-            add(&mut self.claims, (claim, fingerprint(name)), sign);
+            self.count_claim((claim, fingerprint(name)), sign);
         }
         let first = task.own_accesses().next().filter(|_| !matches!(task.duty, Duty::Run(_)));
         if let Some(deposit) = first.filter(|access| access.is_deposit()) {
@@ -122,14 +128,42 @@ impl Stuck {
         }
     }
 
-    /// Every claim. Queues are served in order, so where a scan and a writer meet, nobody passes.
-    fn all_claims(&self) -> Vec<(Claim, u64)> {
-        let is_scanned = |tag| self.claims.contains_key(&(Claim::ScansTag, tag));
-        let claims = self.claims.keys().map(|&(claim, name)| match claim {
-            Claim::WritesInTag if is_scanned(name) => (Claim::All, name),
+    fn count_claim(&mut self, claim: (Claim, u64), sign: isize) {
+        add(&mut self.claims, claim, sign);
+        self.has_ended_claims |= sign < 0;
+        if sign > 0 && self.sets.is_some() {
+            self.added_claims.push(claim);
+        }
+    }
+
+    /// Queues are served in order, so where a scan and a writer meet, nobody passes.
+    fn widened(&self, (claim, name): (Claim, u64)) -> (Claim, u64) {
+        let meets = |other| self.claims.contains_key(&(other, name));
+        match claim {
+            Claim::WritesInTag if meets(Claim::ScansTag) => (Claim::All, name),
+            Claim::ScansTag if meets(Claim::WritesInTag) => (Claim::All, name),
             _ => (claim, name),
-        });
-        claims.collect()
+        }
+    }
+
+    fn expire_sets(&mut self, now: Time) {
+        if self.sets.take_if(|sets| now >= sets.expires).is_some() {
+            self.added_claims = Vec::new();
+            self.report.take_if(|_| self.has_ended_claims);
+        }
+    }
+
+    fn all_claims(&mut self, max_listed: usize, now: Time) -> ClaimSets {
+        let added = std::mem::take(&mut self.added_claims);
+        let sets = if let Some(mut sets) = self.sets.take() {
+            sets.extend(&Vec::from_iter(added.into_iter().map(|claim| self.widened(claim))));
+            sets
+        } else {
+            self.has_ended_claims = false;
+            let all = Vec::from_iter(self.claims.keys().map(|&claim| self.widened(claim)));
+            ClaimSets::new(&all, max_listed, now)
+        };
+        self.sets.insert(sets).clone()
     }
 
     /// Claims on the whole of the written tags and ids that have the longest queues.
@@ -162,20 +196,17 @@ impl Stuck {
     }
 
     /// Stuck sums may take `room` bytes.
-    fn make_report(&self, max_listed: usize, room: usize) -> StuckLocks {
-        let all =
-            if self.has_stopped { self.all_claims() } else { self.longest_queues(max_listed) };
-        let names =
-            all.iter().filter(|(claim, _)| !matches!(claim, Claim::WritesKey | Claim::ReadsKey));
-        let names = Vec::from_iter(names.map(|&(_, name)| name));
-        let claims = Vec::from_iter(all.iter().map(|&(claim, name)| claim.on(name)));
-
+    fn make_report(&mut self, max_listed: usize, room: usize, now: Time) -> StuckLocks {
+        let ClaimSets { names, claims, .. } = match self.has_stopped {
+            true => self.all_claims(max_listed, now),
+            false => ClaimSets::new(&self.longest_queues(max_listed), max_listed, now),
+        };
         let sum_bytes = self.sum_bytes.values().sum::<usize>();
         let is_greedy = |bytes| sum_bytes > room && bytes > room / self.sum_bytes.len();
         let greedy = self.sum_bytes.iter().filter(|&(_, &bytes)| is_greedy(bytes));
         StuckLocks {
-            names: Fingerprints::new(&names, max_listed),
-            claims: Fingerprints::new(&claims, max_listed),
+            names,
+            claims,
             merging: match (room..room / 2 * 3).contains(&sum_bytes) {
                 true => self.busiest_sums(max_listed),
                 false => Vec::new(),
@@ -237,6 +268,7 @@ impl Scheduler {
         let ExecutorTuning { stuck_after, max_backlog, max_listed_locks, .. } = self.tuning;
         let stuck = &mut self.stuck;
         let bytes_before = stuck.lock_bytes;
+        stuck.expire_sets(now);
         while let Some((_, id, order)) =
             stuck.young.pop_front_if(|(since, ..)| now - *since > stuck_after)
         {
@@ -264,8 +296,32 @@ impl Scheduler {
             return (StuckLocks::default(), false);
         }
         let room = self.memory.task_bytes.min(self.tuning.max_unfinished_tasks * MIN_SUM_BYTES);
-        let report =
-            stuck.report.take().unwrap_or_else(|| stuck.make_report(max_listed_locks, room / 4));
+        let report = stuck
+            .report
+            .take()
+            .unwrap_or_else(|| stuck.make_report(max_listed_locks, room / 4, now));
         (stuck.report.insert(report).clone(), has_stopped)
     }
+}
+
+#[test]
+fn a_large_backlog_is_not_gone_through_for_each_report_and_no_claim_is_left_out() {
+    let (mut stuck, mut now) = (Stuck { has_stopped: true, ..Stuck::default() }, Time::default());
+    let mut report = |stuck: &mut Stuck, after_ms| {
+        now = now + Duration::from_millis(after_ms);
+        stuck.expire_sets(now);
+        stuck.make_report(256, 1 << 20, now)
+    };
+    let (ended, new) = (10, u64::MAX / 2);
+    (1..=30_000).for_each(|name| stuck.count_claim((Claim::ScansTag, name * 10), 1));
+    report(&mut stuck, 0);
+    stuck.count_claim((Claim::ScansTag, ended), -1);
+    stuck.count_claim((Claim::WritesInTag, new), 1);
+    stuck.count_claim((Claim::ScansTag, new), 1);
+
+    let soon = report(&mut stuck, 15);
+    assert!(soon.stops_all_of(new));
+    assert!(soon.names.contains(ended), "the sets were made anew");
+    let later = report(&mut stuck, 150);
+    assert!(later.stops_all_of(new) && !later.names.contains(ended));
 }
