@@ -16,12 +16,25 @@ that the work could get stuck through the real gates, or that those then stayed 
 The longer closing timeout had hidden a bug. With epochs of 1 s, a read that passed its allowance had no time for a second run, and its gateway learnt nothing from the first. So it was refused
 however often it was sent. Such a run now raises the allowance that the next request gets where there is room. `with_the_longest_epochs_every_node_keeps_serving_and_no_request_is_sent_twice` failed on 7 seeds of 12 without that, and on none with it.
 
-`make contention` judges its hardest load again, as `all-and-bots-buy`. That has not been run since: it needs an idle machine, and the easier `all-at-once` [misses its limits](../../docs/performance.md) already.
+`make contention` judges its hardest load again, as `all-and-bots-buy`.
 
 **Cost.** None was measured.
 
+## The volleys of endless loops
+
+**How it showed.** The story had been lengthened from 4 s to 10. In 4 s its token got 8 runs, and not 12.
+
+**Cause.** Each run takes 16 ms, but a gate must judge it beforehand by its worst case of 33 ms, and rested its token for 730 ms. Nothing put that right afterwards.
+
+**Fix.** A run cannot have held others up for longer than it took from being ordered to being answered. The gateway measures that, and gives back the difference, which shortens the rest
+(`Admission::settle`). In an overload results come late, so nothing is given back. Halving the worst case was tried first, and raised checkout's longest wait to 115 ms in other stories.
+
+**Test.** `endless_loops_through_every_sequencer_at_once_do_not_add_up`, at 4 s again. On 24 seeds it had 12 to 16 runs, and no trade waited over 61 ms.
+
+**Cost.** Beside a token that sends only long requests, more trades wait behind one, since it runs two or three a second.
+
 ## Still open
 
-**The volleys of endless loops** get 8 runs in 4 s, and not 12. Each run takes 16 ms, but a gate must judge it beforehand by its worst case of 33 ms, and rests its token for 730 ms.
-Halving that worst case passed the story, and failed three others: checkout's median wait beside endless loops rose to 26 ms against a limit of 15, and its longest to 115 ms against 100. It was dropped.
-Resting by the partition's average pace [was evaded before](../gates.md#earlier-wrong-guesses). What is left to try is to have replicas report each long run's own time, and to give back the difference.
+`make contention` misses its limits. It did on `7b5c920` too, where a drop, a crowd and both with buyers gave ordinary trades a p99 of 13, 21 and 35 to 48 ms, against a limit of 13.
+Nothing was refused there. On `082b1e3` the heavy loads are refused in part, because [the fixes](../../docs/performance.md#what-the-fixes-cost) leave a hot partition's one core less room.
+To meet the limits is work on speed, which was not attempted.

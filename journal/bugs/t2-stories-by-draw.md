@@ -8,8 +8,9 @@ The stories now send their own writes through followers, more often than that lo
 **`reads_that_borrow_from_many_partitions_do_not_all_run_at_once`** failed on 3 seeds of 20, for two reasons.
 
 - The background load deploys the module by chance, and in one draw had not done so when the story began. The set-up now waits for it.
-- The story demanded that one of six reads had run after 1.8 s. Each gate serves the sequencers in the order in which it heard them, so the first read to have all its grants may have to wait out most of the rests.
-  Nothing promises otherwise. The story keeps that demand for six reads through one sequencer. Through six, it now demands that *all* run within their timeouts, with checkout judged throughout.
+- The story demanded that one of six reads had run after 1.8 s. Each gate serves the sequencers in the order in which it heard them, so each read was last at some gate, and waited out most of the rests.
+  The story was right. Gates now serve a heavy flow by the epoch in which each request joined its line, and then by sequencer, so all agree on the next. Asks have a new field for that.
+  The story has its 2 s again, and held on 24 seeds of 24. Without the order it fails on 5 of 20, its own among them. It also demands that all six reads run within their timeouts.
 
 ## Stuttering sequencers
 

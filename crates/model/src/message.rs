@@ -418,6 +418,8 @@ pub struct Ask {
     pub granted: u64,
     /// The work of the largest request that waits.
     pub largest: u64,
+    /// If the flow is heavy: the epoch in which the first request that waits joined its line.
+    pub waits_since: Option<Epoch>,
     /// Since the last ask: how many requests are new, and how much granted work has proved unneeded.
     pub requests: u32,
     pub unused: u64,

@@ -164,17 +164,6 @@ fn any_was_refused(
 /// Each loop takes 16 ms. If each sequencer could admit one without asking, twelve would run back to back.
 #[test]
 fn endless_loops_through_every_sequencer_at_once_do_not_add_up() {
-    volleys_of_endless_loops(10_000);
-}
-
-/// The story was this short before there were gates. That it no longer holds is known issue T2.
-#[test]
-#[should_panic(expected = "OutOfFuel")]
-fn known_issue_t2_twelve_endless_loops_run_within_four_seconds() {
-    volleys_of_endless_loops(4000);
-}
-
-fn volleys_of_endless_loops(run_ms: u64) {
     let mut world = running(TOPOLOGY, Costs::REALISTIC);
     let volleys = |world: &mut World, millis| {
         for via in TOPOLOGY.sequencers().filter(|_| millis % 1000 == 0) {
@@ -184,7 +173,7 @@ fn volleys_of_endless_loops(run_ms: u64) {
             send(world, OTHER, via, endless);
         }
     };
-    assert!(checkout(&mut world, run_ms, volleys) < 100 * MS);
+    assert!(checkout(&mut world, 4000, volleys) < 100 * MS);
     assert!(world.tally().seen[Seen::OutOfFuel] >= 12);
 }
 
@@ -252,8 +241,8 @@ fn volley_of_wide_reads(sequencers: usize, run_ms: u64) -> usize {
 #[test]
 fn reads_that_borrow_from_many_partitions_do_not_all_run_at_once() {
     assert!(volley_of_wide_reads(1, 2000) > 0);
-    // Gates hear the sequencers in different orders, so the first read may have to wait for the
-    // last rest. All must run within their timeout.
+    assert!(volley_of_wide_reads(6, 2000) > 0);
+    // All must run within their timeout.
     assert_eq!(volley_of_wide_reads(6, 10_200), 6);
 }
 

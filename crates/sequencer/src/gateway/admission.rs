@@ -93,6 +93,16 @@ pub struct Charge {
     pub route: Route,
 }
 
+/// What one copy's run turned out to cost.
+#[derive(Clone, Copy)]
+pub struct Cost {
+    pub needed: Allowance,
+    pub answer_bytes: usize,
+    /// From the earliest that it can have been ordered, to its result. The moment at which this
+    /// sequencer heard of the order would not do, since a busy one hears late.
+    pub took: Duration,
+}
+
 /// What keeps a request out of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ThrottleReason {
@@ -461,7 +471,7 @@ impl Admission {
         &mut self,
         submission: &Submission,
         charge: &Charge,
-        (cost, answer_bytes): (Allowance, usize),
+        Cost { needed: cost, answer_bytes, took }: Cost,
         context: &mut Context,
     ) {
         let is_near = cost.level().abs_diff(charge.expected.level()) <= 1;
@@ -488,6 +498,7 @@ impl Admission {
                     context,
                 );
             } else {
+                let needed = needed.min(self.lines.most_work_in(gate, took));
                 self.lines.give_back(gate, (paid, needed), charge.flow, context);
             }
         }

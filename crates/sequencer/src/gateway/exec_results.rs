@@ -21,7 +21,7 @@ use lockstep_model::{
 };
 
 use super::{
-    Answer, Gateway, Handle, Refusal, Request, Stage, Wait, estimates::MAX_SHORT,
+    Answer, Gateway, Handle, Refusal, Request, Stage, Wait, admission::Cost, estimates::MAX_SHORT,
     proposals::Member, reply,
 };
 use crate::context::Context;
@@ -46,6 +46,7 @@ impl Gateway {
         context: &mut Context,
     ) {
         self.proposals.note_epoch(context.now);
+        self.admission.lines.epoch = epoch;
         for (id, offsets) in batches {
             let Some(proposal) = (id.boot == context.boot)
                 .then(|| self.proposals.cover(id.number, context.now))
@@ -80,6 +81,7 @@ impl Gateway {
     ) {
         // The quickest replica gives the answers, so it is the one that sets the pace.
         let (host, mut pace) = (pace.0, Some(pace));
+        let ordering = self.proposals.least_ordering_delay();
         for Addressed {
             boot,
             batch: number,
@@ -113,7 +115,8 @@ impl Gateway {
                     }
                     let (handle, allowance) = (*handle, *allowance);
                     proposal.note_result(number, context);
-                    let cost = (cost, exec_result.len());
+                    let took = (context.now - proposal.timeline.proposed).saturating_sub(ordering);
+                    let cost = Cost { needed: cost, answer_bytes: exec_result.len(), took };
                     let exec_result = codec::decode(exec_result).expect("a replica encoded this");
                     if let (Some(times), ExecResult::Decided(..)) = (times, &exec_result) {
                         let timeline = proposal.timeline;
@@ -131,7 +134,7 @@ impl Gateway {
         handle: Handle,
         number: u64,
         exec_result: ExecResult,
-        cost: (Allowance, usize),
+        cost: Cost,
         allowance: Allowance,
         context: &mut Context,
     ) {
@@ -143,10 +146,10 @@ impl Gateway {
         let memory = context.tuning.sequencer.admission.traffic_memory;
         match exec_result {
             ExecResult::Decided(..) | ExecResult::Stale(_) => {
-                estimate.learn(cost, context.now, memory)
+                estimate.learn((cost.needed, cost.answer_bytes), context.now, memory)
             }
             ExecResult::OverAllowance => {
-                estimate.learn_bound(allowance.raised_by(1).max(cost.0), context.now)
+                estimate.learn_bound(allowance.raised_by(1).max(cost.needed), context.now)
             }
             ExecResult::IdReused
             | ExecResult::NotOnRecord
@@ -154,14 +157,15 @@ impl Gateway {
             | ExecResult::Expired => {}
         }
         if let Some(charge) = charge.filter(|_| is_latest_copy && !submission.is_urgent) {
-            self.admission.settle(submission, &charge, (cost.0.min(allowance), cost.1), context);
+            let cost = Cost { needed: cost.needed.min(allowance), ..cost };
+            self.admission.settle(submission, &charge, cost, context);
         }
         match exec_result {
             ExecResult::Decided(position, outcome) => {
                 if let Some(partition) = request.submission.recorded_on {
                     let (windows, tenant) =
                         (&mut self.admission.record_windows, request.submission.caller.tenant);
-                    windows.note_made(partition, position.epoch, tenant, cost.1);
+                    windows.note_made(partition, position.epoch, tenant, cost.answer_bytes);
                 }
                 if let Request { recon: Some(recon), submission, .. } = request {
                     let estimates =
@@ -196,7 +200,7 @@ impl Gateway {
             ExecResult::OverAllowance => {
                 context.counters.count(Event::AllowanceRaised);
                 request.forget_copy(context.now);
-                request.min_allowance = raise(allowance).max(cost.0);
+                request.min_allowance = raise(allowance).max(cost.needed);
                 self.start_recon_or_offer(slot, context);
             }
             ExecResult::Stale(wanted) => {

@@ -11,10 +11,12 @@
 //!   A large grant may be an overestimate, so it holds back only other large ones, and what
 //!   a long one did not need is given back.
 //! - **Share.** Waiting flows are served by worst-case fair queueing (WF²Q+). A tenant's share follows
-//!   its weight, and its flows divide that share equally, with all the hot ones counting as one. The gateways that carry a flow take turns.
+//!   its weight, and its flows divide that share equally, with all the hot ones counting as one. The gateways that carry a flow take turns,
+//!   or go by age if it is heavy.
 //! - **Rest.** A run is never interrupted, so a heavy one that is longer than the target delays every
 //!   request behind it. Its tenant then pays for the excess once for each light request of the last
 //!   half second, up to a limit, before its next long run. Beside little other traffic that is nothing.
+//!   The rest is reckoned for the worst case, and cut short if the result comes sooner.
 //!
 //! Invariant: nothing here affects an outcome, and nothing need survive. Asks and grants are running
 //! totals, so they can be lost or repeated, and any member of the lane can begin to keep a gate.
@@ -402,8 +404,12 @@ fn excess(pace: Pace, gate: GateId, flow: Flow, work: u64, tuning: &AdmissionTun
 }
 
 impl Queue {
+    /// Askers take turns, but heavy requests go in an order on which all gates agree. One that needs
+    /// several gates would otherwise be last at one of them, and wait out every rest there.
     fn next(&self) -> Option<usize> {
-        self.askers.iter().position(|asker| asker.waiting() > 0)
+        let waiting = self.askers.iter().enumerate().filter(|(_, asker)| asker.waiting() > 0);
+        let age = |asker: &Asker| asker.ask.waits_since.map(|epoch| (epoch, asker.node));
+        waiting.min_by_key(|(_, asker)| age(asker)).map(|(place, _)| place)
     }
 }
 

@@ -20,7 +20,7 @@ use std::{
 };
 
 use lockstep_model::{
-    Allowance, Event, NodeId, Tenant, Time, Topology, Weight,
+    Allowance, Epoch, Event, NodeId, Tenant, Time, Topology, Weight,
     message::{Ask, Class, Flow, GateId, Grant, Order, Pace},
 };
 
@@ -37,6 +37,8 @@ pub struct Lines {
     keepers: Vec<Keeper>,
     /// The accounts that cannot wait for the next status broadcast, by when they ask next.
     urgent: BTreeSet<(Time, GateId, Tenant)>,
+    /// The newest, by which gates compare how long different gateways have waited.
+    pub epoch: Epoch,
 }
 
 struct GateView {
@@ -84,6 +86,7 @@ struct Line {
 struct Waiter {
     work: u64,
     joined: Time,
+    epoch: Epoch,
     part: Part,
 }
 
@@ -120,6 +123,7 @@ impl Lines {
             gates: partitions.chain([GateId::Sequencer]).map(view).collect(),
             keepers: vec![Keeper::default(); usize::from(topology.lanes) + 1],
             urgent: BTreeSet::new(),
+            epoch: Epoch::default(),
         }
     }
 
@@ -208,10 +212,10 @@ impl Lines {
             view.waiters += 1;
             context.counters.add(Event::Throttled, usize::from(line.waiting > 0));
             match (part, line.waiters.front()) {
-                (Part::Readmitted(_), Some(&Waiter { joined, .. })) => {
-                    line.waiters.push_front(Waiter { work, joined, part })
+                (Part::Readmitted(_), Some(&Waiter { joined, epoch, .. })) => {
+                    line.waiters.push_front(Waiter { work, joined, epoch, part })
                 }
-                _ => line.waiters.push_back(Waiter { work, joined: now, part }),
+                _ => line.waiters.push_back(Waiter { work, joined: now, epoch: self.epoch, part }),
             }
         }
         let is_low = account.asks_at.is_none() && account.overdrawn > overdraft / 2;
@@ -242,6 +246,15 @@ impl Lines {
             line.unused += u64::from(paid - needed);
             account.schedule(Some(context.now), (gate, flow.tenant), &mut self.urgent);
         }
+    }
+
+    /// The most that a long part should pay for if its result came after `took`. It was judged by its
+    /// worst case, but cannot have held a partition up for longer than that. A sequencer's part is not
+    /// over by then, since the answer has yet to be sent.
+    pub fn most_work_in(&self, gate: GateId, took: Duration) -> u32 {
+        let GateId::Partition(_) = gate else { return u32::MAX };
+        let work = self.gates[self.index(gate)].pace.at_worst(gate).work_in(took);
+        work.try_into().unwrap_or(u32::MAX)
     }
 
     /// Whether the tenant may add work that is charged only afterwards, given `times` its overdraft.
@@ -461,6 +474,8 @@ impl Account {
             asked: line.asked,
             granted: line.granted,
             largest: line.largest(flow),
+            waits_since:
+                line.waiters.front().filter(|_| flow.class == Class::Heavy).map(|it| it.epoch),
             requests: std::mem::take(&mut line.requests),
             unused: std::mem::take(&mut line.unused),
             pace,

@@ -298,6 +298,10 @@ impl Proposals {
         Some(proposal)
     }
 
+    pub fn least_ordering_delay(&self) -> Duration {
+        self.delay.min
+    }
+
     /// How much longer than they need to batches are taking to be ordered.
     pub fn queueing_delay(&self, now: Time) -> Duration {
         let (number, took, ordered) = self.last_ordered;

@@ -27,7 +27,7 @@ use crate::context::Context;
 /// The moments that all the requests of a batch share.
 #[derive(Clone, Copy)]
 pub struct Timeline {
-    proposed: Time,
+    pub proposed: Time,
     committed: Option<Time>,
     pub ordered: Option<Time>,
 }
