@@ -19,3 +19,16 @@ afterwards, and compiling was reported afterwards. Forming contended sets joined
 
 **A hole in the first fix.** Calls that declared no keys still froze a partition, because reconnaissance compiled without a pause (`tests/bugs/discovery_thrash.py`). It now compiles
 one module in a turn, and then leaves twice that turn's length to others (`executor/recon.rs`). Test: that script, and `a_turn_compiles_one_module_and_then_leaves_twice_its_length_to_others`.
+
+## Large modules kept checkout's out of the cache
+
+**How it showed.** Beside the hostile run's attack `modules`, on a busy machine, checkout's p99 was 150 to 380 ms against a limit of 100.
+
+**Cause.** Room for a large module was made by dropping the oldest first, which was often checkout's small one. Trades then waited among the long tasks, behind the attacker's compilations.
+And a megabyte of code was priced at a fifth of the longest run, so that one turn could compile several.
+
+**Fix.** The cache drops the module whose size times its age is greatest. A megabyte is priced as the longest run (`procedure/sandbox.rs`, `program.rs`). The p99 was then 41 ms. The price alone did not lower it.
+
+**Tests.** `large_modules_that_take_turns_do_not_keep_a_small_one_out` and `compiling_a_megabyte_counts_as_the_longest_run`.
+
+**Cost.** A small module that is no longer used stays a little longer.

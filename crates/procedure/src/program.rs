@@ -25,6 +25,9 @@ use crate::{
     limits,
 };
 
+/// A megabyte takes about as long to compile as the longest run does.
+const COMPILED_FUEL_PER_BYTE: usize = 16;
+
 pub struct Program {
     module: Module,
     linker: Linker<Host>,
@@ -34,6 +37,7 @@ pub struct Program {
     resident_bytes: usize,
     /// What a new instance costs a procedure that needs one.
     instance_fuel: u64,
+    code_bytes: usize,
 }
 
 struct Instance {
@@ -80,7 +84,15 @@ impl Program {
         let start_fuel = limits::START_FUEL - shared.store.get_fuel().expect("fuel is on");
         let memory_fuel = shared.store.data().growth.memory_bytes() / abi::COPIED_BYTES_PER_FUEL;
         let instance_fuel = start_fuel + (memory_fuel + code.len()) as u64;
-        Ok(Program { module, linker, shared, procedures, resident_bytes, instance_fuel })
+        Ok(Program {
+            module,
+            linker,
+            shared,
+            procedures,
+            resident_bytes,
+            instance_fuel,
+            code_bytes: code.len(),
+        })
     }
 
     pub fn procedure_names(&self) -> Vec<String> {
@@ -94,7 +106,8 @@ impl Program {
 
     /// Roughly what compiling and starting it took, in fuel.
     pub fn compilation_fuel(&self) -> u64 {
-        self.instance_fuel + self.resident_bytes as u64 / 8
+        self.instance_fuel
+            + (self.resident_bytes / 8 + self.code_bytes * COMPILED_FUEL_PER_BYTE) as u64
     }
 
     /// Runs a procedure, lending it `call`. Returns its result and the fuel that it used.

@@ -19,7 +19,7 @@ const DEFAULT_CACHE_BYTES: usize = 96 << 20;
 
 pub struct Sandbox {
     /// The most recently used last.
-    cache: Vec<(Digest, Box<Compiled>)>,
+    cache: Vec<Cached>,
     cache_bytes: usize,
     /// Kept for its buffers. Absent only while it is lent to an instance.
     call: Option<Box<Call>>,
@@ -27,6 +27,20 @@ pub struct Sandbox {
 }
 
 type Compiled = Result<Program, InvalidModule>;
+
+struct Cached {
+    digest: Digest,
+    compiled: Box<Compiled>,
+    /// How many modules have been compiled since it was last used.
+    age: usize,
+}
+
+impl Cached {
+    /// A refusal counts as a small module, which bounds the number of entries too.
+    fn bytes(&self) -> usize {
+        (*self.compiled).as_ref().map_or(limits::STACK_BYTES, Program::resident_bytes)
+    }
+}
 
 impl Sandbox {
     pub fn new() -> Sandbox {
@@ -86,7 +100,7 @@ impl Runtime for Sandbox {
     }
 
     fn must_compile(&self, module: &Module) -> bool {
-        !self.cache.iter().rev().any(|(digest, _)| *digest == module.info.digest)
+        !self.cache.iter().rev().any(|it| it.digest == module.info.digest)
     }
 }
 
@@ -105,28 +119,30 @@ fn explain(stop: Stop, module: &Blob, procedure: &Blob, call: &Call) -> Halt {
 }
 
 fn load<'a>(
-    cache: &'a mut Vec<(Digest, Box<Compiled>)>,
+    cache: &'a mut Vec<Cached>,
     cache_bytes: usize,
     module: &Module,
     workspace: &mut Workspace,
 ) -> &'a mut Compiled {
-    match cache.iter().rposition(|(digest, _)| *digest == module.info.digest) {
+    let digest = module.info.digest;
+    match cache.iter().rposition(|it| it.digest == digest) {
         Some(at) => cache[at..].rotate_left(1),
         None => {
-            let compiled = Program::compile(&module.code);
-            workspace.note_overhead(compiled.as_ref().map_or(0, Program::compilation_fuel));
-            cache.push((module.info.digest, Box::new(compiled)));
-            // A refusal counts as a small module, which bounds the number of entries too.
-            let bytes = |(_, compiled): &(Digest, Box<Compiled>)| match &**compiled {
-                Ok(program) => program.resident_bytes(),
-                Err(_) => limits::STACK_BYTES,
-            };
-            while cache.len() > 1 && cache.iter().map(bytes).sum::<usize>() > cache_bytes {
-                drop(cache.remove(0));
+            let compiled = Box::new(Program::compile(&module.code));
+            workspace.note_overhead((*compiled).as_ref().map_or(0, Program::compilation_fuel));
+            cache.iter_mut().for_each(|it| it.age += 1);
+            cache.push(Cached { digest, compiled, age: 0 });
+            while cache.len() > 1 && cache.iter().map(Cached::bytes).sum::<usize>() > cache_bytes {
+                // By size as well as age, or calls of a few large modules would keep a small one out.
+                let stalest =
+                    (0..cache.len()).rev().max_by_key(|&at| cache[at].age * cache[at].bytes());
+                drop(cache.remove(stalest.expect("it is not empty")));
             }
         }
     }
-    &mut cache.last_mut().expect("it was just put last").1
+    let used = cache.last_mut().expect("it was just put last");
+    used.age = 0;
+    &mut used.compiled
 }
 
 #[cfg(test)]
@@ -136,6 +152,28 @@ mod tests {
     fn module_of_16_mib(number: u32) -> Module {
         let text = format!(r#"(module (memory 256) (func (export "f{number}") (param i32)))"#);
         Module::standalone("m", &wat::parse_str(text).unwrap())
+    }
+
+    /// So that a replica's turn ends with it, and short calls come next.
+    #[test]
+    fn compiling_a_megabyte_counts_as_the_longest_run() {
+        let body = "(local.set 0 (i32.clz (local.get 0)))".repeat(200_000);
+        let text = format!(r#"(module (func (export "run") (param i32) {body}))"#);
+        let module = Module::standalone("m", &wat::parse_str(text).unwrap());
+        let mut workspace = Workspace::default();
+        assert!(load(&mut Vec::new(), DEFAULT_CACHE_BYTES, &module, &mut workspace).is_ok());
+        assert_eq!(workspace.cost(), lockstep_model::Allowance::FULL);
+    }
+
+    #[test]
+    fn large_modules_that_take_turns_do_not_keep_a_small_one_out() {
+        let text = r#"(module (func (export "trade") (param i32)))"#;
+        let small = Module::standalone("m", &wat::parse_str(text).unwrap());
+        let mut sandbox = Sandbox::with_cache(32 << 20);
+        for module in [&small, &module_of_16_mib(0), &module_of_16_mib(1)] {
+            load(&mut sandbox.cache, sandbox.cache_bytes, module, &mut Workspace::default());
+        }
+        assert!(!sandbox.must_compile(&small));
     }
 
     #[test]
@@ -148,7 +186,7 @@ mod tests {
                     .is_ok()
             );
         }
-        let kept: Vec<Digest> = cache.iter().map(|(digest, _)| *digest).collect();
+        let kept: Vec<Digest> = cache.iter().map(|it| it.digest).collect();
         assert_eq!(kept, [3, 4, 0, 5, 6].map(|number| modules[number].info.digest));
     }
 }
