@@ -32,3 +32,9 @@ And a megabyte of code was priced at a fifth of the longest run, so that one tur
 **Tests.** `large_modules_that_take_turns_do_not_keep_a_small_one_out` and `compiling_a_megabyte_counts_as_the_longest_run`.
 
 **Cost.** A small module that is no longer used stays a little longer.
+
+## Still open: calls that discover large sets of keys
+
+Beside the attack `discovered`, checkout's p99 was 270 to 620 ms on a machine where `flood-grpc` gave 130, against 47 when it is idle. No trade failed. Each stale run brings 500 KB of keys back
+from three replicas, and the gateway declares them on its core's thread. The sequencer's gate charges that as one plain answer, and a query's hops not at all, so only the measured wait slows the gate.
+Charging heavy hops there was tried. It turned queries into stale runs, left the p99 at 310 ms, and was dropped. What is left to try is to charge a stale run for the keys that it brings.
