@@ -216,7 +216,7 @@ impl World {
         self.tally.saw(Seen::MachineReplaced);
         let identity = self.claim(node);
         let machine = self.machine_mut(node);
-        (machine.identity, machine.flag) = (identity, None);
+        (machine.identity, machine.flag, machine.seems_current) = (identity, None, false);
         machine.predecessor = Some(machine.log_disk.durable.clone());
         machine.log_disk.replace(Image::default());
         machine.damage = Some(Damage::Open);
