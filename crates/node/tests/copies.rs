@@ -182,8 +182,8 @@ impl Cluster {
 }
 
 /// The origin copies the request into a batch, and the lane's leader copies that into an entry.
-/// Each of the three replicas that run the request decodes it, and copies it into its archive.
-const COPIES: (usize, usize) = (2, 6);
+/// Each of the three replicas that run the request decodes it. Their archives share it with the slice.
+const COPIES: (usize, usize) = (2, 3);
 
 #[test]
 fn a_large_local_request_is_copied_twice_on_its_way_to_the_replicas() {

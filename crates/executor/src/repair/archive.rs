@@ -43,6 +43,8 @@ pub struct Archive {
     sealed: VecDeque<Segment>,
     /// A run of ([`Input`], its encoding).
     open: Vec<u8>,
+    /// The large strings that are left out of that run, with their places. They are shared with the slices.
+    open_strings: Vec<(usize, Bytes)>,
     open_span: Span,
     /// Of the sealed segments, and of those of them that no job has taken.
     bytes: usize,
@@ -64,7 +66,7 @@ struct Segment {
 
 /// The job that stores segments, and frees dropped ones.
 pub struct Shelving {
-    segments: Vec<Bytes>,
+    segments: Vec<Place>,
     spare_bytes: usize,
     discarded: Vec<Place>,
 }
@@ -79,7 +81,7 @@ impl Archive {
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes + self.open.len()
+        self.bytes + self.open_bytes()
     }
 
     pub fn keep_feed(&mut self, feed: &Slices) {
@@ -116,7 +118,8 @@ impl Archive {
     /// Seals the open segment if it is full, and returns whether it was.
     pub fn seal_if_full(&mut self, context: &Context) -> bool {
         let share = context.settings.memory.archive_bytes;
-        let is_full = self.open.len() > context.tuning.executor.max_fragment_bytes.min(share / 16);
+        let is_full =
+            self.open_bytes() > context.tuning.executor.max_fragment_bytes.min(share / 16);
         if is_full {
             self.seal();
         }
@@ -169,14 +172,19 @@ impl Archive {
 
     fn keep(&mut self, input: Input, raw: impl Serialize) {
         self.open_span.add(input);
-        codec::append(&mut self.open, &(input, raw));
+        self.open_strings.extend(codec::append_sharing(&mut self.open, &(input, raw)));
+    }
+
+    fn open_bytes(&self) -> usize {
+        self.open.len() + self.open_strings.iter().map(|(_, string)| string.len()).sum::<usize>()
     }
 
     fn seal(&mut self) {
-        let (span, bytes) = (std::mem::take(&mut self.open_span), self.open.len());
+        let (span, bytes) = (std::mem::take(&mut self.open_span), self.open_bytes());
         // Only the bytes are counted, but a little spare room is not worth a copy.
-        self.open.shrink_to(bytes + bytes / 16);
-        let place = Place::Memory(std::mem::take(&mut self.open).into());
+        self.open.shrink_to(self.open.len() + self.open.len() / 16);
+        let run = std::mem::take(&mut self.open).into();
+        let place = Place::Memory { run, strings: std::mem::take(&mut self.open_strings) };
         self.sealed.push_back(Segment { span, bytes, place, is_taken: false });
         (self.bytes, self.unstored_bytes) = (self.bytes + bytes, self.unstored_bytes + bytes);
     }
@@ -185,7 +193,7 @@ impl Archive {
         let mut segments = Vec::new();
         for segment in self.sealed.iter_mut().filter(|it| is_crowded && !it.is_taken) {
             (segment.is_taken, self.unstored_bytes) = (true, self.unstored_bytes - segment.bytes);
-            segments.push(segment.place.clone().read().expect("it is in memory"));
+            segments.push(segment.place.clone());
         }
         context.counters.add(Event::ArchiveStored, segments.len());
         // Both siblings archive alike, so both would run out of room for callers' writes at once.
@@ -223,22 +231,28 @@ impl Shelving {
         if self.segments.is_empty() {
             return Some(Vec::new());
         }
-        let file = store.scratch(&self.segments, self.spare_bytes);
+        let parts = Vec::from_iter(self.segments.iter().map(Place::parts));
+        let file = store.scratch(&parts.concat(), self.spare_bytes);
         let file = file.inspect_err(|fault| tracing::warn!(%fault, "dropping the archive")).ok()?;
         let mut end = 0;
-        let place = |inputs: &Bytes| {
+        let place = |segment: Place| {
+            let inputs = segment.read().expect("it is in memory");
             let range = end..end + inputs.len();
             end = range.end;
-            Place::Disk { file: file.clone(), range, fingerprint: fingerprint(inputs) }
+            Place::Disk { file: file.clone(), range, fingerprint: fingerprint(&inputs) }
         };
-        Some(self.segments.iter().map(place).collect())
+        Some(self.segments.into_iter().map(place).collect())
     }
 }
 
 #[test]
 fn stored_segments_are_read_back_unless_the_disk_has_changed_them() {
     let segments = Vec::from(["first", "second"].map(Bytes::from));
-    let shelving = Shelving { segments: segments.clone(), spare_bytes: 0, discarded: Vec::new() };
+    let in_memory = vec![
+        Place::Memory { run: "first".into(), strings: Vec::new() },
+        Place::Memory { run: "sod".into(), strings: vec![(1, "ec".into()), (2, "n".into())] },
+    ];
+    let shelving = Shelving { segments: in_memory, spare_bytes: 0, discarded: Vec::new() };
     let mut places = shelving.run(&crate::checkpoint::tests::Disk::default()).unwrap();
     assert_eq!(Vec::from_iter(places.iter().cloned().filter_map(Place::read)), segments);
     for place in &mut places {

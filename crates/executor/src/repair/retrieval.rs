@@ -42,8 +42,16 @@ pub enum Query {
 /// Where a segment's inputs are.
 #[derive(Clone)]
 pub enum Place {
-    Memory(Bytes),
-    Disk { file: Arc<dyn Scratch>, range: Range<usize>, fingerprint: u64 },
+    /// Each of the `strings` belongs at its place in `run`.
+    Memory {
+        run: Bytes,
+        strings: Vec<(usize, Bytes)>,
+    },
+    Disk {
+        file: Arc<dyn Scratch>,
+        range: Range<usize>,
+        fingerprint: u64,
+    },
 }
 
 /// Some queries, and the segments that may answer them.
@@ -87,10 +95,23 @@ impl Place {
         matches!(self, Place::Disk { .. })
     }
 
+    /// The inputs of a segment that is in memory, in order and without a copy.
+    pub fn parts(&self) -> Vec<Bytes> {
+        let Place::Memory { run, strings } = self else { panic!("the segment is on disk") };
+        let (mut parts, mut from) = (Vec::new(), 0);
+        for (at, string) in strings {
+            parts.extend([run.slice(from..*at), string.clone()]);
+            from = *at;
+        }
+        parts.push(run.slice(from..));
+        parts
+    }
+
     /// Gives nothing if the inputs are damaged. The replica's own state does not depend on them.
     pub fn read(self) -> Option<Bytes> {
         match self {
-            Place::Memory(inputs) => Some(inputs),
+            Place::Memory { run, strings } if strings.is_empty() => Some(run),
+            Place::Memory { .. } => Some(self.parts().concat().into()),
             Place::Disk { file, range, fingerprint: written } => {
                 let inputs = file.read(range).ok().filter(|inputs| fingerprint(inputs) == written);
                 if inputs.is_none() {
