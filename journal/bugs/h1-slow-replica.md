@@ -19,7 +19,7 @@ Its siblings have a complete set without asking anyone.
 **Tests.** In `crates/sim/tests/retention.rs`: `a_slow_replica_catches_up_under_the_load_and_nobody_is_refused`, which was two expected failures, the three stories after it that are about archives, and
 `large_loans_do_not_strand_a_replica_that_is_seconds_behind_its_siblings`. All 30 redraws of scenario 613 pass.
 
-**Cost.** Every slice and row set is copied once more, which `node/tests/copies.rs` counts. An archive takes up to 2/64 of the memory budget, and half the budget on disk.
+**Cost.** Every row set is copied once more, and so is every slice but for its large requests, which the archive shares (`node/tests/copies.rs`). An archive takes up to 2/64 of the memory budget, and half the budget on disk.
 While a replica is behind, and for 15 s after one dies, its siblings write their inputs to disk as well as their rows. Siblings have three new messages.
 
 **Archives held up checkpoints.** At first an archive was committed to the store, where it was compacted with the rows and used up the unmerged files that a checkpoint needs. With 512 MiB and 12 MB/s of writes,
@@ -28,7 +28,9 @@ refusals, but then it overflowed whenever it was needed. So it now goes to files
 The tests are `archive_waits_for_compaction.py`, `a_replica_that_outlasts_even_the_archives_costs_callers_nothing`, and unit tests in `archive.rs` and the store.
 That script slows compaction, and 63% of its requests were refused before the change and none after. `archive_clogs_store.py` has the load that first showed it, but needs a busy disk to do so.
 
-**A test's time.** The story with a disk of 2 s a step allows 120 s, where its expected failure allowed 60. The replica serves after about 80 s. With a disk of 0.5 s the limit is still 60 s, and it takes 12.
+**A donor forgot a slow replica.** The story with a disk of 2 s a step took 80 s, and its limit had been raised from 60 s to 120. A recipient sent nothing while it waited for its own disk, so after 15 s the donor
+took it for dead, and the transfer began again. A disk that was slow enough would never have finished. The recipient now reminds its donor, until its disk has finished nothing for two minutes
+(`StateTransfer::keep_session`). So a hung disk pins its donor's snapshot for that much longer. The story allows 60 s again, takes about 35, and demands that no transfer is abandoned.
 
 **The limit.** A replica catches up if it executes faster than the load, and if one short round of a transfer and the restore after it end before its own partition's inputs fill an archive: 2 GiB by default.
 One that is slower goes on fetching, and callers notice nothing. No bounded store could do better.

@@ -512,9 +512,10 @@ fn load_beside_a_slow_fetch(disk_us: Micros, max_us: Micros) -> (World, [Vec<Sub
 
 #[test]
 fn a_slow_replica_catches_up_under_the_load_and_nobody_is_refused() {
-    for (disk_us, max_us) in [(500 * MS, 60 * SECOND), (2 * SECOND, 120 * SECOND)] {
-        let (mut world, [before, after]) = load_beside_a_slow_fetch(disk_us, max_us);
+    for disk_us in [500 * MS, 2 * SECOND] {
+        let (mut world, [before, after]) = load_beside_a_slow_fetch(disk_us, 60 * SECOND);
         assert!(!after.is_empty(), "it did not catch up");
+        assert_eq!(count(&world, VICTIM, Event::TransferAbandoned), 0, "its donor forgot it");
         assert_committed(&world, &[before, after].concat());
         // With the quicker disk, a lucky round can end just before the log gives way.
         let was_outrun = count(&world, VICTIM, Event::ArchiveReplayed) > 0;

@@ -62,6 +62,9 @@ pub struct StateTransfer {
     last_request: u64,
     /// When the donor last replied. On a slow link one reply waits behind all the others.
     heard: Time,
+    /// When the disk last finished a job, and when the donor is next told that this replica is alive.
+    patched_at: Time,
+    next_reminder: Time,
     received_bytes: u64,
     /// No range is asked for before this.
     paced_until: Time,
@@ -170,6 +173,8 @@ impl DonorSearch {
             stage: Stage::Marking,
             last_request: session,
             heard: context.now,
+            patched_at: context.now,
+            next_reminder: context.now + context.tuning.pull.donor_timeout,
             received_bytes: 0,
             paced_until: Time::default(),
             whole_rounds: 0,
@@ -228,6 +233,7 @@ impl StateTransfer {
         context: &mut Context,
     ) {
         self.hash -= replaced;
+        self.patched_at = context.now;
         match self.stage {
             Stage::Marking => self.begin_round(context),
             Stage::Copying => {
@@ -291,6 +297,7 @@ impl StateTransfer {
             // It is not hopeless, so the store is a whole checkpoint, which may yet be of use.
             return self.finish(context);
         }
+        self.keep_session(context);
         let (ticket, timers) = (self.round.ticket, context.tuning.pull.state);
         if let Stage::AwaitingNewer(pull, _) = &mut self.stage {
             if pull.poll(context.now, &timers).is_some() {
@@ -321,6 +328,20 @@ impl StateTransfer {
                 context.send(self.donor, message);
             }
             context.wake_by(pull.due());
+        }
+    }
+
+    /// A donor forgets a recipient that is silent, and one whose disk is slow asks for nothing meanwhile.
+    fn keep_session(&mut self, context: &mut Context) {
+        let (now, tuning) = (context.now, context.tuning.pull);
+        if now >= self.next_reminder
+            && now - self.patched_at < tuning.hung_recipient_after
+            && self.streams.iter().any(|stream| matches!(stream.step, Step::AtDisk))
+        {
+            self.next_reminder = now + tuning.donor_timeout;
+            // No request is repeated for a reply to attempt 0.
+            let (ticket, request) = (self.round.ticket, self.last_request);
+            context.send(self.donor, Sibling::Remind { ticket, request, attempt: 0 });
         }
     }
 

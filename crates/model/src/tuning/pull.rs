@@ -27,6 +27,9 @@ pub struct PullTuning {
     pub state: PullTimers,
     /// A state transfer is abandoned when the donor has sent no reply for this long.
     pub donor_timeout: Duration,
+    /// A recipient that waits for its own disk keeps its donor's snapshot, until that disk has finished
+    /// nothing for this long.
+    pub hung_recipient_after: Duration,
     /// A round of a state transfer that takes less than this is not followed by another, unless the
     /// log has moved on.
     pub short_round: Duration,
@@ -60,6 +63,7 @@ impl PullTuning {
             },
             state: PullTimers::every(report_interval * 7),
             donor_timeout: report_interval * 40,
+            hung_recipient_after: report_interval * 1200,
             short_round: report_interval * 10,
             donor_search_lifetime: report_interval * 320,
         }
