@@ -26,7 +26,7 @@ use lockstep_model::{
     store::{EntryId, LogId, Roster, StoredLog},
     tuning::ConsensusTuning,
 };
-use raft::{INVALID_ID, StateRole};
+use raft::{INVALID_ID, StateRole, eraftpb};
 pub use rejoin::LogEvidence;
 
 use crate::{
@@ -225,8 +225,21 @@ impl Group {
 
     /// Appends an entry. Only a leader may.
     pub fn propose(&mut self, data: Vec<u8>, env: &mut impl Environment) {
+        self.propose_together([data], env);
+    }
+
+    /// The entries share one write, and one message if they fit. So they usually commit at once.
+    pub fn propose_together(
+        &mut self,
+        entries: impl IntoIterator<Item = Vec<u8>>,
+        env: &mut impl Environment,
+    ) {
         assert!(self.is_leader(), "only a leader proposes");
-        self.raft.node.propose(Vec::new(), data).expect("a leader takes any proposal");
+        let entry = |data: Vec<u8>| eraftpb::Entry { data: data.into(), ..Default::default() };
+        let mut message = eraftpb::Message { from: self.raft.node.raft.id, ..Default::default() };
+        message.set_msg_type(eraftpb::MessageType::MsgPropose);
+        message.set_entries(entries.into_iter().map(entry).collect());
+        self.raft.node.step(message).expect("a leader takes any proposal");
         self.advance(env);
     }
 

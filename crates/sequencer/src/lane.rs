@@ -172,9 +172,26 @@ impl Lane {
         }
         let has_batches = !self.waiting.is_empty() || self.cadences.is_holding();
         if has_batches && context.is_due(context.tick.next()) {
-            self.waiting.extend(self.cadences.take_due(context));
+            let beats = self.cadences.take_due(context);
             context.tick.note_append(context.now);
             self.append_now(context);
+            self.append_beats(beats, context);
+        }
+    }
+
+    /// If an epoch ended within a beat, the rest of it would make the keys travel a second time.
+    fn append_beats(&mut self, batches: Vec<Batch>, context: &mut Context) {
+        let (mut entries, mut log_bytes) = (Vec::new(), self.log_bytes(context));
+        for batch in batches {
+            if log_bytes <= context.settings.memory.full_log_bytes() {
+                self.commit_timer.start(&batch);
+                let entry = codec::encode(&LaneEntry::Batch(batch));
+                log_bytes += entry.len();
+                entries.push(entry.into());
+            }
+        }
+        if !entries.is_empty() {
+            self.group.propose_together(entries, context);
         }
     }
 

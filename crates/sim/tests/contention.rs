@@ -2,11 +2,14 @@
 //!
 //! The waits are in simulated time. The world checks every answer against the oracle throughout.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use enum_map::{Enum, EnumMap};
 use lockstep_model::{
-    Event, NodeId, PartitionId, Topology, Zone,
+    Epoch, Event, NodeId, PartitionId, Topology, Zone,
     txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
@@ -51,6 +54,7 @@ struct Market {
 struct Period {
     waits_us: EnumMap<Class, Vec<Micros>>,
     uncommitted: Vec<Answer>,
+    bridged_in: BTreeSet<Epoch>,
 }
 
 impl Market {
@@ -79,7 +83,9 @@ impl Market {
             open.retain(|&(submission_id, class, sent)| {
                 match world.answer(submission_id) {
                     None => return true,
-                    Some(Answer::Decided(_, Ok(_))) => {
+                    Some(Answer::Decided(position, Ok(_))) => {
+                        let is_bridge = matches!(class, Class::Bridge);
+                        period.bridged_in.extend(is_bridge.then_some(position.epoch));
                         period.waits_us[class].push(world.now() - sent)
                     }
                     Some(other) => period.uncommitted.push(other.clone()),
@@ -281,6 +287,9 @@ fn bridges_between_busy_hosts_keep_level_queues_and_delay_no_ordinary_trade() {
     // A key may have to finish one trip and make another. A bridge also waits for the beat before.
     assert!(with.p99_us(Class::Contended) < TRADE_US + 2 * TRIP_US);
     assert!(with.p99_us(Class::Bridge) < 2 * (TRADE_US + 2 * TRIP_US));
+    // Of about 70 beats, only a few at a change of cadence may spread over two epochs.
+    let split = with.bridged_in.iter().filter(|epoch| with.bridged_in.contains(&epoch.next()));
+    assert!(split.count() < 5, "{:?}", with.bridged_in);
     assert!(with.p99_us(Class::Other) <= without.p99_us(Class::Other) + 2 * MS);
     for hosts in market.hosts() {
         assert!(matches!(hosts[..], [one, other] if one != other), "{hosts:?}");
