@@ -5,7 +5,7 @@ use lockstep_model::{LaneId, LogTime, NodeId, PartitionId, Zone};
 use tracing::info;
 
 use crate::{
-    MS, Micros, SECOND,
+    MS, Micros, SECOND, Scenario,
     connections::CONNECTIONS,
     machine::{Backup, Damage, Rot},
     state_disk::{Defect, StateDisk},
@@ -155,6 +155,15 @@ impl World {
         if self.scenario.incidents[incident] > 0 && self.dice.percent(50) {
             let delay_us = self.dice.spread(10, 4 * self.scenario.link_us + self.scenario.disk_us);
             self.after(delay_us, Event::Strike(incident, node));
+        }
+    }
+
+    /// Most state transfers are short too. In a fifth of the seeds, donors crash soon after their offers.
+    pub(crate) fn notice_offer(&mut self, donor: NodeId) {
+        let Scenario { seed, incidents, link_us, disk_us, .. } = self.scenario;
+        if seed % 5 == 3 && incidents[Incident::Crash] > 0 && self.dice.percent(25) {
+            let delay_us = self.dice.spread(10, 4 * (link_us + disk_us));
+            self.after(delay_us, Event::Strike(Incident::Crash, donor));
         }
     }
 

@@ -117,6 +117,9 @@ struct Market {
     median_us: Micros,
     /// The trades without an answer, after each tenth of the run.
     open: Vec<usize>,
+    /// The same, on average over each tenth. An epoch's trades are answered together, so a single
+    /// moment can show a third or three times as many as the one before.
+    mean_open: Vec<usize>,
     all_committed: bool,
 }
 
@@ -133,7 +136,7 @@ fn crowd_trades(distance_us: Micros, run_ms: u64) -> Market {
     let mut world = running(scenario);
     let mut random = fastrand::Rng::with_seed(1);
     let (mut open, mut latencies_us, mut refused) = (Vec::new(), Vec::new(), 0);
-    let (mut open_by_tenth, busy_before_us) = (Vec::new(), world.tally().seen[Seen::BusyMicros]);
+    let (mut open_by_milli, busy_before_us) = (Vec::new(), world.tally().seen[Seen::BusyMicros]);
 
     for millis in 1.. {
         for _ in 0..if millis <= run_ms { TRADES_PER_MS } else { 0 } {
@@ -155,19 +158,21 @@ fn crowd_trades(distance_us: Micros, run_ms: u64) -> Market {
             }
             false
         });
-        if millis <= run_ms && millis % (run_ms / 10) == 0 {
-            open_by_tenth.push(open.len());
-        } else if millis > run_ms && open.is_empty() {
+        if millis <= run_ms {
+            open_by_milli.push(open.len());
+        } else if open.is_empty() {
             break;
         }
     }
 
     let trades = TRADES_PER_MS * run_ms as usize;
     latencies_us.sort_unstable();
+    let tenths = open_by_milli.chunks(run_ms as usize / 10);
     let market = Market {
         refused_percent: 100 * refused / trades,
         median_us: latencies_us[latencies_us.len() / 2],
-        open: open_by_tenth,
+        open: tenths.clone().map(|tenth| tenth[tenth.len() - 1]).collect(),
+        mean_open: tenths.map(|tenth| tenth.iter().sum::<usize>() / tenth.len()).collect(),
         all_committed: latencies_us.len() == trades,
     };
     let busy_us = (world.tally().seen[Seen::BusyMicros] - busy_before_us) / trades as u64;
@@ -182,7 +187,7 @@ fn crowd_trades(distance_us: Micros, run_ms: u64) -> Market {
 fn a_crowd_that_trades_among_itself_keeps_a_level_queue_on_slow_links() {
     let near = crowd_trades(0, 700);
     assert!(near.all_committed && near.median_us < 30 * MS, "{near:?}");
-    assert!(near.open[9] < 2 * near.open[0], "{near:?}");
+    assert!(near.mean_open[9] < 2 * near.mean_open[0], "{near:?}");
 
     // A trade makes nine hops, and waits for a tick and two disks. Forty start in each millisecond.
     let far = crowd_trades(3 * MS, 3000);

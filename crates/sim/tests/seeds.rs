@@ -2,7 +2,7 @@
 
 use std::{num::NonZero, thread};
 
-use lockstep_sim::sweep;
+use lockstep_sim::{Incident, Kind, Scenario, Tally, World, sweep};
 
 /// This may happen only after a rotten row has been lent, which each seed checks for itself. The
 /// seeds need not reach it.
@@ -12,14 +12,46 @@ const ONLY_BY_ROT: &str = "copies_differed";
 /// demands this path, and what must follow from it.
 const BY_A_STORY: &str = "transfer_differed";
 
+/// Few scenarios have what it takes to reach `too_large`, `rot_repaired` or `throttled_busy_catalog`. So
+/// later seeds that do are played as well. A quarter to a half of them reach their path.
+const RARE_SCENARIOS: [fn(&Scenario) -> bool; 3] = [
+    |it| it.kinds[Kind::Bulk] > 0 && it.request_gap_us < 10_000,
+    |it| it.kinds[Kind::BlindWrite] > 3 && expected(it, Incident::SilentRot) > 1.5,
+    |it| {
+        it.kinds[Kind::Deploy] > 1
+            && it.settings.limit_divisor == 4096
+            && it.request_gap_us < 6000
+            && it.tenants < 2
+    },
+];
+
+/// About how often a scenario has this incident.
+fn expected(scenario: &Scenario, incident: Incident) -> f64 {
+    let share =
+        scenario.incidents[incident] as f64 / scenario.incidents.values().sum::<u64>() as f64;
+    share * scenario.storm_us as f64 / scenario.incident_gap_us as f64
+}
+
+fn play_rare(is_rare: fn(&Scenario) -> bool) -> Vec<Tally> {
+    let small = (400..).map(Scenario::draw).filter(|it| it.topology.lanes == 1 && !it.owes_service);
+    let play = |scenario: Scenario| {
+        println!("playing seed {}", scenario.seed);
+        World::play(scenario).0
+    };
+    small.filter(is_rare).take(20).map(play).collect()
+}
+
 #[test]
 fn hundreds_of_seeds_pass_and_reach_every_rare_path() {
     let threads = thread::available_parallelism().map_or(1, NonZero::get).min(8);
-    let sweep = sweep(0..400, threads, 1, |_| {});
+    let mut sweep = sweep(0..400, threads, 1, |_| {});
     if let Some(failure) = sweep.failures.first() {
         panic!("{failure}");
     }
     assert_eq!((sweep.passed, sweep.replayed), (400, 20));
+    for player in RARE_SCENARIOS.map(|is_rare| thread::spawn(move || play_rare(is_rare))) {
+        player.join().unwrap().iter().for_each(|tally| sweep.tally.merge(tally));
+    }
 
     let counts = sweep.tally.sections().into_iter().flat_map(|(_, counts)| counts);
     let owed = counts.filter(|(name, _)| ![ONLY_BY_ROT, BY_A_STORY].contains(name));
