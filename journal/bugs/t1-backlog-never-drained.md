@@ -12,4 +12,6 @@ A replica whose epochs have stopped completing does not drain, since it waits fo
 
 **Cost.** One more kind of health report. Callers hear `overloaded` while a partition drains, which takes a full inbox or sent log of small row sets.
 
-**Still open.** In the third scenario the backlog now drains, but in one draw of three a read of all partitions still starves. The load needs many times the sent log's 4 KB, so some partition is always throttled.
+**Still open.** In the third scenario the backlog now drains, but reads of all partitions nearly starve. The last of twelve commits after 8 to 28 s, and the check allows 30. None of 20 draws failed lately, where one in three once did.
+The load lends a row of 40 KB through sent logs of 4 KB. So each partition is throttled much of the time, for a full sent log, a backlogged tag or draining, and such a read needs all four to be clear at once.
+Letting a request pass each partition that had been clear at some moment of its wait was tried. It gained nothing: 5 to 24 s over the same eight draws. What is left is to hold back the token's narrow requests at every gateway.

@@ -13,4 +13,8 @@ The check is unchanged.
 **Cost.** While another token has filled the log, a row set that is larger than its token's part waits for a round of checkpoints. With the default budget and 200 accounts, a part is 160 KB.
 
 **What is left.** As for V13: the rows of one epoch, and what is sent to a receiver that cannot checkpoint. A task cannot wait for its own epoch. The check allows 96 KB for that, and one epoch
-can lend a row of 40 KB several times. With three tokens, 2 of about 500 redraws of scenario 2994 still fail so, it seems: those two were not traced, but a lesser overshoot was.
+can lend a row of 40 KB several times. With three tokens, 2 of about 500 redraws of scenario 2994 failed, and 70 later ones passed.
+
+One failure has been traced, and had a third cause. The log kept 48 KB for an epoch that its receiver's checkpoint had left open, and another account then added 59 KB. Open epochs are not waited for, since they may be stuck
+for a whole outage. So while a receiver has some, each account can still add one row set. To wait for them would make other tokens' tasks hold their locks until the receiver counts as stalled, in every outage. That was not tried.
+`known_issue_t1_epochs_that_stay_open…` in `sent_log.rs` shows it.

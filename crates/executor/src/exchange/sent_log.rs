@@ -568,6 +568,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it keeps")]
+    fn known_issue_t1_epochs_that_stay_open_do_not_let_each_account_add_a_row_set() {
+        let (log, mut open) = (&mut SentLog::default(), Vec::new());
+        for epoch in 1..5 {
+            let tenant = Tenant(epoch as u32);
+            if has_room_for(SHARE / 2, log, 0, tenant, epoch) {
+                send(log, 0, tenant, epoch, SHARE / 2);
+            }
+            open.push(epoch);
+            trim(log, epoch, &open);
+        }
+        assert!(log.bytes() < SHARE + SHARE / 2, "it keeps {} bytes", log.bytes());
+    }
+
+    #[test]
     fn heavy_rows_that_stay_never_stop_the_same_tenants_light_ones() {
         let log = &mut SentLog::default();
         send(log, 0, GAME, 1, 3 * SHARE);
