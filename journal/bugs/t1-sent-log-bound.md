@@ -18,3 +18,6 @@ can lend a row of 40 KB several times. With three tokens, 2 of about 500 redraws
 One failure has been traced, and had a third cause. The log kept 48 KB for an epoch that its receiver's checkpoint had left open, and another account then added 59 KB. Open epochs are not waited for, since they may be stuck
 for a whole outage. So while a receiver has some, each account can still add one row set. To wait for them would make other tokens' tasks hold their locks until the receiver counts as stalled, in every outage. That was not tried.
 `known_issue_t1_epochs_that_stay_open…` in `sent_log.rs` shows it.
+
+Of 5,000 fresh seeds, two failed, both by this bound. Seed 501714 kept three row sets of 35 KB, for two epochs that the receiver had left open. Seed 504249 kept 73 KB for one receiver, and 37 KB of a later epoch for another.
+Tasks run out of order, and none may wait for a later epoch, so the later row set presumably came first.
