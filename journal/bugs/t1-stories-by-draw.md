@@ -14,3 +14,6 @@ It keeps its load and its ratios, and counts no batch for more than 1 KB. A miss
 
 **`hundreds_of_seeds…`** demands that every rare path is reached, and four were reached only 5 to 7 times. For three, it now also plays 20 later seeds each whose scenarios have what the path takes.
 For `transfer_abandoned`, the simulator has a new fault: in a fifth of the seeds, a donor may crash just after its offer. The 400 seeds and the list of paths are the same.
+
+**`large_reads_that_wait_for_a_dead_partition…`** failed in its set-up on about 1 seed of 12. It sent all its large reads through one sequencer, whose gate still held the last when the partition's death was noticed.
+They now go through all three, as in the next story. The demands are the same.

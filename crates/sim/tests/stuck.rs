@@ -150,10 +150,12 @@ fn large_reads_that_wait_for_a_dead_partition_hold_up_no_other_loan() {
         };
         let txns: Vec<_> = guilds[1..].iter().enumerate().map(read).collect();
         let send_all = |world: &mut World| {
-            let send = |(tenant, txn): &(Tenant, _)| {
-                world.submit_as(*tenant, VIA, txn, Wait::Outcome, 60 * SECOND)
+            // One sequencer's gate might still hold the last when the death is noticed.
+            let send = |((tenant, txn), zone): (&(Tenant, _), Zone)| {
+                let via = NodeId::Sequencer(LaneId(0), zone);
+                world.submit_as(*tenant, via, txn, Wait::Outcome, 60 * SECOND)
             };
-            txns.iter().map(send).collect::<Vec<_>>()
+            txns.iter().zip(Zone::ALL.into_iter().cycle()).map(send).collect::<Vec<_>>()
         };
         rehearse(&mut world, send_all);
         clear_the_way(&mut world);
