@@ -12,7 +12,7 @@ A deputy that restarted during its ward's outage waited for the ward (`deputy_re
   The log is kept from that epoch on, so a sequencer that restarts reaches the same verdict. The former rule ignored a watermark that took something back. That is not enough for two judges:
   a sequencer that restarted between two rival entries would have taken the loser, and then only one replica might have had all that was dropped.
 - With three lanes or more, a lane has two deputies. Any two lanes may then be down, which is as many as the epoch log is sure to survive.
-- Once a ward has no leader, each member of a deputy writes its copy to a third log on its own disk (`wards_log.rs`), and reads it back when it starts.
+- Once a ward has no leader, each member of a deputy writes its copy to a third log on its own disk, and reads it back when it starts. That has [since](#the-rest) been widened.
 
 **Two holes in the first version.**
 
@@ -20,23 +20,41 @@ A deputy that restarted during its ward's outage waited for the ward (`deputy_re
   two thirds of all requests were refused (`the_logs_are_trimmed_while_two_distant_deputies_stand_in_at_once`). A loser now voids nothing that rests on the winner.
   `sequencers_that_start_at_any_truncation_point_agree_on_the_watermarks` checks the rule on random logs.
 - A write to the third log could end between two rival entries for one index, and the next began at the following index. If the one left out was the committed one, a deputy that restarted
-  waited for its ward (`rivals_for_an_index_are_all_stored_however_small_the_writes`).
+  waited for its ward (`rivals_for_an_index_are_all_stored_however_late_they_come`).
 
 **Tests.** The stories of `crates/sim/tests/lanes.rs`, and `of_two_watermarks_that_were_judged_together_no_restart_takes_the_second`. The simulator checks that a majority could replay from all watermarks taken together.
 
 **Cost.** With three lanes or more, each entry is sent whole to one more lane. The second copy comes out of the same memory, so the shares for the log and for slices are 8/11 of what they were.
-While a ward has no leader, its deputies' disks hold its untrimmed log.
+
+## The rest
+
+**A lane that stopped together with all its deputies' sequencers was needed again before anyone could replay.** The copies were only in memory until the ward had been missed. A write that is acknowledged while only
+its lane's disks have it is out of reach whenever that lane is, so the only cure is to sync it elsewhere first. A deputy now always stores its copy, in one log for each ward (`ward_log.rs`), and reports an entry as held only once
+it is durable. A deputy whose disk has stalled does not count as working.
+`the_other_lanes_serve_again_whenever_in_a_tick_all_nodes_stop` shows it. Two restart stories had been given a second to store the copy, and are back at 100 ms.
+
+*Cost.* A sequencer writes twice as much with two lanes, and three times as much with more, and it copies each entry of a ward once more in memory. An entry waits for the quickest disk of its deputies too.
+The effect on peak throughput has not been measured.
+
+**Three lanes in a row without a majority stopped the trimming,** because only a deputy could stand in. But a stand-in asks for all its parts, and needs no copy of its own. The next lane with a leader now stands in, however far
+away (`stand_in.rs`). `the_logs_are_trimmed_while_three_lanes_in_a_row_have_no_majority` shows it. Three stories and `untrimmed_epochs_memory.py` had used that fault to stop the trimming, and now take three of six lanes down.
+
+*Cost.* One leader may assemble the slices of many lanes.
+
+**A stand-in's slices had no share of memory.** With a ward's log and its slices both nearly full, a deputy held an eighth more than the share for that ward. The slices now get what the copies leave of their shares.
+Beyond that the stand-in drops them, and copies nothing forward until a watermark has passed them. The log still has their transactions, and is not released. The simulator checks the bound in every run,
+and the two `a_stand_in_…` stories reach it.
+
+*Cost.* A dead lane whose untrimmed log and slices together pass one and a half shares keeps the logs from being trimmed. That takes a backlog of about half a share or more, and is a case of [H3](h3-stuck-keys-spread.md).
 
 ## What is left
 
-**With two lanes, one of them holds the epoch log's majority.** No seating can mend that. Any two majorities must share a member, and two lanes share none. It would take a member on a machine outside both.
+**Of two lanes, only one can serve without the other.** Suppose that each could order epochs alone. A lane cannot tell a dead peer from a cut, so in a cut both would, and there would be two histories.
+So whatever the seating or the rule for quorums, one of the two must wait. That is lane 0. Lane 1 serves through a cut (`lane_1_serves_while_it_is_cut_from_the_only_other_lane`).
+A third party could break the tie, and a third lane is one.
 
-**Three lanes in a row without a majority stop the trimming.** If they are down, the first one's entries are on no running machine, so nobody can cut its slices. More deputies would only move the limit, unless
-every lane kept every other's log, and lanes exist to avoid that. The other way is to keep the few epochs that hold those entries, and trim the ones after them. That needs logs with holes, and was not tried.
+**No log is trimmed while all nine sequencers of three lanes in a row are down.** It takes six lanes or more for the epoch log to outlast that. The first lane's entries are then on no running machine, so nobody can cut
+the slices that hold them, and their epochs must be kept. More deputies would only move the limit, unless every lane kept every other's log, and lanes exist to avoid that.
+The remedy would be to keep those few epochs, and trim the ones after them. That needs Raft logs with holes, and was not tried.
 
-**A lane that stops together with all its deputies' sequencers is needed again before anyone can replay.** The copies were still only in memory. To close that, a deputy would have to sync every entry before an
-epoch covers it, which doubles or triples every sequencer's writes and puts a second sync in each tick. That was not tried.
-
-Each of the three has a `known_issue_h10` story.
-
-The slices that a stand-in assembles for a ward have no share of memory. The ward's own limits bound them, at one share of slices for each ward. No test has taken a sequencer past its budget with them.
+Each of the two has a `known_issue_h10` story.

@@ -247,7 +247,7 @@ pub enum Order {
         forward: bool,
         idle: bool,
     },
-    /// From a member of a deputy to the epoch leader: it holds this entry of `lane`, and all before
+    /// From a member of a deputy to the epoch leader: it has synced this entry of `lane`, and all before
     /// it that no epoch covers.
     Held {
         lane: LaneId,

@@ -69,14 +69,19 @@ impl Topology {
         (lane.0..self.partitions).step_by(self.lanes.into()).map(PartitionId)
     }
 
-    /// The lanes that keep a copy of this lane's log, in the order in which they stand in for it.
+    /// The lanes that keep a copy of this lane's log.
     pub fn deputies_of(self, lane: LaneId) -> impl Iterator<Item = LaneId> + Clone {
         (1..=self.deputies()).map(move |steps| LaneId((lane.0 + steps) % self.lanes))
     }
 
     /// The lanes whose deputy this lane is. It is the first deputy of the first.
     pub fn wards_of(self, lane: LaneId) -> impl Iterator<Item = LaneId> {
-        (1..=self.deputies()).map(move |steps| LaneId((lane.0 + self.lanes - steps) % self.lanes))
+        self.lanes_before(lane).take(self.deputies().into())
+    }
+
+    /// The other lanes, backwards from this one. The last lane comes before lane 0.
+    pub fn lanes_before(self, lane: LaneId) -> impl Iterator<Item = LaneId> {
+        (1..self.lanes).map(move |steps| LaneId((lane.0 + self.lanes - steps) % self.lanes))
     }
 
     /// How many deputies a lane has. With two, the logs outlast as many failures as the epoch log.

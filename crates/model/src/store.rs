@@ -78,12 +78,14 @@ impl Scratch for Bytes {
 pub enum LogId {
     Lane,
     Epochs,
-    /// Entries of other lanes that have no leader, which this sequencer keeps as their deputy.
-    Wards,
+    /// The entries of the lanes for which this sequencer is a deputy.
+    FirstWard,
+    SecondWard,
 }
 
 impl LogId {
-    pub const ALL: [LogId; 3] = [LogId::Lane, LogId::Epochs, LogId::Wards];
+    pub const ALL: [LogId; 4] = [LogId::Lane, LogId::Epochs, LogId::FirstWard, LogId::SecondWard];
+    pub const WARDS: [LogId; 2] = [LogId::FirstWard, LogId::SecondWard];
 }
 
 /// An entry of a Raft log, and through its hash every entry before it.

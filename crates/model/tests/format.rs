@@ -19,7 +19,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (12, "9ba42952eb643c55"),
+        (12, "9cab0f6bb1481d2e"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DepositRoom, LaneEntry, Consensus, Order, Down, Up, Relayed, Reminder, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,

@@ -20,7 +20,7 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
     let Node { name, cluster, known, folder, reactor, transport, commands, leader_hint, log_clock } =
         node;
     let (store, lane_log, epoch_log) = LogStore::open(&folder.data_dir())?;
-    let wards_log = store.wards_log();
+    let ward_logs = store.ward_logs();
     let synced = reactor.inbox();
     let log = LogWriter::start(store, synced.clone());
     let entry = cluster.node(*name).expect("it is running");
@@ -39,7 +39,7 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
     let boot = Boot {
         lane_log,
         epoch_log,
-        wards_log,
+        ward_logs,
         promised,
         provenance,
         seed: lockstep_platform::entropy(),

@@ -182,11 +182,12 @@ impl Cluster {
 }
 
 /// The origin copies the request into a batch, and the lane's leader copies that into an entry.
+/// The six members of the lane's deputies each copy it into an entry of their own.
 /// Each of the three replicas that run the request decodes it. Their archives share it with the slice.
-const COPIES: (usize, usize) = (2, 3);
+const COPIES: (usize, usize) = (2 + 6, 3);
 
 #[test]
-fn a_large_local_request_is_copied_twice_on_its_way_to_the_replicas() {
+fn a_large_local_request_is_copied_twice_on_its_way_to_the_replicas_and_once_by_each_deputy() {
     assert_eq!(Cluster::start().copies_of_call(&["alice".into()]), COPIES);
 }
 

@@ -16,7 +16,8 @@
 //! 5. `dispatch` sends the slices to the replicas, and decides when the logs can be trimmed.
 //!
 //! `contention` keeps the keys that are wanted in epoch after epoch on one partition.
-//! While a lane has no leader, its `deputy` keeps the logs trimmed. [`recovery`] serves an operator
+//! A `deputy` has a copy of each lane's log, and a `stand_in` lets the logs be trimmed while a lane has no
+//! leader. [`recovery`] serves an operator
 //! who must restart a cluster without some of its disks. The timers and limits of all these are in
 //! [`lockstep_model::tuning`].
 //!
@@ -38,7 +39,8 @@ mod path;
 pub mod recovery;
 mod sequencer;
 mod slowness;
-mod wards_log;
+mod stand_in;
+mod ward_log;
 
 pub use contention::ContendedSet;
 pub use gateway::{Answer, AskedId, Caller, Refusal, Submission, SubmissionId, Wait};
@@ -58,7 +60,7 @@ pub use sequencer::Sequencer;
 pub struct Boot {
     pub lane_log: StoredLog,
     pub epoch_log: StoredLog,
-    pub wards_log: StoredLog,
+    pub ward_logs: [StoredLog; 2],
     /// The last [`Sequencer::promised`] of the process before, if the machine still knows.
     pub promised: Promises,
     pub provenance: Provenance,
@@ -96,6 +98,10 @@ pub struct Status {
     pub slice_bytes: u64,
     /// The largest copy of another lane's log that this sequencer keeps as that lane's deputy.
     pub ward_log_bytes: u64,
+    /// All those copies together.
+    pub all_ward_log_bytes: u64,
+    /// The slices of the lanes that it stands in for.
+    pub stand_in_bytes: u64,
     /// For each ward: the index up to which its copy has dropped entries.
     pub ward_log_trimmed: Vec<u64>,
     /// For each ward: the lowest index that its copy holds.

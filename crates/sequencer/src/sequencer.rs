@@ -38,7 +38,7 @@ use crate::{
     path::{Speed, Urgency},
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
     slowness,
-    wards_log::WardsLog,
+    stand_in::{self, StandIn},
 };
 
 pub struct Sequencer {
@@ -52,7 +52,7 @@ pub struct Sequencer {
     dispatcher: Dispatcher,
     /// One for each ward.
     deputies: Vec<Deputy>,
-    wards_log: WardsLog,
+    stand_ins: Vec<StandIn>,
     router: Router,
     speed: Speed,
     /// Epochs whose slices are on their way. Looking for contention in them waits for the next poll,
@@ -87,7 +87,8 @@ impl Sequencer {
         if let Some(epoch_member) = &mut epoch_member {
             epoch_member.group.recall(boot.promised.epochs, &mut context);
         }
-        let mut deputies = Vec::from_iter(topology.wards_of(context.lane).map(Deputy::new));
+        let wards = topology.wards_of(context.lane).zip(LogId::WARDS).zip(boot.ward_logs);
+        let deputies = wards.map(|((ward, log), stored)| Deputy::new(ward, log, stored)).collect();
         Sequencer {
             gateway: Gateway::new(&context),
             gates: Gates::default(),
@@ -96,8 +97,8 @@ impl Sequencer {
             chain: Chain::new(&context),
             assembler: Assembler::new(context.lane, &context),
             dispatcher: Dispatcher::new(context.lane, &context),
-            wards_log: WardsLog::new(boot.wards_log, &mut deputies),
             deputies,
+            stand_ins: Vec::new(),
             router: Router::default(),
             speed: Speed::new(now),
             unobserved: Vec::new(),
@@ -194,7 +195,10 @@ impl Sequencer {
                 context.hold(context.next_hop(from, hop), message, Urgency::By(now));
             }
             (Message::Order(_) | Message::Up(_) | Message::Down(_) | Message::Sibling(_), _) => {}
-            (Message::Consensus(LogId::Wards, _) | Message::Tokens(_), _) => {}
+            (
+                Message::Consensus(LogId::FirstWard | LogId::SecondWard, _) | Message::Tokens(_),
+                _,
+            ) => {}
         }
     }
 
@@ -212,7 +216,7 @@ impl Sequencer {
                 LogId::Epochs => {
                     &mut self.epoch_member.as_mut().expect("only members write it").group
                 }
-                LogId::Wards => continue,
+                LogId::FirstWard | LogId::SecondWard => continue,
             };
             group.synced(&mut self.context);
         }
@@ -345,6 +349,12 @@ impl Sequencer {
             log_bytes: self.lane.group.log().bytes() as u64,
             slice_bytes: self.dispatcher.slice_bytes() as u64,
             ward_log_bytes: self.deputies.iter().map(Deputy::copy_bytes).max().unwrap_or(0) as u64,
+            all_ward_log_bytes: self.deputies.iter().map(|it| it.copy_bytes() as u64).sum(),
+            stand_in_bytes: self
+                .stand_ins
+                .iter()
+                .map(|it| it.dispatcher.slice_bytes() as u64)
+                .sum(),
             ward_log_trimmed: self.deputies.iter().map(Deputy::trimmed).collect(),
             ward_log_first: self.deputies.iter().map(Deputy::first_index).collect(),
             pending: self.gateway.pending() as u64,
@@ -358,7 +368,7 @@ impl Sequencer {
             notes: impediments
                 .into_iter()
                 .flatten()
-                .chain(self.deputies.iter().filter_map(Deputy::note))
+                .chain(self.stand_ins.iter().map(StandIn::note))
                 .chain(self.gateway.throttle_queue.notes())
                 .chain(slowness::note(&self.speed, &self.context, now))
                 .collect(),
@@ -382,8 +392,8 @@ impl Sequencer {
                 self.assembler.receive(from, lane, parts)
             }
             (Order::Parts { lane, reader, parts, .. }, _) => {
-                if let Some(deputy) = deputy_for(reader, &mut self.deputies) {
-                    deputy.receive(from, lane, parts);
+                if let Some(stand_in) = self.stand_ins.iter_mut().find(|it| it.ward == reader) {
+                    stand_in.assembler.receive(from, lane, parts);
                 }
             }
             (Order::WantParts(wanted), _) => {
@@ -439,14 +449,10 @@ impl Sequencer {
                 let lane = context.topology.dispatcher_of(replica.0);
                 if lane == context.lane {
                     self.dispatcher.overhear(replica, watermark, durable, serving, context)
-                } else if let Some(deputy) =
-                    deputy_for(lane, &mut self.deputies).filter(|it| it.stands_in())
+                } else if let Some(stand_in) = self.stand_ins.iter_mut().find(|it| it.ward == lane)
                 {
-                    deputy.hear_report(
-                        replica,
-                        Up::Checkpoint { watermark, durable, serving },
-                        context,
-                    )
+                    let report = Up::Checkpoint { watermark, durable, serving };
+                    stand_in.dispatcher.receive(replica.0, replica.1, report, context)
                 } else if from_lane == lane {
                     // It is on a detour.
                     for to in Vec::from_iter(standing_in_for(lane, context)) {
@@ -511,7 +517,10 @@ impl Sequencer {
         }
         let Sequencer { context, chain, assembler, dispatcher, lane, .. } = self;
         lane.poll(chain, context);
-        self.deputies.iter_mut().for_each(|deputy| deputy.report_held(lane, chain, context));
+        for deputy in &mut self.deputies {
+            deputy.store(chain, context);
+            deputy.report_held(lane, chain, context);
+        }
         if let Some(epoch_member) = &mut self.epoch_member {
             let health = &self.gateway.admission.health;
             let has_deputy = |lane, context: &Context| {
@@ -547,14 +556,14 @@ impl Sequencer {
         if in_touch {
             let is_down = |partition| self.gateway.admission.is_down(partition);
             dispatcher.service.poll(is_down, chain, lane, context);
-            for service in self.deputies.iter_mut().filter_map(Deputy::service) {
+            for service in self.stand_ins.iter_mut().map(|it| &mut it.dispatcher.service) {
                 service.hear_from(&dispatcher.service);
                 service.poll(is_down, chain, lane, context);
             }
         }
-        self.deputies.iter_mut().for_each(|deputy| deputy.poll(lane, chain, context));
-        let assembled = chain.get(assembler.done()).unwrap_or(chain.oldest());
-        self.wards_log.poll(&assembled.cuts, &mut self.deputies, context);
+        let share = self.deputies.len() * context.settings.memory.max_log_bytes();
+        let room = share.saturating_sub(self.deputies.iter().map(Deputy::copy_bytes).sum());
+        stand_in::poll(&mut self.stand_ins, room, lane, chain, context);
 
         self.gateway.leads = lane.group.is_leader();
         self.gateway.successor_due = lane.group.successor_due();
@@ -672,7 +681,7 @@ impl Sequencer {
             misses_reports: self.dispatcher.misses_reports(&self.context),
             is_level: now - self.level_at < tuning.sequencer.status.stand_in_after,
             leads: self.lane.group.is_leader(),
-            stands_in: self.deputies.iter().any(Deputy::stands_in),
+            stands_in: !self.stand_ins.is_empty(),
             is_full_of_epochs: self.lane.is_full_of_epochs(&self.chain, &self.context),
             is_slow: self.speed.is_slow(now),
             latency: self
@@ -684,10 +693,13 @@ impl Sequencer {
         }
     }
 
-    /// Both logs are on one disk.
+    /// All logs are on one disk.
     fn disk_stall(&self, now: Time) -> Option<Duration> {
         let epochs = self.epoch_member.as_ref().and_then(|member| member.group.disk_stall(now));
-        self.lane.group.disk_stall(now).max(epochs)
+        let of_ward = self.context.unsynced.iter().find(|(log, _)| LogId::WARDS.contains(log));
+        let wards = of_ward.map(|&(_, began)| now - began);
+        let wards = wards.filter(|&wait| wait > self.context.tuning.consensus.max_disk_delay);
+        self.lane.group.disk_stall(now).max(epochs).max(wards)
     }
 
     fn is_replaying(&self) -> bool {
@@ -723,7 +735,7 @@ impl Sequencer {
 
     /// Its own, and those of the wards that it stands in for.
     fn dispatchers(&self) -> impl Iterator<Item = &Dispatcher> {
-        self.deputies.iter().filter_map(Deputy::dispatcher).chain([&self.dispatcher])
+        self.stand_ins.iter().map(|it| &it.dispatcher).chain([&self.dispatcher])
     }
 
     /// Asks for what would let this sequencer, and the replicas that it feeds, drop their oldest data.
@@ -777,7 +789,7 @@ impl Sequencer {
         }
         self.standing = self.standing();
         let own = (self.context.lane, self.dispatcher.releasable(self.assembler.done()));
-        let wards = self.deputies.iter().filter_map(|it| Some((it.ward, it.releasable()?)));
+        let wards = self.stand_ins.iter().map(|it| (it.ward, it.releasable()));
         for (lane, epoch) in wards.chain([own]) {
             self.releasable[lane.index()] = self.releasable[lane.index()].max(epoch);
         }
@@ -822,7 +834,7 @@ impl Sequencer {
             true => DepositRoom::None,
             false => self.dispatcher.room_for_deposits(is_down, context),
         };
-        let wards = self.deputies.iter().map(|deputy| deputy.room_for_deposits(context));
+        let wards = self.stand_ins.iter().map(|it| it.room_for_deposits(context));
         RoomForDeposits { own, ward: wards.min().unwrap_or(DepositRoom::AnyKeys) }
     }
 }
@@ -844,9 +856,10 @@ fn lacking_reports(leader: Option<NodeId>, context: &Context) -> Vec<NodeId> {
     standing_in_for(context.lane, context).chain(detours).chain(leader).collect()
 }
 
-/// The members of the lane's deputies that say that they stand in for some ward.
+/// The sequencers of other lanes that say that they stand in for some ward.
 fn standing_in_for(lane: LaneId, context: &Context) -> impl Iterator<Item = NodeId> {
-    context.topology.deputy_members(lane).filter(|&node| {
+    let is_other = move |node: &NodeId| !matches!(*node, NodeId::Sequencer(it, _) if it == lane);
+    context.topology.sequencers().filter(is_other).filter(|&node| {
         let standing = context.routes.standing(node, context.now, &context.tuning.sequencer.status);
         standing.is_some_and(|it| it.stands_in)
     })

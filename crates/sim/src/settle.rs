@@ -2,7 +2,8 @@
 //! It gets no help, except in the one case for which the documents prescribe an operator.
 
 use lockstep_model::{
-    NodeId,
+    LaneId, NodeId, codec,
+    log::Part,
     store::LogId,
     txn::{Draft, Mutation, Op},
 };
@@ -54,8 +55,12 @@ impl World {
                 let NodeId::Sequencer(lane, _) = node else { unreachable!() };
                 let base = |log| world.machine(node).log_disk.durable.log(log).base.index;
                 let mut homes = world.log_history.homes(head.epoch).iter();
-                let wards = world.machine(node).log_disk.durable.log(LogId::Wards);
-                wards.entries.is_empty()
+                let is_trimmed = |(ward, log): (LaneId, LogId)| {
+                    let entries = &world.machine(node).log_disk.durable.log(log).entries;
+                    let mut parts = entries.iter().flat_map(|it| codec::each::<Part>(&it.data));
+                    parts.all(|part| part.id.index > head.cuts[ward.index()].entry.index)
+                };
+                topology.wards_of(lane).zip(LogId::WARDS).all(is_trimmed)
                     && base(LogId::Lane) >= head.cuts[lane.index()].entry.index
                     && (!world.epoch_members.contains(&node)
                         || homes.any(|home| home.index <= base(LogId::Epochs)))

@@ -139,19 +139,24 @@ fn a_payment_just_before_an_outage_of_its_lane_runs_once() {
     assert_paid_once(world, &wallets[..1]);
 }
 
-/// No partition is down, but the logs cannot be trimmed, and then every request is refused.
+const SIX_LANES: Topology = Topology { lanes: 6, partitions: 6 };
+
+/// Lane 3 and both its deputies stop, so that no log is trimmed. The epoch log keeps its majority.
+fn stop_trimming(world: &mut World, span_us: Micros) {
+    for lane in [3, 4, 5].map(LaneId) {
+        Zone::ALL.into_iter().for_each(|zone| world.kill(NodeId::Sequencer(lane, zone), span_us));
+    }
+}
+
+/// The payment's partition is up, but the logs cannot be trimmed, and then every request is refused.
 #[test]
 fn a_payment_just_before_the_logs_fill_up_behind_a_lost_majority_runs_once() {
     let shares: [fn(&mut Memory); 2] =
         [|memory| memory.log_bytes = 256 << 10, |memory| memory.epoch_bytes = 192 << 10];
     for small_share in shares {
-        let (mut world, wallets) = running_on(Topology { lanes: 4, partitions: 4 }, small_share);
+        let (mut world, wallets) = running_on(SIX_LANES, small_share);
         let (wallets, filler) = (&wallets[1..], world.tag_on(PartitionId(1), "filler"));
-        // Lane 2 and both its deputies lose their majorities, and the epoch log keeps its own. Lane 1
-        // feeds the payment's partition.
-        for (lane, zone) in [(2, 1), (2, 2), (3, 1), (3, 2), (0, 0), (0, 2)] {
-            world.kill(NodeId::Sequencer(LaneId(lane), Zone(zone)), OUTAGE + LIFE / 2);
-        }
+        stop_trimming(&mut world, OUTAGE + LIFE / 2);
         world.run_for(SECOND);
         assert!(matches!(ask(&mut world, payment(wallets), Wait::Saved), Answer::Saved(_)));
         let mutations = vec![Mutation::Put(filler.into(), vec![0; 2000].into())];
@@ -170,13 +175,10 @@ fn a_payment_just_before_the_logs_fill_up_behind_a_lost_majority_runs_once() {
 /// The payment's own lane has room, but its caller knows only a sequencer of a lane that has none.
 #[test]
 fn a_payment_just_before_another_lanes_log_fills_up_runs_once() {
-    let mut world = start(Topology { lanes: 5, partitions: 5 }, |it| it.log_bytes = 256 << 10);
+    let mut world = start(SIX_LANES, |it| it.log_bytes = 256 << 10);
     let (wallet, filler) =
         ([world.tag_on(PartitionId(2), "wallet")], world.tag_on(PartitionId(1), "filler"));
-    // Lane 3 and both its deputies lose their majorities, so that no log is trimmed.
-    for (lane, zone) in [(3, 0), (3, 1), (4, 1), (4, 2), (0, 0), (0, 2)] {
-        world.kill(NodeId::Sequencer(LaneId(lane), Zone(zone)), OUTAGE);
-    }
+    stop_trimming(&mut world, OUTAGE);
     world.run_for(SECOND);
     let first = ask(&mut world, payment(&wallet), Wait::Outcome);
     let mutations = vec![Mutation::Put(filler.into(), vec![0; 2000].into())];

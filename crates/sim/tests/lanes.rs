@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    LaneId, NodeId, PartitionId, Settings, Topology, Zone,
+    LaneId, NodeId, PartitionId, Settings, Tenant, Topology, Zone,
     txn::{Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
-use lockstep_sim::{MS, Micros, SECOND, Scenario, World};
+use lockstep_sim::{MS, Micros, SECOND, Scenario, Slowness, World};
 
 /// A request of this size at this interval fills a token's quota of the log in under three seconds.
 const VALUE_BYTES: usize = 4000;
@@ -110,6 +110,22 @@ fn the_logs_are_trimmed_while_any_two_lanes_are_down() {
     }
 }
 
+/// The epoch log keeps its majority. Lane 3 has a member left, or its entries are only with a deputy's.
+#[test]
+fn the_logs_are_trimmed_while_three_lanes_in_a_row_have_no_majority() {
+    for left in [vec![lane(3)[2], lane(4)[0], lane(5)[1]], vec![lane(5)[1]]] {
+        let mut world = with_small_logs(6);
+        send(&mut world, &[(lane(3)[0], &[0, 3]), (lane(4)[0], &[3, 4])], SECOND);
+        world.run_for(100 * MS);
+        let dead = [3, 4, 5].map(lane).concat().into_iter().filter(|it| !left.contains(it));
+        kill(&mut world, &Vec::from_iter(dead), FOR_GOOD_US);
+        world.run_for(500 * MS);
+        let fed = if left.contains(&lane(3)[2]) { 3 } else { 5 };
+        demand_commits(&mut world, &[(lane(0)[0], &[0]), (lane(1)[0], &[1, fed])], OUTAGE_US);
+        world.settle();
+    }
+}
+
 /// Neither hears the other, and each one's watermarks are on their way for longer than their interval.
 #[test]
 fn the_logs_are_trimmed_while_two_distant_deputies_stand_in_at_once() {
@@ -146,24 +162,65 @@ fn a_deputy_that_restarts_while_its_ward_is_down_serves_again() {
 
 #[test]
 fn the_only_other_lane_serves_again_if_it_restarts_while_the_first_is_down() {
-    restart_while_lane_0_is_down(2, &lane(1), SECOND);
+    restart_while_lane_0_is_down(2, &lane(1), 100 * MS);
 }
 
 #[test]
 fn the_other_lanes_serve_again_if_they_all_restart_while_one_is_down() {
-    restart_while_lane_0_is_down(3, &[lane(1), lane(2)].concat(), SECOND);
+    restart_while_lane_0_is_down(3, &[lane(1), lane(2)].concat(), 100 * MS);
 }
 
 #[test]
-#[should_panic = "PartitionUnavailable"]
-fn known_issue_h10_the_other_lanes_serve_again_if_all_stop_at_once_and_one_stays_down() {
+fn the_other_lanes_serve_again_if_all_stop_at_once_and_one_stays_down() {
     restart_while_lane_0_is_down(3, &[lane(1), lane(2)].concat(), 0);
 }
 
+/// Lane 0's writes are at every stage of their way, and its disks are quicker than its deputies'.
 #[test]
-#[should_panic = "PartitionUnavailable"]
-fn known_issue_h10_the_only_other_lane_serves_again_if_it_restarts_just_after_the_first_stops() {
-    restart_while_lane_0_is_down(2, &lane(1), 100 * MS);
+fn the_other_lanes_serve_again_whenever_in_a_tick_all_nodes_stop() {
+    for (lanes, step) in [2, 3].into_iter().flat_map(|it| (0..10).map(move |step| (it, step))) {
+        let mut world = start(Scenario { seed: step, ..scenario(lanes) });
+        let topology = Topology { lanes, partitions: lanes };
+        for node in topology.deputy_members(LaneId(0)).filter(|_| step % 2 == 1) {
+            world.slow_down(node, Slowness::Disk(20 * MS), SECOND);
+        }
+        for number in 0..100 + step {
+            write(&mut world, lane(0)[0], &[1], number);
+            world.run_for(MS);
+        }
+        kill(&mut world, &lane(0), FOR_GOOD_US);
+        kill(
+            &mut world,
+            &Vec::from_iter(topology.nodes().filter(|it| !lane(0).contains(it))),
+            50 * MS,
+        );
+        world.run_for(3 * SECOND);
+        demand_commits(&mut world, &[(lane(1)[0], &[1])], 100 * MS);
+        world.settle();
+    }
+}
+
+/// That member is in no group that writes, so only its ward's entries wait for its disk.
+#[test]
+fn a_lane_goes_on_when_the_disk_of_its_deputys_last_member_hangs() {
+    let mut world = start(scenario(2));
+    kill(&mut world, &lane(0)[1..], FOR_GOOD_US);
+    world.run_for(SECOND);
+    world.hang_disk(lane(0)[0], FOR_GOOD_US);
+    send(&mut world, &[(lane(1)[0], &[1])], 2 * SECOND);
+    demand_commits(&mut world, &[(lane(1)[0], &[1])], SECOND);
+    world.settle();
+}
+
+/// No protocol could keep both lanes serving. The one that has the epoch log's majority does.
+#[test]
+fn lane_1_serves_while_it_is_cut_from_the_only_other_lane() {
+    let mut world = with_small_logs(2);
+    send(&mut world, &[(lane(0)[0], &[0]), (lane(0)[0], &[1])], SECOND);
+    cut(&mut world, &lane(0), &lane(1));
+    world.run_for(SECOND);
+    demand_commits(&mut world, &[(lane(1)[0], &[1])], OUTAGE_US);
+    world.settle();
 }
 
 #[test]
@@ -256,5 +313,49 @@ fn a_lane_with_a_larger_budget_accepts_no_more_than_its_deputy_can_hold() {
     let mut world = start(scenario);
     kill(&mut world, &[NodeId::Replica(PartitionId(0), Zone(2))], FOR_GOOD_US);
     demand_commits(&mut world, &[(lane(0)[0], &[0])], 2 * OUTAGE_US);
+    world.settle();
+}
+
+/// Lane 0's log, and the slices of its two partitions, each take most of their share. The simulator
+/// fails a run in which a deputy's copy and the slices of its stand-in pass the copy's share.
+fn with_a_large_backlog_in_lane_0(checkpoints_hang_us: Micros) -> World {
+    let mut scenario = Scenario { topology: Topology { lanes: 2, partitions: 4 }, ..scenario(2) };
+    scenario.settings.memory.log_bytes = LOG_BYTES;
+    let mut world = start(scenario);
+    for partition in [0, 2].map(PartitionId) {
+        for zone in Zone::ALL {
+            world.hang_checkpoints(NodeId::Replica(partition, zone), checkpoints_hang_us);
+        }
+    }
+    for number in 0..1000 {
+        let partition = if number < 600 { number % 2 * 2 } else { 1 };
+        let key = world.tag_on(PartitionId(partition), &format!("row{}", number % 37));
+        let mutations = vec![Mutation::Put(key.into(), vec![0; VALUE_BYTES].into())];
+        let op = Op::Update { checks: Vec::new(), mutations };
+        let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
+        world.submit_as(Tenant((number % 8 + 10).into()), lane(0)[0], &txn, Wait::Saved, 100 * MS);
+        world.run_for(2 * MS);
+    }
+    let status = world.sequencer_status(lane(0)[0]).unwrap();
+    assert!(status.log_bytes + status.slice_bytes > LOG_BYTES as u64 * 8 / 5, "{status:?}");
+    world
+}
+
+#[test]
+fn a_stand_in_keeps_to_its_share_and_loses_none_of_a_dead_lanes_backlog() {
+    let mut world = with_a_large_backlog_in_lane_0(10 * SECOND);
+    let fed = [0, 2].map(|it| Zone::ALL.map(|zone| NodeId::Replica(PartitionId(it), zone)));
+    kill(&mut world, &[lane(0), fed[0], fed[1]].concat(), FOR_GOOD_US);
+    world.run_for(SECOND);
+    send(&mut world, &[(lane(1)[0], &[1])], OUTAGE_US / 2);
+    world.settle();
+}
+
+#[test]
+fn a_stand_in_that_had_no_room_for_a_backlog_has_the_logs_trimmed_once_that_is_stored() {
+    let mut world = with_a_large_backlog_in_lane_0(4 * SECOND);
+    kill(&mut world, &lane(0)[..2], FOR_GOOD_US);
+    world.run_for(6 * SECOND);
+    demand_commits(&mut world, &[(lane(1)[0], &[0]), (lane(1)[0], &[1])], OUTAGE_US);
     world.settle();
 }

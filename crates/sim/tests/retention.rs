@@ -368,19 +368,14 @@ fn epochs_give_way_for_a_dead_replica() {
     assert!(untrimmed_epochs(&world) < 800);
 }
 
-/// A lane and its first deputy are down, and its second has no leader, so nothing is trimmed.
+/// A lane and both its deputies are down, so nothing is trimmed.
 fn with_epochs_that_cannot_be_trimmed() -> World {
     let mut scenario = with_few_epochs();
-    scenario.topology = Topology { lanes: 5, partitions: 5 };
+    scenario.topology = Topology { lanes: 6, partitions: 6 };
     let mut world = running(scenario);
-    for node in
-        [1, 2].into_iter().flat_map(|lane| Zone::ALL.map(|it| NodeId::Sequencer(LaneId(lane), it)))
-    {
-        world.kill(node, FOR_GOOD_US);
+    for lane in [3, 4, 5].map(LaneId) {
+        Zone::ALL.into_iter().for_each(|it| world.kill(NodeId::Sequencer(lane, it), FOR_GOOD_US));
     }
-    [0, 1]
-        .into_iter()
-        .for_each(|it| world.kill(NodeId::Sequencer(LaneId(3), Zone(it)), FOR_GOOD_US));
     for _ in 0..OUTAGE_US / GAP_US {
         let draft = update(Vec::new(), vec![put(key(&world, 0, "a"), 0, 1)]);
         submit(&mut world, VIA, draft, SECOND);
@@ -424,7 +419,7 @@ fn light_loans_to_many_hosts_stay_within_the_sent_logs_share() {
     lend_to_many_hosts(40_000, 100_000);
 }
 
-/// Lane 3 alone gets its majority back. It must then stand in for two wards, with no epoch to go by.
+/// Lane 5 alone gets its majority back. It must then stand in for two wards, with no epoch to go by.
 #[test]
 fn service_returns_after_idle_epochs_have_stopped_though_two_lanes_stay_down() {
     for restarts_replicas in [false, true] {
@@ -438,7 +433,7 @@ fn service_returns_after_idle_epochs_have_stopped_though_two_lanes_stay_down() {
         }
         world.run_for(5 * SECOND);
         assert!(world.head().0 < head.0 + 10, "idle epochs have not stopped");
-        [0, 1].into_iter().for_each(|it| world.revive(NodeId::Sequencer(LaneId(3), Zone(it))));
+        [0, 1].into_iter().for_each(|it| world.revive(NodeId::Sequencer(LaneId(5), Zone(it))));
         world.run_for(5 * SECOND);
         serve_through_outage(&mut world, &[VIA], writes_to(0));
         world.settle();

@@ -116,7 +116,7 @@ impl Serialize for Raw<'_> {
 }
 
 /// Copying this much takes some tens of microseconds.
-const LARGE_BYTES: usize = 256 << 10;
+pub const LARGE_BYTES: usize = 256 << 10;
 
 struct Append<'a>(&'a mut Vec<u8>);
 

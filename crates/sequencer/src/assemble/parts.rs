@@ -16,16 +16,21 @@ use lockstep_model::{
 use crate::context::Context;
 
 /// Parts of one lane's entries, by index and hash.
-pub type Held = BTreeMap<(u64, Digest), Part>;
+pub type Held<T = Part> = BTreeMap<(u64, Digest), T>;
 
-/// Follows the hashes from the entry `to` back to the index `from`, and gives the hash there. If a
+/// Follows the `previous` hashes from the entry `to` back to the index `from`, and gives the hash there. If a
 /// part is missing, it gives the first index to ask for.
-pub fn follow_back(held: &Held, to: EntryId, from: u64) -> Result<Digest, u64> {
+pub fn follow_back<T>(
+    held: &Held<T>,
+    previous: fn(&T) -> Digest,
+    to: EntryId,
+    from: u64,
+) -> Result<Digest, u64> {
     let mut link = (to.index, to.hash);
     while link.0 > from
         && let Some(part) = held.get(&link)
     {
-        link = (link.0 - 1, part.previous);
+        link = (link.0 - 1, previous(part));
     }
     if link.0 <= from {
         return Ok(link.1);
@@ -70,7 +75,7 @@ impl Parts {
     /// and of its deputies in turn for those up to `newest`.
     pub fn has_all(&mut self, from: EntryId, to: Cut, newest: u64, context: &mut Context) -> bool {
         let lane = self.lane;
-        match follow_back(&self.held, to.entry, from.index) {
+        match follow_back(&self.held, |part| part.previous, to.entry, from.index) {
             Ok(hash) if hash == from.hash => return true,
             Ok(_) => context.forked(format!("lane {lane} has replaced its entry {}", from.index)),
             Err(first) => {

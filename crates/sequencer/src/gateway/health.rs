@@ -130,15 +130,15 @@ impl Health {
     }
 
     /// The deposits for which all who keep the partition's slices have room while it is down. If its
-    /// lane is silent, that is the first of the lane's deputies that is not.
+    /// lane is silent, any other may be standing in.
     pub fn room_for_deposits(&self, partition: PartitionId) -> DepositRoom {
         let lane = self.topology.dispatcher_of(partition);
         let all_say = |lane, room: fn(RoomForDeposits) -> DepositRoom| {
             self.recent(lane).map(|report| room(report.view.room_for_deposits)).min()
         };
-        let of_deputy =
-            || self.topology.deputies_of(lane).find_map(|it| all_say(it, |room| room.ward));
-        all_say(lane, |room| room.own).or_else(of_deputy).unwrap_or(DepositRoom::None)
+        let of_stand_ins =
+            || self.topology.all_lanes().filter_map(|it| all_say(it, |room| room.ward)).min();
+        all_say(lane, |room| room.own).or_else(of_stand_ins).unwrap_or(DepositRoom::None)
     }
 
     fn recent(&self, lane: LaneId) -> impl Iterator<Item = &Report> + Clone {

@@ -8,7 +8,7 @@
 //! |---|---|---|---|
 //! | 1 | a lane's leader, on the tick | its followers, and the other lanes | the batch, and its parts |
 //! | 2 | each member of the lane, once it has synced | the epoch leader | its durable entry |
-//! | 2 | each member of a deputy | the epoch leader | the last entry that it holds |
+//! | 2 | each member of a deputy, once it has synced | the epoch leader | the last entry that it holds |
 //! | 3 | the epoch leader, once the lanes have reported | the epoch log's members | the epoch |
 //! | 4 | each of those, once it has synced | the lanes' leaders | its durable epoch |
 //! | 5 | each sequencer | its replicas | slices |

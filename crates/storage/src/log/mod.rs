@@ -97,8 +97,8 @@ impl LogStore {
         Ok((store, lane, epochs))
     }
 
-    pub fn wards_log(&self) -> StoredLog {
-        self.contents.logs[LogId::Wards as usize].to_stored()
+    pub fn ward_logs(&self) -> [StoredLog; 2] {
+        LogId::WARDS.map(|it| self.contents.logs[it as usize].to_stored())
     }
 
     /// Applies all of the writes or none, and returns only once they would survive a power cut.

@@ -1,0 +1,229 @@
+//! A deputy's copy of a ward's entries, on its own disk.
+//!
+//! A sequencer that restarts assembles everything again from the truncation point, so it needs the
+//! entries of every lane. While a lane is down, only its deputies have those, and they may have
+//! stopped at the same instant, as in a power cut. So each member of a deputy stores its copy, and
+//! says that it holds an entry only once that entry is durable.
+//!
+//! This is no Raft log. Each entry holds one [`Part`], and rivals for an index of the ward are all
+//! kept. Parts are picked by their hashes, so an old disk or a lost write can only lack some.
+//!
+//! Invariant: a part is written only after one for the index before it. So trimming, which takes
+//! entries from the front, leaves little that the ward has trimmed.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use lockstep_model::{
+    Digest, codec,
+    log::Part,
+    store::{Entry, EntryId, LogId, LogWrite, StoredLog},
+};
+
+use crate::{assemble::Held, context::Context};
+
+/// A write takes no more parts once it is this large, so that a backlog is stored step by step.
+const MAX_WRITE_BYTES: usize = 16 << 20;
+
+/// A whole entry of the ward, as it is stored. The store keeps its entries in memory, so the deputy
+/// shares their bytes and decodes them only on request.
+#[derive(Debug, PartialEq)]
+pub struct StoredPart {
+    pub id: EntryId,
+    pub previous: Digest,
+    /// See [`Part::entry_bytes`].
+    pub entry_bytes: usize,
+    data: Bytes,
+}
+
+impl StoredPart {
+    pub fn of(part: &Part) -> StoredPart {
+        // The encoder wants room to spare after a large string, and would double the buffer for it.
+        let bytes = codec::encoded_len(part);
+        let spare = if bytes < codec::LARGE_BYTES { 0 } else { codec::LARGE_BYTES };
+        let mut data = Vec::with_capacity(bytes + spare);
+        codec::append(&mut data, part);
+        StoredPart::new(part, data.into())
+    }
+
+    fn new(part: &Part, data: Bytes) -> StoredPart {
+        StoredPart { id: part.id, previous: part.previous, entry_bytes: part.entry_bytes(), data }
+    }
+
+    pub fn part(&self) -> Part {
+        decode(&self.data)
+    }
+}
+
+fn decode(data: &Bytes) -> Part {
+    codec::shared::within(data, || codec::each(data).next()).expect("an entry holds a part")
+}
+
+pub struct WardLog {
+    log: LogId,
+    /// The index of the last entry that was trimmed.
+    base: u64,
+    /// For each later entry: the index of its part in the ward's log.
+    indexes: VecDeque<u64>,
+    /// The highest of those so far.
+    highest: u64,
+    /// The parts of the copy that wait for a write, and those of the write that is under way.
+    unwritten: BTreeMap<(u64, Digest), EntryId>,
+    writing: Vec<EntryId>,
+    /// The best part that is durable.
+    newest: EntryId,
+}
+
+impl WardLog {
+    /// Puts what is stored into `copy`.
+    pub fn new(log: LogId, stored: StoredLog, copy: &mut Held<StoredPart>) -> WardLog {
+        let (indexes, highest, unwritten, writing, newest) = Default::default();
+        let base = stored.base.index;
+        let mut ward_log = WardLog { log, base, indexes, highest, unwritten, writing, newest };
+        for Entry { data, .. } in stored.entries {
+            let part = StoredPart::new(&decode(&data), data);
+            ward_log.append(part.id);
+            copy.insert((part.id.index, part.id.hash), part);
+        }
+        ward_log.synced();
+        ward_log
+    }
+
+    /// Notes a part that is new in the copy.
+    pub fn add(&mut self, id: EntryId) {
+        self.unwritten.insert((id.index, id.hash), id);
+    }
+
+    pub fn newest(&self) -> EntryId {
+        self.newest
+    }
+
+    /// Whether all that the copy has up to the ward's `index` is durable.
+    pub fn is_durable_through(&self, index: u64) -> bool {
+        let mut firsts = self.writing.first().into_iter().chain(self.unwritten.values().next());
+        firsts.all(|it| it.index > index)
+    }
+
+    /// Stores the next parts, and drops those up to the ward's index `trimmed`. There is one write
+    /// at a time.
+    pub fn poll(&mut self, copy: &Held<StoredPart>, trimmed: u64, context: &mut Context) {
+        while self.unwritten.first_key_value().is_some_and(|(key, _)| key.0 <= trimmed) {
+            self.unwritten.pop_first();
+        }
+        if context.unsynced.iter().any(|(log, _)| *log == self.log) {
+            return;
+        }
+        self.synced();
+        self.highest = self.highest.max(trimmed);
+        let former_base = self.base;
+        while self.indexes.pop_front_if(|index| *index <= trimmed).is_some() {
+            self.base += 1;
+        }
+        let entries = self.next_entries(copy);
+        let base =
+            (self.base > former_base).then(|| EntryId { index: self.base, ..EntryId::default() });
+        if base.is_some() || !entries.is_empty() {
+            context.write(LogWrite { log: self.log, vote: None, clear: false, base, entries });
+        }
+    }
+
+    fn synced(&mut self) {
+        for id in self.writing.drain(..) {
+            if id.rank() > self.newest.rank() {
+                self.newest = id;
+            }
+        }
+    }
+
+    fn next_entries(&mut self, copy: &Held<StoredPart>) -> Vec<Entry> {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        while bytes < MAX_WRITE_BYTES
+            && let Some(next) = self.unwritten.first_entry()
+            && next.key().0 <= self.highest + 1
+        {
+            let StoredPart { id, data, .. } = &copy[&next.remove_entry().0];
+            bytes += data.len();
+            entries.push(Entry { index: self.append(*id), term: 0, data: data.clone() });
+        }
+        entries
+    }
+
+    /// Returns the part's index in this log.
+    fn append(&mut self, id: EntryId) -> u64 {
+        self.indexes.push_back(id.index);
+        self.highest = self.highest.max(id.index);
+        self.writing.push(id);
+        self.base + self.indexes.len() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{LaneId, NodeId, Settings, Time, Topology, Zone};
+
+    use super::*;
+
+    const LOG: LogId = LogId::FirstWard;
+
+    struct Member {
+        context: Context,
+        copy: Held<StoredPart>,
+        log: WardLog,
+        disk: StoredLog,
+    }
+
+    fn id((index, term): (u64, u64)) -> EntryId {
+        EntryId { index, term, hash: Digest::of(&[&[index as u8, term as u8]]) }
+    }
+
+    impl Member {
+        fn on(disk: StoredLog) -> Member {
+            let (me, topology) =
+                (NodeId::Sequencer(LaneId(1), Zone(0)), Topology { partitions: 2, lanes: 2 });
+            let context = Context::new(me, topology, Settings::default(), 1, Time::default());
+            let mut copy = Held::new();
+            let log = WardLog::new(LOG, disk.clone(), &mut copy);
+            Member { context, copy, log, disk }
+        }
+
+        fn receive(&mut self, places: &[(u64, u64)]) {
+            for id in places.iter().copied().map(id) {
+                let part = Part { id, previous: Digest::default(), content: None };
+                self.copy.insert((id.index, id.hash), StoredPart::of(&part));
+                self.log.add(id);
+            }
+            self.log.poll(&self.copy, 0, &mut self.context);
+        }
+
+        fn sync(&mut self) {
+            self.context.effects.writes.drain(..).for_each(|write| self.disk.apply(&write));
+            self.context.unsynced.clear();
+            self.receive(&[]);
+        }
+    }
+
+    /// A leader that was deposed has passed on entries that were never committed.
+    #[test]
+    fn rivals_for_an_index_are_all_stored_however_late_they_come() {
+        let mut member = Member::on(StoredLog::default());
+        for place in [(1, 1), (2, 1), (3, 1), (2, 2), (3, 2)] {
+            member.receive(&[place]);
+            assert!(!member.log.is_durable_through(place.0));
+            member.sync();
+            assert!(member.log.is_durable_through(3));
+        }
+        let restarted = Member::on(member.disk);
+        assert_eq!((restarted.copy, restarted.log.newest()), (member.copy, id((3, 2))));
+    }
+
+    #[test]
+    fn parts_after_a_gap_wait_for_it_to_be_filled() {
+        let mut member = Member::on(StoredLog::default());
+        member.receive(&[(1, 1), (3, 1)]);
+        member.sync();
+        assert_eq!((member.log.newest(), member.disk.entries.len()), (id((1, 1)), 1));
+        member.receive(&[(2, 1)]);
+        member.sync();
+        assert_eq!((member.log.newest(), member.disk.entries.len()), (id((3, 1)), 3));
+    }
+}
