@@ -31,7 +31,7 @@ however often it was sent. Such a run now raises the allowance that the next req
 
 **Test.** `endless_loops_through_every_sequencer_at_once_do_not_add_up`, at 4 s again. On 24 seeds it had 12 to 16 runs, and no trade waited over 61 ms.
 
-**Cost.** Beside a token that sends only long requests, more trades wait behind one, since it runs two or three a second.
+**Cost.** Beside a token that sends only long requests, more trades wait behind one, since it runs several a second. In a short hostile run, checkout's p99 beside `spin` was 21 ms.
 
 ## Still open
 
