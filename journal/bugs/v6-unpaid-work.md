@@ -38,3 +38,5 @@ And a megabyte of code was priced at a fifth of the longest run, so that one tur
 Beside the attack `discovered`, checkout's p99 was 270 to 620 ms on a machine where `flood-grpc` gave 130, against 47 when it is idle. No trade failed. Each stale run brings 500 KB of keys back
 from three replicas, and the gateway declares them on its core's thread. The sequencer's gate charges that as one plain answer, and a query's hops not at all, so only the measured wait slows the gate.
 Charging heavy hops there was tried. It turned queries into stale runs, left the p99 at 310 ms, and was dropped. What is left to try is to charge a stale run for the keys that it brings.
+
+With the run's usual two lanes, on a machine that was less busy, the p99 was 129 ms. `frames`, which came next, gave 186 ms, and all eight attacks of that run together up to 202. Those two were not traced.
