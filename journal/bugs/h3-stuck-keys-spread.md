@@ -35,7 +35,7 @@ a request that met a stuck key in the 0.1 s before that was reported got stuck i
 - A replica says when stuck locks have grown by an eighth of that. Partitions with stuck locks are then sent nothing until no further task gets stuck, about 0.2 s. All stuck keys are known by then, and the chain is broken.
 - Wide transactions are no longer kept out, unless one alone needs half of what is left.
 
-The stories are `a_flood_of_narrow_…`, `stuck_locks_stop_spreading_…` and `a_wide_transaction_on_other_keys_…`. The cost is that pause, and a limit for all requests: with the least budget, about 20,000 trades a second
+The stories are `a_flood_of_narrow_…`, `stuck_locks_stop_spreading_…` and `a_wide_transaction_on_other_keys_…`. The cost is that pause, and a limit for all requests: with the least budget, about 13,000 trades a second
 for each partition, beyond what the windows take.
 
 **A death in a bulk load.** A backlog of over a fifth of the log's share was copied forward only after a minute, since its two copies would have used up the tenants' quotas. Copies now take the log's spare room first
