@@ -45,6 +45,9 @@ or the loader's token would be refused until the end. The stories are `a_partiti
 **Ten minutes, with real processes.** `ten_minute_outage.py` ran on `082b1e37` at 512 MiB and with the default budget, under 0.7 and 11 MB a second, on a very busy machine. With two replicas dead, which returned on an old and an empty disk,
 and with a whole partition dead beside fees and a drop, no other request was refused, and all hashes were equal. The largest node took 131 MiB of 512, and 733 MiB with the default budget.
 
+With these fixes (`da7f11a0`), three of the four forms passed at once. The dead partition with the default budget failed twice, on four cores that other loads took for seconds at a time: once on its bulk writes, and once
+with `no_leader` for 10% of its last minute. Starvation is the likely cause, and was not proved. A third run passed, beside one of `082b1e37`, and both refused up to 0.4% in their worst minute. An idle machine was not tried.
+
 **Still open.**
 
 - The filters have a greatest size, since they travel with every acknowledgement, and err more beyond 10,000 stuck keys (`known_issue_h3_…`). Larger ones would have to be sent as changes, which was not built.
