@@ -288,8 +288,29 @@ impl Records {
         due.len()
     }
 
-    /// Drops a bucket, and then puts back those of its records that still count or are locked.
     fn sweep(&mut self, expiry: LogTime, now: LogTime, locked: &[Digest]) {
+        let payer = self.buckets.get_mut(&expiry).expect("it is due").payer.take();
+        payer.into_iter().for_each(|tenant| self.refund(tenant, BUCKET_BYTES));
+        // A restart or a new holder makes all old buckets due at once, with nothing to drop.
+        let is_live = |it| self.ages.is_live(expiry, tenant_of(it), &partners_of(it), now);
+        let holders = if self.records_in(expiry).all(is_live) {
+            self.ages.holders(expiry, now)
+        } else {
+            self.rewrite(expiry, now, locked)
+        };
+        let payer = self.records_in(expiry).map(tenant_of).find(|&it| self.ages.has_renewed(it));
+        payer.into_iter().for_each(|tenant| self.charge(tenant, BUCKET_BYTES));
+        self.buckets.entry(expiry).and_modify(|it| (it.holders, it.payer) = (holders, payer));
+    }
+
+    fn records_in(&self, expiry: LogTime) -> impl Iterator<Item = &[u8]> {
+        let pages = self.buckets.get(&expiry).into_iter().flat_map(|bucket| &bucket.pages);
+        pages.flat_map(|&page| codec::each(&self.pages[page as usize].data))
+    }
+
+    /// Drops a bucket, and then puts back those of its records that still count or are locked.
+    /// Returns its holders, unless it has kept a locked record.
+    fn rewrite(&mut self, expiry: LogTime, now: LogTime, locked: &[Digest]) -> Option<usize> {
         let bucket = self.buckets.remove(&expiry).expect("it is due");
         let mut holders = self.ages.holders(expiry, now);
         let (may_be_held, mut held) = (holders != Some(0), Vec::new());
@@ -314,7 +335,6 @@ impl Records {
                 self.refund(tenant, record.len() + INDEX_BYTES);
             }
         }
-        bucket.payer.into_iter().for_each(|tenant| self.refund(tenant, BUCKET_BYTES));
         self.tenant_bytes.retain(|_, used| *used > 0);
         self.retired += bucket.hash;
         self.changes.extend(bucket.chunks.iter().map(|&at| (layout::chunk_key(expiry, at), None)));
@@ -324,9 +344,7 @@ impl Records {
             self.retired -= hash;
         }
         self.unstored_bytes += held.len();
-        let payer = codec::each(&held).map(tenant_of).find(|&it| self.ages.has_renewed(it));
-        payer.into_iter().for_each(|tenant| self.charge(tenant, BUCKET_BYTES));
-        self.buckets.entry(expiry).and_modify(|it| (it.holders, it.payer) = (holders, payer));
+        holders
     }
 
     #[inline]
@@ -559,6 +577,37 @@ mod tests {
         assert_eq!(serve(&mut records, 2), [true, false]);
         assert_eq!(records.bytes(), each_bytes + BUCKET_BYTES);
         assert_eq!((serve(&mut records, 3), records.bytes()), ([false, false], 0));
+    }
+
+    #[test]
+    fn one_tenants_renewal_does_not_have_all_that_an_outage_holds_stored_again() {
+        let (settings, down) = (Settings::default(), vec![PartitionId(1)]);
+        let mut records = Records::new(&settings, StateHash::default());
+        let [own, _] = [2, 3].map(|number: u8| {
+            let record = IdempotencyRecord {
+                id: Digest([number; 16]),
+                tenant: Tenant(number.into()),
+                fingerprint: [0; 8],
+                position: Position::default(),
+                outcome: Blob::default(),
+                partners: down.iter().copied().collect(),
+            };
+            records.insert(&record, LogTime { millis: 1000 * u64::from(number) });
+            record
+        });
+        let serve = |records: &mut Records, lives: u32| {
+            let (served, renewed) = (settings.record_life(), records.asked_for());
+            let hold = Hold { buckets: Vec::new(), partners: down.clone() };
+            let time = LogTime::default() + settings.copy_lifetime + lives * served;
+            records.age(&ServiceMark { served, hold, renewed }, time);
+            let now = time + settings.epoch_interval;
+            records.expire(now, Vec::new());
+            assert!(!records.has_expired(now));
+            records.take_changes()
+        };
+        (0..2).for_each(|lives| _ = serve(&mut records, lives));
+        records.remind(own.tenant, &Reminder::Ids(vec![own.id.short()]));
+        assert_eq!(serve(&mut records, 2), []);
     }
 
     #[test]
