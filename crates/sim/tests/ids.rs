@@ -8,7 +8,7 @@ use lockstep_model::{
     txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, Wait};
-use lockstep_sim::{Kind, MS, Micros, RANDOM, SECOND, Scenario, World};
+use lockstep_sim::{Backup, Kind, MS, Micros, RANDOM, SECOND, Scenario, World};
 
 const TOPOLOGY: Topology = Topology { lanes: 2, partitions: 2 };
 const VIA: NodeId = NodeId::Sequencer(LaneId(1), Zone(0));
@@ -308,6 +308,83 @@ fn a_repeat_among_more_refusals_than_can_be_looked_up_runs_once() {
     assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first, "it was paid twice");
     world.run_for(LIFE);
     assert!(!is_on_record(&mut world, &payment(&wallets[..1])));
+}
+
+/// Each burst has more ids than a gateway passes on, so all of the token's records are renewed.
+#[test]
+#[should_panic(expected = "nobody has asked for it")]
+fn known_issue_h20_a_burst_of_refusals_in_each_life_keeps_no_other_record() {
+    let (mut world, wallets) = running_on(Topology { lanes: 5, partitions: 5 }, |_| {});
+    ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+    for _ in 0..2 {
+        world.run_for(LIFE / 2);
+        for number in 0..20_000 {
+            let id = Some(format!("{}{number}", wallets[0]).into());
+            ask_in_vain(&mut world, Draft { id, ..payment(&wallets[..1]) });
+        }
+    }
+    world.run_for(LIFE / 2);
+    assert!(!is_on_record(&mut world, &payment(&wallets[..1])), "nobody has asked for it");
+}
+
+/// With so little time there is no recall.
+fn ask_in_vain(world: &mut World, payment: Draft) {
+    let txn = world.seal(Draft { op: Op::LookUp, ..payment });
+    world.submit(VIA, &txn, Wait::Outcome, 0);
+}
+
+/// Only some replicas hear each reminder. The simulator compares all hashes and results.
+#[test]
+fn replicas_agree_on_renewed_records_however_they_catch_up() {
+    let replica = |zone| NodeId::Replica(PartitionId(0), Zone(zone));
+    let sequencer = |zone| NodeId::Sequencer(LaneId(0), Zone(zone));
+    let faults: [&dyn Fn(&mut World); 6] = [
+        &|world| world.crash(replica(1), LIFE + SECOND),
+        &|world| world.pause(replica(1), LIFE + SECOND),
+        &|world| world.restore(replica(1), Backup::default(), LIFE),
+        &|world| (1..3).for_each(|zone| world.kill(sequencer(zone), LIFE + SECOND)),
+        &|world| (0..3).for_each(|zone| world.kill(sequencer(zone), LIFE + SECOND)),
+        &|world| {
+            (0..3).for_each(|zone| world.kill(NodeId::Replica(PartitionId(1), Zone(zone)), LIFE))
+        },
+    ];
+    for fault in faults {
+        let (mut world, wallets) = running_on(Topology { lanes: 3, partitions: 3 }, |_| {});
+        let order = |number: u64| Draft {
+            id: Some(format!("{}order-{number}", wallets[0]).into()),
+            ..payment(&wallets[..1 + number as usize % 2])
+        };
+        let first = Vec::from_iter((0..8).map(|it| ask(&mut world, order(it), Wait::Outcome)));
+        for round in 0..40 {
+            if round == 6 {
+                fault(&mut world);
+            }
+            (0..2).for_each(|number| ask_in_vain(&mut world, order(number)));
+            // These are repeated at about the time that they expire.
+            ask_in_vain(&mut world, order(2 + round % 20));
+            let txn = world.seal(order(2 + round % 13));
+            world.submit(VIA, &txn, Wait::Outcome, SECOND);
+            world.run_for(500 * MS);
+        }
+        world.demand_serving();
+        assert_eq!([0, 1].map(|it| ask(&mut world, order(it), Wait::Outcome)), first[..2]);
+        world.settle();
+    }
+}
+
+/// To the rest of the cluster, this caller has gone away.
+#[test]
+#[should_panic(expected = "it was paid twice")]
+fn known_issue_r1_an_undated_repeat_through_a_sequencer_that_is_cut_off_runs_once() {
+    let (mut world, wallets) = running();
+    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+    world.isolate(VIA, 2 * LIFE);
+    let mut repeats = (0..100).map(|_| {
+        world.run_for(500 * MS);
+        ask(&mut world, payment(&wallets[..1]), Wait::Outcome)
+    });
+    let outcome = repeats.find(|answer| matches!(answer, Answer::Decided(..))).unwrap();
+    assert_eq!(outcome, first, "it was paid twice");
 }
 
 /// Writes steadily to partition 0, and then gives the size of its records.
