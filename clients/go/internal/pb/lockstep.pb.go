@@ -195,7 +195,8 @@ type Request struct {
 	// Only then can a request with an id be answered as saved, which is before its record is read.
 	IdIsRandom bool `protobuf:"varint,14,opt,name=id_is_random,json=idIsRandom,proto3" json:"id_is_random,omitempty"`
 	// The newest `log_time_ms` that the caller knows, but at most `request_ttl_s` after the first attempt's.
-	// A copy that arrives over 10 s later never runs: it gets the answer on record, or `too_old`.
+	// A copy that arrives over 10 s later, by its sequencer's time, gets the answer on record, or `too_old`.
+	// That time can be behind, but no copy runs over 20 s after its date.
 	// A change to a module with version 0 gets `too_old` as soon as its timeout has passed since then.
 	SentAfterMs *uint64 `protobuf:"varint,15,opt,name=sent_after_ms,json=sentAfterMs,proto3,oneof" json:"sent_after_ms,omitempty"`
 	// Types that are assignable to Operation:
