@@ -409,10 +409,11 @@ def fairness():
             heard = flood(make, 8) if make else time.sleep(4)
             for row, whose, stream in (("B9 F4 F8", "the same token's", same), ("F3 S10", "another token's", other)):
                 tally = stream.stop().between()
-                if make and not heard:
+                is_served = tally.failed < 0.01 and tally.p99 < 1000
+                if is_served and make and not heard:
                     print(row, f"unsure the callers of {what} did not even connect in time: {tally}")
                     continue
-                expect(row, f"{whose} checkout beside {what} {dict(heard or {})}: {tally}", tally.failed < 0.01 and tally.p99 < 1000, True)
+                expect(row, f"{whose} checkout beside {what} {dict(heard or {})}: {tally}", is_served, True)
         c.update({"key": "large", "put": "x" * 60000})
         other = checkout(modest)
         heard = flood(lambda n: {"id": f"id{n}", "args": ["whole", "large", ""], "reads": ["large"]}, 25, 30, "refused:over_quota")
