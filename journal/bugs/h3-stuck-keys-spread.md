@@ -38,6 +38,9 @@ a request that met a stuck key in the 0.1 s before that was reported got stuck i
 The stories are `a_flood_of_narrow_…`, `stuck_locks_stop_spreading_…` and `a_wide_transaction_on_other_keys_…`. The cost is that pause, and a limit for all requests: with the least budget, about 13,000 trades a second
 for each partition, beyond what the windows take.
 
+The pause grows with the round trip, and the time for which a request may be throttled did not. With timers for round trips of 20 ms or more, the pause got trades refused that needed no stuck key.
+They now wait it out (`other_trades_wait_out_a_spread_…`).
+
 **A death in a bulk load.** A backlog of over a fifth of the log's share was copied forward only after a minute, since its two copies would have used up the tenants' quotas. Copies now take the log's spare room first
 (`sequencer/src/copies.rs`), and a dead partition's backlog is copied as soon as the log needs it, whatever its size. While a large one is copied, what was written before no longer counts against any token,
 or the loader's token would be refused until the end. The stories are `a_partition_that_dies_in_…` and `a_lane_that_dies_in_…`. Such an outage can now cost 25 MB a second of writes to the lane's disks.

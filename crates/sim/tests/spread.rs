@@ -1,6 +1,8 @@
 //! Partition 2 stops while a transaction with it holds locks on partition 0. The requests that would
 //! queue behind those locks must stay out of the log, or they would stop the healthy partitions too.
 
+use std::time::Duration;
+
 use lockstep_model::{
     Blob, LaneId, Memory, NodeId, PartitionId, Settings, Tenant, Topology, Zone,
     txn::{Access, Check, Condition, Draft, Mutation, Op},
@@ -273,8 +275,7 @@ fn a_wide_transaction_on_other_keys_commits_beside_many_stuck_locks() {
 }
 
 /// Replicas have the least memory for tasks.
-fn with_least_memory() -> World {
-    let mut scenario = calm();
+fn with_least_memory(mut scenario: Scenario) -> World {
     scenario.settings.memory.task_bytes = Memory::of(Memory::MIN_BUDGET_BYTES).task_bytes;
     let mut world = World::new(scenario);
     world.demand_serving();
@@ -296,7 +297,7 @@ fn long_keys(world: &World, name: &str, count: usize) -> Vec<Blob> {
 
 #[test]
 fn a_flood_of_narrow_transactions_as_a_partition_dies_stops_no_other() {
-    let mut world = with_least_memory();
+    let mut world = with_least_memory(calm());
     for turn in 0..20_000u32 {
         if turn == 2000 {
             pause_partition_2(&mut world);
@@ -317,7 +318,7 @@ fn a_flood_of_narrow_transactions_as_a_partition_dies_stops_no_other() {
 /// Each request writes a key of the one before it, which is stuck and not reported yet.
 #[test]
 fn stuck_locks_stop_spreading_from_one_local_request_to_the_next() {
-    let mut world = with_least_memory();
+    let mut world = with_least_memory(calm());
     pause_partition_2(&mut world);
     let link = |world: &World, number: u32| long_keys(world, &format!("link{number}"), 12);
     let first = adds(link(&world, 0).into_iter().chain([key(&world, 2, "far")]));
@@ -335,6 +336,35 @@ fn stuck_locks_stop_spreading_from_one_local_request_to_the_next() {
     other_trades_commit(&mut world);
     let wide = wide_trade(&world, "other");
     commits(&mut world, wide);
+    world.settle();
+}
+
+/// Three reads take an eighth of the share, so partition 0 is sent nothing for a while. With timers for
+/// slow links, that is longer than a request waits for other reasons.
+#[test]
+fn other_trades_wait_out_a_spread_of_stuck_locks_however_slow_the_links() {
+    let mut scenario = calm();
+    scenario.settings.round_trip = Duration::from_millis(45);
+    scenario.settings.election_timeout = Duration::from_millis(400);
+    let mut world = with_least_memory(scenario);
+    pause_partition_2(&mut world);
+    for zone in Zone::ALL {
+        let keys = long_keys(&world, &format!("guild{}", zone.index()), 900);
+        let txn = world.seal(read(keys.into_iter().chain([key(&world, 2, "far")])));
+        world.submit(NodeId::Sequencer(LaneId(0), zone), &txn, Wait::Outcome, 2 * SECOND);
+    }
+    let send_one = |number| {
+        world.run_for(10 * MS);
+        let trade = adds([0, 1].map(|on| key(&world, on, &format!("other{number}"))));
+        send(&mut world, trade)
+    };
+    let sent = Vec::from_iter((0..200).map(send_one));
+    world.run_for(3 * SECOND);
+    let share = Memory::of(Memory::MIN_BUDGET_BYTES).task_bytes as u64;
+    assert!(task_bytes(&world) > share / 8, "too little is stuck");
+    for answer in sent.into_iter().map(|id| world.answer(id)) {
+        assert!(matches!(answer, Some(Answer::Decided(_, Ok(_)))), "{answer:?}");
+    }
     world.settle();
 }
 

@@ -449,6 +449,10 @@ impl Gateway {
         let tuning = &context.tuning.sequencer.admission;
         let max_wait = match reason {
             Some(ThrottleReason::NoLeader) => tuning.max_leader_wait,
+            // What was on its way must get stuck, and the replica then waits twice as long for more.
+            Some(ThrottleReason::Spreading(_)) => {
+                tuning.max_throttle_wait + 3 * context.tuning.executor.stuck_after
+            }
             _ => tuning.max_throttle_wait,
         };
         let has_outwaited = request.live_copies == 0 && context.now - since > max_wait;
