@@ -41,6 +41,9 @@ tell 2^*n* histories apart, which takes *n* bits. So no bounded store takes new 
   Dispatchers remember at least as many pools, where they used to forget all at 65,536.
 - Under a stuck tag, the replica names the 256 keys with the most waiting sums, and those go on.
 
+That first left a host's sent log with no bound. Known keys went on however full it was, and each return of *another* partition ends all spells, after which every known key makes a new pool.
+A host now says when seven eighths of its room are taken, and known keys stop too (`known_keys_do_not_overfill_a_host_…`).
+
 **Two cases in which nothing was pooled.**
 
 - *Replicas that talk but do no work* were not absent, since they could be waiting for their own spell to end. A replica can wait for that only if it has admitted a slice of the spell, and its dispatcher knows whether it has.

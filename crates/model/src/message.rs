@@ -504,6 +504,8 @@ pub enum HealthIssue {
         has_stopped: bool,
         /// It has no room to keep more row sets for these partitions on behalf of these payers.
         full: Vec<(PartitionId, Payer)>,
+        /// Whether that goes for their deposits into known keys too.
+        is_full_for_known_keys: bool,
         /// These tenants have used up their quota of records. [`Tenant::ANYONE`] stands for all.
         over_quota: Vec<Tenant>,
         /// The loads of these payers have long been queueing for the disk.
@@ -1016,6 +1018,7 @@ impl HealthIssue {
             stuck: Box::default(),
             has_stopped: false,
             full: Vec::new(),
+            is_full_for_known_keys: false,
             over_quota: Vec::new(),
             over_disk_share: Vec::new(),
             is_disk_full: false,

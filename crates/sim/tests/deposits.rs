@@ -336,6 +336,34 @@ fn fees_go_on_once_new_keys_of_the_wallets_partition_are_refused() {
     }
 }
 
+/// Each return of partition 2 ends the wallet's spell too, after which known keys take memory anew.
+#[test]
+fn known_keys_do_not_overfill_a_host_while_another_partition_comes_and_goes() {
+    let mut scenario = three_lanes();
+    scenario.settings.memory.sent_log_bytes = 32 << 10;
+    let mut world = started(scenario);
+    replicas_of(0).into_iter().for_each(|node| world.crash(node, 3600 * SECOND));
+    world.run_for(2 * SECOND);
+    let [orders, payer] = [0, 1].map(|on| world.tag_on(PartitionId(on), "orders"));
+    use_up_the_room_for_new_keys(&mut world, &orders);
+    for _ in 0..12 {
+        replicas_of(2).into_iter().for_each(|node| world.crash(node, 1500 * MS));
+        world.run_for(2 * SECOND);
+        for number in 0..100 {
+            let order = Mutation::Deposit(format!("{orders}{number}").into(), 1);
+            send(&mut world, Vec::new(), update([Mutation::Add(payer.clone().into(), -1), order]));
+            world.run_for(5 * MS);
+        }
+        world.run_for(SECOND);
+        let kept = world.replica_status(replicas_of(1)[0]).unwrap().sent_log_bytes;
+        assert!(kept <= 32 << 10, "the host keeps {kept} bytes");
+    }
+    let trade = [1, 2].map(|on| Mutation::Add(world.tag_on(PartitionId(on), "other").into(), 1));
+    let trade = send(&mut world, Vec::new(), update(trade));
+    commits(&mut world, trade);
+    world.settle();
+}
+
 /// The wallet's replicas go on talking, but hear nothing. The logs have room for a few seconds of fees
 /// that are not pooled.
 #[test]

@@ -293,6 +293,13 @@ impl SentLog {
         full
     }
 
+    /// Deposits into known keys go on past a quota, since they join pools. But each new spell makes new
+    /// pools, for which no task waits. So they must stop here, while other accounts still have some room.
+    pub fn is_nearly_spent(&self, share: usize, tuning: &ExecutorTuning) -> bool {
+        let room = self.room_for(false, share, tuning);
+        room.taken_bytes > room.bytes / 8 * 7
+    }
+
     /// Whether a task of `epoch` may make this addition.
     ///
     /// A watermark covers only epochs that its partition has finished, which takes all their row

@@ -111,6 +111,8 @@ impl Running {
             stuck: stuck.into(),
             has_stopped,
             full,
+            is_full_for_known_keys: sent_log
+                .is_nearly_spent(memory.sent_log_bytes, &context.tuning.executor),
             over_quota,
             over_disk_share,
             is_disk_full,

@@ -674,7 +674,8 @@ impl Admission {
             }
             let mut others = submission.partitions.iter().filter(|&&to| to != partition);
             let is_full = |to| full.binary_search(&(to, payer)).is_ok();
-            if let Some(&to) = others.find(|&&to| is_full(to) && !self.joins_pools(submission, to))
+            if let Some(&to) =
+                others.find(|&&to| is_full(to) && !self.joins_pools(submission, partition, to))
             {
                 return Some(ThrottleReason::SentLogFull(partition, to));
             }
@@ -700,11 +701,13 @@ impl Admission {
         }
     }
 
-    /// Whether the request adds nothing to what its host keeps for this partition.
-    fn joins_pools(&self, submission: &Submission, partition: PartitionId) -> bool {
-        submission.does_without(partition)
-            && self.health.is_unheard(partition)
-            && self.outages.knows(submission.outline(), partition)
+    /// Whether the request is likely to add nothing to what `host` keeps for `home`, and there is room if it does.
+    fn joins_pools(&self, submission: &Submission, host: PartitionId, home: PartitionId) -> bool {
+        let issue = self.health.health_issue(host);
+        matches!(issue, Some(HealthIssue::Partial { is_full_for_known_keys: false, .. }))
+            && submission.does_without(home)
+            && self.health.is_unheard(home)
+            && self.outages.knows(submission.outline(), home)
     }
 
     /// For the next epoch's [record](lockstep_model::log::EpochRecord::absent).
