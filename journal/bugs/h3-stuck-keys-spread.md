@@ -45,6 +45,10 @@ They now wait it out (`other_trades_wait_out_a_spread_…`).
 (`sequencer/src/copies.rs`), and a dead partition's backlog is copied as soon as the log needs it, whatever its size. While a large one is copied, what was written before no longer counts against any token,
 or the loader's token would be refused until the end. The stories are `a_partition_that_dies_in_…` and `a_lane_that_dies_in_…`. Such an outage can now cost 25 MB a second of writes to the lane's disks.
 
+At first, requests could still take the room for the next copy, and the lane then refused all writes for the rest of the outage. A backlog of a third of the share and a few busy tokens were enough.
+Copies counted only once they were written. And a trim makes the next copy due, which was reckoned 0.1 s later, when the throttled requests had taken what it freed.
+Now the room is reserved beforehand and at each trim, and the lane's leader takes no batch that would use it (`a_flood_of_writes_leaves_room_…`).
+
 **Ten minutes, with real processes.** `ten_minute_outage.py` ran on `082b1e37` at 512 MiB and with the default budget, under 0.7 and 11 MB a second, on a very busy machine. With two replicas dead, which returned on an old and an empty disk,
 and with a whole partition dead beside fees and a drop, no other request was refused, and all hashes were equal. The largest node took 131 MiB of 512, and 733 MiB with the default budget.
 
@@ -54,5 +58,5 @@ with `no_leader` for 10% of its last minute. Starvation is the likely cause, and
 **Still open.**
 
 - The filters have a greatest size, since they travel with every acknowledgement, and err more beyond 10,000 stuck keys (`known_issue_h3_…`). Larger ones would have to be sent as changes, which was not built.
-- A backlog is copied whole, so requests get only the rest of the log while that lasts. One partition can leave three fifths of the share. Several can leave more, and above three quarters no copy fits.
+- A backlog is copied whole, so requests get only the rest of the log while that lasts. One partition can leave three fifths of the share. Several can leave more, and above two thirds no request fits (`known_issue_h3_writes_…`).
   A copy-forward in pieces would need no spare room. It would change what lets the logs be trimmed, where a mistake loses data, and was not built.

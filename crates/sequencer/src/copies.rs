@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use lockstep_consensus::Log;
-use lockstep_model::{Memory, log::LaneEntry, store::EntryId};
+use lockstep_model::{Epoch, Memory, log::LaneEntry, store::EntryId};
 
 #[derive(Default)]
 pub struct Copies {
@@ -18,6 +18,8 @@ pub struct Copies {
     bytes: usize,
     /// What they will take once the next round of copy-forwards is complete.
     pub peak_bytes: usize,
+    /// The truncation point for which that was reckoned.
+    pub reckoned_at: Epoch,
 }
 
 impl Copies {
@@ -40,6 +42,16 @@ impl Copies {
     /// How much of the log does not count against its share.
     pub fn exempt_bytes(&self, memory: &Memory) -> usize {
         self.bytes.saturating_sub(self.in_share(memory))
+    }
+
+    /// What the next round of copy-forwards has yet to add.
+    pub fn unwritten_bytes(&self) -> usize {
+        self.peak_bytes.saturating_sub(self.bytes)
+    }
+
+    /// How much of the share is kept free for that.
+    pub fn reserved_bytes(&self, memory: &Memory) -> usize {
+        self.in_share(memory).saturating_sub(self.bytes)
     }
 
     /// How much of the log may stay, where `kept` could if it held no copies. Trimming frees nothing

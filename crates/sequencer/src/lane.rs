@@ -42,6 +42,8 @@ const EPOCH_BYTES: usize = 768;
 const CUT_BYTES: usize = 128;
 /// For an entry's place in the log, and for its like in the copy of a ward's log.
 const ENTRY_BYTES: usize = 256;
+/// The size of a copy-forward is only estimated, so this fraction of the log is kept free besides.
+const COPY_MARGIN_DIVISOR: usize = 64;
 
 pub struct Lane {
     pub group: Group,
@@ -91,13 +93,29 @@ impl Lane {
         }
     }
 
-    /// How much of the log counts against its share.
+    /// How much of the log's share gateways must count as taken.
     pub fn log_bytes(&self, context: &Context) -> usize {
+        self.used_bytes(context) + self.copies.reserved_bytes(&context.settings.memory)
+    }
+
+    fn used_bytes(&self, context: &Context) -> usize {
         self.group.log().bytes().saturating_sub(self.copies.exempt_bytes(&context.settings.memory))
     }
 
     pub fn is_full(&self, context: &Context) -> bool {
-        self.log_bytes(context) > context.settings.memory.full_log_bytes()
+        self.used_bytes(context) > context.settings.memory.full_log_bytes()
+    }
+
+    /// Whether the batch may follow entries of `ahead` bytes. Gateways can overshoot, and a
+    /// log that lacked room for the next copy-forward would stay full for the whole outage. If that room
+    /// is gone already, nothing is kept for it, or administrators would be shut out in vain.
+    fn has_room_for(&self, batch: &Batch, ahead: usize, context: &Context) -> bool {
+        let (memory, unwritten) = (&context.settings.memory, self.copies.unwritten_bytes());
+        let (max, peak) = (memory.max_log_bytes(), self.group.log().bytes() + unwritten);
+        let spoils_copy = self.copies.peak_bytes > 0
+            && peak <= max
+            && peak + ahead + codec::encoded_len(batch) > max - max / COPY_MARGIN_DIVISOR;
+        self.used_bytes(context) + ahead <= memory.full_log_bytes() && !spoils_copy
     }
 
     /// Whether gateways may be refusing requests for lack of room in the log, or for its epochs.
@@ -181,12 +199,12 @@ impl Lane {
 
     /// If an epoch ended within a beat, the rest of it would make the keys travel a second time.
     fn append_beats(&mut self, batches: Vec<Batch>, context: &mut Context) {
-        let (mut entries, mut log_bytes) = (Vec::new(), self.log_bytes(context));
+        let (mut entries, mut bytes) = (Vec::new(), 0);
         for batch in batches {
-            if log_bytes <= context.settings.memory.full_log_bytes() {
+            if self.has_room_for(&batch, bytes, context) {
                 self.commit_timer.start(&batch);
                 let entry = codec::encode(&LaneEntry::Batch(batch));
-                log_bytes += entry.len();
+                bytes += entry.len();
                 entries.push(entry.into());
             }
         }
@@ -197,7 +215,7 @@ impl Lane {
 
     fn append_now(&mut self, context: &mut Context) {
         for batch in std::mem::take(&mut self.waiting) {
-            if !self.is_full(context) {
+            if self.has_room_for(&batch, 0, context) {
                 self.commit_timer.start(&batch);
                 self.append(&LaneEntry::Batch(batch), context);
             }

@@ -568,7 +568,11 @@ impl Sequencer {
         self.gateway.leads = lane.group.is_leader();
         self.gateway.successor_due = lane.group.successor_due();
         self.gates.poll(context);
-        if self.gateway.is_due(context) {
+        // What a trim frees may be needed for the next copy, and throttled requests would take it at once.
+        if self.lane.copies.reckoned_at != self.chain.oldest().epoch {
+            self.reckon_copies();
+        }
+        if self.gateway.is_due(&mut self.context) {
             let outlook = self.outlook();
             self.gateway.poll(&outlook, &mut self.context);
         }
@@ -738,11 +742,15 @@ impl Sequencer {
         self.stand_ins.iter().map(|it| &it.dispatcher).chain([&self.dispatcher])
     }
 
-    /// Asks for what would let this sequencer, and the replicas that it feeds, drop their oldest data.
-    fn reclaim(&mut self) {
+    fn reckon_copies(&mut self) {
         let oldest = self.chain.oldest().epoch;
         let peaks = self.dispatchers().map(|it| it.peak_copy_bytes(oldest, &self.context));
-        self.lane.copies.peak_bytes = peaks.sum();
+        (self.lane.copies.peak_bytes, self.lane.copies.reckoned_at) = (peaks.sum(), oldest);
+    }
+
+    /// Asks for what would let this sequencer, and the replicas that it feeds, drop their oldest data.
+    fn reclaim(&mut self) {
+        self.reckon_copies();
         let context = &mut self.context;
         context.reclaims.forget_old(context.now, &context.tuning.sequencer.dispatch);
         let log = self.lane.reclaim(&self.chain, context);

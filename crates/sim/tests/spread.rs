@@ -448,6 +448,60 @@ fn a_lane_that_dies_in_a_bulk_load_holds_up_no_other() {
     others_go_on_after_a_bulk_load(3, |zone| NodeId::Sequencer(LaneId(0), zone));
 }
 
+/// Each of these partitions is sent so many puts of 200 KB, which it cannot checkpoint, and dies. Four
+/// tokens then flood partition 1 with a put every `gap_us`. Once they have stopped, each must be served.
+fn writes_go_on_after_a_flood_beside_backlogs(backlogs: &[(u16, u32)], gap_us: Micros) {
+    let mut scenario = calm();
+    scenario.settings.memory.log_bytes = 32 << 20;
+    scenario.settings.replay_epochs = Settings::default().replay_epochs;
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(2 * SECOND);
+    let put = |world: &mut World, token: u32, on: u16, bytes| {
+        let put = Mutation::Put(key(world, on, &format!("bulk{token}")), vec![b'x'; bytes].into());
+        let op = Op::Update { checks: Vec::new(), mutations: vec![put] };
+        let txn = world.seal(Draft { op, ..adds([]) });
+        world.submit_as(Tenant(token + 1), VIA, &txn, Wait::Outcome, 2 * SECOND)
+    };
+    let replicas = |&(on, _): &_| Zone::ALL.map(|zone| NodeId::Replica(PartitionId(on), zone));
+    backlogs.iter().flat_map(replicas).for_each(|node| world.hang_checkpoints(node, 10 * SECOND));
+    for (on, turn) in backlogs.iter().flat_map(|&(on, puts)| (0..puts).map(move |it| (on, it))) {
+        put(&mut world, turn % 4, on, 200_000);
+        world.run_for(10 * MS);
+    }
+    backlogs.iter().flat_map(replicas).for_each(|node| world.crash(node, 3600 * SECOND));
+    // An idle partition's death would go unnoticed for a second.
+    backlogs.iter().for_each(|&(on, _)| _ = put(&mut world, 0, on, 10));
+    for turn in 0..(2 * SECOND / gap_us) as u32 {
+        put(&mut world, turn % 4, 1, 200_000);
+        world.run_for(gap_us);
+    }
+    world.run_for(5 * SECOND);
+    let puts: u32 = backlogs.iter().map(|&(_, puts)| puts).sum();
+    let kept = world.sequencer_status(VIA).unwrap().slice_bytes;
+    assert!(kept >= u64::from(puts) * 190_000, "the backlog is only {kept} bytes");
+    for token in 0..4 {
+        let id = put(&mut world, token, 1, 20_000);
+        world.run_for(SECOND);
+        let answer = world.answer(id);
+        assert!(matches!(answer, Some(Answer::Decided(_, Ok(_)))), "{answer:?}");
+    }
+    world.settle();
+}
+
+#[test]
+fn a_flood_of_writes_leaves_room_to_copy_a_dead_partitions_backlog() {
+    writes_go_on_after_a_flood_beside_backlogs(&[(0, 60)], 2 * MS);
+    writes_go_on_after_a_flood_beside_backlogs(&[(0, 98)], 10 * MS);
+}
+
+/// A backlog is copied whole, so the log must hold it twice.
+#[test]
+#[should_panic(expected = "Overloaded")]
+fn known_issue_h3_writes_go_on_beside_backlogs_of_three_quarters_of_the_logs_share() {
+    writes_go_on_after_a_flood_beside_backlogs(&[(0, 90), (2, 36)], 100 * MS);
+}
+
 /// The filters in which stuck keys are reported have a greatest size.
 #[test]
 #[should_panic(expected = "PartitionUnavailable")]
