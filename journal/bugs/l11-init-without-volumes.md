@@ -22,7 +22,10 @@ So a cluster is no longer built again from its old file: it needs a new id, and 
 **Tests.** `a_cluster_whose_volumes_all_fail_to_mount_after_a_reboot_is_not_founded_again` and the script fail without the marks. For the new id there is
 `a_cluster_that_is_built_again_as_init_advises_ignores_a_former_process_at_its_addresses`. The older tests of founding now delete the marks, so they still show what the folders do alone.
 
-**Cost.** The nodes must be able to write in `founded`, which the systemd unit now allows. To begin anew takes a new id. A node's standing has one more field.
+**A hole in the fix.** Only the command looked at the other machines' marks. A caller who did without it, perhaps with a revoked token, could found the cluster through one new machine. A node's greeting now says whether
+its machine remembers, and `a_new_machine_takes_no_charter_while_another_machine_remembers_the_founding` fails without that.
+
+**Cost.** The nodes must be able to write in `founded`, which the systemd unit now allows. To begin anew takes a new id. A node's standing and its greeting each have one more field.
 
 ## What remains
 

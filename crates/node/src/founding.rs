@@ -107,6 +107,9 @@ pub fn join(
 ) -> Result<Option<Founding>, NodeError> {
     if let Standing::Empty(ticket) | Standing::EmptyAfterFounding(ticket) = record.standing() {
         let (remembered, trust_disk) = (record.remembered.clone(), provenance.trust_disk);
+        if !remembered.is_empty() {
+            node.transport.remember_founding();
+        }
         let applicant = Applicant { name: node.name, ticket, remembered, trust_disk };
         let Some(charter) = await_charter(node, &applicant)? else { return Ok(None) };
         record.charter = Some(charter);

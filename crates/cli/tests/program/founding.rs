@@ -174,6 +174,26 @@ fn a_cluster_whose_volumes_all_fail_to_mount_after_a_reboot_is_not_founded_again
     ALL.into_iter().for_each(|name| cluster.await_report(name, "its machine remembers founding"));
 
     // Nor can a caller, whose token may have been revoked, do without the command.
+    assert_refuses_a_charter(&cluster);
+    cluster.mount(&ALL);
+    assert_eq!(cluster.owner(), "alice");
+}
+
+#[test]
+fn a_new_machine_takes_no_charter_while_another_machine_remembers_the_founding() {
+    let mut cluster = Cluster::founded();
+    cluster.unmount_only_volumes(&ALL);
+    cluster.forget_notes();
+    fs::create_dir(cluster.site.path("new")).unwrap();
+    cluster.file.save(&cluster.site.path("new/cluster.toml")).unwrap();
+    cluster.start(&REPLICAS);
+    let _new = SEQUENCERS.map(|name| cluster.site.spawn(&format!("node --dir new --name {name}")));
+    ALL.into_iter().for_each(|name| cluster.await_report(name, "its folder is empty"));
+    assert_refuses_a_charter(&cluster);
+}
+
+/// Offers the first node a charter that names every folder, as only `init` should.
+fn assert_refuses_a_charter(cluster: &Cluster) {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let timeout = Duration::from_secs(120);
         let client = Client::connect(&cluster.file.nodes[0].api).await.unwrap();
@@ -182,8 +202,6 @@ fn a_cluster_whose_volumes_all_fail_to_mount_after_a_reboot_is_not_founded_again
         let charter = api::Charter { salt: 1, founders };
         assert_eq!(client.offer_charter(SEQUENCERS[0], charter, timeout).await.unwrap(), None);
     });
-    cluster.mount(&ALL);
-    assert_eq!(cluster.owner(), "alice");
 }
 
 /// As on new machines, which were given the cluster file but not their volumes.

@@ -50,7 +50,8 @@ pub enum Kinship {
     SameFounding,
     OtherFounding(Founding),
     PeerIsEmpty,
-    /// Only this node's folder is empty. It believes no news, which may be another founding's.
+    /// This node's folder is empty, and the peer knows of a founding. The node believes no news, which
+    /// may be another founding's.
     Unknown,
     BothEmpty,
 }
@@ -257,7 +258,8 @@ impl Connection {
             let Some(payload) = frame::take(bytes, hello::MAX_BYTES).map_err(stranger)? else {
                 return Ok(());
             };
-            let (from, incarnation, founding) = me.check(payload).map_err(Ended::Refused)?;
+            let Hello { from, incarnation, founding, remembers_founding, .. } =
+                me.check(payload).map_err(Ended::Refused)?;
             if self.tls.as_ref().is_some_and(|tls| !tls.is_of(from)) {
                 return Err(Ended::Refused(format!("it is not {from}, by its certificate")));
             }
@@ -269,6 +271,7 @@ impl Connection {
             }
             self.incarnation = Some(incarnation);
             self.kinship = match (me.founding, founding) {
+                (None, None) if remembers_founding => Kinship::Unknown,
                 (None, None) => Kinship::BothEmpty,
                 (None, Some(_)) => Kinship::Unknown,
                 (Some(_), None) => Kinship::PeerIsEmpty,

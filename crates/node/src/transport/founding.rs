@@ -26,6 +26,11 @@ impl Transport {
         self.peers.clear();
     }
 
+    /// Tells empty peers that they must not found the cluster. No hello may have been sent yet.
+    pub fn remember_founding(&mut self) {
+        self.hello.remembers_founding = true;
+    }
+
     pub fn charter(&self) -> Option<&Charter> {
         self.charter.as_ref()
     }
@@ -40,7 +45,8 @@ impl Transport {
         connections().filter(|it| it.offered.is_some()).filter_map(offer).collect()
     }
 
-    /// The nodes that have said, at their listed addresses, that their folders are empty too.
+    /// The nodes that have said, at their listed addresses, that their folders are empty too, and that
+    /// their machines remember no founding.
     pub fn found_empty(&self) -> HashSet<NodeId> {
         let connections = self.connections.iter().map(|(_, connection)| connection);
         let empty = connections.filter(|it| it.dialled && it.kinship == Kinship::BothEmpty);

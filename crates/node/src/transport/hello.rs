@@ -19,11 +19,13 @@ pub struct Hello {
     cluster: String,
     topology: Topology,
     request_ttl_s: u64,
-    from: NodeId,
-    incarnation: Incarnation,
+    pub from: NodeId,
+    pub incarnation: Incarnation,
     to: NodeId,
     /// `None` while the sender's folder is empty.
     pub founding: Option<Founding>,
+    /// Whether the sender's machine remembers a founding, if its folder is empty.
+    pub remembers_founding: bool,
 }
 
 impl Hello {
@@ -38,6 +40,7 @@ impl Hello {
             incarnation,
             to: me,
             founding: None,
+            remembers_founding: false,
         }
     }
 
@@ -45,16 +48,16 @@ impl Hello {
         Hello { to, ..self.clone() }
     }
 
-    /// Who sent `payload`, or why this node will not talk to it.
-    pub fn check(&self, payload: &[u8]) -> Result<(NodeId, Incarnation, Option<Founding>), String> {
+    /// The hello in `payload`, or why this node will not talk to its sender.
+    pub fn check(&self, payload: &[u8]) -> Result<Hello, String> {
         let stranger = |_| "it is not a Lockstep node".to_string();
         let version: u32 = codec::decode(payload).map_err(stranger)?;
         if version != self.version {
             return Err(format!("it has format version {version}, and this node {}", self.version));
         }
-        let Hello { cluster, topology, request_ttl_s, from, incarnation, to, founding, .. } =
-            codec::decode(payload).map_err(stranger)?;
-        if cluster != self.cluster {
+        let hello: Hello = codec::decode(payload).map_err(stranger)?;
+        let Hello { ref cluster, topology, request_ttl_s, from, to, .. } = hello;
+        if *cluster != self.cluster {
             Err(format!("it is {from} of another cluster, {cluster:?}"))
         } else if (topology, request_ttl_s) != (self.topology, self.request_ttl_s) {
             Err(format!("the cluster file of {from} has other partitions, lanes or request_ttl_s"))
@@ -63,7 +66,7 @@ impl Hello {
         } else if from == to || !topology.contains(from) {
             Err(format!("it claims to be {from}"))
         } else {
-            Ok((from, incarnation, founding))
+            Ok(hello)
         }
     }
 }
