@@ -16,6 +16,11 @@ for name in restored:
     shutil.copytree(f"{cluster.dir}/{name}", f"{cluster.dir}/{name}.volume")
 cluster.start(*cluster.names)
 require(cluster.ready(*cluster.names), "the cluster did not start again")
+if "branched" in sys.argv:
+    pay_times(cluster, tag_on(1, 2, "u"), 20)
+    power_cut(cluster)
+    cluster.start(*cluster.names)
+    require(cluster.ready(*cluster.names), "the cluster did not start after the second power cut")
 
 move = {"mutations": [{"key": "{%s}/coins" % bob, "add": -1}, {"key": "{%s}/coins" % ann, "add": 1}]}
 require(word(cluster.send("POST", "/v1/update", move)) == "committed", "the coin did not move")

@@ -353,6 +353,7 @@ impl Replica {
     fn report_checkpoint(&mut self) {
         let context = &mut self.context;
         let (watermark, durable) = match &self.phase {
+            Phase::Running(running) if !running.is_checked() => return,
             Phase::Running(running) => (&running.watermark, true),
             Phase::Transferring(transfer) => (transfer.watermark(), false),
             Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => return,

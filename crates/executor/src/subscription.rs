@@ -33,6 +33,8 @@ pub struct Subscription {
     /// The first head that was news, and so was ordered after this replica started.
     goal: Option<Epoch>,
     received: Stamp,
+    /// Whether a dispatcher that has got as far has found no fork since this replica started.
+    is_checked: bool,
     /// Received but not admitted. Dispatchers bound it, by what has been acknowledged.
     backlog: VecDeque<Slices>,
     /// By zone: whether that dispatcher should go back to `received`.
@@ -59,6 +61,7 @@ impl Subscription {
             head: None,
             goal: None,
             received: admitted,
+            is_checked: admitted.epoch == Epoch(0),
             backlog: VecDeque::new(),
             rewind: [true; 3],
             next_rewind_at: context.now + context.tuning.pull.rewind_interval,
@@ -103,6 +106,7 @@ impl Subscription {
                 self.failover = Pull::after_grace(now, &context.tuning.pull.dispatcher);
             }
         }
+        self.is_checked |= (feed.after..=feed.through.epoch).contains(&self.received.epoch);
         if feed.after > self.received.epoch {
             self.rewind[from.index()] = true;
             self.owes_pull |= now >= self.next_rewind_at;
@@ -127,6 +131,15 @@ impl Subscription {
 
     pub fn received(&self) -> Epoch {
         self.received.epoch
+    }
+
+    pub fn is_checked(&self) -> bool {
+        self.is_checked
+    }
+
+    /// A dispatcher checks a replica's history before it says that its slices are gone, too.
+    pub fn hear_gone(&mut self) {
+        self.is_checked = true;
     }
 
     pub fn has_backlog(&self) -> bool {

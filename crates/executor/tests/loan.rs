@@ -17,7 +17,7 @@ use lockstep_model::{
     catalog::Module,
     codec::{self, Raw},
     log::{BatchId, Section, Stamp},
-    message::{Addressed, Down, Message, Relayed, RowSets, Slices},
+    message::{Addressed, Down, Message, Relayed, RowSets, Slices, Up},
     slice::{
         Borrowing, EncodedLends, Envelope, HostedDraft, Inherited, Lend, LoanId, LoanKind,
         LoanNumber, LoanUse, Renewal, Round, RowSet, Slice,
@@ -195,6 +195,32 @@ fn a_host_whose_renewal_is_lost_asks_for_the_loan() {
         cluster.settle();
     }
     assert_eq!(cluster.complete(HOST), Epoch(2));
+}
+
+/// Its checkpoint may be of a history that an operator has given up.
+#[test]
+fn a_restarted_replica_reports_and_resends_nothing_until_a_dispatcher_has_checked_it() {
+    let mut cluster = Cluster::new();
+    loan_and_renewal(&mut cluster);
+    cluster.replicas[HOME.index()].drain();
+    cluster.settle();
+    cluster.replicas[HOME.index()] = start(HOME, &settings(), cluster.now);
+    cluster.settle();
+    let reports_and_resends = |cluster: &mut Cluster| {
+        let mut effects = Effects::default();
+        cluster.replicas[HOME.index()].poll(cluster.now, &mut effects).unwrap();
+        for _ in 0..20 {
+            cluster.now = cluster.now + Duration::from_millis(100);
+            cluster.replicas[HOME.index()].poll(cluster.now, &mut effects).unwrap();
+            cluster.deliver();
+            cluster.settle();
+        }
+        let is_report = |(_, it): &(_, Message)| matches!(it, Message::Up(Up::Checkpoint { .. }));
+        [effects.messages.iter().any(is_report), cluster.complete(HOST) > Epoch(0)]
+    };
+    assert_eq!(reports_and_resends(&mut cluster), [false, false]);
+    cluster.feed(HOME, 1);
+    assert_eq!(reports_and_resends(&mut cluster), [true, true]);
 }
 
 #[test]

@@ -118,8 +118,9 @@ pub struct Cut {
     pub leader: Zone,
 }
 
-/// A power cut adds one too. A replica goes unchecked if it stays away for this many further ones.
-const MAX_BRANCHES: usize = 8;
+/// A power cut adds a branch too. A replica that trails its siblings by more than this many cannot be
+/// checked, and must fetch their state.
+pub const RECENT_BRANCHES: usize = 8;
 
 /// An entry of the epoch log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,7 +144,8 @@ pub struct EpochRecord {
     pub absent: Vec<PartitionId>,
     /// The sum of the members' enrolments, as the leader knew them.
     pub enrolments: u64,
-    /// Ascending: the last few epochs at which an operator may have [given up a history](Self::resume).
+    /// Ascending: the epochs at which an operator may have [given up a history](Self::resume), back to
+    /// the oldest that is [still needed](Self::forget_branches).
     pub branches: Vec<Branch>,
 }
 
@@ -284,23 +286,31 @@ impl EpochRecord {
             Epoch(0) => Stamp::default(),
             epoch => {
                 let hash = Digest::of(&[&codec::encode(self)]);
-                Stamp { epoch, hash, branch: self.branch_at(epoch) }
+                Stamp { epoch, hash, branch: self.branch_at(epoch).unwrap_or_default() }
             }
         }
     }
 
-    /// The last of the branches up to an epoch, or the default.
-    pub fn branch_at(&self, epoch: Epoch) -> Branch {
-        self.branches.iter().copied().rfind(|branch| branch.epoch <= epoch).unwrap_or_default()
+    /// The last of the branches up to an epoch, unless it has been forgotten.
+    pub fn branch_at(&self, epoch: Epoch) -> Option<Branch> {
+        self.branches.iter().copied().rfind(|branch| branch.epoch <= epoch)
     }
 
     /// Makes this a new leader's first record. Committed epochs can be missing before it only if a
-    /// member that elected the leader has lost them, and such a member has enrolled since.
+    /// member that elected the leader has lost them, and such a member has enrolled since. Epoch 1 is
+    /// always a branch, since every member may have lost everything.
     pub fn resume(&mut self, before: &EpochRecord, lot: u64) {
-        if self.enrolments != before.enrolments && before.epoch > Epoch(0) {
+        if self.enrolments != before.enrolments || before.epoch == Epoch(0) {
             self.branches.push(Branch { epoch: self.epoch, lot });
-            self.branches.drain(..self.branches.len().saturating_sub(MAX_BRANCHES));
         }
+    }
+
+    /// Keeps the recent branches, and those of every epoch from `oldest_watermark` on. A dispatcher
+    /// may yet feed a replica that is at any of those.
+    pub fn forget_branches(&mut self, oldest_watermark: Epoch) {
+        let begun = self.branches.partition_point(|branch| branch.epoch <= oldest_watermark);
+        let old = self.branches.len().saturating_sub(RECENT_BRANCHES);
+        self.branches.drain(..old.min(begun.saturating_sub(1)));
     }
 
     /// The member of each lane that led it when it last committed.

@@ -26,7 +26,7 @@ use std::ops::RangeInclusive;
 use lockstep_consensus::Group;
 use lockstep_model::{
     Event, HashMap, LaneId, NodeId, Reclaim, Time, Topology, Zone, codec,
-    log::{Batch, Cut, EpochRecord, LaneEntry, Part},
+    log::{Batch, Cut, EpochRecord, LaneEntry, Part, RECENT_BRANCHES},
     message::{Cadence, Order, WantParts},
     quota,
     store::{Entry, EntryId, LogId, StoredLog},
@@ -37,8 +37,9 @@ use crate::{
     deputy::Deputy, epochs::Chain, path::Urgency,
 };
 
-/// An epoch is held twice, in the chain and in the epoch log, with a cut for each lane.
-const EPOCH_BYTES: usize = 768;
+/// An epoch is held twice, in the chain and in the epoch log, with a cut for each lane and its branches.
+const EPOCH_BYTES: usize = 512;
+const BRANCH_BYTES: usize = 32;
 const CUT_BYTES: usize = 128;
 /// For an entry's place in the log, and for its like in the copy of a ward's log.
 const ENTRY_BYTES: usize = 256;
@@ -151,7 +152,9 @@ impl Lane {
     pub fn epoch_bytes(&self, chain: &Chain, context: &Context) -> usize {
         let (log, lanes) = (self.group.log(), usize::from(context.topology.lanes));
         let entries = (log.last().index - log.base().index) as usize;
-        chain.untrimmed() as usize * (EPOCH_BYTES + lanes * CUT_BYTES) + entries * ENTRY_BYTES
+        let branches = chain.head().branches.len().max(RECENT_BRANCHES);
+        let each = EPOCH_BYTES + lanes * CUT_BYTES + branches * BRANCH_BYTES;
+        chain.untrimmed() as usize * each + entries * ENTRY_BYTES
     }
 
     /// Takes a batch for the next tick, at most once: only one leader has `term`, and it takes each number once.

@@ -536,6 +536,7 @@ impl Sequencer {
             };
             epoch_member.advance_cuts(has_deputy, context);
             let releasable = self.releasable.iter().copied().min().expect("there is a lane");
+            epoch_member.oldest_watermark = dispatcher.oldest_watermark();
             epoch_member.poll(chain, releasable, context);
         }
 

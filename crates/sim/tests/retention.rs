@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lockstep_model::{
     Event, LaneId, NodeId, PartitionId, Settings, Topology, Zone,
+    log::RECENT_BRANCHES,
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
@@ -559,6 +560,32 @@ fn a_slow_replica_replays_slices_and_loans_from_the_disk_of_either_sibling() {
 
         world.settle();
         assert!(archived_bytes(&world).iter().all(|&bytes| bytes < SHARE_BYTES as u64 / 8));
+    }
+}
+
+/// Each power cut makes a branch. The partition is still checked and fed, and the lone replica, whose
+/// branch is forgotten meanwhile, fetches state.
+#[test]
+fn replicas_that_stay_away_through_many_power_cuts_catch_up() {
+    for away in [vec![VICTIM], vec![VICTIM, SIBLINGS[0], SIBLINGS[1]]] {
+        let mut scenario = scenario(SMALL);
+        scenario.settings.replay_epochs = 5;
+        scenario.settings.checkpoint_interval = Duration::from_millis(100);
+        let mut world = running(scenario);
+        away.iter().for_each(|&node| world.kill(node, FOR_GOOD_US));
+        for number in 0..RECENT_BRANCHES as u64 + 4 {
+            for node in SMALL.sequencers() {
+                world.kill(node, MS);
+                world.reboot(node);
+            }
+            world.run_for(3 * SECOND);
+            let draft = writes_to(0)(&world, number);
+            let sent = submit(&mut world, VIA, draft, SECOND);
+            world.run_for(SECOND);
+            assert_committed(&world, &[sent]);
+        }
+        away.iter().for_each(|&node| world.revive(node));
+        world.settle();
     }
 }
 

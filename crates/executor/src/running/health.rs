@@ -30,6 +30,12 @@ impl Running {
         self.lacks_inputs || self.has_stopped_short
     }
 
+    /// Whether its checkpoint is known to be of the cluster's history. Until then it must not let
+    /// the log drop anything, run its stored tasks, or resend its stored row sets.
+    pub fn is_checked(&self) -> bool {
+        self.subscription.is_checked()
+    }
+
     /// Whether all that came after its stored checkpoint is still kept for it. A replica whose disk
     /// has fallen behind serves from memory, but would need a sibling after a restart.
     pub fn is_restartable(&self) -> bool {

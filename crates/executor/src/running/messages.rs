@@ -39,6 +39,7 @@ impl Running {
             Message::Down(Down::Gone(through)) if self.subscription.received() < through => {
                 context.counters.count(Event::SlicesGone);
                 self.gone_through = through;
+                self.subscription.hear_gone();
             }
             Message::Down(Down::RoundTrip(measured)) => {
                 if let Some(tuning) = context.tuning.following(measured, &context.settings) {
@@ -139,7 +140,7 @@ impl Running {
             (Relayed::Reminder(tenant, reminder), _) => {
                 self.scheduler.state_mut().records.remind(tenant, &reminder)
             }
-            _ if self.audit.is_mute(context.now) => {}
+            _ if self.audit.is_mute(context.now) || !self.is_checked() => {}
             (Relayed::WantRowSets { wanted, want }, _) if is_sibling => {
                 self.archive.ask(from, Query::RowSets(wanted, want));
             }

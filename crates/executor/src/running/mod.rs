@@ -201,10 +201,14 @@ impl Running {
     /// With `winding_down`, starts no new job, so that a state transfer can have the store to
     /// itself.
     pub fn poll(&mut self, winding_down: bool, context: &mut Context) -> Result<(), Fault> {
-        self.execute(context)?;
+        if self.is_checked() {
+            self.execute(context)?;
+        }
         self.note_progress(context);
         self.run_recon_queries(context);
-        self.send_results(context);
+        if self.is_checked() {
+            self.send_results(context);
+        }
         self.ask_for_row_sets(context);
         self.ask_for_archived_slices(context);
         self.keep_archive(context);

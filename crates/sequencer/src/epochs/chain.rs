@@ -12,7 +12,7 @@ use std::{
 use lockstep_consensus::Learner;
 use lockstep_model::{
     Digest, Epoch, Event, LaneId, NodeId, Pull, Time,
-    log::{EpochRecord, Stamp},
+    log::{Branch, EpochRecord, Stamp},
     message::Order,
 };
 
@@ -87,17 +87,23 @@ impl Chain {
         self.entry(epoch).map(|&(_, stamp)| stamp)
     }
 
-    /// Whether the stamp is of another history. One from a copy-forward has no hash, and says nothing.
-    pub fn contradicts(&self, stamp: Stamp) -> bool {
-        match self.stamp_of(stamp.epoch) {
-            _ if stamp.hash == Digest::default() => false,
-            Some(known) => known != stamp,
-            None => {
-                // A later branch than is known here may have been forgotten, or not been heard of yet.
-                let known = self.head().branch_at(stamp.epoch);
-                known.epoch >= stamp.branch.epoch && known != stamp.branch
-            }
+    /// What is known of an epoch's stamp, unless even its branch has been forgotten. An epoch that has
+    /// been trimmed, or is yet to come, has no hash.
+    pub fn partial_stamp_of(&self, epoch: Epoch) -> Option<Stamp> {
+        let branch = || self.head().branch_at(epoch).or((epoch == Epoch(0)).then(Branch::default));
+        self.stamp_of(epoch)
+            .or_else(|| Some(Stamp { epoch, branch: branch()?, ..Stamp::default() }))
+    }
+
+    /// Whether the stamp is of another history, unless it is too old to tell.
+    pub fn contradicts(&self, stamp: Stamp) -> Option<bool> {
+        if stamp.branch.epoch > self.head().epoch {
+            // This sequencer may be behind. It has nothing to send to that replica until it knows.
+            return Some(false);
         }
+        let known = self.partial_stamp_of(stamp.epoch)?;
+        let have_hashes = ![known.hash, stamp.hash].contains(&Digest::default());
+        Some(known.branch != stamp.branch || (have_hashes && known.hash != stamp.hash))
     }
 
     pub fn leader(&self) -> Option<NodeId> {

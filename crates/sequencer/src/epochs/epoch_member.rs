@@ -50,6 +50,8 @@ pub struct EpochMember {
     trimmed: Epoch,
     /// For the next record: see [`EpochRecord::absent`].
     pub absent: Vec<PartitionId>,
+    /// For the next record: see [`EpochRecord::forget_branches`].
+    pub oldest_watermark: Epoch,
 }
 
 struct LeaderState {
@@ -78,6 +80,7 @@ impl EpochMember {
             leader_state: None,
             trimmed: Epoch(0),
             absent: Vec::new(),
+            oldest_watermark: Epoch(0),
         })
     }
 
@@ -271,6 +274,7 @@ impl EpochMember {
         if leader_state.cut_at == Time::default() {
             record.resume(last, context.boot);
         }
+        record.forget_branches(self.oldest_watermark);
         for ((lane, zone), nonce) in self.fences.drain(..) {
             let generation = last.generations[lane.index()] + 1;
             record.generations[lane.index()] = generation;
