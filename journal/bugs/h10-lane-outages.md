@@ -41,20 +41,27 @@ away (`stand_in.rs`). `the_logs_are_trimmed_while_three_lanes_in_a_row_have_no_m
 
 *Cost.* One leader may assemble the slices of many lanes.
 
-**A stand-in's slices had no share of memory.** With a ward's log and its slices both nearly full, a deputy held an eighth more than the share for that ward. The slices now get what the copies leave of their shares.
-Beyond that the stand-in drops them, and copies nothing forward until a watermark has passed them. The log still has their transactions, and is not released. The simulator checks the bound in every run,
-and the two `a_stand_in_…` stories reach it.
+**A stand-in's slices had no share of memory.** With a ward's log and its slices both nearly full, a deputy held an eighth more than the share for that ward. The slices now get what the copies and the sequencer's
+own slices leave of their shares. Beyond that the stand-in drops them, and copies nothing forward until a watermark has passed them, or it has more room and has assembled them again. The log still has their transactions,
+and is not released. The simulator checks the bound in every run, and three `a_stand_in_…` stories reach it.
 
-*Cost.* A dead lane whose untrimmed log and slices together pass one and a half shares keeps the logs from being trimmed. That takes a backlog of about half a share or more, and is a case of [H3](h3-stuck-keys-spread.md).
+**Two holes in the first version of these.**
+
+- A stand-in had only what the copies left, and never got back what it had dropped. A dead lane's backlog of 0.6 shares then stopped the trimming for good (`a_stand_in_copies_forward_a_backlog_of_over_half_a_share`
+  and `…_copies_it_forward_once_it_has`). The limit is now that of any dead partition, which is [H3](h3-stuck-keys-spread.md).
+- Gateways took the least room for deposits that any stand-in reported, whatever lane it stood in for (`one_dead_lanes_backlog_refuses_no_deposit_for_another`). Each report now names its lane.
 
 ## What is left
 
 **Of two lanes, only one can serve without the other.** Suppose that each could order epochs alone. A lane cannot tell a dead peer from a cut, so in a cut both would, and there would be two histories.
 So whatever the seating or the rule for quorums, one of the two must wait. That is lane 0. Lane 1 serves through a cut (`lane_1_serves_while_it_is_cut_from_the_only_other_lane`).
-A third party could break the tie, and a third lane is one.
+That holds while only the lanes' sequencers vote. A third party could break the tie, and a third lane is one. A seat on a replica's machine would be another, and was not tried.
 
 **No log is trimmed while all nine sequencers of three lanes in a row are down.** It takes six lanes or more for the epoch log to outlast that. The first lane's entries are then on no running machine, so nobody can cut
 the slices that hold them, and their epochs must be kept. More deputies would only move the limit, unless every lane kept every other's log, and lanes exist to avoid that.
 The remedy would be to keep those few epochs, and trim the ones after them. That needs Raft logs with holes, and was not tried.
 
-Each of the two has a `known_issue_h10` story.
+**After a power cut, a lane and one deputy that both stay down can stop the others.** An epoch waits for one deputy's disk, so the other deputy may lack the last entries. Waiting for both would mend that,
+but a cut between a lane and either deputy would then stop the lane, which was H5.
+
+Each of the three has a `known_issue_h10` story.

@@ -347,12 +347,12 @@ pub struct Reclaims {
 }
 
 /// Whether a sequencer can keep the slices of further deposits for partitions that are down.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoomForDeposits {
     /// For the partitions that its lane feeds.
     pub own: DepositRoom,
-    /// For those of the wards that it stands in for.
-    pub ward: DepositRoom,
+    /// For those of each lane that it stands in for.
+    pub wards: Vec<(LaneId, DepositRoom)>,
 }
 
 /// The deposits that a partition which is down can still take.

@@ -562,8 +562,10 @@ impl Sequencer {
                 service.poll(is_down, chain, lane, context);
             }
         }
-        let share = self.deputies.len() * context.settings.memory.max_log_bytes();
-        let room = share.saturating_sub(self.deputies.iter().map(Deputy::copy_bytes).sum());
+        let memory = &context.settings.memory;
+        let shares = self.deputies.len() * memory.max_log_bytes() + memory.log_bytes;
+        let copy_bytes: usize = self.deputies.iter().map(Deputy::copy_bytes).sum();
+        let room = shares.saturating_sub(copy_bytes + dispatcher.slice_bytes());
         stand_in::poll(&mut self.stand_ins, room, lane, chain, context);
 
         self.gateway.leads = lane.group.is_leader();
@@ -843,8 +845,8 @@ impl Sequencer {
             true => DepositRoom::None,
             false => self.dispatcher.room_for_deposits(is_down, context),
         };
-        let wards = self.stand_ins.iter().map(|it| it.room_for_deposits(context));
-        RoomForDeposits { own, ward: wards.min().unwrap_or(DepositRoom::AnyKeys) }
+        let wards = self.stand_ins.iter().map(|it| (it.ward, it.room_for_deposits(context)));
+        RoomForDeposits { own, wards: wards.collect() }
     }
 }
 

@@ -8,7 +8,8 @@
 //! ward's leader would, with entries in its own log. If the ward has a member left, that one passes on
 //! the replicas' reports, the watermarks move and records age. Otherwise the slices are copied forward. When the
 //! ward returns, it skips to the truncation point and finds its slices there, as it would in a
-//! copy-forward of its own. A stand-in's slices take the memory that the deputy's copies leave.
+//! copy-forward of its own. A stand-in's slices take the memory that the deputy's copies and the
+//! sequencer's own slices leave. If that is too little, it drops them, and begins again once there is more.
 //!
 //! Safety never depends on the ward being dead, so the lanes do not coordinate. The ward may be
 //! merely cut off, or return at any moment, and an old leader may stand in beside a new one:
@@ -29,6 +30,8 @@ pub struct StandIn {
     pub ward: LaneId,
     pub assembler: Assembler,
     pub dispatcher: Dispatcher,
+    /// The room that it had when it last dropped slices.
+    too_little: usize,
 }
 
 impl StandIn {
@@ -37,7 +40,20 @@ impl StandIn {
         context.counters.count(Event::StoodIn);
         let (assembler, dispatcher) =
             (Assembler::new(ward, context), Dispatcher::new(ward, context));
-        StandIn { ward, assembler, dispatcher }
+        StandIn { ward, assembler, dispatcher, too_little: 0 }
+    }
+
+    /// Drops the slices that do not fit. To get them back it must assemble all again, so it waits for
+    /// a good deal more room.
+    fn keep_within(&mut self, room: usize, context: &mut Context) {
+        let step = context.settings.memory.log_bytes / 8;
+        if self.dispatcher.slice_bytes() > room {
+            self.dispatcher.drop_slices_beyond(room);
+            self.too_little = room;
+        } else if !self.dispatcher.has_all_slices() && room > self.too_little + step {
+            *self = StandIn::new(self.ward, context);
+            context.wake_by(context.now);
+        }
     }
 
     /// The epoch up to which the ward can do without the log.
@@ -91,10 +107,11 @@ pub fn poll(
     {
         stand_ins.push(StandIn::new(ward, context));
     }
-    for StandIn { assembler, dispatcher, .. } in stand_ins {
+    for stand_in in stand_ins {
         // The sequencer's own assembler has already told the gateway of these epochs.
-        dispatcher.assemble(assembler, chain, context, |_, _| {});
-        dispatcher.drop_slices_beyond(room);
+        stand_in.dispatcher.assemble(&mut stand_in.assembler, chain, context, |_, _| {});
+        stand_in.keep_within(room, context);
+        let StandIn { assembler, dispatcher, .. } = stand_in;
         room -= dispatcher.slice_bytes();
         // Unlike the ward's own leader, a stand-in does not wait until it has assembled the newest
         // epoch. It has to ask for every part, so under load it never quite gets there.

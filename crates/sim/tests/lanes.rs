@@ -316,46 +316,141 @@ fn a_lane_with_a_larger_budget_accepts_no_more_than_its_deputy_can_hold() {
     world.settle();
 }
 
-/// Lane 0's log, and the slices of its two partitions, each take most of their share. The simulator
-/// fails a run in which a deputy's copy and the slices of its stand-in pass the copy's share.
-fn with_a_large_backlog_in_lane_0(checkpoints_hang_us: Micros) -> World {
-    let mut scenario = Scenario { topology: Topology { lanes: 2, partitions: 4 }, ..scenario(2) };
-    scenario.settings.memory.log_bytes = LOG_BYTES;
-    let mut world = start(scenario);
-    for partition in [0, 2].map(PartitionId) {
-        for zone in Zone::ALL {
-            world.hang_checkpoints(NodeId::Replica(partition, zone), checkpoints_hang_us);
-        }
-    }
-    for number in 0..1000 {
-        let partition = if number < 600 { number % 2 * 2 } else { 1 };
+/// Several tokens fill a log further than one may.
+fn pile_up(world: &mut World, via: NodeId, partitions: &[u16], count: usize) {
+    for (number, &partition) in (0..count).zip(partitions.iter().cycle()) {
         let key = world.tag_on(PartitionId(partition), &format!("row{}", number % 37));
         let mutations = vec![Mutation::Put(key.into(), vec![0; VALUE_BYTES].into())];
         let op = Op::Update { checks: Vec::new(), mutations };
         let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
-        world.submit_as(Tenant((number % 8 + 10).into()), lane(0)[0], &txn, Wait::Saved, 100 * MS);
+        world.submit_as(Tenant(number as u32 % 8 + 10), via, &txn, Wait::Saved, 100 * MS);
         world.run_for(2 * MS);
     }
-    let status = world.sequencer_status(lane(0)[0]).unwrap();
-    assert!(status.log_bytes + status.slice_bytes > LOG_BYTES as u64 * 8 / 5, "{status:?}");
+}
+
+/// Each lane feeds several partitions, which together may fill more of the share for slices than one.
+const WIDE: Topology = Topology { lanes: 2, partitions: 16 };
+
+fn fed_by(lane: u16) -> Vec<u16> {
+    WIDE.fed_by(LaneId(lane)).map(|it| it.0).collect()
+}
+
+fn replicas_of(lane: u16) -> Vec<NodeId> {
+    let replicas = |it| Zone::ALL.map(|zone| NodeId::Replica(it, zone));
+    WIDE.fed_by(LaneId(lane)).flat_map(replicas).collect()
+}
+
+/// So many requests wait in the slices of each lane, whose replicas store no checkpoint for so long.
+/// Lane 0's log is full. The simulator fails a run in which a deputy's copy, its own slices and those
+/// of its stand-in pass the shares for the first two.
+fn with_backlogs(counts: [usize; 2], checkpoints_hang_us: [Micros; 2]) -> World {
+    let mut scenario = Scenario { topology: WIDE, ..scenario(2) };
+    scenario.settings.memory.log_bytes = LOG_BYTES;
+    let mut world = start(scenario);
+    for (lane, span_us) in (0..).zip(checkpoints_hang_us) {
+        replicas_of(lane).into_iter().for_each(|it| world.hang_checkpoints(it, span_us));
+    }
+    pile_up(&mut world, lane(0)[0], &fed_by(0), counts[0]);
+    pile_up(&mut world, lane(0)[0], &fed_by(1), 600 - counts[0]);
+    pile_up(&mut world, lane(1)[0], &fed_by(1), counts[1]);
     world
+}
+
+fn stand_in_lacks_room(world: &World) -> bool {
+    let status = world.sequencer_status(world.lane_leader(LaneId(1)).unwrap()).unwrap();
+    status.notes.iter().any(|it| it.contains("its backlog is too large"))
 }
 
 #[test]
 fn a_stand_in_keeps_to_its_share_and_loses_none_of_a_dead_lanes_backlog() {
-    let mut world = with_a_large_backlog_in_lane_0(10 * SECOND);
-    let fed = [0, 2].map(|it| Zone::ALL.map(|zone| NodeId::Replica(PartitionId(it), zone)));
-    kill(&mut world, &[lane(0), fed[0], fed[1]].concat(), FOR_GOOD_US);
+    let mut world = with_backlogs([600, 600], [10 * SECOND; 2]);
+    kill(&mut world, &[lane(0).into(), replicas_of(0)].concat(), FOR_GOOD_US);
     world.run_for(SECOND);
+    assert!(stand_in_lacks_room(&world));
     send(&mut world, &[(lane(1)[0], &[1])], OUTAGE_US / 2);
     world.settle();
 }
 
 #[test]
 fn a_stand_in_that_had_no_room_for_a_backlog_has_the_logs_trimmed_once_that_is_stored() {
-    let mut world = with_a_large_backlog_in_lane_0(4 * SECOND);
+    let mut world = with_backlogs([600, 600], [4 * SECOND, 6 * SECOND]);
     kill(&mut world, &lane(0)[..2], FOR_GOOD_US);
-    world.run_for(6 * SECOND);
+    world.run_for(SECOND);
+    assert!(stand_in_lacks_room(&world));
+    world.run_for(5 * SECOND);
     demand_commits(&mut world, &[(lane(1)[0], &[0]), (lane(1)[0], &[1])], OUTAGE_US);
     world.settle();
+}
+
+/// With the lane's log, that backlog passes the share for the deputy's copy.
+#[test]
+fn a_stand_in_copies_forward_a_backlog_of_over_half_a_share() {
+    let mut world = with_backlogs([300, 0], [10 * SECOND, 0]);
+    kill(&mut world, &[lane(0).into(), replicas_of(0)].concat(), FOR_GOOD_US);
+    world.run_for(SECOND);
+    demand_commits(&mut world, &[(lane(1)[0], &[1])], OUTAGE_US);
+    world.settle();
+}
+
+/// Lane 1's own slices take that room at first.
+#[test]
+fn a_stand_in_that_had_no_room_for_a_backlog_copies_it_forward_once_it_has() {
+    let mut world = with_backlogs([335, 360], [10 * SECOND, 5 * SECOND]);
+    kill(&mut world, &[lane(0).into(), replicas_of(0)].concat(), FOR_GOOD_US);
+    world.run_for(SECOND);
+    assert!(stand_in_lacks_room(&world));
+    let head = world.head();
+    send(&mut world, &[(lane(1)[0], &[1])], OUTAGE_US);
+    assert!(world.sequencer_status(lane(1)[0]).unwrap().truncation_point > head);
+    world.settle();
+}
+
+/// Two copies of it do not fit in a log.
+#[test]
+#[should_panic = "got, first"]
+fn known_issue_h3_a_lane_serves_beside_a_backlog_of_over_three_quarters_of_a_share() {
+    let mut world = with_backlogs([600, 0], [10 * SECOND, 0]);
+    kill(&mut world, &[lane(0).into(), replicas_of(0)].concat(), FOR_GOOD_US);
+    world.run_for(SECOND);
+    demand_commits(&mut world, &[(lane(1)[0], &[1])], OUTAGE_US);
+}
+
+/// Lane 3's backlog leaves no room for deposits, and lane 1 has none.
+#[test]
+fn one_dead_lanes_backlog_refuses_no_deposit_for_another() {
+    let mut scenario = scenario(4);
+    scenario.settings.memory.log_bytes = LOG_BYTES;
+    let mut world = start(scenario);
+    let replicas = Zone::ALL.map(|zone| NodeId::Replica(PartitionId(3), zone));
+    replicas.into_iter().for_each(|it| world.hang_checkpoints(it, 10 * SECOND));
+    pile_up(&mut world, lane(3)[0], &[3], 400);
+    kill(&mut world, &[lane(1), lane(3)].concat(), FOR_GOOD_US);
+    world.run_for(10 * SECOND);
+    let sent = [1, 3].map(|partition| {
+        let [payer, fees] = [0, partition].map(|it| world.tag_on(PartitionId(it), "wallet").into());
+        let mutations = vec![Mutation::Add(payer, -1), Mutation::Deposit(fees, 1)];
+        let op = Op::Update { checks: Vec::new(), mutations };
+        let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
+        world.submit(lane(0)[0], &txn, Wait::Outcome, SECOND)
+    });
+    world.run_for(2 * SECOND);
+    let answers = sent.map(|it| world.answer(it));
+    assert!(
+        matches!(answers, [Some(Answer::Decided(..)), Some(Answer::Refused(_))]),
+        "{answers:?}"
+    );
+    world.settle();
+}
+
+/// Lane 3's last entries have reached the disks of lane 4, and not yet those of lane 5.
+#[test]
+#[should_panic = "PartitionUnavailable"]
+fn known_issue_h10_the_other_lanes_serve_again_if_all_stop_at_once_and_two_in_a_row_stay_down() {
+    let mut world = start(scenario(6));
+    lane(5).into_iter().for_each(|it| world.hang_disk(it, 300 * MS));
+    send(&mut world, &[(lane(3)[0], &[0])], 200 * MS);
+    kill(&mut world, &[lane(3), lane(4)].concat(), FOR_GOOD_US);
+    [0, 1, 2, 5].map(lane).concat().into_iter().for_each(|it| world.kill(it, 50 * MS));
+    world.run_for(3 * SECOND);
+    demand_commits(&mut world, &[(lane(0)[0], &[0])], 100 * MS);
 }

@@ -130,15 +130,17 @@ impl Health {
     }
 
     /// The deposits for which all who keep the partition's slices have room while it is down. If its
-    /// lane is silent, any other may be standing in.
+    /// lane is silent, any other may be standing in, or a deputy may be about to.
     pub fn room_for_deposits(&self, partition: PartitionId) -> DepositRoom {
         let lane = self.topology.dispatcher_of(partition);
-        let all_say = |lane, room: fn(RoomForDeposits) -> DepositRoom| {
-            self.recent(lane).map(|report| room(report.view.room_for_deposits)).min()
+        let rooms = |lane| self.recent(lane).map(|report| &report.view.room_for_deposits);
+        let of_stand_ins = || {
+            let wards = self.topology.all_lanes().flat_map(rooms).flat_map(|it| &it.wards);
+            wards.filter(|(ward, _)| *ward == lane).map(|&(_, room)| room).min()
         };
-        let of_stand_ins =
-            || self.topology.all_lanes().filter_map(|it| all_say(it, |room| room.ward)).min();
-        all_say(lane, |room| room.own).or_else(of_stand_ins).unwrap_or(DepositRoom::None)
+        let has_deputy = || self.topology.deputies_of(lane).any(|it| !self.is_silent(it));
+        let said = rooms(lane).map(|it| it.own).min().or_else(of_stand_ins);
+        said.unwrap_or_else(|| if has_deputy() { DepositRoom::AnyKeys } else { DepositRoom::None })
     }
 
     fn recent(&self, lane: LaneId) -> impl Iterator<Item = &Report> + Clone {
@@ -223,7 +225,7 @@ mod tests {
                     unheard: Vec::new(),
                     room_for_deposits: RoomForDeposits {
                         own: DepositRoom::AnyKeys,
-                        ward: DepositRoom::AnyKeys,
+                        wards: Vec::new(),
                     },
                     task_share_bytes: None,
                 },
