@@ -15,6 +15,7 @@ While a partition is down, admission bounds their number.
 
 **Tests.** In `model/tests/catalog.rs`, `the_catalog_stops_growing_however_often_a_module_changes` and the two after it.
 In the simulator, `old_versions_are_forgotten_alike_through_a_restart_and_a_state_transfer`. And the script.
+`model/tests/catalog_differential.rs` compares 60,000 random changes and late copies with a list of all versions, on replicas that keep up, restart, or have a stuck task. It found no wrong answer.
 
-**Cost.** A repeat that comes thousands of changes late ends *unknown*, where it used to get its first answer. No bounded memory can give every such answer.
+**Cost.** A repeat that comes thousands of changes late ends *unknown*, where it used to get its first answer. That breaks a promise, and is open as [P10](p10-forgotten-versions.md).
 A roll-back to a version that old must name one that is listed. Checkpoints, the state hash and execution results have a new form.

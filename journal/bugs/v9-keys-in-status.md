@@ -36,4 +36,5 @@ A gateway also kept two copies of the guessed keys that no quota counted (`a_req
 
 **Cost.** For such a token, whatever a note quotes is left out, the names of commands included. Its calls with prefixes, or with about 32 keys or more, are never *saved*, and carry their keys twice.
 Under a prefix that does not end with `/` or `}`, they take at least two runs. They cannot touch more than 4,096 keys, even under a declared prefix: a token that may read can.
+Such calls used to commit, and are within the limit on rows, so that is open too (`known_issue_v9_a_token_that_may_not_read_can_write_thousands_…`).
 Any call with guesses and a prefix that makes over 4,096 accesses takes further runs.

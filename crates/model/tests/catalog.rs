@@ -236,6 +236,25 @@ fn every_kept_build_can_be_restored_after_its_versions_have_been_forgotten() {
 }
 
 #[test]
+#[should_panic(expected = "Forgotten")]
+fn known_issue_p10_a_repeat_of_a_deploy_commits_however_late_it_comes() {
+    let mut replica = Replica::with("a");
+    replica.switch_often(limits::REPLACED_VERSIONS + 1, true);
+    let repeat = Op::Deploy { name: "m".into(), version: 1, code: "a".into() };
+    assert_eq!(replica.run(repeat), Ok((1, at(1))));
+}
+
+#[test]
+#[should_panic(expected = "VersionUnavailable")]
+fn known_issue_p10_a_roll_back_can_name_any_version_whose_code_is_kept() {
+    let mut replica = Replica::with("a");
+    replica.switch_often(2, false);
+    replica.deploy("b");
+    replica.switch_often(limits::REPLACED_VERSIONS, false);
+    assert_eq!(replica.revise(back_to(2)), Ok("a".into()));
+}
+
+#[test]
 fn replicas_that_disable_different_procedures_have_different_hashes() {
     let hashes = ["p", "q"].map(|procedure| {
         let mut replica = Replica::with("a");

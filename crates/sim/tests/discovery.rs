@@ -319,6 +319,17 @@ fn a_call_on_thousands_of_keys_tells_nothing_to_a_token_that_may_not_read() {
     }
 }
 
+/// It is well within the limit on rows, and commits for a token that may read.
+#[test]
+#[should_panic(expected = "TooLarge")]
+fn known_issue_v9_a_token_that_may_not_read_can_write_thousands_of_rows_under_its_prefix() {
+    let args = ["{t1}/a/".into(), (limits::KEYS + 1).to_string().into(), "1".into()].into();
+    let call = Op::Call { module: "shop".into(), procedure: "fill".into(), args, discover: false };
+    let accesses = vec![Access::write("{t1}/a/").as_prefix()];
+    let answer = ask_blindly(&mut running(), call, accesses, false);
+    assert!(matches!(answer, Answer::Decided(_, Ok(_))), "{answer:?}");
+}
+
 /// How many further runs a call takes because it declares this prefix. Its caller can time them.
 fn further_runs_for(prefix: &str) -> u64 {
     let mut world = running();
