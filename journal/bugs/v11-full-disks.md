@@ -9,7 +9,7 @@ the store's own size, up to 4 GiB or a twentieth of the disk. The replica deduct
 Gateways then refuse, as `disk_full`, whatever may write on that partition or leave a record there. Reads, repeats, updates that only delete, and changes to modules and tokens go on.
 A full replica also stops storing its archive for a sibling. The decision is admission's, so no outcome depends on a disk.
 
-One full disk refuses nothing while two others have room: that replica stops, as it did before, and the partition bears it. Otherwise one zone could stop all writes.
+One full disk refuses nothing while two others have room: that replica [waits for compaction](h19-starved-compaction.md) or else stops, and the partition bears it. Otherwise one zone could stop all writes.
 
 A first version took the tables' whole size for what a compaction writes, and refused H15's trades on the disks that the documents ask for. A small store that is nearly full now counts its live rows.
 

@@ -1,4 +1,4 @@
-"""Quick overwrites of constant data outrun compaction. They get `disk_full` on a disk of the documented size, and a replica can run out of disk.
+"""Quick overwrites of constant data outrun compaction. They get `disk_full` on a disk of the documented size.
 
 This is disk_outgrows_sizing.py with a caller who does not wait for compactions.
 """

@@ -87,8 +87,8 @@ pub(crate) enum Work {
 }
 
 pub(crate) enum Product {
-    /// With the [room](StateStore::room) that is left.
-    Restored(Option<Box<(Summary, Records)>>, u64),
+    /// With the [room](StateStore::room) that is left, and the [overdraft](StateStore::overdraft).
+    Restored(Option<Box<(Summary, Records)>>, (u64, u64)),
     Loaded(Vec<Loaded>, LoadTicket),
     ArgumentsLoaded(TaskId, Op),
     BuildLoaded(Digest, Bytes),
@@ -127,7 +127,7 @@ impl Job {
         Ok(Done(match self.0 {
             Work::Restore(settings) => Product::Restored(
                 checkpoint::restore(&**store, &settings)?.map(Box::new),
-                store.room()?,
+                (store.room()?, store.overdraft()?),
             ),
             Work::Load(groups, ticket) => {
                 let load = |view: &dyn View| -> Result<Vec<Loaded>, Fault> {

@@ -51,6 +51,11 @@ pub trait StateStore: View {
     /// How many more bytes of rows fit on the disk, beside what the store needs to go on working.
     fn room(&self) -> Result<u64, Fault>;
 
+    /// How many bytes one commit may take beyond the [room](StateStore::room). It may then have to wait.
+    fn overdraft(&self) -> Result<u64, Fault> {
+        Ok(u64::MAX)
+    }
+
     /// A view that later commits leave unchanged, for long scans.
     fn snapshot(self: Arc<Self>) -> Arc<dyn View>;
 

@@ -89,6 +89,11 @@ impl World {
         self.machine(node).state_disk.state().capacity = capacity;
     }
 
+    /// From its next start, a replica's commits may pass its room by only this much.
+    pub fn limit_overdraft(&mut self, node: NodeId, bytes: u64) {
+        self.machine(node).state_disk.state().overdraft = Some(bytes);
+    }
+
     /// From now on, what a replica archives on its disk cannot be read back.
     pub fn spoil_archives(&mut self, node: NodeId) {
         self.machine(node).state_disk.state().loses_scratch = true;

@@ -37,6 +37,8 @@ pub struct State {
     replaced: VecDeque<Change>,
     /// The bytes of rows that it has room for, if that is limited.
     pub capacity: Option<u64>,
+    /// How far a commit may pass that, if that is limited.
+    pub overdraft: Option<u64>,
     /// Whether scratch files read back as zeros.
     pub loses_scratch: bool,
 }
@@ -181,6 +183,10 @@ impl StateStore for StateDisk {
         let state = self.state();
         let used = || state.rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
         Ok(state.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(used())))
+    }
+
+    fn overdraft(&self) -> Result<u64, Fault> {
+        Ok(self.state().overdraft.unwrap_or(u64::MAX))
     }
 
     fn scratch(&self, parts: &[Bytes], spare_bytes: usize) -> Result<Arc<dyn Scratch>, Fault> {

@@ -103,6 +103,24 @@ fn one_full_disk_refuses_nothing_while_two_others_have_room() {
 }
 
 #[test]
+fn a_replica_whose_disk_alone_is_full_runs_no_more_than_it_can_store_and_then_catches_up() {
+    let mut world = with_small_disks(&[1]);
+    world.resize_disk(replica(1), Some(0));
+    world.limit_overdraft(replica(1), 2 * ROW_BYTES);
+    world.crash(replica(1), MS);
+    world.demand_serving();
+    let cached = |world: &World| world.replica_status(replica(1)).unwrap().cache_bytes;
+
+    world.hang_checkpoints(replica(1), 4 * SECOND);
+    (0..15).for_each(|number| assert!(commits(&ask(&mut world, put(0, number)))));
+    // One checkpoint is being stored, and one more waits. Each ends with the row that passes the limit.
+    assert!(cached(&world) < 7 * ROW_BYTES, "it has written {} bytes", cached(&world));
+    world.run_for(2 * SECOND);
+    assert!(cached(&world) > 15 * ROW_BYTES, "it has not caught up");
+    world.settle();
+}
+
+#[test]
 fn rows_that_do_not_grow_may_be_rewritten_many_times_between_two_regular_checkpoints() {
     let mut world = with_small_disks(&[0, 1, 2]);
     let rewrite = |number| {

@@ -2,9 +2,14 @@
 //!
 //! RocksDB deletes a compaction's inputs as soon as its manifest lists the outputs. But a start takes the
 //! [manifest](crate::manifest) back to the last commit, which may list the inputs. So each commit gives
-//! every such file a hard link, `NAME.kept`, that lasts until a later commit has no use for the file.
+//! every such file a hard link, `NAME.kept`, that lasts until a later tail has no use for the file.
 
-use std::{collections::BTreeSet, fs, io, os::unix::fs::MetadataExt, path::Path};
+use std::{
+    collections::BTreeSet,
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
 
 use crate::files;
 
@@ -34,10 +39,14 @@ pub fn link_all(dir: &Path) -> io::Result<()> {
 
 /// Lets go of the files that RocksDB has deleted.
 pub fn release_deleted(dir: &Path) -> io::Result<()> {
+    deleted(dir)?.into_iter().try_for_each(fs::remove_file)
+}
+
+/// The second names of the files that RocksDB has deleted.
+pub fn deleted(dir: &Path) -> io::Result<Vec<PathBuf>> {
     let names = BTreeSet::from_iter(files::list(dir)?);
-    let mut deleted =
-        names.iter().filter(|it| is_kept(it) && !names.contains(&it.with_extension("")));
-    deleted.try_for_each(fs::remove_file)
+    let deleted = names.iter().filter(|it| is_kept(it) && !names.contains(&it.with_extension("")));
+    Ok(deleted.cloned().collect())
 }
 
 /// Gives every file both of its names, before RocksDB starts. It then deletes those that it does not need.

@@ -49,17 +49,46 @@ impl Space {
         table_bytes: u64,
         count_rows: impl FnOnce() -> Result<u64, E>,
     ) -> Result<u64, E> {
-        let room = self.room_beside(table_bytes, table_bytes);
+        self.room_before(self.margin(), table_bytes, count_rows)
+    }
+
+    /// How much one commit may take of the margin.
+    pub fn overdraft(&self) -> u64 {
+        self.margin() / 4
+    }
+
+    /// Whether so much of the margin is gone that one more overdraft might not fit beside a compaction.
+    pub fn is_overdrawn<E>(
+        &self,
+        table_bytes: u64,
+        count_rows: impl FnOnce() -> Result<u64, E>,
+    ) -> Result<bool, E> {
+        let margin = self.margin() / 2;
+        // Most commits can do without the count.
+        Ok(self.room_beside(margin, table_bytes, table_bytes) == 0
+            && self.room_before(margin, table_bytes, count_rows)? == 0)
+    }
+
+    fn margin(&self) -> u64 {
+        (self.disk_bytes / MARGIN_DIVISOR).clamp(MIN_MARGIN_BYTES, MAX_MARGIN_BYTES)
+    }
+
+    fn room_before<E>(
+        &self,
+        margin: u64,
+        table_bytes: u64,
+        count_rows: impl FnOnce() -> Result<u64, E>,
+    ) -> Result<u64, E> {
+        let room = self.room_beside(margin, table_bytes, table_bytes);
         if room > table_bytes / 4 || table_bytes > MAX_COUNTED_BYTES {
             return Ok(room);
         }
         // A compaction does not see the deletions in the levels above it.
         let rewritten_bytes = count_rows()?.clamp(table_bytes / 4 * 3, table_bytes);
-        Ok(self.room_beside(table_bytes, rewritten_bytes))
+        Ok(self.room_beside(margin, table_bytes, rewritten_bytes))
     }
 
-    fn room_beside(&self, table_bytes: u64, rewritten_bytes: u64) -> u64 {
-        let margin = (self.disk_bytes / MARGIN_DIVISOR).clamp(MIN_MARGIN_BYTES, MAX_MARGIN_BYTES);
+    fn room_beside(&self, margin: u64, table_bytes: u64, rewritten_bytes: u64) -> u64 {
         let spare = self.usable_bytes.saturating_sub(margin + table_bytes);
         let for_large_store = COMPACTION_BYTES.max(self.disk_bytes / COMPACTION_DIVISOR);
         // A small store needs each new byte twice, and a tiny one three times.
@@ -93,6 +122,14 @@ mod tests {
         assert_eq!([room(64, 64, 0, 0), room(64, 64, 16, 16)], [16, 0]);
         // A slightly larger one leaves only the most that two compactions take.
         assert_eq!([room(128, 128, 0, 0), room(128, 128, 48, 48)], [48, 0]);
+    }
+
+    #[test]
+    fn a_commit_waits_only_once_half_of_the_margin_is_gone() {
+        let space = Space { disk_bytes: 256 << 20, usable_bytes: 256 << 20 };
+        let is_overdrawn = |mib: u64| space.is_overdrawn(mib << 20, || Ok::<_, ()>(mib << 20));
+        assert_eq!([120, 123, 124].map(|mib| is_overdrawn(mib).unwrap()), [false, false, true]);
+        assert_eq!(space.overdraft() >> 20, 4);
     }
 
     #[test]

@@ -33,7 +33,7 @@ use rocksdb::{
 
 use crate::{
     files::{self, disk_fault},
-    manifest,
+    kept, manifest,
     scratch::ScratchFile,
     space::Space,
 };
@@ -53,7 +53,8 @@ pub struct RocksStore {
     options: Options,
     commits: AtomicU64,
     /// Held from an ingestion until the tail is saved, so that no tail lists a table whose ingestion failed.
-    committing: Mutex<()>,
+    /// It says whether one has.
+    committing: Mutex<bool>,
 }
 
 impl RocksStore {
@@ -75,7 +76,7 @@ impl RocksStore {
             .iter()
             .try_for_each(fs::remove_file)
             .map_err(disk_fault(dir))?;
-        let (commits, committing) = (AtomicU64::new(0), Mutex::new(()));
+        let (commits, committing) = (AtomicU64::new(0), Mutex::new(false));
         let store = RocksStore { db, options, commits, committing };
         store.save_tail()?;
         Ok(store)
@@ -107,13 +108,50 @@ impl RocksStore {
         rows.status().map(|()| bytes).map_err(fault)
     }
 
+    fn number(&self, name: &properties::PropName) -> Result<u64, Fault> {
+        self.db.property_int_value(name).map(Option::unwrap_or_default).map_err(fault)
+    }
+
+    fn space(&self) -> Result<Space, Fault> {
+        Space::of(self.db.path()).map_err(disk_fault(self.db.path()))
+    }
+
+    /// Keeps a new table from taking the room that compaction needs, for as long as compaction can still free some.
+    fn wait_for_room(&self) -> Result<(), Fault> {
+        let (mut overdrawn_with, tables) = (None, || self.number(properties::LIVE_SST_FILES_SIZE));
+        while self.is_compacting()? {
+            // Only a compaction changes the verdict, which may take a count of the rows.
+            let table_bytes = tables()?;
+            if overdrawn_with != Some(table_bytes) {
+                if !self.space()?.is_overdrawn(table_bytes, || self.row_bytes())? {
+                    break;
+                }
+                overdrawn_with = Some(table_bytes);
+            }
+            self.release_inputs()?;
+            thread::sleep(Duration::from_millis(10));
+        }
+        self.release_inputs()
+    }
+
+    /// One that is pending may never begin after another has failed.
+    fn is_compacting(&self) -> Result<bool, Fault> {
+        Ok(self.number(properties::NUM_RUNNING_COMPACTIONS)? > 0
+            || (self.number(properties::COMPACTION_PENDING)? > 0
+                && self.number(properties::BACKGROUND_ERRORS)? == 0))
+    }
+
+    /// Frees the inputs of finished compactions, which are [kept] until a tail no longer lists them.
+    fn release_inputs(&self) -> Result<(), Fault> {
+        let has_failed = self.committing.lock().expect("no thread has panicked");
+        let deleted = kept::deleted(self.db.path()).map_err(disk_fault(self.db.path()))?;
+        if *has_failed || deleted.is_empty() { Ok(()) } else { self.save_tail() }
+    }
+
     fn wait_for_compaction(&self) -> Result<(), Fault> {
-        let number = |name: &properties::PropName| {
-            self.db.property_int_value(name).map(Option::unwrap_or_default).map_err(fault)
-        };
         // After a failure compaction stops for good, and the ingestion reports why.
-        while number(&properties::num_files_at_level(0))? >= UNMERGED_FILES
-            && number(properties::BACKGROUND_ERRORS)? == 0
+        while self.number(&properties::num_files_at_level(0))? >= UNMERGED_FILES
+            && self.number(properties::BACKGROUND_ERRORS)? == 0
         {
             thread::sleep(Duration::from_millis(10));
         }
@@ -137,6 +175,7 @@ impl StateStore for RocksStore {
         if writes.peek().is_none() {
             return Ok(());
         }
+        self.wait_for_room()?;
         let path = self.staged_path();
         let mut table = SstFileWriter::create(&self.options);
         table.open(&path).map_err(fault)?;
@@ -161,15 +200,20 @@ impl StateStore for RocksStore {
         self.wait_for_compaction()?;
         let mut ingestion = IngestExternalFileOptions::default();
         ingestion.set_move_files(true);
-        let _alone = self.committing.lock().expect("no thread has panicked");
-        self.db.ingest_external_file_opts(&ingestion, vec![path]).map_err(fault)?;
+        let mut has_failed = self.committing.lock().expect("no thread has panicked");
+        let ingested = self.db.ingest_external_file_opts(&ingestion, vec![path]);
+        *has_failed |= ingested.is_err();
+        ingested.map_err(fault)?;
         self.save_tail()
     }
 
     fn room(&self) -> Result<u64, Fault> {
-        let tables = self.db.property_int_value(properties::LIVE_SST_FILES_SIZE).map_err(fault)?;
-        let space = Space::of(self.db.path()).map_err(disk_fault(self.db.path()))?;
-        space.room(tables.unwrap_or_default(), || self.row_bytes())
+        let table_bytes = self.number(properties::LIVE_SST_FILES_SIZE)?;
+        self.space()?.room(table_bytes, || self.row_bytes())
+    }
+
+    fn overdraft(&self) -> Result<u64, Fault> {
+        Ok(self.space()?.overdraft())
     }
 
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
@@ -360,6 +404,19 @@ mod tests {
 
     fn compact(db: &DB) {
         db.compact_range(None::<&[u8]>, None::<&[u8]>);
+    }
+
+    #[test]
+    fn a_compactions_inputs_are_freed_before_a_commit_needs_their_room() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = RocksStore::open(dir.path()).unwrap();
+        ["a", "b", "c"].into_iter().for_each(|key| put(&store, key));
+        compact(&store.db);
+        let held = || kept::deleted(dir.path()).unwrap().len();
+        assert!(held() > 0);
+        let writes = [(&b"d"[..], None), (&b"e"[..], None)].into_iter();
+        let mut writes = writes.inspect(|(key, _)| assert!(key == b"d" || held() == 0));
+        store.commit(&mut writes).unwrap();
     }
 
     /// The cut strikes while an edit is added to the disk block that also holds the compaction's.

@@ -54,6 +54,8 @@ pub struct Running {
     pub watermark: Watermark,
     /// What the store could take after that checkpoint, less what is being stored now.
     disk_room: u64,
+    /// How far one checkpoint may pass that.
+    disk_overdraft: u64,
     has_starved_ready: bool,
     checkpointing: bool,
     next_checkpoint: Time,
@@ -86,7 +88,7 @@ impl Running {
     pub fn new(
         summary: Summary,
         records: Records,
-        disk_room: u64,
+        (disk_room, disk_overdraft): (u64, u64),
         context: &mut Context,
     ) -> Running {
         let (now, watermark) = (context.now, summary.watermark());
@@ -114,6 +116,7 @@ impl Running {
             inspection: Inspection::default(),
             watermark,
             disk_room,
+            disk_overdraft,
             has_starved_ready: false,
             checkpointing: false,
             next_checkpoint: now + first_checkpoint,
@@ -201,6 +204,8 @@ impl Running {
     /// With `winding_down`, starts no new job, so that a state transfer can have the store to
     /// itself.
     pub fn poll(&mut self, winding_down: bool, context: &mut Context) -> Result<(), Fault> {
+        // Admission does not heed one full disk beside two with room, so that replica holds itself back.
+        self.scheduler.storable_bytes = self.disk_room.saturating_add(self.disk_overdraft);
         if self.is_checked() {
             self.execute(context)?;
         }
@@ -520,6 +525,7 @@ impl Running {
             || self.donor.needs_checkpoint()
             || wants_scrub
             || is_short_of_room
+            || !self.scheduler.has_room()
         {
             self.next_checkpoint = context.now + settings.checkpoint_interval;
             self.checkpointing = true;

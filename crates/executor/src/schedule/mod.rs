@@ -105,6 +105,8 @@ pub struct Scheduler {
     task_work: u64,
     /// Of the slices since the last checkpoint. Sequencers keep them until the next.
     pub slice_bytes: usize,
+    /// The most that the disk can take in the next checkpoint.
+    pub storable_bytes: u64,
 }
 
 struct Queued {
@@ -175,6 +177,7 @@ impl Scheduler {
             task_bytes: 0,
             task_work: 0,
             slice_bytes: 0,
+            storable_bytes: u64::MAX,
         };
         // Whether a loan had gone out is not stored. Sending it again is harmless, since its rows
         // have been locked ever since and the host drops repeats.
@@ -283,11 +286,12 @@ impl Scheduler {
             && self.has_short_ready()
     }
 
-    /// Whether tasks may run. They must wait for a checkpoint once too much has been written, since
-    /// a small call can write megabytes.
+    /// Whether tasks may run. They must wait for a checkpoint once too much has been written for
+    /// memory or for the disk, since a small call can write megabytes.
     pub fn has_room(&self) -> bool {
-        self.performer.state.cache.write_buffer_bytes()
-            <= self.tuning.write_buffer_overrun_factor * self.memory.checkpoint_bytes
+        let written = self.performer.state.cache.write_buffer_bytes();
+        written <= self.tuning.write_buffer_overrun_factor * self.memory.checkpoint_bytes
+            && written as u64 <= self.storable_bytes
     }
 
     /// Whether tasks may run before the results so far have been sent.

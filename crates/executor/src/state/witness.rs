@@ -103,6 +103,10 @@ impl StateStore for Witnessed<dyn StateStore> {
         self.0.room()
     }
 
+    fn overdraft(&self) -> Result<u64, Fault> {
+        self.0.overdraft()
+    }
+
     fn scratch(&self, parts: &[Bytes], spare_bytes: usize) -> Result<Arc<dyn Scratch>, Fault> {
         self.0.scratch(parts, spare_bytes)
     }
