@@ -11,7 +11,10 @@ A file without the right seal counts as lost, and a peer sends the true table. T
 **What a seal does not do.** An older file of the same node still passes, which is [V3's case](v3-false-token-table.md). And whoever can rewrite a node's log or rows can change any data, the catalog included.
 That is outside [what the guarantees assume](../../docs/guarantees.md#what-is-assumed-throughout), by which damage shows as a bad checksum or as an older copy. The threat model now says so too.
 
+**Attacked afterwards.** A node refused to start with a `NODE.pem` from another tool or an older version, since that has no such key. It now derives one from its private key
+(`a_certificate_from_another_tool_…`, and both tests in `program/certificates.rs`, which had failed).
+
 **Tests.** `a_table_of_tokens_that_is_forged_in_a_nodes_folder_is_believed_nowhere`, on real processes, the unit test in `seal.rs`, and the script. They replace an expected failure that handed the forged table straight to gossip,
 which only a holder of a node's key can still do.
 
-**Cost.** `NODE.pem` has a third section, so certificates must be issued again. After a change of the CA, a node knows only the root token until it reaches a sequencer.
+**Cost.** `NODE.pem` has a third section. After a change of the CA, or of a private key that another tool made, a node knows only the root token until it reaches a sequencer.

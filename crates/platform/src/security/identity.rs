@@ -73,7 +73,7 @@ impl Identity {
         // The parser's own error may quote the file.
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())
             .map_err(|_| unusable(&own)("it holds no private key"))?;
-        let seal = Seal::from_pem(&pem).ok_or_else(|| unusable(&own)("it holds no seal"))?;
+        let seal = Seal::from_pem(&pem).unwrap_or_else(|| Seal::from_node_key(key.secret_der()));
         // With a damaged hash, revoking the root token here would leave it in force elsewhere.
         let stored = format!("{}\n", read(&certs.root_hash())?.trim());
         let root_hash = sealed::unseal(stored.as_bytes()).ok_or_else(|| {

@@ -3,6 +3,7 @@
 //! A node must use its stored table before anyone has confirmed it, or callers would be locked out
 //! in an outage. So it seals the file with a key that is kept with its certificate, and not in the
 //! folder. The key follows from the authority's, so that it outlives a renewal of the certificate.
+//! Other tools write no such key, and then it follows from the node's own.
 
 use base64::{Engine, prelude::BASE64_STANDARD as BASE64};
 use lockstep_model::NodeId;
@@ -28,6 +29,11 @@ impl Seal {
     pub(super) fn from_pem(pem: &str) -> Option<Seal> {
         let (encoded, _) = pem.split_once(BEGIN.trim())?.1.split_once(END.trim())?;
         Some(Seal(hmac::Key::new(hmac::HMAC_SHA256, &BASE64.decode(encoded.trim()).ok()?)))
+    }
+
+    pub(super) fn from_node_key(node_key: &[u8]) -> Seal {
+        let key = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, node_key), b"the node's own seal");
+        Seal(hmac::Key::new(hmac::HMAC_SHA256, key.as_ref()))
     }
 
     /// The contents of the node's file.
@@ -73,5 +79,21 @@ mod tests {
         let forged = Table { version: 2, ..table.clone() }.encode();
         assert_eq!(renewed.open(&forged), None);
         assert_eq!(renewed.open(&[&forged, &stored[table.encode().len()..]].concat()), None);
+    }
+
+    #[test]
+    fn a_certificate_from_another_tool_seals_with_the_nodes_own_key() {
+        let cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let certs = Certs(folder.path().into());
+        certs.issue(&cluster, &[]).unwrap();
+        let load = |node: usize| {
+            let name = cluster.nodes[node].name;
+            let pem = std::fs::read_to_string(certs.node(name)).unwrap();
+            std::fs::write(certs.node(name), pem.split(BEGIN).next().unwrap()).unwrap();
+            Identity::load(&certs, name).unwrap().seal
+        };
+        let stored = load(0).close(&Table::default());
+        assert_eq!([0, 1].map(|node| load(node).open(&stored)), [Some(Table::default()), None]);
     }
 }
