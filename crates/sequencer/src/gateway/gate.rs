@@ -418,3 +418,41 @@ impl Asker {
         self.ask.asked - self.ask.granted
     }
 }
+
+#[test]
+fn a_few_light_requests_are_spared_a_learned_slowdown_and_a_flood_is_not() {
+    use lockstep_model::{LaneId, Settings, Topology, Zone};
+
+    let (me, topology) =
+        (NodeId::Sequencer(LaneId(0), Zone(0)), Topology { partitions: 1, lanes: 1 });
+    let context = Context::new(me, topology, Settings::default(), 1, Time::default());
+    let tuning = context.tuning.sequencer.admission;
+    let flow = Flow { tenant: Tenant(2), kind: 0, class: Class::Light, hot: None };
+    // A unit takes a microsecond, and the wait behind the gate stays long for ten seconds.
+    let pace = Some((Pace { wait_us: 200_000, unit_ns: 1000 }, Duration::ZERO));
+    let percent_granted = |units_per_ms: u64| {
+        let mut gate = Gate { id: GateId::Sequencer, was_waiting: true, ..Gate::default() };
+        for millis in 1..=10_000 {
+            let now = Time::default() + Duration::from_millis(millis);
+            let ask = Ask {
+                gate: gate.id,
+                flow,
+                weight: Weight::default(),
+                asked: millis * units_per_ms,
+                granted: 0,
+                largest: 0,
+                waits_since: None,
+                requests: 1,
+                unused: 0,
+                pace,
+                is_urgent: true,
+            };
+            gate.hear(me, ask, now);
+            gate.serve(now, &tuning);
+        }
+        assert_eq!(gate.learned_halvings, MAX_LEARNED_HALVINGS);
+        gate.flows[&flow].askers[0].ask.granted / (100 * units_per_ms)
+    };
+    assert_eq!(percent_granted(20), 100);
+    assert!(percent_granted(500) < 20);
+}
