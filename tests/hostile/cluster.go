@@ -152,7 +152,8 @@ func (c *cluster) command(args ...string) (string, error) {
 		"LOCKSTEP_CA="+c.path("cluster/certs/ca.pem"), "LOCKSTEP_TOKEN="+c.adminToken)
 	output, err := command.Output()
 	if err != nil {
-		err = fmt.Errorf("lockstep %s: %w: %s", args[0], err, strings.TrimSpace(stderr.String()))
+		// `verify` says on its standard output which replicas differ, or gave no hash.
+		err = fmt.Errorf("lockstep %s: %w: %s", args[0], err, strings.TrimSpace(string(output)+stderr.String()))
 	}
 	return strings.TrimSpace(string(output)), err
 }
