@@ -115,11 +115,11 @@ struct Market {
     refused_percent: usize,
     /// Of the trades that had an outcome.
     median_us: Micros,
-    /// The trades without an answer, after each tenth of the run.
-    open: Vec<usize>,
-    /// The same, on average over each tenth. An epoch's trades are answered together, so a single
-    /// moment can show a third or three times as many as the one before.
+    /// The trades without an answer, on average over each tenth of the run. An epoch's trades are
+    /// answered together, so a single moment can show a third or three times as many as the one before.
     mean_open: Vec<usize>,
+    /// The 95th percentile of those trades, over every millisecond after the first tenth.
+    high_open: usize,
     all_committed: bool,
 }
 
@@ -168,11 +168,13 @@ fn crowd_trades(distance_us: Micros, run_ms: u64) -> Market {
     let trades = TRADES_PER_MS * run_ms as usize;
     latencies_us.sort_unstable();
     let tenths = open_by_milli.chunks(run_ms as usize / 10);
+    let mut later = open_by_milli[run_ms as usize / 10..].to_vec();
+    later.sort_unstable();
     let market = Market {
         refused_percent: 100 * refused / trades,
         median_us: latencies_us[latencies_us.len() / 2],
-        open: tenths.clone().map(|tenth| tenth[tenth.len() - 1]).collect(),
         mean_open: tenths.map(|tenth| tenth.iter().sum::<usize>() / tenth.len()).collect(),
+        high_open: later[later.len() * 95 / 100],
         all_committed: latencies_us.len() == trades,
     };
     let busy_us = (world.tally().seen[Seen::BusyMicros] - busy_before_us) / trades as u64;
@@ -192,5 +194,6 @@ fn a_crowd_that_trades_among_itself_keeps_a_level_queue_on_slow_links() {
     // A trade makes nine hops, and waits for a tick and two disks. Forty start in each millisecond.
     let far = crowd_trades(3 * MS, 3000);
     assert!(far.all_committed && far.refused_percent == 0 && far.median_us < 50 * MS, "{far:?}");
-    assert!(far.open[1..].iter().all(|&open| open < 40 * 60), "{far:?}");
+    assert!(far.high_open < 40 * 60, "{far:?}");
+    assert!(far.mean_open[1..].iter().all(|&open| open < 40 * 55), "{far:?}");
 }

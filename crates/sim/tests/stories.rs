@@ -345,11 +345,12 @@ fn the_logs_stay_bounded_while_a_partition_is_down_for_minutes() {
     let saved = world.submit(via, &stranded, Wait::Saved, SECOND);
 
     // A few of the load's rare large writes, with their repeats, can outweigh all else that is logged
-    // between two trims. So no batch counts for more than 1 KB.
+    // between two trims. So no batch counts for more than 1 KB, and what is left out has its own bound.
     let sample = |_| {
         world.run_for(10 * MS);
-        let log_bytes = world.sequencer_status(via).unwrap().log_bytes;
-        log_bytes.saturating_sub(world.outsize_batch_bytes(via, 1000))
+        let left_out = world.outsize_batch_bytes(via, 1000);
+        assert!(left_out < 64_000, "large batches take {left_out} bytes of the log");
+        world.sequencer_status(via).unwrap().log_bytes.saturating_sub(left_out)
     };
     let log_bytes = Vec::from_iter((0..12_000).map(sample));
     // The log peaks after each copy-forward, until the one before is trimmed. Slower growth than the

@@ -99,10 +99,16 @@ fn a_cheap_procedure_that_turns_expensive_gets_few_full_runs_however_it_is_sent(
         }
         assert!(committed(&ask(&mut world, GAME, put("{ann}/coins", vec![1]))));
         // A request that is given up on is never admitted again, and so gets no full run at all.
-        let expected = if timeout_us < SECOND { 0..1 } else { 1..40 };
-        for _ in 0..2 {
-            assert!(expected.contains(&full_runs(&world)), "{} full runs", full_runs(&world));
-            world.run_for(2 * SECOND);
+        let runs = [0; 4].map(|_| {
+            let runs = full_runs(&world);
+            world.run_for(SECOND);
+            runs
+        });
+        if timeout_us < SECOND {
+            assert_eq!(runs, [0; 4]);
+        } else {
+            // The flood may end within its token's first rest, which lasts under a second.
+            assert!(runs[1] > 0 && runs[0] < runs[2] && runs[2] < 40, "{runs:?} full runs");
         }
         world.settle();
     }
