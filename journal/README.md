@@ -59,17 +59,21 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [L8. `replace` removed the last replicas that could replay](bugs/l8-replace-beside-old-checkpoint.md)
 - [L9. Three narrow ways to a second history, or to a stale vote](bugs/l9-narrow-second-histories.md)
 - [L10. A copy that was vouched for left its original free to vote](bugs/l10-vouched-copy.md)
+- [L11. `init` began a second history when every volume failed to mount](bugs/l11-init-without-volumes.md)
 - [R1. A payment ran twice after a long outage](bugs/r1-outage-outlasts-id.md)
+- [R1. A repeat that was shed for an id's whole life ran again](bugs/r1-shed-repeat.md)
 - [R2. A replica with a changed row answered wrongly for ever, and `verify` passed](bugs/r2-changed-row.md)
 - [R3. A call with `discover` aborted for rows that it never touched](bugs/r3-phantom-keys.md)
 - [R4. Commands reported success for a change that they never sent](bugs/r4-saved-listing.md)
 - [R5. A refused repeat was reported as "it did not run"](bugs/r5-refused-repeat.md)
 - [R6. A late copy of a deploy undid a roll-back](bugs/r6-late-deploy.md)
 - [R7. A copy that was held on its way ran again](bugs/r7-held-copy.md)
+- [R8. A replica of a lost history joined the new one](bugs/r8-lost-history.md)
 - [H1. A deputy copied nothing forward for ever](bugs/h1-endless-copy-forward.md)
 - [H1. One dead or recovering replica stopped every request](bugs/h1-retention.md)
 - [H1. A slow replica got callers refused, or never caught up](bugs/h1-slow-replica.md)
 - [H2. With a fee wallet, one paused partition froze all the others](bugs/h2-fee-wallet-froze-trades.md)
+- [H3. The report of stuck locks kept a replica behind](bugs/h3-report-kept-replica-behind.md)
 - [H3. Stuck keys spread until every partition had stopped](bugs/h3-stuck-keys-spread.md)
 - [H4. A leader with a few bad links stopped the trimming of every log, and then all service](bugs/h4-half-cut-leaders.md)
 - [H5. A cut between two lanes stopped the lanes that it did not concern](bugs/h5-cut-between-lanes.md)
@@ -84,6 +88,10 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H14. One read of 200 partitions held up checkout](bugs/h14-wide-read.md)
 - [H15. All three replicas outgrew the disk that the documents ask for](bugs/h15-disk-amplification.md)
 - [H16. While a partition was down, honest callers on the others were refused](bugs/h16-records-doubled.md)
+- [H17. Ids did not expire on a lane that had one sequencer left](bugs/h17-ids-without-a-leader.md)
+- [H18. An empty node waited if every other node had moved](bugs/h18-all-peers-moved.md)
+- [H19. Overwrites outrun compaction](bugs/h19-starved-compaction.md)
+- [H20. Bursts of refusals can keep a token's records until its quota is full](bugs/h20-bursts-keep-records.md)
 - [V1. Any one token shut out all others, and could not be revoked](bugs/v1-header-overdraft.md)
 - [V2. A read-only token took a node past its memory](bugs/v2-unreserved-memory.md)
 - [V3. One flipped bit in `tokens.json` made the cluster ignore revocations](bugs/v3-false-token-table.md)
@@ -97,7 +105,10 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [V10. Any local user could keep a sequencer from starting](bugs/v10-note-squatter.md)
 - [V10. A revoked token kept its connections](bugs/v10-revoked-hoard.md)
 - [V11. Single bytes between other HTTP/2 frames took a node past its budget](bugs/v11-crafted-frames.md)
+- [V11. A table of tokens that was forged in one folder spread to every node](bugs/v11-forged-table.md)
 - [V11. A token that may write stopped a partition by filling its disks](bugs/v11-full-disks.md)
+- [V11. One transaction's loans had no share of the budget](bugs/v11-loans-without-share.md)
+- [V11. Old versions of modules took memory for ever](bugs/v11-old-versions.md)
 - [V11. A full pool blocked deploys, a flood cut handshakes, and a new token was called unknown](bugs/v11-small-gaps.md)
 - [V11. A sequencer with a small budget held what one with a large budget had accepted](bugs/v11-smaller-deputy.md)
 - [V11. A tag whose prefixes were always in use never left the cache](bugs/v11-tag-never-shed.md)
@@ -115,11 +126,14 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [P7. Operators were told the wrong thing, or nothing](bugs/p7-operators-told-wrong.md)
 - [P8. A replica ended if a bit flipped in its cache](bugs/p8-cached-row-changed.md)
 - [P9. A new token is refused by a node that has not heard of it](bugs/p9-new-token-refused.md)
+- [P10. A change that names a forgotten version is not answered as promised](bugs/p10-forgotten-versions.md)
 - [T1. With tiny shares, a backlog of deposits never drained](bugs/t1-backlog-never-drained.md)
 - [T1. Seeds that failed](bugs/t1-failing-seeds.md)
 - [T1. A follower's log passed its bound](bugs/t1-followers-log.md)
 - [T1. A sent log passed its share](bugs/t1-sent-log-bound.md)
+- [T1. More tests that passed by their draw](bugs/t1-stories-by-draw.md)
 - [T2. Tests that were eased](bugs/t2-eased-tests.md)
 - [T2. A mix raced its own outage](bugs/t2-mix-raced-its-outage.md)
+- [T2. The model check ran out of memory](bugs/t2-model-check-memory.md)
 - [T2. The story of an overload passed by luck](bugs/t2-overload-story.md)
 - [T2. Stories that passed by their draw](bugs/t2-stories-by-draw.md)
