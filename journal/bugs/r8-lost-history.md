@@ -22,5 +22,7 @@ Every record carries the recent branches, and a replica's stamp names the last t
 | A stamp from a copy-forward had no branch | it has one, and only lacks the hash | `a_lost_history_that_ended_in_the_replay_of_a_copy_forward…` |
 | Only eight branches were kept | all are kept back to the oldest watermark. A replica from before them is neither fed nor sent to an archive, so it fetches state | `no_number_of_power_cuts_lets_a_lost_history_be_fed`, and for honest replicas `replicas_that_stay_away_through_many_power_cuts_catch_up` |
 | Replicas reported their checkpoints before they were told of the fork. The log then dropped what their own backups needed, and the partition could never serve again. They could also send loans of the lost history | a restarted replica reports, runs and resends nothing until a dispatcher has checked it | `lost_history_releases_log.py`, `a_restarted_replica_reports_and_resends_nothing…` |
+| Replicas that had kept running still did so, to a sequencer that waited for its majority | a report names its branch, and counts only once the sequencer's own history has reached it | `lost_history_kept_running.py`, `a_checkpoint_counts_only_once…` |
+| An unchecked replica that was ahead of the new history said that it served, and offered its state | it counts as out of touch | `a_restarted_replica_takes_no_word…` |
 
 While a partition is down, each further power cut adds 32 bytes to what an untrimmed epoch counts. A replica that trails its siblings by more than eight waits a moment longer before it fetches state.

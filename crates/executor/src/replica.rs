@@ -369,14 +369,14 @@ impl Replica {
                     || context.now - *at >= context.tuning.executor.checkpoint_report_interval
             })
         {
-            let serving = match &self.phase {
-                Phase::Running(running) => running.serving(context),
-                _ => None,
+            let (branch, serving) = match &self.phase {
+                Phase::Running(running) => (running.branch(), running.serving(context)),
+                _ => Default::default(),
             };
             for zone in Zone::ALL {
                 let dispatcher = NodeId::Sequencer(context.feeding_lane(), zone);
                 let (watermark, serving) = (watermark.clone(), serving.clone());
-                context.send(dispatcher, Up::Checkpoint { watermark, durable, serving });
+                context.send(dispatcher, Up::Checkpoint { watermark, durable, branch, serving });
             }
             self.reported = Some((watermark.clone(), context.now));
             self.reported_room = room;

@@ -94,7 +94,9 @@ impl Subscription {
 
     pub fn receive(&mut self, from: Zone, feed: Slices, context: &Context) {
         let now = context.now;
-        if let Some(head) = feed.head {
+        self.is_checked |= (feed.after..=feed.through.epoch).contains(&self.received.epoch);
+        // Until then it is out of touch, so it neither serves nor gives its state to a sibling.
+        if let Some(head) = feed.head.filter(|_| self.is_checked) {
             if self.head.is_some_and(|(known, _)| head > known) {
                 self.goal.get_or_insert(head);
             }
@@ -106,7 +108,6 @@ impl Subscription {
                 self.failover = Pull::after_grace(now, &context.tuning.pull.dispatcher);
             }
         }
-        self.is_checked |= (feed.after..=feed.through.epoch).contains(&self.received.epoch);
         if feed.after > self.received.epoch {
             self.rewind[from.index()] = true;
             self.owes_pull |= now >= self.next_rewind_at;

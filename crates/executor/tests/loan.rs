@@ -223,6 +223,26 @@ fn a_restarted_replica_reports_and_resends_nothing_until_a_dispatcher_has_checke
     assert_eq!(reports_and_resends(&mut cluster), [true, true]);
 }
 
+/// That is all that a replica hears while its lost history is ahead of the new one.
+#[test]
+fn a_restarted_replica_takes_no_word_from_a_dispatcher_that_is_behind_it() {
+    let mut cluster = Cluster::new();
+    loan_and_renewal(&mut cluster);
+    cluster.replicas[HOME.index()].drain();
+    cluster.settle();
+    cluster.replicas[HOME.index()] = start(HOME, &settings(), cluster.now);
+    cluster.settle();
+    for epoch in [Epoch(0), Epoch(1)] {
+        let (after, through) = (cluster.complete(HOME), Stamp { epoch, ..Stamp::default() });
+        let (slices, time) = Default::default();
+        let feed = Down::Slices(Slices { after, slices, through, time, head: Some(epoch) });
+        cluster.replicas[HOME.index()].receive(cluster.now, SEQUENCER, feed.into());
+        cluster.settle();
+    }
+    let status = cluster.replicas[HOME.index()].status(cluster.now);
+    assert_eq!(status.notes, ["no dispatcher is in touch"]);
+}
+
 #[test]
 fn a_replica_with_long_queues_finishes_more_in_a_turn_than_it_admits() {
     const TASKS_PER_EPOCH: u32 = 500;

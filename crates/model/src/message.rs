@@ -10,7 +10,7 @@ use crate::{
     Reclaim, Row, StateHash, Tenant, Topology, Weight, Zone,
     ageing::{BucketRange, Reminder, Renewed},
     codec::{self, Raw},
-    log::{Batch, BatchId, Cut, EpochRecord, Part, Stamp},
+    log::{Batch, BatchId, Branch, Cut, EpochRecord, Part, Stamp},
     slice::{LoanId, Slice},
     stages::ReplicaTimes,
     store::{Entry, EntryId, LogId, Roster},
@@ -591,7 +591,8 @@ pub enum Up {
     /// For the replica's sent log. It is repeated for as long as it is not empty.
     Reclaims(Reclaims),
     /// The replica's checkpoint, or with `durable` unset the one that it is fetching.
-    Checkpoint { watermark: Watermark, durable: bool, serving: Option<Serving> },
+    /// The `branch` says which history a durable one is of.
+    Checkpoint { watermark: Watermark, durable: bool, branch: Branch, serving: Option<Serving> },
 }
 
 /// A replica's word that it is up to date, for its partition's [service marks](crate::ageing).

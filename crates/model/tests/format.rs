@@ -19,7 +19,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (12, "f4aedb191e158424"),
+        (12, "d0153fd8e850919d"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DepositRoom, LaneEntry, Consensus, Order, Down, Up, Relayed, Reminder, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,

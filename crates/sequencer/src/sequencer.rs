@@ -159,7 +159,10 @@ impl Sequencer {
                 self.receive_order(from, lane, message)
             }
             (Message::Up(message), NodeId::Replica(partition, zone)) => {
-                if let Up::Checkpoint { ref watermark, durable, ref serving } = message {
+                if let Up::Checkpoint { ref watermark, durable, branch, ref serving } = message {
+                    if durable && !self.chain.has_reached(watermark.through, branch) {
+                        return;
+                    }
                     for to in lacking_reports(self.lane.group.leader(), context) {
                         let (replica, watermark) = ((partition, zone), watermark.clone());
                         let serving = serving.clone();
@@ -451,7 +454,9 @@ impl Sequencer {
                     self.dispatcher.overhear(replica, watermark, durable, serving, context)
                 } else if let Some(stand_in) = self.stand_ins.iter_mut().find(|it| it.ward == lane)
                 {
-                    let report = Up::Checkpoint { watermark, durable, serving };
+                    // The sequencer that passed it on has checked its branch.
+                    let branch = Default::default();
+                    let report = Up::Checkpoint { watermark, durable, branch, serving };
                     stand_in.dispatcher.receive(replica.0, replica.1, report, context)
                 } else if from_lane == lane {
                     // It is on a detour.

@@ -12,6 +12,7 @@
 
 use lockstep_model::{
     Epoch, StateHash, Time,
+    log::Branch,
     message::{HealthIssue, RecordRoom, Serving},
 };
 
@@ -34,6 +35,11 @@ impl Running {
     /// the log drop anything, run its stored tasks, or resend its stored row sets.
     pub fn is_checked(&self) -> bool {
         self.subscription.is_checked()
+    }
+
+    /// The history that it has run.
+    pub fn branch(&self) -> Branch {
+        self.scheduler.admitted().branch
     }
 
     /// Whether all that came after its stored checkpoint is still kept for it. A replica whose disk

@@ -106,6 +106,13 @@ impl Chain {
         Some(known.branch != stamp.branch || (have_hashes && known.hash != stamp.hash))
     }
 
+    /// Whether this history has got as far as a replica's checkpoint, along the replica's branch.
+    /// Otherwise the checkpoint may be of a lost history, and must not let the log drop anything.
+    pub fn has_reached(&self, checkpoint: Epoch, branch: Branch) -> bool {
+        let stamp = Stamp { epoch: checkpoint.max(branch.epoch), branch, ..Stamp::default() };
+        stamp.epoch <= self.head().epoch && self.contradicts(stamp) != Some(true)
+    }
+
     pub fn leader(&self) -> Option<NodeId> {
         self.leader
     }
