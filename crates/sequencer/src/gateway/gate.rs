@@ -39,7 +39,8 @@ use crate::{context::Context, path::Urgency};
 const MAX_REST_FACTOR: f32 = 32.0;
 const MAX_LEARNED_HALVINGS: f32 = 4.0;
 /// A tenant's light requests are spared a learned slowdown while they take under this fraction of
-/// the time. So few cannot have caused it.
+/// the time. So few cannot have caused it. They are spared in their share and in their room too, or
+/// a flood beside them would hold them to its own slow pace.
 const FLOOR_DIVISOR: u32 = 32;
 
 /// The gates that this sequencer has been asked to keep.
@@ -107,6 +108,8 @@ struct Choice {
     /// By how much it may pass the target, if it is heavy.
     excess: Duration,
     is_trickle: bool,
+    /// Whether there is a learned slowdown that it is spared.
+    is_spared: bool,
 }
 
 impl Gates {
@@ -262,14 +265,13 @@ impl Gate {
     /// Returns whether its tenant must rest now.
     fn grant(&mut self, choice: Choice, now: Time, tuning: &AdmissionTuning) -> bool {
         let Choice { tag, flow, place, work, run, excess, .. } = choice;
-        let times = self.rest_factor(flow.tenant);
+        let (times, is_spared) =
+            (self.rest_factor(flow.tenant), self.is_in_floor(flow, now, tuning));
         let queue = self.flows.get_mut(&flow).expect("it was chosen");
         let (asker, is_large) = (&mut queue.askers[place], run > tuning.target / 2);
         (asker.ask.granted, asker.is_owed_reply) = (asker.ask.granted + work, true);
         asker.large_until = asker.large_until.max(now) + run * u32::from(is_large);
         let floor_until = self.floors_until.entry(flow.tenant).or_default();
-        let is_spared =
-            flow.class == Class::Light && flow.hot.is_none() && *floor_until < now + tuning.room;
         *floor_until = (*floor_until).max(now) + run * FLOOR_DIVISOR * u32::from(is_spared);
         let spared_halvings = self.learned_halvings * f32::from(is_spared);
         self.backlog[usize::from(is_large)] += run.div_f32(spared_halvings.exp2());
@@ -285,6 +287,12 @@ impl Gate {
         let until = self.rests_until.entry(flow.tenant).or_default();
         *until = (*until).max(now - credit) + excess * times;
         *until > now
+    }
+
+    /// See [`FLOOR_DIVISOR`].
+    fn is_in_floor(&self, flow: Flow, now: Time, tuning: &AdmissionTuning) -> bool {
+        let has_floor = self.floors_until.get(&flow.tenant) < Some(&(now + tuning.room));
+        flow.class == Class::Light && flow.hot.is_none() && has_floor
     }
 
     /// Heavy runs vary too much for an average to be safe. So the more light requests an
@@ -319,8 +327,10 @@ impl Gate {
 
     fn has_room(&self, choice: &Choice, tuning: &AdmissionTuning) -> bool {
         let [small, large] = self.backlog;
-        // A trickle need not wait for what a flood has been granted.
-        let room = tuning.target * (1 + u32::from(choice.is_trickle));
+        // A trickle need not wait for what a flood has been granted. Nor need a flow that is spared wait
+        // for trickles, since a slowdown makes even those take long to drain.
+        let room =
+            tuning.target * if choice.is_spared { 3 } else { 1 + u32::from(choice.is_trickle) };
         small + large * u32::from(choice.run > tuning.target / 2) < room
     }
 
@@ -386,8 +396,21 @@ impl Gate {
                 // A flow that has stood aside must not have saved up a claim.
                 let start = queue.tag.max(self.virtual_time.saturating_sub(tuning.target));
                 let sharers = shares * if flow.hot.is_some() { hot } else { 1 };
-                let tag = start + run * sharers as u32 / queue.weight.0.get().into();
-                choices.push(Choice { tag, start, flow, place, work, run, excess, is_trickle });
+                let is_spared = self.learned_halvings > 0.0 && self.is_in_floor(flow, now, tuning);
+                let charged =
+                    if is_spared { run.div_f32(self.learned_halvings.exp2()) } else { run };
+                let tag = start + charged * sharers as u32 / queue.weight.0.get().into();
+                choices.push(Choice {
+                    tag,
+                    start,
+                    flow,
+                    place,
+                    work,
+                    run,
+                    excess,
+                    is_trickle,
+                    is_spared,
+                });
             }
         }
         choices.retain(|choice| !self.stands_aside(choice, now, tuning));
@@ -455,4 +478,50 @@ fn a_few_light_requests_are_spared_a_learned_slowdown_and_a_flood_is_not() {
     };
     assert_eq!(percent_granted(20), 100);
     assert!(percent_granted(500) < 20);
+}
+
+#[test]
+fn a_few_light_requests_are_spared_a_learned_slowdown_beside_a_flood_too() {
+    use lockstep_model::{LaneId, Settings, Topology, Zone};
+
+    let (me, topology) =
+        (NodeId::Sequencer(LaneId(0), Zone(0)), Topology { partitions: 1, lanes: 1 });
+    let context = Context::new(me, topology, Settings::default(), 1, Time::default());
+    let tuning = context.tuning.sequencer.admission;
+    let modest = Flow { tenant: Tenant(2), kind: 0, class: Class::Light, hot: None };
+    let flood = |class| Flow { tenant: Tenant(3), class, ..modest };
+    // A unit takes a microsecond, so the modest flow asks for a fiftieth of the time.
+    let pace = Some((Pace { wait_us: 200_000, unit_ns: 1000 }, Duration::ZERO));
+    let mut gate = Gate { id: GateId::Sequencer, was_waiting: true, ..Gate::default() };
+    for millis in 1..=10_000 {
+        let now = Time::default() + Duration::from_millis(millis);
+        for (flow, units_per_ms) in
+            [(modest, 20), (flood(Class::Light), 500), (flood(Class::Heavy), 500)]
+        {
+            let ask = Ask {
+                gate: gate.id,
+                flow,
+                weight: Weight::default(),
+                asked: millis * units_per_ms,
+                granted: 0,
+                largest: 0,
+                waits_since: None,
+                requests: 1,
+                unused: 0,
+                pace,
+                is_urgent: true,
+            };
+            gate.hear(me, ask, now);
+        }
+        gate.serve(now, &tuning);
+        let waited = Duration::from_millis(gate.flows[&modest].askers[0].waiting() / 20);
+        assert!(waited < tuning.max_throttle_wait, "it would be refused after {millis} ms");
+    }
+    assert_eq!(gate.learned_halvings, MAX_LEARNED_HALVINGS);
+    let granted = |class| gate.flows[&flood(class)].askers[0].ask.granted;
+    assert!(
+        granted(Class::Light) + granted(Class::Heavy) < 10_000_000 / 20,
+        "the flood got through"
+    );
+    assert!(granted(Class::Heavy) > 10_000, "the flood's heavy requests starved");
 }
