@@ -19,7 +19,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (12, "d0153fd8e850919d"),
+        (13, "d0153fd8e850919d"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DepositRoom, LaneEntry, Consensus, Order, Down, Up, Relayed, Reminder, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,
@@ -30,5 +30,5 @@ fn a_change_to_any_format_comes_with_a_new_version() {
 
 #[test]
 fn so_does_a_change_to_what_is_encoded_inside_a_row() {
-    assert_formats!((12, "d75985a9996178d4"), [AbortCode, Output, Outcome, IdempotencyRecord]);
+    assert_formats!((13, "d75985a9996178d4"), [AbortCode, Output, Outcome, IdempotencyRecord]);
 }
