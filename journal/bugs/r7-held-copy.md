@@ -29,7 +29,7 @@ a time of day given by mistake. Now a serving sequencer's status replaces the ti
 1. It was stopped just before the copy left. The copy was lost, or came too late to run.
 2. It was stopped just after. The copy ran, its answer was lost, and its record has since expired.
 
-The client has seen the same in both, whatever clocks it has, since no reading of a clock is simultaneous with sending. The cluster has [forgotten the difference](r1-shed-repeat.md#why-an-ids-life-still-ends). To run the request would pay twice
+The client has seen the same in both, whatever clocks it has, since no reading of a clock is simultaneous with sending. The cluster has [forgotten the difference](r1-shed-repeat.md#what-is-left). To run the request would pay twice
 in the second run, where *refused* is false too, and an outcome would be false in the first. So *unknown* is the only true answer. If the stop came during the call, that breaks no promise: a client sends a date only while it is under
 half of `request_ttl_s` old, so the stop took the other half, and the call's time was up.
 
