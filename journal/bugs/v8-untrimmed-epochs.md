@@ -16,3 +16,7 @@ The epochs do not borrow from the log's share, since one lane's log can be full 
 Now a sequencer says in its status when its share is full. While any does, the epoch leader repeats its last announcement in place of an idle epoch, and a lane writes only the watermarks
 that free something which is wanted back. It still cuts an epoch for any entry, for a fence, when a partition goes or returns, and to move the truncation point. The test is `idle_epochs_that_cannot_be_trimmed_stay_within_their_share`.
 Meanwhile the log's time stands still, which only makes request ids last longer. A replica that restarts then gives no hash, and says that it is catching up, until the next epoch.
+
+**A secure cluster is never idle.** Each sequencer reads the table of tokens every two seconds, as an administrator, and administrators may pass the share. So those reads went on adding epochs until the logs were full of them,
+by arithmetic some hundreds of megabytes over several days. They are now marked as *routine*, and refused with other requests while the share is full (`routine_reads_of_the_tokens_add_no_epochs_to_a_full_share`).
+Changes to tokens still run and spread. But if a sequencer dies between committing a change and telling anyone, the others then learn of it only when the unanswered change is repeated, or there is room again.

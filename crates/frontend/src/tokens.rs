@@ -49,6 +49,7 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
 pub async fn refresh(frontend: Arc<Frontend>) {
     let Ok(desk) = Desk::new(&frontend) else { return };
     desk.await_check().await;
+    let desk = Desk { is_routine: true, ..desk };
     let mut last_read = Table::default();
     loop {
         let next = Instant::now() + REFRESH_INTERVAL;
@@ -64,6 +65,8 @@ struct Desk<'a> {
     keyring: &'a Keyring,
     /// The date that its caller has given a change.
     sent_after_ms: Option<u64>,
+    /// Whether it serves [`refresh`], for which nobody waits.
+    is_routine: bool,
 }
 
 impl<'a> Desk<'a> {
@@ -79,7 +82,7 @@ impl<'a> Desk<'a> {
             Some(_) if !frontend.is_sequencer() => {
                 Err(wrong_node("not_a_sequencer", "this is a replica: ask a sequencer"))
             }
-            Some(keyring) => Ok(Desk { frontend, keyring, sent_after_ms: None }),
+            Some(keyring) => Ok(Desk { frontend, keyring, sent_after_ms: None, is_routine: false }),
         }
     }
 
@@ -243,6 +246,7 @@ impl<'a> Desk<'a> {
     ) -> Answer {
         let timeout = deadline.saturating_duration_since(Instant::now());
         let submission = self.frontend.submission(txn, Wait::Outcome, timeout, NODE);
+        let submission = if self.is_routine { submission.routine() } else { submission };
         self.frontend.submit_one(submission, unread_since).await
     }
 }

@@ -134,6 +134,11 @@ impl Memory {
         self.log_bytes / 2 * 3
     }
 
+    /// Copy-forwards stop here. The rest is for an administrator's remedies, such as revocations.
+    pub fn max_copied_log_bytes(&self) -> usize {
+        self.max_log_bytes() / 128 * 127
+    }
+
     /// The share for tasks by which requests are paced. Only the simulator has smaller ones, with which
     /// a pace would let nothing through.
     pub fn lock_bytes(&self) -> usize {

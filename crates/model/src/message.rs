@@ -190,14 +190,13 @@ pub struct RecoveryResponse {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
-    /// To the lane's leader in `term`. Any other drops it. A batch with a cadence waits at that
-    /// leader until the cadence's previous batches have run.
+    /// To the lane's leader in `term`. Any other drops it.
     Propose {
         term: u64,
         batch: Batch,
-        cadence: Option<Cadence>,
+        handling: Handling,
     },
-    /// From the origin of such a batch to that leader: all of the batch has run.
+    /// From the origin of a [paced](Handling::Paced) batch to that leader: all of the batch has run.
     Ran {
         batch: BatchId,
     },
@@ -295,6 +294,26 @@ pub enum Order {
 /// Names the contended sets whose keys take turns to travel, by the host of the busiest of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cadence(pub PartitionId);
+
+/// How a lane's leader treats a batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Handling {
+    #[default]
+    Plain,
+    /// It waits until the cadence's previous batches have run.
+    Paced(Cadence),
+    /// It holds only an administrator's remedies, such as revocations, and may use the end of the log.
+    Remedy,
+}
+
+impl Handling {
+    pub fn cadence(self) -> Option<Cadence> {
+        match self {
+            Handling::Paced(cadence) => Some(cadence),
+            Handling::Plain | Handling::Remedy => None,
+        }
+    }
+}
 
 /// Asks for what `reader` needs of the entries `first..=last` of `lane`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

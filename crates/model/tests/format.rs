@@ -8,8 +8,8 @@ use lockstep_model::{
     discovery::Discovery,
     log::LaneEntry,
     message::{
-        Addressed, Class, Consensus, DepositRoom, Down, GateId, HealthIssue, Hot, Leg, Message,
-        Order, RaftKind, Relayed, Sibling, Tokens, Trip, Up, Want,
+        Addressed, Class, Consensus, DepositRoom, Down, GateId, Handling, HealthIssue, Hot, Leg,
+        Message, Order, RaftKind, Relayed, Sibling, Tokens, Trip, Up, Want,
     },
     slice::{Borrowing, Inherited, Lend, LoanKind, Renewal},
     store::LogId,
@@ -19,9 +19,9 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (13, "d0153fd8e850919d"),
+        (13, "d7e30d5761d59b32"),
         [
-            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DepositRoom, LaneEntry, Consensus, Order, Down, Up, Relayed, Reminder, Want,
+            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DepositRoom, LaneEntry, Consensus, Handling, Order, Down, Up, Relayed, Reminder, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,
             Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
         ]

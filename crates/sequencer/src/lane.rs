@@ -27,7 +27,7 @@ use lockstep_consensus::Group;
 use lockstep_model::{
     Event, HashMap, LaneId, NodeId, Reclaim, Time, Topology, Zone, codec,
     log::{Batch, Cut, EpochRecord, LaneEntry, Part, RECENT_BRANCHES},
-    message::{Cadence, Order, WantParts},
+    message::{Handling, Order, WantParts},
     quota,
     store::{Entry, EntryId, LogId, StoredLog},
 };
@@ -53,7 +53,7 @@ pub struct Lane {
     taken: HashMap<(NodeId, u64), u64>,
     taken_term: u64,
     /// Batches that have been taken in `taken_term`, and wait for the tick.
-    waiting: Vec<Batch>,
+    waiting: Vec<(Batch, Handling)>,
     /// Those that wait for their cadence as well.
     pub cadences: Cadences,
     commit_timer: CommitTimer,
@@ -109,14 +109,25 @@ impl Lane {
 
     /// Whether the batch may follow entries of `ahead` bytes. Gateways can overshoot, and a
     /// log that lacked room for the next copy-forward would stay full for the whole outage. If that room
-    /// is gone already, nothing is kept for it, or administrators would be shut out in vain.
+    /// is gone already, nothing is kept for it, or deploys would be shut out in vain.
     fn has_room_for(&self, batch: &Batch, ahead: usize, context: &Context) -> bool {
         let (memory, unwritten) = (&context.settings.memory, self.copies.unwritten_bytes());
-        let (max, peak) = (memory.max_log_bytes(), self.group.log().bytes() + unwritten);
+        let (max, peak) = (memory.max_copied_log_bytes(), self.group.log().bytes() + unwritten);
+        let added = || ahead + codec::encoded_len(batch);
         let spoils_copy = self.copies.peak_bytes > 0
             && peak <= max
-            && peak + ahead + codec::encoded_len(batch) > max - max / COPY_MARGIN_DIVISOR;
-        self.used_bytes(context) + ahead <= memory.full_log_bytes() && !spoils_copy
+            && peak + added() > max - max / COPY_MARGIN_DIVISOR;
+        // Only beside copies does a log that is not full come near the room for remedies.
+        let spoils_remedies =
+            self.copies.exempt_bytes(memory) > 0 && self.group.log().bytes() + added() > max;
+        let is_full = self.used_bytes(context) + ahead > memory.full_log_bytes();
+        !(is_full || spoils_copy || spoils_remedies)
+    }
+
+    /// A remedy may be what ends the trouble, so it comes before the next copy-forward too.
+    fn has_room_for_remedy(&self, batch: &Batch, context: &Context) -> bool {
+        let bytes = self.group.log().bytes() + codec::encoded_len(batch);
+        bytes <= context.settings.memory.max_log_bytes()
     }
 
     /// Whether gateways may be refusing requests for lack of room in the log, or for its epochs.
@@ -158,14 +169,9 @@ impl Lane {
     }
 
     /// Takes a batch for the next tick, at most once: only one leader has `term`, and it takes each number once.
-    pub fn propose(
-        &mut self,
-        term: u64,
-        batch: Batch,
-        cadence: Option<Cadence>,
-        context: &mut Context,
-    ) {
-        if !self.group.is_leader() || term != self.group.term() || self.is_full(context) {
+    pub fn propose(&mut self, term: u64, batch: Batch, handling: Handling, context: &mut Context) {
+        let is_shut_out = handling != Handling::Remedy && self.is_full(context);
+        if !self.group.is_leader() || term != self.group.term() || is_shut_out {
             return;
         }
         if std::mem::replace(&mut self.taken_term, term) != term {
@@ -176,9 +182,9 @@ impl Lane {
         if batch.id.number > *taken {
             *taken = batch.id.number;
             self.group.set_busy(context.now);
-            match cadence {
+            match handling.cadence() {
                 Some(cadence) => self.cadences.hold(cadence, batch),
-                None => self.waiting.push(batch),
+                None => self.waiting.push((batch, handling)),
             }
         }
     }
@@ -217,8 +223,10 @@ impl Lane {
     }
 
     fn append_now(&mut self, context: &mut Context) {
-        for batch in std::mem::take(&mut self.waiting) {
-            if self.has_room_for(&batch, 0, context) {
+        for (batch, handling) in std::mem::take(&mut self.waiting) {
+            if self.has_room_for(&batch, 0, context)
+                || (handling == Handling::Remedy && self.has_room_for_remedy(&batch, context))
+            {
                 self.commit_timer.start(&batch);
                 self.append(&LaneEntry::Batch(batch), context);
             }
@@ -228,7 +236,7 @@ impl Lane {
     /// The batches that wait for the tick are appended first, so that the successor has them.
     pub fn hand_over(&mut self, successor: NodeId, context: &mut Context) -> bool {
         if self.group.is_leader() && self.group.term() == self.taken_term {
-            self.waiting.extend(self.cadences.take_all());
+            self.waiting.extend(self.cadences.take_all().map(|it| (it, Handling::Plain)));
             self.append_now(context);
         }
         self.group.hand_over(successor, context)

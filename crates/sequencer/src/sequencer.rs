@@ -382,8 +382,8 @@ impl Sequencer {
     fn receive_order(&mut self, from: NodeId, from_lane: LaneId, message: Order) {
         let context = &mut self.context;
         match (message, &mut self.epoch_member) {
-            (Order::Propose { term, batch, cadence }, _) => {
-                self.lane.propose(term, batch, cadence, context)
+            (Order::Propose { term, batch, handling }, _) => {
+                self.lane.propose(term, batch, handling, context)
             }
             (Order::Asks(asks), _) => self.gates.hear(from, asks, context.now),
             (Order::Grants(grants), _) => self.gateway.hear_grants(grants, context),

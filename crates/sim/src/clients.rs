@@ -107,6 +107,23 @@ impl World {
         wait: Wait,
         timeout_us: Micros,
     ) -> SubmissionId {
+        self.submit_marked(tenant, via, txn, (wait, timeout_us), |submission| submission)
+    }
+
+    /// Reads the table of tokens, as each sequencer of a secure cluster does every two seconds.
+    pub fn refresh_tokens(&mut self, via: NodeId) -> SubmissionId {
+        let (read, terms) = (Txn::read_tokens(0), (Wait::Outcome, 2 * SECOND));
+        self.submit_marked(Tenant::ROOT, via, &read, terms, Submission::routine)
+    }
+
+    fn submit_marked(
+        &mut self,
+        tenant: Tenant,
+        via: NodeId,
+        txn: &Txn,
+        (wait, timeout_us): (Wait, Micros),
+        mark: fn(Submission) -> Submission,
+    ) -> SubmissionId {
         let request = txn.read_write_set.request;
         let date = request.and_then(|it| self.clients.dates.get(&it.id)).map(|&(_, it)| it);
         // A copy with a date is held to the promise as of then, however late it comes.
@@ -124,6 +141,7 @@ impl World {
         let submission =
             Submission::new(txn, self.scenario.topology, wait, timeout, caller).sent_after(date);
         let is_random = request.is_some_and(|it| self.clients.random_ids.contains(&it.id));
+        let submission = mark(submission);
         let submission = match request {
             Some(it) if self.clients.anonymous_ids.contains(&it.id) => submission.anonymous(),
             _ if is_random => submission.with_random_id(),

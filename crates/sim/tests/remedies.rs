@@ -1,7 +1,7 @@
-//! An administrator must be able to revoke a token while its flood keeps every partition behind.
+//! An administrator must be able to revoke a token while its flood keeps every partition behind, or has filled the log.
 
 use lockstep_model::{
-    Blob, LaneId, NodeId, PartitionId, Tenant, Topology, Zone,
+    Blob, LaneId, NodeId, PartitionId, Settings, Tenant, Topology, Zone,
     txn::{Check, Condition, Draft, Mutation, Op, Txn},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
@@ -48,4 +48,72 @@ fn the_tokens_can_be_read_while_every_partition_works_off_a_backlog() {
     for answer in reads.iter().map(|&it| world.answer(it)) {
         assert!(matches!(answer, Some(Answer::Decided(_, Ok(_)))), "{answer:?}");
     }
+}
+
+const LOG_BYTES: usize = 2 << 20;
+
+/// Two partitions of the only lane die with a backlog of so many hundredths of the log's share.
+fn beside_a_backlog(percent: usize) -> World {
+    let mut scenario = Scenario::calm(1, Topology { lanes: 1, partitions: 3 });
+    (scenario.settings, scenario.request_gap_us) = (Settings::default(), 3600 * SECOND);
+    scenario.settings.memory.log_bytes = LOG_BYTES;
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
+    let replicas = [1, 2].map(|it| Zone::ALL.map(|zone| NodeId::Replica(PartitionId(it), zone)));
+    replicas.concat().into_iter().for_each(|it| world.hang_checkpoints(it, 10 * SECOND));
+    for number in 0..2 * percent {
+        let key = world.tag_on(PartitionId(1 + number as u16 % 2), "row");
+        let mutations = vec![Mutation::Put(key.into(), vec![0; LOG_BYTES / 200 - 150].into())];
+        let op = Op::Update { checks: Vec::new(), mutations };
+        let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
+        world.submit_as(Tenant(number as u32 % 8 + 10), VIA, &txn, Wait::Saved, 100 * MS);
+        world.run_for(2 * MS);
+    }
+    replicas.concat().into_iter().for_each(|it| world.kill(it, 3600 * SECOND));
+    world.run_for(5 * SECOND);
+    world
+}
+
+fn administer(world: &mut World, txn: &Txn) -> Result<(), Answer> {
+    let sent = world.submit_as(Tenant::ROOT, VIA, txn, Wait::Outcome, 10 * SECOND);
+    world.demand("it is answered", |world| world.answer(sent).is_some());
+    match world.answer(sent).unwrap() {
+        Answer::Decided(_, Ok(_)) => Ok(()),
+        other => Err(other.clone()),
+    }
+}
+
+fn change(world: &mut World, op: Op) -> Result<(), Answer> {
+    let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
+    administer(world, &txn)
+}
+
+/// Two copies of the backlog fit easily, barely, or not at all.
+#[test]
+fn a_token_can_be_revoked_beside_a_backlog_of_any_size() {
+    for percent in (72..=77).chain([100]) {
+        let mut world = beside_a_backlog(percent);
+        for txn in [Txn::read_tokens(0), Txn::write_tokens(1, vec![7; 1000].into())] {
+            assert_eq!(administer(&mut world, &txn), Ok(()), "beside {percent}%");
+        }
+        assert_eq!(change(&mut world, Op::ListModules), Ok(()), "beside {percent}%");
+        world.settle();
+    }
+}
+
+#[test]
+fn routine_reads_of_the_tokens_take_none_of_the_room_for_a_revocation() {
+    let mut world = beside_a_backlog(100);
+    let sent = world.refresh_tokens(VIA);
+    world.run_for(SECOND);
+    assert!(!matches!(world.answer(sent), Some(Answer::Decided(..))));
+    assert_eq!(administer(&mut world, &Txn::read_tokens(0)), Ok(()));
+}
+
+#[test]
+#[should_panic = "Unknown"]
+fn known_issue_h3_a_module_can_be_deployed_beside_a_backlog_that_fills_the_log() {
+    let deploy = Op::Deploy { name: "shop".into(), version: 1, code: "shop".into() };
+    change(&mut beside_a_backlog(100), deploy).unwrap();
 }

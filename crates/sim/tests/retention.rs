@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Event, LaneId, NodeId, PartitionId, Settings, Topology, Zone,
+    Event, LaneId, NodeId, PartitionId, Settings, Tenant, Topology, Zone,
     log::RECENT_BRANCHES,
-    txn::{Access, Check, Condition, Draft, Mutation, Op},
+    txn::{Access, Check, Condition, Draft, Mutation, Op, Txn},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, Slowness, World};
@@ -407,6 +407,24 @@ fn idle_epochs_that_cannot_be_trimmed_stay_within_their_share() {
     world.kill(world.epoch_leader().unwrap(), SECOND);
     Zone::ALL.into_iter().for_each(|it| world.kill(NodeId::Replica(PartitionId(0), it), SECOND));
     world.run_for(5 * SECOND);
+    world.settle();
+}
+
+#[test]
+fn routine_reads_of_the_tokens_add_no_epochs_to_a_full_share() {
+    let mut world = with_epochs_that_cannot_be_trimmed();
+    world.run_for(60 * SECOND);
+    let head = world.head();
+    for _ in 0..10 {
+        world.refresh_tokens(VIA);
+        world.run_for(2 * SECOND);
+    }
+    assert_eq!(world.head(), head);
+
+    let revoke = Txn::write_tokens(1, "a table".into());
+    let sent = world.submit_as(Tenant::ROOT, VIA, &revoke, Wait::Outcome, 2 * SECOND);
+    world.run_for(2 * SECOND);
+    assert!(matches!(world.answer(sent), Some(Answer::Decided(_, Ok(_)))));
     world.settle();
 }
 

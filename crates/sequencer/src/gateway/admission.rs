@@ -611,7 +611,8 @@ impl Admission {
         let Some(lane) = lane.filter(|_| outlook.log_time.is_some()) else {
             return Some(ThrottleReason::NoLeader);
         };
-        if outlook.epoch_bytes > context.settings.memory.epoch_bytes && !submission.is_urgent {
+        let may_pass_share = submission.is_urgent && !submission.is_routine;
+        if outlook.epoch_bytes > context.settings.memory.epoch_bytes && !may_pass_share {
             return Some(ThrottleReason::EpochsFull);
         }
         // The last eighth of a tenant's quota is for its small requests. Large ones that waited are

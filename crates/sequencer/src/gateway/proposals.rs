@@ -20,7 +20,7 @@ use lockstep_model::{
     Allowance, Event, LaneId, LogTime, NodeId, PartitionId, Time,
     codec::{self, Raw},
     log::{Batch, BatchId, EARLY_ROUND, ROUNDS, Section},
-    message::{Cadence, Order},
+    message::{Cadence, Handling, Order},
     tuning::GatewayTuning,
     txn::Txn,
 };
@@ -96,13 +96,13 @@ pub struct Member {
 }
 
 /// The batches that are being filled, in the order of their numbers: at most one for each cadence,
-/// and one for all other requests.
+/// one for remedies, and one for all other requests.
 #[derive(Default)]
 pub struct Builders(Vec<Builder>);
 
 #[derive(Default)]
 struct Builder {
-    cadence: Option<Cadence>,
+    handling: Handling,
     rounds: [Draft; ROUNDS],
     locals: BTreeMap<PartitionId, Draft>,
     local_sample: Vec<[u32; 2]>,
@@ -133,9 +133,14 @@ impl Builders {
     ) -> u64 {
         let Request { submission, deadline, live_copies, .. } = request;
         let cadence = route.cadence();
-        let place = self.0.iter().position(|builder| builder.cadence == cadence);
+        let handling = match cadence {
+            Some(cadence) => Handling::Paced(cadence),
+            None if submission.is_remedy && submission.is_urgent => Handling::Remedy,
+            None => Handling::Plain,
+        };
+        let place = self.0.iter().position(|builder| builder.handling == handling);
         let place = place.unwrap_or_else(|| {
-            self.0.push(Builder { cadence, ..Builder::default() });
+            self.0.push(Builder { handling, ..Builder::default() });
             self.0.len() - 1
         });
         let builder = &mut self.0[place];
@@ -260,13 +265,14 @@ impl Proposals {
         context: &mut Context,
     ) {
         for builder in builders.0 {
-            let Builder { cadence, retries, .. } = builder;
+            let Builder { handling, retries, .. } = builder;
+            let cadence = handling.cadence();
             let lane = self.choose_lane(cadence, leaders, context).expect("some lane has a leader");
             let leader = leaders[lane.index()].expect("the lane was chosen for having a leader");
             self.last_number += 1;
             let id = BatchId { origin: context.me, boot: context.boot, number: self.last_number };
             let (batch, members) = builder.finish(id);
-            context.send(leader.node, Order::Propose { term: leader.term, batch, cadence });
+            context.send(leader.node, Order::Propose { term: leader.term, batch, handling });
             let proposal = Proposal {
                 lane,
                 leader,

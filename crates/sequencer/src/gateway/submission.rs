@@ -87,8 +87,10 @@ pub struct Submission {
     pub(super) runs_anywhere: bool,
     /// Whether it is an administrator's request on the catalog.
     pub(super) is_urgent: bool,
-    /// Whether it changes the catalog without bringing new code.
+    /// Whether it changes the catalog without bringing new code, or is the read that precedes that.
     pub(super) is_remedy: bool,
+    /// Whether a node sends it at intervals, for as long as it runs.
+    pub(super) is_routine: bool,
     pub(super) is_timed_from_arrival: bool,
     /// The log's time when this copy was sent, if its caller says.
     sent_after: Option<LogTime>,
@@ -221,9 +223,12 @@ impl Submission {
             min_allowance,
             runs_anywhere: is_on_catalog && !read_write_set.everywhere,
             is_remedy: match &txn.op {
-                Op::Deploy { name, .. } => **name == *catalog::TOKENS.as_bytes(),
-                op => op.changes_catalog(),
+                Op::Deploy { name, .. } | Op::ReadModule { name, .. } => {
+                    **name == *catalog::TOKENS.as_bytes()
+                }
+                op => op.is_on_catalog(),
             },
+            is_routine: false,
             is_urgent: is_on_catalog && caller.is_admin,
             named_partitions: partitions.len() as u16,
             partitions,
@@ -277,6 +282,12 @@ impl Submission {
     #[inline]
     pub fn anonymous(self) -> Submission {
         Submission { may_be_repeat: false, asked_id: None, ..self.with_random_id() }
+    }
+
+    /// Says that a node sends it at intervals. In a long outage, such requests would use up any room
+    /// that is kept for an administrator.
+    pub fn routine(self) -> Submission {
+        Submission { is_routine: true, is_remedy: false, ..self }
     }
 
     /// Gives the newest log time that its caller knew when it sent this copy.
