@@ -51,6 +51,12 @@ and is not released. The simulator checks the bound in every run, and three `a_s
   and `…_copies_it_forward_once_it_has`). The limit is now that of any dead partition, which is [H3](h3-stuck-keys-spread.md).
 - Gateways took the least room for deposits that any stand-in reported, whatever lane it stood in for (`one_dead_lanes_backlog_refuses_no_deposit_for_another`). Each report now names its lane.
 
+**A stand-in could go without slices that would have fitted.** It assembled them again only when its room had grown by an eighth of a share. Less could be enough (`a_stand_in_gets_its_slices_back_once_it_has_just_enough_room`).
+Or the room stayed the same while the ward's other partitions stored their slices, and the logs then filled (`…_copies_forward_what_remains_of_it`). It now also tries again, after 10 s, if there is any more room or a watermark of the ward has moved.
+That alone did not mend the second case: the log has slices before the watermarks that pass them, so each attempt overflowed at the same place. An attempt now leaves out what the watermarks that it already knew have passed.
+
+*Cost.* While the backlog does not fit and something changes, the stand-in fetches the untrimmed log every 10 s. It reports no room for deposits until an attempt has caught up.
+
 ## What is left
 
 **Of two lanes, only one can serve without the other.** Suppose that each could order epochs alone. A lane cannot tell a dead peer from a cut, so in a cut both would, and there would be two histories.

@@ -9,7 +9,8 @@
 //! the replicas' reports, the watermarks move and records age. Otherwise the slices are copied forward. When the
 //! ward returns, it skips to the truncation point and finds its slices there, as it would in a
 //! copy-forward of its own. A stand-in's slices take the memory that the deputy's copies and the
-//! sequencer's own slices leave. If that is too little, it drops them, and begins again once there is more.
+//! sequencer's own slices leave. If that is too little, it drops them, and begins again once there is more
+//! room or less to keep.
 //!
 //! Safety never depends on the ward being dead, so the lanes do not coordinate. The ward may be
 //! merely cut off, or return at any moment, and an old leader may stand in beside a new one:
@@ -19,7 +20,7 @@
 //! - Of watermarks that were judged at the same time, only the first in the log counts (see
 //!   `Dispatcher::apply_watermarks`).
 
-use lockstep_model::{Epoch, Event, LaneId, message::DepositRoom};
+use lockstep_model::{Epoch, Event, LaneId, Time, message::DepositRoom};
 
 use crate::{
     assemble::Assembler, context::Context, dispatch::Dispatcher, epochs::Chain, lane::Lane,
@@ -30,8 +31,12 @@ pub struct StandIn {
     pub ward: LaneId,
     pub assembler: Assembler,
     pub dispatcher: Dispatcher,
-    /// The room that it had when it last dropped slices.
-    too_little: usize,
+    /// The room that it had when it last dropped slices or began again, and when that was.
+    too_little: (usize, Time),
+    /// The ward's watermarks that it knew when it began.
+    began_with: Vec<Epoch>,
+    /// Whether it has begun again, and does not know yet if the slices will fit.
+    is_reassembling: bool,
 }
 
 impl StandIn {
@@ -40,20 +45,36 @@ impl StandIn {
         context.counters.count(Event::StoodIn);
         let (assembler, dispatcher) =
             (Assembler::new(ward, context), Dispatcher::new(ward, context));
-        StandIn { ward, assembler, dispatcher, too_little: 0 }
+        let (too_little, began_with) = ((0, context.now), dispatcher.stored_through());
+        StandIn { ward, assembler, dispatcher, too_little, began_with, is_reassembling: false }
     }
 
-    /// Drops the slices that do not fit. To get them back it must assemble all again, so it waits for
-    /// a good deal more room.
-    fn keep_within(&mut self, room: usize, context: &mut Context) {
-        let step = context.settings.memory.log_bytes / 8;
+    /// Drops the slices that do not fit, and assembles all again when they may.
+    fn keep_within(&mut self, room: usize, chain: &Chain, context: &mut Context) {
+        self.is_reassembling &= !self.has_caught_up(chain, context);
         if self.dispatcher.slice_bytes() > room {
             self.dispatcher.drop_slices_beyond(room);
-            self.too_little = room;
-        } else if !self.dispatcher.has_all_slices() && room > self.too_little + step {
-            *self = StandIn::new(self.ward, context);
+            self.too_little = (room, context.now);
+        } else if !self.dispatcher.has_all_slices() && self.should_retry(room, chain, context) {
+            let (too_little, began_with) = ((room, context.now), self.dispatcher.stored_through());
+            let fresh = StandIn::new(self.ward, context);
+            *self = StandIn { too_little, began_with, is_reassembling: true, ..fresh };
+            self.dispatcher.drop_slices_through(&self.began_with);
             context.wake_by(context.now);
         }
+    }
+
+    /// An attempt fetches the whole log, so only a good deal more room starts one at once.
+    fn should_retry(&self, room: usize, chain: &Chain, context: &Context) -> bool {
+        let (too_little, since) = self.too_little;
+        let has_waited = context.now - since >= context.tuning.sequencer.dispatch.reassemble_after;
+        let may_fit = || room > too_little || self.dispatcher.stored_through() != self.began_with;
+        room > too_little + context.settings.memory.log_bytes / 8
+            || (has_waited && self.has_caught_up(chain, context) && may_fit())
+    }
+
+    fn has_whole_backlog(&self) -> bool {
+        self.dispatcher.has_all_slices() && !self.is_reassembling
     }
 
     /// The epoch up to which the ward can do without the log.
@@ -62,7 +83,7 @@ impl StandIn {
     }
 
     pub fn room_for_deposits(&self, context: &Context) -> DepositRoom {
-        if self.assembler.is_stalled(context.now) || !self.dispatcher.has_all_slices() {
+        if self.assembler.is_stalled(context.now) || !self.has_whole_backlog() {
             return DepositRoom::None;
         }
         self.dispatcher.room_for_deposits(|_| true, context)
@@ -71,7 +92,7 @@ impl StandIn {
     /// What an operator should know.
     pub fn note(&self) -> String {
         let ward = self.ward;
-        if self.dispatcher.has_all_slices() {
+        if self.has_whole_backlog() {
             format!("lane {ward} has no leader, so this node lets the logs be trimmed in its place")
         } else {
             format!("lane {ward} has no leader, and its backlog is too large to be copied forward")
@@ -110,7 +131,7 @@ pub fn poll(
     for stand_in in stand_ins {
         // The sequencer's own assembler has already told the gateway of these epochs.
         stand_in.dispatcher.assemble(&mut stand_in.assembler, chain, context, |_, _| {});
-        stand_in.keep_within(room, context);
+        stand_in.keep_within(room, chain, context);
         let StandIn { assembler, dispatcher, .. } = stand_in;
         room -= dispatcher.slice_bytes();
         // Unlike the ward's own leader, a stand-in does not wait until it has assembled the newest

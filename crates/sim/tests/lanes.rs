@@ -405,6 +405,55 @@ fn a_stand_in_that_had_no_room_for_a_backlog_copies_it_forward_once_it_has() {
     world.settle();
 }
 
+fn with_wide_lanes() -> World {
+    let mut scenario = Scenario { topology: WIDE, ..scenario(2) };
+    scenario.settings.memory.log_bytes = LOG_BYTES;
+    start(scenario)
+}
+
+/// Only partition 1 stores its backlog, which frees a tenth of a share.
+#[test]
+fn a_stand_in_gets_its_slices_back_once_it_has_just_enough_room() {
+    let mut world = with_wide_lanes();
+    for node in WIDE.replicas() {
+        let is_brief = matches!(node, NodeId::Replica(PartitionId(1), _));
+        world.hang_checkpoints(node, if is_brief { 5 } else { 25 } * SECOND);
+    }
+    pile_up(&mut world, lane(0)[0], &fed_by(0), 600);
+    pile_up(&mut world, lane(1)[0], &[1], 55);
+    pile_up(&mut world, lane(1)[0], &fed_by(1)[1..], 290);
+    kill(&mut world, &[lane(0).into(), replicas_of(0)].concat(), FOR_GOOD_US);
+    world.run_for(SECOND);
+    assert!(stand_in_lacks_room(&world));
+    world.run_for(15 * SECOND);
+    assert!(!stand_in_lacks_room(&world));
+    world.settle();
+}
+
+/// The stand-in drops the backlog of partition 0, and its room never grows. But the partitions that
+/// still run store theirs, and the rest would then fit.
+#[test]
+fn a_stand_in_that_had_no_room_for_a_backlog_copies_forward_what_remains_of_it() {
+    let mut world = with_wide_lanes();
+    let replicas = |it| Zone::ALL.map(|zone| NodeId::Replica(PartitionId(it), zone));
+    let dead = [0, 1, 14].map(replicas).concat();
+    for node in [replicas_of(0), replicas(1).into()].concat() {
+        world.hang_checkpoints(node, 6 * SECOND);
+    }
+    pile_up(&mut world, lane(0)[0], &[0], 200);
+    pile_up(&mut world, lane(0)[0], &fed_by(0)[1..], 300);
+    pile_up(&mut world, lane(1)[0], &[1], 170);
+    kill(&mut world, &dead, FOR_GOOD_US);
+    world.run_for(2 * SECOND);
+    kill(&mut world, &lane(0)[..2], FOR_GOOD_US);
+    world.run_for(SECOND);
+    assert!(stand_in_lacks_room(&world));
+    let head = world.head();
+    send(&mut world, &[(lane(1)[0], &[3])], 2 * OUTAGE_US);
+    assert!(world.sequencer_status(lane(1)[0]).unwrap().truncation_point > head);
+    world.settle();
+}
+
 /// Two copies of it do not fit in a log.
 #[test]
 #[should_panic = "got, first"]

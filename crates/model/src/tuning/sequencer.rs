@@ -160,6 +160,8 @@ pub struct DispatchTuning {
     /// batches.
     pub copy_forward_entry_bytes: usize,
     pub copy_forward_interval: Duration,
+    /// How long a stand-in that has dropped slices waits before a small change makes it try again.
+    pub reassemble_after: Duration,
     /// Partitions that are down take deposits into new keys until their slices fill this fraction of
     /// the log's share. Two copy-forwards of that much, and two of a ward's, fit in the log's spare room.
     pub deposits_divisor: usize,
@@ -270,6 +272,7 @@ impl DispatchTuning {
             copy_forward_after_windows: 3,
             copy_forward_entry_bytes: base.limit(256 << 10, 1024),
             copy_forward_interval: base.report_interval / 10,
+            reassemble_after: base.report_interval * 100,
             deposits_divisor: 8,
             deduplicate_for: base.round_trip * 20,
         }
