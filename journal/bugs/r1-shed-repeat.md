@@ -7,7 +7,6 @@ record's partition that its caller was still asking.
 
 **Fix.** Whenever a gateway answers without an outcome, it notes the request's id. Ten times a second it sends those to their replicas, outside the log (`gateway/reminders.rs`). A replica reports the buckets of
 the ids that it has on record, until a service mark *renews* them: their age is 0 again. Only the asking token's records are renewed. Most of a flood's ids have no record, so a flood keeps next to nothing.
-If a gateway has more ids than the partition could look up, all of that token's records there are renewed.
 
 Three simpler ways were weighed. To stop a token's ageing while it is shed turns any lasting overload into a full quota, and so into an outage. To recall every shed request makes a flood as dear to refuse as to run, and recalls
 can be shed too. To require a date breaks plain `curl`, and does not help a new process that dates its repeat afresh.
@@ -19,7 +18,7 @@ can be shed too. To require a date breaks plain `curl`, and does not help a new 
 A bucket is now written anew only if it has a record to drop (`one_tenants_renewal_does_not_have_all_that_an_outage_holds_stored_again`). That also spares a replica the same work after a restart.
 
 **Cost.** Eight bytes to each of three replicas, and a probe of their index, for each request with a chosen id that gets no outcome. The clients' own random ids cost nothing. A renewal also keeps the token's
-other records of the same 2,000th of a life. A burst of refusals can renew all of a token's records on a partition, which is [H20](h20-bursts-keep-records.md).
+other records of the same 2,000th of a life. At first, a burst of refusals renewed all of a token's records on a partition, which was [H20](h20-bursts-keep-records.md).
 A renewed bucket is charged 256 bytes only once it is old, so a full share can be passed by half a megabyte. Expired records are dropped up to 0.3 s later.
 
 ## What is left
@@ -34,5 +33,5 @@ If its next try has no first date, that try runs again. No cluster with bounded 
 So a record must end, unless the caller says when it began, as [a date](r7-held-copy.md) does. This breaks no promise. Promise 6 has always been for ten minutes, and for a repeat that reaches a sequencer in that time, and the API has always
 said that a later repeat may run again. But a caller who keeps asking is not told that it went unheard, so R1 stays open. `known_issue_r1_…` in `ids.rs` asks through a sequencer that is cut off, and `unread_repeat.py` is refused unread.
 
-The proof does not quite cover the unread request, since the sequencer knows at least its token, and could have all that token's records renewed. That is what a gateway does with too many ids, and [H20](h20-bursts-keep-records.md) shows the result:
+The proof does not quite cover the unread request, since the sequencer knows at least its token, and could have all that token's records renewed. That is what a gateway once did with too many ids, and [H20](h20-bursts-keep-records.md) shows the result:
 a single unread refusal in each life would end with all the token's writes refused. So it was not built.

@@ -21,9 +21,9 @@
 //!   refused meanwhile, so what is held takes the place of what would have been made.
 //!
 //! A repeat that is refused for any other reason is [answered from its record](crate::txn::Op::Recall).
-//! In a flood there is no time for that, and the replicas only get a [`Reminder`] of the id. If it is on
-//! record, the next mark *renews* its tenant's records in that bucket: their life begins again. Such a
-//! tenant has ages of its own, so that it keeps nobody else's records.
+//! In a flood there is no time for that, and the replicas only get a [reminder](crate::message::Relayed::Reminder)
+//! of the id. If it is on record, the next mark *renews* its tenant's records in that bucket: their life
+//! begins again. Such a tenant has ages of its own, so that it keeps nobody else's records.
 //!
 //! # Invariants
 //!
@@ -49,15 +49,6 @@ pub struct ServiceMark {
 
 /// The buckets in which each tenant's records begin their life again.
 pub type Renewed = BTreeMap<Tenant, Vec<BucketRange>>;
-
-/// Tells a replica under which ids a tenant has asked without getting an outcome.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Reminder {
-    /// Each is [short](crate::Digest::short).
-    Ids(Vec<u64>),
-    /// There were too many to name, so any id may have been among them.
-    All,
-}
 
 /// The records that do not age.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,8 +116,6 @@ impl ServiceMark {
 
 impl BucketRange {
     const MAX_RANGES: usize = 64;
-    pub const ALL: BucketRange =
-        BucketRange { start: LogTime { millis: 0 }, end: LogTime { millis: u64::MAX / 2 } };
 
     pub fn of(bucket: LogTime, settings: &Settings) -> BucketRange {
         BucketRange {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Allowance, Blob, Change, Digest, Epoch, Fingerprints, LaneId, LogTime, NodeId, PartitionId,
     Reclaim, Row, StateHash, Tenant, Topology, Weight, Zone,
-    ageing::{BucketRange, Reminder, Renewed},
+    ageing::{BucketRange, Renewed},
     codec::{self, Raw},
     log::{Batch, BatchId, Branch, Cut, EpochRecord, Part, Stamp},
     slice::{LoanId, Slice},
@@ -619,7 +619,7 @@ pub enum Up {
 pub struct Serving {
     /// The buckets of the ids that tasks have locked for long.
     pub stuck_buckets: Vec<BucketRange>,
-    /// The buckets of the records of which it has been [reminded](Reminder), until a mark renews them.
+    /// The buckets of the records of which it has been [reminded](Relayed::Reminder), until a mark renews them.
     pub asked_for: Renewed,
     /// `None` if it leaves that to a sibling.
     pub record_room: Option<RecordRoom>,
@@ -683,7 +683,8 @@ pub enum Relayed {
     ReconQuery(ReconQuery),
     /// A sequencer has seen two replicas differ in a result or a loan that rests on the receiver's rows.
     Suspect,
-    Reminder(Tenant, Reminder),
+    /// The [short](crate::Digest::short) ids under which a tenant has asked without getting an outcome.
+    Reminder(Tenant, Vec<u64>),
 }
 
 /// How much a replica wants of the row sets that it names.

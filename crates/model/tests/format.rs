@@ -2,7 +2,6 @@
 
 use lockstep_model::{
     AbortCode, ExecResult, NodeId, Outcome, Output,
-    ageing::Reminder,
     assert_formats,
     catalog::Revision,
     discovery::Discovery,
@@ -19,9 +18,9 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (13, "d7e30d5761d59b32"),
+        (13, "5f9bc69708ec0b4b"),
         [
-            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DepositRoom, LaneEntry, Consensus, Handling, Order, Down, Up, Relayed, Reminder, Want,
+            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DepositRoom, LaneEntry, Consensus, Handling, Order, Down, Up, Relayed, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,
             Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
         ]

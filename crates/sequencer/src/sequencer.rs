@@ -137,7 +137,7 @@ impl Sequencer {
 
     /// For a request that the driver has refused by itself: its caller is still asking.
     pub fn note_turned_away(&mut self, asked: AskedId) {
-        self.gateway.reminders.note(asked, &self.context);
+        self.gateway.reminders.note(asked, &mut self.context);
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {

@@ -310,10 +310,8 @@ fn a_repeat_among_more_refusals_than_can_be_looked_up_runs_once() {
     assert!(!is_on_record(&mut world, &payment(&wallets[..1])));
 }
 
-/// Each burst has more ids than a gateway passes on, so all of the token's records are renewed.
 #[test]
-#[should_panic(expected = "nobody has asked for it")]
-fn known_issue_h20_a_burst_of_refusals_in_each_life_keeps_no_other_record() {
+fn a_burst_of_refusals_in_each_life_keeps_no_other_record() {
     let (mut world, wallets) = running_on(Topology { lanes: 5, partitions: 5 }, |_| {});
     ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
     for _ in 0..2 {
@@ -325,6 +323,26 @@ fn known_issue_h20_a_burst_of_refusals_in_each_life_keeps_no_other_record() {
     }
     world.run_for(LIFE / 2);
     assert!(!is_on_record(&mut world, &payment(&wallets[..1])), "nobody has asked for it");
+}
+
+/// Each of the two is asked for once, at one end of a burst, when its life is almost over.
+#[test]
+fn a_large_burst_of_refusals_renews_just_the_records_that_it_asks_for() {
+    let (mut world, wallets) = running_on(Topology { lanes: 5, partitions: 5 }, |_| {});
+    let order = |number: u32| Draft {
+        id: Some(format!("{}order-{number}", wallets[0]).into()),
+        ..payment(&wallets[..1])
+    };
+    let [first, unasked, last] = [0, 200_000, 100_000];
+    for number in [first, unasked, last] {
+        ask(&mut world, order(number), Wait::Outcome);
+        world.run_for(100 * MS);
+    }
+    world.run_for(LIFE - SECOND);
+    (first..=last).for_each(|number| ask_in_vain(&mut world, order(number)));
+    world.run_for(LIFE / 2);
+    let on_record = [first, unasked, last].map(|it| is_on_record(&mut world, &order(it)));
+    assert_eq!(on_record, [true, false, true]);
 }
 
 /// With so little time there is no recall.

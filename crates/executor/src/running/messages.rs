@@ -137,8 +137,8 @@ impl Running {
                     None => {}
                 }
             }
-            (Relayed::Reminder(tenant, reminder), _) => {
-                self.scheduler.state_mut().records.remind(tenant, &reminder)
+            (Relayed::Reminder(tenant, ids), _) => {
+                self.scheduler.state_mut().records.remind(tenant, &ids)
             }
             _ if self.audit.is_mute(context.now) || !self.is_checked() => {}
             (Relayed::WantRowSets { wanted, want }, _) if is_sibling => {

@@ -18,7 +18,7 @@ use std::{
 
 use lockstep_model::{
     Blob, Change, Digest, HashKey, LogTime, PartitionId, Settings, StateHash, Tenant, Zone,
-    ageing::{BucketRange, RecordAges, Reminder, Renewed, ServiceMark},
+    ageing::{BucketRange, RecordAges, Renewed, ServiceMark},
     codec::{self, Raw},
     quota,
     txn::IdempotencyRecord,
@@ -144,18 +144,19 @@ impl Records {
     }
 
     /// Notes which of the tenant's records it is still asking for.
-    pub fn remind(&mut self, tenant: Tenant, reminder: &Reminder) {
-        let found = match reminder {
-            Reminder::All => vec![BucketRange::ALL],
-            Reminder::Ids(ids) => {
-                let buckets = ids.iter().filter_map(|&short| {
-                    let is_it = |it: &[u8]| id_of(it).short() == short && tenant_of(it) == tenant;
-                    let place = self.index.find(short, |place| is_it(self.at(place)))?;
-                    Some(BucketRange::of(self.pages[place.page as usize].expiry, &self.settings))
-                });
-                buckets.collect()
-            }
-        };
+    pub fn remind(&mut self, tenant: Tenant, short_ids: &[u64]) {
+        // Most ids have no entry. The memory of the others' records is fetched all at once.
+        let entry = |&short| Some((short, self.index.find(short, |_| true)?));
+        let entries = Vec::from_iter(short_ids.iter().filter_map(entry));
+        let first_byte = |place: Place| self.pages[place.page as usize].data[place.offset as usize];
+        std::hint::black_box(entries.iter().fold(0, |all, it| all | first_byte(it.1)));
+
+        let buckets = entries.into_iter().filter_map(|(short, _)| {
+            let is_it = |it: &[u8]| id_of(it).short() == short && tenant_of(it) == tenant;
+            let place = self.index.find(short, |place| is_it(self.at(place)))?;
+            Some(BucketRange::of(self.pages[place.page as usize].expiry, &self.settings))
+        });
+        let found = Vec::from_iter(buckets);
         if !found.is_empty() {
             self.asked_for.entry(tenant).or_default().extend(found);
         }
@@ -570,9 +571,9 @@ mod tests {
             [&own, &other].map(|record| records.get(record.id, now).is_some())
         };
         serve(&mut records, 0);
-        records.remind(own.tenant, &Reminder::Ids(vec![other.id.short()]));
+        records.remind(own.tenant, &[other.id.short()]);
         assert!(records.asked_for().is_empty());
-        records.remind(own.tenant, &Reminder::Ids(vec![own.id.short()]));
+        records.remind(own.tenant, &[own.id.short()]);
         assert_eq!(serve(&mut records, 1), [true, true]);
         assert_eq!(serve(&mut records, 2), [true, false]);
         assert_eq!(records.bytes(), each_bytes + BUCKET_BYTES);
@@ -606,7 +607,7 @@ mod tests {
             records.take_changes()
         };
         (0..2).for_each(|lives| _ = serve(&mut records, lives));
-        records.remind(own.tenant, &Reminder::Ids(vec![own.id.short()]));
+        records.remind(own.tenant, &[own.id.short()]);
         assert_eq!(serve(&mut records, 2), []);
     }
 

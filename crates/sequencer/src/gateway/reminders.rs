@@ -12,18 +12,15 @@
 //! replicas in bulk, outside the log. That takes eight bytes and one probe of an index. Most of a flood's
 //! ids have no record. The few that do are [renewed](lockstep_model::ageing).
 //!
-//! Invariant: no id is dropped. Beyond what a partition can look up, all of the tenant's records there
-//! are renewed instead.
+//! Invariant: every id is sent, however many there are. To drop one could let a repeat run twice, and any
+//! summary of them would also renew records that nobody has asked for.
 
 use std::collections::BTreeMap;
 
-use lockstep_model::{PartitionId, Tenant, Zone, ageing::Reminder, message::Relayed};
+use lockstep_model::{PartitionId, Tenant, message::Relayed};
 
 use crate::context::Context;
 
-/// For one tenant and partition, from all gateways together, between two status broadcasts. That is
-/// about a tenth of a replica's time.
-const MAX_IDS: usize = 1 << 17;
 const IDS_PER_MESSAGE: usize = 1 << 10;
 
 /// An id whose record a caller may be counting on.
@@ -35,28 +32,23 @@ pub struct AskedId {
 }
 
 #[derive(Default)]
-pub struct Reminders(BTreeMap<(PartitionId, Tenant), Reminder>);
+pub struct Reminders(BTreeMap<(PartitionId, Tenant), Vec<u64>>);
 
 impl Reminders {
+    /// A full message goes at once, so a flood takes no more memory here than a trickle.
     #[inline]
-    pub fn note(&mut self, asked: AskedId, context: &Context) {
-        let gateways = Zone::ALL.len() * usize::from(context.topology.lanes);
-        let key = (asked.partition, asked.tenant);
-        match self.0.entry(key).or_insert(Reminder::Ids(Vec::new())) {
-            Reminder::Ids(ids) if ids.len() < MAX_IDS / gateways => ids.push(asked.short_id),
-            full => *full = Reminder::All,
+    pub fn note(&mut self, asked: AskedId, context: &mut Context) {
+        let AskedId { partition, tenant, short_id } = asked;
+        let ids = self.0.entry((partition, tenant)).or_default();
+        if ids.len() == IDS_PER_MESSAGE {
+            context.tell_replicas(partition, &Relayed::Reminder(tenant, std::mem::take(ids)));
         }
+        ids.push(short_id);
     }
 
     pub fn send(&mut self, context: &mut Context) {
-        for ((partition, tenant), reminder) in std::mem::take(&mut self.0) {
-            let mut send = |it| context.tell_replicas(partition, &Relayed::Reminder(tenant, it));
-            match reminder {
-                Reminder::Ids(ids) => {
-                    ids.chunks(IDS_PER_MESSAGE).for_each(|ids| send(Reminder::Ids(ids.into())))
-                }
-                Reminder::All => send(Reminder::All),
-            }
+        for ((partition, tenant), ids) in std::mem::take(&mut self.0) {
+            context.tell_replicas(partition, &Relayed::Reminder(tenant, ids));
         }
     }
 }
