@@ -13,7 +13,9 @@ that the procedure touches, and only those decide the outcome. Without `discover
 A caller can time further runs, which would tell it the same. So a prefix that ends within a name is not gathered until the procedure asks for it.
 
 The answer still told, if the procedure touched more than 4,096 keys under a prefix. The call committed while the prefix was declared. Once other rows had got that dropped as a guess, its keys could not all be declared, and it was `too_large`.
-Now it is too large in both cases (`a_call_on_thousands_of_keys_…`). Declaring the prefix again instead would let its untouched rows decide.
+Declaring the prefix again would let its untouched rows decide. At first such a call was therefore too large in both cases, which broke the documented limit of 16,384 rows.
+Now it commits in both: keys under the caller's prefixes have room of their own, so the search can declare 16,384 of them (`Room` in `model/discovery.rs`). Whether a call fits depends only on its request and on the keys that it touches.
+The tests are `a_call_on_thousands_of_keys_…` and `a_token_that_may_not_read_can_write_thousands_…`, which was an expected failure.
 
 **Still open.** The time of a call tells the size of rows whose whole names its caller guesses. Rows are gathered before the procedure runs, and that takes time in proportion to them, so no rule that gathers declared rows can hide it.
 
@@ -32,9 +34,10 @@ What remains untried is to lock the declared keys, and fetch a row only when the
 Such a key now has the same effect in every run (`a_key_that_is_too_long_tells_nothing_…`). So a call that discovers its keys now aborts on one even under a declared prefix.
 A gateway also kept two copies of the guessed keys that no quota counted (`a_request_whose_keys_are_guesses_…`). 300 seeds in which every call's keys were guesses gave no wrong answer.
 
-**Tests.** `status_names_no_key_to_a_token_that_may_not_read` and `what_a_token_that_may_not_read_declares_is_only_a_guess` in the frontend, the last five tests of `crates/sim/tests/discovery.rs`, and the script.
+**Tests.** `status_names_no_key_to_a_token_that_may_not_read` and `what_a_token_that_may_not_read_declares_is_only_a_guess` in the frontend, the last ten tests of `crates/sim/tests/discovery.rs`, and the script.
 
 **Cost.** For such a token, whatever a note quotes is left out, the names of commands included. Its calls with prefixes, or with about 32 keys or more, are never *saved*, and carry their keys twice.
-Under a prefix that does not end with `/` or `}`, they take at least two runs. They cannot touch more than 4,096 keys, even under a declared prefix: a token that may read can.
-Such calls used to commit, and are within the limit on rows, so that is open too (`known_issue_v9_a_token_that_may_not_read_can_write_thousands_…`).
+Under a prefix that does not end with `/` or `}`, they take at least two runs. They cannot touch more than 16,384 keys under their prefixes, reads and writes together, or 4 MiB of names: a token that may read can.
+That is open too (`known_issue_v9_a_token_that_may_not_read_can_write_thousands_of_long_keys`). Some bound is needed, since every key may have to go in the log and take a lock, and only fuel limits reads of absent keys.
+This one keeps a transaction near the rows that a full allowance pays for, and within the bytes that it could already carry.
 Any call with guesses and a prefix that makes over 4,096 accesses takes further runs.

@@ -19,8 +19,9 @@
 //! A caller who may not read could learn about rows by declaring them, and seeing whether that makes
 //! the call too large. So its accesses are [guesses too](Txn::conceal_untouched_rows).
 //!
-//! Under a guessed prefix, a call can touch more keys than could be declared one by one. It is too
-//! large all the same, or its outcome would depend on whether that guess had been dropped.
+//! The call may then touch thousands of keys under a prefix that has been dropped, and each of them has
+//! to be declared. So keys under the caller's prefixes have [room of their own](Room). A call that
+//! passes that is too large even while its prefix is kept, or its outcome would tell which it was.
 //!
 //! Invariant: a call aborts for its size only because of accesses that it makes at its position in
 //! the order, or that were declared by a caller who may read.
@@ -42,7 +43,8 @@ pub enum Discovery {
     /// All from its caller.
     #[default]
     Declared,
-    Guessed,
+    /// Some may be guesses. With the prefixes that its caller declared, if those are among them.
+    Guessed(Vec<Blob>),
     /// Some may be guesses, and a stale run gives its trace.
     Traced(Box<Tracing>),
 }
@@ -55,6 +57,18 @@ pub struct Tracing {
     pub too_large: Option<Digest>,
     /// For a call that does not discover its keys: all that it may touch.
     pub permitted: Option<Vec<Access>>,
+    /// For a call that does: as in [`Discovery::Guessed`].
+    pub prefixes: Vec<Blob>,
+}
+
+/// Counts the keys and prefixes that a traced call would declare.
+#[derive(Debug, Default)]
+struct Room {
+    /// Those that its caller declared, and that are only guesses.
+    prefixes: Prefixes,
+    names: BTreeSet<(Blob, bool)>,
+    keys_under_prefixes: usize,
+    name_bytes: usize,
 }
 
 /// The accesses that a run needs beyond its caller's, in the order of their first use.
@@ -64,6 +78,8 @@ pub(crate) struct Trace {
     /// What those and the caller's allow.
     known: Allowed,
     permitted: Option<Allowed>,
+    /// The list ends with the first access that does not fit.
+    room: Room,
 }
 
 /// What some accesses allow.
@@ -87,7 +103,7 @@ impl Txn {
         }
         let accesses = &mut self.read_write_set.accesses;
         self.discovery = if discovers {
-            Discovery::Guessed
+            Discovery::Guessed(prefixes_of(accesses).cloned().collect())
         } else {
             let permitted = Some(accesses.clone());
             Discovery::Traced(Box::new(Tracing { permitted, ..Tracing::default() }))
@@ -110,6 +126,10 @@ impl Txn {
     }
 }
 
+fn prefixes_of(accesses: &[Access]) -> impl Iterator<Item = &Blob> {
+    accesses.iter().filter(|access| access.prefix).map(|access| &access.key)
+}
+
 impl Discovery {
     /// What keeps a finished run from being final, if anything. `result` may become an abort.
     #[inline]
@@ -130,7 +150,7 @@ impl Discovery {
                 undeclared.truncate(limits::KEYS);
                 return Some(Wanted { accesses: undeclared, depth, is_too_large: false });
             }
-            Discovery::Guessed => {
+            Discovery::Guessed(_) => {
                 // Only a trace tells how many different keys it has touched.
                 let may_lack_keys =
                     depth as usize > limits::KEYS && accesses.iter().any(|access| access.prefix);
@@ -151,8 +171,9 @@ impl Discovery {
         if needs_too_much {
             let (keys, rows, bytes) = (limits::KEYS, limits::TXN_ROWS, limits::TXN_BYTES);
             let message = format!(
-                "the call needs more than {keys} keys and prefixes, or reads more than {rows} rows \
-                 or {bytes} bytes, or more than its share of that from one of many partitions"
+                "the call needs more than {keys} keys and prefixes, or too many keys under those \
+                 that it declared, or reads more than {rows} rows or {bytes} bytes, or more than \
+                 its share of that from one of many partitions"
             );
             *result = Err(Halt::abort(AbortCode::TooLarge, message));
             return None;
@@ -165,10 +186,19 @@ impl Discovery {
 
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
-        let Discovery::Traced(tracing) = self else { return 0 };
-        let accesses = tracing.declared.iter().chain(tracing.permitted.iter().flatten());
-        accesses.map(|it| size_of::<Access>() + it.key.heap_bytes()).sum()
+        match self {
+            Discovery::Declared => 0,
+            Discovery::Guessed(prefixes) => bytes_of(prefixes),
+            Discovery::Traced(tracing) => {
+                let accesses = tracing.declared.iter().chain(tracing.permitted.iter().flatten());
+                bytes_of(accesses.map(|it| &it.key).chain(&tracing.prefixes))
+            }
+        }
     }
+}
+
+fn bytes_of<'a>(keys: impl IntoIterator<Item = &'a Blob>) -> usize {
+    keys.into_iter().map(|key| size_of::<Access>() + key.heap_bytes()).sum()
 }
 
 impl Tracing {
@@ -178,10 +208,10 @@ impl Tracing {
 
     /// How much of a trace can be declared within the limit on keys.
     pub fn room_for(&self, trace: &[Access]) -> usize {
-        let mut names = BTreeSet::from_iter(self.declared.iter().map(|it| (&it.key, it.prefix)));
-        let fitting = trace.iter().take_while(|it| {
-            names.insert((&it.key, it.prefix));
-            names.len() <= limits::KEYS
+        let mut room = Room::new(self);
+        let fitting = trace.iter().take_while(|access| {
+            room.take(access);
+            !room.is_passed()
         });
         fitting.count()
     }
@@ -194,13 +224,38 @@ impl Tracing {
     }
 }
 
-impl Trace {
-    /// A key is listed at most twice, so a full trace has more keys than may be declared.
-    const MAX_ACCESSES: usize = 2 * limits::KEYS + 1;
+impl Room {
+    fn new(Tracing { declared, permitted, prefixes, .. }: &Tracing) -> Room {
+        let mut room = Room::default();
+        let permitted = prefixes_of(permitted.as_deref().unwrap_or_default());
+        permitted.chain(prefixes).for_each(|prefix| room.prefixes.insert(prefix));
+        declared.iter().for_each(|access| room.take(access));
+        room
+    }
 
-    pub(crate) fn new(Tracing { declared, permitted, .. }: &Tracing) -> Trace {
-        let permitted = permitted.as_deref().map(Allowed::by);
-        Trace { accesses: Vec::new(), known: Allowed::by(declared), permitted }
+    fn take(&mut self, Access { key, prefix, .. }: &Access) {
+        if self.names.insert((key.clone(), *prefix)) {
+            self.keys_under_prefixes += usize::from(!prefix && self.prefixes.covers(key));
+            self.name_bytes += key.len();
+        }
+    }
+
+    /// The names take no more bytes than those of any other transaction can.
+    fn is_passed(&self) -> bool {
+        self.names.len() - self.keys_under_prefixes > limits::KEYS
+            || self.keys_under_prefixes > limits::TXN_ROWS
+            || self.name_bytes > limits::KEYS * limits::KEY_BYTES
+    }
+}
+
+impl Trace {
+    pub(crate) fn new(tracing: &Tracing) -> Trace {
+        Trace {
+            accesses: Vec::new(),
+            known: Allowed::by(&tracing.declared),
+            permitted: tracing.permitted.as_deref().map(Allowed::by),
+            room: Room::new(tracing),
+        }
     }
 
     /// Whether the call is held to what its caller declared.
@@ -214,11 +269,9 @@ impl Trace {
 
     /// Returns how many accesses are listed.
     pub(crate) fn note(&mut self, access: Access) -> u32 {
-        if self.accesses.len() < Trace::MAX_ACCESSES
-            && !self.known.allows(&access)
-            && access.validate().is_ok()
-        {
+        if !self.room.is_passed() && !self.known.allows(&access) && access.validate().is_ok() {
             self.known.allow(&access);
+            self.room.take(&access);
             self.accesses.push(access);
         }
         self.accesses.len() as u32
@@ -252,6 +305,22 @@ impl Allowed {
         self.readable.insert(key);
         if *kind == AccessKind::Write {
             self.writable.insert(key);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_under_the_callers_prefixes_have_room_beside_the_others() {
+        let tracing = Tracing { prefixes: vec!["{a}/".into()], ..Tracing::default() };
+        let keys = |tag, count| (0..count).map(move |it| Access::read(format!("{{{tag}}}/{it}")));
+        let full = keys("a", limits::TXN_ROWS).chain(keys("b", limits::KEYS));
+        for (last, fits) in [("{a}/0", true), ("{b}/0", true), ("{a}/x", false), ("{b}/x", false)] {
+            let trace = Vec::from_iter(full.clone().chain([Access::write(last)]));
+            assert_eq!(tracing.room_for(&trace), trace.len() - usize::from(!fits), "{last}");
         }
     }
 }

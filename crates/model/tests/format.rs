@@ -1,8 +1,7 @@
 //! The log and the messages. The executor, the storage and the server pin their own formats.
 
 use lockstep_model::{
-    AbortCode, ExecResult, NodeId, Outcome, Output,
-    assert_formats,
+    AbortCode, ExecResult, NodeId, Outcome, Output, assert_formats,
     catalog::Revision,
     discovery::Discovery,
     log::LaneEntry,
@@ -18,7 +17,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (13, "5f9bc69708ec0b4b"),
+        (13, "45c278fe842fe7b2"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DepositRoom, LaneEntry, Consensus, Handling, Order, Down, Up, Relayed, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,

@@ -304,30 +304,60 @@ fn a_key_that_is_too_long_tells_nothing_to_a_token_that_may_not_read() {
     assert_eq!(outcomes(true), [Err(AbortCode::UndeclaredKey); 2]);
 }
 
+fn fill(prefix: &str, rows: usize) -> Op {
+    let args = [prefix.into(), rows.to_string().into(), "1".into()].into();
+    Op::Call { module: "shop".into(), procedure: "fill".into(), args, discover: false }
+}
+
+/// Its keys are so long that 16,384 of them are more than any transaction can declare.
+fn long_prefix() -> String {
+    format!("{{t1}}/{}/", "a".repeat(limits::KEYS * limits::KEY_BYTES / limits::TXN_ROWS))
+}
+
 /// Once its prefix has been dropped as a guess, each of its keys has to be declared.
 #[test]
 fn a_call_on_thousands_of_keys_tells_nothing_to_a_token_that_may_not_read() {
-    for (keys, outcome) in [(limits::KEYS, Ok(())), (limits::KEYS + 1, Err(AbortCode::TooLarge))] {
+    for (prefix, keys, outcome) in [
+        ("{t1}/a/", limits::KEYS, Ok(())),
+        ("{t1}/a/", limits::KEYS + 1, Ok(())),
+        ("{t1}/a/", limits::TXN_ROWS, Ok(())),
+        ("{t1}/a", limits::TXN_ROWS, Ok(())),
+        ("{t1}/a/", limits::TXN_ROWS + 1, Err(AbortCode::TooLarge)),
+        (&long_prefix(), limits::TXN_ROWS, Err(AbortCode::TooLarge)),
+    ] {
         for discovers in [false, true] {
-            let args = ["{t1}/a/".into(), keys.to_string().into(), "1".into()].into();
-            let (module, procedure) = ("shop".into(), "fill".into());
-            let call = Op::Call { module, procedure, args, discover: discovers };
-            let needed = [Access::write("{t1}/a/").as_prefix()];
-            let outcomes = outcomes_beside_ballast(call, &needed, discovers);
-            assert_eq!(outcomes, [outcome; 2], "{keys} keys, discovered: {discovers}");
+            let needed = [Access::write(prefix).as_prefix()];
+            let outcomes = outcomes_beside_ballast(fill(prefix, keys), &needed, discovers);
+            assert_eq!(outcomes, [outcome; 2], "{keys} under {prefix}, discovered: {discovers}");
         }
     }
 }
 
-/// It is well within the limit on rows, and commits for a token that may read.
+#[test]
+fn a_declared_prefix_gives_no_room_to_keys_that_are_discovered_elsewhere() {
+    for (keys, outcome) in [(limits::KEYS, Ok(())), (limits::KEYS + 1, Err(AbortCode::TooLarge))] {
+        let outcomes = outcomes_beside_ballast(fill("{t1}/b/", keys), &[under("{t1}/a/")], true);
+        assert_eq!(outcomes, [outcome; 2], "{keys} keys");
+    }
+}
+
+fn assert_fills_blindly(prefix: &str, rows: usize) {
+    let accesses = vec![Access::write(prefix).as_prefix()];
+    let answer = ask_blindly(&mut running(), fill(prefix, rows), accesses, false);
+    assert!(matches!(answer, Answer::Decided(_, Ok(_))), "{answer:?}");
+}
+
+#[test]
+fn a_token_that_may_not_read_can_write_thousands_of_rows_under_its_prefix() {
+    assert_fills_blindly("{t1}/a/", limits::KEYS + 1);
+    assert_fills_blindly("{t1}/a/", limits::TXN_ROWS);
+}
+
+/// It is within the limits on rows and bytes, and commits for a token that may read.
 #[test]
 #[should_panic(expected = "TooLarge")]
-fn known_issue_v9_a_token_that_may_not_read_can_write_thousands_of_rows_under_its_prefix() {
-    let args = ["{t1}/a/".into(), (limits::KEYS + 1).to_string().into(), "1".into()].into();
-    let call = Op::Call { module: "shop".into(), procedure: "fill".into(), args, discover: false };
-    let accesses = vec![Access::write("{t1}/a/").as_prefix()];
-    let answer = ask_blindly(&mut running(), call, accesses, false);
-    assert!(matches!(answer, Answer::Decided(_, Ok(_))), "{answer:?}");
+fn known_issue_v9_a_token_that_may_not_read_can_write_thousands_of_long_keys() {
+    assert_fills_blindly(&long_prefix(), limits::TXN_ROWS);
 }
 
 /// How many further runs a call takes because it declares this prefix. Its caller can time them.

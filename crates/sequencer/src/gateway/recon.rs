@@ -177,9 +177,9 @@ impl Recon {
 
     /// What it keeps from one run to the next, beside the submission.
     pub fn bytes(&self) -> usize {
-        let traced = self.search.iter().flat_map(Search::accesses);
-        let kept = self.declared.iter().flatten().chain(traced);
-        kept.map(|access| size_of::<Access>() + access.key.len()).sum()
+        let traced = self.search.iter().flat_map(Search::keys);
+        let kept = self.declared.iter().flatten().map(|access| &access.key).chain(traced);
+        kept.map(|key| size_of::<Access>() + key.len()).sum()
     }
 
     /// A query would bring back the guesses that the search has dropped.
@@ -194,15 +194,19 @@ impl Recon {
         accesses.extend_from_slice(&txn.read_write_set.accesses);
         Access::normalize(&mut accesses);
         let is_too_large = std::mem::take(&mut self.is_too_large) || accesses.len() > limits::KEYS;
+        let prefixes = match &txn.discovery {
+            Discovery::Guessed(prefixes) => prefixes.clone(),
+            Discovery::Declared | Discovery::Traced(_) => Vec::new(),
+        };
         if accesses != txn.read_write_set.accesses {
             let before = std::mem::replace(&mut txn.read_write_set.accesses, accesses);
             self.declared.get_or_insert(before);
-            (txn.discovery, self.has_found_keys) = (Discovery::Guessed, true);
+            (txn.discovery, self.has_found_keys) = (Discovery::Guessed(prefixes.clone()), true);
         }
-        if is_too_large {
+        if is_too_large && !self.is_searching() {
             let declared =
                 self.declared.take().expect("only guesses make a run stale for its size");
-            (self.search, self.depth) = (Some(Search::new(declared)), None);
+            (self.search, self.depth) = (Some(Search::new(declared, prefixes)), None);
         }
         if let Some(search) = &self.search {
             search.declare(&mut txn);

@@ -6,7 +6,7 @@
 //! one that was not.
 
 use lockstep_model::{
-    Wanted,
+    Blob, Wanted,
     discovery::{Discovery, Tracing},
     limits,
     txn::{Access, Txn},
@@ -24,15 +24,15 @@ pub struct Search {
 
 impl Search {
     /// Starts again from what the caller `declared`.
-    pub fn new(declared: Vec<Access>) -> Search {
-        let tracing = Tracing { declared, ..Tracing::default() };
+    pub fn new(declared: Vec<Access>, prefixes: Vec<Blob>) -> Search {
+        let tracing = Tracing { declared, prefixes, ..Tracing::default() };
         Search { tracing, trace: Vec::new(), fitted: 0, length: 0, max_guesses: limits::KEYS }
     }
 
     /// Goes on from a call that is traced from its first run, whose accesses are all guesses.
     pub fn of(txn: Txn) -> Option<Search> {
         let Discovery::Traced(tracing) = txn.discovery else { return None };
-        let (trace, start) = (txn.read_write_set.accesses, Search::new(Vec::new()));
+        let (trace, start) = (txn.read_write_set.accesses, Search::new(Vec::new(), Vec::new()));
         Some(Search { tracing: *tracing, length: trace.len(), trace, ..start })
     }
 
@@ -60,9 +60,10 @@ impl Search {
     }
 
     /// All that it keeps.
-    pub fn accesses(&self) -> impl Iterator<Item = &Access> {
-        let Tracing { declared, permitted, .. } = &self.tracing;
-        declared.iter().chain(permitted.iter().flatten()).chain(&self.trace)
+    pub fn keys(&self) -> impl Iterator<Item = &Blob> {
+        let Tracing { declared, permitted, prefixes, .. } = &self.tracing;
+        let accesses = declared.iter().chain(permitted.iter().flatten()).chain(&self.trace);
+        accesses.map(|access| &access.key).chain(prefixes)
     }
 
     /// Gives the transaction the accesses for its next run.
