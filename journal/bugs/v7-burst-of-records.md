@@ -23,8 +23,10 @@ gateways keep that free. Copies of one request count once, and an update counts 
 counts, or one that hangs would shut the partition. The test is `large_reads_that_were_stuck_find_room_for_their_records`, which was an expected failure. The cost: during an outage, windows are smaller by what is stuck.
 
 **What is left.** No replica can count a copy that is still in a lane, where it may stay for 20 s, and one that has just arrived is not yet stuck. A replica that has just died also hides its siblings' sums, until its last report lapses after 3 s.
-If others fill the share in that time, it is passed by at most one window for each sequencer concerned. That is `known_issue_v7_…` in `tenants.rs`. A fix would have gateways broadcast the claims of their unordered batches, and keep a silent
+If others fill the share in that time, it is passed by at most one window for each sequencer concerned. Each way has a `known_issue_v7_…` in `tenants.rs`. A fix would have gateways broadcast the claims of their unordered batches, and keep a silent
 sequencer's whole window free for 20 s. Every lost batch would then take room for that long. It has not been tried.
 
 A simpler way was tried: each gateway keeps free a third of the most room that it has heard of in the last 2,000 epochs. The expected failure then passes. But every window is a third smaller at all times, and a small share that is far from full
 refuses honest writes as `over_quota`, which fails `a_repeat_learns_its_outcome_while_its_like_are_shed`. Small claims may also take a whole window, so a third is not always enough. It was not kept.
+
+The middle one of the three replicas' sums would get past a dead replica. But two replicas whose disks hang could then shut a partition that the third serves well, so that was not tried.

@@ -160,8 +160,8 @@ fn a_burst_of_large_records_through_every_sequencer_stops_in_time() {
     world.settle();
 }
 
-#[test]
-fn large_reads_that_were_stuck_find_room_for_their_records() {
+/// Returns a key of partition 0 with a value of 7 KB, and the world in which large reads have just got stuck there.
+fn with_stuck_reads(dying: Option<NodeId>) -> (World, String) {
     let mut world = running(SMALL, |scenario| scenario.settings.memory.record_bytes = 2 << 20);
     let ([key, filler], abroad) =
         (["key", "filler"].map(|name| world.tag_on(PartitionId(0), name)), tag_on(SMALL, 1));
@@ -173,18 +173,49 @@ fn large_reads_that_were_stuck_find_room_for_their_records() {
         send(&mut world, HOSTILE, via, large(None), SECOND);
         world.run_for(100 * MS);
     }
+    dying.into_iter().for_each(|node| world.kill(node, 3600 * SECOND));
     for zone in Zone::ALL {
         world.pause(NodeId::Replica(PartitionId(1), zone), 20 * SECOND);
     }
     for (number, via) in SMALL.sequencers().flat_map(|via| [via; 3]).enumerate() {
         send(&mut world, HOSTILE, via, large(Some(format!("{key}{number}").into())), SECOND);
     }
+    (world, filler)
+}
+
+#[test]
+fn large_reads_that_were_stuck_find_room_for_their_records() {
+    let (mut world, filler) = with_stuck_reads(None);
     world.run_for(5 * SECOND);
     for number in 0..400 {
         let id = Some(format!("{filler}{number}").into());
         ask(&mut world, Tenant::ANYONE, Draft { id, ..read(vec![Access::read(&*filler)]) });
     }
     world.run_for(20 * SECOND);
+}
+
+fn fill_the_share_at_once_beside_stuck_reads(dying: Option<NodeId>) {
+    let (mut world, filler) = with_stuck_reads(dying);
+    world.run_for(300 * MS);
+    for (number, via) in (0..1000).zip(Vec::from_iter(SMALL.sequencers()).into_iter().cycle()) {
+        let id = Some(format!("{filler}{number}").into());
+        let draft = Draft { id, ..read(vec![Access::read(&*filler)]) };
+        send(&mut world, Tenant::ANYONE, via, draft, SECOND);
+        world.run_for(2 * MS);
+    }
+    world.run_for(20 * SECOND);
+}
+
+#[test]
+fn large_reads_that_have_just_got_stuck_find_room_for_their_records() {
+    fill_the_share_at_once_beside_stuck_reads(None);
+}
+
+/// The least of the replicas' sums counts, and the dead one's last was zero.
+#[test]
+#[should_panic(expected = "bytes of idempotency records")]
+fn known_issue_v7_large_reads_that_got_stuck_as_a_replica_died_find_room_for_their_records() {
+    fill_the_share_at_once_beside_stuck_reads(Some(NodeId::Replica(PartitionId(0), Zone(2))));
 }
 
 /// No replica can count a request that is still in a lane.
