@@ -70,4 +70,9 @@ The remedy would be to keep those few epochs, and trim the ones after them. That
 **After a power cut, a lane and one deputy that both stay down can stop the others.** An epoch waits for one deputy's disk, so the other deputy may lack the last entries. Waiting for both would mend that,
 but a cut between a lane and either deputy would then stop the lane, which was H5.
 
+A bounded wait was tried. The epoch leader kept each deputy's reports apart, and covered an entry once all working deputies held it. A deputy that trailed the other for 500 ms was left out until it had caught up.
+The expected failure then passed. But a cut from one deputy stalled the lane for that half second, where now it costs nothing, and `what_names_the_partition_of_a_lane_that_cannot_assemble_…` failed for it.
+A deputy's death would stall both its wards until it was noticed, and every entry would wait for the slower deputy. The hole also stays open while a deputy is left out. That trades a stall after three
+faults at once for stalls after one, so it was not kept.
+
 Each of the three has a `known_issue_h10` story.
