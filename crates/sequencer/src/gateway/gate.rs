@@ -37,6 +37,7 @@ use crate::{context::Context, path::Urgency};
 /// A long run is paid for at most this many times. That leaves a tenant about one of the longest a
 /// second at each gate, which holds up a few percent of the other requests.
 const MAX_REST_FACTOR: f32 = 32.0;
+const MAX_HALVINGS_AT_ONCE: u32 = 3;
 const MAX_LEARNED_HALVINGS: f32 = 4.0;
 /// A tenant's light requests are spared a learned slowdown while they take under this fraction of
 /// the time. So few cannot have caused it. They are spared in their share and in their room too, or
@@ -254,7 +255,11 @@ impl Gate {
         let mut rests = 0;
         while let Some(choices) = self.choose(now, tuning) {
             for choice in choices {
-                if self.has_room(&choice, tuning) && !self.stands_aside(&choice, now, tuning) {
+                // Another flow of its tenant may just have used up the floor. It is then chosen anew.
+                if choice.is_spared == self.is_spared(choice.flow, now, tuning)
+                    && self.has_room(&choice, tuning)
+                    && !self.stands_aside(&choice, now, tuning)
+                {
                     rests += usize::from(self.grant(choice, now, tuning));
                 }
             }
@@ -267,12 +272,13 @@ impl Gate {
         let Choice { tag, flow, place, work, run, excess, .. } = choice;
         let (times, is_spared) =
             (self.rest_factor(flow.tenant), self.is_in_floor(flow, now, tuning));
+        let floor_divisor = self.floor_divisor(now);
         let queue = self.flows.get_mut(&flow).expect("it was chosen");
         let (asker, is_large) = (&mut queue.askers[place], run > tuning.target / 2);
         (asker.ask.granted, asker.is_owed_reply) = (asker.ask.granted + work, true);
         asker.large_until = asker.large_until.max(now) + run * u32::from(is_large);
         let floor_until = self.floors_until.entry(flow.tenant).or_default();
-        *floor_until = (*floor_until).max(now) + run * FLOOR_DIVISOR * u32::from(is_spared);
+        *floor_until = (*floor_until).max(now) + run * floor_divisor * u32::from(is_spared);
         let spared_halvings = self.learned_halvings * f32::from(is_spared);
         self.backlog[usize::from(is_large)] += run.div_f32(spared_halvings.exp2());
         asker.rested = if excess.is_zero() { asker.rested } else { (excess, times) };
@@ -293,6 +299,17 @@ impl Gate {
     fn is_in_floor(&self, flow: Flow, now: Time, tuning: &AdmissionTuning) -> bool {
         let has_floor = self.floors_until.get(&flow.tenant) < Some(&(now + tuning.room));
         flow.class == Class::Light && flow.hot.is_none() && has_floor
+    }
+
+    /// Together the floors must take less than the gate drains at its slowest, or they would keep its
+    /// backlog beyond the room of all other flows.
+    fn floor_divisor(&self, now: Time) -> u32 {
+        let tenants = self.floors_until.values().filter(|&&until| until > now).count() as u32;
+        FLOOR_DIVISOR.max((tenants + 1) << MAX_HALVINGS_AT_ONCE)
+    }
+
+    fn is_spared(&self, flow: Flow, now: Time, tuning: &AdmissionTuning) -> bool {
+        self.learned_halvings > 0.0 && self.is_in_floor(flow, now, tuning)
     }
 
     /// Heavy runs vary too much for an average to be safe. So the more light requests an
@@ -353,7 +370,7 @@ impl Gate {
         let error = if self.was_waiting { (halvings - 2.0).min(2.0) } else { -2.0 };
         let step = error * elapsed.div_duration_f32(8 * tuning.halving_wait);
         self.learned_halvings = (self.learned_halvings + step).clamp(0.0, MAX_LEARNED_HALVINGS);
-        (-halvings.min(3.0) - self.learned_halvings).exp2()
+        (-halvings.min(MAX_HALVINGS_AT_ONCE as f32) - self.learned_halvings).exp2()
     }
 
     /// A wait shrinks by itself unless more work comes, so an old measurement lapses.
@@ -396,7 +413,7 @@ impl Gate {
                 // A flow that has stood aside must not have saved up a claim.
                 let start = queue.tag.max(self.virtual_time.saturating_sub(tuning.target));
                 let sharers = shares * if flow.hot.is_some() { hot } else { 1 };
-                let is_spared = self.learned_halvings > 0.0 && self.is_in_floor(flow, now, tuning);
+                let is_spared = self.is_spared(flow, now, tuning);
                 let charged =
                     if is_spared { run.div_f32(self.learned_halvings.exp2()) } else { run };
                 let tag = start + charged * sharers as u32 / queue.weight.0.get().into();
@@ -524,4 +541,88 @@ fn a_few_light_requests_are_spared_a_learned_slowdown_beside_a_flood_too() {
         "the flood got through"
     );
     assert!(granted(Class::Heavy) > 10_000, "the flood's heavy requests starved");
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{LaneId, Settings, Topology, Zone};
+
+    use super::*;
+
+    fn light(tenant: u32, kind: u8) -> Flow {
+        Flow { tenant: Tenant(tenant), kind, class: Class::Light, hot: None }
+    }
+
+    /// Keeps a gate at its slowest for 10 s. `work_at` gives what the flows ask for in each millisecond,
+    /// in microseconds. Returns each flow's longest wait for a grant, in milliseconds.
+    fn longest_waits(work_at: impl Fn(u64) -> Vec<(Flow, u64)>) -> BTreeMap<Flow, u64> {
+        let (me, topology) =
+            (NodeId::Sequencer(LaneId(0), Zone(0)), Topology { partitions: 1, lanes: 1 });
+        let context = Context::new(me, topology, Settings::default(), 1, Time::default());
+        let pace = Some((Pace { wait_us: 200_000, unit_ns: 1000 }, Duration::ZERO));
+        let mut gate = Gate { id: GateId::Sequencer, was_waiting: true, ..Gate::default() };
+        let mut waits = BTreeMap::<Flow, (u64, u64, u64)>::new();
+        for millis in 1..=10_000 {
+            let now = Time::default() + Duration::from_millis(millis);
+            for (flow, work) in work_at(millis) {
+                let asked = work + gate.flows.get(&flow).map_or(0, |it| it.askers[0].ask.asked);
+                let ask = Ask {
+                    gate: gate.id,
+                    flow,
+                    weight: Weight::default(),
+                    asked,
+                    granted: 0,
+                    largest: 0,
+                    waits_since: None,
+                    requests: 1,
+                    unused: 0,
+                    pace,
+                    is_urgent: true,
+                };
+                gate.hear(me, ask, now);
+            }
+            gate.serve(now, &context.tuning.sequencer.admission);
+            for (&flow, queue) in &gate.flows {
+                let ((granted, wait, longest), asker) =
+                    (waits.entry(flow).or_default(), &queue.askers[0]);
+                *wait = if asker.waiting() > 0 && asker.ask.granted == *granted {
+                    *wait + 1
+                } else {
+                    0
+                };
+                (*granted, *longest) = (asker.ask.granted, (*longest).max(*wait));
+            }
+        }
+        waits.into_iter().map(|(flow, (.., longest))| (flow, longest)).collect()
+    }
+
+    /// The longest waits of a modest light flow, and of a heavy one that sends a request a second.
+    fn waits_beside_light_floods(tenants: u32, kinds: u8, work_per_ms: u64) -> [u64; 2] {
+        let heavy = |tenant| Flow { class: Class::Heavy, ..light(tenant, 0) };
+        let (modest, rare) = (light(100, 0), heavy(101));
+        let waits = longest_waits(|millis| {
+            let mut work = vec![(modest, 10), (heavy(1), 500)];
+            if millis >= 3000 {
+                let floods =
+                    (2..2 + tenants).flat_map(|it| (0..kinds).map(move |kind| light(it, kind)));
+                work.extend(floods.map(|flow| (flow, work_per_ms)));
+                work.extend((millis % 1000 == 10).then_some((rare, 100)));
+            }
+            work
+        });
+        [waits[&modest], waits[&rare]]
+    }
+
+    #[test]
+    fn a_flood_of_many_procedures_has_only_one_floor() {
+        let waits = waits_beside_light_floods(1, 200, 50);
+        assert!(waits.iter().all(|&millis| millis < 400), "{waits:?}");
+    }
+
+    #[test]
+    fn the_floors_of_many_tokens_do_not_shut_out_the_flows_that_are_not_spared() {
+        for waits in [waits_beside_light_floods(16, 1, 30), waits_beside_light_floods(8, 20, 500)] {
+            assert!(waits.iter().all(|&millis| millis < 400), "{waits:?}");
+        }
+    }
 }
