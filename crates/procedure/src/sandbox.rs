@@ -16,6 +16,8 @@ use crate::{
 
 /// Room for about a hundred small modules, or three of the largest.
 const DEFAULT_CACHE_BYTES: usize = 96 << 20;
+/// A module is idle once this many others have been compiled since its last use.
+const IDLE_AGE: usize = 4;
 
 pub struct Sandbox {
     /// The most recently used last.
@@ -39,6 +41,12 @@ impl Cached {
     /// A refusal counts as a small module, which bounds the number of entries too.
     fn bytes(&self) -> usize {
         (*self.compiled).as_ref().map_or(limits::STACK_BYTES, Program::resident_bytes)
+    }
+
+    /// Idle modules go first. Size counts as well as age, or calls of a few large modules would keep
+    /// a small one out.
+    fn staleness(&self) -> (bool, usize) {
+        (self.age >= IDLE_AGE, self.age * self.bytes())
     }
 }
 
@@ -133,9 +141,7 @@ fn load<'a>(
             cache.iter_mut().for_each(|it| it.age += 1);
             cache.push(Cached { digest, compiled, age: 0 });
             while cache.len() > 1 && cache.iter().map(Cached::bytes).sum::<usize>() > cache_bytes {
-                // By size as well as age, or calls of a few large modules would keep a small one out.
-                let stalest =
-                    (0..cache.len()).rev().max_by_key(|&at| cache[at].age * cache[at].bytes());
+                let stalest = (0..cache.len()).rev().max_by_key(|&at| cache[at].staleness());
                 drop(cache.remove(stalest.expect("it is not empty")));
             }
         }
@@ -174,6 +180,19 @@ mod tests {
             load(&mut sandbox.cache, sandbox.cache_bytes, module, &mut Workspace::default());
         }
         assert!(!sandbox.must_compile(&small));
+    }
+
+    #[test]
+    fn a_large_module_that_is_in_use_outlasts_small_ones_that_are_not() {
+        let (large, mut sandbox) = (module_of_16_mib(0), Sandbox::with_cache(24 << 20));
+        for number in 0..100 {
+            let text = format!(r#"(module (func (export "f{number}") (param i32)))"#);
+            let small = Module::standalone("m", &wat::parse_str(text).unwrap());
+            for module in [&large, &small] {
+                load(&mut sandbox.cache, sandbox.cache_bytes, module, &mut Workspace::default());
+            }
+            assert!(!sandbox.must_compile(&large), "it was dropped for module {number}");
+        }
     }
 
     #[test]
