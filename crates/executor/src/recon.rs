@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Epoch, PartitionId, Position, Row, Runtime, Size, Time, Topology, Workspace,
+    Allowance, Epoch, PartitionId, Position, Row, Runtime, Size, Time, Topology, Workspace,
     message::ReconQuery, txn::Access,
 };
 
@@ -112,7 +112,9 @@ pub fn advance(
                 // Whether it commits or aborts, only the keys matter.
                 let _ = runtime.call(module, &recon_query.procedure, &recon_query.args, &mut view);
                 recon_query.touched = view.take_touched();
-                if view.is_over_allowance() {
+                let fitting = count_fitting(&recon_query.touched, recon_query.allowance);
+                if view.is_over_allowance() || fitting < recon_query.touched.len() {
+                    recon_query.touched.truncate(fitting);
                     recon_query.ran_out = true;
                     break;
                 }
@@ -125,6 +127,16 @@ pub fn advance(
         }
     }
     Ok(())
+}
+
+/// How many of the touched keys a query may carry. One run can name far more than it could read.
+fn count_fitting(touched: &[Access], allowance: Allowance) -> usize {
+    let mut size = Size::default();
+    let fitting = touched.iter().take_while(|access| {
+        size.add(&access.key, &[]);
+        !size.exceeds(allowance)
+    });
+    fitting.count()
 }
 
 /// Adds what the query carries for one access. One that found nothing counts as a row, or a

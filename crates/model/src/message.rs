@@ -734,7 +734,7 @@ pub struct ReconQuery {
     /// Names this hop of the trip.
     pub hop: u64,
     pub tenant: Tenant,
-    /// Bounds each run, and all the rows that the reconnaissance query carries.
+    /// Bounds each run, all the rows that the reconnaissance query carries, and the keys in `touched`.
     pub allowance: Allowance,
     pub module: Blob,
     pub procedure: Blob,

@@ -61,6 +61,7 @@ impl Runtime for Procedures {
             (b"walk", [tags, steps]) => walk(rows, number(tags), number(steps))?,
             (b"total", [summary, sources @ ..]) => total(rows, summary, sources)?,
             (b"survey", [summary, sources @ ..]) => survey(rows, summary, sources)?,
+            (b"probe", [prefix, count]) => probe(rows, prefix, number(count))?,
             (b"fill", [prefix, count, bytes]) => fill(rows, prefix, number(count), number(bytes))?,
             (b"spin", [key, fuel]) => spin(rows, key, number(fuel))?,
             _ => return Err(Halt::abort(AbortCode::UnknownProcedure, procedure.to_string())),
@@ -178,6 +179,11 @@ fn survey(rows: &mut Workspace, summary: &[u8], sources: &[Blob]) -> Result<u64,
         return Err(Halt::abort(AbortCode::OutOfFuel, "it passed too many keys"));
     }
     Ok(count)
+}
+
+/// Looks for numbered keys, which may be far more than its arguments.
+fn probe(rows: &mut Workspace, prefix: &[u8], count: u64) -> Result<u64, Halt> {
+    (0..count).map(|row| Ok(u64::from(rows.get(&join(prefix, row))?.is_some()))).sum()
 }
 
 fn fill(rows: &mut Workspace, prefix: &[u8], count: u64, bytes: u64) -> Result<u64, Halt> {

@@ -130,6 +130,16 @@ fn a_query_does_not_carry_a_large_value_if_the_call_can_do_without() {
 }
 
 #[test]
+fn a_query_carries_no_more_touched_keys_than_its_allowance_and_the_call_still_gets_them_all() {
+    let mut world = running();
+    let probe = discover("probe", ["k".repeat(900), limits::KEYS.to_string()]);
+    assert_eq!(total(&ask(&mut world, probe)), Some(0));
+    let largest = world.take_traffic().values().map(|it| it.max_query_bytes).max().unwrap();
+    // As much again is for the rows that it has read.
+    assert!(largest < 3 * ReconQuery::MAX_ALLOWANCE.bytes(), "{largest} bytes");
+}
+
+#[test]
 fn a_long_trail_behind_a_large_value_costs_one_stale_run() {
     assert_eq!(walk_past_a_large_value(2, 60).1, 1);
 }
