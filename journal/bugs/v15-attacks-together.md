@@ -17,13 +17,65 @@ so it got no more than the flood did. And it had to wait until the flood's grant
 
 **Cost.** While a gate is slowed, a flood's light requests get their 1/32 sooner too, and its backlog can reach 30 ms, where it was 20.
 
+## Two holes in that fix
+
+**How they showed.** In a unit test of a gate at its slowest, a token's occasional heavy request waited for 6 or 7 s beside light floods. Before the fix it had not waited.
+
+**Cause.** Spared flows may fill the backlog beyond the room of all others. A round of grants judged all of a token's flows before the first had used up its floor, so 200 procedures had 200 floors.
+And the floors of more than four tokens added up to more than the gate drains.
+
+**Fix.** A flow is judged again when its turn comes. With more than three floors in use, each shrinks, so that together they stay under the slowest drain.
+More sequencers buy nothing, since a partition's gate has one keeper.
+
+**Tests.** `a_flood_of_many_procedures_has_only_one_floor` and `the_floors_of_many_tokens_do_not_shut_out_the_flows_that_are_not_spared`.
+
+**Cost.** Beside floods from many tokens, a modest token is spared less. With 32 of them, the heavy request still waited 1.8 s in that test.
+
+## Trades were refused as `hot_key`
+
+**How it showed.** On an idle machine, `a825a243` refused 24 trades as `hot_key` with all attacks together.
+
+**Cause.** A request takes all its locks when it is admitted, and keeps them while it waits for its own token's share of the disk, or behind that token's other requests.
+The attack `locks` names thousands of checkout's keys. They are reported as stuck, and a trade that writes one was throttled for 400 ms and then refused, though it was the only one that waited.
+The simulator shows this with one wide read and a slow disk. What the attacks' requests waited for in the real run was not recorded.
+
+**Fix.** Unless there is an outage, a few light requests wait for a stuck key until their timeout (`sequencer/gateway/throttle_queue.rs`). They hold no locks meanwhile.
+To admit them instead would let stuck locks spread without bound behind an outage that has not been noticed.
+
+**Tests.** `a_trade_waits_out_another_tokens_long_lock_and_is_not_refused`. `a_crowd_behind_a_long_lock_is_still_refused_whether_it_wants_one_key_or_many` shows that the bounds hold.
+
+**Cost.** If the key stays locked, the refusal comes at the timeout, and no longer after 400 ms.
+
+## Discovered keys were neither bounded nor charged
+
+**How it showed.** Beside `discovered`, checkout's p99 was 50 ms in one idle run and 160 in another. In the simulator, such a flood left a sequencer with 226 MB of unread messages.
+
+**Cause.** A query's allowance bounded the rows that it had read, but not the keys that it had touched, so one carried 4 MB. Its sequencer's gate charged nothing for a hop,
+and nothing for declaring the keys. Nearly all the grown calls were refused after that work, so they never paid.
+
+**Fix.** A query carries only the touched keys that its allowance covers (`executor/recon.rs`). A heavy hop pays the sequencer's gate for its allowance,
+and a heavy call pays three times for the bytes by which it grows, once for each replica that sent them (`sequencer/gateway/admission.rs`). The bound alone did not make the story pass.
+
+**Tests.** `a_query_carries_no_more_touched_keys_than_its_allowance_and_the_call_still_gets_them_all` and `calls_that_discover_large_sets_of_keys_pay_for_them`.
+
+**Cost.** A call that touches over 512 keys at once needs one stale run more. Heavy queries find their gate busy sooner, and then give way to stale runs.
+
+## Late epochs shortened rests
+
+A long run's rest is cut to the time from its ordering to its result. The gateway took its least delay for ordering off that time, so one that always heard of epochs late gave the whole rest back.
+It now takes off at most a round trip. In `a_sequencer_that_hears_epochs_late_does_not_spare_a_token_its_rests`, a token had 49 long runs, and now has 28.
+The cost is a slightly longer rest where ordering really takes longer than that.
+
+## A large module was dropped while in use
+
+The cache dropped the module whose size times its age was greatest, so a large one in use went before many small idle ones. Modules that have not been used during the last four compilations now go first
+(`procedure/sandbox.rs`). Test: `a_large_module_that_is_in_use_outlasts_small_ones_that_are_not`. The cost is that a small module which is seldom used goes sooner.
+
 ## Still open
 
-With the fix, one whole run beside other work refused no trade as `overloaded`, and its roll-back took 0.4 s. It still failed: the p99 was 195 ms beside `discovered`, and 236 to 423 ms beside all attacks.
-23 trades were refused as `hot_key`. It has not been repeated on an idle machine. `tests/bugs/hostile_together.py` is the expected failure.
+On an idle machine, `a825a243` had only the first fix. It refused no trade as `overloaded`, and its roll-back took 0.95 s. It still failed, with a p99 of 101 ms beside all attacks.
+The run has not been repeated since. `tests/bugs/hostile_together.py` is the expected failure.
 
+- The attacks' locks on checkout's keys still hold some trades for seconds. To end that, a request would have to give up its read locks before it has run.
 - The attacks' loads got checkout throttled for its own share of the disks, though not refused.
 - In the run of 32 s, on 16 cores that other work had overloaded, 429 trades still failed. Partitions kept being taken for unavailable, and trades were again refused at their gates, with no learned slowdown in the samples.
-- The attacks' locks on checkout's keys held some trades for seconds, and got a few refused as `hot_key`. Why they last so long, and why the roll-back was slow, was not traced.
-- [`discovered`](v6-unpaid-work.md#still-open-calls-that-discover-large-sets-of-keys) is unchanged. By reading, a query's allowance bounds the rows that it carries, but not the keys that it has touched,
-  so a hop that is charged for at most 64 trades can move 500 KB to and from three replicas.

@@ -31,13 +31,13 @@ And a megabyte of code was priced at a fifth of the longest run, so that one tur
 
 **Tests.** `large_modules_that_take_turns_do_not_keep_a_small_one_out` and `compiling_a_megabyte_counts_as_the_longest_run`.
 
-**Cost.** A small module that is no longer used stays a little longer. One that takes over half the cache is the first to go when room is needed, even if it is in use.
+**Cost.** A small module that is no longer used stays a little longer. [Idle modules now go first](v15-attacks-together.md#a-large-module-was-dropped-while-in-use).
 
 ## Still open: calls that discover large sets of keys
 
 Beside the attack `discovered`, checkout's p99 was 270 to 620 ms on a machine where `flood-grpc` gave 130, against 47 when it is idle. No trade failed. Each stale run brings 500 KB of keys back
 from three replicas, and the gateway declares them on its core's thread. The sequencer's gate charges that as one plain answer, and a query's hops not at all, so only the measured wait slows the gate.
-Charging heavy hops there was tried. It turned queries into stale runs, left the p99 at 310 ms, and was dropped. What is left to try is to charge a stale run for the keys that it brings.
+Charging heavy hops there was tried. It turned queries into stale runs, left the p99 at 310 ms, and was dropped. [Both are now charged](v15-attacks-together.md#discovered-keys-were-neither-bounded-nor-charged).
 
 With the run's usual two lanes, on a machine that was less busy, the p99 was 129 ms. `frames`, which came next, gave 186 ms, and all eight attacks of that run together up to 202.
 With all twelve nodes on eight shared cores, `discovered` took it to 2.5 s. The time went to the main threads of replicas and sequencers alike, and trades failed after its turn had ended.

@@ -748,3 +748,76 @@ fn many_drops_at_once_have_one_flows_share_between_them() {
     }
     assert!(trades.wait_us(90) < 100 * MS);
 }
+
+/// Each run takes 16 ms, and its result reaches the gateway long before its epoch does.
+#[test]
+fn a_sequencer_that_hears_epochs_late_does_not_spare_a_token_its_rests() {
+    const LATE: NodeId = NodeId::Sequencer(LaneId(0), Zone(1));
+    let (mut world, mut loads) = (quiet(TOPOLOGY, |_| {}), Vec::new());
+    // It must never have heard one in time, so it starts afresh and gets only short timeouts.
+    world.crash(LATE, 10 * MS);
+    world.run_for(SECOND);
+    trade(&mut world, 6000, |world, millis| {
+        if millis % 120 == 0 {
+            world.withhold_epochs(LATE, 100 * MS);
+            let txn = world.seal(spin("{bulk}", limits::FUEL));
+            loads.push(world.submit_as(OTHER, LATE, &txn, Wait::Outcome, 70 * MS));
+        }
+    });
+    let has_run = |&&it: &&_| matches!(world.answer(it), Some(Answer::Decided(_, Ok(_))));
+    let runs = loads.iter().filter(has_run).count();
+    assert!((10..38).contains(&runs), "{runs} long runs of 50");
+}
+
+/// The reader names 4,000 keys that are not cached, and one player. It holds its locks until its own
+/// share of a slow disk has loaded them all.
+fn lock_a_player_for_long(world: &mut World) {
+    for replica in TOPOLOGY.replicas() {
+        world.slow_down(replica, Slowness::Disk(400 * MS), 10 * SECOND);
+    }
+    let cold = (0..4000).map(|number| format!("{{archive{number}}}"));
+    send(world, OTHER, VIA, read(cold.chain(["{victim}".into()]).map(Access::read).collect()));
+    world.run_for(400 * MS);
+}
+
+#[test]
+fn a_trade_waits_out_another_tokens_long_lock_and_is_not_refused() {
+    let (mut world, mut trades) = (quiet(TOPOLOGY, |_| {}), Class::default());
+    lock_a_player_for_long(&mut world);
+    trades.send(&mut world, GAME, VIA, spin("{victim}", 1));
+    while !trades.open.is_empty() {
+        world.run_for(MS);
+        trades.collect(&world);
+    }
+    assert!(trades.wait_us(100) > SECOND && count(&world, Event::ThrottledStuck) > 0);
+}
+
+#[test]
+fn a_crowd_behind_a_long_lock_is_still_refused_whether_it_wants_one_key_or_many() {
+    let one_key: fn(usize) -> String = |_| "{victim}".into();
+    for (key, most_left) in [(one_key, 32), (|number| format!("{{archive{number}}}"), 256)] {
+        let (mut world, mut claims) = (quiet(TOPOLOGY, |_| {}), Class::default());
+        lock_a_player_for_long(&mut world);
+        (0..1000).for_each(|number| claims.send(&mut world, GAME, VIA, spin(&key(number), 1)));
+        world.run_for(500 * MS);
+        claims.collect(&world);
+        assert!(claims.open.len() <= most_left, "{} still wait", claims.open.len());
+        assert!(claims.refused.iter().all(|it| matches!(it.0, Refusal::HotKey { .. })));
+    }
+}
+
+/// Each call has 1 KB, and discovers 500 KB of keys.
+#[test]
+fn calls_that_discover_large_sets_of_keys_pay_for_them() {
+    const TWO: Topology = Topology { lanes: 2, partitions: 2 };
+    let mut world = running(TWO, Costs::REALISTIC);
+    let args = vec!["k".repeat(500).into(), "1000".into()];
+    let op = Op::Call { module: "shop".into(), procedure: "probe".into(), args, discover: true };
+    let mut calls = Vec::new();
+    let flood = |world: &mut World, _| {
+        let draft = Draft { op: op.clone(), ..read(Vec::new()) };
+        calls.extend(TWO.sequencers().map(|via| send(world, OTHER, via, draft.clone())));
+    };
+    assert!(trade(&mut world, 800, flood).wait_us(90) < 100 * MS);
+    assert!(calls.iter().any(|&it| matches!(world.answer(it), Some(Answer::Decided(_, Ok(_))))));
+}

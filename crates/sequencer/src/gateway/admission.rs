@@ -15,7 +15,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Event, HashMap, LaneId, NodeId, PartitionId, Tenant, Time, Topology,
+    Allowance, Event, HashMap, LaneId, NodeId, PartitionId, Tenant, Time, Topology, Zone,
     message::{Class, DepositRoom, Flow, GateId, HealthIssue, Hot, Payer, fingerprint},
     quota, tag_of,
 };
@@ -528,7 +528,8 @@ impl Admission {
         gates.find(|&gate| self.lines.was_crowded(gate, charge.flow))
     }
 
-    /// Charges for one hop of a reconnaissance query, unless the hop would have to wait.
+    /// Charges for one hop of a reconnaissance query, unless the hop would have to wait. A heavy one
+    /// also pays this sequencer for as much as it may bring back.
     pub fn admit_hop(
         &mut self,
         submission: &Submission,
@@ -536,9 +537,28 @@ impl Admission {
         (partition, allowance): (PartitionId, Allowance),
         context: &mut Context,
     ) -> bool {
-        let part = (GateId::Partition(partition), allowance.work());
-        self.lines.has_overdraft(part.0, flow, HOP_OVERDRAFTS)
-            && self.lines.join(part, (flow, submission.caller.weight), Part::Debt, context)
+        let carried = (GateId::Sequencer, (allowance.bytes() / BYTES_PER_UNIT) as u32);
+        let parts = [(GateId::Partition(partition), allowance.work()), carried];
+        let parts = &parts[..if flow.class == Class::Heavy { 2 } else { 1 }];
+        let sender = (flow, submission.caller.weight);
+        parts.iter().all(|&(gate, _)| self.lines.has_overdraft(gate, flow, HOP_OVERDRAFTS))
+            && parts.iter().all(|&part| self.lines.join(part, sender, Part::Debt, context))
+    }
+
+    /// Charges a heavy flow for the keys that one of its calls has found. They have come from three
+    /// replicas, and that work is done even if the grown request is then refused.
+    pub fn charge_for_growth(
+        &mut self,
+        (old, new): (&Submission, &Submission),
+        flow: Flow,
+        context: &mut Context,
+    ) {
+        let bytes = new.encoded.len().saturating_sub(old.encoded.len());
+        let work = (Zone::ALL.len() * bytes / BYTES_PER_UNIT) as u32;
+        if flow.class == Class::Heavy && work > 0 {
+            let sender = (flow, old.caller.weight);
+            self.lines.join((GateId::Sequencer, work), sender, Part::Debt, context);
+        }
     }
 
     /// For a request that any partition could answer: a healthy one, or else one that is only behind.

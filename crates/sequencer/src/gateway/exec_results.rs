@@ -81,7 +81,8 @@ impl Gateway {
     ) {
         // The quickest replica gives the answers, so it is the one that sets the pace.
         let (host, mut pace) = (pace.0, Some(pace));
-        let ordering = self.proposals.least_ordering_delay();
+        // A longer delay may only mean that this sequencer hears of every epoch late.
+        let ordering = self.proposals.least_ordering_delay().min(context.tuning.round_trip);
         for Addressed {
             boot,
             batch: number,

@@ -453,6 +453,12 @@ impl Gateway {
             Some(ThrottleReason::Spreading(_)) => {
                 tuning.max_throttle_wait + 3 * context.tuning.executor.stuck_after
             }
+            // The key is not hot, and its lock may be another token's. Waiting here harms nobody.
+            Some(ThrottleReason::Stuck { is_outage: false, .. })
+                if self.throttle_queue.is_sparse(queue) && !self.draining =>
+            {
+                Duration::MAX
+            }
             _ => tuning.max_throttle_wait,
         };
         let has_outwaited = request.live_copies == 0 && context.now - since > max_wait;
@@ -739,6 +745,10 @@ impl Gateway {
         let recon = request.recon.as_mut().expect("it was in reconnaissance");
         let (submission, may_run) =
             (recon.resubmit(&request.submission, context), request.live_copies > 0);
+        if let Some(charge) = request.charge {
+            let submissions = (&request.submission, &submission);
+            self.admission.charge_for_growth(submissions, charge.flow, context);
+        }
         self.busiest.see(&submission, context.now);
         let has_room = self.requests.grow(slot, submission);
         if !has_room {

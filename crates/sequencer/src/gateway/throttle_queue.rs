@@ -6,6 +6,9 @@
 //! A queue is meant to bridge a failover. Once a request has outwaited it, more waiting would only
 //! delay the same refusals. It then holds only a few, which find out when the reason has cleared.
 //!
+//! A key that is only backlogged needs no failover, and another token's slow request may be what holds
+//! it. So light requests wait for it until their timeout, as long as they are [few](ThrottleQueue::is_sparse).
+//!
 //! Invariant: a request that has a live copy is never turned away.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,6 +21,8 @@ const OUTWAITED_ROOM: usize = 32;
 /// A flood fills a window for records too, so this many may wait for one. It is what a partition's
 /// peak of 2,000 requests a second brings in the time for which they may wait.
 const WINDOW_ROOM: usize = 800;
+/// Each backlogged key has a queue of its own, which every round looks at.
+const MAX_SPARSE_QUEUES: usize = 256;
 const MAX_NOTES: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +37,8 @@ pub struct Queue {
 #[derive(Default)]
 pub struct ThrottleQueue {
     queues: BTreeMap<Queue, VecDeque<Handle>>,
+    /// How many of those each payer has.
+    queue_counts: BTreeMap<Payer, usize>,
     /// When each of the queues that have been outwaited last was.
     outwaited: BTreeMap<Queue, Time>,
     /// Recent throttle reasons for a person, each with when it was last met.
@@ -56,6 +63,13 @@ impl ThrottleQueue {
         self.queues.get(&queue).map(VecDeque::len) >= Some(room)
     }
 
+    /// Whether its requests are light, are few, and their tenant has few other queues.
+    pub fn is_sparse(&self, queue: Queue) -> bool {
+        !queue.payer.heavy
+            && self.queues[&queue].len() <= OUTWAITED_ROOM
+            && self.queue_counts[&queue.payer] <= MAX_SPARSE_QUEUES
+    }
+
     pub fn note_outwaited(&mut self, queue: Queue, now: Time) {
         self.outwaited.insert(queue, now);
     }
@@ -73,7 +87,9 @@ impl ThrottleQueue {
     }
 
     pub fn enter(&mut self, queue: Queue, handle: Handle) {
-        self.queues.entry(queue).or_default().push_back(handle);
+        let handles = self.queues.entry(queue).or_default();
+        *self.queue_counts.entry(queue.payer).or_default() += usize::from(handles.is_empty());
+        handles.push_back(handle);
     }
 
     /// Takes the first request out of a queue.
@@ -82,6 +98,7 @@ impl ThrottleQueue {
         handles.pop_front();
         if handles.is_empty() {
             self.queues.remove(&queue);
+            *self.queue_counts.get_mut(&queue.payer).expect("it was counted") -= 1;
         }
     }
 
@@ -99,6 +116,7 @@ impl ThrottleQueue {
 
     /// Call it a few times a second.
     pub fn forget_old(&mut self, now: Time, tuning: &AdmissionTuning) {
+        self.queue_counts.retain(|_, count| *count > 0);
         self.outwaited.retain(|_, at| now - *at < tuning.traffic_memory);
         self.notes.retain(|&(.., last_met)| now - last_met < tuning.traffic_memory);
     }
