@@ -7,7 +7,14 @@ No answer is wrong, and nothing runs twice. It takes over 4,096 changes to the c
 
 **Cause.** The answer describes the version, and the catalog has no description left.
 
-**Not fixed, and no fix was built.** Refusing changes instead of forgetting would in the end refuse every revocation, since a module cannot be deleted. Keeping all descriptions in memory was V11, which is worse.
+**Partly fixed.** A version that is no longer recent joins a *span*: consecutive versions with the code of one deploy (`model/catalog/history.rs`). A span keeps the whole description of its first version, and every deploy begins one.
+So a repeat of that deploy gets its first answer, and a roll-back can name any version of the span. No number of switches, or of changes to other modules, pushes a span out.
+
+**What is left.** A module keeps 16 spans. Each counts once more for each procedure that was disabled at its start, since the answer lists those. Beyond that, the bug shows as before, and it always does for the repeat of a forgotten roll-back or switch.
+No bounded memory can answer them all, because each answer has a position of its own. Refusing changes instead of forgetting would in the end refuse every revocation, since a module cannot be deleted. Keeping all descriptions in memory was V11, which is worse.
 They could go to the store, as builds do. A roll-back that names one would then have to wait for the disk, and so would every later change and call of that module, whose versions depend on it.
 
-**Tests.** The two `known_issue_p10_…` in `model/tests/catalog.rs` are the expected failures.
+**Tests.** In `model/tests/catalog.rs`, the two `…_however_many_switches_have_come_since` were the expected failures. The two `known_issue_p10_…` now change the code 32 times first.
+`catalog_differential.rs` compares every answer with a list of all versions.
+
+**Cost.** Up to 5 KiB for each module, in memory and in checkpoints, once the catalog has begun to forget.

@@ -19,6 +19,9 @@ pub const DISABLED_PROCEDURES: usize = 256;
 /// How many replaced versions the catalog remembers, of all modules together, to answer late copies
 /// of the changes that created them.
 pub const REPLACED_VERSIONS: usize = 4 * MODULES;
+/// How many spans of older versions with the same code it remembers of each module. A span takes about
+/// 300 bytes, and counts once more for each procedure that its first version had disabled.
+pub const VERSION_SPANS: usize = 16;
 
 /// Keys and prefixes declared, and also arguments passed.
 pub const KEYS: usize = 4096;

@@ -201,7 +201,8 @@ fn a_copy_of_a_forgotten_change_is_never_called_a_conflict_whatever_a_replica_st
         let revise = |version, revision| Op::Revise { name: "m".into(), version, revision };
         let copies = [
             Op::Deploy { name: "m".into(), version: 2, code: "b".into() },
-            Op::Deploy { name: "m".into(), version: 2, code: "z".into() },
+            Op::Deploy { name: "m".into(), version: 3, code: "b".into() },
+            Op::Deploy { name: "m".into(), version: 3, code: "z".into() },
             revise(3, Revision::Disable("p".into())),
             revise(4, Revision::Enable("p".into())),
             revise(5, Revision::Disable("p".into())),
@@ -216,7 +217,7 @@ fn a_copy_of_a_forgotten_change_is_never_called_a_conflict_whatever_a_replica_st
         ExecResult::Forgotten => None,
         other => panic!("{other:?}"),
     });
-    assert_eq!(disabled, [None, None, None, Some(0), Some(1), Some(0)]);
+    assert_eq!(disabled, [Some(0), None, None, None, Some(0), Some(1), Some(0)]);
 }
 
 #[test]
@@ -226,6 +227,7 @@ fn every_kept_build_can_be_restored_after_its_versions_have_been_forgotten() {
         replica.deploy(build);
         replica.switch_often(4, false);
     }
+    replica.roll_back_and_forth([11, 16]);
     replica.switch_often(limits::REPLACED_VERSIONS + 2, false);
     assert_eq!(replica.revise(back_to(2)), Err(AbortCode::VersionUnavailable));
     for (revision, build) in [(BACK, "c"), (BACK, "b"), (BACK, "a"), (back_to(16), "d")] {
@@ -235,11 +237,52 @@ fn every_kept_build_can_be_restored_after_its_versions_have_been_forgotten() {
     }
 }
 
+impl Replica {
+    /// Pushes all that came before out of the spans, and ends with the code of the second version.
+    fn roll_back_and_forth(&mut self, between: [u32; 2]) {
+        for version in between.repeat(limits::VERSION_SPANS) {
+            self.revise(back_to(version)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_repeat_of_a_deploy_commits_however_many_switches_have_come_since() {
+    let mut replica = Replica::with("a");
+    replica.switch_often(limits::REPLACED_VERSIONS + 1, true);
+    let repeat = Op::Deploy { name: "m".into(), version: 1, code: "a".into() };
+    assert_eq!(replica.run(repeat), Ok((1, at(1))));
+    let loser = Op::Deploy { name: "m".into(), version: 1, code: "z".into() };
+    assert_eq!(replica.run(loser), Err(AbortCode::VersionConflict));
+}
+
+#[test]
+fn a_roll_back_can_name_any_version_however_many_switches_have_come_since() {
+    let mut replica = Replica::with("a");
+    replica.switch_often(2, false);
+    replica.deploy("b");
+    replica.switch_often(limits::REPLACED_VERSIONS, false);
+    assert_eq!(replica.revise(back_to(2)), Ok("a".into()));
+}
+
+#[test]
+fn the_catalog_stops_growing_however_often_a_modules_code_changes() {
+    let mut replica = Replica::with("ab");
+    // In the first round, some numbers still take a byte less.
+    let [_, early, late] = [(); 3].map(|()| {
+        (0..3).for_each(|_| replica.roll_back_and_forth([1, 2]));
+        replica.switch_often(limits::REPLACED_VERSIONS + 2, true);
+        codec::encode(&replica.catalog).len()
+    });
+    assert!(late <= early, "{early} bytes, and then {late}");
+}
+
 #[test]
 #[should_panic(expected = "Forgotten")]
 fn known_issue_p10_a_repeat_of_a_deploy_commits_however_late_it_comes() {
-    let mut replica = Replica::with("a");
-    replica.switch_often(limits::REPLACED_VERSIONS + 1, true);
+    let mut replica = Replica::with("ab");
+    replica.roll_back_and_forth([1, 2]);
+    replica.switch_often(limits::REPLACED_VERSIONS, true);
     let repeat = Op::Deploy { name: "m".into(), version: 1, code: "a".into() };
     assert_eq!(replica.run(repeat), Ok((1, at(1))));
 }
@@ -250,6 +293,7 @@ fn known_issue_p10_a_roll_back_can_name_any_version_whose_code_is_kept() {
     let mut replica = Replica::with("a");
     replica.switch_often(2, false);
     replica.deploy("b");
+    replica.roll_back_and_forth([1, 4]);
     replica.switch_often(limits::REPLACED_VERSIONS, false);
     assert_eq!(replica.revise(back_to(2)), Ok("a".into()));
 }

@@ -109,6 +109,8 @@ fn old_versions_are_forgotten_alike_through_a_restart_and_a_state_transfer() {
     world.demand_serving();
 
     let late = Op::Deploy { name: "shop".into(), version: BUILDS, code: code(BUILDS).into() };
+    assert!(matches!(ask(&mut world, late), Output::Modules(it) if it[0].version == BUILDS));
+    let late = Op::Deploy { name: "shop".into(), version: BUILDS + 1, code: code(BUILDS).into() };
     let late = submit(&mut world, late);
     world.demand("it is answered", |world| world.answer(late).is_some());
     assert_eq!(world.answer(late), Some(&Answer::Unknown));

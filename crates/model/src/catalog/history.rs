@@ -1,13 +1,14 @@
 //! One module's versions, in bounded memory.
 //!
 //! A change has no idempotency record. A late copy is answered from the version that it names, so
-//! the *recent* versions are remembered. Of older ones, only the *landmarks* are: those that a
-//! roll-back is likely to name, however many changes have come since.
+//! the *recent* versions are remembered. Older ones are remembered as *spans* that have the same code, so
+//! only deploys and roll-backs push those out. Of still older ones, only the *landmarks* are remembered:
+//! those that a roll-back is likely to name, however many changes have come since.
 //!
 //! The disabled procedures can take 16 KB. So they are stored once, as they are now, and each version
 //! notes only which one it switched.
 //!
-//! Invariant: what is recent, and what is a landmark, depends on the log alone. A replica may hold an
+//! Invariant: what is recent, in a span or a landmark depends on the log alone. A replica may hold an
 //! older version for its tasks or for its code, but no change looks at that.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Module, ModuleInfo};
-use crate::{Blob, Digest, Position, StateHash, codec};
+use crate::{Blob, Digest, Position, StateHash, codec, limits};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct History {
@@ -24,8 +25,17 @@ pub(super) struct History {
     pub versions: Vec<Version>,
     /// The versions after this one are recent.
     pub forgotten: u32,
+    /// Oldest first. Each ends where the next begins, and the last with version `forgotten`.
+    spans: Vec<CodeSpan>,
     landmarks: BTreeMap<u32, Source>,
     disabled: BTreeSet<Blob>,
+}
+
+/// Consecutive versions that have the code of one deploy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct CodeSpan {
+    first: ModuleInfo,
+    source: Source,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,9 +108,19 @@ impl History {
         self.versions.iter().rfind(|it| it.module.info.deployed < position)
     }
 
-    /// The code of a recent version or of a landmark.
+    /// The code of a version that is recent, in a span or a landmark.
     pub fn source(&self, number: u32) -> Option<Source> {
-        self.recent(number).map(Version::source).or_else(|| self.landmarks.get(&number).copied())
+        if number > self.forgotten {
+            return self.held(number).map(Version::source);
+        }
+        let span = self.spans.iter().rfind(|span| span.first.version <= number);
+        span.map(|span| span.source).or_else(|| self.landmarks.get(&number).copied())
+    }
+
+    /// The description of a version that is no longer recent, if a span begins with it. Every deploy
+    /// begins one.
+    pub fn first_of_span(&self, number: u32) -> Option<&ModuleInfo> {
+        self.spans.iter().map(|span| &span.first).find(|first| first.version == number)
     }
 
     /// `version` must be recent or live, here and in [`History::describe`].
@@ -159,8 +179,21 @@ impl History {
     pub fn forget_one(&mut self, hash: &mut StateHash) {
         assert!(self.recent_count() > 1, "the current version is never forgotten");
         *hash -= self.hash_of_rest() + self.held(self.forgotten + 1).expect("it is recent").hash();
+        self.add_to_spans(self.forgotten + 1);
         self.forgotten += 1;
         *hash += self.hash_of_rest();
+    }
+
+    fn add_to_spans(&mut self, number: u32) {
+        let version = self.recent(number).expect("it is not forgotten yet");
+        let source = version.source();
+        if self.spans.last().is_none_or(|span| span.source.origin != source.origin) {
+            self.spans.push(CodeSpan { first: self.describe(version), source });
+        }
+        let weight = |span: &CodeSpan| 1 + span.first.disabled.len();
+        while self.spans.iter().map(weight).sum::<usize>() > limits::VERSION_SPANS {
+            self.spans.remove(0);
+        }
     }
 
     pub fn hash(&self) -> StateHash {
@@ -171,7 +204,8 @@ impl History {
     /// Of all but the versions.
     fn hash_of_rest(&self) -> StateHash {
         let Some(current) = self.versions.last() else { return StateHash::default() };
-        let rest = (&current.module.info.name, self.forgotten, &self.landmarks, &self.disabled);
+        let History { forgotten, spans, landmarks, disabled, .. } = self;
+        let rest = (&current.module.info.name, forgotten, spans, landmarks, disabled);
         StateHash::of_module(&codec::encode(&rest))
     }
 }

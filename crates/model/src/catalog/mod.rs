@@ -276,6 +276,14 @@ fn confirm(
     if !(1..=history.current()).contains(&number) {
         return Some(Err(conflict(name, history, number)));
     }
+    if let (Op::Deploy { code, .. }, Some(info)) = (op, history.first_of_span(number)) {
+        let is_as_wanted = info.digest == Digest::of(&[code]);
+        return Some(if is_as_wanted {
+            Ok(info.clone())
+        } else {
+            Err(conflict(name, history, number))
+        });
+    }
     let version = history.recent(number)?;
     let digest = version.module.info.digest;
     let is_as_wanted = match op {
