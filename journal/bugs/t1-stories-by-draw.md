@@ -22,8 +22,15 @@ For `transfer_abandoned`, the simulator has a new fault: in a fifth of the seeds
 They now go through all three, as in the next story. The demands are the same.
 
 **`a_cheap_procedure_that_turns_expensive…`** demanded a full run within the 0.9 s of its flood, and 1 seed of 48 had none. A gate sizes each grant for the largest part in a line, and smaller parts ahead of that one may use it.
-The token then rests for 730 ms before its first full run. That delays only its own requests, and by design it gets about one long run a second, so the test was wrong.
-Keeping small readmitted parts behind long ones was tried, and made it worse: 7 seeds of 64. The story keeps its load and its upper bounds. It allows the first run a second more, and now also demands that runs go on.
+The token then rests for 730 ms before its first full run. That delays only its own requests, and by design it gets about one long run a second.
+Keeping small readmitted parts behind long ones was tried, and made it worse: 7 seeds of 64. The story keeps its load and all its bounds, and now also demands that runs go on.
+For a while it allowed the first run a second more. That was looser, and is undone, so the story still misses on about 1 seed in 48, none of which it plays.
 
 **The planted bug "a few light requests are slowed too"** survived. Its story floods a partition with cold reads, which no longer make the gate learn a slowdown, since loads are held back by token.
 A story with a flood of bytes did, but its verdict depended on the draw. The bug now names a unit test of the gate, and the old story stays.
+
+**Ten more planted bugs** had survived some 200 seeds each. Most need a coincidence that few seeds draw. The two on a former machine's log are hidden by the peers' rosters, and no seed models
+a socket that only seems empty. Each now names a test that catches it every time. Four of those tests are new: the outvoted replica, the copy-forward that does not fit, the former machine's log, and the look at a socket.
+
+**The bound on a stand-in's slices** in `footprint.rs` changed when a stand-in was given what its sequencer's own slices leave ([H3](h3-stuck-keys-spread.md)). By itself a stand-in may now hold up to a share more,
+and two stories fail under the earlier bound. The most that copies, slices and stand-ins may hold together has not grown, and that is what the budget promises. A planted bug shows that the bound still bites.

@@ -163,3 +163,25 @@ impl Provenance {
         Verdict { vote, proved_old, recalled: guard.map(|guard| guard.bound), vouched }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A peer's roster usually gives such a log away as well, so no story depends on this rule alone.
+    #[test]
+    fn a_former_machines_log_is_not_trusted_on_any_word_but_adopt_log() {
+        let former = Incarnation::default();
+        let vote = Vote { term: 3, intact_for: Some(former), ..Vote::default() };
+        let incarnation = Incarnation { number: former.number + 1, ..former };
+        let plain = Provenance { incarnation, ..Provenance::default() };
+        let is_trusted = |told: Provenance| {
+            let verdict = told.for_log(vote).judge(0, vote, (3, 7), None);
+            told.is_trusted(verdict.vote) || verdict.vouched.is_some()
+        };
+        assert!(!is_trusted(plain));
+        assert!(!is_trusted(Provenance { disks_never_restored: true, ..plain }));
+        assert!(!is_trusted(Provenance { trust_disk: true, ..plain }));
+        assert!(is_trusted(Provenance { adopt_log: true, ..plain }));
+    }
+}

@@ -90,4 +90,14 @@ mod tests {
         assert_eq!(pauses, [None, None, Some(at(250)), None]);
         assert_eq!(clock.running(), Duration::from_millis(50 + 200 + 200 + 50));
     }
+
+    #[test]
+    fn a_look_is_believed_only_at_the_next_one() {
+        let mut socket = LastEmpty::new(0);
+        let believed = [10, 20, 30].map(|moment| {
+            socket.found_empty(moment);
+            socket.since()
+        });
+        assert_eq!(believed, [0, 10, 20]);
+    }
 }

@@ -454,6 +454,15 @@ fn a_stand_in_that_had_no_room_for_a_backlog_copies_forward_what_remains_of_it()
     world.settle();
 }
 
+/// The simulator fails a run in which a log passes its bound.
+#[test]
+fn a_backlog_whose_copy_does_not_fit_in_the_log_is_not_copied_forward() {
+    let mut world = with_backlogs([600, 0], [10 * SECOND; 2]);
+    kill(&mut world, &replicas_of(0), FOR_GOOD_US);
+    send(&mut world, &[(lane(1)[0], &[1])], OUTAGE_US);
+    world.settle();
+}
+
 /// Two copies of it do not fit in a log.
 #[test]
 #[should_panic = "got, first"]

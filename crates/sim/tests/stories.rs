@@ -688,6 +688,31 @@ fn a_replica_rejects_the_state_of_a_donor_with_a_rotten_row_and_fetches_its_sibl
     }
 }
 
+/// The row passes every check of its own store. Overwriting it takes the wrong value out of the hash.
+#[test]
+fn a_replica_whose_hash_is_outvoted_gives_up_its_state_and_fetches_its_siblings() {
+    let replica = NodeId::Replica(PartitionId(0), Zone(2));
+    let mut world = World::new(Scenario { request_gap_us: SECOND, ..Scenario::calm(1, SMALL) });
+    world.demand_serving();
+    let (via, key) = (NodeId::Sequencer(LaneId(0), Zone(0)), key_on(SMALL, 0));
+    assert!(committed(&ask(&mut world, via, put(&key, "old"), 2 * SECOND)));
+    world.run_for(2 * SECOND);
+    world.rot_row(replica, key.as_bytes());
+    // A restart empties the cache, which holds the right value.
+    world.crash(replica, MS);
+    world.run_for(10 * MS);
+    world.demand_serving();
+    assert_eq!(world.tally().seen[Seen::CorruptionFound], 0);
+
+    assert!(committed(&ask(&mut world, via, put(&key, "new"), 2 * SECOND)));
+    world.demand("it has fetched state", |world| {
+        let status = world.replica_status(replica);
+        status.is_some_and(|it| it.counters.get(Event::TransferFinished) == 1)
+    });
+    assert_eq!(world.tally().seen[Seen::CorruptionFound], 1);
+    world.settle();
+}
+
 #[test]
 fn a_replica_fetches_more_records_of_one_expiry_than_fit_in_a_frame() {
     let mut world = running_with_small_frames();

@@ -107,8 +107,7 @@ fn a_cheap_procedure_that_turns_expensive_gets_few_full_runs_however_it_is_sent(
         if timeout_us < SECOND {
             assert_eq!(runs, [0; 4]);
         } else {
-            // The flood may end within its token's first rest, which lasts under a second.
-            assert!(runs[1] > 0 && runs[0] < runs[2] && runs[2] < 40, "{runs:?} full runs");
+            assert!(runs[0] > 0 && runs[0] < runs[2] && runs[2] < 40, "{runs:?} full runs");
         }
         world.settle();
     }
