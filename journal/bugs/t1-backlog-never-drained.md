@@ -14,4 +14,4 @@ A replica whose epochs have stopped completing does not drain, since it waits fo
 
 **Still open.** In the third scenario the backlog now drains, but reads of all partitions nearly starve. The last of twelve commits after 8 to 28 s, and the check allows 30. None of 20 draws failed lately, where one in three once did.
 The load lends a row of 40 KB through sent logs of 4 KB. So each partition is throttled much of the time, for a full sent log, a backlogged tag or draining, and such a read needs all four to be clear at once.
-Letting a request pass each partition that had been clear at some moment of its wait was tried. It gained nothing: 5 to 24 s over the same eight draws. What is left is to hold back the token's narrow requests at every gateway.
+Letting a request pass each partition that had been clear at some moment of its wait was tried. It gained nothing: 5 to 24 s over the same eight draws. `open_seeds.rs` shows the cause every time: beside that load, and with no faults, nearly all reads of one partition commit, but only two in three of all four. What is left is to hold back the token's narrow requests at every gateway.

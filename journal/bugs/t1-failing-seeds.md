@@ -6,6 +6,9 @@ About one fresh seed in 3,000 failed on `7b5c920`, none with a wrong answer. The
 slices had been trimmed was sent none, so it never seemed late, and one that could not hear never said that it was stranded. Such a subscriber now counts as not working.
 The test is `siblings_are_asked_for_row_sets_while_the_subscriber_needs_slices_that_are_gone`. It costs nothing.
 
+**A token's large writes starved its small ones** (scenario 3333), in about one draw of seven. None of 300 draws fails now, presumably because the last eighth of a token's quota of the log is kept for
+small requests. Its forty draws are a plain test.
+
 **These checks were wrong.**
 
 - "`recover` does not end the wait" (scenario 3333). After `recover`, the simulator counted a member as damaged if its durable log had no mark, a rule from before `init` marked the founders.

@@ -5,7 +5,7 @@
 **Cause.** Mostly the system. Each account, which is a receiver and a token, has a part of a reserve. But an account that had not used its part could add a row set of any size. So a full log took one more row set
 for each account. [V13](v13-loans-to-every-host.md) had closed that only for row sets above 64 KiB, and only between different receivers.
 
-**Fix.** One rule for all row sets (`SentLog::has_room`): while earlier epochs fill the room, a row set is added only if it fits in its account's part. As before, a receiver that cannot checkpoint does not count, nor do the epochs that the row set's own receiver has left open.
+**Fix.** One rule for all row sets (`SentLog::has_room`): while earlier epochs fill the room, a row set is added only if it fits in its account's part. As before, a receiver that cannot checkpoint does not count.
 
 **Tests.** `many_accounts_do_not_each_get_one_row_set_beyond_the_share` in `sent_log.rs`, and `light_loans_to_many_hosts_stay_within_the_sent_logs_share` in `crates/sim/tests/retention.rs`, which also plays both seeds' scenarios.
 The check is unchanged.
@@ -15,9 +15,24 @@ The check is unchanged.
 **What is left.** As for V13: the rows of one epoch, and what is sent to a receiver that cannot checkpoint. A task cannot wait for its own epoch. The check allows 96 KB for that, and one epoch
 can lend a row of 40 KB several times. With three tokens, 2 of about 500 redraws of scenario 2994 failed, and 70 later ones passed.
 
-One failure has been traced, and had a third cause. The log kept 48 KB for an epoch that its receiver's checkpoint had left open, and another account then added 59 KB. Open epochs are not waited for, since they may be stuck
-for a whole outage. So while a receiver has some, each account can still add one row set. To wait for them would make other tokens' tasks hold their locks until the receiver counts as stalled, in every outage. That was not tried.
-`known_issue_t1_epochs_that_stay_open…` in `sent_log.rs` shows it.
+## Epochs that a checkpoint left open
 
-Of 5,000 fresh seeds, two failed, both by this bound. Seed 501714 kept three row sets of 35 KB, for two epochs that the receiver had left open. Seed 504249 kept 73 KB for one receiver, and 37 KB of a later epoch for another.
-Tasks run out of order, and none may wait for a later epoch, so the later row set presumably came first.
+**How it showed.** Of 5,000 fresh seeds, two failed, both by this bound. Seed 501714 kept three row sets of 35 KB, for two epochs that the receiver's checkpoint had left open.
+
+**Cause.** A task did not wait for the open epochs of its own receiver, since they may be stuck for a whole outage. But any busy receiver leaves some open, and each account could then add one more row set.
+
+**Fix.** That exception is gone. An outage is covered by the rule for receivers that cannot checkpoint.
+
+**Test.** `epochs_that_stay_open…` in `sent_log.rs`, the first of which was an expected failure. Over 150 draws of that scenario, the log passed its share by more than one such row set once, and four times before.
+
+**Cost.** If an outage finds the log full, a row set that is larger than its token's part waits up to 3 s, with its locks held. Those for other receivers already did.
+
+## Still open
+
+Three ways past the bound remain, each with an expected failure in `sent_log.rs`. A seed shows any of them as "holds … bytes of row sets kept for replay".
+
+- **One epoch's row sets.** The receiver can free none of them until it has them all, so a task that waited would wait for ever.
+- **Epochs that run out of order.** A task cannot wait for a later epoch either. Seed 504249 kept 73 KB for one receiver, and 37 KB of a later epoch for another.
+- **A receiver that cannot checkpoint.** Each account may add one row set beyond its part. Waiting instead would let one dead partition stop the loans between all the others.
+
+No rule at the lender can close the first two. It would take admission by the bytes that a request may borrow, or a sent log on disk. Neither was tried.

@@ -320,17 +320,13 @@ impl SentLog {
         let (pile, reserved) = (self.piles.get(&to), self.reserved_bytes(share, tuning));
         let billed = pile.map_or(0, |pile| pile.billed(payer));
         let is_spent = billed > reserved && pile.is_some_and(|pile| pile.keeps_before(epoch));
-        billed + bytes <= reserved || (!is_spent && self.soon_freed(to, epoch) < room.bytes)
+        billed + bytes <= reserved || (!is_spent && self.soon_freed(epoch) < room.bytes)
     }
 
-    /// The bytes for receivers that can checkpoint, and need nothing of `epoch` to free some. What
-    /// the task's own receiver has left open in a checkpoint may be stuck, and is not waited for.
-    fn soon_freed(&self, to: PartitionId, epoch: Epoch) -> usize {
-        let piles = self.piles.iter().filter(|(_, it)| !it.is_stalled && it.keeps_before(epoch));
-        let pieces = piles.flat_map(|(&receiver, pile)| {
-            pile.pieces().filter(move |&(last, _)| receiver != to || last > pile.dropped.through)
-        });
-        pieces.map(|(_, bytes)| bytes).sum()
+    /// The bytes for receivers that can checkpoint, and need nothing of `epoch` to free some.
+    fn soon_freed(&self, epoch: Epoch) -> usize {
+        let piles = self.piles.values().filter(|it| !it.is_stalled && it.keeps_before(epoch));
+        piles.flat_map(Pile::pieces).map(|(_, bytes)| bytes).sum()
     }
 
     #[inline]
@@ -574,19 +570,55 @@ mod tests {
         }
     }
 
-    #[test]
-    #[should_panic(expected = "it keeps")]
-    fn known_issue_t1_epochs_that_stay_open_do_not_let_each_account_add_a_row_set() {
-        let (log, mut open) = (&mut SentLog::default(), Vec::new());
-        for epoch in 1..5 {
-            let tenant = Tenant(epoch as u32);
+    /// Offers half a share in each epoch, each time for another token. The log may take one row set too many.
+    fn offer_halves(epochs: [u64; 4], mut after_each: impl FnMut(&mut SentLog, u64)) {
+        let log = &mut SentLog::default();
+        for (tenant, epoch) in (2..).map(Tenant).zip(epochs) {
             if has_room_for(SHARE / 2, log, 0, tenant, epoch) {
                 send(log, 0, tenant, epoch, SHARE / 2);
             }
-            open.push(epoch);
-            trim(log, epoch, &open);
+            after_each(log, epoch);
         }
         assert!(log.bytes() < SHARE + SHARE / 2, "it keeps {} bytes", log.bytes());
+    }
+
+    #[test]
+    fn epochs_that_stay_open_do_not_let_each_account_add_a_row_set() {
+        offer_halves([1, 2, 3, 4], |log, epoch| trim(log, epoch, &Vec::from_iter(1..=epoch)));
+    }
+
+    #[test]
+    fn epochs_that_stay_open_hold_up_another_token_only_until_their_receiver_has_stalled() {
+        let log = &mut SentLog::default();
+        (0..2).for_each(|_| send(log, 0, GAME, 1, SHARE / 2));
+        trim(log, 1, &[1]);
+        for seconds in [0, 60] {
+            log.reclaims(SHARE, Time { micros: seconds * 1_000_000 }, &default_tuning());
+            assert_eq!(has_room_for(SHARE / 2, log, 0, DASHBOARD, 2), seconds > 0);
+            assert!(has_room(log, 0, DASHBOARD, 2));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it keeps")]
+    fn known_issue_t1_the_row_sets_of_one_epoch_stay_within_the_share() {
+        offer_halves([1; 4], |_, _| {});
+    }
+
+    #[test]
+    #[should_panic(expected = "it keeps")]
+    fn known_issue_t1_row_sets_of_epochs_that_run_out_of_order_stay_within_the_share() {
+        offer_halves([4, 3, 2, 1], |_, _| {});
+    }
+
+    #[test]
+    #[should_panic(expected = "it keeps")]
+    fn known_issue_t1_a_stalled_receiver_does_not_let_each_account_add_a_row_set() {
+        offer_halves([1, 2, 3, 4], |log, epoch| {
+            for seconds in [100 * epoch, 100 * epoch + 60] {
+                log.reclaims(SHARE, Time { micros: seconds * 1_000_000 }, &default_tuning());
+            }
+        });
     }
 
     #[test]
