@@ -8,25 +8,17 @@ package lockstep
 
 import (
 	"sync"
-	"time"
 
 	"lockstep/internal/pb"
 )
 
-const (
-	rememberedIDs = 100_000
-	// The log's time counts as known for at least this long, which is many statuses.
-	minTimeLifetime = 5 * time.Second
-)
+const rememberedIDs = 100_000
 
 type dates struct {
 	requestTTLMs uint64
-	timeLifetime time.Duration
 
 	mu        sync.Mutex
 	logTimeMs uint64
-	// When the last status was asked for that came from a sequencer that serves.
-	asked time.Time
 	// The dates of the first attempts that have no outcome yet, by id. When newer is full, older is dropped.
 	newer, older map[string]uint64
 }
@@ -34,22 +26,18 @@ type dates struct {
 func newDates(cluster *pb.Cluster) *dates {
 	return &dates{
 		requestTTLMs: 1000 * uint64(cluster.RequestTtlS),
-		timeLifetime: clamp(longestTimeout(cluster), minTimeLifetime, timeoutMax),
 		logTimeMs:    cluster.LogTimeMs,
 		newer:        map[string]uint64{},
 	}
 }
 
 // hearStatus believes a sequencer that serves even if its time is earlier, since the cluster may have
-// been rebuilt. A status may lie unread through a pause, so it is only as new as its question.
-func (d *dates) hearStatus(status *pb.NodeStatus, asked time.Time) {
+// been rebuilt.
+func (d *dates) hearStatus(status *pb.NodeStatus) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if status.GetServing() {
-		d.asked = asked
-		if status.LogTimeMs > 0 {
-			d.logTimeMs = status.LogTimeMs
-		}
+	if status.GetServing() && status.LogTimeMs > 0 {
+		d.logTimeMs = status.LogTimeMs
 	}
 }
 
@@ -61,12 +49,10 @@ func (d *dates) hearAnswer(answer *pb.Answer) {
 	}
 }
 
-// now gives the log's time, and whether that would last as a date for the longest call. It asks the
-// wall clock too, since the monotonic one stands still while the machine is suspended.
-func (d *dates) now() (logTimeMs uint64, known bool) {
+func (d *dates) now() uint64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.logTimeMs, time.Since(d.asked) < d.timeLifetime && time.Since(d.asked.Round(0)) < d.timeLifetime
+	return d.logTimeMs
 }
 
 func (d *dates) first(id string) (firstSentMs uint64, found bool) {
@@ -102,6 +88,8 @@ type callDates struct {
 	*dates
 	// id is empty if the request leaves no record.
 	id string
+	// beganMs is the time that was heard after the call began. No copy is dated by an earlier one.
+	beganMs uint64
 	// firstSentMs is the date of the first copy under the id that may have run.
 	firstSentMs uint64
 	// isRepeat is set if that copy is an earlier call's, and isPastTTL once its record may be gone.
@@ -123,7 +111,10 @@ func (d *dates) forCall(request *pb.Request) *callDates {
 
 // next gives the date of the next copy.
 func (c *callDates) next(mayHaveRun bool) uint64 {
-	logTimeMs, _ := c.now()
+	logTimeMs := c.now()
+	if logTimeMs < c.beganMs {
+		logTimeMs = c.beganMs
+	}
 	if !mayHaveRun && !c.isRepeat {
 		c.firstSentMs = logTimeMs
 	}

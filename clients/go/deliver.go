@@ -61,6 +61,12 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) (result *pb.A
 	answerBy := time.Now().Add(timeout - clamp(timeout/10, 0, grace))
 	dates := rs.dates.forCall(request)
 	defer func() { dates.end(result, request.SavedOnly) }()
+	if dates.id != "" {
+		var refusal *pb.Answer
+		if dates.beganMs, refusal = rs.askTime(ctx); refusal != nil {
+			return refusal
+		}
+	}
 
 	var known knowledge
 	var last *route
@@ -80,9 +86,7 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) (result *pb.A
 			return known.conclude(len(out))
 		case <-review:
 			mayHaveRun := len(out) > 0 || known.saved != nil || known.unknown != nil
-			// With an old date, a copy that got no answer would leave the call unknown for good.
-			awaitsTime := dates.id != "" && !mayHaveRun && rs.awaitsTime()
-			if len(out) < maxCopies && mayRetry() && !awaitsTime {
+			if len(out) < maxCopies && mayRetry() {
 				if r := rs.pick(home, out, last); r != nil {
 					out[r], last = true, r
 					go func(date uint64) { replies <- reply{r, send(ctx, rs, r, request, date, answerBy)} }(dates.next(mayHaveRun))
@@ -139,6 +143,10 @@ func timedOut() *pb.Answer {
 	return verdict(pb.Status_STATUS_UNKNOWN, "timeout", "no answer came in time", true)
 }
 
+func unreachable() *pb.Answer {
+	return verdict(pb.Status_STATUS_REFUSED, "unreachable", "no sequencer that serves could be reached", true)
+}
+
 func isOutcome(answer *pb.Answer) bool {
 	return answer.GetStatus() == pb.Status_STATUS_COMMITTED || answer.GetStatus() == pb.Status_STATUS_ABORTED
 }
@@ -176,5 +184,5 @@ func (k *knowledge) conclude(unanswered int) *pb.Answer {
 	case k.refused != nil:
 		return k.refused
 	}
-	return verdict(pb.Status_STATUS_REFUSED, "unreachable", "no sequencer that serves could be reached", true)
+	return unreachable()
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,13 +39,18 @@ type script struct {
 	// If this is set, statuses are slow and give it as the log's time.
 	logTimeMs uint64
 	cutOff    bool
+	// If this is set, it answers the questions for the time alone.
+	tellTime func(context.Context) uint64
 }
 
 func (s *script) Describe(context.Context, *pb.DescribeRequest) (*pb.Cluster, error) {
 	return s.cluster, nil
 }
 
-func (s *script) GetStatus(context.Context, *pb.StatusRequest) (*pb.NodeStatus, error) {
+func (s *script) GetStatus(ctx context.Context, request *pb.StatusRequest) (*pb.NodeStatus, error) {
+	if request.TimeOnly && s.tellTime != nil {
+		return &pb.NodeStatus{Serving: true, LogTimeMs: s.tellTime(ctx)}, nil
+	}
 	if s.logTimeMs > 0 {
 		time.Sleep(200 * time.Millisecond)
 	}
@@ -216,6 +222,72 @@ func dater(t *testing.T, describedMs, statusMs uint64) func() uint64 {
 func TestAClientThatDoesNotKnowTheTimeWaitsForIt(t *testing.T) {
 	if date := dater(t, 0, 900_000)(); date != 900_000 {
 		t.Errorf("it was sent at once, with the date %d", date)
+	}
+}
+
+// An hour passes that no clock shows, while a question and all statuses are on their way.
+func TestAWriteIsDatedByNoTimeThatWasAskedForBeforeItBegan(t *testing.T) {
+	var presentMs atomic.Uint64
+	presentMs.Store(10)
+	s, asked := serve(t, 600, nil), make(chan bool, 1000)
+	s.logTimeMs, s.tellTime = 10, func(context.Context) uint64 {
+		toldMs := presentMs.Load()
+		asked <- true
+		time.Sleep(200 * time.Millisecond)
+		return toldMs
+	}
+	client, err := Connect(context.Background(), s.cluster.Nodes[0].Address, Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	go client.Execute(context.Background(), Call{Writes: []string{"k"}})
+	select {
+	case <-asked:
+	case <-time.After(10 * time.Second):
+	}
+	presentMs.Store(3_600_000)
+	if _, err := client.Execute(context.Background(), Call{Writes: []string{"k"}}, WithID("later")); err != nil {
+		t.Fatal(err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, id := range s.ids {
+		if id == "later" && s.dates[i] != 3_600_000 {
+			t.Errorf("it had the date %d", s.dates[i])
+		}
+	}
+}
+
+func TestWritesShareAQuestionForTheTimeWhichPassesOverSilentSequencers(t *testing.T) {
+	var questions atomic.Int32
+	s := serve(t, 600, nil)
+	s.tellTime = func(ctx context.Context) uint64 {
+		if questions.Add(1) <= 2 {
+			<-ctx.Done()
+		}
+		time.Sleep(20 * time.Millisecond)
+		return 10
+	}
+	client, err := Connect(context.Background(), s.cluster.Nodes[0].Address, Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	failures := make(chan error)
+	for i := 0; i < 500; i++ {
+		go func() {
+			_, err := client.Execute(context.Background(), Call{Writes: []string{"k"}})
+			failures <- err
+		}()
+	}
+	for i := 0; i < 500; i++ {
+		if err := <-failures; err != nil {
+			t.Error(err)
+		}
+	}
+	if count := questions.Load(); count <= 2 || count >= 250 {
+		t.Errorf("it asked %d times", count)
 	}
 }
 

@@ -40,6 +40,9 @@ type route struct {
 	owed                               int
 	// When it last answered, or began to owe.
 	silentSince time.Time
+	// When it was last asked for the time, and whether it has yet to answer.
+	askedTime time.Time
+	owesTime  bool
 }
 
 type routes struct {
@@ -58,6 +61,11 @@ type routes struct {
 	replacements uint64
 	// A moving average of the time from sending a copy to its outcome.
 	usualWait time.Duration
+	// The inquiry that has not begun, if any call waits for one, and whether another is under way.
+	nextInquiry *inquiry
+	inquiring   bool
+	// The route that last told the time.
+	teller *route
 }
 
 func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
@@ -110,13 +118,12 @@ func (rs *routes) close() {
 func (rs *routes) watch(r *route) {
 	for r.conn.GetState() != connectivity.Shutdown {
 		ctx, cancel := context.WithTimeout(rs.open, statusTimeout)
-		asked := time.Now()
 		status, err := r.stub.GetStatus(ctx, &pb.StatusRequest{})
-		rs.dates.hearStatus(status, asked)
+		rs.dates.hearStatus(status)
 		rs.mu.Lock()
 		r.leader, r.behind = status.GetLaneLeader(), !status.GetServing()
 		r.quiet = r.quiet && err != nil
-		r.deniesToken = err != nil && answerFor(err).Status == pb.Status_STATUS_REFUSED
+		r.deniesToken = isDenial(err)
 		moved := status.GetReplacements() > rs.replacements
 		rs.mu.Unlock()
 		// If this fails, the next status leads here again.
@@ -199,22 +206,6 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 		// One straggler must not make the client slow to notice the next.
 		rs.usualWait += (clamp(wait, 0, 2*rs.quietAfterLocked()) - rs.usualWait) / 16
 	}
-}
-
-// awaitsTime tells whether a request must wait for a status. If most deny the token, none will come.
-func (rs *routes) awaitsTime() bool {
-	if _, known := rs.dates.now(); known {
-		return false
-	}
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	denials := 0
-	for _, r := range rs.all {
-		if r.deniesToken {
-			denials++
-		}
-	}
-	return 2*denials <= len(rs.all)
 }
 
 func (rs *routes) quietAfter() time.Duration {

@@ -30,16 +30,36 @@ a time of day given by mistake. Now a serving sequencer's status replaces the ti
 2. It was stopped just after. The copy ran, its answer was lost, and its record has since expired.
 
 The client has seen the same in both, whatever clocks it has, since no reading of a clock is simultaneous with sending. The cluster has [forgotten the difference](r1-shed-repeat.md#what-is-left). To run the request would pay twice
-in the second run, where *refused* is false too, and an outcome would be false in the first. So *unknown* is the only true answer. If the stop came during the call, that breaks no promise: a client sends a date only while it is under
-half of `request_ttl_s` old, so the stop took the other half, and the call's time was up.
+in the second run, where *refused* is false too, and an outcome would be false in the first. So *unknown* is the only true answer. If the stop came during the call, that breaks no promise: the call's time was up.
 
-**What the argument does not excuse.** The stop may have come *before* the call, if neither clock shows it and no status has been heard since. The call then has all its time, and still ends *unknown* if its first copy is lost. Once that copy has left, the
-argument applies. So the only remedy is to hear the time after each call has begun and before its first copy, which is a further round trip for every write. That is not done, since the answer is true. This part stays open, as
-`known_issue_r7_…` in `crates/client/src/pending.rs`.
+**A stop before the call.** The argument did not excuse a stop that came *before* the call, and that neither clock showed. The call had all its time, and still ended *unknown* if its first copy was lost. Once that copy has left, the
+argument applies. So the time must be heard after the call has begun, and all three clients now wait for that (`clock.rs`, `clock.go`, `_clock.py`). They no longer judge the age of a time by any clock. The commands use the Rust client, and `lockstep token` always asked afresh.
+
+A full status waits for the core, and grows with the cluster. So the question is `GetStatus` with `time_only`, which any token may ask, and which has room outside its share. The API's thread answers it, and says whether the time has moved on in the last 5 s,
+so an election delays nothing. Writes that wait together share a question. It goes to the sequencer that answered the last, and to another after each 30 ms of silence.
 
 **Tests.** `a_copy_that_is_held_on_its_way_for_any_time_never_runs_again` and `nor_does_the_copy_of_a_second_call…` in `crates/sim/tests/ids.rs`. The simulator dates a third of its requests, some copies afresh, and the audit lets none
-of those run twice, however late. `changes_that_were_held_on_their_way…` in `control.rs` uses real processes, and so does `late_repeat_by_command.py`. Each client has tests of the last date, of a remembered one, and of hearing no time. The Rust client's, and those of a token's date, fail when their checks are taken out.
+of those run twice, however late. `changes_that_were_held_on_their_way…` in `control.rs` uses real processes, and so does `late_repeat_by_command.py`. In each client, `a_write_is_dated_by_no_time_that_was_asked_for_before_it_began` lets an hour pass unseen, and fails without the question. Each also has tests of the last date, of a remembered one, and of hearing no time. The Rust client's, and those of a token's date, fail when their checks are taken out.
 
 **Cost.** About 6 bytes in each request and gRPC answer, a header over HTTP, and a new refusal. Only dated requests are protected. A copy that takes over 10 s to arrive must be sent again, and a caller can shorten its batch's deadline
-from 20 s to 10 s. A new client's first write waits for a status. While no sequencer serves, writes of a client that has not heard the time for five minutes are refused as `unreachable`. A client keeps up to
+from 20 s to 10 s. Once no epoch has been cut for 5 s, the clients' writes are not sent, and are refused as `unreachable`. A client keeps up to
 200,000 ids that have no outcome, and does not run them again once `request_ttl_s` has passed.
+
+The question was measured with `lockstep bench` on two partitions and three cores of a busy machine, twice each way:
+
+| | without | with |
+|---|---|---|
+| 2,000 trades a second: median, ms | 4.4, 4.2 | 5.2, 4.6 |
+| the servers' CPU, s | 5.0, 5.0 | 6.0, 6.2 |
+| 30,000 a second: median, ms | 6.2, 6.2 | 6.9, 6.5 |
+| the servers' CPU, s | 8.9, 9.1 | 10.9, 10.7 |
+| 100,000 a second, an overload: thousands committed of 500 | 458, 434 | 447, 414 |
+
+A client that writes one request at a time makes two calls for each.
+
+## What is left
+
+The sequencer's word can be stale too. It may have been stopped as well, and then either its clock hid that, or it is working through old messages. A client that ran on meanwhile has turned to another sequencer, so both must wake together.
+`known_issue_r7_…` in `crates/client/src/pending.rs` shows what follows from such a date.
+
+Until they hear from a majority, the two cannot tell that run from one without a stop. So the only remedy is to put something through the log before every write.

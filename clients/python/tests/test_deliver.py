@@ -1,16 +1,14 @@
 """Stories that a real cluster cannot be made to tell on cue. ../../cases.json has the rest."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
-from time import time
 from typing import Any
 
 import grpc
 import pytest
 
 import lockstep
-from lockstep import _dates
 from lockstep.v1 import lockstep_pb2 as pb
 
 COMMIT = pb.Answer(status=pb.STATUS_COMMITTED)
@@ -39,6 +37,7 @@ async def scripted(
     described_ms: int = 10,
     status_ms: int = 0,
     serving: bool = True,
+    tell_time: Callable[[], Awaitable[int]] | None = None,
 ) -> AsyncIterator[lockstep.Client]:
     """A client of three sequencers, which give the nth copy to reach any of them the nth answer."""
     script = iter(answers)
@@ -59,6 +58,8 @@ async def scripted(
         return cluster.SerializeToString()
 
     async def status(request: bytes, context: Any) -> bytes:
+        if tell_time and pb.StatusRequest.FromString(request).time_only:
+            return pb.NodeStatus(serving=True, log_time_ms=await tell_time()).SerializeToString()
         if status_ms:
             await asyncio.sleep(0.2)
         return pb.NodeStatus(serving=serving, log_time_ms=status_ms).SerializeToString()
@@ -165,12 +166,49 @@ def test_a_client_that_hears_no_time_sends_nothing_and_says_so() -> None:
         asyncio.run(story())
 
 
-def test_a_suspension_makes_the_time_unknown(monkeypatch: pytest.MonkeyPatch) -> None:
-    dates = _dates.Dates(pb.Cluster(), 300)
-    dates.hear_status(pb.NodeStatus(serving=True, log_time_ms=10), _dates.Moment.now())
-    known_before = dates.knows_time
-    monkeypatch.setattr(_dates, "time", lambda: time() + 3600)
-    assert (known_before, dates.knows_time) == (True, False)
+def test_a_write_is_dated_by_no_time_that_was_asked_for_before_it_began() -> None:
+    """An hour passes that no clock shows, while a question and all statuses are on their way."""
+
+    async def story() -> None:
+        present_ms, asked, resumed = 10, asyncio.Event(), asyncio.Event()
+
+        async def tell_time() -> int:
+            told_ms = present_ms
+            asked.set()
+            await resumed.wait()
+            return told_ms
+
+        async with scripted([], ids, dates=dates, status_ms=10, tell_time=tell_time) as client:
+            earlier = asyncio.create_task(client.execute(CLAIM))
+            await asyncio.wait_for(asked.wait(), 30)
+            present_ms = 3_600_000
+            later = asyncio.create_task(client.execute(CLAIM, id="later"))
+            await asyncio.sleep(0.01)
+            resumed.set()
+            await asyncio.gather(earlier, later)
+
+    ids: list[bytes] = []
+    dates: list[int] = []
+    asyncio.run(story())
+    assert dates[ids.index(b"later")] == 3_600_000
+
+
+def test_writes_share_a_question_for_the_time_which_passes_over_silent_sequencers() -> None:
+    questions = 0
+
+    async def tell_time() -> int:
+        nonlocal questions
+        questions += 1
+        if questions <= 2:
+            await asyncio.Event().wait()
+        return 10
+
+    async def story() -> None:
+        async with scripted([], [], tell_time=tell_time) as client:
+            await asyncio.gather(*(client.execute(CLAIM, timeout=60) for _ in range(200)))
+
+    asyncio.run(story())
+    assert 2 < questions < 100
 
 
 def test_the_time_of_a_rebuilt_cluster_replaces_the_old_one() -> None:

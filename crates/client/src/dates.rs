@@ -4,8 +4,6 @@
 //! So each copy gets the log's present time, but never a date over `request_ttl_s` after the first
 //! attempt. If a call ends without an outcome, that first date is kept for the next call under its id.
 
-use std::time::{Duration, Instant, SystemTime};
-
 use lockstep_model::HashMap;
 
 const REMEMBERED_IDS: usize = 100_000;
@@ -32,25 +30,4 @@ impl FirstDates {
     pub fn forget(&mut self, id: &[u8]) {
         self.0.iter_mut().for_each(|half| _ = half.remove(id));
     }
-}
-
-/// A reading of both clocks. The monotonic one stands still while the machine is suspended.
-#[derive(Clone, Copy)]
-pub(crate) struct Moment(Instant, SystemTime);
-
-impl Moment {
-    pub fn now() -> Moment {
-        Moment(Instant::now(), SystemTime::now())
-    }
-
-    pub fn since(self, earlier: Moment) -> Duration {
-        (self.0 - earlier.0).max(self.1.duration_since(earlier.1).unwrap_or_default())
-    }
-}
-
-#[test]
-fn a_suspension_counts_as_time() {
-    let (before, hour) = (Moment::now(), Duration::from_secs(3600));
-    assert_eq!(Moment(before.0, before.1 + hour).since(before), hour);
-    assert_eq!(Moment(before.0 + hour, before.1 - hour).since(before), hour);
 }

@@ -183,7 +183,9 @@ impl Client {
                     Err(status) => Err(explain(&status)),
                 };
                 let alive = hash.is_ok()
-                    || within(HASH_TIMEOUT, stub.get_status(api::StatusRequest {})).await.is_ok();
+                    || within(HASH_TIMEOUT, stub.get_status(api::StatusRequest::default()))
+                        .await
+                        .is_ok();
                 let partition = PartitionId(partition as u16);
                 ReplicaHash {
                     node,

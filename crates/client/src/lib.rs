@@ -20,6 +20,7 @@
 //! Every request gets exactly one [`Answer`], by its deadline.
 
 mod answer;
+mod clock;
 mod credentials;
 mod dates;
 mod hashes;

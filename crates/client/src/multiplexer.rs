@@ -12,7 +12,7 @@ use std::{
 };
 
 use lockstep_api::{self as api, node::Group};
-use lockstep_model::{HashMap, Topology};
+use lockstep_model::{HashMap, LaneId, Topology};
 use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinSet,
@@ -22,7 +22,7 @@ use tokio::{
 use crate::{
     Answer,
     answer::reason,
-    dates::Moment,
+    clock::Clock,
     link::{self, Event},
     nodes::Nodes,
     pending::{MAX_COPIES, Pending, Submission},
@@ -43,8 +43,6 @@ const BACK_OFF_MAX: Duration = Duration::from_millis(500);
 /// Sequencers answer at the deadline, and what they say then is better than a guess.
 const GRACE: Duration = Duration::from_millis(100);
 const TIMEOUT_MAX: Duration = Duration::from_secs(300);
-/// The log's time counts as known for at least this long, which is many statuses.
-const MIN_TIME_LIFETIME: Duration = Duration::from_secs(5);
 const SERVER_TIMEOUT_MAX_MS: u128 = 60_000;
 /// New requests that one turn takes up, before answers are looked at again.
 const TURN_REQUESTS: usize = 1024;
@@ -70,10 +68,7 @@ struct Multiplexer {
     default_timeout: Duration,
     max_timeout: Duration,
     log_time_ms: u64,
-    /// When the last status was asked for that came from a sequencer that serves.
-    time_asked: Option<Moment>,
-    /// Whether a date taken in this turn would last for the longest call.
-    knows_time: bool,
+    clock: Clock,
     /// A moving average of the time from sending a copy to its outcome.
     usual_wait: Duration,
     /// In requests submitted.
@@ -92,19 +87,20 @@ pub(crate) async fn run(
     room: Arc<Semaphore>,
 ) {
     let (reports, mut events) = mpsc::channel(256);
-    let (mut routes, mut links) = (Vec::new(), JoinSet::new());
+    let (mut routes, mut clock, mut links) = (Vec::new(), Clock::default(), JoinSet::new());
     for (index, node) in nodes.cluster.nodes.iter().enumerate() {
         if let Some(Group::Lane(lane)) = node.group {
-            links.spawn(link::run(routes.len(), nodes.clone(), index, reports.clone()));
+            let questions = clock.add_route();
+            links.spawn(link::run(routes.len(), nodes.clone(), index, questions, reports.clone()));
             routes.push(Route::new(node.name.clone(), lane, node.zone));
         }
     }
-    let mut multiplexer = Multiplexer::new(routes, &nodes, default_timeout);
+    let mut multiplexer = Multiplexer::new(routes, clock, &nodes, default_timeout);
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut batch, mut open, mut last_tick) = (Vec::new(), true, Instant::now());
 
-    while open || !multiplexer.pending.is_empty() {
+    while open || !multiplexer.pending.is_empty() || multiplexer.clock.holds_any() {
         let mut ticked = false;
         let mut event = tokio::select! {
             count = inbox.recv_many(&mut batch, TURN_REQUESTS), if open => {
@@ -118,7 +114,6 @@ pub(crate) async fn run(
             }
         };
         multiplexer.now = Instant::now();
-        multiplexer.check_time();
         while let Some((route, event)) = event.take().or_else(|| events.try_recv().ok()) {
             multiplexer.on_event(route, event);
         }
@@ -129,8 +124,10 @@ pub(crate) async fn run(
                 multiplexer.hedge_around_quiet_routes();
             }
             multiplexer.review_due();
+            multiplexer.refuse_undated();
             last_tick = multiplexer.now;
         }
+        multiplexer.clock.ask(&multiplexer.routes, multiplexer.now);
         multiplexer.routes.iter_mut().for_each(Route::flush);
         room.add_permits(std::mem::take(&mut multiplexer.ended));
     }
@@ -145,7 +142,12 @@ fn max_timeout(cluster: &api::Cluster) -> Duration {
 }
 
 impl Multiplexer {
-    fn new(routes: Vec<Route>, nodes: &Arc<Nodes>, default_timeout: Duration) -> Multiplexer {
+    fn new(
+        routes: Vec<Route>,
+        clock: Clock,
+        nodes: &Arc<Nodes>,
+        default_timeout: Duration,
+    ) -> Multiplexer {
         Multiplexer {
             nodes: nodes.clone(),
             routes,
@@ -157,8 +159,7 @@ impl Multiplexer {
             topology: nodes.topology,
             max_timeout: max_timeout(&nodes.cluster),
             log_time_ms: nodes.cluster.log_time_ms,
-            time_asked: None,
-            knows_time: false,
+            clock,
             usual_wait: Duration::ZERO,
             hedge_credit: 0,
             stalled: false,
@@ -168,25 +169,13 @@ impl Multiplexer {
     }
 
     fn is_busy(&self) -> bool {
-        !self.agenda.is_empty() || self.routes.iter().any(Route::has_unsent)
+        !self.agenda.is_empty()
+            || self.clock.holds_any()
+            || self.routes.iter().any(Route::has_unsent)
     }
 
     fn quiet_after(&self) -> Duration {
         (2 * self.usual_wait).clamp(QUIET_MIN, QUIET_MAX)
-    }
-
-    fn check_time(&mut self) {
-        let lifetime = self.max_timeout.max(MIN_TIME_LIFETIME);
-        self.knows_time = self.time_asked.is_some_and(|it| Moment::now().since(it) < lifetime);
-    }
-
-    /// A sequencer that serves is believed even if its time is earlier: the cluster may be a new one.
-    fn hear_time(&mut self, log_time_ms: u64, asked: Moment) {
-        if log_time_ms > 0 {
-            self.log_time_ms = log_time_ms;
-        }
-        self.time_asked = Some(asked);
-        self.check_time();
     }
 
     fn admit(&mut self, batch: &mut Vec<Submission>) {
@@ -198,12 +187,6 @@ impl Multiplexer {
             let remembered = |id| self.nodes.first_dates.read().unwrap().get(id);
             request.first_sent_ms =
                 request.first_sent_ms.or_else(|| request.recorded_id().and_then(remembered));
-            let lane = submission.request.home_lane(self.topology);
-            let route = by_lane.entry(lane).or_insert(None);
-            if route.is_none_or(|route: usize| !self.routes[route].is_usable()) {
-                *route = routes::first(&self.routes, lane);
-            }
-            let route = *route;
             let size = submission.request.size_bytes();
             if size > api::MAX_MESSAGE_BYTES / 2 {
                 // It would break the stream for every other request on it.
@@ -216,19 +199,60 @@ impl Multiplexer {
                 Pending::new(submission, taken_at, self.now + timeout.min(self.max_timeout));
             self.next_sequence += 1;
             self.hedge_credit = (self.hedge_credit + 1).min(HEDGES_SAVED * REQUESTS_PER_HEDGE);
-            self.pending.insert(self.next_sequence, pending);
-            self.send(self.next_sequence, route);
+            if pending.submission.request.recorded_id().is_some() {
+                self.clock.hold(self.next_sequence, pending);
+            } else {
+                self.send_first(self.next_sequence, pending, &mut by_lane);
+            }
         }
+    }
+
+    /// Sends the writes that have waited for the answer to this question.
+    fn hear_time(&mut self, route: usize, question: u64, began_ms: u64) {
+        let mut by_lane = BTreeMap::new();
+        for (sequence, mut write) in self.clock.hear(route, question) {
+            write.began_ms = began_ms;
+            if self.now < write.deadline {
+                self.send_first(sequence, write, &mut by_lane);
+            } else {
+                self.end_unsent(write, None);
+            }
+        }
+    }
+
+    /// Ends the writes that wait for the time in vain.
+    fn refuse_undated(&mut self) {
+        let denial = self.denial().filter(|_| !self.routes.iter().any(Route::is_open));
+        let over =
+            if denial.is_some() { self.clock.take_all() } else { self.clock.sweep(self.now) };
+        over.into_iter().for_each(|(_, write)| self.end_unsent(write, denial.clone()));
+    }
+
+    fn end_unsent(&mut self, mut write: Pending, denial: Option<Answer>) {
+        let answer = denial.unwrap_or_else(|| write.conclusion());
+        self.end(write.submission, write.taken_at, answer);
+    }
+
+    /// `by_lane` holds the routes of those that are sent along with it.
+    fn send_first(
+        &mut self,
+        sequence: u64,
+        pending: Pending,
+        by_lane: &mut BTreeMap<Option<LaneId>, Option<usize>>,
+    ) {
+        let lane = pending.submission.request.home_lane(self.topology);
+        self.pending.insert(sequence, pending);
+        let route = by_lane.entry(lane).or_insert(None);
+        if route.is_none_or(|route: usize| !self.routes[route].is_usable()) {
+            *route = routes::first(&self.routes, lane);
+        }
+        self.send(sequence, *route);
     }
 
     /// Sends a copy, or backs off if there is nowhere to send it.
     fn send(&mut self, sequence: u64, route: Option<usize>) {
         let Some(route) = route else { return self.find_no_route(sequence) };
         let pending = self.pending.get_mut(&sequence).expect("only pending requests are sent");
-        // With an old date, a copy that got no answer would leave the call unknown for good.
-        if !self.knows_time && pending.needs_time() {
-            return self.back_off(sequence);
-        }
         let timeout_ms = (pending.deadline - self.now).as_millis().clamp(1, SERVER_TIMEOUT_MAX_MS);
         pending.date(self.log_time_ms, 1000 * u64::from(self.nodes.cluster.request_ttl_s));
         self.routes[route].send(&pending.submission.request, sequence, timeout_ms as u32, self.now);
@@ -238,11 +262,13 @@ impl Multiplexer {
     }
 
     /// One sequencer may not have heard of a new token yet. If most refuse it, waiting is no use.
+    fn denial(&self) -> Option<Answer> {
+        let why = self.denials.values().nth(self.routes.len() / 2)?;
+        Some(Answer::Refused(reason("unauthenticated", why, false)))
+    }
+
     fn find_no_route(&mut self, sequence: u64) {
-        let Some(why) = self.denials.values().nth(self.routes.len() / 2) else {
-            return self.back_off(sequence);
-        };
-        let refused = Answer::Refused(reason("unauthenticated", why, false));
+        let Some(refused) = self.denial() else { return self.back_off(sequence) };
         self.pending.get_mut(&sequence).expect("only pending requests are sent").learn(refused);
         self.conclude(sequence);
     }
@@ -286,9 +312,14 @@ impl Multiplexer {
                 self.routes[route].reset(Some(stream));
             }
             Event::Denied(why) => _ = self.denials.insert(route, why),
-            Event::Status { serving, leader, log_time_ms, asked } => {
-                if serving {
-                    self.hear_time(log_time_ms, asked);
+            Event::Time { question, log_time_ms: Some(time) } => {
+                self.hear_time(route, question, time)
+            }
+            Event::Time { log_time_ms: None, .. } => self.clock.give_up_on(route),
+            Event::Status { serving, leader, log_time_ms } => {
+                // One that serves is believed even if its time is earlier: the cluster may be a new one.
+                if serving && log_time_ms > 0 {
+                    self.log_time_ms = log_time_ms;
                 }
                 (self.routes[route].serving, self.routes[route].leader) = (serving, leader);
             }
@@ -303,6 +334,7 @@ impl Multiplexer {
                 }
             }
             Event::Closed(why) => {
+                self.clock.give_up_on(route);
                 let owed = self.routes[route].owes();
                 self.routes[route].reset(None);
                 if owed {

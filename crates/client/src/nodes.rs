@@ -131,7 +131,7 @@ impl Nodes {
         stub: &mut Stub,
         timeout: Duration,
     ) -> tonic::Result<api::NodeStatus> {
-        let status = within(timeout, stub.get_status(api::StatusRequest {})).await?;
+        let status = within(timeout, stub.get_status(api::StatusRequest::default())).await?;
         if status.replacements > self.replacements()
             && let Ok(cluster) = within(timeout, stub.describe(api::DescribeRequest {})).await
             && cluster.id == self.cluster.id

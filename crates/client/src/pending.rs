@@ -39,6 +39,8 @@ pub(crate) struct Pending {
     pub shed: bool,
     /// Whether a copy ended without being refused.
     in_doubt: bool,
+    /// The time that was [heard](crate::clock) after its call began. No copy is dated by an earlier one.
+    pub began_ms: u64,
     /// The date of the first copy under its id that may have run.
     pub first_sent_ms: u64,
     /// Whether the time for which an earlier call's record is sure to last has passed.
@@ -59,15 +61,11 @@ impl Pending {
             saved: None,
             shed: false,
             in_doubt: false,
+            began_ms: 0,
             first_sent_ms: 0,
             is_past_ttl: false,
             last_reason: None,
         }
-    }
-
-    /// Whether its next copy would be the first that may run, and so fix the first date.
-    pub fn needs_time(&self) -> bool {
-        self.submission.request.recorded_id().is_some() && !self.may_have_run()
     }
 
     fn may_have_run(&self) -> bool {
@@ -76,6 +74,7 @@ impl Pending {
 
     /// [Dates](crate::dates) the next copy.
     pub fn date(&mut self, log_time_ms: u64, request_ttl_ms: u64) {
+        let log_time_ms = log_time_ms.max(self.began_ms);
         let earlier = self.submission.request.first_sent_ms;
         if !self.may_have_run() {
             self.first_sent_ms = earlier.unwrap_or(log_time_ms);
@@ -150,7 +149,7 @@ mod tests {
         }
     }
 
-    /// The client was stopped for longer than the ttl just after it had taken the date.
+    /// The client and the sequencer that told it the time had both been stopped for longer than the ttl.
     #[test]
     #[should_panic(expected = "no further copy can run")]
     fn known_issue_r7_a_request_whose_one_stale_copy_was_lost_can_still_run() {

@@ -65,8 +65,12 @@ impl Route {
         self.quiet
     }
 
+    pub fn is_open(&self) -> bool {
+        self.stream.is_some()
+    }
+
     pub fn is_usable(&self) -> bool {
-        self.stream.is_some() && self.frame.len() < BACKLOG_BYTES
+        self.is_open() && self.frame.len() < BACKLOG_BYTES
     }
 
     pub fn owes(&self) -> bool {

@@ -63,7 +63,8 @@ impl Client {
             let mut node = api::lockstep_client::LockstepClient::new(channel.clone());
             let mut desk = TokensClient::new(channel);
             let list = within(LIST_TIMEOUT, desk.list(api::ListTokensRequest {})).await?;
-            let status = within(LIST_TIMEOUT, node.get_status(api::StatusRequest {})).await?;
+            let status =
+                within(LIST_TIMEOUT, node.get_status(api::StatusRequest::default())).await?;
             if !status.serving {
                 tokio::time::sleep(LIST_TIMEOUT / 3).await;
             }

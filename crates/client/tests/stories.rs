@@ -148,6 +148,33 @@ async fn a_client_that_does_not_know_the_time_waits_for_it() {
     assert!(!cluster.dates_seen().contains(&0));
 }
 
+/// An hour passes that no clock shows, while a question and all statuses are on their way.
+#[tokio::test]
+async fn a_write_is_dated_by_no_time_that_was_asked_for_before_it_began() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client_at(10).await;
+    client.submit(write().first_sent_ms(0), drop);
+    while cluster.questions_seen() + cluster.copies_seen() == 0 {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    cluster.leap_to(3_600_000);
+    client.execute(write()).await.committed().unwrap();
+    // The earlier write's date is at most the ttl.
+    assert!(cluster.dates_seen().contains(&3_600_000), "{:?}", cluster.dates_seen());
+}
+
+#[tokio::test]
+async fn writes_share_a_question_for_the_time_which_passes_over_silent_sequencers() {
+    let cluster = Cluster::start(1).await;
+    cluster.withhold_time("seq-0-0");
+    cluster.withhold_time("seq-0-1");
+    let client = cluster.client(Options::default()).await;
+    for answer in join_all((0..1000).map(|_| client.execute(write()))).await {
+        answer.committed().unwrap();
+    }
+    assert!((1..100).contains(&cluster.questions_seen()), "{}", cluster.questions_seen());
+}
+
 #[tokio::test]
 async fn a_client_that_hears_no_time_sends_nothing_and_says_so() {
     let cluster = Cluster::described_as(600, 1, |it| it.log_time_ms = 10).await;

@@ -381,6 +381,13 @@ impl Frontend {
         report
     }
 
+    /// Clients ask this before every write, so it does not wait for the core.
+    pub(crate) fn time(&self) -> api::NodeStatus {
+        let present = self.log_clock.present_millis(Instant::now());
+        let log_time_ms = present.unwrap_or_else(|| self.log_clock.millis());
+        api::NodeStatus { serving: present.is_some(), log_time_ms, ..Default::default() }
+    }
+
     pub(crate) async fn status(&self, client: &Client) -> api::NodeStatus {
         let report = self.report_for(client).await;
         let counters = report.counts.iter().chain(&report.sizes);

@@ -74,7 +74,13 @@ async fn call(
             }))
         }
         "Describe" => unary(request, |_| async { Ok(frontend.describe()) }).await,
-        "GetStatus" => unary(request, |_| async { Ok(frontend.status(client).await) }).await,
+        "GetStatus" => {
+            let status = |encoded| async move {
+                let request = api::StatusRequest::decode(encoded).map_err(wire::malformed)?;
+                Ok(if request.time_only { frontend.time() } else { frontend.status(client).await })
+            };
+            unary(request, status).await
+        }
         "GetHash" => {
             let hash = |encoded| async move {
                 let request = api::HashRequest::decode(encoded).map_err(wire::malformed)?;

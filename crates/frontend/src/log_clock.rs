@@ -3,25 +3,44 @@
 //! The core's thread sets it before it hands out a turn's answers. On a replica it stays 0.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::Duration,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
 };
 
 use lockstep_model::LogTime;
 
+/// A time counts as the present for this long, which outlasts an election.
+const PRESENT_FOR: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
-pub struct LogClock(AtomicU64);
+pub struct LogClock {
+    millis: AtomicU64,
+    /// When it last moved on while the sequencer was in touch with the epoch log.
+    ticked: Mutex<Option<Instant>>,
+}
 
 impl LogClock {
-    pub fn set(&self, time: LogTime) {
+    pub fn set(&self, time: LogTime, is_in_touch: bool) {
         // A store in every turn would take the cache line from the threads that read it.
         if self.millis() != time.millis {
-            self.0.store(time.millis, Relaxed);
+            self.millis.store(time.millis, Relaxed);
+            if is_in_touch {
+                *self.ticked.lock().unwrap() = Some(Instant::now());
+            }
         }
     }
 
     pub(crate) fn millis(&self) -> u64 {
-        self.0.load(Relaxed)
+        self.millis.load(Relaxed)
+    }
+
+    /// The time, unless this sequencer has been cut off, stopped or restarted since it learned it.
+    pub(crate) fn present_millis(&self, now: Instant) -> Option<u64> {
+        let ticked = (*self.ticked.lock().unwrap())?;
+        (now - ticked < PRESENT_FOR).then(|| self.millis())
     }
 
     /// Whether a copy that is taken now would have expired by this date. Either this node is far
@@ -36,4 +55,14 @@ impl LogClock {
         let age = |sent| Duration::from_millis(self.millis().saturating_sub(sent));
         sent_after_ms.is_some_and(|sent| age(sent) > timeout)
     }
+}
+
+#[test]
+fn only_a_time_that_was_lately_heard_from_the_epoch_log_is_the_present() {
+    let (clock, before) = (LogClock::default(), Instant::now());
+    clock.set(LogTime { millis: 5 }, false);
+    assert_eq!(clock.present_millis(before), None);
+    clock.set(LogTime { millis: 6 }, true);
+    assert_eq!(clock.present_millis(before), Some(6));
+    assert_eq!(clock.present_millis(Instant::now() + PRESENT_FOR), None);
 }

@@ -297,7 +297,7 @@ async fn every_single_grpc_call_is_routed() {
     assert_eq!((answer.sequence, answer.status()), (5, api::Status::Saved));
     let cluster = client.describe(api::DescribeRequest {}).await.unwrap().into_inner();
     assert_eq!((cluster.nodes.len(), cluster.request_ttl_s), (6, 600));
-    let status = client.get_status(api::StatusRequest {}).await.unwrap().into_inner();
+    let status = client.get_status(api::StatusRequest::default()).await.unwrap().into_inner();
     assert_eq!(status.node.unwrap().name, "seq-0-1");
     let no_hash =
         client.get_hash(api::HashRequest { epoch: 1, scrubbed_since: 0 }).await.unwrap_err();

@@ -99,7 +99,7 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
             vitals.sampled(times, waiters.waited(submission_id));
         }
         leader_hint.set(core.lane_leader().filter(|leader| leader != name).map(|it| it.zone()));
-        log_clock.set(core.log_time());
+        log_clock.set(core.log_time(), core.is_in_touch(now));
         waiters.answer(effects.answers.drain(..), |wait, answer| vitals.answered(wait, answer));
         transport.send(now, effects.messages.drain(..));
         vitals.tick(now, reactor, || core.status(now).counters);

@@ -298,6 +298,11 @@ impl Sequencer {
         self.chain.head().time
     }
 
+    /// Whether epochs are arriving as they are cut, so that [`Sequencer::log_time`] is the present.
+    pub fn is_in_touch(&self, now: Time) -> bool {
+        self.chain.is_in_touch(now)
+    }
+
     /// What this sequencer knows, for [`recovery::judge`](crate::recovery::judge).
     pub fn evidence(&self) -> SequencerEvidence {
         let epoch_log = self.epoch_member.as_ref().map(|epoch_member| EpochLogEvidence {

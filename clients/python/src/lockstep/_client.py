@@ -17,6 +17,7 @@ from ._answer import (
     position,
     verdict,
 )
+from ._clock import Clock
 from ._deliver import deliver
 from ._node import Access, describe
 from ._operation import Data, Operation, Read, build, encode
@@ -48,7 +49,7 @@ class Client:
 
     def __init__(self, routes: Routes) -> None:
         """Use `connect`."""
-        self._routes = routes
+        self._routes, self._clock = routes, Clock(routes)
 
     async def __aenter__(self) -> Self:
         return self
@@ -59,6 +60,7 @@ class Client:
     async def close(self) -> None:
         """Closes the connections. Requests that are still in flight end as unknown."""
         await self._routes.close()
+        await self._clock.close()
 
     async def execute(
         self,
@@ -92,7 +94,7 @@ class Client:
         """
         request = dated(build(operation, id), first_sent_ms)
         request.saved_only = True
-        answer = await deliver(self._routes, request, timeout)
+        answer = await deliver(self._routes, self._clock, request, timeout)
         if answer.status not in (pb.STATUS_SAVED, pb.STATUS_COMMITTED):
             raise failure(answer, request.id)
         return position(answer.position)
@@ -149,7 +151,7 @@ class Client:
             return await deploy_as(2)
 
     async def _commit(self, request: pb.Request, timeout_s: float) -> pb.Answer:
-        answer = await deliver(self._routes, request, timeout_s)
+        answer = await deliver(self._routes, self._clock, request, timeout_s)
         if answer.status != pb.STATUS_COMMITTED:
             raise failure(answer, request.id)
         return answer

@@ -11,6 +11,7 @@ import random
 from time import monotonic
 
 from ._answer import is_outcome, verdict
+from ._clock import Clock
 from ._node import MAX_MESSAGE_BYTES
 from ._routes import QUIET_MIN_S, Route, Routes
 from .v1 import lockstep_pb2 as pb
@@ -24,7 +25,7 @@ GRACE_S = 0.1
 OVERLOAD_CODES = {"overloaded", "over_quota", "disk_full", "hot_key", "partition_unavailable"}
 
 
-async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.Answer:
+async def deliver(routes: Routes, clock: Clock, request: pb.Request, timeout_s: float) -> pb.Answer:
     if request.ByteSize() > MAX_MESSAGE_BYTES // 2:
         message = "the request is too large: split it up"
         return verdict(pb.STATUS_REFUSED, "invalid", message, retryable=False)
@@ -36,12 +37,12 @@ async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.A
     except TimeoutError:
         return verdict(pb.STATUS_REFUSED, "client_full", "too many requests are in flight")
     try:
-        return await pursue(routes, request, deadline)
+        return await pursue(routes, clock, request, deadline)
     finally:
         routes.room.release()
 
 
-async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Answer:
+async def pursue(routes: Routes, clock: Clock, request: pb.Request, deadline: float) -> pb.Answer:
     out: dict[asyncio.Task[pb.Answer], Route] = {}
     heard: dict[pb.Status, pb.Answer] = {}
     last, final, stalled, back_off_s = None, False, False, BACK_OFF_MIN_S
@@ -54,20 +55,22 @@ async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Ans
         return bool(out) or not heard.keys() <= {pb.STATUS_REFUSED}
 
     dates, id = routes.dates, b"" if request.HasField("look_up") else request.id
+    began_ms = await clock.ask(deadline) if id else 0
+    if not isinstance(began_ms, int):
+        return began_ms or conclude(heard, unanswered=0)
     earlier = request.sent_after_ms if request.HasField("sent_after_ms") else dates.first.get(id)
     first_sent_ms, is_past_ttl, is_settled = 0, False, False
 
     try:
         while may_retry() or (out and monotonic() < deadline + GRACE_S):
             may_send = may_retry() and len(out) < MAX_COPIES and not (out and stalled)
-            # With an old date, a copy that got no answer would leave the call unknown for good.
-            awaits_time = id and not may_have_run() and routes.awaits_time
-            if may_send and not awaits_time and (route := routes.pick(home, out.values(), last)):
+            if may_send and (route := routes.pick(home, out.values(), last)):
+                now_ms = max(dates.log_time_ms, began_ms)
                 if not may_have_run():
-                    first_sent_ms = dates.log_time_ms if earlier is None else earlier
+                    first_sent_ms = now_ms if earlier is None else earlier
                 last_date = first_sent_ms + dates.request_ttl_ms
-                is_past_ttl = earlier is not None and dates.log_time_ms > last_date
-                request.sent_after_ms = min(dates.log_time_ms, last_date)
+                is_past_ttl = earlier is not None and now_ms > last_date
+                request.sent_after_ms = min(now_ms, last_date)
                 out[routes.send(route, copy_of(request, deadline))] = last = route
             if out:
                 wait_s = min(routes.quiet_after_s, deadline + GRACE_S - monotonic())

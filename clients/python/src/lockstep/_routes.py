@@ -18,7 +18,7 @@ from time import monotonic
 import grpc
 
 from ._answer import is_outcome, verdict
-from ._dates import Dates, Moment
+from ._dates import Dates
 from ._node import Access, Node, answer_for
 from ._placement import home_lane
 from .v1 import lockstep_pb2 as pb
@@ -44,6 +44,9 @@ class Route:
     owed: int = 0
     silent_since: float = 0
     """When it last answered, or began to owe."""
+    asked_time: float = 0
+    """When it was last asked for the time."""
+    owes_time: bool = False
 
     def cost(self, home: int | None, last: "Route | None") -> tuple[object, ...]:
         """Whatever ailed the last route tried may ail its lane, or its zone."""
@@ -65,7 +68,7 @@ class Routes:
         self.room = asyncio.Semaphore(MAX_IN_FLIGHT)
         # Retries must end well before the record of a first attempt can expire.
         self.longest_timeout_s = min(cluster.request_ttl_s / 2 or TIMEOUT_MAX_S, TIMEOUT_MAX_S)
-        self.dates = Dates(cluster, self.longest_timeout_s)
+        self.dates = Dates(cluster)
         self.open = True
         self._follow(cluster)
 
@@ -83,11 +86,10 @@ class Routes:
     async def _watch(self, route: Route) -> None:
         while self._all[route.info.name] is route:
             try:
-                asked = Moment.now()
                 status = await route.node.status(STATUS_TIMEOUT_S)
                 route.leader, route.behind = status.lane_leader, not status.serving
                 route.quiet = route.denies_token = False
-                self.dates.hear_status(status, asked)
+                self.dates.hear_status(status)
                 if status.replacements > self._replacements:
                     self._follow(await route.node.describe(STATUS_TIMEOUT_S))
             except grpc.aio.AioRpcError as error:
@@ -97,10 +99,8 @@ class Routes:
         await route.node.close()
 
     @property
-    def awaits_time(self) -> bool:
-        """Whether a request must wait for a status. If most deny the token, none will come."""
-        routes = self._all.values()
-        return not self.dates.knows_time and 2 * sum(r.denies_token for r in routes) <= len(routes)
+    def all(self) -> Collection[Route]:
+        return self._all.values()
 
     @property
     def quiet_after_s(self) -> float:

@@ -41,6 +41,10 @@ struct State {
     dates_seen: Vec<u64>,
     /// If this is set, statuses are slow and give it as the log's time.
     log_time_ms: u64,
+    /// If this is set, it replaces `log_time_ms` in the answers to questions for the time alone.
+    present_ms: Option<u64>,
+    withholds_time: bool,
+    questions_seen: usize,
     reads_seen: usize,
     leader_zone: Option<u32>,
 }
@@ -165,6 +169,22 @@ impl Cluster {
         Client::connect_as(address, Credentials::default(), Options::default()).await.unwrap()
     }
 
+    /// From now on, only a client that asks for the time alone hears this one.
+    pub fn leap_to(&self, present_ms: u64) {
+        self.nodes
+            .values()
+            .for_each(|node| node.state.lock().unwrap().present_ms = Some(present_ms));
+    }
+
+    /// From now on this sequencer never answers a question for the time alone.
+    pub fn withhold_time(&self, name: &str) {
+        self.nodes[name].state.lock().unwrap().withholds_time = true;
+    }
+
+    pub fn questions_seen(&self) -> usize {
+        self.nodes.values().map(|node| node.state.lock().unwrap().questions_seen).sum()
+    }
+
     pub fn dates_seen(&self) -> Vec<u64> {
         self.nodes.values().flat_map(|node| node.state.lock().unwrap().dates_seen.clone()).collect()
     }
@@ -177,6 +197,15 @@ impl Cluster {
 impl Node {
     fn manner(&self) -> Manner {
         self.state.lock().unwrap().manner
+    }
+
+    async fn tell_time(&self) -> u64 {
+        if self.state.lock().unwrap().withholds_time {
+            std::future::pending().await
+        }
+        let mut state = self.state.lock().unwrap();
+        state.questions_seen += 1;
+        state.present_ms.unwrap_or(state.log_time_ms)
     }
 
     fn answer(&self, requests: Vec<api::Request>) -> Option<Result<api::Answers>> {
@@ -238,12 +267,15 @@ impl lockstep_server::Lockstep for Node {
 
     async fn get_status(
         &self,
-        _: Request<api::StatusRequest>,
+        request: Request<api::StatusRequest>,
     ) -> Result<Response<api::NodeStatus>> {
         if self.manner() == Manner::HangUp && !self.leader {
             return Err(Status::unavailable("dying"));
         }
-        let log_time_ms = self.state.lock().unwrap().log_time_ms;
+        let log_time_ms = match request.get_ref().time_only {
+            true => self.tell_time().await,
+            false => self.state.lock().unwrap().log_time_ms,
+        };
         if log_time_ms > 0 {
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
