@@ -21,9 +21,22 @@ A bucket is now written anew only if it has a record to drop (`one_tenants_renew
 other records of the same 2,000th of a life. At first, a burst of refusals renewed all of a token's records on a partition, which was [H20](h20-bursts-keep-records.md).
 A renewed bucket is charged 256 bytes only once it is old, so a full share can be passed by half a megabyte. Expired records are dropped up to 0.3 s later.
 
+## A repeat that was refused unread
+
+A request whose token had used its share of the API's memory was refused before it was decoded, so it renewed nothing. `unread_repeat.py` pays twice on `a825a243`.
+
+To renew all of that token's records would fill its quota, as in [H20](h20-bursts-keep-records.md). But a refused body is read anyway, in order to be discarded. A scanner now picks the id from it on the way, in JSON or protobuf, and keeps under 2 KB
+(`frontend/unread.rs`). An id in the query is noted too, and so is that of a request which a pipeline has no room for, or which gets `not_serving` or `date_ahead`. The core passes them on like any other.
+Up to 78,000 of one token's ids wait for the core's next turn. More arrive only if it stalls under a flood, and then that renewal is lost, as one can be on the network.
+
+The script is now clear. `the_core_hears_…` in the frontend's `isolation_tests.rs` try each way of being refused, and fail if the id is not noted. The cost is one pass over a refused body, up to its id.
+
+A sequencer that does not serve needed no change. `an_undated_repeat_through_a_sequencer_that_does_not_serve_runs_once` hangs its disk, and cuts it off from its lane, from all sequencers, and from all that is sent to it.
+
 ## What is left
 
-A caller may not be heard for a whole `request_ttl_s`: it is down or cut off, it reaches only a sequencer that is cut off from the id's replicas, or its token has used all its memory in the API, which then reads no more of its requests.
+A caller may not be heard for a whole `request_ttl_s`. It is down or cut off. Or it reaches only a sequencer that has no way to the id's replicas, which includes one that has yet to join the cluster or to hear of its token.
+Or its id is never read: it stops sending the body once it is refused, or its token has no memory left even for a refusal, so that the connection or pipeline is closed. To read on would break the promise of bounded memory.
 If its next try has no first date, that try runs again. No cluster with bounded storage can prevent it:
 
 1. Let callers run *n* requests out of 2*n* possible ids, and then stay unheard. There are more than 2^*n* ways to choose them.
@@ -31,7 +44,7 @@ If its next try has no first date, that try runs again. No cluster with bounded 
 3. Now a request with that id arrives, without a date. The cluster does the same in both cases. Either it runs the request, which is twice in the first case, or it never runs a new request in the second.
 
 So a record must end, unless the caller says when it began, as [a date](r7-held-copy.md) does. This breaks no promise. Promise 6 has always been for ten minutes, and for a repeat that reaches a sequencer in that time, and the API has always
-said that a later repeat may run again. But a caller who keeps asking is not told that it went unheard, so R1 stays open. `known_issue_r1_…` in `ids.rs` asks through a sequencer that is cut off, and `unread_repeat.py` is refused unread.
+said that a later repeat may run again. But a caller who keeps asking is not told that it went unheard, so R1 stays open. `known_issue_r1_…` in `ids.rs` asks through a sequencer that is cut off.
 
-The proof does not quite cover the unread request, since the sequencer knows at least its token, and could have all that token's records renewed. That is what a gateway once did with too many ids, and [H20](h20-bursts-keep-records.md) shows the result:
-a single unread refusal in each life would end with all the token's writes refused. So it was not built.
+That this sequencer knows the id changes nothing. The argument holds for the rest of the cluster, which has heard no request, and forgets. The sequencer knows only that the id was asked for, which is so in both cases.
+It could refuse that id for ever after, though it may never have run, but the next try can go to another sequencer while the cut lasts. And if the others kept all records for as long as one sequencer is silent, a single dead machine would fill every quota.

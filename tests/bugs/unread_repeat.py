@@ -1,7 +1,7 @@
 """A repeat that is refused unread at every try, for an id's whole life, runs again.
 
 A write's answer is lost, and its caller asks again every second or so. Each time, other uploads with the same
-token have taken its share of the API's memory, so the sequencer never learns which id is asked for.
+token have taken its share of the API's memory, so the sequencer does not decode the repeat.
 `request_ttl_s` is 10 to keep this short: by default it must go on for over 10 minutes.
 """
 import socket

@@ -28,6 +28,7 @@ use crate::{
     guard::{self, Denial, Errand},
     http, quoting,
     tenants::Tenancy,
+    unread::Search,
 };
 
 /// A call's task, its state in HTTP/2, and a small answer.
@@ -69,6 +70,20 @@ impl StreamRoom {
         let room = self.0.clone().try_acquire_many_owned(frame.len() as u32);
         let cover = room.map_err(|_| account.charge(frame.len()));
         budget::attach(frame, cover)
+    }
+}
+
+struct Refusal {
+    response: Response,
+    /// If the caller is to ask again.
+    search: Option<Search>,
+}
+
+impl Refusal {
+    fn new(denial: Denial, site: &Site, client: Option<&Client>, head: &Parts) -> Refusal {
+        let client = client.filter(|_| denial.is_retryable());
+        let search = client.map(|client| Search::of_call(&site.frontend, client, head));
+        Refusal { response: denial.reply_to(head), search }
     }
 }
 
@@ -122,7 +137,10 @@ pub fn start(
             client.map(|client| head.extensions.insert(client));
             (Some(payment), Ok(head))
         }
-        Err(denial) => (pay_for_refusal(&connection, &tenancy), Err(denial.reply_to(&head))),
+        Err(denial) => {
+            let refusal = Refusal::new(denial, &connection.site, client.as_ref(), &head);
+            (pay_for_refusal(&connection, &tenancy), Err(refusal))
+        }
     };
     let body = match is_stream && verdict.is_ok() {
         true => connection.inlets.open(body, account.clone()),
@@ -245,7 +263,9 @@ impl Call {
                 Some(mut chunks) => match body::receive(&mut chunks, &self.account).await {
                     Ok(bytes) => Body::from(bytes),
                     Err(why) => {
-                        return self.refuse(self.explain(why).reply_to(&head), Some(chunks));
+                        let refusal =
+                            Refusal::new(self.explain(why), site, head.extensions.get(), &head);
+                        return self.refuse(refusal, Some(chunks));
                     }
                 },
             },
@@ -268,15 +288,15 @@ impl Call {
     }
 
     /// Answers at once, and discards the rest of the body meanwhile.
-    fn refuse(self: &Arc<Self>, refusal: Response, rest: Option<Chunks>) -> Response {
+    fn refuse(self: &Arc<Self>, refusal: Refusal, rest: Option<Chunks>) -> Response {
         if let Some(rest) = rest {
             let call = self.clone();
             tokio::spawn(async move {
-                body::discard(rest.stream).await;
+                body::discard(rest.stream, refusal.search).await;
                 drop(call);
             });
         }
-        refusal
+        refusal.response
     }
 
     /// Reserves room for the response. If there is none, the caller learns only that its request may

@@ -14,7 +14,7 @@ use lockstep_membership::founding::Standing;
 use lockstep_model::{
     Blob, Epoch, LogTime, Memory, NodeId, Tenant, Zone, limits, tuning::IntakeTuning, txn::Txn,
 };
-use lockstep_sequencer::{Answer, Caller, ContendedSet, Submission, Wait};
+use lockstep_sequencer::{Answer, AskedId, Caller, ContendedSet, Submission, Wait};
 use prost::Message;
 use tokio::{
     sync::{oneshot, watch},
@@ -165,10 +165,14 @@ impl Frontend {
             return Route::Refuse(convert::refused("not_a_sequencer", message, false).into());
         }
         if let Err(denial) = guard::permit(self, &client.grant, request) {
+            if denial.is_retryable() {
+                self.note_turned_away(client.caller().tenant, &request.id);
+            }
             return Route::Refuse(denial.into_answer().into());
         }
         let is_ahead = |sent| self.log_clock.is_far_before(sent, self.copy_lifetime);
         if request.sent_after_ms.is_some_and(is_ahead) {
+            self.note_turned_away(client.caller().tenant, &request.id);
             let message = "`sent_after_ms` is ahead of the log's time here: \
                            take it from this cluster, and not from a clock, or try another sequencer";
             return Route::Refuse(convert::refused("date_ahead", message.into(), true).into());
@@ -191,6 +195,14 @@ impl Frontend {
                     false => submission,
                 })
             }
+        }
+    }
+
+    /// Has the id's record kept, for a caller who is refused here and must ask again.
+    pub(crate) fn note_turned_away(&self, tenant: Tenant, id: &[u8]) {
+        if self.is_sequencer() && (1..=limits::ID_BYTES).contains(&id.len()) {
+            self.commands
+                .note_turned_away(tenant, AskedId::new(id, tenant, self.cluster.topology()));
         }
     }
 

@@ -271,9 +271,12 @@ impl Denial {
         (self.grpc == Code::ResourceExhausted).then_some(NO_ROOM_RETRY_AFTER)
     }
 
+    pub fn is_retryable(&self) -> bool {
+        matches!(self.grpc, Code::Unavailable | Code::ResourceExhausted)
+    }
+
     pub fn into_answer(self) -> api::Answer {
-        let retryable = matches!(self.grpc, Code::Unavailable | Code::ResourceExhausted);
-        let retry_after = self.retry_after();
+        let (retryable, retry_after) = (self.is_retryable(), self.retry_after());
         convert::with_advice(convert::refused(self.code, self.message, retryable), retry_after)
     }
 

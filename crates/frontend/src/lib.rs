@@ -48,6 +48,7 @@ mod tenants;
 #[cfg(test)]
 mod tests;
 mod tokens;
+mod unread;
 mod vitals;
 mod wire;
 mod workers;

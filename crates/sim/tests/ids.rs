@@ -390,6 +390,40 @@ fn replicas_agree_on_renewed_records_however_they_catch_up() {
     }
 }
 
+/// It needs only some way to one of the id's replicas.
+#[test]
+fn an_undated_repeat_through_a_sequencer_that_does_not_serve_runs_once() {
+    fn cut_from(world: &mut World, is_cut: fn(NodeId) -> bool) {
+        for other in TOPOLOGY.nodes().filter(|&it| it != VIA && is_cut(it)) {
+            world.cut(VIA, other, OUTAGE);
+            world.cut(other, VIA, OUTAGE);
+        }
+    }
+    type Fault = fn(&mut World);
+    let faults: [(usize, Fault); 4] = [
+        (0, |world| world.hang_disk(VIA, OUTAGE)),
+        (0, |world| cut_from(world, |it| matches!(it, NodeId::Sequencer(LaneId(1), _)))),
+        (1, |world| cut_from(world, |it| matches!(it, NodeId::Sequencer(..)))),
+        (0, |world| TOPOLOGY.nodes().for_each(|it| world.cut(it, VIA, OUTAGE))),
+    ];
+    for (number, (home, fault)) in faults.into_iter().enumerate() {
+        let (mut world, wallets) = running();
+        let payment = || payment(&wallets[home..=home]);
+        let first = ask(&mut world, payment(), Wait::Outcome);
+        fault(&mut world);
+        let end = world.now() + OUTAGE + SECOND;
+        while world.now() < end {
+            ask_in_vain(&mut world, payment());
+            world.run_for(500 * MS);
+        }
+        assert_eq!(
+            ask(&mut world, payment(), Wait::Outcome),
+            first,
+            "paid twice by fault {number}"
+        );
+    }
+}
+
 /// To the rest of the cluster, this caller has gone away.
 #[test]
 #[should_panic(expected = "it was paid twice")]

@@ -24,7 +24,7 @@ use crate::context::Context;
 const IDS_PER_MESSAGE: usize = 1 << 10;
 
 /// An id whose record a caller may be counting on.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct AskedId {
     pub(super) partition: PartitionId,
     pub(super) tenant: Tenant,

@@ -10,8 +10,8 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Blob, Fingerprints, LogTime, Outcome, PartitionId, Position, Settings, Size, Slot,
-    Tenant, Topology, Weight, catalog, codec,
+    Allowance, Blob, Digest, Fingerprints, LogTime, Outcome, PartitionId, Position, Settings, Size,
+    Slot, Tenant, Topology, Weight, catalog, codec,
     discovery::Discovery,
     limits,
     message::{GateId, StuckLocks, fingerprint},
@@ -155,6 +155,17 @@ pub enum Refusal {
         "this copy came too long after `sent_after_ms` to run: an earlier copy may have taken effect, so check before making the request anew"
     )]
     TooOld,
+}
+
+impl AskedId {
+    /// For a request of which nothing but the id has been read.
+    pub fn new(id: &[u8], tenant: Tenant, topology: Topology) -> AskedId {
+        AskedId {
+            partition: topology.partition_of(id),
+            tenant,
+            short_id: Digest::of(&[id]).short(),
+        }
+    }
 }
 
 impl Submission {
