@@ -29,7 +29,7 @@ To renew all of that token's records would fill its quota, as in [H20](h20-burst
 (`frontend/unread.rs`). An id in the query is noted too, and so is that of a request which a pipeline has no room for, or which gets `not_serving` or `date_ahead`. The core passes them on like any other.
 Up to 78,000 of one token's ids wait for the core's next turn. More arrive only if it stalls under a flood, and then that renewal is lost, as one can be on the network.
 
-The script is now clear. `the_core_hears_…` in the frontend's `isolation_tests.rs` try each way of being refused, and fail if the id is not noted. The cost is one pass over a refused body, up to its id.
+The script is now clear. `the_core_hears_…` in the frontend's `isolation_tests.rs` try each way of being refused, and fail if the id is not noted. The cost is one pass over a refused body, up to its id. A pipeline refuses faster than it decodes, so its ids can reach the replicas faster than H20's table reckons. That has not been measured.
 
 A sequencer that does not serve needed no change. `an_undated_repeat_through_a_sequencer_that_does_not_serve_runs_once` hangs its disk, and cuts it off from its lane, from all sequencers, and from all that is sent to it.
 

@@ -57,6 +57,8 @@ The question was measured with `lockstep bench` on two partitions and three core
 
 A client that writes one request at a time makes two calls for each.
 
+With every sequencer paused, a write is now refused unsent, where it used to end *unknown*. `clients/cases.json` checks that, and gets its *unknown* by pausing a majority instead.
+
 ## What is left
 
 The sequencer's word can be stale too. It may have been stopped as well, and then either its clock hid that, or it is working through old messages. A client that ran on meanwhile has turned to another sequencer, so both must wake together.

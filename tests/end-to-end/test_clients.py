@@ -62,6 +62,8 @@ class Story:
     def take(self, step: Json) -> None:
         if "via_lane" in step:
             eventually(lambda: self.is_answered_by_leader(step))
+        elif "caught_by" in step:
+            eventually(lambda: self.is_caught(step))
         elif "send" in step:
             self.send(step)
         if "connect" in step:
@@ -111,6 +113,17 @@ class Story:
         for answer in answers:
             assert fits(expected, answer), f"{request} gave {answer}, and not {expected}"
         self.known |= answers[-1] | {"sent": len(answers)}
+
+    def is_caught(self, step: Json) -> bool:
+        """Whether the request got in just after the fault. Once that is noticed, it is refused."""
+        self.cluster.heal()
+        self.take(step["caught_by"])
+        [answer] = self.ask([self.filled(step["send"])])
+        if answer["status"] == "refused":
+            return False
+        assert fits(self.filled(step["expect"]), answer), f"{step} gave {answer}"
+        self.known |= answer
+        return True
 
     def is_answered_by_leader(self, step: Json) -> bool:
         """Whether only the lane's leader answered. A hedge or a handover can spoil a try."""
