@@ -9,7 +9,7 @@ use lockstep_model::{
     txn::{Access, Check, Condition, Draft, Mutation, Op, Txn},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
-use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, Slowness, World};
+use lockstep_sim::{Backup, Kind, MS, Micros, SECOND, Scenario, Slowness, World};
 
 const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
 const WIDE: Topology = Topology { lanes: 3, partitions: 3 };
@@ -536,6 +536,34 @@ fn a_slow_replica_catches_up_under_the_load_and_nobody_is_refused() {
         assert!(was_outrun || disk_us < SECOND, "the log did not outrun it");
         world.settle();
     }
+}
+
+/// Each request leaves a record at the end of the store, and the replica copies about one in a round trip.
+fn fetch_beside_new_records(seed: u64) {
+    let replica = NodeId::Replica(PartitionId(0), Zone(1));
+    let mut scenario = Scenario::calm(seed, Topology { lanes: 1, partitions: 1 });
+    (scenario.link_us, scenario.tags, scenario.kinds) = (4 * MS, 2, Default::default());
+    scenario.kinds[Kind::BlindWrite] = 1;
+    let settings = &mut scenario.settings;
+    [settings.request_ttl, settings.copy_lifetime] = [Duration::from_secs(1); 2];
+    settings.checkpoint_interval = Duration::from_millis(35);
+    (settings.fetch_chunk_bytes, settings.memory.changed_key_bytes) = (93, 12_000);
+    let mut world = running(scenario);
+    world.run_for(2 * SECOND);
+    world.restore(replica, Backup::default(), 3 * SECOND);
+    world.slow_down(replica, Slowness::Disk(10 * MS), FOR_GOOD_US);
+    let limit = world.now() + 60 * SECOND;
+    while !is_serving(&world, replica) {
+        assert!(world.now() < limit, "it is still fetching");
+        world.run_for(100 * MS);
+    }
+    assert_eq!(count(&world, replica, Event::TransferFinished), 1);
+    world.settle();
+}
+
+#[test]
+fn a_fetch_does_not_chase_the_newest_records_for_ever() {
+    (1..=3).for_each(fetch_beside_new_records);
 }
 
 /// Writes a row of the victim's partition, if a list on the other partition exists.

@@ -391,7 +391,13 @@ impl StateTransfer {
         let Round { began, may_end_early, .. } = self.round;
         let has_copied_enough = context.now - stream.refreshed_at >= stream.refreshed_at - began;
         let stops = has_many_changes && may_end_early && has_copied_enough;
-        self.patch(index, writes, false, !stops, context);
+        self.patch(index, writes, false, !stops || self.is_on_last_range(), context);
+    }
+
+    /// Each newer checkpoint has new records at the end of the last range. Rounds that ended early
+    /// in that range could chase them for ever, so the last range is copied to its end.
+    fn is_on_last_range(&self) -> bool {
+        self.streams[..STREAMS - 1].iter().all(|stream| stream.copied >= stream.end)
     }
 
     /// Commits `writes`. If the stream `goes_on` and has nothing left to refresh, also scans its
