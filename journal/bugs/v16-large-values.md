@@ -1,12 +1,28 @@
 # V16. A replica passes the least budget under large values
 
-**How it showed.** In the promise check, a replica took 586 MiB of a budget of 512. The load was calls, updates and reads of values of up to 256 KiB. It needs no fault: of three calm runs of 170 s, one reached 551 MiB.
-One run of `082b1e3` reached 549, and one of `7b5c920` 344. [The verdicts](../../tests/promises/verdicts.md#f7-replicas-pass-the-smallest-budget-under-large-values) have all the figures.
-A hostile run on 12 starved cores, with [V15's fix](v15-attacks-together.md), took a replica to 1,199 MiB of 1,024, and failed 10,192 trades. That may have another cause.
+**How it showed.** In the promise check, a replica took 586 MiB of a budget of 512. The load was calls, updates and reads of values of up to 256 KiB, and it needed no fault.
+[The verdicts](../../tests/promises/verdicts.md#f7-replicas-pass-the-smallest-budget-under-large-values) have the figures. A hostile run on 12 starved cores took a replica to 1,199 MiB of 1,024.
 
-**Cause.** Not found. The counted shares held tens of MiB, and the rest was in the allocator's arena, not RocksDB's. Memory was still rising slowly at the end, so it may be a leak.
-Updates and reads of large values alone, with no procedure, stayed under 200 MiB.
+**Cause.** Freed memory, and no leak. A counting allocator showed 16 MiB in use in a replica of 284 MiB, and never more than 40.
 
-**Not fixed,** and no fix has been tried.
+- Mimalloc gives each thread a page for each size of block: 512 KiB for blocks over 10 KiB, and 4 MiB for blocks of 84 to 512 KiB. Only that thread can give a page up, even once another has freed all its blocks.
+  That replica's threads held about 60 of the large pages. A replica starts up to 76 threads for its disk work as the load asks for them, which is why memory kept rising. A sequencer has threads for each token, and the same fault.
+- RocksDB allocates from the C library, which nothing asked to return memory. In a hostile run its heaps took 100 to 150 MiB, of which 15 were in use.
 
-**Test.** `large_values_memory.py` is the expected failure. It plays that calm load. Its own first two runs, on starved cores, stayed within the budget.
+**Fix.** Blocks of 8 to 512 KiB come from the C library, whose free memory any thread can return, and the thread that returns mimalloc's now returns that too (`cli/memory.rs`).
+Mimalloc keeps the small blocks, whose pages are 64 KiB, and the large ones, which belong to no thread.
+
+To build mimalloc without its 4 MiB pages takes a C flag, which a user's own `CFLAGS` would replace. To have idle threads give up their pages would miss those whose blocks are freed later.
+
+**Test.** `what_idle_threads_allocated_is_returned_once_it_is_freed` frees 176 MiB, of which 8 stay resident. Without either half of the fix, 108 do.
+
+| Highest memory of a replica, in MiB | Before | After |
+|---|---|---|
+| `idle_threads_memory.py`, of 512 | over 512 after 400 to 800 calls, in three runs of three | 187 after 4,800 calls |
+| the load of `large_values_memory.py`, of 512 | 471 to 551 | 185 |
+| every attack of `make hostile`, with `--memory-mb 512`, on four starved cores | 554 to 732 | 347 to 439 |
+
+The run that reached 1,199 MiB was not repeated as it was. In a starved one of that budget, a replica of 767 MiB had 222 in use, which is the same cause.
+
+**Cost.** In two pairs of runs on a busy machine, 10,000 trades a second took 0 and 16% more CPU, and trades of 64 KiB items 8% more. The p99 was no worse.
+The C library locks a thread's heap while it returns memory from there, or while another thread uses it, so a core can now wait for that. The program needs glibc.

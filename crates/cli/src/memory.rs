@@ -5,20 +5,36 @@
 //!
 //! So a thread of our own returns freed memory: rarely while the process is far below its budget,
 //! and as soon as the process grows once it is not.
+//!
+//! That thread must be able to return nearly all that is free. But mimalloc gives each thread a
+//! page for each size of block, and only that thread can give the page up. For blocks of
+//! [`MEDIUM_BYTES`], those pages add up to 50 MiB a thread, and a node can have a hundred threads.
+//! So such blocks come from the C library, as RocksDB's do, whose free memory any thread can return.
 
 #![allow(unsafe_code)]
 
 use std::{
+    alloc::{GlobalAlloc, Layout, System},
     hint::black_box,
+    ops::RangeInclusive,
+    ptr,
     sync::OnceLock,
     thread,
     time::{Duration, Instant},
 };
 
 use lockstep_frontend::resident_bytes;
+use mimalloc::MiMalloc;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: BySize = BySize;
+
+/// Mimalloc keeps smaller blocks in pages of only 64 KiB. A larger block has a page to itself,
+/// which any thread can free.
+const MEDIUM_BYTES: RangeInclusive<usize> = (8 << 10) + 1..=512 << 10;
+/// The C library cannot be asked to return the free end of a thread's heap. Left alone, it lets
+/// each end grow to 64 MiB.
+const MAX_FREE_END_BYTES: i32 = 1 << 20;
 
 /// `mi_option_purge_delay`, for which the bindings have no name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
@@ -37,10 +53,68 @@ const MIN_HEADROOM_BYTES: u64 = 256 << 20;
 /// Only a node has a budget.
 static BUDGET_BYTES: OnceLock<u64> = OnceLock::new();
 
+/// Chooses the allocator by a block's size.
+struct BySize;
+
+#[inline]
+fn is_medium(bytes: usize) -> bool {
+    MEDIUM_BYTES.contains(&bytes)
+}
+
+// SAFETY: the caller gives each block's present size, so a block goes back to where it came from.
+unsafe impl GlobalAlloc for BySize {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe {
+            if is_medium(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) }
+        }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        if is_medium(layout.size()) {
+            unsafe { System.alloc_zeroed(layout) }
+        } else {
+            unsafe { MiMalloc.alloc_zeroed(layout) }
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        if is_medium(layout.size()) {
+            unsafe { System.dealloc(block, layout) }
+        } else {
+            unsafe { MiMalloc.dealloc(block, layout) }
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_bytes: usize) -> *mut u8 {
+        match (is_medium(layout.size()), is_medium(new_bytes)) {
+            (true, true) => unsafe { System.realloc(block, layout, new_bytes) },
+            (false, false) => unsafe { MiMalloc.realloc(block, layout, new_bytes) },
+            _ => unsafe {
+                let moved =
+                    self.alloc(Layout::from_size_align_unchecked(new_bytes, layout.align()));
+                if !moved.is_null() {
+                    ptr::copy_nonoverlapping(block, moved, layout.size().min(new_bytes));
+                    self.dealloc(block, layout);
+                }
+                moved
+            },
+        }
+    }
+}
+
 /// Must be called before any thread is started.
 pub fn tune() {
-    // SAFETY: this only sets a number, and no other thread can be reading it.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, KEEP_FREED_MS) };
+    // SAFETY: these only set numbers, and no other thread can be reading them.
+    unsafe {
+        libmimalloc_sys::mi_option_set(PURGE_DELAY, KEEP_FREED_MS);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, MAX_FREE_END_BYTES);
+        // Or each medium block of over 128 KiB would be mapped anew.
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 2 * *MEDIUM_BYTES.end() as i32);
+    }
     let thread = thread::Builder::new().name("memory".into());
     thread.spawn(return_freed).expect("the system has a thread to spare");
 }
@@ -64,7 +138,63 @@ fn return_freed() {
             }
             thread::sleep(if resident < budget / 8 { IDLE_CHECK_INTERVAL } else { CHECK_INTERVAL });
         }
-        // SAFETY: any thread may call it at any time.
-        unsafe { libmimalloc_sys::mi_collect(true) };
+        collect();
+    }
+}
+
+fn collect() {
+    // SAFETY: any thread may call them at any time.
+    unsafe {
+        libmimalloc_sys::mi_collect(true);
+        libc::malloc_trim(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Barrier, mpsc};
+
+    use super::*;
+
+    /// As the threads that load rows do, each hands blocks of many sizes to another, and then waits.
+    #[test]
+    fn what_idle_threads_allocated_is_returned_once_it_is_freed() {
+        const THREADS: usize = 16;
+        let (sender, receiver) = mpsc::channel();
+        let (measured, before) = (Barrier::new(THREADS + 1), resident_bytes());
+        let (used_bytes, kept_bytes) = thread::scope(|scope| {
+            for _ in 0..THREADS {
+                scope.spawn(|| {
+                    let sizes = (10..20).flat_map(|log| (4..8).map(move |it| it << (log - 2)));
+                    let blocks: Vec<_> = sizes.flat_map(|it| vec![vec![1u8; it]; 2]).collect();
+                    // Outlives the blocks, so that they are not at the end of a heap.
+                    let _later = black_box(vec![1u8; 64 << 10]);
+                    sender.send(blocks).unwrap();
+                    measured.wait();
+                });
+            }
+            let blocks: Vec<_> = receiver.iter().take(THREADS).flatten().collect();
+            let used_bytes: usize = blocks.into_iter().map(|block| block.len()).sum();
+            collect();
+            let kept_bytes = resident_bytes().saturating_sub(before) as usize;
+            measured.wait();
+            (used_bytes, kept_bytes)
+        });
+        assert!(kept_bytes < used_bytes / 4, "{kept_bytes} of {used_bytes} bytes were kept");
+    }
+
+    #[test]
+    fn a_block_keeps_its_contents_as_it_moves_between_the_allocators() {
+        let (first, last) = MEDIUM_BYTES.into_inner();
+        let sizes = [1, first - 1, first, last, last + 1, 4 * last];
+        for (from, to) in sizes.into_iter().flat_map(|from| sizes.map(|to| (from, to))) {
+            let mut block = vec![0u8; from];
+            assert!(block.iter().all(|&byte| byte == 0));
+            block.iter_mut().enumerate().for_each(|(at, byte)| *byte = (at % 251) as u8);
+            block.reserve_exact(to.saturating_sub(from));
+            block.truncate(to);
+            block.shrink_to(to);
+            assert!(block.iter().enumerate().all(|(at, &byte)| byte == (at % 251) as u8));
+        }
     }
 }
