@@ -15,3 +15,6 @@ Each sequencer's own read of the tokens, every two seconds, is no remedy, or tho
 **Cost.** The largest backlog that can be copied forward is a 128th smaller. Requests were refused beside one of that size already. A remedy can take the room that such a copy needed, and no log is then trimmed until the partitions are back.
 
 **Not a remedy.** A deploy brings megabytes, which are added to the backlog of every dead partition, so it still needs ordinary room. That is part of [H3](h3-stuck-keys-spread.md) (`known_issue_h3_a_module_can_be_deployed_…`).
+
+**The room has an end** while nothing is trimmed, which is part of H3 too. An administrator's listings use it (`known_issue_h3_a_token_can_be_revoked_after_…`). So do watermarks, by arithmetic within hours, if a copy-forward has
+taken all the rest of the log.

@@ -117,3 +117,16 @@ fn known_issue_h3_a_module_can_be_deployed_beside_a_backlog_that_fills_the_log()
     let deploy = Op::Deploy { name: "shop".into(), version: 1, code: "shop".into() };
     change(&mut beside_a_backlog(100), deploy).unwrap();
 }
+
+/// Nothing is trimmed, so any room has an end.
+#[test]
+#[should_panic = "Unknown"]
+fn known_issue_h3_a_token_can_be_revoked_after_any_number_of_listings_beside_a_full_log() {
+    let mut world = beside_a_backlog(100);
+    for _ in 0..20_000 {
+        if change(&mut world, Op::ListModules).is_err() {
+            break;
+        }
+    }
+    administer(&mut world, &Txn::write_tokens(1, vec![7; 1000].into())).unwrap();
+}
