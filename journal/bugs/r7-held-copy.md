@@ -65,3 +65,14 @@ The sequencer's word can be stale too. It may have been stopped as well, and the
 `known_issue_r7_…` in `crates/client/src/pending.rs` shows what follows from such a date.
 
 Until they hear from a majority, the two cannot tell that run from one without a stop. So the only remedy is to put something through the log before every write.
+
+**That was built, and undone.** A sequencer told the time only once an empty read had committed which it had submitted after the question. Questions that waited together shared one.
+
+| | from the API's thread | through the log |
+|---|---|---|
+| 2,000 trades a second: median and p99, ms | 3.9, 6.7 | 13.4, 29.2 |
+| 30,000 a second | 5.9, 15.7 | 14.8, 38.6 |
+| with the only partition just paused, a write is | sent, and commits later | refused unsent (`refused_after_unknown.py`) |
+
+Every write took three commits' time, since it waited for the read under way, then for its own, and then ran. And whatever held up that read kept all writes from being sent. That is worse than a true *unknown* after so rare a stop.
+To wait only until the read is *saved* might mend the last row, and was not tried.
