@@ -31,6 +31,10 @@ A story with a flood of bytes did, but its verdict depended on the draw. The bug
 
 **Ten more planted bugs** had survived some 200 seeds each. Most need a coincidence that few seeds draw. The two on a former machine's log are hidden by the peers' rosters, and no seed models
 a socket that only seems empty. Each now names a test that catches it every time. Four of those tests are new: the outvoted replica, the copy-forward that does not fit, the former machine's log, and the look at a socket.
+"Each serves heavy requests in its own order" survived its story, which notices on only 1 draw in 4. It now names a unit test of the gate, and the story stays.
 
 **The bound on a stand-in's slices** in `footprint.rs` changed when a stand-in was given what its sequencer's own slices leave ([H3](h3-stuck-keys-spread.md)). By itself a stand-in may now hold up to a share more,
 and two stories fail under the earlier bound. The most that copies, slices and stand-ins may hold together has not grown, and that is what the budget promises. A planted bug shows that the bound still bites.
+
+**`a_slow_replica_catches_up_under_the_load…`** allows 60 s, and 1 seed of 24 once took 60.5. Its replica's disk takes a random time of up to 2 s for each step, and nearly all the time goes to the first round and the restore.
+On `2574ce3c`, 24 seeds took 31 to 51 s. The slowest had no second transfer and no outdated round, so the spread seems to be the disk's alone. Nothing was changed.

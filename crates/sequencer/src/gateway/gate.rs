@@ -626,3 +626,33 @@ mod tests {
         }
     }
 }
+
+#[test]
+fn gates_agree_on_the_next_heavy_request_in_whatever_order_they_heard_the_askers() {
+    use lockstep_model::{Epoch, LaneId, Zone};
+
+    let flow = Flow { tenant: Tenant(2), kind: 0, class: Class::Heavy, hot: None };
+    let node = |zone| NodeId::Sequencer(LaneId(0), Zone(zone));
+    let waits_since = [7, 5, 5].map(Epoch);
+    for zones in [[0, 1, 2], [2, 1, 0], [1, 0, 2]] {
+        let mut gate = Gate::default();
+        for zone in zones {
+            let ask = Ask {
+                gate: gate.id,
+                flow,
+                weight: Weight::default(),
+                asked: 1000,
+                granted: 0,
+                largest: 1000,
+                waits_since: Some(waits_since[usize::from(zone)]),
+                requests: 1,
+                unused: 0,
+                pace: None,
+                is_urgent: true,
+            };
+            gate.hear(node(zone), ask, Time::default());
+        }
+        let queue = &gate.flows[&flow];
+        assert_eq!(queue.askers[queue.next().unwrap()].node, node(1));
+    }
+}
