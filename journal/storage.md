@@ -40,7 +40,7 @@ compaction it took 5.8 / 22.6, and wrote each byte almost four times.
   compaction seldom touches the large, old run where cold values end up.
 - The values here are random, as is the marketplace's filler, so LZ4 could only lose. Real items
   might compress, and then it deserves another look.
-- RocksDB does not slow ingestion when compaction falls behind, and ours runs at the lowest
+- RocksDB does not slow ingestion when compaction falls behind, and ours runs at a low
   priority. So a commit waits by itself at 32 unmerged files.
 
 **A hang in RocksDB.** We damaged one file of a small store at random, about 50,000 times. Twice the

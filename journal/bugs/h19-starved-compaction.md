@@ -1,23 +1,46 @@
 # H19. Overwrites outrun compaction
 
-**How it showed.** On an overloaded machine, `disk_outgrows_sizing.py` ended once with a trade that had failed five times, after it had waited 20 s for a compaction. It did not then print the reason.
-Beside endless loops on every core, trades on constant data get `disk_full` within seconds. No replica stopped then.
-Without the loops, a caller who does not wait for compactions was refused too, and one replica ran out of disk, and again after a restart. That is what [H15](h15-disk-amplification.md) left.
+**How it showed.** Trades on constant data got `disk_full` within seconds, on disks of 2.5 times that data: beside endless loops on every core, and also from a caller who merely did not wait for compactions.
+One replica ran out of disk, and again after a restart. That is what [H15](h15-disk-amplification.md) left.
 
-**Cause.** `storage/src/state.rs` gives RocksDB's compaction threads the lowest priority, so that they never delay a trade. With no idle time they do not run, and dead rows keep their room.
+## The refusals
 
-**The stop is fixed.** Admission does not heed one full disk beside two with room. So the replica whose compaction lagged went on storing checkpoints, into the room that the compaction needed.
+**Cause.** A replica called its disk full as soon as it had no room, though a compaction was about to free some. It looked again only at its next checkpoint. And compaction had the lowest priority,
+so on a busy machine it did not run. A higher priority alone was tried first, and only put off the refusals from 11 s to 15.
+
+**Fix.** A disk is *full* only if the store has no room and no compaction to make some. Until then it *awaits room* (`executor/running/disk_room.rs`), and gateways hold the writes to that partition
+for as long as their callers wait. Reads and deletions go on. Only 32 of a token wait on each sequencer, since they are let go at once, into what may be little room.
+The replica measures its room every 20 ms while that is short and the store compacts, and every 100 ms while it is full. Compaction has the priority of checkpoints.
+
+A commit that waited for room also looked at the disk only after each compaction, and so missed a volume that had been grown. It now looks every 10 ms.
+
+## The stops
+
+Admission does not heed one full disk beside two with room. So the replica whose compaction lagged went on storing checkpoints, into the room that the compaction needed.
 Now it holds itself back, in two places:
 
 - Execution waits once the next checkpoint would pass the room by a quarter of the margin (`executor/running/mod.rs`).
-- Once half of the margin is gone, a commit waits for as long as compaction has work (`storage/src/state.rs`). Every commit first frees the inputs of finished compactions.
+- Once no more than half of the margin and the largest write are left, a commit waits for as long as compaction has work (`storage/src/state.rs`).
 
-The replica falls behind, as with a slow disk, and catches up. It still stops if the data itself outgrows its disk. This is no proven bound: one task can pass the limit by what it writes, and so can the records of a checkpoint.
+The room is reckoned for one compaction, but the next begins at once, and the first one's inputs were [kept](../../crates/storage/src/kept.rs) until the next commit.
+Writers who were refused had hidden that. A first version that let them wait filled the disks to the last byte, and replicas stopped. There were two causes:
 
-**Cost.** A replica with no room checkpoints in steps of 4 to 128 MiB, and answers nothing while it waits. A compaction costs one more save of the manifest's tail.
+| The inputs stayed | Now |
+|---|---|
+| until the next commit, which a pause puts off | each measurement frees them |
+| while the store counted its live rows, for 2 s on a starved core, since an iterator keeps its files | it counts once for each commit, in pieces of 2 MiB, and frees inputs between them |
 
-**The refusals are not fixed.** Ordinary priority was tried, in one run on a machine that was overloaded besides. Trades were still refused, after 15 s instead of 11, so the change was not kept.
-The priority is then not the only cause: overwrites can also [outrun a compaction](v11-full-disks.md) that gets its share of the processor.
+**Tests.** `starved_compaction.py` and `outrun_compaction.py`, the last three stories of `sim/tests/full_disks.rs`, and `a_commit_that_waits_for_a_compaction_…` for the grown volume.
+For the stops: `one_small_disk.py`, `a_replica_whose_disk_alone_is_full_…` in the simulator, and the tests on inputs in `storage/src/state.rs`.
+The scripts fail their set-up unless replicas have noted that they have no room. `large_writes_small_disk.py` is only a guard: it stopped no replica before the commit's wait allowed for the largest write, either.
 
-**Tests.** `starved_compaction.py` and `outrun_compaction.py`, both expected failures. For the stop: `one_small_disk.py`, `a_replica_whose_disk_alone_is_full_…` in the simulator,
-and `a_compactions_inputs_are_freed_before_a_commit_needs_their_room`.
+**Cost.** Compaction can take a tenth of a core from execution, where it took a seventieth. That was not measured. A replica with no room checkpoints in steps of 4 to 128 MiB. A compaction costs one more save of the manifest's tail.
+A disk that is truly full answers `overloaded`, and not `disk_full`, while it still compacts. Health reports have a changed field.
+
+## What remains
+
+- Writers are paused, and not slowed evenly, so a short timeout ends in `overloaded`. `compaction_pauses_writers.py` is the expected failure. To pace them, a replica would have to predict what a compaction frees, and when. That was not built.
+  A pause lasts as long as a compaction does. On a machine with some thirty runnable threads for each core, one passed 15 s, and `outrun_compaction.py` gave up. Starvation is the likely cause, and was not proved.
+- A replica that alone lacks room runs nothing meanwhile, since it must run the log in order. It falls behind, as with a slow disk, and catches up. It still stops if the data itself outgrows its disk.
+- The margin is no proven bound. Keys are stored twice and new rows are compacted too, so a write of 8 MiB can need more than the least margin of 16 MiB. So can the records of a checkpoint, or a compaction
+  that is quicker than the release of its predecessor's inputs. None of these was seen. The margin is a 64th of the disk, up to 512 MiB.

@@ -28,4 +28,4 @@ So a store now leaves twice its size free, up to 64 MiB. In a larger one the fir
 **Tests.** `sim/tests/full_disks.rs`, and one seed in fifty has full disks throughout its storm. `full_disks_go_on.py` fills real disks with eight callers, restarts the replicas, deletes the rows and writes again. `disk_outgrows_sizing.py` is the honest user.
 
 **Cost.** A store of under 4 GiB can use only half of its disk, and one of under 32 MiB a third. Space is not divided among tokens: one can still get every token's writes to a partition refused, until an administrator revokes it
-and deletes its rows. Procedures that would only delete are refused too, since that is not known beforehand. Overwritten rows take room until they are compacted, so a nearly full store checkpoints more often, and refuses overwrites that outrun its compaction. A store of under 320 MiB is compacted up to twice as often. New room is noticed at the next checkpoint. Health reports have one more field.
+and deletes its rows. Procedures that would only delete are refused too, since that is not known beforehand. Overwritten rows take room until they are compacted, so a nearly full store checkpoints more often, and [holds up](h19-starved-compaction.md) overwrites that outrun its compaction. A store of under 320 MiB is compacted up to twice as often. Health reports have one more field.

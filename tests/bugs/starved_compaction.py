@@ -1,6 +1,6 @@
 """On a machine whose cores are all busy, trades that add no data are refused with `disk_full`, on a disk of the documented size.
 
-Compaction runs at the lowest priority, so it gets no time, and dead rows are never freed. This is disk_outgrows_sizing.py
+If compaction runs at the lowest priority, it gets no time, and dead rows are never freed. This is disk_outgrows_sizing.py
 beside two endless loops for each core, and with a caller who does not wait for compactions.
 """
 import os, runpy, sys

@@ -66,6 +66,8 @@ pub(crate) enum Work {
         offer: bool,
         lists_keys: bool,
     },
+    /// The store's room, between two checkpoints.
+    Measure,
     /// For a state transfer: commit some rows, and then compute the digests of the next range, if
     /// any.
     Patch {
@@ -87,8 +89,8 @@ pub(crate) enum Work {
 }
 
 pub(crate) enum Product {
-    /// With the [room](StateStore::room) that is left, and the [overdraft](StateStore::overdraft).
-    Restored(Option<Box<(Summary, Records)>>, (u64, u64)),
+    /// With the [overdraft](StateStore::overdraft).
+    Restored(Option<Box<(Summary, Records)>>, (Measurement, u64)),
     Loaded(Vec<Loaded>, LoadTicket),
     ArgumentsLoaded(TaskId, Op),
     BuildLoaded(Digest, Bytes),
@@ -97,8 +99,9 @@ pub(crate) enum Product {
         watermark: Watermark,
         offer: Option<(Bytes, Arc<dyn View>)>,
         keys: Option<Arc<KeyRun>>,
-        room: u64,
+        measurement: Measurement,
     },
+    Measured(Measurement),
     Patched {
         stream: usize,
         replaced: StateHash,
@@ -110,6 +113,19 @@ pub(crate) enum Product {
     Scrubbed,
     Inspected,
     Rechecked,
+}
+
+pub(crate) struct Measurement {
+    pub room: u64,
+    pub is_compacting: bool,
+}
+
+impl Measurement {
+    fn of(store: &dyn StateStore) -> Result<Measurement, Fault> {
+        // In the other order, a compaction that ended in between would seem to have freed nothing.
+        let is_compacting = store.tend_compaction()?;
+        Ok(Measurement { room: store.room()?, is_compacting })
+    }
 }
 
 impl Job {
@@ -127,7 +143,7 @@ impl Job {
         Ok(Done(match self.0 {
             Work::Restore(settings) => Product::Restored(
                 checkpoint::restore(&**store, &settings)?.map(Box::new),
-                (store.room()?, store.overdraft()?),
+                (Measurement::of(&**store)?, store.overdraft()?),
             ),
             Work::Load(groups, ticket) => {
                 let load = |view: &dyn View| -> Result<Vec<Loaded>, Fault> {
@@ -155,9 +171,10 @@ impl Job {
                     watermark,
                     offer,
                     keys,
-                    room: store.room()?,
+                    measurement: Measurement::of(&**store)?,
                 }
             }
+            Work::Measure => Product::Measured(Measurement::of(&**store)?),
             Work::Patch { stream, writes, weighs, digest_scan } => {
                 let weighed = if weighs { &writes[..] } else { &[] };
                 let replaced = repair::weight_replaced(weighed, &**store, hash_key)?;

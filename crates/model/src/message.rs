@@ -529,9 +529,26 @@ pub enum HealthIssue {
         over_quota: Vec<Tenant>,
         /// The loads of these payers have long been queueing for the disk.
         over_disk_share: Vec<Payer>,
-        /// Its store has no [room](crate::store::StateStore::room) to grow.
-        is_disk_full: bool,
+        disk: DiskState,
     },
+}
+
+/// Whether a store has [room](crate::store::StateStore::room) to grow, from the best case to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DiskState {
+    HasRoom,
+    /// It has none now, but a checkpoint or a compaction that is under way may find some.
+    AwaitsRoom,
+    Full,
+}
+
+impl DiskState {
+    /// A partition's, from those of its replicas that are up. It needs two disks, or the only one.
+    fn of_partition(disks: impl Iterator<Item = DiskState>) -> DiskState {
+        let mut disks = Vec::from_iter(disks);
+        disks.sort_unstable();
+        disks.into_iter().take(2).max().unwrap_or(DiskState::HasRoom)
+    }
 }
 
 /// What requests would wait for on a replica. Each set may hold more than it was given, so a request
@@ -1042,7 +1059,7 @@ impl HealthIssue {
             is_full_for_known_keys: false,
             over_quota: Vec::new(),
             over_disk_share: Vec::new(),
-            is_disk_full: false,
+            disk: DiskState::HasRoom,
         }
     }
 
@@ -1067,25 +1084,24 @@ impl HealthIssue {
         };
         let best = reports.clone().min_by_key(severity).unwrap_or(Some(&HealthIssue::Unavailable));
         let mut health_issue = best.cloned();
-        let (mut all_over_quota, mut full_disks, mut other_disks) = (Vec::new(), 0, 0);
+        let disks = DiskState::of_partition(reports.clone().filter_map(|report| match report {
+            Some(HealthIssue::Unavailable) => None,
+            Some(HealthIssue::Partial { disk, .. }) => Some(*disk),
+            _ => Some(DiskState::HasRoom),
+        }));
+        let mut all_over_quota = Vec::new();
         for report in reports {
-            match report {
-                Some(HealthIssue::Unavailable) => {}
-                Some(HealthIssue::Partial { is_disk_full: true, .. }) => full_disks += 1,
-                _ => other_disks += 1,
-            }
             if let Some(HealthIssue::Partial { over_quota, .. }) = report {
                 all_over_quota.extend(over_quota);
             }
         }
         all_over_quota.sort_unstable();
         all_over_quota.dedup();
-        let lacks_disks = full_disks > 0 && other_disks < 2;
-        if lacks_disks || !all_over_quota.is_empty() {
+        if disks != DiskState::HasRoom || !all_over_quota.is_empty() {
             health_issue.get_or_insert_with(HealthIssue::of_nothing);
         }
-        if let Some(HealthIssue::Partial { over_quota, is_disk_full, .. }) = &mut health_issue {
-            (*over_quota, *is_disk_full) = (all_over_quota, lacks_disks);
+        if let Some(HealthIssue::Partial { over_quota, disk, .. }) = &mut health_issue {
+            (*over_quota, *disk) = (all_over_quota, disks);
         }
         health_issue
     }

@@ -51,6 +51,12 @@ pub trait StateStore: View {
     /// How many more bytes of rows fit on the disk, beside what the store needs to go on working.
     fn room(&self) -> Result<u64, Fault>;
 
+    /// If [room](StateStore::room) is short, frees what finished compactions have left, and says whether
+    /// another is under way. It must then be called again soon, even if nothing is committed.
+    fn tend_compaction(&self) -> Result<bool, Fault> {
+        Ok(false)
+    }
+
     /// How many bytes one commit may take beyond the [room](StateStore::room). It may then have to wait.
     fn overdraft(&self) -> Result<u64, Fault> {
         Ok(u64::MAX)

@@ -6,8 +6,8 @@ use lockstep_model::{
     discovery::Discovery,
     log::LaneEntry,
     message::{
-        Addressed, Class, Consensus, DepositRoom, Down, GateId, Handling, HealthIssue, Hot, Leg,
-        Message, Order, RaftKind, Relayed, Sibling, Tokens, Trip, Up, Want,
+        Addressed, Class, Consensus, DepositRoom, DiskState, Down, GateId, Handling, HealthIssue,
+        Hot, Leg, Message, Order, RaftKind, Relayed, Sibling, Tokens, Trip, Up, Want,
     },
     slice::{Borrowing, Inherited, Lend, LoanKind, Renewal},
     store::LogId,
@@ -17,9 +17,9 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (13, "45c278fe842fe7b2"),
+        (13, "666039de1e9e2bd4"),
         [
-            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DepositRoom, LaneEntry, Consensus, Handling, Order, Down, Up, Relayed, Want,
+            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Consensus, Handling, Order, Down, Up, Relayed, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,
             Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
         ]

@@ -89,6 +89,11 @@ impl World {
         self.machine(node).state_disk.state().capacity = capacity;
     }
 
+    /// Lets dead rows take all the room of a replica's store, or ends the compaction that frees it.
+    pub fn await_compaction(&mut self, node: NodeId, awaits: bool) {
+        self.machine(node).state_disk.state().awaits_compaction = awaits;
+    }
+
     /// From its next start, a replica's commits may pass its room by only this much.
     pub fn limit_overdraft(&mut self, node: NodeId, bytes: u64) {
         self.machine(node).state_disk.state().overdraft = Some(bytes);

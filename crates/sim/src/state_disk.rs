@@ -39,6 +39,8 @@ pub struct State {
     pub capacity: Option<u64>,
     /// How far a commit may pass that, if that is limited.
     pub overdraft: Option<u64>,
+    /// Whether it has no room until a compaction ends.
+    pub awaits_compaction: bool,
     /// Whether scratch files read back as zeros.
     pub loses_scratch: bool,
 }
@@ -182,7 +184,12 @@ impl StateStore for StateDisk {
     fn room(&self) -> Result<u64, Fault> {
         let state = self.state();
         let used = || state.rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
-        Ok(state.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(used())))
+        let room = state.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(used()));
+        Ok(if state.awaits_compaction { 0 } else { room })
+    }
+
+    fn tend_compaction(&self) -> Result<bool, Fault> {
+        Ok(self.state().awaits_compaction)
     }
 
     fn overdraft(&self) -> Result<u64, Fault> {

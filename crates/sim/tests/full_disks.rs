@@ -134,3 +134,70 @@ fn rows_that_do_not_grow_may_be_rewritten_many_times_between_two_regular_checkpo
         assert!(commits(answer), "{answer:?}");
     }
 }
+
+fn await_compactions(world: &mut World, awaits: bool) {
+    (0..3).for_each(|zone| world.await_compaction(replica(zone), awaits));
+}
+
+/// Every replica has just found that it has no room, so the next regular checkpoint is far off.
+fn with_lagging_compactions() -> World {
+    let mut world = with_small_disks(&[0, 1, 2]);
+    await_compactions(&mut world, true);
+    (0..3).for_each(|zone| world.crash(replica(zone), MS));
+    world.demand_serving();
+    world.run_for(11 * SECOND);
+    world
+}
+
+/// Submits writes, and gives a function that gives their answers so far.
+fn write(world: &mut World, count: u64, timeout_us: u64) -> impl Fn(&World) -> Vec<Answer> + use<> {
+    let submit = |number| {
+        let txn = world.seal(update(None, vec![Mutation::Put(key(0, number), "1".into())]));
+        world.submit(NodeId::Sequencer(LaneId(0), Zone(0)), &txn, Wait::Outcome, timeout_us)
+    };
+    let submitted = Vec::from_iter((0..count).map(submit));
+    move |world| submitted.iter().filter_map(|&it| world.answer(it).cloned()).collect()
+}
+
+#[test]
+fn writers_wait_for_a_compaction_while_readers_and_other_partitions_go_on() {
+    let mut world = with_lagging_compactions();
+    let answers = write(&mut world, 10, 8 * SECOND);
+    let read = Draft { id: None, accesses: vec![Access::read(key(0, 0))], op: Op::Read };
+    for draft in [read, update(None, vec![Mutation::Delete(key(0, 99))]), put(1, 0)] {
+        assert!(commits(&ask(&mut world, draft)));
+    }
+    world.run_for(3 * SECOND);
+    assert_eq!(answers(&world), []);
+
+    await_compactions(&mut world, false);
+    world.run_for(SECOND);
+    assert_eq!(answers(&world).iter().filter(|it| commits(it)).count(), 10);
+    world.settle();
+}
+
+#[test]
+fn only_a_few_writers_wait_for_a_compaction_and_none_beyond_its_timeout() {
+    let mut world = with_lagging_compactions();
+    let answers = write(&mut world, 100, 2 * SECOND);
+    world.run_for(SECOND);
+    assert_eq!(answers(&world).len(), 100 - 32);
+    world.run_for(2 * SECOND);
+    assert_eq!(answers(&world), vec![Answer::Refused(Refusal::Overloaded); 100]);
+    assert_eq!(ask(&mut world, put(0, 0)), Answer::Refused(Refusal::Overloaded));
+}
+
+#[test]
+fn a_compaction_that_frees_nothing_leaves_the_disks_full_until_they_are_grown() {
+    let mut world = with_lagging_compactions();
+    let answers = write(&mut world, 10, 8 * SECOND);
+    world.run_for(SECOND);
+    (0..3).for_each(|zone| world.resize_disk(replica(zone), Some(0)));
+    await_compactions(&mut world, false);
+    world.run_for(SECOND);
+    assert_eq!(answers(&world), vec![FULL; 10]);
+
+    (0..3).for_each(|zone| world.resize_disk(replica(zone), None));
+    world.run_for(500 * MS);
+    assert!(commits(&ask(&mut world, put(0, 0))));
+}

@@ -6,6 +6,8 @@
 
 use std::{collections::BTreeMap, io, os::unix::fs::MetadataExt, path::Path};
 
+use lockstep_model::limits;
+
 use crate::files;
 
 /// A compaction may rewrite all of a small store. Of a large one it rewrites at most the checkpoints
@@ -42,6 +44,11 @@ impl Space {
         })
     }
 
+    #[cfg(test)]
+    pub fn unshared(disk_bytes: u64) -> Space {
+        Space { disk_bytes, usable_bytes: disk_bytes }
+    }
+
     /// How many more bytes may be stored. `count_rows` gives the size of the rows in the tables that are not
     /// overwritten or deleted. It reads them all, so it is called only for a small store that is nearly full.
     pub fn room<E>(
@@ -52,18 +59,25 @@ impl Space {
         self.room_before(self.margin(), table_bytes, count_rows)
     }
 
+    /// Whether two compactions in a row might not fit, if the first one's inputs stay.
+    pub fn is_short(&self, table_bytes: u64) -> bool {
+        let room = self.room_beside(self.margin(), table_bytes, table_bytes);
+        room <= table_bytes.min(COMPACTION_BYTES) / 2
+    }
+
     /// How much one commit may take of the margin.
     pub fn overdraft(&self) -> u64 {
         self.margin() / 4
     }
 
     /// Whether so much of the margin is gone that one more overdraft might not fit beside a compaction.
+    /// Its last transaction may pass the overdraft by all that it writes.
     pub fn is_overdrawn<E>(
         &self,
         table_bytes: u64,
         count_rows: impl FnOnce() -> Result<u64, E>,
     ) -> Result<bool, E> {
-        let margin = self.margin() / 2;
+        let margin = (self.margin() / 2 + limits::TXN_BYTES as u64).min(self.margin());
         // Most commits can do without the count.
         Ok(self.room_beside(margin, table_bytes, table_bytes) == 0
             && self.room_before(margin, table_bytes, count_rows)? == 0)
@@ -125,11 +139,14 @@ mod tests {
     }
 
     #[test]
-    fn a_commit_waits_only_once_half_of_the_margin_is_gone() {
-        let space = Space { disk_bytes: 256 << 20, usable_bytes: 256 << 20 };
-        let is_overdrawn = |mib: u64| space.is_overdrawn(mib << 20, || Ok::<_, ()>(mib << 20));
-        assert_eq!([120, 123, 124].map(|mib| is_overdrawn(mib).unwrap()), [false, false, true]);
-        assert_eq!(space.overdraft() >> 20, 4);
+    fn a_commit_waits_only_once_no_more_than_half_the_margin_and_the_largest_write_are_left() {
+        let overdrawn_from = |disk_mib: u64| {
+            let space = Space::unshared(disk_mib << 20);
+            let is_overdrawn = |mib: u64| space.is_overdrawn(mib << 20, || Ok::<_, ()>(mib << 20));
+            ((0..).find(|&mib| is_overdrawn(mib).unwrap()).unwrap(), space.overdraft() >> 20)
+        };
+        // Each leaves the store's size once more, and then 16 MiB of a margin of 16, or 40 of 64.
+        assert_eq!([256, 4096].map(overdrawn_from), [(120, 4), (2028, 16)]);
     }
 
     #[test]

@@ -13,7 +13,7 @@ use std::{
     io::{self, Read},
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicU64, Ordering},
     },
     thread,
@@ -43,9 +43,13 @@ const DEFAULT_CACHE_BYTES: usize = 32 << 20;
 /// compaction. RocksDB applies its own limit only to writes that go through a memtable.
 const UNMERGED_FILES: u64 = 32;
 const MAX_COMPACTION_BYTES_PER_S: i64 = 800 << 20;
+const COUNTED_PIECE_BYTES: u64 = 2 << 20;
 const READ_BACK_BYTES: usize = 512 << 10;
 /// What a table takes for a row besides its key and value, at most.
 const ROW_OVERHEAD_BYTES: usize = 48;
+/// That of the threads which store checkpoints. With less, they would outrun compaction on a busy machine.
+/// With more, it would delay trades, and could fill the disk before they have freed its inputs.
+const COMPACTION_NICENESS: i32 = 10;
 const STAGED: &str = "staged";
 
 pub struct RocksStore {
@@ -55,6 +59,8 @@ pub struct RocksStore {
     /// Held from an ingestion until the tail is saved, so that no tail lists a table whose ingestion failed.
     /// It says whether one has.
     committing: Mutex<bool>,
+    /// The bytes of the rows, if they have been counted since the last ingestion.
+    counted: Mutex<Option<u64>>,
 }
 
 impl RocksStore {
@@ -77,7 +83,7 @@ impl RocksStore {
             .try_for_each(fs::remove_file)
             .map_err(disk_fault(dir))?;
         let (commits, committing) = (AtomicU64::new(0), Mutex::new(false));
-        let store = RocksStore { db, options, commits, committing };
+        let store = RocksStore { db, options, commits, committing, counted: Mutex::default() };
         store.save_tail()?;
         Ok(store)
     }
@@ -97,15 +103,32 @@ impl RocksStore {
 
     /// About what the tables would take with no dead rows.
     fn row_bytes(&self) -> Result<u64, Fault> {
-        let mut options = ReadOptions::default();
-        options.fill_cache(false);
-        let (mut rows, mut bytes) = (self.db.raw_iterator_opt(options), 0);
-        rows.seek_to_first();
-        while let Some((key, value)) = rows.item() {
-            bytes += (key.len() + value.len() + ROW_OVERHEAD_BYTES) as u64;
-            rows.next();
+        let counted = *self.counted();
+        let bytes = counted.map_or_else(|| self.count_row_bytes(), Ok)?;
+        Ok(*self.counted().insert(bytes))
+    }
+
+    fn counted(&self) -> MutexGuard<'_, Option<u64>> {
+        self.counted.lock().expect("no thread has panicked")
+    }
+
+    /// An iterator keeps the inputs of every compaction that ends meanwhile, so each reads only a piece.
+    fn count_row_bytes(&self) -> Result<u64, Fault> {
+        let (mut bytes, mut next) = (0, Some(Vec::new()));
+        while let Some(from) = next.take() {
+            self.release_inputs()?;
+            let mut options = ReadOptions::default();
+            options.fill_cache(false);
+            let (mut rows, end) = (self.db.raw_iterator_opt(options), bytes + COUNTED_PIECE_BYTES);
+            rows.seek(from);
+            while let Some((key, value)) = rows.item().filter(|_| bytes < end) {
+                bytes += (key.len() + value.len() + ROW_OVERHEAD_BYTES) as u64;
+                rows.next();
+            }
+            rows.status().map_err(fault)?;
+            next = rows.key().map(<[u8]>::to_vec);
         }
-        rows.status().map(|()| bytes).map_err(fault)
+        Ok(bytes)
     }
 
     fn number(&self, name: &properties::PropName) -> Result<u64, Fault> {
@@ -117,16 +140,12 @@ impl RocksStore {
     }
 
     /// Keeps a new table from taking the room that compaction needs, for as long as compaction can still free some.
-    fn wait_for_room(&self) -> Result<(), Fault> {
-        let (mut overdrawn_with, tables) = (None, || self.number(properties::LIVE_SST_FILES_SIZE));
+    /// It looks at the disk again and again, since an operator can make room too.
+    fn wait_for_room(&self, mut space: impl FnMut() -> Result<Space, Fault>) -> Result<(), Fault> {
         while self.is_compacting()? {
-            // Only a compaction changes the verdict, which may take a count of the rows.
-            let table_bytes = tables()?;
-            if overdrawn_with != Some(table_bytes) {
-                if !self.space()?.is_overdrawn(table_bytes, || self.row_bytes())? {
-                    break;
-                }
-                overdrawn_with = Some(table_bytes);
+            let table_bytes = self.number(properties::LIVE_SST_FILES_SIZE)?;
+            if !space()?.is_overdrawn(table_bytes, || self.row_bytes())? {
+                break;
             }
             self.release_inputs()?;
             thread::sleep(Duration::from_millis(10));
@@ -134,11 +153,23 @@ impl RocksStore {
         self.release_inputs()
     }
 
-    /// One that is pending may never begin after another has failed.
+    /// One compaction follows another, and the room is reckoned for the outputs of only one.
+    fn tend_compaction_in(&self, space: &Space) -> Result<bool, Fault> {
+        if !space.is_short(self.number(properties::LIVE_SST_FILES_SIZE)?) {
+            return Ok(false);
+        }
+        let is_compacting = self.is_compacting()?;
+        self.release_inputs()?;
+        Ok(is_compacting)
+    }
+
     fn is_compacting(&self) -> Result<bool, Fault> {
-        Ok(self.number(properties::NUM_RUNNING_COMPACTIONS)? > 0
+        let is_running = || Ok(self.number(properties::NUM_RUNNING_COMPACTIONS)? > 0);
+        // One that is pending may never begin after another has failed. Or it may begin at this moment.
+        Ok(is_running()?
             || (self.number(properties::COMPACTION_PENDING)? > 0
-                && self.number(properties::BACKGROUND_ERRORS)? == 0))
+                && self.number(properties::BACKGROUND_ERRORS)? == 0)
+            || is_running()?)
     }
 
     /// Frees the inputs of finished compactions, which are [kept] until a tail no longer lists them.
@@ -175,7 +206,7 @@ impl StateStore for RocksStore {
         if writes.peek().is_none() {
             return Ok(());
         }
-        self.wait_for_room()?;
+        self.wait_for_room(|| self.space())?;
         let path = self.staged_path();
         let mut table = SstFileWriter::create(&self.options);
         table.open(&path).map_err(fault)?;
@@ -204,12 +235,17 @@ impl StateStore for RocksStore {
         let ingested = self.db.ingest_external_file_opts(&ingestion, vec![path]);
         *has_failed |= ingested.is_err();
         ingested.map_err(fault)?;
+        *self.counted() = None;
         self.save_tail()
     }
 
     fn room(&self) -> Result<u64, Fault> {
         let table_bytes = self.number(properties::LIVE_SST_FILES_SIZE)?;
         self.space()?.room(table_bytes, || self.row_bytes())
+    }
+
+    fn tend_compaction(&self) -> Result<bool, Fault> {
+        self.tend_compaction_in(&self.space()?)
     }
 
     fn overdraft(&self) -> Result<u64, Fault> {
@@ -222,7 +258,10 @@ impl StateStore for RocksStore {
 
     fn scratch(&self, parts: &[Bytes], spare_bytes: usize) -> Result<Arc<dyn Scratch>, Fault> {
         let bytes: usize = parts.iter().map(Bytes::len).sum();
-        let file = match self.room()? >= (bytes + spare_bytes) as u64 {
+        // A count may save the manifest's tail, whose failure must not pass for a harmless one.
+        let table_bytes = self.number(properties::LIVE_SST_FILES_SIZE)?;
+        let room = self.space()?.room(table_bytes, || Ok(self.counted().unwrap_or(table_bytes)))?;
+        let file = match room >= (bytes + spare_bytes) as u64 {
             true => ScratchFile::write(&self.staged_path(), parts),
             false => Err(io::ErrorKind::StorageFull.into()),
         };
@@ -286,13 +325,10 @@ fn options(cache_bytes: usize) -> Result<Options, Fault> {
     table.set_cache_index_and_filter_blocks(true);
     table.set_pin_top_level_index_and_filter(true);
 
-    let mut env = Env::new().map_err(fault)?;
-    env.lower_thread_pool_cpu_priority();
-
     // Space that is set aside for a table would seem to be another program's: see `Space`.
     let mut options =
         Options::default().get_options_from_string("allow_fallocate=false").map_err(fault)?;
-    options.set_env(&env);
+    options.set_env(&env()?);
     options.set_block_based_table_factory(&table);
     // Universal compaction costs less, but keeps dead rows for longer and then rewrites the whole
     // store at once. In levels they are about a tenth of the store, and each step rewrites a few files.
@@ -319,6 +355,18 @@ fn options(cache_bytes: usize) -> Result<Options, Fault> {
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
     Ok(options)
+}
+
+/// Starts the process's one thread for compactions, unless it runs. It inherits its starter's niceness.
+fn env() -> Result<Env, Fault> {
+    let mut env = Env::new().map_err(fault)?;
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            _ = rustix::process::nice(COMPACTION_NICENESS);
+            env.set_background_threads(1);
+        });
+    });
+    Ok(env)
 }
 
 /// The table's writer evicts it from the page cache, though reads and compaction will soon want it.
@@ -417,6 +465,65 @@ mod tests {
         let writes = [(&b"d"[..], None), (&b"e"[..], None)].into_iter();
         let mut writes = writes.inspect(|(key, _)| assert!(key == b"d" || held() == 0));
         store.commit(&mut writes).unwrap();
+    }
+
+    #[test]
+    fn a_commit_that_waits_for_a_compaction_goes_on_once_the_volume_has_grown() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = RocksStore::open(dir.path()).unwrap();
+        store.db.set_options(&[("disable_auto_compactions", "true")]).unwrap();
+        ["a", "b", "c", "d", "e", "f"].into_iter().for_each(|key| put(&store, key));
+        assert!(store.is_compacting().unwrap());
+
+        let (ended, end) = std::sync::mpsc::channel();
+        thread::spawn(move || {
+            let mut sizes = [1 << 20, 1 << 20, 1 << 30].into_iter();
+            store.wait_for_room(|| Ok(Space::unshared(sizes.next().unwrap()))).unwrap();
+            ended.send(sizes.len()).unwrap();
+        });
+        assert_eq!(end.recv_timeout(Duration::from_secs(60)), Ok(0));
+    }
+
+    #[test]
+    fn a_store_that_is_short_of_room_frees_a_compactions_inputs_without_a_commit() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = RocksStore::open(dir.path()).unwrap();
+        ["a", "b", "c"].into_iter().for_each(|key| put(&store, key));
+        compact(&store.db);
+        let holds_inputs_on = |disk_bytes| {
+            store.tend_compaction_in(&Space::unshared(disk_bytes)).unwrap();
+            !kept::deleted(dir.path()).unwrap().is_empty()
+        };
+        assert_eq!([1 << 30, 1 << 20].map(holds_inputs_on), [true, false]);
+    }
+
+    #[test]
+    fn the_count_of_the_rows_follows_every_commit_and_frees_a_compactions_inputs() {
+        const VALUE_BYTES: usize = COUNTED_PIECE_BYTES as usize / 2;
+        let dir = tempfile::tempdir().unwrap();
+        let store = RocksStore::open(dir.path()).unwrap();
+        for (key, rows) in ["a", "b", "c", "a", "d", "e"].into_iter().zip([1, 2, 3, 3, 4, 5]) {
+            let row = [(key.into(), Some(vec![0; VALUE_BYTES].into()))];
+            store.commit(&mut writes_of(&row)).unwrap();
+            compact(&store.db);
+            let bytes = rows * (1 + VALUE_BYTES + ROW_OVERHEAD_BYTES);
+            assert_eq!(store.row_bytes(), Ok(bytes as u64));
+            assert_eq!(kept::deleted(dir.path()).unwrap(), [] as [PathBuf; 0]);
+        }
+    }
+
+    #[test]
+    fn compaction_has_the_priority_of_checkpoints() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = RocksStore::open(dir.path()).unwrap();
+        ["a", "b", "c"].into_iter().for_each(|key| put(&store, key));
+        compact(&store.db);
+        let niceness = |stat: &str| stat.rsplit(") ").next()?.split(' ').nth(16)?.parse().ok();
+        let own: i32 = niceness(&fs::read_to_string("/proc/thread-self/stat").unwrap()).unwrap();
+        let threads = files::list(Path::new("/proc/self/task")).unwrap();
+        let stats = threads.iter().filter_map(|it| fs::read_to_string(it.join("stat")).ok());
+        let found = stats.filter(|it| it.contains("(rocksdb:low)")).map(|it| niceness(&it));
+        assert_eq!(Vec::from_iter(found), [Some((own + COMPACTION_NICENESS).min(19))]);
     }
 
     /// The cut strikes while an edit is added to the disk block that also holds the compaction's.

@@ -13,7 +13,7 @@
 use lockstep_model::{
     Epoch, StateHash, Time,
     log::Branch,
-    message::{HealthIssue, RecordRoom, Serving},
+    message::{DiskState, HealthIssue, RecordRoom, Serving},
 };
 
 use super::Running;
@@ -112,13 +112,13 @@ impl Running {
         let records = records.quota_use(&context.record_shares);
         let records = records.filter(|&(_, percent)| percent >= 100 && !defers);
         let over_quota: Vec<_> = records.map(|(tenant, _)| tenant).collect();
-        let is_disk_full = self.disk_room_left() == 0;
+        let disk = self.disk_state();
         let over_disk_share = self.scheduler.over_disk_share(now);
         let is_troubled = !over_disk_share.is_empty()
             || !stuck.is_empty()
             || !full.is_empty()
             || !over_quota.is_empty()
-            || is_disk_full;
+            || disk != DiskState::HasRoom;
         is_troubled.then(|| HealthIssue::Partial {
             stuck: stuck.into(),
             has_stopped,
@@ -127,19 +127,8 @@ impl Running {
                 .is_nearly_spent(memory.sent_log_bytes, &context.tuning.executor),
             over_quota,
             over_disk_share,
-            is_disk_full,
+            disk,
         })
-    }
-
-    /// How many more bytes may be written, once all that has been written is stored.
-    pub fn disk_room_left(&self) -> u64 {
-        let state = self.scheduler.state();
-        let written = state.cache.write_buffer_bytes();
-        // A new byte needs room to be stored and room to be compacted. One that replaces another needs
-        // only the first.
-        let replaced = state.cache.replaced_bytes().min(written);
-        let unstored = written - replaced / 2 + state.records.unstored_bytes();
-        self.disk_room.saturating_sub(unstored as u64)
     }
 
     pub(super) fn note_progress(&mut self, context: &Context) {

@@ -6,9 +6,10 @@
 //! idle until a loan from this turn reaches it.
 //!
 //! This file is the turn, and the jobs that the turn starts. `messages` takes in what arrives
-//! between turns, `health` judges what the replica is fit for, and `trailing` is for when it or a
-//! sibling is too far behind for the dispatchers and lenders.
+//! between turns, `health` judges what the replica is fit for, `disk_room` what its disk can take,
+//! and `trailing` is for when it or a sibling is too far behind for the dispatchers and lenders.
 
+mod disk_room;
 mod health;
 mod messages;
 mod pace;
@@ -23,6 +24,7 @@ use lockstep_model::{
     store::Fault,
 };
 
+use disk_room::DiskRoom;
 use pace::PaceMeter;
 use trailing::ArchivedSlices;
 
@@ -30,7 +32,7 @@ use crate::{
     checkpoint::{Checkpoint, Summary},
     context::Context,
     exchange::{Ask, Route},
-    job::{Product, Work},
+    job::{Measurement, Product, Work},
     mirrors::Mirrors,
     recon,
     repair::{Archive, Audit, Donor, Inspection, Scrub},
@@ -52,8 +54,7 @@ pub struct Running {
     pub inspection: Inspection,
     /// That of the stored checkpoint.
     pub watermark: Watermark,
-    /// What the store could take after that checkpoint, less what is being stored now.
-    disk_room: u64,
+    disk_room: DiskRoom,
     /// How far one checkpoint may pass that.
     disk_overdraft: u64,
     has_starved_ready: bool,
@@ -88,7 +89,7 @@ impl Running {
     pub fn new(
         summary: Summary,
         records: Records,
-        (disk_room, disk_overdraft): (u64, u64),
+        (measurement, disk_overdraft): (Measurement, u64),
         context: &mut Context,
     ) -> Running {
         let (now, watermark) = (context.now, summary.watermark());
@@ -115,7 +116,7 @@ impl Running {
             scrub: Scrub::Unneeded,
             inspection: Inspection::default(),
             watermark,
-            disk_room,
+            disk_room: DiskRoom::new(measurement, now),
             disk_overdraft,
             has_starved_ready: false,
             checkpointing: false,
@@ -160,7 +161,7 @@ impl Running {
                 context.counters.count(Event::BuildLoaded);
                 self.scheduler.build_loaded(digest, code);
             }
-            Product::Checkpointed { checkpoint_number, watermark, offer, keys, room } => {
+            Product::Checkpointed { checkpoint_number, watermark, offer, keys, measurement } => {
                 assert!(self.checkpointing, "only a checkpoint that was started can finish");
                 // Senders may have dropped whatever the old watermark covers.
                 assert!(watermark.includes(&self.watermark), "a watermark never goes back");
@@ -172,7 +173,7 @@ impl Running {
                 self.scheduler.arguments_stored();
                 self.scheduler.state_mut().catalog.checkpointed();
                 (self.watermark, self.checkpointing) = (watermark, false);
-                self.disk_room = room;
+                self.disk_room = DiskRoom::new(measurement, context.now);
                 self.donor.stored(keys, context);
                 if let Some((summary, view)) = offer {
                     if self.scrub == Scrub::Wanted {
@@ -184,6 +185,9 @@ impl Running {
                     }
                     self.donor.offer((summary, view), &self.watermark, context);
                 }
+            }
+            Product::Measured(measurement) => {
+                self.disk_room = DiskRoom::new(measurement, context.now);
             }
             Product::Scrubbed => {
                 context.counters.count(Event::Scrubbed);
@@ -205,7 +209,7 @@ impl Running {
     /// itself.
     pub fn poll(&mut self, winding_down: bool, context: &mut Context) -> Result<(), Fault> {
         // Admission does not heed one full disk beside two with room, so that replica holds itself back.
-        self.scheduler.storable_bytes = self.disk_room.saturating_add(self.disk_overdraft);
+        self.scheduler.storable_bytes = self.disk_room.bytes.saturating_add(self.disk_overdraft);
         if self.is_checked() {
             self.execute(context)?;
         }
@@ -232,6 +236,7 @@ impl Running {
         if !winding_down {
             self.start_loads(context);
             self.start_checkpoint(context);
+            self.start_measurement(context);
             self.archive.start_jobs(context);
         }
         self.scheduler.evict(&mut context.counters);
@@ -488,7 +493,7 @@ impl Running {
     }
 
     fn start_checkpoint(&mut self, context: &mut Context) {
-        if self.checkpointing {
+        if self.checkpointing || self.disk_room.is_measuring {
             return;
         }
         let is_asked = self.owes_retainer_a_checkpoint(context);
@@ -511,7 +516,8 @@ impl Running {
             |bytes: usize| bytes / 16 * tuning.checkpoint_sixteenths[context.me.zone().index()];
         // Only a checkpoint shows how much of what was written is growth, and only checkpoints set off
         // the compaction that frees the rest. Several must fit in the room, with what is written meanwhile.
-        let is_short_of_room = self.disk_room - self.disk_room_left() > self.disk_room / 4;
+        let room = self.disk_room.bytes;
+        let is_short_of_room = room - self.disk_room_left() > room / 4;
         let wants_scrub = self.scrub == Scrub::Wanted || self.inspection.is_wanted();
         if std::mem::take(&mut self.checkpoint_wanted)
             || is_asked
@@ -529,7 +535,7 @@ impl Running {
         {
             self.next_checkpoint = context.now + settings.checkpoint_interval;
             self.checkpointing = true;
-            self.disk_room = self.disk_room_left();
+            self.disk_room.bytes = self.disk_room_left();
             let checkpoint = Box::new(Checkpoint::take(&mut self.scheduler, context.record_shares));
             context.counters.add(Event::ArgumentsStored, checkpoint.stored_arguments());
             // The room that this has made lets more tasks in.

@@ -103,6 +103,10 @@ impl StateStore for Witnessed<dyn StateStore> {
         self.0.room()
     }
 
+    fn tend_compaction(&self) -> Result<bool, Fault> {
+        self.0.tend_compaction()
+    }
+
     fn overdraft(&self) -> Result<u64, Fault> {
         self.0.overdraft()
     }

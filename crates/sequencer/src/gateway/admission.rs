@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use lockstep_model::{
     Allowance, Event, HashMap, LaneId, NodeId, PartitionId, Tenant, Time, Topology, Zone,
-    message::{Class, DepositRoom, Flow, GateId, HealthIssue, Hot, Payer, fingerprint},
+    message::{Class, DepositRoom, DiskState, Flow, GateId, HealthIssue, Hot, Payer, fingerprint},
     quota, tag_of,
 };
 use smallvec::SmallVec;
@@ -131,6 +131,8 @@ pub enum ThrottleReason {
     DiskShare(PartitionId),
     /// The request could add to what the partition stores, and its disks have no room for that.
     DiskFull(PartitionId),
+    /// The partition's disks have no room until a compaction ends.
+    Compacting(PartitionId),
     BusyCatalog,
     /// The tenant has used its quota of the log that the request would go to, or the part that large
     /// requests may use.
@@ -671,7 +673,12 @@ impl Admission {
                 HealthIssue::Behind | HealthIssue::Draining => {
                     return (!submission.is_urgent).then_some(ThrottleReason::Behind(partition));
                 }
-                HealthIssue::Partial { is_disk_full: true, .. }
+                HealthIssue::Partial { disk: DiskState::AwaitsRoom, .. }
+                    if submission.may_grow(partition, self.topology) =>
+                {
+                    return Some(ThrottleReason::Compacting(partition));
+                }
+                HealthIssue::Partial { disk: DiskState::Full, .. }
                     if submission.may_grow(partition, self.topology) =>
                 {
                     return Some(ThrottleReason::DiskFull(partition));
@@ -770,7 +777,7 @@ impl ThrottleReason {
             ThrottleReason::SentLogFull(..) => Event::ThrottledSentLogFull,
             ThrottleReason::OverQuota(_) => Event::ThrottledRecordQuota,
             ThrottleReason::DiskShare(_) => Event::ThrottledDiskShare,
-            ThrottleReason::DiskFull(_) => Event::ThrottledDiskFull,
+            ThrottleReason::DiskFull(_) | ThrottleReason::Compacting(_) => Event::ThrottledDiskFull,
             ThrottleReason::BusyCatalog => Event::ThrottledBusyCatalog,
             ThrottleReason::RecordWindow(_)
             | ThrottleReason::GateFull(GateId::Partition(_) | GateId::Locks(_), _) => {
@@ -803,6 +810,7 @@ impl ThrottleReason {
             | ThrottleReason::Spreading(_)
             | ThrottleReason::SentLogFull(..)
             | ThrottleReason::DiskShare(_)
+            | ThrottleReason::Compacting(_)
             | ThrottleReason::BusyCatalog
             | ThrottleReason::EpochsFull
             | ThrottleReason::LogFull { .. } => Refusal::Overloaded,
@@ -853,6 +861,9 @@ impl ThrottleReason {
             }
             ThrottleReason::DiskFull(partition) => {
                 format!("the disks of partition {partition} are full")
+            }
+            ThrottleReason::Compacting(partition) => {
+                format!("the disks of partition {partition} have no room until a compaction ends")
             }
             ThrottleReason::BusyCatalog => "too many deploys are in flight".into(),
             ThrottleReason::LogFull { lane, .. } => {

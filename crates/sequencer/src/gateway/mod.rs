@@ -459,6 +459,8 @@ impl Gateway {
             {
                 Duration::MAX
             }
+            // A compaction takes seconds. Only a few may wait, for as long as their callers do.
+            Some(ThrottleReason::Compacting(_)) if !self.draining => Duration::MAX,
             _ => tuning.max_throttle_wait,
         };
         let has_outwaited = request.live_copies == 0 && context.now - since > max_wait;

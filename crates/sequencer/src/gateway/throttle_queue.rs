@@ -23,6 +23,8 @@ const OUTWAITED_ROOM: usize = 32;
 const WINDOW_ROOM: usize = 800;
 /// Each backlogged key has a queue of its own, which every round looks at.
 const MAX_SPARSE_QUEUES: usize = 256;
+/// Those who wait for a compaction are let go at once, into what may be little room on a disk.
+const COMPACTION_ROOM: usize = 32;
 const MAX_NOTES: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +60,7 @@ impl ThrottleQueue {
         let room = match queue.throttle_reason {
             _ if self.outwaited.contains_key(&queue) => OUTWAITED_ROOM,
             ThrottleReason::RecordWindow(_) => WINDOW_ROOM,
+            ThrottleReason::Compacting(_) => COMPACTION_ROOM,
             _ => return false,
         };
         self.queues.get(&queue).map(VecDeque::len) >= Some(room)
