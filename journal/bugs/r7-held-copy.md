@@ -75,4 +75,4 @@ Until they hear from a majority, the two cannot tell that run from one without a
 | with the only partition just paused, a write is | sent, and commits later | refused unsent (`refused_after_unknown.py`) |
 
 Every write took three commits' time, since it waited for the read under way, then for its own, and then ran. And whatever held up that read kept all writes from being sent. That is worse than a true *unknown* after so rare a stop.
-To wait only until the read is *saved* might mend the last row, and was not tried.
+A second build waited only until the read was *saved*. The median at 2,000 a second was still 14.2 ms against 5.3. And once the partition was known to be down, a write waited out its whole timeout for `unreachable`, where it is promised `partition_unavailable` at once.
