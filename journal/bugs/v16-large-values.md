@@ -21,8 +21,9 @@ To build mimalloc without its 4 MiB pages takes a C flag, which a user's own `CF
 | `idle_threads_memory.py`, of 512 | over 512 after 400 to 800 calls, in three runs of three | 187 after 4,800 calls |
 | the load of `large_values_memory.py`, of 512 | 471 to 551 | 185 |
 | every attack of `make hostile`, with `--memory-mb 512`, on four starved cores | 554 to 732 | 347 to 439 |
+| the same with its own budget, 1,024, where memory is returned from 768 on | 1,199, once, on 12 cores | 537 to 768 |
 
-The run that reached 1,199 MiB was not repeated as it was. In a starved one of that budget, a replica of 767 MiB had 222 in use, which is the same cause.
+The run that reached 1,199 MiB was not traced itself. In another starved one, a replica of 767 MiB had 222 in use, which is the same cause.
 
 **Cost.** In two pairs of runs on a busy machine, 10,000 trades a second took 0 and 16% more CPU, and trades of 64 KiB items 8% more. The p99 was no worse.
 The C library locks a thread's heap while it returns memory from there, or while another thread uses it, so a core can now wait for that. The program needs glibc.
