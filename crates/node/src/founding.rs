@@ -183,9 +183,12 @@ fn await_charter(node: &mut Node, applicant: &Applicant) -> Result<Option<Charte
         let witness = offers.iter().find(|offer| applicant.believes(offer));
         if turn.is_time_to_call {
             // A charter that is not confirmed yet sends the node further afield. It starts with the
-            // first node, which settles the matter for all the other founders.
+            // first node, which settles the matter for all the other founders. It goes on only as
+            // its calls end, or a slow first node would have every node call on every other.
             let is_unconfirmed = witness.is_none() && (proposed.is_some() || !offers.is_empty());
-            reach = if is_unconfirmed { (2 * reach + 1).min(others.len()) } else { 0 };
+            let ended =
+                others[..reach].iter().filter(|&&it| !transport.awaits_greeting(it)).count();
+            reach = if is_unconfirmed { (2 * ended + 1).clamp(reach, others.len()) } else { 0 };
             let called = near.iter().filter(|&&peer| peer != name).chain(&others[..reach]);
             called.for_each(|&peer| transport.call_on(peer));
         }

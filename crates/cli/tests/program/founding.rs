@@ -1,6 +1,6 @@
 //! A cluster is founded once: volumes that fail to mount, `lockstep init`, and a former cluster's nodes.
 
-use std::{collections::BTreeMap, fs, time::Duration};
+use std::{collections::BTreeMap, fs, io::Read, net::TcpListener, time::Duration};
 
 use lockstep_client::{Client, api};
 use lockstep_model::Topology;
@@ -292,6 +292,29 @@ fn a_founding_that_reached_only_the_first_node_completes_by_itself() {
     }
     cluster.start(&ALL);
     ALL.into_iter().for_each(|name| cluster.await_report(name, "\"serving\":true"));
+}
+
+/// Hundreds of founders that all call on each other would leave the first node no time to answer.
+#[test]
+fn a_founder_calls_on_no_far_node_while_the_first_may_still_answer() {
+    let mut cluster = Cluster::planned_as(Topology { lanes: 1, partitions: 2 });
+    let node = |name: &str| cluster.file.node(name.parse().unwrap()).unwrap().clone();
+    let listen = |name| TcpListener::bind(node(name).peer).unwrap();
+    let [first, far, _near @ ..] =
+        ["seq-0-0", "rep-1-2", "seq-0-1", "seq-0-2", "rep-0-1", "rep-0-2"].map(listen);
+    let api = node("rep-0-0").api;
+    cluster.start(&["rep-0-0"]);
+    let (mut call, _) = first.accept().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let timeout = Duration::from_secs(120);
+        let client = Client::connect(&api).await.unwrap();
+        let founders = vec![client.standings(timeout).await.unwrap()[0].ticket; 9];
+        let charter = api::Charter { salt: 1, founders };
+        client.offer_charter("rep-0-0", charter, timeout).await.unwrap();
+    });
+    far.accept().unwrap();
+    call.set_nonblocking(true).unwrap();
+    call.read_to_end(&mut Vec::new()).expect("the first call has been given up");
 }
 
 /// The former cluster's log is the longer, so by positions alone it would be the best.

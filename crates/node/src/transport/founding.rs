@@ -61,6 +61,12 @@ impl Transport {
         }
     }
 
+    /// Whether a call on the peer is under way, and has been neither answered nor given up.
+    pub fn awaits_greeting(&self, name: NodeId) -> bool {
+        let active = self.peers.get(&name).and_then(|peer| peer.active);
+        active.is_some_and(|key| self.connections[key].heard_at.is_none())
+    }
+
     /// A connected node of another founding, if there is any.
     pub(super) fn foreigner(&self) -> Option<NodeId> {
         let mut connections = self.connections.iter().map(|(_, connection)| connection);
