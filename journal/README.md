@@ -92,6 +92,8 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H18. An empty node waited if every other node had moved](bugs/h18-all-peers-moved.md)
 - [H19. Overwrites outrun compaction](bugs/h19-starved-compaction.md)
 - [H20. Bursts of refusals can keep a token's records until its quota is full](bugs/h20-bursts-keep-records.md)
+- [H21. No token could be revoked beside a very large backlog](bugs/h21-no-room-to-revoke.md)
+- [H22. Founding a large secure cluster on few cores could stall](bugs/h22-founders-all-called.md)
 - [V1. Any one token shut out all others, and could not be revoked](bugs/v1-header-overdraft.md)
 - [V2. A read-only token took a node past its memory](bugs/v2-unreserved-memory.md)
 - [V3. One flipped bit in `tokens.json` made the cluster ignore revocations](bugs/v3-false-token-table.md)
@@ -131,6 +133,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [P10. A change that names a forgotten version is not answered as promised](bugs/p10-forgotten-versions.md)
 - [T1. With tiny shares, a backlog of deposits never drained](bugs/t1-backlog-never-drained.md)
 - [T1. Seeds that failed](bugs/t1-failing-seeds.md)
+- [T1. A fetch of state chased the newest records for ever](bugs/t1-fetch-chased-records.md)
 - [T1. A follower's log passed its bound](bugs/t1-followers-log.md)
 - [T1. A sent log passed its share](bugs/t1-sent-log-bound.md)
 - [T1. More tests that passed by their draw](bugs/t1-stories-by-draw.md)
