@@ -58,6 +58,7 @@ The question was measured with `lockstep bench` on two partitions and three core
 A client that writes one request at a time makes two calls for each.
 
 With every sequencer paused, a write is now refused unsent, where it used to end *unknown*. `clients/cases.json` checks that, and gets its *unknown* by pausing a majority instead.
+Both cases wait until the processes have really stopped: on two busy cores, a small server still answered after 31 of 300 `SIGSTOP`s.
 
 ## What is left
 

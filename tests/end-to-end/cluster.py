@@ -54,6 +54,9 @@ class Cluster:
     def pause(self, name: str) -> None:
         self.paused.append(self._signal(name, signal.SIGSTOP))
 
+    def await_pauses(self) -> None:
+        eventually(lambda: all(has_paused(self.nodes[name]["pid"]) for name in self.paused))
+
     def stop(self, name: str) -> None:
         """Lets a node hand over what it leads, and waits for its process to end."""
         self.kill(name, signal.SIGTERM)
@@ -146,6 +149,11 @@ def has_ended(pid: int) -> bool:
         return "State:\tZ" in Path(f"/proc/{pid}/status").read_text()
     except OSError:
         return True
+
+
+def has_paused(pid: int) -> bool:
+    """After SIGSTOP all threads run on, until one gets a core and stops the others."""
+    return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
 
 
 def is_free(port: int) -> bool:

@@ -73,6 +73,8 @@ class Story:
             self.known["output"] = self.cluster.run(*step["lockstep"].split())
         for name in step.get("pause", []):
             self.cluster.pause(name)
+        if "pause" in step:
+            self.cluster.await_pauses()
         for name in step.get("stop", []):
             self.cluster.stop(name)
         for name in step.get("kill", []):
