@@ -27,7 +27,8 @@ A request whose token had used its share of the API's memory was refused before 
 
 To renew all of that token's records would fill its quota, as in [H20](h20-bursts-keep-records.md). But a refused body is read anyway, in order to be discarded. A scanner now picks the id from it on the way, in JSON or protobuf, and keeps under 2 KB
 (`frontend/unread.rs`). An id in the query is noted too, and so is that of a request which a pipeline has no room for, or which gets `not_serving` or `date_ahead`. The core passes them on like any other.
-Up to 78,000 of one token's ids wait for the core's next turn. More arrive only if it stalls under a flood, and then that renewal is lost, as one can be on the network.
+Up to 78,000 of one token's ids wait for the core's next turn. More arrive only if it stalls under a flood, and then that renewal is lost, as one can be on the network (`known_issue_r1_…` in `queue.rs`).
+At first a look-up over HTTP, whose id is in its path, was missed (`the_core_hears_the_id_of_a_look_up…`).
 
 The script is now clear. `the_core_hears_…` in the frontend's `isolation_tests.rs` try each way of being refused, and fail if the id is not noted. The cost is one pass over a refused body, up to its id. A pipeline refuses faster than it decodes, so its ids can reach the replicas faster than H20's table reckons. That has not been measured.
 
@@ -36,6 +37,7 @@ A sequencer that does not serve needed no change. `an_undated_repeat_through_a_s
 ## What is left
 
 A caller may not be heard for a whole `request_ttl_s`. It is down or cut off. Or it reaches only a sequencer that has no way to the id's replicas, which includes one that has yet to join the cluster or to hear of its token.
+Or its client is told [no time](r7-held-copy.md), and sends nothing.
 Or its id is never read: it stops sending the body once it is refused, or its token has no memory left even for a refusal, so that the connection or pipeline is closed. To read on would break the promise of bounded memory.
 If its next try has no first date, that try runs again. No cluster with bounded storage can prevent it:
 

@@ -268,6 +268,22 @@ async fn the_core_hears_the_id_of_a_request_for_whose_body_or_call_there_is_no_r
 }
 
 #[test]
+fn the_core_hears_the_id_of_a_look_up_for_which_there_is_no_room() {
+    let reactor = Reactor::new().unwrap();
+    let frontend = smallest_sequencer(&reactor);
+    let (account, commands) =
+        (Client::anyone(&frontend).tenancy.memory.clone(), frontend.commands.clone());
+    let asked = asked_id(&frontend, "{ann}/1");
+    let node = serve(frontend, reactor, Vec::new());
+    let _others = account.charge(account.room(Purpose::Small).unwrap());
+
+    let mut stream = connect(&node);
+    stream.write_all(b"GET /v1/requests/%7Bann%7D/1?timeout_ms=9 HTTP/1.1\r\n\r\n").unwrap();
+    assert_eq!(next_reply(&stream)["reason"]["code"], "overloaded");
+    assert_eq!(commands.take_turned_away(), [asked]);
+}
+
+#[test]
 fn the_core_hears_the_chosen_ids_that_a_pipeline_has_no_room_for_or_that_are_dated_ahead() {
     let frontend = Arc::new(smallest_sequencer(&Reactor::new().unwrap()));
     let client = Client::anyone(&frontend);

@@ -294,6 +294,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "its record is not renewed")]
+    fn known_issue_r1_the_core_hears_of_a_repeat_behind_any_flood_of_its_tenant() {
+        let commands = Commands::new(Reactor::new().unwrap().inbox());
+        let [flood, repeat] = [b"1", b"2"].map(|id| AskedId::new(id, Tenant(2), TOPOLOGY));
+        (0..MAX_TURNED_AWAY).for_each(|_| commands.note_turned_away(Tenant(2), flood));
+        commands.note_turned_away(Tenant(2), repeat);
+        assert!(commands.take_turned_away().contains(&repeat), "its record is not renewed");
+    }
+
+    #[test]
     fn a_command_does_not_wait_behind_the_flood_of_another_tenant() {
         let commands = Commands::new(Reactor::new().unwrap().inbox());
         (0..100 * WEIGHT_PER_TURN).for_each(|_| commands.post(Some(Tenant(2)), Command::Drain));

@@ -4,11 +4,12 @@
 //! only those of whose ids it is told. A body for which there is no room must be read anyway, in order to
 //! be discarded. A [`Search`] looks at it on the way, and keeps no more than one short field at a time.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use axum::{extract::Query, http::request::Parts};
 use bytes::Bytes;
 use lockstep_model::{Tenant, limits::ID_BYTES};
+use percent_encoding::percent_decode_str;
 use prost::encoding::{self, WireType};
 use serde::Deserialize;
 
@@ -35,7 +36,7 @@ struct IdOption {
 }
 
 impl Search {
-    /// For a call of which only the head has been read. An id in its query is noted at once.
+    /// For a call of which only the head has been read. An id in its path or query is noted at once.
     pub fn of_call(frontend: &Arc<Frontend>, client: &Client, head: &Parts) -> Search {
         let tenant = client.caller().tenant;
         let format = match head.uri.path() {
@@ -43,7 +44,9 @@ impl Search {
             "/lockstep.v1.Lockstep/Execute" => Some(Format::Protobuf { to_skip: HEADER_BYTES }),
             _ => None,
         };
-        if let Ok(Query(IdOption { id })) = Query::try_from_uri(&head.uri) {
+        if let Some(escaped) = head.uri.path().strip_prefix("/v1/requests/") {
+            frontend.note_turned_away(tenant, &Cow::from(percent_decode_str(escaped)));
+        } else if let Ok(Query(IdOption { id })) = Query::try_from_uri(&head.uri) {
             frontend.note_turned_away(tenant, id.as_bytes());
         }
         Search { frontend: frontend.clone(), tenant, scanner: format.map(Scanner::new) }
