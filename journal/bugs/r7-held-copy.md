@@ -35,14 +35,17 @@ in the second run, where *refused* is false too, and an outcome would be false i
 **A stop before the call.** The argument did not excuse a stop that came *before* the call, and that neither clock showed. The call had all its time, and still ended *unknown* if its first copy was lost. Once that copy has left, the
 argument applies. So the time must be heard after the call has begun, and all three clients now wait for that (`clock.rs`, `clock.go`, `_clock.py`). They no longer judge the age of a time by any clock. The commands use the Rust client, and `lockstep token` always asked afresh.
 
-A full status waits for the core, and grows with the cluster. So the question is `GetStatus` with `time_only`, which any token may ask, and which has room outside its share. The API's thread answers it, and says whether the time has moved on in the last 5 s,
+A full status waits for the core, and grows with the cluster. So the question is `GetStatus` with `time_only`, which any token may ask, and which has room outside its share. The API's thread answers it, and says whether the sequencer has been in touch with the epoch log in the last 5 s,
 so an election delays nothing. Writes that wait together share a question. It goes to the sequencer that answered the last, and to another after each 30 ms of silence.
+
+At first the time had to have *moved* in those 5 s. But it stands still while there is [no room for idle epochs](v8-untrimmed-epochs.md), and then the clients sent no write at all, not even one that would have
+committed, and a roll-back waited 10 s. `time_stands_still.py` shows that with real processes, and `log_clock.rs` has a unit test.
 
 **Tests.** `a_copy_that_is_held_on_its_way_for_any_time_never_runs_again` and `nor_does_the_copy_of_a_second_call…` in `crates/sim/tests/ids.rs`. The simulator dates a third of its requests, some copies afresh, and the audit lets none
 of those run twice, however late. `changes_that_were_held_on_their_way…` in `control.rs` uses real processes, and so does `late_repeat_by_command.py`. In each client, `a_write_is_dated_by_no_time_that_was_asked_for_before_it_began` lets an hour pass unseen, and fails without the question. Each also has tests of the last date, of a remembered one, and of hearing no time. The Rust client's, and those of a token's date, fail when their checks are taken out.
 
 **Cost.** About 6 bytes in each request and gRPC answer, a header over HTTP, and a new refusal. Only dated requests are protected. A copy that takes over 10 s to arrive must be sent again, and a caller can shorten its batch's deadline
-from 20 s to 10 s. Once no epoch has been cut for 5 s, the clients' writes are not sent, and are refused as `unreachable`. A client keeps up to
+from 20 s to 10 s. Once no epoch leader has been heard for 5 s, the clients' writes are not sent, and are refused as `unreachable`. A client keeps up to
 200,000 ids that have no outcome, and does not run them again once `request_ttl_s` has passed.
 
 The question was measured with `lockstep bench` on two partitions and three cores of a busy machine, twice each way:

@@ -18,8 +18,9 @@ const PRESENT_FOR: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct LogClock {
     millis: AtomicU64,
-    /// When it last moved on while the sequencer was in touch with the epoch log.
-    ticked: Mutex<Option<Instant>>,
+    /// With the epoch log. The time need not move meanwhile: it stands still while there is no room
+    /// for idle epochs.
+    in_touch_at: Mutex<Option<Instant>>,
 }
 
 impl LogClock {
@@ -27,9 +28,9 @@ impl LogClock {
         // A store in every turn would take the cache line from the threads that read it.
         if self.millis() != time.millis {
             self.millis.store(time.millis, Relaxed);
-            if is_in_touch {
-                *self.ticked.lock().unwrap() = Some(Instant::now());
-            }
+        }
+        if is_in_touch {
+            *self.in_touch_at.lock().unwrap() = Some(Instant::now());
         }
     }
 
@@ -39,8 +40,8 @@ impl LogClock {
 
     /// The time, unless this sequencer has been cut off, stopped or restarted since it learned it.
     pub(crate) fn present_millis(&self, now: Instant) -> Option<u64> {
-        let ticked = (*self.ticked.lock().unwrap())?;
-        (now - ticked < PRESENT_FOR).then(|| self.millis())
+        let in_touch_at = (*self.in_touch_at.lock().unwrap())?;
+        (now - in_touch_at < PRESENT_FOR).then(|| self.millis())
     }
 
     /// Whether a copy that is taken now would have expired by this date. Either this node is far
@@ -65,4 +66,12 @@ fn only_a_time_that_was_lately_heard_from_the_epoch_log_is_the_present() {
     clock.set(LogTime { millis: 6 }, true);
     assert_eq!(clock.present_millis(before), Some(6));
     assert_eq!(clock.present_millis(Instant::now() + PRESENT_FOR), None);
+}
+
+#[test]
+fn a_time_that_stands_still_is_the_present_while_the_sequencer_is_in_touch() {
+    let (clock, before) = (LogClock::default(), Instant::now());
+    clock.set(LogTime { millis: 5 }, false);
+    clock.set(LogTime { millis: 5 }, true);
+    assert_eq!(clock.present_millis(before), Some(5));
 }
