@@ -34,7 +34,11 @@ What remains untried is to lock the declared keys, and fetch a row only when the
 Such a key now has the same effect in every run (`a_key_that_is_too_long_tells_nothing_…`). So a call that discovers its keys now aborts on one even under a declared prefix.
 A gateway also kept two copies of the guessed keys that no quota counted (`a_request_whose_keys_are_guesses_…`). 300 seeds in which every call's keys were guesses gave no wrong answer.
 
-**Tests.** `status_names_no_key_to_a_token_that_may_not_read` and `what_a_token_that_may_not_read_declares_is_only_a_guess` in the frontend, the last ten tests of `crates/sim/tests/discovery.rs`, and the script.
+**Still open: fuel.** A scan pays for every declared key. Absent keys under a prefix are declared only once that prefix has been dropped, so a call that reads such keys, scans, and comes close to the limit on fuel
+commits or runs out according to the size of rows that it does not touch (`known_issue_v9_the_fuel_for_a_scan_…`). That tells what its time tells already.
+A fix, not tried, is to run every call that scans once more with exactly the keys that it touched. That would double the cost of all such calls.
+
+**Tests.** `status_names_no_key_to_a_token_that_may_not_read` and `what_a_token_that_may_not_read_declares_is_only_a_guess` in the frontend, the tests for a token that may not read in `crates/sim/tests/discovery.rs`, and the script.
 
 **Cost.** For such a token, whatever a note quotes is left out, the names of commands included. Its calls with prefixes, or with about 32 keys or more, are never *saved*, and carry their keys twice.
 Under a prefix that does not end with `/` or `}`, they take at least two runs. They cannot touch more than 16,384 keys under their prefixes, reads and writes together, or 4 MiB of names: a token that may read can.
