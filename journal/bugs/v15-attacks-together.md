@@ -53,7 +53,7 @@ To admit them instead would let stuck locks spread without bound behind an outag
 **Cause.** A query's allowance bounded the rows that it had read, but not the keys that it had touched, so one carried 4 MB. Its sequencer's gate charged nothing for a hop,
 and nothing for declaring the keys. Nearly all the grown calls were refused after that work, so they never paid.
 
-**Fix.** A query carries only the touched keys that its allowance covers (`executor/recon.rs`). A heavy hop pays the sequencer's gate for its allowance,
+**Fix.** A query carries only the touched keys that its allowance covers (`executor/recon.rs`). A heavy query pays the sequencer's gate for its allowance once, and for what each later hop carries,
 and a heavy call pays three times for the bytes by which it grows, once for each replica that sent them (`sequencer/gateway/admission.rs`). The bound alone did not make the story pass.
 In one run each of `bin/hostile --seconds 30 --attacks discovered`, with all twelve nodes on four shared cores, 88 trades failed, where 7,351 had before. The roll-back took 0.5 s, and not 2.2.
 
@@ -80,3 +80,15 @@ The run has not been repeated since. `tests/bugs/hostile_together.py` is the exp
 - The attacks' locks on checkout's keys still hold some trades for seconds. To end that, a request would have to give up its read locks before it has run.
 - The attacks' loads got checkout throttled for its own share of the disks, though not refused.
 - In the run of 32 s, on 16 cores that other work had overloaded, 429 trades still failed. Partitions kept being taken for unavailable, and trades were again refused at their gates, with no learned slowdown in the samples.
+
+## Three faults in these fixes
+
+Each was shown in the simulator, and its test in `crates/sim/tests/checkout.rs` fails without the fix.
+
+- **Honest discovery collapsed.** Every heavy hop paid for its whole allowance, 256 KiB, though it carried a few kilobytes. Queries were then cut off, and their calls found one key with each stale run.
+  At ten calls a second that each follow 300 keys, the median rose from 0.29 s to 4.8 s, and at twenty, 50 of 80 were refused. Now only the first hop pays for the allowance, and the times are as before (`honest_calls_that_take_many_hops_…`).
+  Such a load still collapses at forty calls a second through one sequencer, as it does with no charge for hops. The run of `discovered` on four cores was made before this change.
+- **One waiting trade got its token's other requests refused.** Its time behind the lock counted towards the next reason to wait. So a failover seemed to have lasted too long as soon as it began, and
+  674 of 1,500 requests on other keys were turned away. Such a wait now starts afresh, as does one for a compaction (`a_trade_that_waits_for_a_long_lock_…`).
+- **8,192 requests of a token could wait until their timeout,** 32 for each of 256 keys. That is twice the calls that a connection may have, and more than the token's memory at the smallest budget.
+  The bound is now 256 in all (`crowds_behind_many_long_locks_…`).

@@ -821,3 +821,65 @@ fn calls_that_discover_large_sets_of_keys_pay_for_them() {
     assert!(trade(&mut world, 800, flood).wait_us(90) < 100 * MS);
     assert!(calls.iter().any(|&it| matches!(world.answer(it), Some(Answer::Decided(_, Ok(_))))));
 }
+
+/// What waits until its timeout holds a place in its pipeline, and its token's memory.
+#[test]
+fn crowds_behind_many_long_locks_leave_only_a_few_waiting_between_them() {
+    let (mut world, mut claims) = (quiet(TOPOLOGY, |_| {}), Class::default());
+    lock_a_player_for_long(&mut world);
+    for number in 0..6000 {
+        claims.send(&mut world, GAME, VIA, spin(&format!("{{archive{}}}", number % 200), 1));
+    }
+    world.run_for(500 * MS);
+    claims.collect(&world);
+    assert!((1..=256).contains(&claims.open.len()), "{} still wait", claims.open.len());
+}
+
+#[test]
+fn a_trade_that_waits_for_a_long_lock_gets_no_other_refused_in_a_failover() {
+    let (mut world, mut locked) = (quiet(TOPOLOGY, |_| {}), Class::default());
+    let leader = world.lane_leader(LaneId(0)).unwrap();
+    let via = TOPOLOGY.sequencers().find(|&it| it != leader).unwrap();
+    ask(&mut world, GAME, read(vec![Access::read("{warm}").as_prefix()]));
+    lock_a_player_for_long(&mut world);
+    for replica in TOPOLOGY.replicas() {
+        world.slow_down(replica, Slowness::Disk(2 * SECOND), 10 * SECOND);
+    }
+    locked.send(&mut world, GAME, via, spin("{victim}", 1));
+    world.run_for(2100 * MS);
+    locked.collect(&world);
+    assert_eq!(locked.open.len(), 1, "the lock has ended");
+
+    world.isolate(via, SECOND);
+    let mut others = Class::default();
+    for millis in 0..1500 {
+        others.send(&mut world, GAME, via, spin(&format!("{{warm}}{millis}"), 1));
+        world.run_for(MS);
+        others.collect(&world);
+    }
+    assert_eq!(others.refused.first(), None, "{} were refused", others.refused.len());
+    assert!(count(&world, Event::ThrottledNoLeader) > 32);
+}
+
+/// Each finds 300 keys one at a time, in hundreds of hops that carry a few kilobytes each.
+#[test]
+fn honest_calls_that_take_many_hops_are_not_left_to_find_their_keys_by_stale_runs() {
+    let mut world = running(Topology { lanes: 2, partitions: 2 }, Costs::REALISTIC);
+    let step = |it: u64| Mutation::Put(format!("{{t{}}}/trail/{it}", it % 7).into(), "1".into());
+    let trail = Op::Update { checks: Vec::new(), mutations: (0..300).map(step).collect() };
+    ask(&mut world, OTHER, Draft { op: trail, ..read(Vec::new()) });
+    let args = vec!["7".into(), "300".into()];
+    let op = Op::Call { module: "shop".into(), procedure: "walk".into(), args, discover: true };
+    let mut walks = Class::default();
+    trade(&mut world, 1500, |world, millis| {
+        if millis % 50 == 0 {
+            walks.send(world, OTHER, VIA, Draft { op: op.clone(), ..read(Vec::new()) });
+        }
+    });
+    while !walks.open.is_empty() {
+        world.run_for(MS);
+        walks.collect(&world);
+    }
+    assert_eq!(walks.refused.first(), None);
+    assert!(count(&world, Event::StaleRun) < 300, "{}", count(&world, Event::StaleRun));
+}

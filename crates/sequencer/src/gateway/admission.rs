@@ -531,15 +531,16 @@ impl Admission {
     }
 
     /// Charges for one hop of a reconnaissance query, unless the hop would have to wait. A heavy one
-    /// also pays this sequencer for as much as it may bring back.
+    /// also pays this sequencer for `bytes`.
     pub fn admit_hop(
         &mut self,
         submission: &Submission,
         flow: Flow,
         (partition, allowance): (PartitionId, Allowance),
+        bytes: usize,
         context: &mut Context,
     ) -> bool {
-        let carried = (GateId::Sequencer, (allowance.bytes() / BYTES_PER_UNIT) as u32);
+        let carried = (GateId::Sequencer, (bytes / BYTES_PER_UNIT) as u32);
         let parts = [(GateId::Partition(partition), allowance.work()), carried];
         let parts = &parts[..if flow.class == Class::Heavy { 2 } else { 1 }];
         let sender = (flow, submission.caller.weight);

@@ -82,7 +82,7 @@ use lockstep_model::{
 };
 pub use proposals::Leader;
 use proposals::{Builders, Proposals};
-use recon::Next;
+use recon::{Next, carried_bytes};
 pub use reminders::AskedId;
 use reminders::Reminders;
 use request::{Handle, Request, Requests, Stage};
@@ -308,7 +308,10 @@ impl Gateway {
         };
         let (next, slot) = (recon.arrived(recon_query, context), slot as usize);
         let goes_on = match next {
-            Next::Hop(recon_query, partition) => self.hop(slot, recon_query, partition, context),
+            Next::Hop(recon_query, partition) => {
+                let bytes = carried_bytes(&recon_query);
+                self.hop(slot, recon_query, partition, bytes, context)
+            }
             Next::Raise(allowance) => {
                 context.counters.count(Event::ReconRaised);
                 self.requests[slot].min_allowance = allowance;
@@ -432,7 +435,9 @@ impl Gateway {
         context: &mut Context,
     ) -> bool {
         let Some(request) = self.requests.find(handle) else { return true };
-        let Stage::Throttled(_, since) = request.stage else { unreachable!("it is in a queue") };
+        let Stage::Throttled(_, mut since) = request.stage else {
+            unreachable!("it is in a queue")
+        };
         let (slot, submission) = (handle.slot as usize, &mut request.submission);
         if submission.runs_anywhere {
             submission.move_to(self.admission.any_healthy_partition(context));
@@ -444,25 +449,27 @@ impl Gateway {
         let reason = lane_issue
             .or(self.admission.throttle_reason(submission, queue.payer, context))
             .or_else(|| self.window_issue(slot, queue, context));
-        let request = &mut self.requests[slot];
-        let submission = &request.submission;
         let tuning = &context.tuning.sequencer.admission;
+        // A long wait must not pass for a failover that has lasted too long, or the token's other
+        // requests would be turned away from its start.
+        if reason != Some(queue.throttle_reason)
+            && context.now - since > tuning.max_throttle_wait
+            && self.may_wait_until_timeout(queue.throttle_reason, queue)
+        {
+            since = context.now;
+            self.requests[slot].stage = Stage::Throttled(queue.throttle_reason, since);
+        }
         let max_wait = match reason {
             Some(ThrottleReason::NoLeader) => tuning.max_leader_wait,
             // What was on its way must get stuck, and the replica then waits twice as long for more.
             Some(ThrottleReason::Spreading(_)) => {
                 tuning.max_throttle_wait + 3 * context.tuning.executor.stuck_after
             }
-            // The key is not hot, and its lock may be another token's. Waiting here harms nobody.
-            Some(ThrottleReason::Stuck { is_outage: false, .. })
-                if self.throttle_queue.is_sparse(queue) && !self.draining =>
-            {
-                Duration::MAX
-            }
-            // A compaction takes seconds. Only a few may wait, for as long as their callers do.
-            Some(ThrottleReason::Compacting(_)) if !self.draining => Duration::MAX,
+            Some(reason) if self.may_wait_until_timeout(reason, queue) => Duration::MAX,
             _ => tuning.max_throttle_wait,
         };
+        let request = &mut self.requests[slot];
+        let submission = &request.submission;
         let has_outwaited = request.live_copies == 0 && context.now - since > max_wait;
         // A hint may name a partition that is down, and is then better forgotten.
         let is_rerouted = matches!(reason, Some(ThrottleReason::Unavailable(it) | ThrottleReason::Behind(it)) if !submission.names(it));
@@ -485,6 +492,17 @@ impl Gateway {
             Some(reason) => self.throttle(slot, reason, queue.payer, context),
         }
         true
+    }
+
+    fn may_wait_until_timeout(&self, reason: ThrottleReason, queue: Queue) -> bool {
+        let may_wait = match reason {
+            // The key is not hot, and its lock may be another token's. Waiting here harms nobody.
+            ThrottleReason::Stuck { is_outage: false, .. } => self.throttle_queue.is_sparse(queue),
+            // A compaction takes seconds. Only a few may wait, for as long as their callers do.
+            ThrottleReason::Compacting(_) => true,
+            _ => false,
+        };
+        may_wait && !self.draining
     }
 
     /// For a request that waits for the window for records: that reason, if it still holds.
@@ -697,15 +715,17 @@ impl Gateway {
         let (recon_query, partition) = recon.query(&request.submission, allowance, context);
         self.end_charge(slot, context);
         (self.requests[slot].charge, self.requests[slot].stage) = (Some(charge), Stage::InRecon);
-        self.hop(slot, recon_query, partition, context)
+        self.hop(slot, recon_query, partition, allowance.bytes(), context)
     }
 
-    /// Sends a query to its next partition, and returns whether that was admitted.
+    /// Sends a query to its next partition, and returns whether that was admitted. The first hop pays
+    /// for all the `bytes` that the query may bring back, and a later one for those that it carries.
     fn hop(
         &mut self,
         slot: usize,
         query: ReconQuery,
         to: PartitionId,
+        bytes: usize,
         context: &mut Context,
     ) -> bool {
         let Request { recon: Some(recon), submission, charge: Some(charge), .. } =
@@ -714,7 +734,8 @@ impl Gateway {
             unreachable!("it is in reconnaissance")
         };
         recon.has_had_query = false;
-        if self.admission.admit_hop(submission, charge.flow, (to, query.allowance), context) {
+        if self.admission.admit_hop(submission, charge.flow, (to, query.allowance), bytes, context)
+        {
             recon.send(slot as u32, query, to, context);
             let timeout = context.tuning.sequencer.gateway.recon_timeout;
             self.next_expiry = self.next_expiry.min(context.now + timeout);

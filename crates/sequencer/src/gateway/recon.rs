@@ -244,6 +244,13 @@ impl Recon {
     }
 }
 
+/// Of a query's arguments and all that it has found so far, up to its allowance.
+pub fn carried_bytes(ReconQuery { allowance, args, known, touched, .. }: &ReconQuery) -> usize {
+    let keys = known.iter().map(|(access, _)| access).chain(touched).map(|access| &access.key);
+    let rows = known.iter().flat_map(|(_, rows)| rows).flat_map(|(key, value)| [key, value]);
+    keys.chain(rows).chain(args).map(|it| it.len()).sum::<usize>().min(allowance.bytes())
+}
+
 fn next_partition(recon_query: &ReconQuery, context: &Context) -> Option<PartitionId> {
     recon_query.missing().next().map(|access| context.topology.partition_of(&access.key))
 }

@@ -21,10 +21,10 @@ const OUTWAITED_ROOM: usize = 32;
 /// A flood fills a window for records too, so this many may wait for one. It is what a partition's
 /// peak of 2,000 requests a second brings in the time for which they may wait.
 const WINDOW_ROOM: usize = 800;
-/// Each backlogged key has a queue of its own, which every round looks at.
-const MAX_SPARSE_QUEUES: usize = 256;
 /// Those who wait for a compaction are let go at once, into what may be little room on a disk.
 const COMPACTION_ROOM: usize = 32;
+/// Those who wait until their timeout hold their token's memory and their places on its connections.
+const MAX_SPARSE_WAITERS: usize = 256;
 const MAX_NOTES: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,8 +39,8 @@ pub struct Queue {
 #[derive(Default)]
 pub struct ThrottleQueue {
     queues: BTreeMap<Queue, VecDeque<Handle>>,
-    /// How many of those each payer has.
-    queue_counts: BTreeMap<Payer, usize>,
+    /// How many requests each payer has in those. A crowd counts as [`OUTWAITED_ROOM`].
+    waiters: BTreeMap<Payer, usize>,
     /// When each of the queues that have been outwaited last was.
     outwaited: BTreeMap<Queue, Time>,
     /// Recent throttle reasons for a person, each with when it was last met.
@@ -66,11 +66,11 @@ impl ThrottleQueue {
         self.queues.get(&queue).map(VecDeque::len) >= Some(room)
     }
 
-    /// Whether its requests are light, are few, and their tenant has few other queues.
+    /// Whether its requests are light, are few, and their tenant has few in other queues.
     pub fn is_sparse(&self, queue: Queue) -> bool {
         !queue.payer.heavy
             && self.queues[&queue].len() <= OUTWAITED_ROOM
-            && self.queue_counts[&queue.payer] <= MAX_SPARSE_QUEUES
+            && self.waiters[&queue.payer] <= MAX_SPARSE_WAITERS
     }
 
     pub fn note_outwaited(&mut self, queue: Queue, now: Time) {
@@ -91,7 +91,8 @@ impl ThrottleQueue {
 
     pub fn enter(&mut self, queue: Queue, handle: Handle) {
         let handles = self.queues.entry(queue).or_default();
-        *self.queue_counts.entry(queue.payer).or_default() += usize::from(handles.is_empty());
+        *self.waiters.entry(queue.payer).or_default() +=
+            usize::from(handles.len() < OUTWAITED_ROOM);
         handles.push_back(handle);
     }
 
@@ -99,9 +100,11 @@ impl ThrottleQueue {
     pub fn leave(&mut self, queue: Queue) {
         let handles = self.queues.get_mut(&queue).expect("it has a first");
         handles.pop_front();
+        if handles.len() < OUTWAITED_ROOM {
+            *self.waiters.get_mut(&queue.payer).expect("it was counted") -= 1;
+        }
         if handles.is_empty() {
             self.queues.remove(&queue);
-            *self.queue_counts.get_mut(&queue.payer).expect("it was counted") -= 1;
         }
     }
 
@@ -119,7 +122,7 @@ impl ThrottleQueue {
 
     /// Call it a few times a second.
     pub fn forget_old(&mut self, now: Time, tuning: &AdmissionTuning) {
-        self.queue_counts.retain(|_, count| *count > 0);
+        self.waiters.retain(|_, count| *count > 0);
         self.outwaited.retain(|_, at| now - *at < tuning.traffic_memory);
         self.notes.retain(|&(.., last_met)| now - last_met < tuning.traffic_memory);
     }
