@@ -19,4 +19,4 @@ Meanwhile the log's time stands still, which only makes request ids last longer.
 
 **A secure cluster is never idle.** Each sequencer reads the table of tokens every two seconds, as an administrator, and administrators may pass the share. So those reads went on adding epochs until the logs were full of them,
 by arithmetic some hundreds of megabytes over several days. They are now marked as *routine*, and refused with other requests while the share is full (`routine_reads_of_the_tokens_add_no_epochs_to_a_full_share`).
-Changes to tokens still run and spread. But if a sequencer dies between committing a change and telling anyone, the others then learn of it only when the unanswered change is repeated, or there is room again.
+Changes to tokens still run and spread, also if [their sequencer dies](h21-no-room-to-revoke.md) before it has told anyone.

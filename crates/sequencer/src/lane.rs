@@ -426,3 +426,58 @@ fn part_for(reader: LaneId, lane: LaneId, whole: &Part, topology: Topology) -> P
     };
     Part { content, ..*whole }
 }
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{
+        Epoch, LogTime, PartitionId, Settings,
+        log::{BatchId, CopyForward, Section},
+    };
+
+    use super::*;
+
+    const ME: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
+
+    fn batch_of(bytes: usize) -> Batch {
+        let section = Section { txns: vec![0; bytes].into(), ..Section::default() };
+        Batch {
+            id: BatchId { origin: ME, boot: 1, number: 1 },
+            deadline: LogTime::default(),
+            cross_partition: Default::default(),
+            hints: Vec::new(),
+            local_sample: Vec::new(),
+            locals: vec![(PartitionId(0), section)],
+            local_count: 0,
+            local_homes: Vec::new(),
+        }
+    }
+
+    /// Copies have taken the spare room, and the rest of the log is not yet full.
+    #[test]
+    fn a_large_batch_beside_copies_leaves_the_room_for_remedies() {
+        let mut settings = Settings::default();
+        settings.memory.log_bytes = 8 << 20;
+        let topology = Topology { partitions: 1, lanes: 1 };
+        let mut context = Context::new(ME, topology, settings, 1, Time::default());
+        let copy = codec::encode(&LaneEntry::CopyForward(CopyForward {
+            partition: PartitionId(0),
+            after: Epoch(0),
+            through: Epoch(1),
+            first: true,
+            last: true,
+            slices: Vec::new(),
+        }));
+        let copy = [&copy[..], &vec![0; 3 << 20]].concat().into();
+        let contents = [copy, codec::encode(&LaneEntry::Batch(batch_of(8 << 20)))];
+        let entries =
+            contents.into_iter().zip(1..).map(|(data, index)| Entry { index, term: 1, data });
+        let stored = StoredLog { entries: entries.collect(), ..StoredLog::of_founder() };
+        let mut lane = Lane::new(stored, &mut context);
+        lane.copies.follow(lane.group.log());
+
+        let (fits, fills) = (batch_of(900 << 10), batch_of(1000 << 10));
+        assert!(lane.has_room_for(&fits, 0, &context));
+        assert!(!lane.has_room_for(&fills, 0, &context));
+        assert!(lane.has_room_for_remedy(&fills, &context));
+    }
+}

@@ -554,6 +554,9 @@ impl Sequencer {
             let Assembled { epoch, time, loan_counts, batches, own_batches, .. } = assembled;
             self.router.plan(epoch, &loan_counts, context);
             self.gateway.hear_epoch(epoch, own_batches, context);
+            if assembled.changes_catalog {
+                self.gateway.unread_change = Some(epoch);
+            }
             self.unobserved.push((time, batches));
         });
         let in_touch = chain.is_in_touch(context.now) && !assembler.is_stalled(context.now);

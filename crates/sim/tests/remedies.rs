@@ -112,6 +112,20 @@ fn routine_reads_of_the_tokens_take_none_of_the_room_for_a_revocation() {
 }
 
 #[test]
+fn a_revocation_beside_a_full_log_is_found_although_its_sequencer_told_nobody() {
+    let mut world = beside_a_backlog(100);
+    assert_eq!(administer(&mut world, &Txn::write_tokens(1, "a table".into())), Ok(()));
+    world.kill(VIA, 3600 * SECOND);
+    world.run_for(5 * SECOND);
+    let is_read = [(); 2].map(|_| {
+        let sent = world.refresh_tokens(NodeId::Sequencer(LaneId(0), Zone(1)));
+        world.run_for(3 * SECOND);
+        matches!(world.answer(sent), Some(Answer::Decided(_, Ok(_))))
+    });
+    assert_eq!(is_read, [true, false]);
+}
+
+#[test]
 #[should_panic = "Unknown"]
 fn known_issue_h3_a_module_can_be_deployed_beside_a_backlog_that_fills_the_log() {
     let deploy = Op::Deploy { name: "shop".into(), version: 1, code: "shop".into() };

@@ -413,6 +413,8 @@ fn idle_epochs_that_cannot_be_trimmed_stay_within_their_share() {
 #[test]
 fn routine_reads_of_the_tokens_add_no_epochs_to_a_full_share() {
     let mut world = with_epochs_that_cannot_be_trimmed();
+    // The background load has deployed its module, and the first read after that may pass.
+    world.refresh_tokens(VIA);
     world.run_for(60 * SECOND);
     let head = world.head();
     for _ in 0..10 {
@@ -426,6 +428,23 @@ fn routine_reads_of_the_tokens_add_no_epochs_to_a_full_share() {
     world.run_for(2 * SECOND);
     assert!(matches!(world.answer(sent), Some(Answer::Decided(_, Ok(_)))));
     world.settle();
+}
+
+#[test]
+fn a_revocation_beside_a_full_share_of_epochs_is_found_although_its_sequencer_told_nobody() {
+    let mut world = with_epochs_that_cannot_be_trimmed();
+    world.run_for(60 * SECOND);
+    let revoke = Txn::write_tokens(1, "a table".into());
+    world.submit_as(Tenant::ROOT, VIA, &revoke, Wait::Outcome, 2 * SECOND);
+    world.run_for(2 * SECOND);
+    world.kill(VIA, FOR_GOOD_US);
+    world.run_for(5 * SECOND);
+    let is_read = [(); 2].map(|_| {
+        let sent = world.refresh_tokens(NodeId::Sequencer(LaneId(0), Zone(1)));
+        world.run_for(3 * SECOND);
+        matches!(world.answer(sent), Some(Answer::Decided(_, Ok(_))))
+    });
+    assert_eq!(is_read, [true, false]);
 }
 
 #[test]

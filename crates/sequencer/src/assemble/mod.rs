@@ -62,6 +62,8 @@ pub struct Assembled {
     pub batches: Vec<Batch>,
     pub slices: Vec<(PartitionId, Slice)>,
     pub loan_counts: LoanCounts,
+    /// Whether one of its transactions may change the catalog.
+    pub changes_catalog: bool,
     /// The batches that this sequencer sent and that have not missed their deadline.
     pub own_batches: Vec<(BatchId, Offsets)>,
     /// Each with the lane in whose log it was written.
@@ -219,7 +221,7 @@ impl Assembler {
         let own_batches = log::order(&batches).filter(|(batch, _)| own(batch));
         let own_batches = own_batches.map(|(batch, offsets)| (batch.id, offsets)).collect();
         self.spells.enter(before, record, &batches, context.topology);
-        let (slices, loan_counts) =
+        let (slices, loan_counts, changes_catalog) =
             slice(record, &batches, &marks, &mut self.spells, context.topology, self.reader);
         Some(Assembled {
             epoch: record.epoch,
@@ -227,6 +229,7 @@ impl Assembler {
             batches,
             slices,
             loan_counts,
+            changes_catalog,
             own_batches,
             copy_forwards,
             watermarks,
@@ -234,7 +237,7 @@ impl Assembler {
     }
 }
 
-/// The slices that are not empty, of the partitions that `lane` feeds.
+/// The slices that are not empty, of the partitions that `lane` feeds. Also says whether the epoch may change the catalog.
 fn slice(
     record: &EpochRecord,
     batches: &[Batch],
@@ -242,7 +245,7 @@ fn slice(
     spells: &mut Spells,
     topology: Topology,
     lane: LaneId,
-) -> (Vec<(PartitionId, Slice)>, LoanCounts) {
+) -> (Vec<(PartitionId, Slice)>, LoanCounts, bool) {
     let mut drafts = BTreeMap::<PartitionId, Draft>::new();
     for (partition, mark) in marks.iter().filter(|(it, _)| topology.dispatcher_of(*it) == lane) {
         drafts.entry(*partition).or_default().service_mark = Some(mark.clone().into());
@@ -264,7 +267,7 @@ fn slice(
         }
     }
 
-    let (mut counts, mut next_loan) = (LoanCounts::default(), 0);
+    let (mut counts, mut next_loan, mut changes_catalog) = (LoanCounts::default(), 0, false);
     for round in 0..ROUNDS {
         let (mut sources, mut txns) = (Vec::new(), Vec::new());
         for (batch, offsets) in log::order(batches) {
@@ -279,6 +282,7 @@ fn slice(
         for CrossPartition { index, .. } in
             cross_partition.extract_if(.., |txn| txn.read_write_set.everywhere)
         {
+            changes_catalog = true;
             for partition in topology.fed_by(lane) {
                 let draft = drafts.entry(partition).or_default();
                 draft.host(round, sources[index], &Borrowing::default(), txns[index].0);
@@ -313,7 +317,7 @@ fn slice(
         draft.pooling.is_own_spell = spells.is_quiet(partition);
     }
     let slices = drafts.into_iter().map(|(partition, draft)| (partition, draft.finish(record)));
-    (slices.collect(), counts)
+    (slices.collect(), counts, changes_catalog)
 }
 
 impl LoanCounts {

@@ -634,7 +634,8 @@ impl Admission {
         let Some(lane) = lane.filter(|_| outlook.log_time.is_some()) else {
             return Some(ThrottleReason::NoLeader);
         };
-        let may_pass_share = submission.is_urgent && !submission.is_routine;
+        let may_pass_share =
+            submission.is_urgent && (submission.is_remedy || !submission.is_routine);
         if outlook.epoch_bytes > context.settings.memory.epoch_bytes && !may_pass_share {
             return Some(ThrottleReason::EpochsFull);
         }

@@ -113,6 +113,9 @@ pub struct Gateway {
     pub leads: bool,
     /// While its lane's lead is being handed over, the gateway waits for the successor until then.
     pub successor_due: Option<Time>,
+    /// The last epoch that may have changed the catalog, until a routine read has seen its effect. That
+    /// read is a remedy, since whoever revoked a token may have died before telling anyone.
+    pub unread_change: Option<Epoch>,
 }
 
 /// Where a batch can go, and what it needs to know.
@@ -148,6 +151,7 @@ impl Gateway {
             last_round: None,
             leads: false,
             successor_due: None,
+            unread_change: None,
             next_sweep: context.now,
             next_expiry: context.now,
             light_requests: 0,
@@ -210,6 +214,7 @@ impl Gateway {
         if self.draining {
             return self.answer(submission_id, asked, Answer::Refused(Refusal::Draining), context);
         }
+        submission.is_remedy |= submission.is_routine && self.unread_change.is_some();
         let tenant = submission.caller.tenant;
         let estimate = *self.admission.tenants.account(tenant).estimates.of(submission.kind);
         let heavy = estimate.quote(submission.min_allowance).0 > estimates::MAX_LIGHT;
@@ -789,6 +794,9 @@ impl Gateway {
         let Some(answer) = self.recall_before(slot, answer, context) else { return };
         let Request { submission_id, submission, live_copies, .. } = self.requests.remove(slot);
         if let Some(submission_id) = submission_id {
+            if let (true, Answer::Decided(read, Ok(_))) = (submission.is_routine, &answer) {
+                self.unread_change.take_if(|changed| *changed < read.epoch);
+            }
             if let Answer::Refused(refusal) = answer {
                 // A reused id is learned from the one live copy, which has thereby done nothing.
                 let harmless = u32::from(refusal == Refusal::IdReused);

@@ -296,7 +296,7 @@ impl Submission {
     }
 
     /// Says that a node sends it at intervals. In a long outage, such requests would use up any room
-    /// that is kept for an administrator.
+    /// that is kept for an administrator, so only the first after a change to the catalog gets it.
     pub fn routine(self) -> Submission {
         Submission { is_routine: true, is_remedy: false, ..self }
     }
