@@ -18,5 +18,5 @@ that free something which is wanted back. It still cuts an epoch for any entry, 
 Meanwhile the log's time stands still, which only makes request ids last longer. A replica that restarts then gives no hash, and says that it is catching up, until the next epoch.
 
 **A secure cluster is never idle.** Each sequencer reads the table of tokens every two seconds, as an administrator, and administrators may pass the share. So those reads went on adding epochs until the logs were full of them,
-by arithmetic some hundreds of megabytes over several days. They are now marked as *routine*, and refused with other requests while the share is full (`routine_reads_of_the_tokens_add_no_epochs_to_a_full_share`).
+by arithmetic some hundreds of megabytes over several days. They are now marked as *routine*, and refused with other requests while the share is full (`routine_reads_of_the_tokens_add_no_epochs_to_a_full_share`, and `tests/bugs/token_reads_add_epochs.py`).
 Changes to tokens still run and spread, also if [their sequencer dies](h21-no-room-to-revoke.md) before it has told anyone.
