@@ -91,7 +91,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H17. Ids did not expire on a lane that had one sequencer left](bugs/h17-ids-without-a-leader.md)
 - [H18. An empty node waited if every other node had moved](bugs/h18-all-peers-moved.md)
 - [H19. Overwrites outrun compaction](bugs/h19-starved-compaction.md)
-- [H20. Bursts of refusals can keep a token's records until its quota is full](bugs/h20-bursts-keep-records.md)
+- [H20. A flood of refused repeats can keep a token's records until its quota is full](bugs/h20-bursts-keep-records.md)
 - [H21. No token could be revoked beside a very large backlog](bugs/h21-no-room-to-revoke.md)
 - [H22. Founding a large secure cluster on few cores could stall](bugs/h22-founders-all-called.md)
 - [V1. Any one token shut out all others, and could not be revoked](bugs/v1-header-overdraft.md)

@@ -116,6 +116,8 @@ impl ServiceMark {
 
 impl BucketRange {
     const MAX_RANGES: usize = 64;
+    pub const ALL: BucketRange =
+        BucketRange { start: LogTime { millis: 0 }, end: LogTime { millis: u64::MAX / 2 } };
 
     pub fn of(bucket: LogTime, settings: &Settings) -> BucketRange {
         BucketRange {

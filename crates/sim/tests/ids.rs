@@ -345,6 +345,35 @@ fn a_large_burst_of_refusals_renews_just_the_records_that_it_asks_for() {
     assert_eq!(on_record, [true, false, true]);
 }
 
+/// One payment is repeated more often than a replica will look for it. Another was made before it, and is
+/// then asked for once if `is_asked_for`. Returns whether that one has outlasted its life.
+fn outlasts_a_flood_of_repeats(is_asked_for: bool) -> bool {
+    let (mut world, wallets) = running_on(Topology { lanes: 5, partitions: 5 }, |_| {});
+    let other = Draft { id: Some(format!("{}other", wallets[0]).into()), ..payment(&wallets[..1]) };
+    ask(&mut world, other.clone(), Wait::Outcome);
+    world.run_for(100 * MS);
+    ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+    world.run_for(LIFE / 2);
+    (0..300_000).for_each(|_| ask_in_vain(&mut world, payment(&wallets[..1])));
+    if is_asked_for {
+        ask_in_vain(&mut world, other.clone());
+        (0..2000).for_each(|_| ask_in_vain(&mut world, payment(&wallets[..1])));
+    }
+    world.run_for(LIFE / 2 + 2 * SECOND);
+    is_on_record(&mut world, &other)
+}
+
+#[test]
+fn a_repeat_behind_more_repeats_than_a_replica_looks_for_keeps_its_record() {
+    assert!(outlasts_a_flood_of_repeats(true));
+}
+
+#[test]
+#[should_panic(expected = "nobody has asked for it")]
+fn known_issue_h20_a_flood_of_repeats_keeps_no_other_record() {
+    assert!(!outlasts_a_flood_of_repeats(false), "nobody has asked for it");
+}
+
 /// With so little time there is no recall.
 fn ask_in_vain(world: &mut World, payment: Draft) {
     let txn = world.seal(Draft { op: Op::LookUp, ..payment });

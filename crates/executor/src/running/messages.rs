@@ -138,7 +138,7 @@ impl Running {
                 }
             }
             (Relayed::Reminder(tenant, ids), _) => {
-                self.scheduler.state_mut().records.remind(tenant, &ids)
+                self.scheduler.state_mut().records.remind(tenant, &ids, context.now)
             }
             _ if self.audit.is_mute(context.now) || !self.is_checked() => {}
             (Relayed::WantRowSets { wanted, want }, _) if is_sibling => {

@@ -17,7 +17,7 @@ use std::{
 };
 
 use lockstep_model::{
-    Blob, Change, Digest, HashKey, LogTime, PartitionId, Settings, StateHash, Tenant, Zone,
+    Blob, Change, Digest, HashKey, LogTime, PartitionId, Settings, StateHash, Tenant, Time, Zone,
     ageing::{BucketRange, RecordAges, Renewed, ServiceMark},
     codec::{self, Raw},
     quota,
@@ -33,12 +33,18 @@ use super::{index::Index, layout};
 const INDEX_BYTES: usize = 24;
 /// A bucket and its page, without their records.
 const BUCKET_BYTES: usize = 256;
+/// A tenant may have one record found for a reminder in this time, which is about ten times what that takes.
+const FIND_INTERVAL: Duration = Duration::from_micros(2);
+/// It may be this far ahead of that pace, which allows 250,000 at once.
+const FIND_CREDIT: Duration = Duration::from_millis(500);
 
 pub struct Records {
     settings: Settings,
     ages: RecordAges,
     /// What it has been reminded of, and no mark has renewed yet. This is no part of the state.
     asked_for: BTreeMap<Tenant, BTreeSet<BucketRange>>,
+    /// Until when each tenant has used up its [pace](FIND_INTERVAL). Nor is this.
+    finds_paid_at: BTreeMap<Tenant, Time>,
     /// By earliest expiry.
     buckets: BTreeMap<LogTime, Bucket>,
     pages: Slab<Page>,
@@ -113,6 +119,7 @@ impl Records {
             settings: settings.clone(),
             ages: RecordAges::default(),
             asked_for: BTreeMap::new(),
+            finds_paid_at: BTreeMap::new(),
             buckets: BTreeMap::new(),
             pages: Slab::new(),
             index: Index::new(),
@@ -144,10 +151,21 @@ impl Records {
     }
 
     /// Notes which of the tenant's records it is still asking for.
-    pub fn remind(&mut self, tenant: Tenant, short_ids: &[u64]) {
+    ///
+    /// Many sequencers can refuse repeats faster than one replica finds their records. Beyond its pace,
+    /// the tenant is taken to ask for all of them, so that only it pays for its flood.
+    pub fn remind(&mut self, tenant: Tenant, short_ids: &[u64], now: Time) {
+        self.finds_paid_at.retain(|_, paid_at| *paid_at > now);
+        let paid_at = self.finds_paid_at.get(&tenant).copied().unwrap_or(now);
+        if paid_at > now + FIND_CREDIT {
+            self.asked_for.entry(tenant).or_default().insert(BucketRange::ALL);
+            return;
+        }
+
         // Most ids have no entry. The memory of the others' records is fetched all at once.
         let entry = |&short| Some((short, self.index.find(short, |_| true)?));
         let entries = Vec::from_iter(short_ids.iter().filter_map(entry));
+        self.finds_paid_at.insert(tenant, paid_at + FIND_INTERVAL * entries.len() as u32);
         let first_byte = |place: Place| self.pages[place.page as usize].data[place.offset as usize];
         std::hint::black_box(entries.iter().fold(0, |all, it| all | first_byte(it.1)));
 
@@ -571,13 +589,41 @@ mod tests {
             [&own, &other].map(|record| records.get(record.id, now).is_some())
         };
         serve(&mut records, 0);
-        records.remind(own.tenant, &[other.id.short()]);
+        records.remind(own.tenant, &[other.id.short()], Time::default());
         assert!(records.asked_for().is_empty());
-        records.remind(own.tenant, &[own.id.short()]);
+        records.remind(own.tenant, &[own.id.short()], Time::default());
         assert_eq!(serve(&mut records, 1), [true, true]);
         assert_eq!(serve(&mut records, 2), [true, false]);
         assert_eq!(records.bytes(), each_bytes + BUCKET_BYTES);
         assert_eq!((serve(&mut records, 3), records.bytes()), ([false, false], 0));
+    }
+
+    #[test]
+    fn a_flood_of_repeats_is_not_looked_up_beyond_its_tenants_pace() {
+        let mut records = Records::new(&Settings::default(), StateHash::default());
+        let [flooder, other] = [2, 3].map(|number: u8| {
+            let record = IdempotencyRecord {
+                id: Digest([number; 16]),
+                tenant: Tenant(number.into()),
+                fingerprint: [0; 8],
+                position: Position::default(),
+                outcome: Blob::default(),
+                partners: SmallVec::new(),
+            };
+            records.insert(&record, LogTime::default());
+            (record.tenant, record.id.short())
+        });
+        let mut renews_all = |(tenant, id), thousands, now| {
+            records.asked_for.clear();
+            (0..thousands).for_each(|_| records.remind(tenant, &[id; 1000], now));
+            records.asked_for().get(&tenant).map(|ranges| ranges == &[BucketRange::ALL])
+        };
+        let now = Time::default();
+        assert_eq!(renews_all((flooder.0, 7), 1000, now), None, "these have no record");
+        assert_eq!(renews_all(flooder, 250, now), Some(false));
+        assert_eq!(renews_all(flooder, 1000, now), Some(true));
+        assert_eq!(renews_all(other, 1, now), Some(false));
+        assert_eq!(renews_all(flooder, 250, now + FIND_CREDIT), Some(false));
     }
 
     #[test]
@@ -607,7 +653,7 @@ mod tests {
             records.take_changes()
         };
         (0..2).for_each(|lives| _ = serve(&mut records, lives));
-        records.remind(own.tenant, &[own.id.short()]);
+        records.remind(own.tenant, &[own.id.short()], Time::default());
         assert_eq!(serve(&mut records, 2), []);
     }
 
