@@ -19,4 +19,4 @@ small requests. Its forty draws are a plain test.
 - The bound on records allowed for eight requests of 12 KB beyond the share, but the workload has values of 40 KB, and a read records its answer. The bound is still eight requests. For records alone, it grows
   by what the partition's eight largest records really took beyond 12 KB, so it is unchanged in a run that has no larger one.
 
-**Fresh seeds from 700000.** Of 4,000 on `a825a243`, two failed: [701371](t1-fetch-chased-records.md), and 703013 by [the sent log's bound](t1-sent-log-bound.md), which was not traced. None showed a wrong answer.
+**Fresh seeds from 700000.** Of 4,000 on `a825a243`, two failed: [701371](t1-fetch-chased-records.md), and 703013 by [the sent log's bound](t1-sent-log-bound.md), which was not traced. None showed a wrong answer. Of 2,500 more with that fix, 706261 failed by the same bound.
