@@ -29,4 +29,5 @@ sequencer's whole window free for 20 s. Every lost batch would then take room fo
 A simpler way was tried: each gateway keeps free a third of the most room that it has heard of in the last 2,000 epochs. The expected failure then passes. But every window is a third smaller at all times, and a small share that is far from full
 refuses honest writes as `over_quota`, which fails `a_repeat_learns_its_outcome_while_its_like_are_shed`. Small claims may also take a whole window, so a third is not always enough. It was not kept.
 
-The middle one of the three replicas' sums would get past a dead replica. But two replicas whose disks hang could then shut a partition that the third serves well, so that was not tried.
+To get past a dead replica, the lesser sum of the two newest reports was tried. That expected failure then passes. But a replica that has nothing stuck reports as rarely as once a second, and looks just like a dead one.
+So two replicas whose disks hang got 36 of 400 honest reads refused, which the third would have served (`two_replicas_that_hang_do_not_shut_the_third`). It was not kept.

@@ -151,3 +151,27 @@ fn replicas_that_hang_behind_a_dead_sibling_keep_the_quota() {
     world.run_for(5 * SECOND);
     assert_eq!(flood(&mut world), Some(OVER_QUOTA));
 }
+
+/// Their stuck reads could leave more than the share, but the third replica has answered those.
+#[test]
+fn two_replicas_that_hang_do_not_shut_the_third() {
+    let mut world = running(|_| {});
+    let mutations = vec![Mutation::Put("cold".into(), "1".into())];
+    let op = Op::Update { checks: Vec::new(), mutations };
+    ask(&mut world, Draft { id: None, accesses: Vec::new(), op });
+    world.run_for(SECOND);
+    [1, 2].into_iter().for_each(|zone| world.crash(replica(zone), 10 * MS));
+    world.run_for(SECOND);
+    world.demand_serving();
+    for zone in [1, 2] {
+        world.slow_down(replica(zone), Slowness::Disk(100 * SECOND), 100 * SECOND);
+    }
+    let refused = (0..400).filter(|number| {
+        world.run_for(20 * MS);
+        let id = Some(format!("read-{number}").into());
+        let answer =
+            ask(&mut world, Draft { id, accesses: vec![Access::read("cold")], op: Op::Read });
+        !matches!(answer, Answer::Decided(_, Ok(_)))
+    });
+    assert_eq!(refused.count(), 0);
+}
