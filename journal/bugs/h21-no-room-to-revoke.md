@@ -12,8 +12,8 @@ Each sequencer's own read of the tokens, every two seconds, is no remedy, or tho
 
 **A hole in the first fix.** A sequencer can confirm a revocation and die before it has told any other node. Only those routine reads then find it, and beside a full log, or a full share of epochs, they no longer ran.
 So the revoked token stayed in force for the whole outage. Every sequencer sees in the epochs when the catalog may have changed, and its routine reads are now remedies until one has seen that change
-(`a_revocation_beside_a_full_…_is_found_although_its_sequencer_told_nobody`, in `remedies.rs` and `retention.rs`). Each change costs one small read for each sequencer. A [false copy](v3-false-token-table.md) of the tokens that a
-replica spreads in such an outage is overruled only with the next change, or once there is room.
+(`a_revocation_beside_a_full_…_is_found_although_its_sequencer_told_nobody`, in `remedies.rs` and `retention.rs`). Each change costs one small read for each sequencer. A [false copy](v3-false-token-table.md) of the tokens was no longer
+overruled either. So a sequencer's read is also a remedy while it holds a version that it has not read from the catalog. `tests/bugs/token_reads_add_epochs.py` shows both.
 
 **Tests.** `a_token_can_be_revoked_beside_a_backlog_of_any_size` and `routine_reads_of_the_tokens_take_none_…`, in `crates/sim/tests/remedies.rs`, and `a_large_batch_beside_copies_leaves_the_room_for_remedies`.
 

@@ -49,10 +49,11 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
 pub async fn refresh(frontend: Arc<Frontend>) {
     let Ok(desk) = Desk::new(&frontend) else { return };
     desk.await_check().await;
-    let desk = Desk { is_routine: true, ..desk };
     let mut last_read = Table::default();
     loop {
         let next = Instant::now() + REFRESH_INTERVAL;
+        // A copy that the catalog has not borne out may be false, and that cannot wait for room.
+        let desk = Desk { is_routine: desk.keyring.table().version == last_read.version, ..desk };
         if let Ok(table) = desk.read(last_read.clone(), next, None).await {
             last_read = table;
         }
@@ -65,7 +66,7 @@ struct Desk<'a> {
     keyring: &'a Keyring,
     /// The date that its caller has given a change.
     sent_after_ms: Option<u64>,
-    /// Whether it serves [`refresh`], for which nobody waits.
+    /// Whether it serves a [`refresh`] that expects no news.
     is_routine: bool,
 }
 
