@@ -223,6 +223,7 @@ impl Scheduler {
             self.tuning.max_eviction_steps,
             counters,
         );
+        cache.relocate(self.tuning.max_eviction_steps);
     }
 
     /// Gets the processor fetching the memory that these tasks are about to use.

@@ -9,6 +9,9 @@
 //! overwritten. A load therefore never replaces a cached row, and each written row carries the
 //! number of the checkpoint that will store it.
 //!
+//! An allocator keeps small blocks of one size together, and one that is in use holds the memory
+//! around it. So for each byte that the cache allocates, it moves an older one to new memory.
+//!
 //! Invariant: a cached row is at least as new as the stored one, and a row leaves the cache only
 //! when no load, running or yet to start, can bring back an older value.
 
@@ -27,6 +30,9 @@ use super::{
     packed::PackedRow,
     rows::{Place, Rows},
 };
+
+/// In one turn, give or take a chapter of rows.
+const MAX_RELOCATED_BYTES: isize = 1 << 20;
 
 /// Counts checkpoints since this process restored one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,6 +61,7 @@ pub struct Cache {
     last_used: usize,
     /// Where eviction looks next.
     hand: usize,
+    relocation: Relocation,
     /// The checkpoint that will store what is written now.
     current: CheckpointNumber,
     durable: CheckpointNumber,
@@ -64,6 +71,16 @@ pub struct Cache {
     /// The size of the values that the buffered writes replace or delete.
     replaced_bytes: usize,
     hash_key: HashKey,
+}
+
+/// How far the cache has come in moving its contents to new memory.
+#[derive(Default)]
+struct Relocation {
+    owed_bytes: isize,
+    group: usize,
+    /// The group's rows come first, and then its coverage.
+    chapter: usize,
+    last_covered: Option<Blob>,
 }
 
 struct Group {
@@ -92,6 +109,7 @@ impl Cache {
             ceded_bytes: 0,
             last_used: 0,
             hand: 0,
+            relocation: Relocation::default(),
             current: CheckpointNumber(1),
             durable: CheckpointNumber(0),
             loads: BTreeMap::new(),
@@ -214,10 +232,11 @@ impl Cache {
                 group.covered.set_absent(key, checkpoint_number);
             }
         }
-        group.rows.set(place, value.map(|_| row));
+        let page_bytes = group.rows.set(place, value.map(|_| row));
         group.checkpoint_number = checkpoint_number;
         let after = group.contents_bytes();
         self.bytes = self.bytes + after - before;
+        self.relocation.owed_bytes += page_bytes.max(after.saturating_sub(before)) as isize;
         self.replaced_bytes += replaced_bytes;
 
         if let Some(value) = value {
@@ -275,6 +294,7 @@ impl Cache {
             }
         }
         self.bytes = self.bytes + group.bytes() - before;
+        self.relocation.owed_bytes += group.bytes().saturating_sub(before) as isize;
     }
 
     /// Takes the writes since the last checkpoint, for the next.
@@ -332,6 +352,33 @@ impl Cache {
         }
     }
 
+    /// Moves as many bytes to new memory as have been allocated, a part at a time. Nothing else changes.
+    pub fn relocate(&mut self, max_steps: usize) {
+        let Relocation { owed_bytes, group: at, chapter, last_covered } = &mut self.relocation;
+        *owed_bytes = (*owed_bytes).min(self.bytes as isize);
+        let until_bytes = (*owed_bytes - MAX_RELOCATED_BYTES).max(0);
+        for _ in 0..max_steps {
+            if *owed_bytes <= until_bytes {
+                return;
+            }
+            if let Some(group) = self.groups.get_mut(*at) {
+                if let Some(bytes) = group.rows.relocate(*chapter) {
+                    *owed_bytes -= bytes as isize;
+                    *chapter += 1;
+                    continue;
+                }
+                if let Some((key, bytes)) = group.covered.relocate_next(last_covered.as_ref()) {
+                    *owed_bytes -= bytes as isize;
+                    *last_covered = Some(key);
+                    continue;
+                }
+                group.tag = group.tag.relocated();
+                *owed_bytes -= (group.bytes() - group.contents_bytes()) as isize;
+            }
+            (*at, *chapter, *last_covered) = ((*at + 1) % self.groups.capacity(), 0, None);
+        }
+    }
+
     fn shed_above(&self) -> usize {
         self.limit / 8
     }
@@ -372,6 +419,7 @@ impl Cache {
         });
         self.index.insert(self.hasher.hash_one(tag), at as u32);
         self.bytes += self.groups[at].bytes();
+        self.relocation.owed_bytes += self.groups[at].bytes() as isize;
         at
     }
 }
@@ -413,6 +461,37 @@ mod tests {
 
     fn evict(cache: &mut Cache) {
         cache.evict(|_| Pin::Nothing, |_| false, usize::MAX, &mut Counters::default());
+    }
+
+    #[test]
+    fn what_stays_in_the_cache_moves_to_new_memory_as_other_rows_come_and_go() {
+        let (mut cache, mut hash) = (Cache::new(LIMIT, 1), StateHash::default());
+        let key = |tag, number: usize| Blob::from(format!("{{{tag}}}/{number:0100}"));
+        let value = Blob::from(vec![7; 600]);
+        finish_load(&mut cache, Load::Tag("kept".into()), None);
+        finish_load(&mut cache, Load::Tag("passing".into()), None);
+        finish_load(&mut cache, Load::Tag("cold".into()), Some(key("cold", 1)));
+        finish_load(&mut cache, Load::Key(key("cold", 5)), None);
+        (0..600).for_each(|number| cache.write(&key("kept", number), Some(&value), &mut hash));
+        let addresses = |cache: &mut Cache| -> Vec<_> {
+            let gap = cache.groups[2].covered.first_gap(&key("cold", 0)).unwrap().as_ptr();
+            let row = |number| cache.get(&key("kept", number)).unwrap().unwrap().as_ptr();
+            (0..600).map(row).chain([gap]).collect()
+        };
+        let (bytes, mut unmoved) = (cache.bytes(), BTreeMap::new());
+        unmoved.extend(addresses(&mut cache).into_iter().enumerate());
+        for number in 0..600 {
+            cache.write(&key("passing", number), Some(&value), &mut hash);
+            cache.write(&key("passing", number), None, &mut hash);
+            cache.relocate(1);
+            let now = addresses(&mut cache);
+            unmoved.retain(|&at, old| now[at] == *old);
+        }
+        assert_eq!((unmoved.len(), cache.bytes()), (0, bytes));
+        assert!((0..600).all(|number| cache.get(&key("kept", number)) == Ok(Some(&value[..]))));
+        assert_eq!(cache.get(&key("cold", 0)), Ok(None));
+        assert_eq!(cache.get(&key("cold", 5)), Ok(None));
+        assert!(cache.get(&key("cold", 3)).is_err());
     }
 
     #[test]

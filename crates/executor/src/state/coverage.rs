@@ -7,7 +7,10 @@
 //! between replicas. So it is kept apart from the rows, where no scan passes it, and each look-up or
 //! addition takes logarithmic time.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    ops::Bound::{Excluded, Unbounded},
+};
 
 use lockstep_model::Blob;
 
@@ -110,6 +113,25 @@ impl Coverage {
         parts.absent.retain(|key, stored_by| keep(key, *stored_by));
         parts.bytes = parts.absent.keys().map(|key| key_bytes(key)).sum();
         self.parts = (!parts.absent.is_empty()).then_some(parts);
+    }
+
+    /// Copies the first key or range after `after` to new memory. Returns its start and its size.
+    pub fn relocate_next(&mut self, after: Option<&Blob>) -> Option<(Blob, usize)> {
+        let Parts { ranges, absent, .. } = &mut **self.parts.as_mut()?;
+        let rest = (after.map_or(Unbounded, Excluded), Unbounded);
+        let next_absent = absent.range::<Blob, _>(rest).next().map(|(key, _)| key);
+        let next_range = ranges.range::<Blob, _>(rest).next().map(|(start, _)| start);
+        let key = Blob::clone(next_absent.into_iter().chain(next_range).min()?);
+        let mut bytes = 0;
+        if let Some((old, stored_by)) = absent.remove_entry(&key) {
+            bytes += key_bytes(&old);
+            absent.insert(old.relocated(), stored_by);
+        }
+        if let Some((start, end)) = ranges.remove_entry(&key) {
+            bytes += range_bytes(&start, &end);
+            ranges.insert(start.relocated(), end.relocated());
+        }
+        Some((key, bytes))
     }
 
     /// The range that holds `key`, or ends at it.

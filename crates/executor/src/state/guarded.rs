@@ -109,6 +109,13 @@ impl<'a> GuardedRow<'a> {
 /// A key or a tag that the cache keeps apart from any row. Every access checks it.
 pub struct GuardedKey(Blob, Checksum);
 
+impl GuardedKey {
+    /// The same key and checksum, in new memory.
+    pub fn relocated(&self) -> GuardedKey {
+        GuardedKey(Blob::from(&self.0[..]), self.1)
+    }
+}
+
 impl From<Blob> for GuardedKey {
     fn from(key: Blob) -> GuardedKey {
         let checksum = checksum(&key);
