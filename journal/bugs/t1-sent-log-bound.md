@@ -25,7 +25,8 @@ can lend a row of 40 KB several times. With three tokens, 2 of about 500 redraws
 
 **Test.** `epochs_that_stay_open…` in `sent_log.rs`, the first of which was an expected failure. Over 150 draws of that scenario, the log passed its share by more than one such row set once, and four times before.
 
-**Cost.** If an outage finds the log full, a row set that is larger than its token's part waits up to 3 s, with its locks held. Those for other receivers already did.
+**Cost.** If an outage finds the log full, a row set that is larger than its token's part waits up to 4 s, with its locks held: 3 s until its receiver counts as stalled, and then for the next watermarks. Those for other receivers already did.
+In 25 simulated outages, with 28 MB stuck in a share of 32 MiB, another token's read of 5 MB for the same host took 2 to 3.25 s. Before, it took at most 0.25 s.
 
 ## Still open
 
@@ -33,6 +34,6 @@ Three ways past the bound remain, each with an expected failure in `sent_log.rs`
 
 - **One epoch's row sets.** The receiver can free none of them until it has them all, so a task that waited would wait for ever.
 - **Epochs that run out of order.** A task cannot wait for a later epoch either. Seed 504249 kept 73 KB for one receiver, and 37 KB of a later epoch for another.
-- **A receiver that cannot checkpoint.** Each account may add one row set beyond its part. Waiting instead would let one dead partition stop the loans between all the others.
+- **A receiver that cannot checkpoint,** or whose checkpoints leave stuck epochs open. Each account may add one row set beyond its part. Waiting instead would let one dead partition stop the loans between all the others.
 
 No rule at the lender can close the first two. It would take admission by the bytes that a request may borrow, or a sent log on disk. Neither was tried.
