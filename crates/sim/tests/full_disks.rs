@@ -1,5 +1,7 @@
 //! A partition stops growing before its disks are full, and goes on with everything else.
 
+use std::time::Duration;
+
 use lockstep_model::{
     Blob, LaneId, NodeId, PartitionId, Topology, Zone,
     txn::{Access, Draft, Mutation, Op},
@@ -14,8 +16,11 @@ const ROWS: u64 = 20;
 
 /// In these zones, partition 0 has room for about [`ROWS`] rows.
 fn with_small_disks(zones: &[u8]) -> World {
-    let mut world =
-        World::new(Scenario { request_gap_us: 3600 * SECOND, ..Scenario::calm(1, TWO) });
+    with_small_disks_in(Scenario::calm(1, TWO), zones)
+}
+
+fn with_small_disks_in(scenario: Scenario, zones: &[u8]) -> World {
+    let mut world = World::new(Scenario { request_gap_us: 3600 * SECOND, ..scenario });
     world.demand_serving();
     for &zone in zones {
         world.resize_disk(replica(zone), Some(ROWS * ROW_BYTES));
@@ -141,7 +146,9 @@ fn await_compactions(world: &mut World, awaits: bool) {
 
 /// Every replica has just found that it has no room, so the next regular checkpoint is far off.
 fn with_lagging_compactions() -> World {
-    let mut world = with_small_disks(&[0, 1, 2]);
+    let mut scenario = Scenario::calm(1, TWO);
+    scenario.settings.checkpoint_interval = Duration::from_secs(20);
+    let mut world = with_small_disks_in(scenario, &[0, 1, 2]);
     await_compactions(&mut world, true);
     (0..3).for_each(|zone| world.crash(replica(zone), MS));
     world.demand_serving();
@@ -200,4 +207,21 @@ fn a_compaction_that_frees_nothing_leaves_the_disks_full_until_they_are_grown() 
     (0..3).for_each(|zone| world.resize_disk(replica(zone), None));
     world.run_for(500 * MS);
     assert!(commits(&ask(&mut world, put(0, 0))));
+}
+
+/// A commit that waits for a compaction is played by a checkpoint that hangs.
+#[test]
+#[should_panic(expected = "the read waits for the compaction")]
+fn known_issue_h19_a_replica_that_waits_for_room_answers_reads_while_its_siblings_are_down() {
+    let mut world = with_small_disks(&[1]);
+    world.resize_disk(replica(1), Some(0));
+    world.limit_overdraft(replica(1), 2 * ROW_BYTES);
+    world.crash(replica(1), MS);
+    world.demand_serving();
+    world.hang_checkpoints(replica(1), 30 * SECOND);
+    (0..15).for_each(|number| assert!(commits(&ask(&mut world, put(0, number)))));
+
+    [0, 2].into_iter().for_each(|zone| world.crash(replica(zone), 60 * SECOND));
+    let read = Draft { id: None, accesses: vec![Access::read(key(0, 0))], op: Op::Read };
+    assert!(commits(&ask(&mut world, read)), "the read waits for the compaction");
 }
