@@ -42,5 +42,17 @@ A disk that is truly full answers `overloaded`, and not `disk_full`, while it st
 - Writers are paused, and not slowed evenly, so a short timeout ends in `overloaded`. `compaction_pauses_writers.py` is the expected failure. To pace them, a replica would have to predict what a compaction frees, and when. That was not built.
   A pause lasts as long as a compaction does. On a machine with some thirty runnable threads for each core, one passed 15 s, and `outrun_compaction.py` gave up. Starvation is the likely cause, and was not proved.
 - A replica that alone lacks room runs nothing meanwhile, since it must run the log in order. It falls behind, as with a slow disk, and catches up. It still stops if the data itself outgrows its disk.
+  If its siblings are down or wait too, so do reads. The expected failure is `known_issue_h19_…` in `sim/tests/full_disks.rs`.
 - The margin is no proven bound. Keys are stored twice and new rows are compacted too, so a write of 8 MiB can need more than the least margin of 16 MiB. So can the records of a checkpoint, or a compaction
-  that is quicker than the release of its predecessor's inputs. None of these was seen. The margin is a 64th of the disk, up to 512 MiB.
+  that is quicker than the release of its predecessor's inputs. No single write was seen to stop a replica. The margin is a 64th of the disk, up to 512 MiB.
+- A burst can pass the margin, because what is in the log must be run. In `burst_fills_small_disks.py`, the expected failure, twelve callers add 7 MiB each to disks of 85 MiB. A compaction then finds no space.
+  RocksDB tries it again every second and counts it as running meanwhile, so the next commit waits until the volume is grown. Payments commit again on grown volumes.
+  With 24 callers on 600 MiB it showed too, and one replica stopped in one run of two. One run on 2 GiB was clear.
+  `a825a243` does all the same, but says `disk_full`, where writers now wait and get `overloaded`. Two fixes were tried, and both were undone:
+
+  | Tried | Result |
+  |---|---|
+  | A compaction that keeps failing does not count as under way | Writers got `disk_full`. But commits no longer waited, and a replica stopped in two runs of seven |
+  | That, and each key's witness is charged to the room before it is stored | All three replicas ran out of disk and stopped, in four runs of nine |
+
+  A fix must bound the bytes that sequencers admit by the room that the replicas last reported.
