@@ -6,11 +6,14 @@ With 30 MiB of data, all three replicas took about 550 MiB of a budget of 512. `
 **Cause.** The cache counts rows' bytes. Mimalloc keeps blocks of up to 8 KiB in pages of 64 KiB, each for one size, and cannot return a page while one block is in use.
 So each size can hold as much as the cache's whole share, and there are about thirty sizes.
 
-**Fix.** For each byte that the cache allocates, it copies an older one to new memory, going round all its rows and keys (`Cache::relocate`). The copies fill whole pages, and the thin ones are freed.
+**Fix.** For each byte that the cache allocates, it copies two older ones to new memory, going round all its rows and keys (`Cache::relocate`). The copies fill whole pages, and the thin ones are freed.
 So nothing stays in place while more than about the cache's size is allocated. The script now peaks at 170 MiB.
+
+**A hole in the first fix.** It copied one byte for each. A writer who filled new tags, and emptied each once it had been moved, then stayed ahead, and the round hardly ended (`a_writer_cannot_stay_ahead_…`).
+On real processes that load reached only half of the budget, as did long tags and long missing keys, give or take 60 MiB.
 
 To take small blocks from the C library was tried first, and cleared the script. But that library shrinks a block where it is, so overwriting values of 4,000 bytes with one byte passed the budget.
 
 **Test.** `what_stays_in_the_cache_moves_to_new_memory_…` in `state/cache.rs`, and `sparse_rows_memory.py`.
 
-**Cost.** One more copy of each byte that is loaded, or that takes new memory when it is written. A turn of the replica copies about a megabyte at most.
+**Cost.** Two more copies of each byte that is loaded, or that takes new memory when it is written. A turn of the replica copies about a megabyte at most.

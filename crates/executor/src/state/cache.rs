@@ -10,7 +10,7 @@
 //! number of the checkpoint that will store it.
 //!
 //! An allocator keeps small blocks of one size together, and one that is in use holds the memory
-//! around it. So for each byte that the cache allocates, it moves an older one to new memory.
+//! around it. So for each byte that the cache allocates, it moves two older ones to new memory.
 //!
 //! Invariant: a cached row is at least as new as the stored one, and a row leaves the cache only
 //! when no load, running or yet to start, can bring back an older value.
@@ -81,6 +81,14 @@ struct Relocation {
     /// The group's rows come first, and then its coverage.
     chapter: usize,
     last_covered: Option<Blob>,
+}
+
+impl Relocation {
+    /// At one byte for each, a writer could stay ahead of the moving, and no round would end.
+    #[inline]
+    fn note_allocated(&mut self, bytes: usize) {
+        self.owed_bytes += 2 * bytes as isize;
+    }
 }
 
 struct Group {
@@ -236,7 +244,7 @@ impl Cache {
         group.checkpoint_number = checkpoint_number;
         let after = group.contents_bytes();
         self.bytes = self.bytes + after - before;
-        self.relocation.owed_bytes += page_bytes.max(after.saturating_sub(before)) as isize;
+        self.relocation.note_allocated(page_bytes.max(after.saturating_sub(before)));
         self.replaced_bytes += replaced_bytes;
 
         if let Some(value) = value {
@@ -294,7 +302,7 @@ impl Cache {
             }
         }
         self.bytes = self.bytes + group.bytes() - before;
-        self.relocation.owed_bytes += group.bytes().saturating_sub(before) as isize;
+        self.relocation.note_allocated(group.bytes().saturating_sub(before));
     }
 
     /// Takes the writes since the last checkpoint, for the next.
@@ -352,7 +360,7 @@ impl Cache {
         }
     }
 
-    /// Moves as many bytes to new memory as have been allocated, a part at a time. Nothing else changes.
+    /// Moves the bytes that are owed to new memory, a part at a time. Nothing else changes.
     pub fn relocate(&mut self, max_steps: usize) {
         let Relocation { owed_bytes, group: at, chapter, last_covered } = &mut self.relocation;
         *owed_bytes = (*owed_bytes).min(self.bytes as isize);
@@ -419,7 +427,7 @@ impl Cache {
         });
         self.index.insert(self.hasher.hash_one(tag), at as u32);
         self.bytes += self.groups[at].bytes();
-        self.relocation.owed_bytes += self.groups[at].bytes() as isize;
+        self.relocation.note_allocated(self.groups[at].bytes());
         at
     }
 }
@@ -492,6 +500,29 @@ mod tests {
         assert_eq!(cache.get(&key("cold", 0)), Ok(None));
         assert_eq!(cache.get(&key("cold", 5)), Ok(None));
         assert!(cache.get(&key("cold", 3)).is_err());
+    }
+
+    /// The writer adds tags where the moving has yet to come, and empties them once it has passed.
+    #[test]
+    fn a_writer_cannot_stay_ahead_of_the_moving_of_rows() {
+        const LIVE_ROWS: usize = 100;
+        let (mut cache, mut hash) = (Cache::new(LIMIT, 1), StateHash::default());
+        let key = |number: usize| Blob::from(format!("{{{number}}}"));
+        let value = Blob::from(vec![7; 4000]);
+        let (mut address, mut moved_at) = (std::ptr::null(), 0);
+        for number in 0..20 * LIVE_ROWS {
+            finish_load(&mut cache, Load::Tag(number.to_string().into()), None);
+            cache.write(&key(number), Some(&value), &mut hash);
+            if number > LIVE_ROWS {
+                cache.write(&key(number - LIVE_ROWS), None, &mut hash);
+            }
+            cache.relocate(usize::MAX);
+            let now = cache.get(&key(0)).unwrap().unwrap().as_ptr();
+            if now != address {
+                (address, moved_at) = (now, number);
+            }
+            assert!(number - moved_at < 3 * LIVE_ROWS, "not moved from {moved_at} to {number}");
+        }
     }
 
     #[test]
