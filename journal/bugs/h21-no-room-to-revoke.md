@@ -14,6 +14,7 @@ Each sequencer's own read of the tokens, every two seconds, is no remedy, or tho
 So the revoked token stayed in force for the whole outage. Every sequencer sees in the epochs when the catalog may have changed, and its routine reads are now remedies until one has seen that change
 (`a_revocation_beside_a_full_…_is_found_although_its_sequencer_told_nobody`, in `remedies.rs` and `retention.rs`). Each change costs one small read for each sequencer. A [false copy](v3-false-token-table.md) of the tokens was no longer
 overruled either. So a sequencer's read is also a remedy while it holds a version that it has not read from the catalog. `tests/bugs/token_reads_add_epochs.py` shows both.
+A false copy that no sequencer takes still waits for the next change, or for room. That is part of H3 (`false_tokens_beside_full_logs.py`), and no fix was tried.
 
 **Tests.** `a_token_can_be_revoked_beside_a_backlog_of_any_size` and `routine_reads_of_the_tokens_take_none_…`, in `crates/sim/tests/remedies.rs`, and `a_large_batch_beside_copies_leaves_the_room_for_remedies`.
 

@@ -7,10 +7,10 @@ With 30 MiB of data, all three replicas took about 550 MiB of a budget of 512. `
 So each size can hold as much as the cache's whole share, and there are about thirty sizes.
 
 **Fix.** For each byte that the cache allocates, it copies two older ones to new memory, going round all its rows and keys (`Cache::relocate`). The copies fill whole pages, and the thin ones are freed.
-So nothing stays in place while more than about the cache's size is allocated. The script now peaks at 170 MiB.
+So nothing stays in place while more than about the cache's size is allocated. The script now peaks at about 210 MiB.
 
 **A hole in the first fix.** It copied one byte for each. A writer who filled new tags, and emptied each once it had been moved, then stayed ahead, and the round hardly ended (`a_writer_cannot_stay_ahead_…`).
-On real processes that load reached only half of the budget, as did long tags and long missing keys, give or take 60 MiB.
+On real processes that load took at most 266 MiB. Long tags took 319, long missing keys 230, and overwrites with one byte 192.
 
 To take small blocks from the C library was tried first, and cleared the script. But that library shrinks a block where it is, so overwriting values of 4,000 bytes with one byte passed the budget.
 
