@@ -842,8 +842,129 @@ def copies():
     server.stop(0)
 
 
+def repeats():
+    """Undated repeats are turned away for three times the life of an id, while replicas are killed."""
+    import raw_pipeline as raw
+    def pay(c, bodies):
+        for body in bodies:
+            assert word(c.until("POST", "/v1/update", body)) == "committed"
+            time.sleep(1)  # a renewal also keeps the token's other records of the same moment
+    def keep_asking(c, ask):
+        end, turn = time.time() + 33, 0
+        while time.time() < end:
+            ask(turn := turn + 1)
+            if turn % 8 == 0:
+                c.kill(victim := random.choice(c.replicas)), c.start(victim)
+    def judge(c, how, bodies, heard):
+        """The first body is never repeated. Its id must have been forgotten, or the others prove nothing."""
+        control, *counts = [(word(c.update(*body["mutations"], id=body["id"])), c.value(body["mutations"][0]["key"])) for body in bodies]
+        if control != ("committed", "2") or heard["committed"]:
+            print("A25", f"unsure repeats that are {how} got {dict(heard)}, and the control {control}")
+        else:
+            expect("A25 G7", f"repeats that are {how} {dict(heard)}", set(counts), {("committed", "1")})
+    payment = lambda name, *more: {"id": "{ann}" + name, "mutations": [{"key": "{ann}/" + name, "add": 1}, *more]}
+    with Shop({"request_ttl_s": 10, "memory_mb": 512}, partitions=2, lanes=1) as c:
+        pages = [{"key": "{%s}/page" % tag, "put": "p" * 100000} for tag in (tag_on(0, 2), tag_on(1, 2))]
+        bodies, heard = [payment("control"), payment("first", *pages), dict(reversed(payment("last", *pages).items()))], Counter()
+        pay(c, bodies)
+        def behind_uploads(turn):
+            node, links = c.sequencers[turn % 3], []
+            for size in [8 << 20] * 30 + [1 << 20] * 20 + [150000] * 20:
+                links.append(socket.create_connection(("127.0.0.1", c.ports[node])))
+                links[-1].sendall(f"POST /v1/update HTTP/1.1\r\nhost: 127.0.0.1\r\ncontent-length: {size}\r\n\r\n".encode())
+            time.sleep(1), heard.update(word(c.send("POST", "/v1/update", body, node=node)) for body in bodies[1:])
+            [link.close() for link in links]
+        keep_asking(c, behind_uploads), judge(c, "refused unread", bodies, heard)
+    with Shop({"request_ttl_s": 10, "memory_mb": 512}, partitions=2, lanes=1) as c:
+        bodies, pipeline = [payment(name) for name in ("control", "a", "b")], raw.Pipeline(c, c.sequencers[1])
+        pay(c, bodies)
+        def behind_a_burst(turn):
+            requests = [("burst", raw.options(id=f"{{ann}}{turn}-{n}") + raw.update(raw.add("{ann}/a", 0))) for n in range(15000)]
+            requests += [("repeat", raw.options(timeout_ms=1, id="{ann}" + name) + raw.update(raw.add("{ann}/" + name, 1))) for name in "ab"]
+            numbered = list(enumerate(requests, pipeline.sequence + 1))
+            pipeline.sequence += len(requests)
+            pipeline.open.update({number: (label, time.time()) for number, (label, _) in numbered})
+            pipeline.send_message(b"".join(raw.field(1, raw.field(1, number) + request) for number, (_, request) in numbered))
+            pipeline.drain(), time.sleep(1)
+        keep_asking(c, behind_a_burst), judge(c, "shed", bodies, Counter(pipeline.tally("repeat").answers))
+
+
+def remedies():
+    """Three partitions die with large backlogs, and the fourth takes heavy writes. A token is then revoked through a sequencer that dies."""
+    with FaultyShop({"memory_mb": 512, "checkpoint_interval_s": 2}, hung_disks=True, partitions=4, lanes=1, secure=True) as c:
+        leaked, victims = c.grant("leaked", "admin"), c.replicas[3:]
+        assert word(c.until("PUT", "/v1/modules/script", build(2))) == "committed"
+        def fill(partition):
+            body, end = {"mutations": [{"key": "{%s}/note" % tag_on(partition, 4), "put": "x" * 250000}], "timeout_ms": 1000}, time.time() + 25
+            for written in range(2000):
+                if (answer := word(c.until("POST", "/v1/update", body, seconds=3))) != "committed" or time.time() > end:
+                    break
+            return f"{written // 4} MB and then {answer}"
+        [c.hang_disk(name) for name in victims]
+        backlog = [fill(partition) for partition in (1, 2, 3)]
+        c.kill(*victims), [c.free_disk(name) for name in victims]
+        beside = fill(0)
+        expect("A12", f"a roll-back beside dead partitions that took {backlog}, and another that took {beside}", c.run("rollback", "script").returncode, 0)
+        expect("S5", "a revocation there", word(c.until("DELETE", "/v1/tokens/leaked", node="seq-0-1")), "done")
+        c.kill("seq-0-1"), time.sleep(6)
+        tried = lambda nodes: {word(c.send("GET", path, node=node, token=leaked)) for node in nodes for path in ("/v1/tokens", "/v1/modules")}
+        expect("S5", "the revoked token, once that sequencer has died", tried(["seq-0-0", "seq-0-2"]), {"refused:unauthenticated"})
+        c.start("seq-0-1", *victims)
+        expect("S5 S6", "and once every node is back", (c.ready(*c.names), time.sleep(3), tried(c.sequencers)), (True, None, {"refused:unauthenticated"}))
+        expect("A12 O14", "a partition then runs the restored code", (c.call(("get", "{%s}" % tag_on(1, 4), "")).get("result"), c.run("verify").returncode), ("BUILD00000;-;", 0))
+
+
+def versions():
+    """So many changes that the catalog forgets the oldest. Then only a replica that has fetched the catalog is left."""
+    from concurrent.futures import ThreadPoolExecutor
+    with Shop({"checkpoint_interval_s": 2}, partitions=1, lanes=1) as c:
+        last, deploys = 330, {f"m{n}": 4 if n else 24 for n in range(16)}
+        def change(name, version):
+            if version <= deploys[name]:
+                return c.until("PUT", f"/v1/modules/{name}?version={version}&timeout_ms=3000", build(version))
+            return c.until("POST", f"/v1/procedures/{name}.run/{'disable' if version % 2 else 'enable'}?version={version}&timeout_ms=3000")
+        with ThreadPoolExecutor(16) as pool:
+            first = dict(zip(deploys, pool.map(lambda name: {version: change(name, version) for version in range(1, last + 1)}, deploys)))
+        assert {word(answer) for answers in first.values() for answer in answers.values()} == {"committed"}
+        c.kill("rep-0-0"), shutil.rmtree(f"{c.dir}/rep-0-0"), c.start("rep-0-0")
+        expect("O14", "an emptied replica fetches the catalog", (c.ready(*c.names), c.run("verify").returncode), (True, 0))
+        c.kill("rep-0-1", "rep-0-2"), time.sleep(1)
+        repeat = lambda name, version: "first answer" if (again := change(name, version)) == first[name][version] else again["status"]
+        few = list(deploys)[1:]
+        expect("A9", f"repeats of deploys after {last * len(deploys)} changes", {repeat(name, version) for name in few for version in range(1, 5)}, {"first answer"})
+        # P10 lets these end unknown, and has expected failures of its own.
+        seen = Counter(repeat(*it) for it in (("m0", 1), ("m0", 2), ("m0", 24), ("m1", 5), ("m1", 6)))
+        current = {m["version"] for m in c.until("GET", "/v1/modules")["modules"] if m["name"] in deploys}
+        expect("A9", f"repeats of forgotten changes get no other answer, and change nothing: {dict(seen)}", (set(seen) - {"first answer", "unknown"}, current), (set(), {last}))
+        for name, to in zip(few, (1, 2, 3, 6)):
+            answer = c.until("POST", f"/v1/modules/{name}/rollback?version={last + 1}&to={to}")
+            result = c.until("POST", "/v1/call", {"procedure": f"{name}.run", "reads": ["k"]}).get("result")
+            expect("A10", f"a roll-back to the old version {to}", (word(answer), result), ("committed", f"BUILD{min(to, 4):05};"))
+
+
+def touched():
+    """A token that may not read touches thousands of keys, beside large rows that it does not touch."""
+    with Shop({"memory_mb": 512}, partitions=2, lanes=1, secure=True) as c:
+        app = c.grant("app", "application", ["script.run"])
+        for n in range(40):
+            c.update({"key": "{heavy}/large%d" % n, "put": "x" * 250000})
+        call = lambda steps, **more: c.until("POST", "/v1/call", {"procedure": "script.run", "args": [a for step in steps for a in step], "timeout_ms": 30000, **more}, token=app)
+        for tag in ("light", "heavy"):
+            key, declared = lambda stem, n: "{%s}/%s/%d" % (tag, stem, n), {"write_prefixes": ["{%s}/" % tag]}
+            values = lambda stem: Counter(row["value"] for row in c.read(prefixes=["{%s}/%s/" % (tag, stem)]).get("rows", []))
+            adds = [("add", key("a", n), "1") for n in range(5400)]
+            answer = call(adds, id=tag, **declared)
+            expect("A30 S1", f"5,400 keys under the {tag} prefix", (word(answer), values("a")), ("committed", {"1": 5400}))
+            expect("A25", "and a repeat", (call(adds, id=tag, **declared) == answer, values("a")), (True, {"1": 5400}))
+            answer = call([("copy", key("a", n), key("b", n)) for n in range(5400)], **declared)
+            expect("A30 S1", f"10,800 keys under the {tag} prefix", (word(answer), values("b")), ("committed", {"1": 5400}))
+            answer = call([("add", key("c", n), "1") for n in range(4000)])
+            expect("A7 F2", "4,000 keys to discover", (word(answer), values("c")), ("committed", {"1": 4000}))
+        expect("F7", "every node's peak is within 512 MiB", [n for n in c.names if c.memory_mib(n, "VmHWM") > 512], [])
+
+
 groups = {group.__name__: group for group in (limits, keys, drain, revocation, discovery, catalog, lifetime, security, operations, clients, fairness, recovery,
-                                              outage, phantoms, absence, fees, rot, shares, idle, following, copies, full)}
+                                              outage, phantoms, absence, fees, rot, shares, idle, following, copies, full, repeats, remedies, versions, touched)}
 if "full" in (sys.argv[3:] or groups) and "OWN_MOUNTS" not in os.environ:
     os.execvpe("unshare", ["unshare", "-rm", sys.executable, "-B", *sys.argv], {**os.environ, "OWN_MOUNTS": "1"})
 try:

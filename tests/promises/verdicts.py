@@ -46,7 +46,8 @@ RANDOM = {
     "doctor": ["-worlds", "mix,fee,tally", "-faults", "storm,majority", "-seconds", "30", "-doctor"],
 }
 # The groups of directed.py with their cores, the longest first.
-DIRECTED = {"recovery": 4, "fairness": 4, "absence": 2, "outage": 1, "lifetime": 2, "operations": 2, "rot": 1, "clients": 2, "following": 1, "security": 1, "shares": 2,
+DIRECTED = {"recovery": 4, "fairness": 4, "absence": 2, "outage": 1, "lifetime": 2, "operations": 2, "repeats": 2, "remedies": 2, "versions": 2, "touched": 1,
+            "rot": 1, "clients": 2, "following": 1, "security": 1, "shares": 2,
             "revocation": 2, "fees": 2, "limits": 2, "phantoms": 1, "drain": 2, "keys": 1, "catalog": 1, "discovery": 2, "copies": 1, "idle": 1, "full": 1}
 
 
