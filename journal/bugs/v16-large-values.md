@@ -1,7 +1,7 @@
 # V16. A replica passes the least budget under large values
 
 **How it showed.** In the promise check, a replica took 586 MiB of a budget of 512. The load was calls, updates and reads of values of up to 256 KiB, and it needed no fault.
-[The verdicts](../../tests/promises/verdicts.md#f7-replicas-pass-the-smallest-budget-under-large-values) have the figures. A hostile run on 12 starved cores took a replica to 1,199 MiB of 1,024.
+Three runs of 170 s without faults peaked at 471, 496 and 551 MiB on `36c62bc3`, and one on `7b5c920` at 344. A hostile run on 12 starved cores took a replica to 1,199 MiB of 1,024.
 
 **Cause.** Freed memory, and no leak. A counting allocator showed 16 MiB in use in a replica of 284 MiB, and never more than 40.
 
