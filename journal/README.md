@@ -122,6 +122,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [V15. All attacks together get checkout refused](bugs/v15-attacks-together.md)
 - [V16. A replica passes the least budget under large values](bugs/v16-large-values.md)
 - [V17. Cached rows that outlive their neighbours could take a replica past its budget](bugs/v17-sparse-rows.md)
+- [V18. A revoked admin token can list the tokens at a sequencer that has not heard](bugs/v18-revoked-token-lists.md)
 - [P1. `saved_only` writes were refused on an idle cluster](bugs/p1-saved-burst.md)
 - [P2. A hot key got another key's requests refused](bugs/p2-hot-key-refused-others.md)
 - [P3. In an overload, timeouts were not kept](bugs/p3-timeouts-in-overload.md)
