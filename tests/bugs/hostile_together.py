@@ -1,4 +1,4 @@
-"""All the attacks of tests/hostile at once slow checkout past its limit, get some of it refused, or delay a roll-back.
+"""All the attacks of tests/hostile at once must not slow checkout past its limit, get any of it refused, or delay a roll-back.
 
 This is `make hostile SECONDS=180`. It needs Go and an idle machine.
 """
