@@ -148,6 +148,10 @@ fn await_compactions(world: &mut World, awaits: bool) {
 fn with_lagging_compactions() -> World {
     let mut scenario = Scenario::calm(1, TWO);
     scenario.settings.checkpoint_interval = Duration::from_secs(20);
+    with_lagging_compactions_in(scenario)
+}
+
+fn with_lagging_compactions_in(scenario: Scenario) -> World {
     let mut world = with_small_disks_in(scenario, &[0, 1, 2]);
     await_compactions(&mut world, true);
     (0..3).for_each(|zone| world.crash(replica(zone), MS));
@@ -168,7 +172,15 @@ fn write(world: &mut World, count: u64, timeout_us: u64) -> impl Fn(&World) -> V
 
 #[test]
 fn writers_wait_for_a_compaction_while_readers_and_other_partitions_go_on() {
-    let mut world = with_lagging_compactions();
+    writers_wait_and_then_commit(with_lagging_compactions());
+}
+
+#[test]
+fn writers_wait_for_a_compaction_through_regular_checkpoints_too() {
+    writers_wait_and_then_commit(with_lagging_compactions_in(Scenario::calm(1, TWO)));
+}
+
+fn writers_wait_and_then_commit(mut world: World) {
     let answers = write(&mut world, 10, 8 * SECOND);
     let read = Draft { id: None, accesses: vec![Access::read(key(0, 0))], op: Op::Read };
     for draft in [read, update(None, vec![Mutation::Delete(key(0, 99))]), put(1, 0)] {
