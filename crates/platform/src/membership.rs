@@ -160,6 +160,6 @@ mod tests {
             [replacements.incarnation]\nnumber = 3\nlot = 77\n\n\
             [replacements.node]\nname = \"seq-0-1\"\napi = \"b:1\"\npeer = \"b:2\"\n\
             checksum: 1e051d87\n";
-        assert_eq!((FORMAT_VERSION, str::from_utf8(&stored).unwrap()), (13, pinned));
+        assert_eq!((FORMAT_VERSION, str::from_utf8(&stored).unwrap()), (14, pinned));
     }
 }

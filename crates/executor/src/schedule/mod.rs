@@ -722,7 +722,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (13, "1c1cc9c8cb3080e8"),
+        (14, "1c1cc9c8cb3080e8"),
         [
             NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Discovery, Duty, Age,
             Step, Summary, Label

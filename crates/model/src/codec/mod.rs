@@ -12,7 +12,7 @@ use crate::Blob;
 
 /// The version of every format and of the engine's behaviour. Nodes and folders of another
 /// version are refused.
-pub const FORMAT_VERSION: u32 = 13;
+pub const FORMAT_VERSION: u32 = 14;
 
 /// For each crate's test of what it stores or sends. Two builds that differ in a format but not in
 /// its version would accept each other, and then fail to understand each other, or misunderstand.

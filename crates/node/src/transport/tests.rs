@@ -337,7 +337,7 @@ fn a_change_to_what_surrounds_the_messages_comes_with_a_new_version() {
     let news =
         vec![lockstep_platform::membership::Replacement { incarnation: Default::default(), node }];
     lockstep_model::assert_formats!(
-        (13, "36ace97f2f3cf303"),
+        (14, "36ace97f2f3cf303"),
         [NodeId, Hello],
         Item::Replacements(news)
     );
