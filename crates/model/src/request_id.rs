@@ -1,0 +1,105 @@
+//! The two kinds of request id. An id's bytes alone decide its kind.
+//!
+//! A *dated* id holds the log time at which it was made, and can run only for a while after that.
+//! So its record can be dropped later, and a repeat still never runs. Every other id is *chosen*.
+//! A chosen id can run at any time, so it leaves a receipt on disk.
+//!
+//! A dated id is any prefix, usually a `{tag}`, then `@t`, and then three numbers in lower-case hex:
+//! 12 digits of log time in milliseconds, 24 of random bits, and 8 of the CRC-32 (IEEE) of all bytes
+//! before them. The checksum keeps a caller's own id from being taken for a dated one by accident.
+//! Clients in other languages make the same text, so it can never change.
+
+use crate::{Blob, LogTime};
+
+const MARKER: &[u8] = b"@t";
+const DATE_DIGITS: usize = 12;
+const RANDOM_DIGITS: usize = 24;
+const CHECKSUM_DIGITS: usize = 8;
+
+/// The parts of a dated id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DatedId<'a> {
+    pub prefix: &'a [u8],
+    /// Only the low 48 bits count.
+    pub date: LogTime,
+    /// Only the low 96 bits count.
+    pub random: u128,
+}
+
+impl<'a> DatedId<'a> {
+    /// How much longer the id is than its prefix.
+    pub const SUFFIX_BYTES: usize = MARKER.len() + DATE_DIGITS + RANDOM_DIGITS + CHECKSUM_DIGITS;
+
+    /// Returns `None` for a chosen id.
+    #[inline]
+    pub fn parse(id: &'a [u8]) -> Option<DatedId<'a>> {
+        let (prefix, suffix) = id.split_at(id.len().checked_sub(Self::SUFFIX_BYTES)?);
+        let (date, rest) = suffix.strip_prefix(MARKER)?.split_at(DATE_DIGITS);
+        let (random, checksum) = rest.split_at(RANDOM_DIGITS);
+        let date = LogTime { millis: read_hex(date)? as u64 };
+        let dated = DatedId { prefix, date, random: read_hex(random)? };
+        let expected = crc32fast::hash(&id[..id.len() - CHECKSUM_DIGITS]);
+        (read_hex(checksum)? == expected.into()).then_some(dated)
+    }
+
+    /// The id, which is ASCII after its prefix.
+    #[inline]
+    pub fn text(&self) -> Blob {
+        let mut id = Vec::with_capacity(self.prefix.len() + Self::SUFFIX_BYTES);
+        id.extend_from_slice(self.prefix);
+        id.extend_from_slice(MARKER);
+        write_hex(&mut id, self.date.millis.into(), DATE_DIGITS);
+        write_hex(&mut id, self.random, RANDOM_DIGITS);
+        let checksum = crc32fast::hash(&id);
+        write_hex(&mut id, checksum.into(), CHECKSUM_DIGITS);
+        id.into()
+    }
+}
+
+const HEX: &[u8; 16] = b"0123456789abcdef";
+
+/// Unlike `from_str_radix`, it accepts neither a sign nor upper case.
+#[inline]
+fn read_hex(digits: &[u8]) -> Option<u128> {
+    digits.iter().try_fold(0, |number, digit| {
+        let value = match digit {
+            b'0'..=b'9' => digit - b'0',
+            b'a'..=b'f' => digit - b'a' + 10,
+            _ => return None,
+        };
+        Some(number << 4 | u128::from(value))
+    })
+}
+
+#[inline]
+fn write_hex(out: &mut Vec<u8>, number: u128, digits: usize) {
+    out.extend((0..digits).rev().map(|place| HEX[(number >> (4 * place)) as usize & 15]));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TEXT: &str = "{alice}@t0000075bcd1500112233445566778899aabba8d0fc92";
+
+    #[test]
+    fn a_dated_id_has_one_text() {
+        let (date, random) = (LogTime { millis: 123_456_789 }, 0x0011_2233_4455_6677_8899_aabb);
+        let id = DatedId { prefix: b"{alice}", date, random };
+        assert_eq!(*id.text(), *TEXT.as_bytes());
+        assert_eq!(DatedId::parse(TEXT.as_bytes()), Some(id));
+    }
+
+    #[test]
+    fn any_other_text_is_a_chosen_id() {
+        for at in 0..TEXT.len() {
+            let mut changed = Vec::from(TEXT);
+            changed[at] = if changed[at] == b'0' { b'1' } else { b'0' };
+            assert_eq!(DatedId::parse(&changed), None);
+            assert_eq!(DatedId::parse(&TEXT.as_bytes()[..at]), None);
+        }
+        let upper = "{alice}@t0000075BCD1500112233445566778899AABB";
+        let upper = format!("{upper}{:08x}", crc32fast::hash(upper.as_bytes()));
+        assert_eq!(DatedId::parse(upper.as_bytes()), None);
+    }
+}
