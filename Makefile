@@ -5,7 +5,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build quick checker test test-clients known-issues bugs promises chaos mixes contention hostile hostile-wide fuzz demo compare sim model-check planted
+.PHONY: build quick checker test lint test-rust test-clients test-bugs test-checker test-console known-issues bugs promises chaos mixes contention hostile hostile-wide fuzz demo compare sim model-check planted
 
 build:
 	@tools/setup.sh
@@ -21,32 +21,52 @@ checker:
 	@tools/setup.sh go
 	cd tests/checker && CGO_ENABLED=0 go build -o ../../bin/checker .
 
-test: build checker
-	@tools/setup.sh rustfmt clippy prometheus chromium
+# Everything is installed and compiled first. The parts then run side by side, or in turn on a small machine.
+TEST_PARTS := test-rust test-clients test-bugs test-checker test-console lint
+test:
+	@tools/setup.sh rustfmt clippy chromium curl go go1.24 node openssl prometheus python
+	cargo test $(SELECT) --no-run --quiet
+	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $$(( ($$(nproc) + 4) / 5 )) $(TEST_PARTS)
+
+lint: build
+	@tools/setup.sh rustfmt clippy go go1.24 python
 	cargo fmt --all --check
 	cargo clippy $(SELECT) --all-targets -- -D warnings
-	examples/marketplace/check-build.sh
-	cargo test $(SELECT)
-	cd crates/console/browser && npm ci --no-audit --no-fund --loglevel=error && npm test
-	cd tests/checker && ! gofmt -l . | grep . && go vet ./... && go test ./...
-	cd tests/hostile && ! gofmt -l . | grep . && go vet ./...
-	bin/checker run --seed 1 --lanes 1 --partitions 2
-	@$(MAKE) --no-print-directory test-clients
-	@$(MAKE) --no-print-directory known-issues
+	for module in clients/go tests/checker tests/hostile; do (cd $$module && ! gofmt -l . | grep . && go vet ./...) || exit; done
+	cd tests/promises && PATH="$(CURDIR)/target/go1.24/bin:$$PATH" go vet ./...
+	$(PYTHON) ruff format --check && $(PYTHON) ruff check && $(PYTHON) mypy
 
-# The open bugs are expected to show, and to be those that the README lists. This takes ten minutes at most.
-known-issues: build
-	@tools/setup.sh python openssl
-	tests/bugs/run target/release/lockstep --expected-failures --seconds 200 --start-within 390
+test-rust: build
+	@tools/setup.sh prometheus
+	tools/rust-tests $(SELECT)
+	cargo test $(SELECT) --doc --quiet
 
 # The three clients, the API's descriptions and the documents' examples, against real clusters.
 test-clients: build
 	@tools/setup.sh curl go node python
 	cargo build $(SELECT) --examples
+	examples/marketplace/check-build.sh
 	clients/generate.sh --check
-	cd clients/go && ! gofmt -l . | grep . && go vet ./... && go test ./...
-	$(PYTHON) ruff format --check && $(PYTHON) ruff check && $(PYTHON) mypy
+	cd clients/go && go test ./...
 	$(PYTHON) pytest
+
+# The quick reproductions of bugs that are fixed.
+test-bugs: build
+	@tools/setup.sh python openssl
+	tests/bugs/run target/release/lockstep --quick --cores 1 --seconds 300
+
+test-checker: build checker
+	cd tests/checker && go test ./...
+	bin/checker run --seed 1 --lanes 1 --partitions 2
+
+test-console: build
+	@tools/setup.sh chromium node
+	cd crates/console/browser && npm ci --no-audit --no-fund --loglevel=error && npm test
+
+# The open bugs are expected to show, and to be those that the README lists.
+known-issues: build
+	@tools/setup.sh python openssl
+	tests/bugs/run target/release/lockstep --expected-failures --seconds 200
 
 # Every reproduction of a known bug, open or fixed, compared with tests/bugs/bugs.toml. BUGS names some.
 bugs: build
