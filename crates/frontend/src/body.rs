@@ -19,9 +19,8 @@ use http_body::{Frame, SizeHint};
 use lockstep_api::MAX_MESSAGE_BYTES;
 
 use crate::{
-    budget::{self, LARGE_BYTES, PoolAccount, Purpose, Reservation},
+    budget::{self, PoolAccount, Purpose, Reservation},
     quoting,
-    unread::Search,
 };
 
 /// Room for an HTTP body or a gRPC message that is arriving.
@@ -62,7 +61,7 @@ pub enum Unreceived {
     Broken(axum::Error),
 }
 
-/// Reads a whole body. After a failure, the rest is left in `body`, and all of it if there is no room.
+/// Reads a whole body. After a failure, the rest is left in `body`.
 pub async fn receive(body: &mut Chunks, account: &Arc<PoolAccount>) -> Result<Bytes, Unreceived> {
     if body.announced_bytes > MAX_MESSAGE_BYTES {
         return Err(Unreceived::TooLarge);
@@ -73,11 +72,8 @@ pub async fn receive(body: &mut Chunks, account: &Arc<PoolAccount>) -> Result<By
         if length > MAX_MESSAGE_BYTES {
             return Err(Unreceived::TooLarge);
         }
-        if length > buffer.bytes.capacity()
-            && buffer.grow(account, length.next_power_of_two()).is_none()
-        {
-            body.put_back([buffer.finish(), chunk]);
-            return Err(Unreceived::NoRoom);
+        if length > buffer.bytes.capacity() {
+            buffer.grow(account, length.next_power_of_two()).ok_or(Unreceived::NoRoom)?;
         }
         buffer.bytes.extend_from_slice(&chunk);
     }
@@ -102,27 +98,10 @@ impl Chunks {
         });
         Chunks { announced_bytes, stream: stream.boxed() }
     }
-
-    fn put_back(&mut self, read: [Bytes; 2]) {
-        let rest = std::mem::replace(&mut self.stream, stream::empty().boxed());
-        self.stream = stream::iter(read.map(Ok)).chain(rest).boxed();
-    }
 }
 
-pub async fn discard(
-    mut chunks: impl Stream<Item = Result<Bytes, axum::Error>> + Unpin,
-    mut search: Option<Search>,
-) {
-    while let Some(Ok(chunk)) = chunks.next().await {
-        let Some(search) = &mut search else { continue };
-        for piece in chunk.chunks(LARGE_BYTES) {
-            search.see(piece);
-            // What was put back can be megabytes, and other connections must get their turn.
-            if piece.len() == LARGE_BYTES {
-                tokio::task::yield_now().await;
-            }
-        }
-    }
+pub async fn discard(mut chunks: impl Stream<Item = Result<Bytes, axum::Error>> + Unpin) {
+    while let Some(Ok(_)) = chunks.next().await {}
 }
 
 /// Returns a body that keeps `held` until the socket has taken the body's last byte. Trailers may

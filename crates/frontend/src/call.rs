@@ -28,7 +28,6 @@ use crate::{
     guard::{self, Denial, Errand},
     http, quoting,
     tenants::Tenancy,
-    unread::Search,
 };
 
 /// A call's task, its state in HTTP/2, and a small answer.
@@ -70,20 +69,6 @@ impl StreamRoom {
         let room = self.0.clone().try_acquire_many_owned(frame.len() as u32);
         let cover = room.map_err(|_| account.charge(frame.len()));
         budget::attach(frame, cover)
-    }
-}
-
-struct Refusal {
-    response: Response,
-    /// If the caller is to ask again.
-    search: Option<Search>,
-}
-
-impl Refusal {
-    fn new(denial: Denial, site: &Site, client: Option<&Client>, head: &Parts) -> Refusal {
-        let client = client.filter(|_| denial.is_retryable());
-        let search = client.map(|client| Search::of_call(&site.frontend, client, head));
-        Refusal { response: denial.reply_to(head), search }
     }
 }
 
@@ -137,10 +122,7 @@ pub fn start(
             client.map(|client| head.extensions.insert(client));
             (Some(payment), Ok(head))
         }
-        Err(denial) => {
-            let refusal = Refusal::new(denial, &connection.site, client.as_ref(), &head);
-            (pay_for_refusal(&connection, &tenancy), Err(refusal))
-        }
+        Err(denial) => (pay_for_refusal(&connection, &tenancy), Err(denial.reply_to(&head))),
     };
     let body = match is_stream && verdict.is_ok() {
         true => connection.inlets.open(body, account.clone()),
@@ -263,9 +245,7 @@ impl Call {
                 Some(mut chunks) => match body::receive(&mut chunks, &self.account).await {
                     Ok(bytes) => Body::from(bytes),
                     Err(why) => {
-                        let refusal =
-                            Refusal::new(self.explain(why), site, head.extensions.get(), &head);
-                        return self.refuse(refusal, Some(chunks));
+                        return self.refuse(self.explain(why).reply_to(&head), Some(chunks));
                     }
                 },
             },
@@ -288,15 +268,15 @@ impl Call {
     }
 
     /// Answers at once, and discards the rest of the body meanwhile.
-    fn refuse(self: &Arc<Self>, refusal: Refusal, rest: Option<Chunks>) -> Response {
+    fn refuse(self: &Arc<Self>, refusal: Response, rest: Option<Chunks>) -> Response {
         if let Some(rest) = rest {
             let call = self.clone();
             tokio::spawn(async move {
-                body::discard(rest.stream, refusal.search).await;
+                body::discard(rest.stream).await;
                 drop(call);
             });
         }
-        refusal.response
+        refusal
     }
 
     /// Reserves room for the response. If there is none, the caller learns only that its request may

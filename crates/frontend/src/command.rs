@@ -10,7 +10,7 @@ use lockstep_api as api;
 use lockstep_executor::NoHash;
 use lockstep_membership::founding::Charter;
 use lockstep_model::{Blob, Epoch, NodeId, StateHash, message_kind::SentByKind};
-use lockstep_sequencer::{Answer, AskedId, ContendedSet, Refusal, Submission, recovery::Voucher};
+use lockstep_sequencer::{Answer, ContendedSet, Refusal, Submission, recovery::Voucher};
 use tokio::sync::oneshot;
 
 use crate::vitals::Totals;
@@ -88,8 +88,8 @@ pub struct Traffic {
 pub struct Batch {
     pub mailbox: Arc<Mailbox>,
     pub submissions: Vec<(Ticket, Submission)>,
-    /// Of those that are to be refused, because the core could not take them in time.
-    pub overdue: Vec<(Ticket, Option<AskedId>)>,
+    /// The requests that are to be refused, because the core could not take them in time.
+    pub overdue: Vec<Ticket>,
     /// None of them reached this machine before this.
     pub arrived: Instant,
     /// Covers the submissions until the core has taken them, and accounts for them itself.
@@ -99,8 +99,7 @@ pub struct Batch {
 impl Batch {
     /// Answers for a node that has no core.
     pub fn refuse(self, refusal: Refusal) {
-        let overdue = self.overdue.into_iter().map(|(ticket, _)| ticket);
-        for ticket in self.submissions.into_iter().map(|(ticket, _)| ticket).chain(overdue) {
+        for ticket in self.submissions.into_iter().map(|(ticket, _)| ticket).chain(self.overdue) {
             self.mailbox.put(ticket, Answer::Refused(refusal)).into_iter().for_each(Waker::wake);
         }
     }
@@ -113,7 +112,7 @@ impl Batch {
     /// Makes the other submissions overdue.
     pub(crate) fn keep_only(&mut self, mut is_kept: impl FnMut(&Submission) -> bool) {
         let others = self.submissions.extract_if(.., |(_, submission)| !is_kept(submission));
-        self.overdue.extend(others.map(|(ticket, it)| (ticket, it.asked_id())));
+        self.overdue.extend(others.map(|(ticket, _)| ticket));
         let sizes = self.submissions.iter().map(|(it, _)| Batch::bytes_for(it.request_bytes));
         self.reservation.resize(sizes.sum());
     }

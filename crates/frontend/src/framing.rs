@@ -18,7 +18,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::{Buf, BufMut, Bytes};
-use futures::{FutureExt, Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt};
 use http_body::Frame;
 use lockstep_api::MAX_MESSAGE_BYTES;
 use prost::Message;
@@ -29,11 +29,10 @@ use crate::{
     body::{self, Buffer},
     budget::{self, LARGE_BYTES, PoolAccount},
     guard::Denial,
-    unread::Search,
     wire,
 };
 
-pub const HEADER_BYTES: usize = 5;
+const HEADER_BYTES: usize = 5;
 /// How long a pipeline waits for room for a large message. Its earlier requests soon make some.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(5);
 const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -73,20 +72,15 @@ impl<Chunks: Stream<Item = Result<Bytes, axum::Error>> + Unpin> Messages<Chunks>
         Messages { chunks, account, is_pipeline: true, chunk, header, buffer: None, waiting: None }
     }
 
-    /// The message of a unary call. Whatever else the client sends is discarded. `search` sees a
-    /// message for which there is no room.
-    pub async fn single(
-        chunks: Chunks,
-        account: Arc<PoolAccount>,
-        search: impl FnOnce() -> Option<Search>,
-    ) -> Result<Bytes, Unreceived> {
+    /// The message of a unary call. Whatever else the client sends is discarded.
+    pub async fn single(chunks: Chunks, account: Arc<PoolAccount>) -> Result<Bytes, Unreceived> {
         let mut messages =
             Messages { is_pipeline: false, ..Messages::of_pipeline(chunks, account) };
         let missing = || Err(Unreceived::Failed(Status::internal("the call has no message")));
         let message = messages.next().await.unwrap_or_else(missing);
         if !matches!(message, Err(Unreceived::Failed(_))) {
-            let rest = stream::iter([Ok(messages.chunk)]).chain(messages.chunks);
-            body::discard(rest, message.is_err().then(search).flatten()).await;
+            drop(messages.chunk);
+            body::discard(messages.chunks).await;
         }
         message
     }
@@ -224,7 +218,7 @@ impl<Source: Stream<Item = Result<Bytes, Status>> + Unpin> HttpBody for Frames<S
 
 #[cfg(test)]
 mod tests {
-    use futures::executor::block_on;
+    use futures::{executor::block_on, stream};
     use proptest::{collection::vec, prelude::*};
 
     use super::{budget::Pool, *};

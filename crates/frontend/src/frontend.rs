@@ -14,7 +14,7 @@ use lockstep_membership::founding::Standing;
 use lockstep_model::{
     Blob, Epoch, LogTime, Memory, NodeId, Tenant, Zone, limits, tuning::IntakeTuning, txn::Txn,
 };
-use lockstep_sequencer::{Answer, AskedId, Caller, ContendedSet, Submission, Wait};
+use lockstep_sequencer::{Answer, Caller, ContendedSet, Submission, Wait};
 use prost::Message;
 use tokio::{
     sync::{oneshot, watch},
@@ -165,17 +165,10 @@ impl Frontend {
             return Route::Refuse(convert::refused("not_a_sequencer", message, false).into());
         }
         if let Err(denial) = guard::permit(self, &client.grant, request) {
-            if denial.is_retryable() {
-                self.note_turned_away(client.caller().tenant, &request.id);
-            }
             return Route::Refuse(denial.into_answer().into());
         }
-        let is_ahead = |sent| self.log_clock.is_far_before(sent, self.copy_lifetime);
-        if request.sent_after_ms.is_some_and(is_ahead) {
-            self.note_turned_away(client.caller().tenant, &request.id);
-            let message = "`sent_after_ms` is ahead of the log's time here: \
-                           take it from this cluster, and not from a clock, or try another sequencer";
-            return Route::Refuse(convert::refused("date_ahead", message.into(), true).into());
+        if let Some(refusal) = self.refusal_of_date(request) {
+            return Route::Refuse(refusal.into());
         }
         match convert::transaction(request) {
             Err(invalid) => Route::Refuse(convert::invalid(invalid).into()),
@@ -198,12 +191,21 @@ impl Frontend {
         }
     }
 
-    /// Has the id's record kept, for a caller who is refused here and must ask again.
-    pub(crate) fn note_turned_away(&self, tenant: Tenant, id: &[u8]) {
-        if self.is_sequencer() && (1..=limits::ID_BYTES).contains(&id.len()) {
-            self.commands
-                .note_turned_away(tenant, AskedId::new(id, tenant, self.cluster.topology()));
-        }
+    /// A date that this sequencer may yet catch up with can be retried. Any other is a mistake.
+    fn refusal_of_date(&self, request: &api::Request) -> Option<api::Answer> {
+        let is_ahead = |&date: &u64| self.log_clock.is_far_before(date, self.copy_lifetime);
+        let date = request.sent_after_ms.filter(is_ahead)?;
+        Some(if self.log_clock.is_foreign(date, Instant::now()) {
+            let message = format!(
+                "the request's date, {date}, is not a log time of this cluster: \
+                 take the date from `log_time_ms`, and not from a clock"
+            );
+            convert::refused("invalid", message, false)
+        } else {
+            let message = "the request's date is ahead of the log time that this sequencer knows: \
+                           try again, or try another sequencer";
+            convert::refused("date_ahead", message.into(), true)
+        })
     }
 
     pub(crate) fn submission(
@@ -322,7 +324,7 @@ impl Frontend {
             lanes: self.cluster.lanes.into(),
             nodes: self.cluster.nodes.iter().map(|listed| self.locate(listed)).collect(),
             request_ttl_s: self.cluster.settings().request_ttl.as_secs() as u32,
-            log_time_ms: self.log_clock.millis(),
+            log_time_ms: self.log_clock.present_millis(Instant::now()).unwrap_or(0),
         }
     }
 
@@ -393,7 +395,7 @@ impl Frontend {
         report
     }
 
-    /// Clients ask this before every write, so it does not wait for the core.
+    /// A caller may ask this for every id that it dates, so it does not wait for the core.
     pub(crate) fn time(&self) -> api::NodeStatus {
         let present = self.log_clock.present_millis(Instant::now());
         let log_time_ms = present.unwrap_or_else(|| self.log_clock.millis());

@@ -28,7 +28,6 @@ use crate::{
     framing::{self, Messages, Unreceived},
     guard::Denial,
     pipeline::Pipeline,
-    unread::Search,
     wire,
 };
 
@@ -100,8 +99,7 @@ async fn call(
 }
 
 async fn execute(frontend: &Arc<Frontend>, client: &Client, request: Request) -> Response {
-    let search = || Some(Search::of_message(frontend, client));
-    let (answer, _reservation) = match receive(client, request, search).await {
+    let (answer, _reservation) = match receive(client, request).await {
         Ok(encoded) => frontend.execute_body(encoded, wire::request, client).await,
         Err(Unreceived::NoRoom(sequence)) => {
             frontend.tenants.refusals.fetch_add(1, Relaxed);
@@ -119,7 +117,7 @@ where
     Work: Future<Output = Result<Reply, Status>>,
 {
     let client: Client = request.extensions_mut().remove().expect("the guard has admitted it");
-    let result = match receive(&client, request, || None).await {
+    let result = match receive(&client, request).await {
         Ok(encoded) => handle(encoded).await,
         Err(unreceived) => Err(unreceived.into()),
     };
@@ -130,12 +128,8 @@ where
     result.map_or_else(Status::into_http, respond)
 }
 
-async fn receive(
-    client: &Client,
-    request: Request,
-    search: impl FnOnce() -> Option<Search>,
-) -> Result<Bytes, Unreceived> {
-    Messages::single(request.into_body().into_data_stream(), client.account.clone(), search).await
+async fn receive(client: &Client, request: Request) -> Result<Bytes, Unreceived> {
+    Messages::single(request.into_body().into_data_stream(), client.account.clone()).await
 }
 
 fn reply(client: &Client, message: &impl Message) -> Response {

@@ -271,7 +271,7 @@ impl Denial {
         (self.grpc == Code::ResourceExhausted).then_some(NO_ROOM_RETRY_AFTER)
     }
 
-    pub fn is_retryable(&self) -> bool {
+    fn is_retryable(&self) -> bool {
         matches!(self.grpc, Code::Unavailable | Code::ResourceExhausted)
     }
 

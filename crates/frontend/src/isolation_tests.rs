@@ -3,20 +3,18 @@
 use std::{
     io::{BufRead, BufReader, ErrorKind, Read, Write},
     net::TcpStream,
-    sync::atomic::Ordering::SeqCst,
     time::Duration,
 };
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use lockstep_api::{self as api, lockstep_client::LockstepClient, request::Operation};
 use lockstep_model::{Output, limits};
-use lockstep_sequencer::{Answer, AskedId};
+use lockstep_sequencer::Answer;
 use prost::Message;
 use serde_json::{Value, json};
 
 use crate::{
     budget::Purpose,
-    frontend::Route,
     pipeline::{Pipeline, WINDOW_REQUESTS},
     tests::{AT, Fixture, read, serve, smallest_sequencer},
     *,
@@ -218,86 +216,6 @@ fn a_pipeline_refuses_the_requests_for_whose_answers_there_would_be_no_room() {
     let submitted: usize = frontend.commands.take().iter().map(Command::submissions).sum();
     assert!((10_000..WINDOW_REQUESTS).contains(&submitted), "{submitted}");
     assert!(client.tenancy.memory.room(Purpose::Small).is_some(), "the tenant can still connect");
-}
-
-/// What the core would note of a request with this id, had it been read.
-fn asked_id(frontend: &Frontend, id: &'static str) -> AskedId {
-    let request = api::Request { id: id.into(), ..read(0, "k") };
-    let Route::Submit(submission) = frontend.route(&request, &Client::anyone(frontend)) else {
-        panic!("it was refused")
-    };
-    submission.asked_id().unwrap()
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_core_hears_the_id_of_a_request_for_whose_body_or_call_there_is_no_room() {
-    let reactor = Reactor::new().unwrap();
-    let frontend = smallest_sequencer(&reactor);
-    let (account, commands) =
-        (Client::anyone(&frontend).tenancy.memory.clone(), frontend.commands.clone());
-    let asked = asked_id(&frontend, "{ann}1");
-    let node = serve(frontend, reactor, vec![Answer::Saved(AT)]);
-    let mut client = LockstepClient::connect(format!("http://{}", node.address)).await.unwrap();
-    client.execute(read(1, "k")).await.unwrap();
-    let is_heard = || commands.take_turned_away() == [asked];
-
-    let body = format!(r#"{{"keys": ["{}"], "id": "{{ann}}1"}}"#, "k".repeat(1 << 20));
-    let sized = format!("HTTP/1.1\r\ncontent-length: {}\r\n\r\n", body.len());
-    let chunked = "HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n";
-    let calls = [
-        format!("POST /v1/read {sized}{body}"),
-        format!(
-            "POST /v1/read {chunked}f\r\n{{\"id\":\"{{ann}}1\",\r\n{:x}\r\n{body}\r\n0\r\n\r\n",
-            body.len()
-        ),
-        format!("PUT /v1/keys/k?saved_only=true&id=%7Bann%7D1 {sized}{body}"),
-    ];
-    // First there is no room for the body, and then none for the call.
-    for purpose in [Purpose::Large, Purpose::Small] {
-        let _others = account.charge(account.room(purpose).unwrap());
-        for call in &calls {
-            let mut stream = connect(&node);
-            stream.write_all(call.as_bytes()).unwrap();
-            assert_eq!(next_reply(&stream)["reason"]["code"], "overloaded");
-            wait_until(is_heard);
-        }
-        _ = client.execute(api::Request { id: "{ann}1".into(), ..largest_request(7) }).await;
-        wait_until(is_heard);
-    }
-    assert_eq!(node.submitted.load(SeqCst), 1);
-}
-
-#[test]
-fn the_core_hears_the_id_of_a_look_up_for_which_there_is_no_room() {
-    let reactor = Reactor::new().unwrap();
-    let frontend = smallest_sequencer(&reactor);
-    let (account, commands) =
-        (Client::anyone(&frontend).tenancy.memory.clone(), frontend.commands.clone());
-    let asked = asked_id(&frontend, "{ann}/1");
-    let node = serve(frontend, reactor, Vec::new());
-    let _others = account.charge(account.room(Purpose::Small).unwrap());
-
-    let mut stream = connect(&node);
-    stream.write_all(b"GET /v1/requests/%7Bann%7D/1?timeout_ms=9 HTTP/1.1\r\n\r\n").unwrap();
-    assert_eq!(next_reply(&stream)["reason"]["code"], "overloaded");
-    assert_eq!(commands.take_turned_away(), [asked]);
-}
-
-#[test]
-fn the_core_hears_the_chosen_ids_that_a_pipeline_has_no_room_for_or_that_are_dated_ahead() {
-    let frontend = Arc::new(smallest_sequencer(&Reactor::new().unwrap()));
-    let client = Client::anyone(&frontend);
-    let chosen = api::Request { id: "{ann}1".into(), sent_after_ms: Some(1), ..read(0, "k") };
-    let drawn = api::Request { id: "{ann}2".into(), id_is_random: true, ..chosen.clone() };
-    frontend.route(&api::Request { sent_after_ms: Some(3_600_000), ..chosen.clone() }, &client);
-
-    let account = &client.tenancy.memory;
-    let _others = account.charge(account.room(Purpose::Medium).unwrap());
-    let message = api::Requests { requests: vec![drawn, chosen] }.encode_to_vec();
-    let mut pipeline =
-        Pipeline::new(frontend.clone(), client.clone(), stream::iter([Ok(message.into())]));
-    assert_eq!(pipeline.next().now_or_never().unwrap().unwrap().unwrap().answers.len(), 2);
-    assert_eq!(frontend.commands.take_turned_away(), [asked_id(&frontend, "{ann}1"); 2]);
 }
 
 #[tokio::test]

@@ -51,16 +51,6 @@ fn without_long_strings(text: &[u8]) -> Option<Vec<u8>> {
     })
 }
 
-/// The id, if this member of a request's body gives it. The first member comes with the opening brace.
-pub fn id_in(member: &[u8]) -> Option<Bytes> {
-    #[derive(Deserialize)]
-    struct Member {
-        id: Data,
-    }
-    let object = [b"{", member.strip_prefix(b"{").unwrap_or(member), b"}"].concat();
-    serde_json::from_slice(&object).ok().map(|Member { id }| id.0)
-}
-
 /// A string, a whole number, or `{"base64": "..."}`.
 #[derive(Default)]
 struct Data(Bytes);

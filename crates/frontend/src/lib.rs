@@ -48,7 +48,6 @@ mod tenants;
 #[cfg(test)]
 mod tests;
 mod tokens;
-mod unread;
 mod vitals;
 mod wire;
 mod workers;

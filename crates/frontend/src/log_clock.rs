@@ -14,6 +14,10 @@ use lockstep_model::LogTime;
 
 /// A time counts as the present for this long, which outlasts an election.
 const PRESENT_FOR: Duration = Duration::from_secs(5);
+/// No sequencer that is in touch with the epoch log is this far behind it.
+const MAX_LAG: Duration = Duration::from_secs(3600);
+/// Log time starts at 0, and takes 31 years to get here. Unix time in milliseconds has passed it.
+const MAX_LOG_TIME_MS: u64 = 1_000_000_000_000;
 
 #[derive(Default)]
 pub struct LogClock {
@@ -44,10 +48,16 @@ impl LogClock {
         (now - in_touch_at < PRESENT_FOR).then(|| self.millis())
     }
 
-    /// Whether a copy that is taken now would have expired by this date. Either this node is far
-    /// behind, or the date is no time of this log, and would let a held copy run again.
+    /// Whether the date is more than `copy_lifetime` ahead. Either this node is far behind, or the
+    /// date is no time of this log.
     pub(crate) fn is_far_before(&self, sent_after_ms: u64, copy_lifetime: Duration) -> bool {
         Duration::from_millis(sent_after_ms.saturating_sub(self.millis())) > copy_lifetime
+    }
+
+    /// Whether the date cannot have come from this cluster, however far behind this node is.
+    pub(crate) fn is_foreign(&self, date_ms: u64, now: Instant) -> bool {
+        date_ms > MAX_LOG_TIME_MS
+            || self.present_millis(now).is_some() && self.is_far_before(date_ms, MAX_LAG)
     }
 
     /// Whether a request with this date has used up its timeout. The clock may be far behind, so
@@ -74,4 +84,13 @@ fn a_time_that_stands_still_is_the_present_while_the_sequencer_is_in_touch() {
     clock.set(LogTime { millis: 5 }, false);
     clock.set(LogTime { millis: 5 }, true);
     assert_eq!(clock.present_millis(before), Some(5));
+}
+
+#[test]
+fn only_a_sequencer_that_is_in_touch_takes_a_possible_log_time_for_a_mistake() {
+    let (clock, now) = (LogClock::default(), Instant::now());
+    let (unix_s, unix_ms) = (1_800_000_000, 1_800_000_000_000);
+    assert!(clock.is_foreign(unix_ms, now) && !clock.is_foreign(unix_s, now));
+    clock.set(LogTime { millis: 5 }, true);
+    assert!(clock.is_foreign(unix_s, now) && !clock.is_foreign(60_000, now));
 }

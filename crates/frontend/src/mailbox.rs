@@ -115,8 +115,7 @@ impl Waiters {
         }
         let retry_after_ms = MAX_WAIT.as_millis() as u16;
         let refusal = Refusal::OverShare { gate: GateId::Sequencer, retry_after_ms };
-        for (ticket, asked) in batch.overdue {
-            asked.into_iter().for_each(|it| sequencer.note_turned_away(it));
+        for ticket in batch.overdue {
             answers.push((enrol(ticket), Answer::Refused(refusal)));
         }
     }

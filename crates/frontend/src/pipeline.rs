@@ -146,9 +146,8 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
                 IN_FLIGHT_BYTES + if is_large { 0 } else { Batch::bytes_for(encoded.len()) };
             if needed > room {
                 self.frontend.tenants.refusals.fetch_add(1, Relaxed);
-                let (head, refusal) = (wire::Head::of(encoded), Denial::no_room().into_answer());
-                self.frontend.note_turned_away(self.client.caller().tenant, head.asked_id());
-                answers.push(api::Answer { sequence: head.sequence, ..refusal });
+                let (sequence, refusal) = (wire::sequence_of(encoded), Denial::no_room());
+                answers.push(api::Answer { sequence, ..refusal.into_answer() });
             } else if is_large {
                 room -= needed;
                 let (frontend, client) = (self.frontend.clone(), self.client.clone());

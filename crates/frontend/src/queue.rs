@@ -19,7 +19,7 @@ use std::{
 };
 
 use lockstep_model::{HashMap, Tenant, quota};
-use lockstep_sequencer::{AskedId, Submission};
+use lockstep_sequencer::Submission;
 
 use crate::Command;
 use lockstep_platform::reactor::Inbox;
@@ -34,23 +34,11 @@ const MAX_TURNS: u64 = 16;
 const KEY_DIVISOR: usize = 16;
 /// A request is judged by this many of the keys that it writes, so that refusing it stays cheap.
 const JUDGED_KEYS: usize = 8;
-/// The ids of refused requests that may wait for the core, which takes them all in every turn. Each tenant
-/// has its [`quota`] of them.
-const MAX_TURNED_AWAY: usize = 1 << 17;
-/// Fewer of a tenant's can wait until the core wakes anyway.
-const TURNED_AWAY_PER_ALARM: usize = 1024;
 
 pub struct Commands {
     /// The tenant that is served first in the next turn is at the front. No queue is empty.
     queues: Mutex<VecDeque<Queue>>,
-    turned_away: Mutex<TurnedAway>,
     alarm: Arc<Inbox<()>>,
-}
-
-#[derive(Default)]
-struct TurnedAway {
-    ids: Vec<AskedId>,
-    counts: HashMap<Tenant, usize>,
 }
 
 struct Queue {
@@ -71,7 +59,7 @@ struct Spared {
 impl Commands {
     /// `alarm` wakes the core's thread.
     pub fn new(alarm: Arc<Inbox<()>>) -> Arc<Commands> {
-        Arc::new(Commands { queues: Mutex::default(), turned_away: Mutex::default(), alarm })
+        Arc::new(Commands { queues: Mutex::default(), alarm })
     }
 
     /// `tenant` is `None` for the node's own commands.
@@ -91,23 +79,6 @@ impl Commands {
         if was_idle {
             self.alarm.wake();
         }
-    }
-
-    /// Notes the id of a request that was refused before it became a command.
-    pub fn note_turned_away(&self, tenant: Tenant, asked: AskedId) {
-        let TurnedAway { ids, counts } = &mut *self.turned_away.lock().unwrap();
-        let count = counts.entry(tenant).or_default();
-        if *count < quota(MAX_TURNED_AWAY, ids.len() - *count) {
-            ids.push(asked);
-            *count += 1;
-            if count.is_multiple_of(TURNED_AWAY_PER_ALARM) {
-                self.alarm.wake();
-            }
-        }
-    }
-
-    pub fn take_turned_away(&self) -> Vec<AskedId> {
-        std::mem::take(&mut *self.turned_away.lock().unwrap()).ids
     }
 
     /// The commands for one turn of the core. If any are left, the core's next wait ends at once.
@@ -183,7 +154,6 @@ impl Spared {
 mod tests {
     use lockstep_model::{
         LaneId, NodeId, Settings, Time, Topology, Zone,
-        message::{Message, Relayed},
         txn::{Access, Draft, Op},
     };
     use lockstep_platform::reactor::Reactor;
@@ -233,10 +203,7 @@ mod tests {
             for command in turn {
                 let Command::Submit(batch) = command else { unreachable!() };
                 assert_eq!(batch.submissions.len() + batch.overdue.len(), 128);
-                batch
-                    .overdue
-                    .iter()
-                    .for_each(|(it, _)| refused[usize::from(it.sequence == 0)] += 1);
+                batch.overdue.iter().for_each(|it| refused[usize::from(it.sequence == 0)] += 1);
             }
         }
         (turns, refused)
@@ -266,41 +233,6 @@ mod tests {
         Waiters::default().submit(now, batch, &mut core, &mut effects.answers);
         core.poll(now, &mut effects).unwrap();
         assert!(matches!(effects.answers[..], [(_, Answer::Refused(Refusal::Late))]));
-    }
-
-    #[test]
-    fn the_replicas_are_reminded_of_an_id_that_the_core_had_no_time_for() {
-        let (me, now) = (NodeId::Sequencer(LaneId(0), Zone(0)), Time::default());
-        let mut core = Sequencer::new(me, TOPOLOGY, Settings::default(), Default::default(), now);
-        let mut effects = Effects::default();
-        let mut batch = old_batch([("trade", "ann".into())].into_iter());
-        batch.keep_only(|_| false);
-        Waiters::default().submit(now, batch, &mut core, &mut effects.answers);
-        core.poll(now, &mut effects).unwrap();
-        let is_reminder = |message: &Message| matches!(message, Message::Relay { body, .. } if matches!(**body, Relayed::Reminder(..)));
-        core.poll(now + MAX_WAIT, &mut effects).unwrap();
-        assert_eq!(effects.messages.iter().filter(|(_, it)| is_reminder(it)).count(), 3);
-    }
-
-    #[test]
-    fn a_flood_of_refusals_leaves_room_for_the_ids_of_another_tenant() {
-        let commands = Commands::new(Reactor::new().unwrap().inbox());
-        let asked = |tenant| AskedId::new(b"order", tenant, TOPOLOGY);
-        let note = |tenant| commands.note_turned_away(tenant, asked(tenant));
-        (0..2 * MAX_TURNED_AWAY).for_each(|_| note(Tenant(2)));
-        note(Tenant(3));
-        let taken = commands.take_turned_away();
-        assert!(taken.len() < MAX_TURNED_AWAY && taken.contains(&asked(Tenant(3))));
-    }
-
-    #[test]
-    #[should_panic(expected = "its record is not renewed")]
-    fn known_issue_r1_the_core_hears_of_a_repeat_behind_any_flood_of_its_tenant() {
-        let commands = Commands::new(Reactor::new().unwrap().inbox());
-        let [flood, repeat] = [b"1", b"2"].map(|id| AskedId::new(id, Tenant(2), TOPOLOGY));
-        (0..MAX_TURNED_AWAY).for_each(|_| commands.note_turned_away(Tenant(2), flood));
-        commands.note_turned_away(Tenant(2), repeat);
-        assert!(commands.take_turned_away().contains(&repeat), "its record is not renewed");
     }
 
     #[test]

@@ -154,6 +154,8 @@ fn each_kind_of_answer_has_its_http_code() {
 fn a_date_that_the_log_has_not_reached_is_refused() {
     let node = node("seq-0-0", vec![Answer::Saved(AT)]);
     let (code, answer) = node.http("PUT /v1/keys/k?id=1&sent_after_ms=1700000000000", "v");
+    assert_eq!((code, &answer["reason"]["retryable"]), (400, &json!(false)));
+    let (code, answer) = node.http("PUT /v1/keys/k?id=1&sent_after_ms=60000", "v");
     assert_eq!((code, &answer["reason"]["code"]), (503, &json!("date_ahead")));
     assert_eq!(node.submitted.load(SeqCst), 0);
     // Another sequencer may be a little ahead of this one.

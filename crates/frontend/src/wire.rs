@@ -48,33 +48,14 @@ pub fn request(encoded: Bytes) -> Result<api::Request, Box<api::Answer>> {
 
 /// Whatever follows it may be broken, but the sequence normally comes first.
 pub fn sequence_of(request: Bytes) -> u64 {
-    Head::of(request).sequence
-}
-
-/// What is read of a request that is refused without being decoded.
-#[derive(Message)]
-pub struct Head {
-    #[prost(uint64, tag = "1")]
-    pub sequence: u64,
-    #[prost(bytes = "bytes", tag = "2")]
-    id: Bytes,
-    #[prost(bool, tag = "14")]
-    id_is_random: bool,
-    #[prost(uint64, optional, tag = "15")]
-    sent_after_ms: Option<u64>,
-}
-
-impl Head {
-    pub fn of(request: Bytes) -> Head {
-        let mut head = Head::default();
-        _ = head.merge(request);
-        head
+    #[derive(Message)]
+    struct Head {
+        #[prost(uint64, tag = "1")]
+        sequence: u64,
     }
-
-    /// Empty if the caller has drawn the id and dates its copies, and so needs no record to be safe.
-    pub fn asked_id(&self) -> &[u8] {
-        if self.id_is_random && self.sent_after_ms.is_some() { &[] } else { &self.id }
-    }
+    let mut head = Head::default();
+    _ = head.merge(request);
+    head.sequence
 }
 
 /// Counts up to the first error, which is as far as decoding would get.

@@ -63,7 +63,6 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
             durable += writes as u64;
             vitals.synced(took);
         }
-        commands.take_turned_away().into_iter().for_each(|asked| core.note_turned_away(asked));
         for command in commands.take_turn() {
             match command {
                 Command::Submit(batch) => {

@@ -184,7 +184,8 @@ type Request struct {
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Makes the request take effect at most once, and gives every repeat the first answer. An id is
 	// placed like a key: start it with the {tag} of one of the request's keys, and no other
-	// partition is involved.
+	// partition is involved. A dated id can run only within `request_ttl_s` of its date. Any other id
+	// leaves a receipt on disk, for ever by default. docs/api.md has the text of a dated id.
 	Id []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Answer as soon as the request is saved, without waiting for its outcome. A request with an id
 	// gets its outcome all the same, unless `id_is_random` is set.
@@ -194,9 +195,9 @@ type Request struct {
 	// The id has at least 96 random bits, drawn for this very request, so no other request can have it.
 	// Only then can a request with an id be answered as saved, which is before its record is read.
 	IdIsRandom bool `protobuf:"varint,14,opt,name=id_is_random,json=idIsRandom,proto3" json:"id_is_random,omitempty"`
-	// The newest `log_time_ms` that the caller knows, but at most `request_ttl_s` after the first attempt's.
-	// A copy that arrives over 10 s later, by its sequencer's time, gets the answer on record, or `too_old`.
-	// That time can be behind, but no copy runs over 20 s after its date.
+	// A deadline, given as the newest `log_time_ms` that the caller knows. A copy that arrives over 10 s
+	// later, by its sequencer's time, gets the answer on record, or `too_old`. That time can be behind,
+	// but no copy runs over 20 s after its date. No id needs a deadline to take effect at most once.
 	// A change to a module with version 0 gets `too_old` as soon as its timeout has passed since then.
 	SentAfterMs *uint64 `protobuf:"varint,15,opt,name=sent_after_ms,json=sentAfterMs,proto3,oneof" json:"sent_after_ms,omitempty"`
 	// Types that are assignable to Operation:
@@ -1224,7 +1225,7 @@ type Answer struct {
 	// Set if another sequencer leads the lane of the one that answers: that leader's zone. Requests
 	// for this lane are quicker there. It is a hint, and no part of the outcome.
 	LeaderZone *uint32 `protobuf:"varint,9,opt,name=leader_zone,json=leaderZone,proto3,oneof" json:"leader_zone,omitempty"`
-	// The log's time as this sequencer knows it, for `sent_after_ms`. It is no part of the outcome.
+	// The log's time as this sequencer knows it, for dated ids and `sent_after_ms`. It is no part of the outcome.
 	LogTimeMs uint64 `protobuf:"varint,10,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
 }
 
@@ -1679,9 +1680,9 @@ type Cluster struct {
 	Partitions uint32  `protobuf:"varint,2,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	Lanes      uint32  `protobuf:"varint,3,opt,name=lanes,proto3" json:"lanes,omitempty"`
 	Nodes      []*Node `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// How long a request id is remembered. Stop retrying a request within half of this.
+	// For how long after its date a dated id can run.
 	RequestTtlS uint32 `protobuf:"varint,5,opt,name=request_ttl_s,json=requestTtlS,proto3" json:"request_ttl_s,omitempty"`
-	// As in an answer. 0 from a replica.
+	// As in an answer. 0 from a replica, and from a sequencer that does not know the present time.
 	LogTimeMs uint64 `protobuf:"varint,6,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
 }
 
@@ -1880,8 +1881,8 @@ type StatusRequest struct {
 	sizeCache     protoimpl.SizeCache
 	unknownFields protoimpl.UnknownFields
 
-	// Give only `log_time_ms`, and as `serving` whether that is the present time. This is cheap
-	// enough to ask before each write.
+	// Give only `log_time_ms`, and as `serving` whether that is the present time. This is the
+	// cheapest way to get a date.
 	TimeOnly bool `protobuf:"varint,1,opt,name=time_only,json=timeOnly,proto3" json:"time_only,omitempty"`
 }
 
