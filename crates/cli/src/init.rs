@@ -12,7 +12,7 @@ use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use lockstep_client::{Client, Error, api};
 use lockstep_membership::founding::{Charter, Founding, Judgement, Mixed, Standing, judge};
-use lockstep_model::NodeId;
+use lockstep_model::{Genesis, NodeId, codec};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -109,7 +109,8 @@ pub async fn attempt(client: &Client) -> anyhow::Result<Progress> {
             if !unsure.is_empty() {
                 return Ok(Progress::WaitsFor(unsure));
             }
-            let charter = Charter { salt: lockstep_platform::entropy(), founders };
+            let charter =
+                Charter { genesis: Genesis::empty(lockstep_platform::secret()), founders };
             let nodes: Vec<_> = standings.into_keys().collect();
             // Nobody else may see this charter unless the first node has taken it.
             if !deliver(client, nodes[0], &charter).await? {
@@ -167,7 +168,11 @@ fn describe(Mixed(members): &Mixed) -> String {
 async fn standings(client: &Client) -> anyhow::Result<BTreeMap<NodeId, Standing>> {
     let read = |api::Standing { node, ticket, charter, remembers_founding, .. }| {
         let standing = match charter {
-            Some(api::Charter { salt, founders }) => Standing::Member(Charter { salt, founders }),
+            Some(api::Charter { genesis, founders }) => {
+                let genesis =
+                    codec::decode(&genesis).ok().context("a node runs another version")?;
+                Standing::Member(Charter { genesis, founders })
+            }
             None if remembers_founding => Standing::EmptyAfterFounding(ticket),
             None => Standing::Empty(ticket),
         };
@@ -178,7 +183,10 @@ async fn standings(client: &Client) -> anyhow::Result<BTreeMap<NodeId, Standing>
 
 /// Whether the node now has this charter.
 async fn deliver(client: &Client, node: NodeId, charter: &Charter) -> Result<bool, Error> {
-    let charter = api::Charter { salt: charter.salt, founders: charter.founders.clone() };
+    let charter = api::Charter {
+        genesis: codec::encode(&charter.genesis),
+        founders: charter.founders.clone(),
+    };
     let held = client.offer_charter(&node.to_string(), charter.clone(), NODE_TIMEOUT).await?;
     Ok(held == Some(charter))
 }

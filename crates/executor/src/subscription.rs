@@ -61,7 +61,7 @@ impl Subscription {
             head: None,
             goal: None,
             received: admitted,
-            is_checked: admitted.epoch == Epoch(0),
+            is_checked: admitted.epoch <= context.settings.genesis.epoch,
             backlog: VecDeque::new(),
             rewind: [true; 3],
             next_rewind_at: context.now + context.tuning.pull.rewind_interval,

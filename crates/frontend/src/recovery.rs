@@ -15,7 +15,11 @@ use axum::{
 };
 use lockstep_api::{self as api, recovery_server::SERVICE_NAME};
 use lockstep_membership::founding::{Charter, Standing};
-use lockstep_model::{codec::FORMAT_VERSION, store::RecoveryBound};
+use lockstep_model::{
+    Epoch, Genesis,
+    codec::{self, FORMAT_VERSION},
+    store::RecoveryBound,
+};
 use lockstep_sequencer::recovery::Voucher;
 use prost::Message;
 use tonic::Status;
@@ -84,7 +88,9 @@ fn standing(frontend: &Frontend) -> Result<api::Standing, Status> {
     let remembers_founding = matches!(standing, Standing::EmptyAfterFounding(_));
     let (ticket, charter) = match standing {
         Standing::Empty(ticket) | Standing::EmptyAfterFounding(ticket) => (ticket, None),
-        Standing::Member(Charter { salt, founders }) => (0, Some(api::Charter { salt, founders })),
+        Standing::Member(Charter { genesis, founders }) => {
+            (0, Some(api::Charter { genesis: codec::encode(&genesis), founders }))
+        }
     };
     let (cluster, node) = (frontend.cluster.id.clone(), frontend.me.to_string());
     Ok(api::Standing { cluster, node, ticket, charter, remembers_founding })
@@ -92,7 +98,10 @@ fn standing(frontend: &Frontend) -> Result<api::Standing, Status> {
 
 /// Unlike a voucher, it needs no confirmed table of tokens, since a new cluster has none.
 async fn found(frontend: &Frontend, charter: api::Charter) -> Result<api::Standing, Status> {
-    let charter = Charter { salt: charter.salt, founders: charter.founders };
+    // A later genesis needs filled stores, and comes to a folder together with its store.
+    let genesis = codec::decode(&charter.genesis).ok().filter(|it: &Genesis| it.epoch == Epoch(0));
+    let invalid = || Status::invalid_argument("the charter is not that of a new, empty cluster");
+    let charter = Charter { genesis: genesis.ok_or_else(invalid)?, founders: charter.founders };
     if charter.founders.len() != frontend.cluster.nodes.len() {
         return Err(Status::invalid_argument("the charter is for another number of nodes"));
     }

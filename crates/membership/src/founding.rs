@@ -37,7 +37,7 @@
 
 use std::{collections::BTreeMap, fmt, num::ParseIntError, str::FromStr};
 
-use lockstep_model::{Digest, HashKey, NodeId, codec};
+use lockstep_model::{Digest, Genesis, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 /// Random. It stands for one folder, from when it was found empty until it has a charter.
@@ -63,19 +63,15 @@ impl FromStr for Founding {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {
-    /// Random, so that copies of the same empty folders are never founded under one number.
-    pub salt: u64,
+    /// Its secret is random, so copies of the same empty folders are never founded under one number.
+    /// Only nodes and admins ever see a charter, and the founding number does not give it away.
+    pub genesis: Genesis,
     pub founders: Vec<Ticket>,
 }
 
 impl Charter {
     pub fn founding(&self) -> Founding {
         Founding(Digest::of(&[&codec::encode(self)]).short())
-    }
-
-    /// Only nodes and admins ever see a charter, and the founding number does not give it away.
-    pub fn hash_key(&self) -> HashKey {
-        HashKey::derive(&codec::encode(self))
     }
 
     pub fn has_founder(&self, ticket: Ticket) -> bool {
@@ -190,7 +186,7 @@ pub fn judge(standings: &BTreeMap<NodeId, Standing>) -> Judgement {
 
 #[cfg(test)]
 mod tests {
-    use lockstep_model::Topology;
+    use lockstep_model::{Secret, Topology};
 
     use super::*;
 
@@ -198,8 +194,8 @@ mod tests {
         name.parse().unwrap()
     }
 
-    fn charter(salt: u64) -> Charter {
-        Charter { salt, founders: (0..6).collect() }
+    fn charter(secret: u8) -> Charter {
+        Charter { genesis: Genesis::empty(Secret([secret; 32])), founders: (0..6).collect() }
     }
 
     /// Judges six founders that have no charter yet, after some changes.
@@ -220,11 +216,11 @@ mod tests {
 
     #[test]
     fn one_replica_with_its_folder_is_enough_to_refuse_a_second_founding() {
-        let earlier = Charter { salt: 1, founders: (10..16).collect() };
+        let earlier = Charter { founders: (10..16).collect(), ..charter(1) };
         let judgement = judge_with(&[("rep-0-2", Standing::Member(earlier))]);
         assert!(matches!(judgement, Judgement::Emptied { empty, .. } if empty.len() == 5));
 
-        let [one, other] = [1, 2].map(|salt| Standing::Member(charter(salt)));
+        let [one, other] = [1, 2].map(|secret| Standing::Member(charter(secret)));
         assert!(matches!(judge_with(&[("seq-0-0", one), ("rep-0-0", other)]), Judgement::Mixed(_)));
     }
 
@@ -255,8 +251,8 @@ mod tests {
 
     #[test]
     fn a_machine_that_remembers_a_founding_joins_it_at_any_address_and_joins_no_other() {
-        let takes = |from, is_located, ticket, salt| {
-            let offer = Offer { from: node(from), charter: charter(salt), is_located };
+        let takes = |from, is_located, ticket, secret| {
+            let offer = Offer { from: node(from), charter: charter(secret), is_located };
             let remembered = vec![charter(1).founding()];
             Applicant { name: node("rep-0-0"), ticket, remembered, trust_disk: false }.takes(&offer)
         };

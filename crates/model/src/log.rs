@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Topology, Zone,
+    Digest, Epoch, Genesis, LaneId, LogTime, NodeId, PartitionId, Topology, Zone,
     ageing::ServiceMark,
     codec,
     message::Watermark,
@@ -259,21 +259,26 @@ impl EpochRecord {
             && self.generations.iter().zip(&before.generations).all(|(new, old)| new >= old)
     }
 
-    /// Epoch 0, which is in no log.
-    pub fn genesis(topology: Topology) -> EpochRecord {
+    /// The epoch with which a history begins. It is in no log.
+    pub fn genesis(topology: Topology, genesis: &Genesis) -> EpochRecord {
         EpochRecord {
-            epoch: Epoch(0),
-            time: LogTime::default(),
+            epoch: genesis.epoch,
+            time: genesis.time,
             previous: Digest::default(),
             cuts: vec![Cut::default(); topology.lanes.into()],
             generations: vec![0; topology.lanes.into()],
             fences: Vec::new(),
             enrolled_in: vec![Default::default(); topology.lanes.into()],
-            truncation_point: Epoch(0),
+            truncation_point: genesis.epoch,
             absent: Vec::new(),
             enrolments: 0,
             branches: Vec::new(),
         }
+    }
+
+    /// No other record is its own truncation point: see [`EpochRecord::follows`].
+    pub fn is_genesis(&self) -> bool {
+        self.truncation_point == self.epoch
     }
 
     /// The record in an entry of the epoch log. A new leader's first entry holds none.
@@ -283,7 +288,7 @@ impl EpochRecord {
 
     pub fn stamp(&self) -> Stamp {
         match self.epoch {
-            Epoch(0) => Stamp::default(),
+            epoch if self.is_genesis() => Stamp { epoch, ..Stamp::default() },
             epoch => {
                 let hash = Digest::of(&[&codec::encode(self)]);
                 Stamp { epoch, hash, branch: self.branch_at(epoch).unwrap_or_default() }
@@ -297,10 +302,10 @@ impl EpochRecord {
     }
 
     /// Makes this a new leader's first record. Committed epochs can be missing before it only if a
-    /// member that elected the leader has lost them, and such a member has enrolled since. Epoch 1 is
+    /// member that elected the leader has lost them, and such a member has enrolled since. The first epoch is
     /// always a branch, since every member may have lost everything.
     pub fn resume(&mut self, before: &EpochRecord, lot: u64) {
-        if self.enrolments != before.enrolments || before.epoch == Epoch(0) {
+        if self.enrolments != before.enrolments || before.is_genesis() {
             self.branches.push(Branch { epoch: self.epoch, lot });
         }
     }

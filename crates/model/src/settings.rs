@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use crate::{HashKey, LogTime, Memory};
+use crate::{Genesis, HashKey, LogTime, Memory};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
@@ -39,6 +39,8 @@ pub struct Settings {
     pub memory: Memory,
     /// The same on all replicas, for the life of the cluster.
     pub hash_key: HashKey,
+    /// The same on all nodes. Set it with [`Settings::founded_on`].
+    pub genesis: Genesis,
 }
 
 impl Default for Settings {
@@ -58,11 +60,17 @@ impl Default for Settings {
             fragment_bytes: 4 << 20,
             memory: Memory::of(Memory::REPLICA_DEFAULT_BYTES),
             hash_key: HashKey::default(),
+            genesis: Genesis::default(),
         }
     }
 }
 
 impl Settings {
+    /// The same settings, for the history that begins with `genesis`.
+    pub fn founded_on(self, genesis: Genesis) -> Settings {
+        Settings { hash_key: genesis.hash_key(), genesis, ..self }
+    }
+
     /// The time between two epochs when no lane has news. A healthy cluster has no longer gap, so
     /// whatever waits for an epoch must wait at least this long.
     pub fn idle_epoch_interval(&self) -> Duration {

@@ -11,10 +11,11 @@ use std::{
     time::Duration,
 };
 
+use base64::{Engine, prelude::BASE64_STANDARD as BASE64};
 use lockstep_frontend::{Command, Report, Vitals};
 use lockstep_membership::founding::{Applicant, Charter, Founding, Offer, Standing, Ticket};
 use lockstep_model::{
-    NodeId, PartitionId, Zone,
+    NodeId, PartitionId, Zone, codec,
     store::{LogId, LogWrite, Vote},
 };
 use lockstep_sequencer::{Provenance, Refusal};
@@ -72,14 +73,20 @@ impl Record {
     }
 
     fn parse(&mut self, text: &str) -> Option<()> {
+        let mut genesis = None;
         for line in text.lines() {
             let (field, numbers) = line.split_once(": ")?;
+            if field == "genesis" {
+                genesis = Some(codec::decode(&BASE64.decode(numbers).ok()?).ok()?);
+                continue;
+            }
             let numbers = numbers.split(' ').map(|hex| u64::from_str_radix(hex, 16).ok());
             match (field, &numbers.collect::<Option<Vec<_>>>()?[..]) {
                 ("ticket", &[ticket]) => self.ticket = Some(ticket),
                 ("founding", _) => {}
-                ("charter", &[salt, ref founders @ ..]) => {
-                    self.charter = Some(Charter { salt, founders: founders.into() })
+                ("founders", founders) => {
+                    self.charter =
+                        Some(Charter { genesis: genesis.take()?, founders: founders.into() })
                 }
                 _ => return None,
             }
@@ -89,9 +96,10 @@ impl Record {
 
     fn store(&self) -> Result<(), NodeError> {
         let mut text = self.ticket.map_or(String::new(), |it| format!("ticket: {it:016x}\n"));
-        if let Some(charter @ Charter { salt, founders }) = &self.charter {
+        if let Some(charter @ Charter { genesis, founders }) = &self.charter {
             let founders: String = founders.iter().map(|it| format!(" {it:016x}")).collect();
-            text += &format!("founding: {}\ncharter: {salt:016x}{founders}\n", charter.founding());
+            let (founding, genesis) = (charter.founding(), BASE64.encode(codec::encode(genesis)));
+            text += &format!("founding: {founding}\ngenesis: {genesis}\nfounders:{founders}\n");
         }
         Ok(sealed::write_doubled(&self.path, &text).map_err(disk_fault(&self.path))?)
     }
@@ -301,9 +309,10 @@ mod tests {
         let mut record = open();
         assert_eq!(open().standing(), record.standing());
 
-        (record.ticket, record.charter) = (None, Some(Charter { salt: 1, founders: vec![2] }));
+        (record.ticket, record.charter) =
+            (None, Some(Charter { genesis: Default::default(), founders: vec![2] }));
         record.store().unwrap();
-        let text = "founding: da6ac6efc778f3f1\ncharter: 0000000000000001 0000000000000002\n";
+        let text = "founding: da6ac6efc778f3f1\ngenesis: AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA==\nfounders: 0000000000000002\n";
         assert_eq!(sealed::read_doubled(&record.path).unwrap().unwrap(), text);
         let sound = fs::read(&record.path).unwrap();
         for at in 0..sound.len() {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lockstep_api::node_evidence::Role;
 use lockstep_executor::{Effects, Job, NoHash, Replica, Status, Urgency};
-use lockstep_model::{Epoch, Settings, store::StateStore};
+use lockstep_model::{Epoch, store::StateStore};
 use lockstep_procedure::Sandbox;
 use lockstep_storage::RocksStore;
 
@@ -36,9 +36,9 @@ pub fn run(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeErr
 fn run_core(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeError> {
     let failed = *inspected;
     let Node { name, cluster, folder, reactor, transport, commands, .. } = node;
-    let hash_key = transport.charter().expect("the node has joined").hash_key();
-    let (topology, settings) =
-        (cluster.topology(), Settings { hash_key, ..cluster.settings_of(*name) });
+    let genesis = transport.charter().expect("the node has joined").genesis.clone();
+    let (topology, settings) = (cluster.topology(), cluster.settings_of(*name).founded_on(genesis));
+    let hash_key = settings.hash_key;
     let store = RocksStore::open_with_cache(&folder.data_dir(), settings.memory.store_bytes)?;
     let store: Arc<dyn StateStore> = Arc::new(store);
     let finished = reactor.inbox();

@@ -196,8 +196,8 @@ mod tests {
         epochs: None,
     };
 
-    fn shop(salt: u64) -> (&'static str, Founding) {
-        ("shop", Charter { salt, founders: Vec::new() }.founding())
+    fn shop(ticket: u64) -> (&'static str, Founding) {
+        ("shop", Charter { genesis: Default::default(), founders: vec![ticket] }.founding())
     }
 
     fn nodes() -> Vec<NodeEntry> {

@@ -45,7 +45,8 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
         seed: lockstep_platform::entropy(),
     };
     let mut deadline = reactor.now();
-    let settings = cluster.settings_of(*name);
+    let genesis = transport.charter().expect("the node has joined").genesis.clone();
+    let settings = cluster.settings_of(*name).founded_on(genesis);
     let mut core = Sequencer::new(*name, cluster.topology(), settings, boot, deadline);
     let mut waiters = Waiters::default();
     let mut effects = Effects::default();

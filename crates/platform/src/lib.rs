@@ -16,3 +16,9 @@ pub fn entropy() -> u64 {
     use std::hash::{BuildHasher, RandomState};
     RandomState::new().hash_one(())
 }
+
+/// A new history's secret.
+pub fn secret() -> lockstep_model::Secret {
+    let random = ring::rand::generate(&ring::rand::SystemRandom::new());
+    lockstep_model::Secret(random.expect("the system has randomness").expose())
+}

@@ -145,7 +145,10 @@ fn check_epochs(
     let released = newest.map(|(node, record)| (record.truncation_point, node));
     let (epoch, source) = fed.chain(heard).chain(released).max()?;
     let fact = format!("{source} knows that epoch {epoch} was committed");
-    epoch_log.check_records(fact, evidence, |record| record.epoch >= epoch).filter(|_| epoch.0 > 0)
+    // No log holds the genesis.
+    let is_genesis = |record: &EpochRecord| record.is_genesis() && record.epoch == epoch;
+    let is_logged = !evidence.sequencers.values().any(|said| is_genesis(&said.committed));
+    epoch_log.check_records(fact, evidence, |record| record.epoch >= epoch).filter(|_| is_logged)
 }
 
 /// Checks a lane's logs against the epochs, and the epoch log against the lane's.
@@ -308,7 +311,7 @@ mod tests {
     /// epoch covers the lane's entry of the same number.
     fn rebooted_at(index: u64) -> SequencerEvidence {
         let log = LogEvidence { intact: true, term: 2, last: (2, index), ..LogEvidence::default() };
-        let genesis = EpochRecord::genesis(ONE_LANE);
+        let genesis = EpochRecord::genesis(ONE_LANE, &Default::default());
         let mut newest = EpochRecord { epoch: Epoch(index), ..genesis.clone() };
         newest.cuts[0].entry = EntryId { term: 2, index, ..EntryId::default() };
         newest.cuts[0].leader = C.zone();

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use lockstep_model::{
-    Digest, Epoch, HashMap, LaneId, NodeId, PartitionId, Topology,
+    Digest, Epoch, Genesis, HashMap, LaneId, NodeId, PartitionId, Topology,
     ageing::ServiceMark,
     log::{Batch, Cut, EpochRecord, LaneEntry, Stamp},
     store::{Entry, EntryId},
@@ -17,7 +17,8 @@ pub struct LogHistory {
     entries: HashMap<(LaneId, Digest), (Entry, EntryId)>,
     /// Every record ever written, with the entries of the epoch log that have held it.
     candidates: BTreeMap<(Epoch, Digest), (EpochRecord, Vec<EntryId>)>,
-    /// The hash of each released epoch.
+    genesis: Epoch,
+    /// The hash of each released epoch, from the genesis on.
     history: Vec<Digest>,
     head: EpochRecord,
     batches: HashSet<(NodeId, u64, u64)>,
@@ -32,12 +33,13 @@ pub struct Contents {
 }
 
 impl LogHistory {
-    pub fn new(topology: Topology) -> LogHistory {
+    pub fn new(topology: Topology, genesis: &Genesis) -> LogHistory {
         LogHistory {
             entries: HashMap::default(),
             candidates: BTreeMap::new(),
+            genesis: genesis.epoch,
             history: vec![Digest::default()],
-            head: EpochRecord::genesis(topology),
+            head: EpochRecord::genesis(topology, genesis),
             batches: HashSet::new(),
         }
     }
@@ -47,10 +49,14 @@ impl LogHistory {
         &self.head
     }
 
+    fn hash_of(&self, epoch: Epoch) -> Digest {
+        self.history[epoch.0.saturating_sub(self.genesis.0) as usize]
+    }
+
     /// The index of the last entry of `lane` that a released epoch covers.
     pub fn cut_at(&self, epoch: Epoch, lane: LaneId) -> u64 {
-        // Epoch 0 was never written.
-        let record = self.candidates.get(&(epoch, self.history[epoch.0 as usize]));
+        // The genesis was never written.
+        let record = self.candidates.get(&(epoch, self.hash_of(epoch)));
         record.map_or(0, |(record, _)| record.cuts[lane.index()].entry.index)
     }
 
@@ -69,7 +75,7 @@ impl LogHistory {
 
     /// The entries of the epoch log that have held a released epoch.
     pub fn homes(&self, epoch: Epoch) -> &[EntryId] {
-        let key = (epoch, self.history[epoch.0 as usize]);
+        let key = (epoch, self.hash_of(epoch));
         self.candidates.get(&key).map_or(&[], |(_, homes)| homes)
     }
 
@@ -84,7 +90,7 @@ impl LogHistory {
             records.push(record.clone());
             (stamp.epoch, stamp.hash) = (stamp.epoch.back(1), record.previous);
         }
-        let known = self.history[stamp.epoch.0 as usize];
+        let known = self.hash_of(stamp.epoch);
         assert_eq!(
             stamp.hash, known,
             "two different records were released as epoch {}",

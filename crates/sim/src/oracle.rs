@@ -27,7 +27,7 @@ pub struct Oracle {
     ages: Vec<RecordAges>,
     catalog: Catalog,
     current: Vec<StateHash>,
-    /// By epoch, then by partition.
+    /// By epoch from the genesis on, then by partition.
     hashes: Vec<Vec<StateHash>>,
     /// By origin, boot, batch number and ordinal.
     exec_results: HashMap<(NodeId, u64, u64, u32), ExecResult>,
@@ -61,7 +61,8 @@ impl Oracle {
     }
 
     pub fn hash(&self, epoch: Epoch, partition: PartitionId) -> Option<StateHash> {
-        Some(self.hashes.get(epoch.0 as usize)?[partition.index()])
+        let since_genesis = epoch.0.checked_sub(self.settings.genesis.epoch.0)?;
+        Some(self.hashes.get(since_genesis as usize)?[partition.index()])
     }
 
     pub fn exec_result(&self, envelope: (NodeId, u64, u64, u32)) -> Option<&ExecResult> {

@@ -219,6 +219,7 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
     let log_bytes = if small_log { dice.spread(32 << 10, 512 << 10) as usize } else { 1 << 30 };
     Settings {
         hash_key: HashKey::derive(b"not the default"),
+        genesis: Default::default(),
         epoch_interval,
         request_ttl,
         copy_lifetime,

@@ -145,7 +145,7 @@ impl World {
             clients: Clients::new(&scenario, Dice::new(dice.any())),
             connections: Connections::new(&scenario),
             weights: Default::default(),
-            log_history: LogHistory::new(topology),
+            log_history: LogHistory::new(topology, &scenario.settings.genesis),
             oracle: Oracle::new(topology, scenario.settings.clone()),
             audit: Audit::new(scenario.settings.request_ttl),
             stage_log: Default::default(),
@@ -189,6 +189,10 @@ impl World {
     /// The newest epoch that any node has released.
     pub fn head(&self) -> Epoch {
         self.log_history.head().epoch
+    }
+
+    pub(crate) fn genesis(&self) -> Epoch {
+        self.scenario.settings.genesis.epoch
     }
 
     /// The counts so far.

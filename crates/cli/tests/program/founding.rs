@@ -199,7 +199,10 @@ fn assert_refuses_a_charter(cluster: &Cluster) {
         let client = Client::connect(&cluster.file.nodes[0].api).await.unwrap();
         let standings = client.standings(timeout).await.unwrap();
         let founders = standings.iter().map(|it| it.ticket).collect();
-        let charter = api::Charter { salt: 1, founders };
+        let charter = api::Charter {
+            genesis: lockstep_model::codec::encode(&lockstep_model::Genesis::default()),
+            founders,
+        };
         assert_eq!(client.offer_charter(SEQUENCERS[0], charter, timeout).await.unwrap(), None);
     });
 }
@@ -309,7 +312,10 @@ fn a_founder_calls_on_no_far_node_while_the_first_may_still_answer() {
         let timeout = Duration::from_secs(120);
         let client = Client::connect(&api).await.unwrap();
         let founders = vec![client.standings(timeout).await.unwrap()[0].ticket; 9];
-        let charter = api::Charter { salt: 1, founders };
+        let charter = api::Charter {
+            genesis: lockstep_model::codec::encode(&lockstep_model::Genesis::default()),
+            founders,
+        };
         client.offer_charter("rep-0-0", charter, timeout).await.unwrap();
     });
     far.accept().unwrap();
@@ -425,7 +431,10 @@ fn empty_nodes_take_no_charter_from_a_caller_while_their_peers_have_a_history() 
         let client = Client::connect(&cluster.file.nodes[0].api).await.unwrap();
         let standings = client.standings(timeout).await.unwrap();
         let founders = standings.iter().map(|it| it.ticket).collect();
-        let charter = api::Charter { salt: 1, founders };
+        let charter = api::Charter {
+            genesis: lockstep_model::codec::encode(&lockstep_model::Genesis::default()),
+            founders,
+        };
         assert_eq!(client.offer_charter(SEQUENCERS[0], charter, timeout).await.unwrap(), None);
     });
     cluster.mount(&SEQUENCERS);
@@ -446,7 +455,10 @@ fn a_lane_that_is_emptied_with_its_first_partition_takes_no_charter() {
         let client = Client::connect(&cluster.file.nodes[0].api).await.unwrap();
         let standings = client.standings(timeout).await.unwrap();
         let founders = standings.iter().map(|it| it.ticket).collect();
-        let charter = api::Charter { salt: 1, founders };
+        let charter = api::Charter {
+            genesis: lockstep_model::codec::encode(&lockstep_model::Genesis::default()),
+            founders,
+        };
         // A slow node may answer before it has met its peers.
         for _ in 0..20 {
             let taken = client.offer_charter(SEQUENCERS[0], charter.clone(), timeout).await;

@@ -35,7 +35,8 @@ impl End {
         let membership = Membership::load(folder.path(), name).unwrap();
         let mut transport =
             Transport::new(cluster.clone().into(), name, membership, listener, &reactor).unwrap();
-        transport.join(reactor.now(), Charter { salt: 0, founders: Vec::new() });
+        transport
+            .join(reactor.now(), Charter { genesis: Default::default(), founders: Vec::new() });
         End { reactor, transport, heard: Vec::new(), folder }
     }
 
@@ -321,7 +322,9 @@ fn of_two_machines_that_claim_a_name_at_once_the_lesser_stops() {
 fn a_peer_of_another_founding_is_not_heard_and_both_know_why() {
     let (cluster, [_, second]) = cluster();
     let (mut stray, mut peer) = (End::replacing(&cluster, 0), End::new(&cluster, 1, second));
-    stray.transport.join(stray.reactor.now(), Charter { salt: 1, founders: Vec::new() });
+    stray
+        .transport
+        .join(stray.reactor.now(), Charter { genesis: Default::default(), founders: vec![1] });
     stray.say(peer.transport.me, note(1, 10));
     turn_until(&mut stray, &mut peer, |stray, peer| {
         [stray, peer].iter().all(|end| end.transport.traffic().foreigner.is_some())

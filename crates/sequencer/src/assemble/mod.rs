@@ -132,7 +132,7 @@ impl Assembler {
         let parts = context.topology.all_lanes().map(|lane| Parts::new(lane, reader)).collect();
         Assembler {
             reader,
-            done: Epoch(0),
+            done: context.settings.genesis.epoch,
             skipped_to: Epoch(0),
             parts,
             spells: Spells::new(context),

@@ -25,6 +25,7 @@ const REPLY_EPOCHS: usize = 2048;
 pub struct Chain {
     /// Consecutive, and never empty.
     records: VecDeque<(EpochRecord, Stamp)>,
+    genesis: Epoch,
     leader: Option<NodeId>,
     /// The newest epoch that is known to exist.
     newest: Epoch,
@@ -42,13 +43,15 @@ pub struct Chain {
 impl Chain {
     pub fn new(context: &Context) -> Chain {
         let members = context.topology.epoch_members();
+        let genesis = EpochRecord::genesis(context.topology, &context.settings.genesis);
         Chain {
             learner: Learner::new(members.len()),
             members,
             reported: BTreeMap::new(),
-            records: VecDeque::from([(EpochRecord::genesis(context.topology), Stamp::default())]),
+            genesis: genesis.epoch,
+            newest: genesis.epoch,
+            records: VecDeque::from([(genesis, context.settings.genesis.stamp())]),
             leader: None,
-            newest: Epoch(0),
             current_at: None,
             // An epoch may be cut at either end of its tick.
             out_of_touch_after: context.settings.idle_epoch_interval()
@@ -90,7 +93,8 @@ impl Chain {
     /// What is known of an epoch's stamp, unless even its branch has been forgotten. An epoch that has
     /// been trimmed, or is yet to come, has no hash.
     pub fn partial_stamp_of(&self, epoch: Epoch) -> Option<Stamp> {
-        let branch = || self.head().branch_at(epoch).or((epoch == Epoch(0)).then(Branch::default));
+        let branch =
+            || self.head().branch_at(epoch).or((epoch <= self.genesis).then(Branch::default));
         self.stamp_of(epoch)
             .or_else(|| Some(Stamp { epoch, branch: branch()?, ..Stamp::default() }))
     }

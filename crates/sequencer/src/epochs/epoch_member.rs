@@ -211,9 +211,10 @@ impl EpochMember {
 
     fn begin_leader_state(&self, context: &Context) -> LeaderState {
         let log = self.group.log();
+        let genesis = || EpochRecord::genesis(context.topology, &context.settings.genesis);
         LeaderState {
             term: self.group.term(),
-            last: self.newest_record().unwrap_or_else(|| EpochRecord::genesis(context.topology)),
+            last: self.newest_record().unwrap_or_else(genesis),
             cut_at: Time::default(),
             clock: context.now,
             announced: log.base().index,

@@ -1,0 +1,52 @@
+//! Where a history begins.
+//!
+//! A new cluster begins empty, at epoch 0. One that was migrated or restored begins on filled stores,
+//! and must go on from the epoch and the log time that its data had reached: a module can be called
+//! only after the position of its deploy, and clients hold positions and times.
+//!
+//! Every node knows the genesis from its charter. The logs begin empty, and treat it as a truncation
+//! point: a replica whose store is older, or empty, cannot replay and fetches a sibling's state.
+//!
+//! Invariant: stores are filled only for a genesis after epoch 0, because epoch 0 stands for "has
+//! nothing".
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, HashKey, LogTime, log::Stamp};
+
+/// The default is for tests: its secret is no secret.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    /// The stores hold the state at this epoch, which is in no log.
+    pub epoch: Epoch,
+    pub time: LogTime,
+    pub secret: Secret,
+}
+
+/// Random, and known only to a history's nodes and admins. No two histories have the same.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secret(pub [u8; 32]);
+
+impl Genesis {
+    /// That of a new, empty cluster.
+    pub fn empty(secret: Secret) -> Genesis {
+        Genesis { secret, ..Genesis::default() }
+    }
+
+    pub fn hash_key(&self) -> HashKey {
+        HashKey::derive(&self.secret.0)
+    }
+
+    /// What a filled store has admitted. There is no order before it, and so no hash.
+    pub fn stamp(&self) -> Stamp {
+        Stamp { epoch: self.epoch, ..Stamp::default() }
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("secret")
+    }
+}
