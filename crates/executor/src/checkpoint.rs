@@ -18,9 +18,11 @@
 //! stored one at a time, in the order in which they were taken, and each one's watermark includes
 //! the watermark of the one before.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, Digest, LogTime, Settings, StateHash,
+    Blob, Change, Config, Digest, LogTime, Settings, StateHash,
     ageing::RecordAges,
     catalog::{BuildChange, Catalog},
     codec, limits,
@@ -46,6 +48,8 @@ use crate::{
 pub struct Summary {
     pub admitted: Stamp,
     pub time: LogTime,
+    /// `None` stands for the one with which the history began.
+    pub config: Option<Arc<Config>>,
     pub sums: Sums,
     pub retired_records: StateHash,
     pub record_ages: RecordAges,

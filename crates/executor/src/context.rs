@@ -5,9 +5,11 @@
 //! replay it. So each part is handed a [`Context`], and leaves its messages, its jobs and its next
 //! deadline there for the driver to collect.
 
+use std::sync::Arc;
+
 use lockstep_model::{
-    Counters, LaneId, NodeId, PartitionId, Runtime, Settings, Time, Topology, message::Message,
-    tuning::Tuning,
+    Config, Counters, LaneId, NodeId, PartitionId, Runtime, Settings, Time, Topology,
+    message::Message, tuning::Tuning,
 };
 
 use crate::{
@@ -21,6 +23,8 @@ pub struct Context {
     pub me: NodeId,
     pub partition: PartitionId,
     pub topology: Topology,
+    /// The configuration with which the history began. The scheduler has the present one.
+    pub first_config: Arc<Config>,
     pub settings: Settings,
     pub tuning: Tuning,
     pub record_shares: RecordShares,
@@ -55,7 +59,7 @@ impl Context {
     }
 
     pub fn feeding_lane(&self) -> LaneId {
-        self.topology.dispatcher_of(self.partition)
+        self.first_config.placement.dispatcher_of(self.partition)
     }
 }
 

@@ -82,6 +82,7 @@ impl Replica {
             me,
             partition,
             topology,
+            first_config: settings.genesis.first_config(topology),
             settings,
             now,
             runtime,

@@ -327,17 +327,8 @@ impl Cluster {
 
     /// An empty slice of the next epoch.
     fn next_slice(&self) -> Slice {
-        let (epoch, (rounds, locals)) = (self.logs[0].len() as u64 + 1, Default::default());
-        let time = LogTime { millis: epoch };
-        Slice {
-            epoch: Epoch(epoch),
-            time,
-            rounds,
-            cross_partition: 0,
-            locals,
-            service_mark: None,
-            pooling: Default::default(),
-        }
+        let epoch = self.logs[0].len() as u64 + 1;
+        Slice { epoch: Epoch(epoch), time: LogTime { millis: epoch }, ..Slice::default() }
     }
 
     fn order_locals(&mut self, txns: [Txn; 2]) {

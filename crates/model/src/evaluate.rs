@@ -1,7 +1,8 @@
 //! What one transaction does, given its rows. Replicas and the serial oracle both call this.
 
 use crate::{
-    Abort, AbortCode, Blob, ExecResult, Halt, Outcome, Output, Position, Workspace,
+    Abort, AbortCode, Blob, Env, ExecResult, Halt, Outcome, Output, Position, Surroundings,
+    Workspace,
     catalog::{Catalog, Module},
     codec,
     discovery::Discovery,
@@ -30,14 +31,14 @@ pub trait Runtime: Send {
     }
 }
 
-/// Runs a transaction, other than a change to the catalog, at `position`.
+/// Runs a transaction, other than a change to the catalog.
 ///
 /// `prior` is the live record of its request id, if any, and `expired` says whether this copy
 /// missed its deadline. Afterwards the workspace holds the changes and deposits to apply, and the record to
 /// store is returned beside the execution result. The caller fills in its partners.
 pub fn evaluate(
     txn: &Txn,
-    position: Position,
+    env: Env,
     expired: bool,
     prior: Option<IdempotencyRecord>,
     workspace: &mut Workspace,
@@ -48,12 +49,14 @@ pub fn evaluate(
     if expired {
         return (ExecResult::Expired, None);
     }
+    let position = env.position;
     let ReadWriteSet { allowance, tenant, request, .. } = txn.read_write_set;
     if let Some(exec_result) = answer_from_record(txn, position, prior, workspace) {
         return (exec_result, None);
     }
 
     workspace.set_allowance(allowance);
+    workspace.surroundings = Surroundings::new(env, request);
     if txn.op.discovers() {
         workspace.note_undeclared();
     }

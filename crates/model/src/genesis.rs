@@ -10,11 +10,11 @@
 //! Invariant: stores are filled only for a genesis after epoch 0, because epoch 0 stands for "has
 //! nothing".
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, HashKey, LogTime, log::Stamp};
+use crate::{Config, Epoch, HashKey, LogTime, Topology, log::Stamp};
 
 /// The default is for tests: its secret is no secret.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,10 @@ pub struct Genesis {
     /// The stores hold the state at this epoch, which is in no log.
     pub epoch: Epoch,
     pub time: LogTime,
+    /// The last time that procedures may have seen. They never see an earlier one.
+    pub wall_ms: u64,
+    /// `None` stands for that of a new cluster.
+    pub config: Option<Arc<Config>>,
     pub secret: Secret,
 }
 
@@ -33,6 +37,12 @@ impl Genesis {
     /// That of a new, empty cluster.
     pub fn empty(secret: Secret) -> Genesis {
         Genesis { secret, ..Genesis::default() }
+    }
+
+    pub fn first_config(&self, topology: Topology) -> Arc<Config> {
+        let config = self.config.clone().unwrap_or_else(|| Config::first(topology).into());
+        assert_eq!(config.placement.topology(), topology, "the genesis is of this cluster");
+        config
     }
 
     pub fn hash_key(&self) -> HashKey {

@@ -3,11 +3,14 @@
 //! Each epoch moves every lane's [`Cut`] forward, or leaves it. The batches between two cuts of a
 //! lane belong to that epoch, and [`order`] gives each of their transactions its index.
 
+use std::{ops::Deref, sync::Arc};
+
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    Digest, Epoch, Genesis, LaneId, LogTime, NodeId, PartitionId, Topology, Zone,
+    Config, ConfigChange, Digest, Epoch, Genesis, LaneId, LogTime, NodeId, PartitionId, Topology,
+    Zone,
     ageing::ServiceMark,
     codec,
     message::Watermark,
@@ -124,9 +127,19 @@ pub const RECENT_BRANCHES: usize = 8;
 
 /// An entry of the epoch log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct EpochRecord {
     pub epoch: Epoch,
     pub time: LogTime,
+    /// The time that procedures see, in milliseconds since 1970 in UTC. It is the latest that the wall
+    /// clocks of a majority of the epoch log's members have reached, and it never goes back.
+    pub wall_ms: u64,
+    /// The version of the [`Config`] that is in force.
+    pub config_version: u32,
+    /// Set if that version begins here.
+    pub config_change: Option<ConfigChange>,
+    /// The configuration of the truncation point, if no other record from there on holds its value.
+    pub restated_config: Option<Arc<Config>>,
     /// The hash of the record before.
     pub previous: Digest,
     /// By lane. A cut never moves back.
@@ -147,6 +160,15 @@ pub struct EpochRecord {
     /// Ascending: the epochs at which an operator may have [given up a history](Self::resume), back to
     /// the oldest that is [still needed](Self::forget_branches).
     pub branches: Vec<Branch>,
+}
+crate::first_variant!(EpochRecord);
+
+/// A record with the bytes that its leader wrote. It travels as those bytes and its hash is theirs, so
+/// that builds which would encode it differently still agree.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SealedRecord {
+    record: EpochRecord,
+    encoded: Bytes,
 }
 
 /// The first epoch of what may be another history.
@@ -248,12 +270,16 @@ impl EntryId {
 }
 
 impl EpochRecord {
-    /// Whether this record can be the next after `before`. Log time, the cuts, the generations and
-    /// the truncation point never move back, and the truncation point never reaches its own epoch.
+    /// Whether this record can be the next after `before`. The clocks, the cuts, the generations and
+    /// the truncation point never move back, and the truncation point never reaches its own epoch. The
+    /// configuration changes only by one version, and with its value.
     pub fn follows(&self, before: &EpochRecord) -> bool {
         let mut cuts = self.cuts.iter().zip(&before.cuts);
         self.epoch == before.epoch.next()
             && self.time >= before.time
+            && self.wall_ms >= before.wall_ms
+            && self.config_version
+                == before.config_version + u32::from(self.config_change.is_some())
             && (before.truncation_point..self.epoch).contains(&self.truncation_point)
             && cuts.all(|(new, old)| new.entry.index >= old.entry.index)
             && self.generations.iter().zip(&before.generations).all(|(new, old)| new >= old)
@@ -261,9 +287,14 @@ impl EpochRecord {
 
     /// The epoch with which a history begins. It is in no log.
     pub fn genesis(topology: Topology, genesis: &Genesis) -> EpochRecord {
+        let config = genesis.first_config(topology);
         EpochRecord {
             epoch: genesis.epoch,
             time: genesis.time,
+            wall_ms: genesis.wall_ms,
+            config_version: config.version,
+            config_change: None,
+            restated_config: Some(config),
             previous: Digest::default(),
             cuts: vec![Cut::default(); topology.lanes.into()],
             generations: vec![0; topology.lanes.into()],
@@ -286,14 +317,14 @@ impl EpochRecord {
         codec::each(&entry.data).next()
     }
 
-    pub fn stamp(&self) -> Stamp {
-        match self.epoch {
-            epoch if self.is_genesis() => Stamp { epoch, ..Stamp::default() },
-            epoch => {
-                let hash = Digest::of(&[&codec::encode(self)]);
-                Stamp { epoch, hash, branch: self.branch_at(epoch).unwrap_or_default() }
-            }
-        }
+    /// Fixes its bytes. Only whoever makes a record may do that.
+    pub fn seal(self) -> SealedRecord {
+        SealedRecord { encoded: Bytes::copy_from_slice(&codec::encode(&self)), record: self }
+    }
+
+    /// The configurations whose values it holds.
+    pub fn stated_configs(&self) -> impl Iterator<Item = &Arc<Config>> {
+        self.restated_config.iter().chain(self.config_change.iter().map(|it| &it.config))
     }
 
     /// The last of the branches up to an epoch, unless it has been forgotten.
@@ -342,6 +373,52 @@ pub fn order(batches: &[Batch]) -> impl Iterator<Item = (&Batch, Offsets)> {
         next = std::array::from_fn(|kind| next[kind] + counts[kind]);
         (batch, offsets)
     })
+}
+
+impl SealedRecord {
+    /// Like [`EpochRecord::of`].
+    pub fn of(entry: &Entry) -> Option<SealedRecord> {
+        EpochRecord::of(entry).map(|record| SealedRecord { record, encoded: entry.data.clone() })
+    }
+
+    pub fn encoded(&self) -> &Bytes {
+        &self.encoded
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        match self.epoch {
+            epoch if self.is_genesis() => Stamp { epoch, ..Stamp::default() },
+            epoch => {
+                let hash = Digest::of(&[&self.encoded]);
+                Stamp { epoch, hash, branch: self.branch_at(epoch).unwrap_or_default() }
+            }
+        }
+    }
+}
+
+impl Deref for SealedRecord {
+    type Target = EpochRecord;
+
+    fn deref(&self) -> &EpochRecord {
+        &self.record
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedRecord<'a>(#[serde(borrow)] codec::Raw<'a>);
+
+impl Serialize for SealedRecord {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        EncodedRecord(codec::Raw(&self.encoded)).serialize(serializer)
+    }
+}
+
+impl<'a> Deserialize<'a> for SealedRecord {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<SealedRecord, D::Error> {
+        let EncodedRecord(codec::Raw(encoded)) = EncodedRecord::deserialize(deserializer)?;
+        let record = codec::decode(encoded).map_err(de::Error::custom)?;
+        Ok(SealedRecord { record, encoded: Bytes::copy_from_slice(encoded) })
+    }
 }
 
 impl Offsets {

@@ -10,7 +10,7 @@ use crate::{
     Reclaim, Row, StateHash, Tenant, Topology, Weight, Zone,
     ageing::{BucketRange, Renewed},
     codec::{self, Raw},
-    log::{Batch, BatchId, Branch, Cut, EpochRecord, Part, Stamp},
+    log::{Batch, BatchId, Branch, Cut, Part, SealedRecord, Stamp},
     slice::{LoanId, Slice},
     stages::ReplicaTimes,
     store::{Entry, EntryId, LogId, Roster},
@@ -221,7 +221,7 @@ pub enum Order {
     SyncedEpochs {
         term: u64,
         leader: NodeId,
-        records: Vec<EpochRecord>,
+        records: Vec<SealedRecord>,
     },
     /// From the epoch leader to a lane's leader: how long after the tick its last commit was known.
     Late {
@@ -261,7 +261,7 @@ pub enum Order {
     },
     /// Consecutive committed epochs. `oldest` says that the sender has none before the first.
     Epochs {
-        records: Vec<EpochRecord>,
+        records: Vec<SealedRecord>,
         oldest: bool,
         from_leader: bool,
     },

@@ -1,5 +1,7 @@
 //! Where things live: key → tag → slot → partition, and which lane feeds which partition.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{LaneId, NodeId, PartitionId, Zone};
@@ -42,7 +44,64 @@ impl Slot {
     }
 }
 
-/// The shape of a cluster, fixed when it is created.
+/// Which partition owns each slot, and which lane feeds each partition. It is part of the
+/// [`Config`](crate::Config), and cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    topology: Topology,
+    /// The slot map: the owners of the first slots, which repeat for the rest. With an entry for every
+    /// slot it can say anything, and a new cluster's has only one for each partition.
+    owners: Arc<[PartitionId]>,
+    /// By partition.
+    lanes: Arc<[LaneId]>,
+}
+
+impl Placement {
+    pub fn with_owners(topology: Topology, owners: Arc<[PartitionId]>) -> Placement {
+        assert!((1..=Slot::COUNT.into()).contains(&owners.len()), "each slot has one owner");
+        assert!(owners.iter().all(|owner| owner.0 < topology.partitions), "each owner exists");
+        let lanes = topology.all_partitions().map(|it| topology.dispatcher_of(it)).collect();
+        Placement { topology, owners, lanes }
+    }
+
+    #[inline]
+    pub fn topology(&self) -> Topology {
+        self.topology
+    }
+
+    #[inline]
+    pub fn partition_of_slot(&self, slot: Slot) -> PartitionId {
+        self.owners[usize::from(slot.0 % self.owners.len() as u16)]
+    }
+
+    #[inline]
+    pub fn partition_of(&self, key: &[u8]) -> PartitionId {
+        self.partition_of_slot(Slot::of_key(key))
+    }
+
+    /// The lane whose sequencers feed this partition's replicas.
+    #[inline]
+    pub fn dispatcher_of(&self, partition: PartitionId) -> LaneId {
+        self.lanes[partition.index()]
+    }
+
+    pub fn fed_by(&self, lane: LaneId) -> impl Iterator<Item = PartitionId> {
+        self.topology.all_partitions().filter(move |&it| self.dispatcher_of(it) == lane)
+    }
+}
+
+/// The placement of a new cluster.
+impl From<Topology> for Placement {
+    fn from(topology: Topology) -> Placement {
+        Placement::with_owners(
+            topology,
+            topology.all_partitions().take(Slot::COUNT.into()).collect(),
+        )
+    }
+}
+
+/// The nodes of a cluster. Its methods that place slots and partitions give a new cluster's
+/// [`Placement`], which serves clients as a hint. The cores never use those.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topology {
     pub partitions: u16,
@@ -147,6 +206,18 @@ mod tests {
         assert_eq!(tag_of(b"alice"), b"alice");
         assert_eq!(tag_of(b"{}{alice}"), b"{}{alice}");
         assert_eq!(tag_of(b"{alice"), b"{alice");
+    }
+
+    #[test]
+    fn a_new_cluster_deals_out_slots_and_partitions_in_turn() {
+        for (partitions, lanes) in [(1, 1), (1, 3), (7, 2), (200, 16)] {
+            let placement = Placement::from(Topology { partitions, lanes });
+            for slot in 0..Slot::COUNT {
+                let owner = placement.partition_of_slot(Slot(slot));
+                assert_eq!(owner.0, slot % partitions);
+                assert_eq!(placement.dispatcher_of(owner).0, owner.0 % lanes);
+            }
+        }
     }
 
     #[test]

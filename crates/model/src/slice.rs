@@ -11,24 +11,28 @@
 //! A key that only gets [deposits](crate::deposit()) is not lent. Its [`Lend`] is a *collection*: a
 //! return with no loan before it, which holds the sum of one host's deposits.
 
-use std::{collections::BTreeSet, ops::Deref};
+use std::{collections::BTreeSet, ops::Deref, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Allowance, Blob, Change, Digest, Epoch, LogTime, PartitionId, Tenant,
+    Allowance, Blob, Change, Config, Digest, Epoch, LogTime, PartitionId, Tenant,
     ageing::ServiceMark,
     codec::{self, Raw, shared::Shared},
     log::{BatchId, ROUNDS, Section},
     txn::{Access, IdempotencyRecord},
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Slice {
     pub epoch: Epoch,
     pub time: LogTime,
+    pub wall_ms: u64,
+    /// The configuration that begins with this epoch, if one does. Every partition then has a slice.
+    pub config: Option<Arc<Config>>,
     /// The cross-partition work, which takes its locks first, round by round.
     pub rounds: [Round; ROUNDS],
     /// How many loans and hosted transactions there are together.
@@ -39,6 +43,7 @@ pub struct Slice {
     pub service_mark: Option<Box<ServiceMark>>,
     pub pooling: Pooling,
 }
+crate::first_variant!(Slice);
 
 /// How the collections for a partition that is down take no more memory as the outage goes on.
 ///
@@ -299,7 +304,8 @@ impl Slice {
         let rounds = self.rounds.iter().map(|round| round.lends.0.len() + round.hosted.bytes());
         let mark = self.service_mark.as_ref().map_or(0, |mark| mark.heap_bytes());
         let pooled = self.pooling.hosted.iter().map(|it| size_of_val(it) + it.2.heap_bytes());
-        rounds.chain(pooled).sum::<usize>() + locals + mark + 64
+        let config = self.config.iter().map(codec::encoded_len);
+        rounds.chain(pooled).chain(config).sum::<usize>() + locals + mark + 64
     }
 }
 

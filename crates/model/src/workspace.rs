@@ -13,7 +13,7 @@ use std::{
 };
 
 use crate::{
-    Abort, AbortCode, Allowance, Amount, Blob, Row, Size, Topology, blob, deposit,
+    Abort, AbortCode, Allowance, Amount, Blob, Row, Size, Surroundings, Topology, blob, deposit,
     discovery::{Trace, Tracing},
     limits,
     txn::{Access, ReadWriteSet},
@@ -40,6 +40,8 @@ pub type Change = (Blob, Option<Blob>);
 
 #[derive(Debug, Default)]
 pub struct Workspace {
+    /// Whoever starts a run sets these.
+    pub surroundings: Surroundings,
     /// Sorted by key. Every declared key has one, unless it is absent and lies within a declared prefix.
     cells: Vec<Cell>,
     /// Written keys that have no cell, which a prefix or reconnaissance allows.

@@ -1,15 +1,15 @@
 //! The log and the messages. The executor, the storage and the server pin their own formats.
 
 use lockstep_model::{
-    AbortCode, ExecResult, NodeId, Outcome, Output, assert_formats,
+    AbortCode, Config, ExecResult, NodeId, Outcome, Output, Topology, assert_formats,
     catalog::Revision,
     discovery::Discovery,
-    log::LaneEntry,
+    log::{EpochRecord, LaneEntry},
     message::{
         Addressed, Class, Consensus, DepositRoom, DiskState, Down, GateId, Handling, HealthIssue,
         Hot, Leg, Message, Order, RaftKind, Relayed, Sibling, Tokens, Trip, Up, Want,
     },
-    slice::{Borrowing, Inherited, Lend, LoanKind, Renewal},
+    slice::{Borrowing, Inherited, Lend, LoanKind, Renewal, Slice},
     store::LogId,
     txn::{AccessKind, Condition, IdempotencyRecord, Mutation, Op, Txn},
 };
@@ -21,8 +21,9 @@ fn a_change_to_any_format_comes_with_a_new_version() {
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Consensus, Handling, Order, Down, Up, Relayed, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,
-            Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
-        ]
+            Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed, Config, EpochRecord, Slice
+        ],
+        EpochRecord::genesis(Topology { partitions: 1, lanes: 1 }, &Default::default()).seal()
     }
 }
 

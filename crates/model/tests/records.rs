@@ -48,8 +48,15 @@ fn run(
     workspace.declare_key(&access, Some(vec![0; bytes].into()));
     let txn = Draft { id: id.map(Into::into), accesses: vec![access], op }.seal(1).unwrap();
     let position = Position { index: 1, ..deployed };
-    let (exec_result, record) =
-        evaluate(&txn, position, false, None, &mut workspace, &catalog, &mut Take);
+    let (exec_result, record) = evaluate(
+        &txn,
+        lockstep_model::Env::at(position),
+        false,
+        None,
+        &mut workspace,
+        &catalog,
+        &mut Take,
+    );
     let ExecResult::Decided(_, outcome) = exec_result else { panic!("{exec_result:?}") };
     (outcome, record, workspace.take_changes().len())
 }

@@ -11,7 +11,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use lockstep_consensus::Provenance;
 use lockstep_model::{
-    Counters, LaneId, NodeId, PartitionId, Settings, Time, Topology, Zone,
+    Counters, LaneId, NodeId, PartitionId, Placement, Settings, Time, Topology, Zone,
     message::{Consensus, Message, Relayed},
     store::{Fault, LogId, LogWrite},
     tuning::{ConsensusTuning, Tuning},
@@ -27,6 +27,8 @@ pub struct Context {
     pub me: NodeId,
     pub lane: LaneId,
     pub topology: Topology,
+    /// That of every configuration, since no change may move a slot.
+    pub placement: Placement,
     pub settings: Settings,
     pub tuning: Tuning,
     /// The median of all sequencers' round trips.
@@ -66,6 +68,7 @@ impl Context {
         let mut random = fastrand::Rng::with_seed(seed);
         let tuning = Tuning::derive(&settings).expect("the settings have been validated");
         Context {
+            placement: settings.genesis.first_config(topology).placement.clone(),
             frames: Frames::default(),
             routes: Routes::new(lane, zone, topology.lanes, now, &tuning.path),
             detours: Detours::default(),

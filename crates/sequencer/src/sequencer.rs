@@ -18,7 +18,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Settings, Time, Topology, Zone,
-    log::Batch,
+    log::{Batch, EpochRecord},
     message::{
         DepositRoom, HealthIssue, Message, Order, Reclaims, Relayed, RoomForDeposits, Standing,
         StatusBroadcast, Up,
@@ -189,9 +189,9 @@ impl Sequencer {
             (message @ Message::Relay { to, via, .. }, _) => {
                 let hop = match to {
                     NodeId::Replica(partition, _)
-                        if context.topology.dispatcher_of(partition) != context.lane =>
+                        if context.placement.dispatcher_of(partition) != context.lane =>
                     {
-                        NodeId::Sequencer(context.topology.dispatcher_of(partition), via)
+                        NodeId::Sequencer(context.placement.dispatcher_of(partition), via)
                     }
                     _ => to,
                 };
@@ -307,13 +307,13 @@ impl Sequencer {
     pub fn evidence(&self) -> SequencerEvidence {
         let epoch_log = self.epoch_member.as_ref().map(|epoch_member| EpochLogEvidence {
             log: epoch_member.group.evidence(),
-            newest: epoch_member.newest_record(),
+            newest: epoch_member.newest_record().as_deref().cloned(),
         });
         SequencerEvidence {
             boot: self.context.boot,
             lane: self.lane.group.evidence(),
             epoch_log,
-            committed: self.chain.head().clone(),
+            committed: EpochRecord::clone(self.chain.head()),
         }
     }
 
@@ -454,7 +454,7 @@ impl Sequencer {
             (Order::WantEpochs { after }, _) => self.chain.send_after(from, after, context),
             (Order::Reclaims(reclaims), _) => context.reclaims.hear(from, reclaims, context.now),
             (Order::Checkpoint { replica, watermark, durable, serving }, _) => {
-                let lane = context.topology.dispatcher_of(replica.0);
+                let lane = context.placement.dispatcher_of(replica.0);
                 if lane == context.lane {
                     self.dispatcher.overhear(replica, watermark, durable, serving, context)
                 } else if let Some(stand_in) = self.stand_ins.iter_mut().find(|it| it.ward == lane)

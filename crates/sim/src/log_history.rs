@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 use lockstep_model::{
     Digest, Epoch, Genesis, HashMap, LaneId, NodeId, PartitionId, Topology,
     ageing::ServiceMark,
-    log::{Batch, Cut, EpochRecord, LaneEntry, Stamp},
+    log::{Batch, Cut, EpochRecord, LaneEntry, SealedRecord, Stamp},
     store::{Entry, EntryId},
 };
 
@@ -16,11 +16,11 @@ pub struct LogHistory {
     /// Every lane entry ever written, by its hash, with the id of the one before it.
     entries: HashMap<(LaneId, Digest), (Entry, EntryId)>,
     /// Every record ever written, with the entries of the epoch log that have held it.
-    candidates: BTreeMap<(Epoch, Digest), (EpochRecord, Vec<EntryId>)>,
+    candidates: BTreeMap<(Epoch, Digest), (SealedRecord, Vec<EntryId>)>,
     genesis: Epoch,
     /// The hash of each released epoch, from the genesis on.
     history: Vec<Digest>,
-    head: EpochRecord,
+    head: SealedRecord,
     batches: HashSet<(NodeId, u64, u64)>,
 }
 
@@ -39,7 +39,7 @@ impl LogHistory {
             candidates: BTreeMap::new(),
             genesis: genesis.epoch,
             history: vec![Digest::default()],
-            head: EpochRecord::genesis(topology, genesis),
+            head: EpochRecord::genesis(topology, genesis).seal(),
             batches: HashSet::new(),
         }
     }
@@ -65,7 +65,7 @@ impl LogHistory {
     }
 
     pub fn epoch_written(&mut self, entry: &Entry, id: EntryId) {
-        let Some(record) = EpochRecord::of(entry) else { return };
+        let Some(record) = SealedRecord::of(entry) else { return };
         let key = (record.epoch, record.stamp().hash);
         let (_, homes) = self.candidates.entry(key).or_insert((record, Vec::new()));
         if !homes.contains(&id) {
@@ -81,7 +81,7 @@ impl LogHistory {
 
     /// Takes a node's word that `stamp` is committed. Returns the epochs that this adds to history,
     /// oldest first, each with its contents.
-    pub fn release(&mut self, mut stamp: Stamp) -> Vec<(EpochRecord, Contents)> {
+    pub fn release(&mut self, mut stamp: Stamp) -> Vec<(SealedRecord, Contents)> {
         let mut records = Vec::new();
         while stamp.epoch > self.head.epoch {
             let Some((record, _)) = self.candidates.get(&(stamp.epoch, stamp.hash)) else {
@@ -99,7 +99,7 @@ impl LogHistory {
         records.into_iter().rev().map(|record| self.append(record)).collect()
     }
 
-    fn append(&mut self, record: EpochRecord) -> (EpochRecord, Contents) {
+    fn append(&mut self, record: SealedRecord) -> (SealedRecord, Contents) {
         let (epoch, head) = (record.epoch, &self.head);
         let step_ms = record.time.millis.checked_sub(head.time.millis);
         assert!(matches!(step_ms, Some(..=1000)), "log time goes back or leaps in epoch {epoch}");

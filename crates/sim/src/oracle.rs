@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Blob, Digest, Epoch, ExecResult, HashMap, LogTime, NodeId, PartitionId, Position, Settings,
-    Slot, StateHash, Topology, Workspace,
+    Blob, Digest, Env, Epoch, ExecResult, HashMap, LogTime, NodeId, PartitionId, Position, Seed,
+    Settings, Slot, StateHash, Topology, Workspace,
     ageing::RecordAges,
     catalog::Catalog,
     codec, evaluate,
@@ -102,7 +102,11 @@ impl Oracle {
                     self.current.iter_mut().for_each(|hash| *hash += added);
                     (exec_result, added != StateHash::default())
                 }
-                _ => self.run(&txn, position, time, time > *deadline),
+                _ => {
+                    let seed = Seed::Secret(self.settings.hash_key);
+                    let env = Env { position, wall_ms: record.wall_ms, seed };
+                    self.run(&txn, env, time, time > *deadline)
+                }
             };
             self.exec_results.insert((id.origin, id.boot, id.number, ordinal), exec_result.clone());
             runs.push(Run { txn, origin: id.origin, position, time, exec_result, took_effect });
@@ -111,7 +115,7 @@ impl Oracle {
         runs
     }
 
-    fn run(&mut self, txn: &Txn, at: Position, time: LogTime, expired: bool) -> (ExecResult, bool) {
+    fn run(&mut self, txn: &Txn, env: Env, time: LogTime, expired: bool) -> (ExecResult, bool) {
         let mut workspace = Workspace::default();
         for access in &txn.read_write_set.accesses {
             if access.prefix {
@@ -132,7 +136,7 @@ impl Oracle {
         });
 
         let (exec_result, record) =
-            evaluate(txn, at, expired, prior, &mut workspace, &self.catalog, &mut Procedures);
+            evaluate(txn, env, expired, prior, &mut workspace, &self.catalog, &mut Procedures);
 
         let mut took_effect = false;
         for (key, value) in workspace.take_changes_to(&self.rows) {

@@ -179,8 +179,15 @@ impl State {
         }
         let prior =
             txn.read_write_set.request.and_then(|request| self.records.get(&request.id).cloned());
-        let (exec_result, record) =
-            evaluate(&txn, at, false, prior, &mut workspace, &self.catalog, &mut self.sandbox);
+        let (exec_result, record) = evaluate(
+            &txn,
+            lockstep_model::Env::at(at),
+            false,
+            prior,
+            &mut workspace,
+            &self.catalog,
+            &mut self.sandbox,
+        );
         let (position, outcome) = match exec_result {
             ExecResult::Decided(position, outcome) => (position, outcome),
             ExecResult::Stale(wanted) => {

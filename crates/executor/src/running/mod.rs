@@ -105,7 +105,7 @@ impl Running {
                 records,
                 &context.settings,
                 &context.tuning,
-                context.topology,
+                &context.first_config,
                 context.random.u64(..),
                 now,
             ),

@@ -32,7 +32,7 @@ mod stopwatch;
 mod stuck;
 mod task;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use arguments::Arguments;
 pub use arguments::{ArgumentChanges, StoredArguments};
@@ -42,7 +42,8 @@ pub use loads::LoadTicket;
 use loads::Loads;
 use locks::{Blocked, Claims, Kind, Locks};
 use lockstep_model::{
-    Counters, Digest, Epoch, Event, LogTime, Memory, Runtime, Settings, StateHash, Time, Topology,
+    Config, Counters, Digest, Epoch, Event, LogTime, Memory, Runtime, Seed, Settings, StateHash,
+    Time,
     ageing::BucketRange,
     log::Stamp,
     message::{Resent, Slices, Watermark},
@@ -142,7 +143,7 @@ impl Scheduler {
         records: Records,
         settings: &Settings,
         tuning: &Tuning,
-        topology: Topology,
+        first_config: &Arc<Config>,
         seed: u64,
         now: Time,
     ) -> Scheduler {
@@ -152,8 +153,9 @@ impl Scheduler {
             catalog: summary.catalog,
         };
         let exchange = Exchange::restore(summary.holdings, summary.sent_log, settings, tuning);
+        let config = summary.config.unwrap_or_else(|| first_config.clone());
         let mut scheduler = Scheduler {
-            performer: Performer::new(state, exchange, topology),
+            performer: Performer::new(state, exchange, config, Seed::Secret(settings.hash_key)),
             hash_history: HashHistory::new(summary.sums),
             admitted: summary.admitted,
             time: summary.time,
@@ -201,6 +203,7 @@ impl Scheduler {
         let summary = Summary {
             admitted: self.admitted,
             time: self.time,
+            config: Some(self.config().clone()),
             sums: self.hash_history.sums().clone(),
             retired_records: state.records.retired(),
             record_shares,
@@ -224,6 +227,11 @@ impl Scheduler {
     pub fn retune(&mut self, tuning: &Tuning) {
         self.tuning = tuning.executor;
         self.performer.exchange.inbox.timers = tuning.pull.row_sets;
+    }
+
+    /// The configuration of the last slice admitted. Tasks of earlier epochs may still be queued.
+    pub fn config(&self) -> &Arc<Config> {
+        &self.performer.config
     }
 
     pub fn state(&self) -> &State {
@@ -340,6 +348,10 @@ impl Scheduler {
         for slice in &feed.slices {
             // Locks are taken in log order, so the rest of the previous slice goes first.
             count += self.admit_locals(usize::MAX, turn);
+            if let Some(config) = &slice.config {
+                assert_eq!(config.version, self.config().version + 1, "no change is missed");
+                self.performer.config = config.clone();
+            }
             self.locals = Locals::of(slice);
             self.slice_bytes += slice.bytes();
             self.hash_history.admit(slice.epoch, slice.time, slice.tasks());
@@ -725,7 +737,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
         (14, "1c1cc9c8cb3080e8"),
         [
             NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Discovery, Duty, Age,
-            Step, Summary, Label
+            Config, Step, Summary, Label
         ]
     );
 }
@@ -752,10 +764,11 @@ mod tests {
     const ORIGIN: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
 
     fn empty() -> Scheduler {
-        let (settings, topology) = (Settings::default(), Topology { partitions: 1, lanes: 1 });
+        let settings = Settings::default();
+        let config = Config::first(lockstep_model::Topology { partitions: 1, lanes: 1 }).into();
         let records = Records::new(&settings, StateHash::default());
         let (tuning, now) = (Tuning::derive(&settings).unwrap(), Time::default());
-        Scheduler::restore(Summary::default(), records, &settings, &tuning, topology, 1, now)
+        Scheduler::restore(Summary::default(), records, &settings, &tuning, &config, 1, now)
     }
 
     fn in_turn(act: impl FnOnce(&mut Turn)) {
@@ -775,15 +788,7 @@ mod tests {
         let envelope = Envelope { index: 0, batch, ordinal: 0, expired: false };
         let locals = vec![(envelope, Section { first_ordinal: 0, count, txns: txns.into() })];
         let (epoch, (time, rounds)) = (Epoch(1), Default::default());
-        let slices = vec![Slice {
-            epoch,
-            time,
-            rounds,
-            cross_partition: 0,
-            locals,
-            service_mark: None,
-            pooling: Default::default(),
-        }];
+        let slices = vec![Slice { epoch, time, rounds, locals, ..Slice::default() }];
         let through = Stamp { epoch, ..Stamp::default() };
         in_turn(|turn| {
             scheduler.admit(&Slices { after: Epoch(0), slices, through, time, head: None }, turn);

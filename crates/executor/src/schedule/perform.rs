@@ -7,11 +7,11 @@
 //!
 //! An attempt can fail only before it has changed any row. It then says what it [`Need`]s.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use lockstep_model::{
-    Allowance, Blob, Counters, Epoch, Event, ExecResult, NodeId, PartitionId, Position, Runtime,
-    StateHash, Topology, Workspace,
+    Allowance, Blob, Config, Counters, Env, Epoch, Event, ExecResult, NodeId, PartitionId,
+    Position, Runtime, Seed, StateHash, Workspace,
     codec::{self, Raw},
     evaluate,
     message::Addressed,
@@ -99,13 +99,15 @@ pub struct Performer {
     pub stopwatch: Stopwatch,
     /// What the task that has just finished deposits into this partition's keys, for the scheduler.
     pub deposits: Amounts,
-    topology: Topology,
+    /// That of the last slice admitted.
+    pub config: Arc<Config>,
+    seed: Seed,
     workspace: Workspace,
     encoded: Vec<u8>,
 }
 
 impl Performer {
-    pub fn new(state: State, exchange: Exchange, topology: Topology) -> Performer {
+    pub fn new(state: State, exchange: Exchange, config: Arc<Config>, seed: Seed) -> Performer {
         let (outgoing, total_work, stopwatch, deposits, workspace, encoded) = Default::default();
         Performer {
             state,
@@ -115,7 +117,8 @@ impl Performer {
             has_long_turn: false,
             stopwatch,
             deposits,
-            topology,
+            config,
+            seed,
             workspace,
             encoded,
         }
@@ -223,17 +226,18 @@ impl Performer {
             return Err(Need::Arguments);
         }
         if !borrowing.loans.is_empty() {
-            workspace.check_partitions(&txn.read_write_set, self.topology);
+            workspace.check_partitions(&txn.read_write_set, self.config.placement.topology());
         }
         let prior = txn.read_write_set.request.and_then(|request| match run.request_source() {
             Some(source) => inbox.get(loan(source)).expect(HERE).record(),
             None => state.records.get(request.id, task.time),
         });
 
+        let env = Env { position, wall_ms: task.wall_ms, seed: self.seed };
         let (exec_result, mut record) =
-            evaluate(txn, position, envelope.expired, prior, workspace, &state.catalog, runtime);
+            evaluate(txn, env, envelope.expired, prior, workspace, &state.catalog, runtime);
         if let Some(record) = record.as_mut().filter(|_| !borrowing.loans.is_empty()) {
-            record.partners = txn.read_write_set.partners(self.topology);
+            record.partners = txn.read_write_set.partners(self.config.placement.topology());
         }
 
         // A return may hold the writes of several tenants, so each is billed for its own.

@@ -32,6 +32,7 @@ use crate::exchange::Needs;
 pub struct Task {
     pub epoch: Epoch,
     pub time: LogTime,
+    pub wall_ms: u64,
     pub duty: Duty,
 }
 
@@ -58,6 +59,7 @@ pub struct Run {
 pub struct Locals {
     epoch: Epoch,
     time: LogTime,
+    wall_ms: u64,
     /// What is left of each section, and the envelope of the first of that.
     sections: VecDeque<(Envelope, Section)>,
 }
@@ -70,7 +72,12 @@ impl Task {
             let hosted = hosted.iter().map(|(envelope, from, txn)| Duty::run(envelope, from, txn));
             lends.iter().map(Duty::Lend).chain(hosted)
         });
-        duties.map(|duty| Task { epoch: slice.epoch, time: slice.time, duty })
+        duties.map(|duty| Task {
+            epoch: slice.epoch,
+            time: slice.time,
+            wall_ms: slice.wall_ms,
+            duty,
+        })
     }
 
     /// The name of one of its loans, and of that loan's return.
@@ -269,7 +276,12 @@ impl Duty {
 impl Locals {
     pub fn of(slice: &Slice) -> Locals {
         let sections = slice.locals.iter().filter(|(_, section)| section.count > 0).cloned();
-        Locals { epoch: slice.epoch, time: slice.time, sections: sections.collect() }
+        Locals {
+            epoch: slice.epoch,
+            time: slice.time,
+            wall_ms: slice.wall_ms,
+            sections: sections.collect(),
+        }
     }
 
     /// `None` if none is left.
@@ -294,7 +306,7 @@ impl Iterator for Locals {
         section.txns.advance(section.txns.len() - rest.len());
         (*envelope, section.count) = (envelope.plus(1), section.count - 1);
         self.sections.pop_front_if(|(_, section)| section.count == 0);
-        Some(Task { epoch: self.epoch, time: self.time, duty })
+        Some(Task { epoch: self.epoch, time: self.time, wall_ms: self.wall_ms, duty })
     }
 }
 
@@ -385,7 +397,12 @@ mod tests {
                 tenant,
                 portions: vec![Portion { allowance, tenant, accesses: vec![access] }],
             };
-            let task = Task { epoch: Epoch(1), time: Default::default(), duty: Duty::Lend(lend) };
+            let task = Task {
+                epoch: Epoch(1),
+                time: Default::default(),
+                wall_ms: 0,
+                duty: Duty::Lend(lend),
+            };
             task.renewable().is_some()
         };
         assert!(is_renewable(Access::write("fees")));

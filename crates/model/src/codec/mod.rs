@@ -2,17 +2,21 @@
 //! a process: by the transport and by the stores.
 
 pub mod shared;
+mod variant;
 
-use std::ops::Deref;
+use std::ops::{Deref, RangeInclusive};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Blob;
 
-/// The version of every format and of the engine's behaviour. Nodes and folders of another
-/// version are refused.
+/// The newest version of every format and of the engine's behaviour, which new clusters use.
 pub const FORMAT_VERSION: u32 = 14;
+
+/// The formats that this build speaks. A cluster uses the one in its [`Config`](crate::Config). Nodes
+/// and folders that share none of them are refused.
+pub const FORMATS: RangeInclusive<u32> = 14..=FORMAT_VERSION;
 
 /// For each crate's test of what it stores or sends. Two builds that differ in a format but not in
 /// its version would accept each other, and then fail to understand each other, or misunderstand.
@@ -22,8 +26,9 @@ pub const FORMAT_VERSION: u32 = 14;
 macro_rules! assert_formats {
     ($pinned:expr, [$($type:ty),*] $(, $example:expr)*) => {{
         let mut tracer = serde_reflection::Tracer::new(serde_reflection::TracerConfig::default().default_u8_value(1));
-        $(tracer.trace_simple_type::<$type>().unwrap();)*
-        $(tracer.trace_value(&mut Default::default(), &$example).unwrap();)*
+        let samples = &mut serde_reflection::Samples::new();
+        $(tracer.trace_value(samples, &$example).unwrap();)*
+        $(tracer.trace_type::<$type>(samples).unwrap();)*
         let shapes = format!("{:?}", tracer.registry().unwrap());
         let digest = $crate::Digest::of(&[shapes.as_bytes()]).to_string();
         assert_eq!(

@@ -76,7 +76,16 @@ impl Transcript {
                 let row = rows.iter().find(|(key, _)| *access.key == *key.as_bytes());
                 workspace.declare_key(access, row.map(|&(_, value)| value.into()));
             }
-            evaluate(&txn, position, false, None, &mut workspace, &self.catalog, &mut sandbox).0
+            evaluate(
+                &txn,
+                lockstep_model::Env::at(position),
+                false,
+                None,
+                &mut workspace,
+                &self.catalog,
+                &mut sandbox,
+            )
+            .0
         };
         let ExecResult::Decided(_, outcome) = result else { panic!("{name}: {result:?}") };
         let outcome = outcome.map_or_else(

@@ -118,6 +118,8 @@ impl Draft {
         Slice {
             epoch: record.epoch,
             time: record.time,
+            wall_ms: record.wall_ms,
+            config: record.config_change.as_ref().map(|change| change.config.clone()),
             rounds,
             cross_partition,
             locals,
@@ -200,7 +202,7 @@ impl Assembler {
         }
 
         // A deputy has whole entries of its ward, which also hold what other lanes need.
-        let feeds = |partition| context.topology.dispatcher_of(partition) == self.reader;
+        let feeds = |partition| context.placement.dispatcher_of(partition) == self.reader;
         let (mut batches, mut copy_forwards, mut watermarks) = (Vec::new(), Vec::new(), Vec::new());
         let mut marks = Vec::new();
         for lane in record.lane_order() {
@@ -250,8 +252,10 @@ fn slice(
     for (partition, mark) in marks.iter().filter(|(it, _)| topology.dispatcher_of(*it) == lane) {
         drafts.entry(*partition).or_default().service_mark = Some(mark.clone().into());
     }
-    for partition in topology.fed_by(lane).filter(|_| !spells.ended.is_empty()) {
-        drafts.entry(partition).or_default().pooling.ended = spells.ended.clone();
+    if record.config_change.is_some() || !spells.ended.is_empty() {
+        for partition in topology.fed_by(lane) {
+            drafts.entry(partition).or_default().pooling.ended = spells.ended.clone();
+        }
     }
     let envelope = |batch: &Batch, offsets: Offsets, ordinal| Envelope {
         index: offsets.index_of(ordinal),

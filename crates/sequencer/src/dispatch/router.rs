@@ -121,7 +121,7 @@ impl Router {
     ) {
         let mut by_lane = BTreeMap::<LaneId, Vec<_>>::new();
         for run in runs {
-            match context.topology.dispatcher_of(run.to) {
+            match context.placement.dispatcher_of(run.to) {
                 lane if lane == context.lane => self.deliver(leg, run, dispatcher, context),
                 lane => by_lane.entry(lane).or_default().push(run),
             }
@@ -239,7 +239,7 @@ impl Seen {
             // A return is a host's work, and nothing here says whose. The results will differ too.
             let loan = codec::decode::<RowSet>(row_set).ok().filter(|_| leg == Leg::Loans);
             if let Some((key, _)) = loan.as_ref().and_then(|loan| loan.rows.first()) {
-                context.suspect(context.topology.partition_of(key));
+                context.suspect(context.placement.partition_of(key));
             }
             context.counters.count(Event::CopiesDiffered);
         }

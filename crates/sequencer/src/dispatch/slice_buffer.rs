@@ -121,7 +121,7 @@ impl SliceBuffer {
         self.copied_forward = self.copied_forward.max(copy_forward.through);
         if copy_forward.after < self.base && self.base <= copy_forward.through {
             context.counters.count(Event::CopyForwardRestored);
-            let dispatcher = context.topology.dispatcher_of(copy_forward.partition);
+            let dispatcher = context.placement.dispatcher_of(copy_forward.partition);
             let is_handed_back = dispatcher == context.lane && writer != dispatcher;
             context.counters.add(Event::DeputyCopyForwardRestored, usize::from(is_handed_back));
             for slice in

@@ -6,13 +6,14 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
 use lockstep_consensus::Learner;
 use lockstep_model::{
-    Digest, Epoch, Event, LaneId, NodeId, Pull, Time,
-    log::{Branch, EpochRecord, Stamp},
+    Config, Digest, Epoch, Event, LaneId, NodeId, Pull, Time,
+    log::{Branch, EpochRecord, SealedRecord, Stamp},
     message::Order,
 };
 
@@ -24,7 +25,10 @@ const REPLY_EPOCHS: usize = 2048;
 
 pub struct Chain {
     /// Consecutive, and never empty.
-    records: VecDeque<(EpochRecord, Stamp)>,
+    records: VecDeque<(SealedRecord, Stamp)>,
+    /// By version: the configurations that those records name, each with the last epoch that held its
+    /// value. After a skip, the oldest is missing until the record that restates it has come.
+    configs: BTreeMap<u32, (Arc<Config>, Epoch)>,
     genesis: Epoch,
     leader: Option<NodeId>,
     /// The newest epoch that is known to exist.
@@ -37,7 +41,7 @@ pub struct Chain {
     members: Vec<NodeId>,
     learner: Learner<Epoch>,
     /// The records that members have reported and that may not be committed, by term and epoch.
-    reported: BTreeMap<(u64, Epoch), EpochRecord>,
+    reported: BTreeMap<(u64, Epoch), SealedRecord>,
 }
 
 impl Chain {
@@ -45,12 +49,16 @@ impl Chain {
         let members = context.topology.epoch_members();
         let genesis = EpochRecord::genesis(context.topology, &context.settings.genesis);
         Chain {
+            configs: genesis
+                .stated_configs()
+                .map(|it| (it.version, (it.clone(), genesis.epoch)))
+                .collect(),
             learner: Learner::new(members.len()),
             members,
             reported: BTreeMap::new(),
             genesis: genesis.epoch,
             newest: genesis.epoch,
-            records: VecDeque::from([(genesis, context.settings.genesis.stamp())]),
+            records: VecDeque::from([(genesis.seal(), context.settings.genesis.stamp())]),
             leader: None,
             current_at: None,
             // An epoch may be cut at either end of its tick.
@@ -61,7 +69,7 @@ impl Chain {
         }
     }
 
-    pub fn head(&self) -> &EpochRecord {
+    pub fn head(&self) -> &SealedRecord {
         &self.records[self.records.len() - 1].0
     }
 
@@ -76,12 +84,23 @@ impl Chain {
     }
 
     pub fn get(&self, epoch: Epoch) -> Option<&EpochRecord> {
-        self.entry(epoch).map(|(record, _)| record)
+        self.entry(epoch).map(|(record, _)| &**record)
+    }
+
+    /// The configuration that is in force in a record's epoch.
+    pub fn config_of(&self, record: &EpochRecord) -> Option<&Arc<Config>> {
+        self.configs.get(&record.config_version).map(|(config, _)| config)
+    }
+
+    /// Whether the log would still hold the value of a record's configuration, once trimmed up to it.
+    pub fn states_config_from(&self, record: &EpochRecord) -> bool {
+        self.configs.get(&record.config_version).is_some_and(|(_, at)| *at >= record.epoch)
     }
 
     /// The first epoch that covers an entry of a lane, or the newest if none does yet.
     pub fn covering(&self, lane: LaneId, index: u64) -> Epoch {
-        let before = |(record, _): &(EpochRecord, _)| record.cuts[lane.index()].entry.index < index;
+        let before =
+            |(record, _): &(SealedRecord, _)| record.cuts[lane.index()].entry.index < index;
         let epoch = self.oldest().epoch.0 + self.records.partition_point(before) as u64;
         Epoch(epoch).min(self.head().epoch)
     }
@@ -130,8 +149,8 @@ impl Chain {
         &mut self,
         from: NodeId,
         term: u64,
-        records: Vec<EpochRecord>,
-    ) -> Vec<EpochRecord> {
+        records: Vec<SealedRecord>,
+    ) -> Vec<SealedRecord> {
         let member_index = self.members.iter().position(|&member| member == from);
         let Some((member_index, last)) = member_index.zip(records.last().map(|it| it.epoch)) else {
             return Vec::new();
@@ -152,7 +171,7 @@ impl Chain {
     pub fn receive(
         &mut self,
         from: NodeId,
-        records: Vec<EpochRecord>,
+        records: Vec<SealedRecord>,
         mut oldest: bool,
         from_leader: bool,
         context: &mut Context,
@@ -186,11 +205,16 @@ impl Chain {
             }
             if record.epoch > head.epoch {
                 observe(&record, context);
+                for config in record.stated_configs() {
+                    self.configs.insert(config.version, (config.clone(), record.epoch));
+                }
                 self.records.push_back((record, stamp));
             }
         }
         let (head, truncation_point) = (self.head().epoch, self.head().truncation_point);
         while self.records.pop_front_if(|(record, _)| record.epoch < truncation_point).is_some() {}
+        let oldest_version = self.oldest().config_version;
+        self.configs.retain(|&version, _| version >= oldest_version);
 
         if head < self.newest {
             // A reply that helped earns the next question. Announcements that were slept through do not.
@@ -227,7 +251,7 @@ impl Chain {
         }
     }
 
-    fn entry(&self, epoch: Epoch) -> Option<&(EpochRecord, Stamp)> {
+    fn entry(&self, epoch: Epoch) -> Option<&(SealedRecord, Stamp)> {
         self.records.get(epoch.0.checked_sub(self.oldest().epoch.0)? as usize)
     }
 }

@@ -21,8 +21,8 @@ use std::time::Duration;
 
 use lockstep_consensus::{Group, Learner, generation_of};
 use lockstep_model::{
-    Epoch, Event, LaneId, NodeId, PartitionId, Time, Zone, codec,
-    log::{Cut, EpochRecord},
+    Epoch, Event, LaneId, NodeId, PartitionId, Time, Zone,
+    log::{Cut, EpochRecord, SealedRecord},
     message::Order,
     store::{EntryId, LogId, StoredLog},
 };
@@ -57,7 +57,7 @@ pub struct EpochMember {
 struct LeaderState {
     term: u64,
     /// The newest record in the log, committed or not.
-    last: EpochRecord,
+    last: SealedRecord,
     cut_at: Time,
     /// The moment that `last.time` stands for.
     clock: Time,
@@ -184,8 +184,8 @@ impl EpochMember {
     }
 
     /// The newest record in this member's log, committed or not.
-    pub fn newest_record(&self) -> Option<EpochRecord> {
-        self.group.log().from(0).rev().find_map(|(_, entry)| EpochRecord::of(entry))
+    pub fn newest_record(&self) -> Option<SealedRecord> {
+        self.group.log().from(0).rev().find_map(|(_, entry)| SealedRecord::of(entry))
     }
 
     /// Tells the lanes' leaders of the epochs that have become durable here. Each of them counts a
@@ -197,7 +197,7 @@ impl EpochMember {
         let after = std::mem::replace(&mut self.reported, synced).index;
         let first = (after + 1).clamp(synced.index.saturating_sub(max_epochs), synced.index);
         let entries = self.group.log().from(first).take_while(|(id, _)| id.index <= synced.index);
-        let records: Vec<_> = entries.map(|(_, entry)| EpochRecord::of(entry)).collect();
+        let records: Vec<_> = entries.map(|(_, entry)| SealedRecord::of(entry)).collect();
         // Only an entry of the present term can be counted, and a term's first holds no record.
         let Some(Some(last)) = records.last() else { return };
         let leaders: Vec<_> =
@@ -211,7 +211,7 @@ impl EpochMember {
 
     fn begin_leader_state(&self, context: &Context) -> LeaderState {
         let log = self.group.log();
-        let genesis = || EpochRecord::genesis(context.topology, &context.settings.genesis);
+        let genesis = || EpochRecord::genesis(context.topology, &context.settings.genesis).seal();
         LeaderState {
             term: self.group.term(),
             last: self.newest_record().unwrap_or_else(genesis),
@@ -247,8 +247,11 @@ impl EpochMember {
             return;
         }
 
-        let is_idle =
-            !has_news && releasable <= last.truncation_point && self.absent == last.absent;
+        // The log has no snapshot, so it is trimmed only up to a record whose configuration is at hand.
+        let trimmed_to = chain
+            .get(releasable.min(chain.head().epoch).min(last.epoch))
+            .filter(|it| it.epoch > last.truncation_point && chain.config_of(it).is_some());
+        let is_idle = !has_news && trimmed_to.is_none() && self.absent == last.absent;
         if is_idle && leader_state.cut_at != Time::default() && context.must_spare_epochs() {
             leader_state.cut_at = now;
             return repeat_announcement(chain, context);
@@ -260,6 +263,12 @@ impl EpochMember {
         let mut record = EpochRecord {
             epoch: last.epoch.next(),
             time: last.time + elapsed.min(tuning.max_time_step),
+            wall_ms: last.wall_ms,
+            config_version: last.config_version,
+            config_change: None,
+            restated_config: trimmed_to
+                .filter(|it| !chain.states_config_from(it))
+                .and_then(|it| chain.config_of(it).cloned()),
             previous: last.stamp().hash,
             cuts: (0..self.cuts.len())
                 .map(|l| if moves(l) { self.cuts[l] } else { last.cuts[l] })
@@ -267,7 +276,7 @@ impl EpochMember {
             generations: last.generations.clone(),
             fences: Vec::new(),
             enrolled_in: last.enrolled_in.clone(),
-            truncation_point: releasable.clamp(last.truncation_point, last.epoch),
+            truncation_point: trimmed_to.map_or(last.truncation_point, |it| it.epoch),
             absent: self.absent.clone(),
             enrolments: self.group.log().vote.roster.enrolments.iter().sum(),
             branches: last.branches.clone(),
@@ -285,7 +294,8 @@ impl EpochMember {
         assert!(record.follows(last), "the epoch log would move back, from {last:?} to {record:?}");
         context.counters.count(Event::EpochCut);
         self.pacer.cut(&context.tuning.path);
-        self.group.propose(codec::encode(&record).into(), context);
+        let record = record.seal();
+        self.group.propose(record.encoded().to_vec(), context);
         (leader_state.last, leader_state.cut_at, leader_state.clock) =
             (record, now, leader_state.clock + elapsed);
         context.wake_by(now + context.settings.idle_epoch_interval());
@@ -301,7 +311,7 @@ impl EpochMember {
         let log = self.group.log();
         let new =
             log.from(leader_state.announced + 1).take_while(|(id, _)| id.index <= committed.index);
-        let records: Vec<_> = new.filter_map(|(_, entry)| EpochRecord::of(entry)).collect();
+        let records: Vec<_> = new.filter_map(|(_, entry)| SealedRecord::of(entry)).collect();
         let oldest = leader_state.announced <= log.base().index;
         leader_state.announced = committed.index;
 

@@ -250,7 +250,7 @@ impl Proposals {
         leaders: &[Option<Leader>],
         context: &Context,
     ) -> Option<LaneId> {
-        let preferred = cadence.map_or(context.lane, |it| context.topology.dispatcher_of(it.0));
+        let preferred = cadence.map_or(context.lane, |it| context.placement.dispatcher_of(it.0));
         let lanes = (0..context.topology.lanes)
             .map(|step| LaneId((preferred.0 + step) % context.topology.lanes));
         let led = lanes.filter(|lane| leaders[lane.index()].is_some());

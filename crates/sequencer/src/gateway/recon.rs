@@ -252,5 +252,5 @@ pub fn carried_bytes(ReconQuery { allowance, args, known, touched, .. }: &ReconQ
 }
 
 fn next_partition(recon_query: &ReconQuery, context: &Context) -> Option<PartitionId> {
-    recon_query.missing().next().map(|access| context.topology.partition_of(&access.key))
+    recon_query.missing().next().map(|access| context.placement.partition_of(&access.key))
 }

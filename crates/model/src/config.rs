@@ -1,0 +1,133 @@
+//! The cluster's configuration: one numbered value, which the epoch log holds.
+//!
+//! A setting that decides what replicas compute must change at one point in the order, or they would
+//! differ. So each [epoch](crate::log::EpochRecord) names the version that is in force, and the epoch
+//! that begins a version carries its value. Every partition gets that value in its slice of the epoch,
+//! and stores it in its checkpoints.
+//!
+//! A change is a compare-and-set: it proposes a whole value with the next version number, and the epoch
+//! leader takes it only if it [may follow](Config::check_change) the one in force.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    NodeId, PartitionId, Placement, Topology, Zone,
+    codec::{FORMAT_VERSION, FORMATS},
+};
+
+const REGISTRARS_PER_ZONE: u16 = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Config {
+    /// 0 when a history begins, and one more with each change.
+    pub version: u32,
+    /// The format that the cluster stores, sends and behaves by. A node that does not speak it stops.
+    pub format: u32,
+    pub placement: Placement,
+    /// The replicas that remember how far the history has got, for sequencers whose disks went back.
+    pub registrars: Vec<NodeId>,
+    /// Whether replicas keep a change log.
+    pub recording: bool,
+}
+crate::first_variant!(Config);
+
+/// A proposal to make `config` the next version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfigChange {
+    /// Random, so that the proposer can tell its own change from a rival's.
+    pub nonce: u64,
+    pub config: Arc<Config>,
+}
+
+/// Why one configuration cannot follow another.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadChange {
+    #[error("the configuration is now at version {0}: read it again, and repeat the change")]
+    Conflict(u32),
+    #[error("slots cannot move to other partitions, nor partitions to other lanes")]
+    Placement,
+    #[error("the registrars cannot be changed")]
+    Registrars,
+    #[error("the format can only rise, and no higher than {FORMAT_VERSION}")]
+    Format,
+}
+
+impl Config {
+    /// That of a new cluster.
+    pub fn first(topology: Topology) -> Config {
+        let per_zone = topology.partitions.min(REGISTRARS_PER_ZONE);
+        let zones = Zone::ALL.into_iter().flat_map(|zone| (0..per_zone).map(move |_| zone));
+        let partitions = (0..topology.partitions).cycle().map(PartitionId);
+        Config {
+            version: 0,
+            format: FORMAT_VERSION,
+            placement: topology.into(),
+            registrars: partitions.zip(zones).map(|(id, zone)| NodeId::Replica(id, zone)).collect(),
+            recording: false,
+        }
+    }
+
+    /// The same settings under the next version, to be edited and proposed.
+    pub fn next(&self) -> Config {
+        Config { version: self.version + 1, ..self.clone() }
+    }
+
+    pub fn check_change(&self, next: &Config) -> Result<(), BadChange> {
+        // Without `..`, so that a new field cannot go unchecked.
+        let Config { version, format, placement, registrars, recording: _ } = next;
+        if version.checked_sub(1) != Some(self.version) {
+            Err(BadChange::Conflict(self.version))
+        } else if *format < self.format || !FORMATS.contains(format) {
+            Err(BadChange::Format)
+        } else if *placement != self.placement {
+            Err(BadChange::Placement)
+        } else if *registrars != self.registrars {
+            Err(BadChange::Registrars)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn registrars_are_up_to_nine_different_replicas_with_a_third_in_each_zone() {
+        for partitions in 1..12 {
+            let topology = Topology { partitions, lanes: 2 };
+            let registrars = BTreeSet::from_iter(Config::first(topology).registrars);
+            assert!(registrars.iter().all(|&it| topology.contains(it)));
+            for zone in Zone::ALL {
+                let in_zone = registrars.iter().filter(|it| it.zone() == zone).count();
+                assert_eq!(in_zone, usize::from(partitions.min(3)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_change_needs_the_next_version_and_may_move_nothing() {
+        let topology = Topology { partitions: 2, lanes: 1 };
+        let first = Config::first(topology);
+        let second = Config { recording: true, ..first.next() };
+        let swapped = Placement::with_owners(topology, [1, 0].map(PartitionId).into());
+        let check = |next| first.check_change(&next);
+        assert_eq!(check(second.clone()), Ok(()));
+        assert_eq!(check(first.clone()), Err(BadChange::Conflict(0)));
+        assert_eq!(check(second.next()), Err(BadChange::Conflict(0)));
+        assert_eq!(check(Config { placement: swapped, ..first.next() }), Err(BadChange::Placement));
+        assert_eq!(
+            check(Config { registrars: vec![], ..first.next() }),
+            Err(BadChange::Registrars)
+        );
+        for format in [FORMAT_VERSION - 1, FORMAT_VERSION + 1] {
+            assert_eq!(check(Config { format, ..first.next() }), Err(BadChange::Format));
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! What a transaction may learn besides its rows: the time, and random numbers.
+//!
+//! Both are functions of the log, so every replica gives the same. The time is its epoch's. The random
+//! numbers are a stream that is drawn from a *seed*: a hash, keyed by the cluster's secret, of the
+//! request's id and fingerprint. So a caller cannot compute them, and a request that passes through the
+//! log several times, to find its keys or to get a larger allowance, rolls the same each time. A request
+//! without an id changes nothing, and has its position hashed instead.
+
+use crate::{Digest, HashKey, Position, txn::Request};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Env {
+    pub position: Position,
+    /// Milliseconds since 1970 in UTC: see [`EpochRecord::wall_ms`](crate::log::EpochRecord::wall_ms).
+    pub wall_ms: u64,
+    pub seed: Seed,
+}
+
+/// Where a transaction's random numbers come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Seed {
+    /// From this secret. Nothing is hashed unless the transaction rolls.
+    Secret(HashKey),
+    /// What [`Env::seed_of`] gave for an earlier run, or any value for a run that does not count.
+    Known(Digest),
+}
+
+/// A running transaction's clock and random numbers.
+#[derive(Debug, Default)]
+pub struct Surroundings {
+    env: Env,
+    request: Option<Request>,
+    rolls: u64,
+}
+
+impl Default for Seed {
+    fn default() -> Seed {
+        Seed::Known(Digest::default())
+    }
+}
+
+impl Env {
+    /// For a run whose time and rolls do not matter.
+    pub fn at(position: Position) -> Env {
+        Env { position, ..Env::default() }
+    }
+
+    /// The seed of the transaction with this request. It tells nothing of any other's.
+    pub fn seed_of(&self, request: Option<Request>) -> Digest {
+        let Position { epoch, index } = self.position;
+        match (self.seed, request) {
+            (Seed::Known(seed), _) => seed,
+            (Seed::Secret(key), Some(request)) => key.seed(&request.id.0, &request.fingerprint),
+            (Seed::Secret(key), None) => key.seed(&epoch.0.to_le_bytes(), &index.to_le_bytes()),
+        }
+    }
+}
+
+impl Surroundings {
+    #[inline]
+    pub fn new(env: Env, request: Option<Request>) -> Surroundings {
+        Surroundings { env, request, rolls: 0 }
+    }
+
+    pub fn wall_ms(&self) -> u64 {
+        self.env.wall_ms
+    }
+
+    /// The next 64 random bits. They tell nothing of the others.
+    pub fn roll(&mut self) -> u64 {
+        let seed = self.env.seed_of(self.request);
+        self.env.seed = Seed::Known(seed);
+        self.rolls += 1;
+        Digest::of(&[&seed.0, &self.rolls.to_le_bytes()]).short()
+    }
+}
