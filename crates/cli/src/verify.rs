@@ -60,12 +60,16 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             "verified": comparison.passed(),
             "rows_checked": comparison.checks_rows,
             "epoch": epoch,
+            "rows_hash": comparison.rows_hash().map(|it| it.to_string()),
             "mismatched": mismatched,
             "damaged": damaged,
             "replicas": comparison.replicas.iter().map(replica).collect::<Vec<_>>(),
         }));
     } else {
         print_hashes(&comparison);
+        if let Some(hash) = comparison.rows_hash() {
+            say(format_args!("the hash of all rows, however they are placed: {hash}"));
+        }
         if !comparison.checks_rows {
             say("the stored rows were not checked: that needs an admin's token");
         }

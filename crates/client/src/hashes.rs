@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use lockstep_api::{self as api, node::Group};
-use lockstep_model::{Epoch, PartitionId, Topology};
+use lockstep_model::{Epoch, PartitionId, StateHash, Topology};
 use tokio::time::{Instant, sleep};
 use tonic::Code;
 
@@ -40,6 +40,8 @@ pub struct ReplicaHash {
     pub partition: PartitionId,
     /// The hash in hex, or why there is none.
     pub hash: Result<String, String>,
+    /// Of its rows alone. Only an admin is told.
+    pub rows_hash: Option<StateHash>,
     /// Whether its process answers at all.
     pub alive: bool,
     /// Whether it found its stored rows damaged. Only [`Client::verify`] has them checked.
@@ -71,6 +73,16 @@ impl Comparison {
     pub fn mismatched(&self) -> Vec<PartitionId> {
         let differ = |hashes: &[&str]| hashes.iter().any(|hash| *hash != hashes[0]);
         self.hashes().into_iter().filter(|(_, hashes)| differ(hashes)).map(|(id, _)| id).collect()
+    }
+
+    /// The hash of all the cluster's rows, which does not depend on where they are placed. `None` unless every
+    /// partition gave one, and no siblings differ.
+    pub fn rows_hash(&self) -> Option<StateHash> {
+        let of = |partition| {
+            self.replicas.iter().filter(|it| it.partition == partition).find_map(|it| it.rows_hash)
+        };
+        let sum = self.topology.all_partitions().map(of).sum::<Option<StateHash>>();
+        sum.filter(|_| self.mismatched().is_empty())
     }
 
     pub fn damaged(&self) -> impl Iterator<Item = &ReplicaHash> {
@@ -173,8 +185,12 @@ impl Client {
                     [Code::DataLoss, Code::Aborted, Code::PermissionDenied]
                         .map(|it| code == Some(it));
                 let lacks_epoch = matches!(code, Some(Code::OutOfRange | Code::DeadlineExceeded));
+                let mut rows_hash = None;
                 let hash = match answer {
                     Ok(hash) if (hash.partition, hash.epoch) == (partition, epoch.0) => {
+                        let number =
+                            hash.rows_hash.and_then(|it| u128::from_str_radix(&it, 16).ok());
+                        rows_hash = number.map(StateHash);
                         Ok(hash.hash)
                     }
                     Ok(api::Hash { partition, epoch, .. }) => {
@@ -191,6 +207,7 @@ impl Client {
                     node,
                     partition,
                     hash,
+                    rows_hash,
                     alive,
                     damaged,
                     scrubbing,

@@ -14,7 +14,7 @@
 //! The summary describes the catalog's modules, but does not hold their code. Each build is a row
 //! under its digest, which is written once and deleted when no roll-back can restore it.
 //!
-//! Invariants: rows, records, builds and summary are stored in one atomic commit. Checkpoints are
+//! Invariants: rows, records, builds, slots' sums and summary are stored in one atomic commit. Checkpoints are
 //! stored one at a time, in the order in which they were taken, and each one's watermark includes
 //! the watermark of the one before.
 
@@ -25,7 +25,7 @@ use lockstep_model::{
     Blob, Change, Config, Digest, LogTime, Settings, StateHash,
     ageing::RecordAges,
     catalog::{BuildChange, Catalog},
-    codec, limits,
+    codec, first_variant, limits,
     log::Stamp,
     message::{Watermark, fingerprint},
     slice::LoanId,
@@ -37,7 +37,7 @@ use crate::{
     exchange::{Holding, SentLog},
     schedule::{ArgumentChanges, Scheduler, Sums, Task},
     state::{
-        CheckpointNumber, RecordShares, Records, WriteBuffer,
+        CheckpointNumber, RecordShares, Records, SlotSums, WriteBuffer,
         checksum::{self, Checked},
         layout,
     },
@@ -45,6 +45,7 @@ use crate::{
 
 /// All of a checkpoint but its rows, records and builds. The default is the empty database.
 #[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Summary {
     pub admitted: Stamp,
     pub time: LogTime,
@@ -60,9 +61,11 @@ pub struct Summary {
     pub sent_log: SentLog,
     pub record_shares: RecordShares,
 }
+first_variant!(Summary);
 
 /// What is stored in the summary's place, and offered to a sibling.
 #[derive(Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Label {
     pub watermark: Watermark,
     /// What the stored rows, idempotency records and builds must add up to.
@@ -74,6 +77,14 @@ pub struct Label {
     fingerprint: u64,
     first_fragment: Bytes,
 }
+first_variant!(Label);
+
+/// What a replica holds in memory of the checkpoint from which it starts.
+pub struct Restored {
+    pub summary: Summary,
+    pub records: Records,
+    pub slot_sums: SlotSums,
+}
 
 /// What changed since the last checkpoint.
 pub struct Checkpoint {
@@ -83,6 +94,9 @@ pub struct Checkpoint {
     write_buffer: WriteBuffer,
     records: Vec<Change>,
     builds: Vec<BuildChange>,
+    slot_sums: Vec<Change>,
+    /// What all the slots' sums add up to.
+    rows_hash: StateHash,
     record_quartiles: [LogTime; 3],
 }
 
@@ -123,8 +137,13 @@ impl Summary {
         }
     }
 
+    fn check_slot_sums(&self, total: StateHash) -> Result<(), Fault> {
+        let adds_up = total == self.sums.total().rows;
+        adds_up.then_some(()).ok_or_else(|| corrupt("the slots' hashes do not add up to it"))
+    }
+
     fn stored_hash(&self) -> StateHash {
-        let mut hash = self.sums.total();
+        let mut hash = self.sums.total().state;
         hash -= self.retired_records + self.catalog.hash();
         let builds = self.catalog.stored_builds();
         builds.fold(hash, |sum, digest| sum + weight_of_build(&layout::build_key(digest), digest))
@@ -153,15 +172,22 @@ impl Checkpoint {
         scheduler.renew_ration();
         let state = scheduler.state_mut();
         let (write_buffer, checkpoint_number) = state.cache.take_write_buffer();
-        let (records, record_quartiles) = (state.records.take_changes(), state.records.quartiles());
+        let rest = Checkpoint::first(summary, &mut state.records, &mut state.cache.slot_sums);
+        Checkpoint { checkpoint_number, arguments, write_buffer, builds, ..rest }
+    }
+
+    /// One without rows or builds, which a new store has been given already.
+    pub fn first(summary: Summary, records: &mut Records, slot_sums: &mut SlotSums) -> Checkpoint {
         Checkpoint {
-            checkpoint_number,
+            checkpoint_number: CheckpointNumber::default(),
             summary,
-            arguments,
-            write_buffer,
-            records,
-            builds,
-            record_quartiles,
+            arguments: ArgumentChanges::default(),
+            write_buffer: WriteBuffer::new(),
+            records: records.take_changes(),
+            builds: Vec::new(),
+            slot_sums: slot_sums.take_changes(),
+            rows_hash: slot_sums.total(),
+            record_quartiles: records.quartiles(),
         }
     }
 
@@ -183,9 +209,12 @@ impl Checkpoint {
             write_buffer,
             mut records,
             builds,
+            slot_sums,
+            rows_hash,
             record_quartiles,
             ..
         } = self;
+        summary.check_slot_sums(rows_hash)?;
         write_buffer.check()?;
         for (key, chunk) in &mut records {
             *chunk = chunk.take().map(|chunk| checksum::add(key, &chunk));
@@ -214,7 +243,7 @@ impl Checkpoint {
         let summary_rows = fragments.chain([(layout::SUMMARY, Some(&label[..]))]);
         let builds = builds.iter().map(|(key, code)| (&key[..], code.as_deref()));
         let rows = write_buffer.sorted().chain(writes_of(&records));
-        let writes = rows.chain(builds).chain(summary_rows);
+        let writes = rows.chain(builds).chain(writes_of(&slot_sums)).chain(summary_rows);
         store.commit(&mut writes.inspect(|(key, _)| on_key(key)))?;
         Ok((summary.watermark(), label))
     }
@@ -230,7 +259,7 @@ pub fn stored_watermark(store: &dyn View) -> Result<Option<Watermark>, Fault> {
 }
 
 /// Reads the stored checkpoint, except its rows. `None` if a state transfer left it unfinished.
-pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary, Records)>, Fault> {
+pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<Restored>, Fault> {
     let mut summary = match store.get(layout::SUMMARY)? {
         Some(bytes) if *bytes == *TRANSFER_IN_PROGRESS => return Ok(None),
         Some(bytes) => Label::decode(&bytes)?.read_summary(store)?,
@@ -251,7 +280,9 @@ pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary,
         records.restore(layout::chunk_expiry(key).expect("the key of a chunk"), chunk);
         true
     })?;
-    Ok(Some((summary, records)))
+    let slot_sums = SlotSums::read(store)?;
+    summary.check_slot_sums(slot_sums.total())?;
+    Ok(Some(Restored { summary, records, slot_sums }))
 }
 
 #[cfg(test)]
@@ -261,10 +292,14 @@ pub mod tests {
         sync::{Arc, Mutex},
     };
 
-    use lockstep_model::{Epoch, Position, store::Write, txn::Op};
+    use lockstep_model::{
+        Epoch, Position,
+        store::{Direction, Visit, Write},
+        txn::Op,
+    };
 
     use super::*;
-    use crate::{repair::scrub, state::Cache};
+    use crate::repair::scrub;
 
     #[derive(Default)]
     pub struct Disk(Mutex<BTreeMap<Blob, Blob>>);
@@ -274,15 +309,14 @@ pub mod tests {
             Ok(self.0.lock().unwrap().get(key).cloned())
         }
 
-        fn scan(
+        fn scan_in(
             &self,
+            direction: Direction,
             from: &[u8],
             to: &[u8],
-            visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+            visit: &mut Visit,
         ) -> Result<(), Fault> {
-            let rows = self.0.lock().unwrap();
-            rows.range(Blob::from(from)..to.into()).all(|(key, value)| visit(key, value));
-            Ok(())
+            self.0.lock().unwrap().scan_in(direction, from, to, visit)
         }
     }
 
@@ -317,20 +351,12 @@ pub mod tests {
             catalog.change(&op, Position { epoch, index: 0 }, &mut StateHash::default());
             catalog.prune(epoch);
             let builds = catalog.take_build_changes();
-            let (write_buffer, checkpoint_number) = Cache::new(0, 1).take_write_buffer();
             let mut summary = Summary { catalog: catalog.without_code(), ..Summary::default() };
             // This balances the catalog's part of the state hash, which the default sums lack.
             summary.retired_records -= catalog.hash();
-            let (records, record_quartiles) = Default::default();
-            let checkpoint = Checkpoint {
-                arguments: Default::default(),
-                checkpoint_number,
-                summary,
-                write_buffer,
-                records,
-                builds,
-                record_quartiles,
-            };
+            let records = &mut Records::new(&Settings::default(), StateHash::default());
+            let rest = Checkpoint::first(summary, records, &mut SlotSums::default());
+            let checkpoint = Checkpoint { builds, ..rest };
             label = checkpoint.store(&disk, |_| {}).unwrap().1;
             catalog.checkpointed();
         }

@@ -16,10 +16,10 @@ use lockstep_model::{
 };
 
 use crate::{
-    checkpoint::{self, Checkpoint, Summary},
+    checkpoint::{self, Checkpoint, Restored},
     repair::{self, DigestScan, Donation, KeyRun, Place, Retrieval, Shelving},
     schedule::{LoadTicket, StoredArguments, TaskId},
-    state::{CheckpointNumber, LoadGroup, Loaded, Records, witness::Witnessed},
+    state::{CheckpointNumber, LoadGroup, Loaded, witness::Witnessed},
 };
 
 /// Jobs may run in any order and side by side. Each result goes to [`Replica::finished`].
@@ -90,7 +90,7 @@ pub(crate) enum Work {
 
 pub(crate) enum Product {
     /// With the [overdraft](StateStore::overdraft).
-    Restored(Option<Box<(Summary, Records)>>, (Measurement, u64)),
+    Restored(Option<Box<Restored>>, (Measurement, u64)),
     Loaded(Vec<Loaded>, LoadTicket),
     ArgumentsLoaded(TaskId, Op),
     BuildLoaded(Digest, Bytes),

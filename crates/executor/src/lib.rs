@@ -13,12 +13,14 @@
 //! - `exchange`: loans, by which a transaction uses the rows of several partitions.
 //! - `state` and `checkpoint`: the rows in memory, and how they become durable.
 //! - `repair`: what happens to a replica that is wrong or too far behind.
+//! - `bulk`: whole stores in and out, for migration, backup and restore.
 //!
 //! Nothing here does I/O. A driver calls any of [`Replica::receive`] and [`Replica::finished`],
 //! then [`Replica::poll`] once, and carries out the [`Effects`]. A broken invariant of the
 //! replica's own state panics. A corrupt disk or a forked log is a
 //! [`Fault`](lockstep_model::store::Fault) instead, on which the driver acts.
 
+mod bulk;
 mod checkpoint;
 mod context;
 mod exchange;
@@ -34,11 +36,13 @@ mod schedule;
 mod state;
 mod subscription;
 
+pub use bulk::{Beginning, BuildError, Built, SlotRows, StoreBuilder, read_slot, row_order};
 pub use checkpoint::stored_watermark;
 pub use job::{Done, Job, Urgency};
 use lockstep_model::{Counters, Epoch, NodeId, message::Message};
+pub use repair::scrub_stored;
 pub use replica::Replica;
-pub use schedule::NoHash;
+pub use schedule::{Hashes, NoHash};
 pub use state::{checksum, unless_cache_changes, witness::Witnessed};
 
 #[derive(Default)]

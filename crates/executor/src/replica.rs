@@ -17,7 +17,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Counters, Epoch, Event, NodeId, Runtime, Settings, StateHash, Time, Topology, Zone,
+    Counters, Epoch, Event, NodeId, Runtime, Settings, Time, Topology, Zone,
     message::{Message, RecordRoom, Relayed, Sibling, Up, Watermark},
     store::Fault,
     tuning::Tuning,
@@ -29,7 +29,7 @@ use crate::{
     job::{Done, Product, Work},
     repair::{DonorSearch, Offer, Siblings, StateTransfer},
     running::Running,
-    schedule::NoHash,
+    schedule::{Hashes, NoHash},
     state::RecordShares,
 };
 
@@ -150,11 +150,10 @@ impl Replica {
         }
         match (&mut self.phase, product) {
             (_, Product::Restored(Some(restored), room)) => {
-                let (summary, records) = *restored;
+                let summary = &restored.summary;
                 tracing::info!(epoch = %summary.admitted.epoch, "restored the checkpoint");
                 context.record_shares.recall(summary.record_shares);
-                self.phase =
-                    Phase::Running(Box::new(Running::new(summary, records, room, context)));
+                self.phase = Phase::Running(Box::new(Running::new(*restored, room, context)));
             }
             (_, Product::Restored(None, _)) => self.phase = Phase::Stateless,
             (Phase::Transferring(transfer), Product::Patched { stream, replaced, digest_scan }) => {
@@ -236,8 +235,8 @@ impl Replica {
             && !matches!(&self.phase, Phase::Running(running) if running.owes_checkpoint())
     }
 
-    /// The hash of the partition's state once every transaction up to `epoch` has run.
-    pub fn hash_at(&self, epoch: Epoch) -> Result<StateHash, NoHash> {
+    /// The hashes of the partition's state once every transaction up to `epoch` has run.
+    pub fn hash_at(&self, epoch: Epoch) -> Result<Hashes, NoHash> {
         match &self.phase {
             Phase::Running(running) => running.hash_at(epoch, self.context.now),
             _ => Err(NoHash::NotServing),
@@ -245,7 +244,7 @@ impl Replica {
     }
 
     /// The newest epoch that has a hash, and that hash.
-    pub fn newest_hash(&self) -> Result<(Epoch, StateHash), NoHash> {
+    pub fn newest_hash(&self) -> Result<(Epoch, Hashes), NoHash> {
         match &self.phase {
             Phase::Running(running) => running.newest_hash(self.context.now),
             _ => Err(NoHash::NotServing),

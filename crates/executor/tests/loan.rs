@@ -22,7 +22,7 @@ use lockstep_model::{
         Borrowing, EncodedLends, Envelope, HostedDraft, Inherited, Lend, LoanId, LoanKind,
         LoanNumber, LoanUse, Renewal, Round, RowSet, Slice,
     },
-    store::{Fault, StateStore, View, Write},
+    store::{Direction, Fault, StateStore, View, Visit, Write},
     txn::{Access, Draft, Mutation, Op, Txn},
 };
 
@@ -536,23 +536,21 @@ impl Runtime for NoProcedures {
 }
 
 #[derive(Default)]
-struct Disk(Mutex<BTreeMap<Vec<u8>, Blob>>);
+struct Disk(Mutex<BTreeMap<Blob, Blob>>);
 
 impl View for Disk {
     fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
         Ok(self.0.lock().unwrap().get(key).cloned())
     }
 
-    fn scan(
+    fn scan_in(
         &self,
+        direction: Direction,
         from: &[u8],
         to: &[u8],
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+        visit: &mut Visit,
     ) -> Result<(), Fault> {
-        let rows = self.0.lock().unwrap();
-        let rows = rows.range(from.to_vec()..).take_while(|(key, _)| key[..] < *to);
-        rows.take_while(|(key, value)| visit(key, value)).for_each(drop);
-        Ok(())
+        self.0.lock().unwrap().scan_in(direction, from, to, visit)
     }
 }
 

@@ -7,9 +7,9 @@ use std::{
 };
 
 use lockstep_api as api;
-use lockstep_executor::NoHash;
+use lockstep_executor::{Hashes, NoHash};
 use lockstep_membership::founding::Charter;
-use lockstep_model::{Blob, Epoch, NodeId, StateHash, message_kind::SentByKind};
+use lockstep_model::{Blob, Epoch, NodeId, message_kind::SentByKind};
 use lockstep_sequencer::{Answer, ContendedSet, Refusal, Submission, recovery::Voucher};
 use tokio::sync::oneshot;
 
@@ -35,7 +35,7 @@ pub enum Command {
     Submit(Batch),
     Report(oneshot::Sender<Report>),
     /// Only of a replica.
-    Hash(HashQuery, oneshot::Sender<Result<(Epoch, StateHash), NoHash>>),
+    Hash(HashQuery, oneshot::Sender<Result<(Epoch, Hashes), NoHash>>),
     /// For `lockstep recover`. A replica has no evidence until it has read its checkpoint.
     Evidence(oneshot::Sender<Option<api::node_evidence::Role>>),
     /// The reply says whether the node took the voucher.

@@ -439,7 +439,7 @@ impl Frontend {
     /// Epoch 0 means the newest.
     pub(crate) async fn hash(
         &self,
-        tenancy: &Tenancy,
+        client: &Client,
         request: api::HashRequest,
     ) -> Result<api::Hash, Status> {
         let NodeId::Replica(partition, _) = self.me else {
@@ -451,13 +451,15 @@ impl Frontend {
         let wanted = HashQuery { epoch, scrubbed_since };
         let deadline = Instant::now() + HASH_TIMEOUT;
         loop {
-            let reply = self.query_for(tenancy, |reply| Command::Hash(wanted, reply)).await;
+            let reply = self.query_for(&client.tenancy, |reply| Command::Hash(wanted, reply)).await;
             let error = match reply.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))? {
                 Ok((Epoch(epoch), hash)) => {
                     return Ok(api::Hash {
                         partition: partition.0.into(),
                         epoch,
-                        hash: hash.to_string(),
+                        hash: hash.state.to_string(),
+                        // It must add up, so it is not masked, and would give away a row's hash.
+                        rows_hash: client.is_admin().then(|| hash.rows.to_string()),
                     });
                 }
                 Err(error) => error,

@@ -90,7 +90,7 @@ async fn call(
                         "only an admin may have the stored rows checked",
                     ));
                 }
-                frontend.hash(&client.tenancy, request).await
+                frontend.hash(client, request).await
             };
             unary(request, hash).await
         }

@@ -402,8 +402,8 @@ async fn status(Caller { frontend, client }: Caller) -> Reply {
 
 async fn hash(Caller { frontend, client }: Caller, Params(at): Params<AtEpoch>) -> Handled {
     let request = api::HashRequest { epoch: at.epoch, scrubbed_since: 0 };
-    let api::Hash { partition, epoch, hash } =
-        frontend.hash(&client.tenancy, request).await.map_err(|error| {
+    let api::Hash { partition, epoch, hash, rows_hash } =
+        frontend.hash(&client, request).await.map_err(|error| {
             let (http, code, retryable) = match error.code() {
                 tonic::Code::FailedPrecondition => {
                     (StatusCode::MISDIRECTED_REQUEST, "not_a_replica", false)
@@ -416,7 +416,9 @@ async fn hash(Caller { frontend, client }: Caller, Params(at): Params<AtEpoch>) 
             };
             Reply(http, json::answer(&convert::refused(code, error.message().into(), retryable)))
         })?;
-    Ok(Reply(StatusCode::OK, json!({"partition": partition, "epoch": epoch, "hash": hash})))
+    let body =
+        json!({"partition": partition, "epoch": epoch, "hash": hash, "rows_hash": rows_hash});
+    Ok(Reply(StatusCode::OK, body))
 }
 
 async fn ready(frontend: Shared, known: Option<Extension<Client>>) -> (StatusCode, String) {

@@ -1,6 +1,13 @@
 //! What the protocol needs from a disk. The server supplies real stores, the simulator faulty ones.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::{
+        Bound::{Excluded, Included},
+        Range,
+    },
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -26,13 +33,48 @@ pub enum Fault {
 pub trait View: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault>;
 
-    /// Calls `visit` with the rows in `from..to`, in order, until it returns false.
-    fn scan(
+    /// Calls `visit` with the rows in `from..to`, from either end, until it returns false.
+    fn scan_in(
         &self,
+        direction: Direction,
         from: &[u8],
         to: &[u8],
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+        visit: &mut Visit,
     ) -> Result<(), Fault>;
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: &mut Visit) -> Result<(), Fault> {
+        self.scan_in(Direction::Ascending, from, to, visit)
+    }
+}
+
+/// Takes a key and its value, and says whether the scan goes on.
+pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> bool + 'a;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Ascending,
+    Descending,
+}
+
+impl View for BTreeMap<Blob, Blob> {
+    fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
+        Ok(self.get(key).cloned())
+    }
+
+    fn scan_in(
+        &self,
+        direction: Direction,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut Visit,
+    ) -> Result<(), Fault> {
+        let mut rows = self.range::<[u8], _>((Included(from), Excluded(to.max(from))));
+        match direction {
+            Direction::Ascending => rows.all(|(key, value)| visit(key, value)),
+            Direction::Descending => rows.rev().all(|(key, value)| visit(key, value)),
+        };
+        Ok(())
+    }
 }
 
 /// A key and its new value, or `None` to delete it.

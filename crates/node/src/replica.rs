@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lockstep_api::node_evidence::Role;
-use lockstep_executor::{Effects, Job, NoHash, Replica, Status, Urgency};
+use lockstep_executor::{Effects, Hashes, Job, NoHash, Replica, Status, Urgency};
 use lockstep_model::{Epoch, store::StateStore};
 use lockstep_procedure::Sandbox;
 use lockstep_storage::RocksStore;
@@ -83,7 +83,9 @@ fn run_core(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeEr
                         Some(epoch) => core.hash_at(epoch).map(|hash| (epoch, hash)),
                         None => core.newest_hash(),
                     };
-                    let masked = hash.map(|(epoch, hash)| (epoch, hash_key.mask(hash)));
+                    let masked = hash.map(|(epoch, it)| {
+                        (epoch, Hashes { state: hash_key.mask(it.state), ..it })
+                    });
                     _ = reply.send(scrubbed.and(masked));
                 }
                 Command::Evidence(reply) => {

@@ -29,6 +29,9 @@ pub struct Oracle {
     current: Vec<StateHash>,
     /// By epoch from the genesis on, then by partition.
     hashes: Vec<Vec<StateHash>>,
+    /// The same two for the hashes of the rows alone.
+    current_rows: Vec<StateHash>,
+    rows_hashes: Vec<Vec<StateHash>>,
     /// By origin, boot, batch number and ordinal.
     exec_results: HashMap<(NodeId, u64, u64, u32), ExecResult>,
 }
@@ -55,6 +58,8 @@ impl Oracle {
             ages: vec![RecordAges::default(); topology.partitions.into()],
             catalog: Catalog::default(),
             current: empty.clone(),
+            current_rows: empty.clone(),
+            rows_hashes: vec![empty.clone()],
             hashes: vec![empty],
             exec_results: HashMap::default(),
         }
@@ -63,6 +68,11 @@ impl Oracle {
     pub fn hash(&self, epoch: Epoch, partition: PartitionId) -> Option<StateHash> {
         let since_genesis = epoch.0.checked_sub(self.settings.genesis.epoch.0)?;
         Some(self.hashes.get(since_genesis as usize)?[partition.index()])
+    }
+
+    pub fn rows_hash(&self, epoch: Epoch, partition: PartitionId) -> Option<StateHash> {
+        let since_genesis = epoch.0.checked_sub(self.settings.genesis.epoch.0)?;
+        Some(self.rows_hashes.get(since_genesis as usize)?[partition.index()])
     }
 
     pub fn exec_result(&self, envelope: (NodeId, u64, u64, u32)) -> Option<&ExecResult> {
@@ -112,6 +122,7 @@ impl Oracle {
             runs.push(Run { txn, origin: id.origin, position, time, exec_result, took_effect });
         }
         self.hashes.push(self.current.clone());
+        self.rows_hashes.push(self.current_rows.clone());
         runs
     }
 
@@ -141,14 +152,17 @@ impl Oracle {
         let mut took_effect = false;
         for (key, value) in workspace.take_changes_to(&self.rows) {
             took_effect = true;
-            let hash = &mut self.current[self.topology.partition_of(&key).index()];
+            let (home, mut change) =
+                (self.topology.partition_of(&key).index(), StateHash::default());
             if let Some(old) = self.rows.remove(&key) {
-                *hash -= self.settings.hash_key.of_row(&key, &old);
+                change -= self.settings.hash_key.of_row(&key, &old);
             }
             if let Some(value) = value {
-                *hash += self.settings.hash_key.of_row(&key, &value);
+                change += self.settings.hash_key.of_row(&key, &value);
                 self.rows.insert(key, value);
             }
+            self.current[home] += change;
+            self.current_rows[home] += change;
         }
         if let Some((request, mut record)) = request.zip(record) {
             record.partners = txn.read_write_set.partners(self.topology);

@@ -126,6 +126,6 @@ impl World {
             return false;
         };
         matches!(&process.core, Core::Replica(replica)
-            if replica.hash_at(epoch).ok() == self.oracle.hash(epoch, *partition))
+            if replica.hash_at(epoch).ok().map(|it| it.state) == self.oracle.hash(epoch, *partition))
     }
 }

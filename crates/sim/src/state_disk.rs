@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::{Bound, Range},
+    ops::Range,
     sync::{Arc, Mutex, MutexGuard},
 };
 
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use lockstep_executor::{Witnessed, checksum};
 use lockstep_model::{
     Blob, Change,
-    store::{Fault, Scratch, StateStore, View, Write},
+    store::{Direction, Fault, Scratch, StateStore, View, Visit, Write},
 };
 
 use crate::{cost::Meter, dice::Dice};
@@ -144,18 +144,17 @@ impl View for StateDisk {
         Ok(value)
     }
 
-    fn scan(
+    fn scan_in(
         &self,
+        direction: Direction,
         from: &[u8],
         to: &[u8],
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+        visit: &mut Visit,
     ) -> Result<(), Fault> {
-        let rows = self.readable()?;
-        let rows = rows.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
-        rows.take_while(|(key, _)| key[..] < *to)
-            .inspect(|(key, value)| self.count(key, Some(value)))
-            .all(|(key, value)| visit(key, value));
-        Ok(())
+        self.readable()?.scan_in(direction, from, to, &mut |key, value| {
+            self.count(key, Some(value));
+            visit(key, value)
+        })
     }
 }
 

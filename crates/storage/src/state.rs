@@ -23,7 +23,7 @@ use std::{
 use bytes::Bytes;
 use lockstep_model::{
     Blob,
-    store::{Fault, Scratch, StateStore, View, Write},
+    store::{Direction, Fault, Scratch, StateStore, View, Visit, Write},
 };
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompactionStyle, DBCompressionType, Env,
@@ -195,8 +195,14 @@ impl View for RocksStore {
         Ok(self.db.get_pinned(key).map_err(fault)?.map(|value| Blob::from(&*value)))
     }
 
-    fn scan(&self, from: &[u8], to: &[u8], visit: &mut Visit) -> Result<(), Fault> {
-        scan(&self.db, ReadOptions::default(), from, to, visit)
+    fn scan_in(
+        &self,
+        direction: Direction,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut Visit,
+    ) -> Result<(), Fault> {
+        scan(&self.db, ReadOptions::default(), direction, from, to, visit)
     }
 }
 
@@ -293,25 +299,40 @@ impl View for Frozen {
         Ok(value.map_err(fault)?.map(|value| Blob::from(&*value)))
     }
 
-    fn scan(&self, from: &[u8], to: &[u8], visit: &mut Visit) -> Result<(), Fault> {
-        scan(&self.borrow_owner().db, self.read_options(), from, to, visit)
+    fn scan_in(
+        &self,
+        direction: Direction,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut Visit,
+    ) -> Result<(), Fault> {
+        scan(&self.borrow_owner().db, self.read_options(), direction, from, to, visit)
     }
 }
-
-type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> bool + 'a;
 
 fn scan(
     db: &DB,
     mut options: ReadOptions,
+    direction: Direction,
     from: &[u8],
     to: &[u8],
     visit: &mut Visit,
 ) -> Result<(), Fault> {
-    options.set_iterate_upper_bound(to);
+    if from >= to {
+        return Ok(());
+    }
+    // Without both bounds, RocksDB would step over any number of deleted rows beyond the range.
+    options.set_iterate_range(from..to);
     let mut rows = db.raw_iterator_opt(options);
-    rows.seek(from);
+    match direction {
+        Direction::Ascending => rows.seek_to_first(),
+        Direction::Descending => rows.seek_to_last(),
+    }
     while rows.item().is_some_and(|(key, value)| visit(key, value)) {
-        rows.next();
+        match direction {
+            Direction::Ascending => rows.next(),
+            Direction::Descending => rows.prev(),
+        }
     }
     rows.status().map_err(fault)
 }

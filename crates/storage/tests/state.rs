@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc, thread};
 use fastrand::Rng;
 use lockstep_model::{
     Blob,
-    store::{Fault, StateStore, View, writes_of},
+    store::{Direction, Fault, StateStore, View, writes_of},
 };
 use lockstep_storage::RocksStore;
 use proptest::prelude::*;
@@ -252,5 +252,31 @@ fn a_manifest_that_has_lost_its_end_costs_no_commit() {
 
         let rows = read_all(&RocksStore::open(dir.path()).unwrap()).unwrap();
         assert_eq!((rows.len(), tables(dir.path()).len()), (3, 3), "{kept_percent}% were left");
+    }
+}
+
+#[test]
+fn a_scan_from_either_end_stays_within_its_bounds_and_stops_when_told() {
+    let (dir, mut rng, mut rows) = (tempfile::tempdir().unwrap(), Rng::with_seed(1), Rows::new());
+    let store = Arc::new(RocksStore::open(dir.path()).unwrap());
+    for _ in 0..10 {
+        commit_some(&store, &mut rows, &mut rng);
+        for direction in [Direction::Ascending, Direction::Descending].repeat(30) {
+            let (from, to, limit) = (any_key(&mut rng), any_key(&mut rng), rng.usize(1..40));
+            let mut expected = Vec::from_iter(rows.keys().filter(|it| (&from..&to).contains(it)));
+            if direction == Direction::Descending {
+                expected.reverse();
+            }
+            expected.truncate(limit);
+            for view in [&*store as &dyn View, &*store.clone().snapshot(), &rows] {
+                let mut keys = Vec::new();
+                let mut visit = |key: &[u8], _: &[u8]| {
+                    keys.push(Blob::from(key));
+                    keys.len() < limit
+                };
+                view.scan_in(direction, &from, &to, &mut visit).unwrap();
+                assert_eq!(Vec::from_iter(&keys), expected);
+            }
+        }
     }
 }

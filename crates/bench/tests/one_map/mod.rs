@@ -293,6 +293,11 @@ impl lockstep_server::Lockstep for OneMap {
         if state.fault == Fault::ReplacesWhileChecking {
             state.replacements = 1;
         }
-        Ok(Response::new(api::Hash { partition: self.partition, epoch, hash: "0".into() }))
+        Ok(Response::new(api::Hash {
+            partition: self.partition,
+            epoch,
+            hash: "0".into(),
+            rows_hash: None,
+        }))
     }
 }

@@ -295,6 +295,6 @@ impl lockstep_server::Lockstep for Node {
             _ => return Err(Status::unavailable("no hash")),
         };
         let epoch = request.get_ref().epoch;
-        Ok(Response::new(api::Hash { partition: 0, epoch, hash: hash.into() }))
+        Ok(Response::new(api::Hash { partition: 0, epoch, hash: hash.into(), rows_hash: None }))
     }
 }

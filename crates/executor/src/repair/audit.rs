@@ -137,7 +137,7 @@ impl Audit {
             let known = hash_history.newest();
             for peer in &self.siblings {
                 if let Some((epoch, hash)) = known {
-                    context.send(peer.node, Sibling::Hash(epoch, hash));
+                    context.send(peer.node, Sibling::Hash(epoch, hash.state));
                 }
                 if let Some(epoch) = newest {
                     context.send(peer.node, Sibling::WantHash(epoch));

@@ -85,8 +85,8 @@ pub fn weight_of(key: &[u8], value: &[u8], hash_key: &HashKey) -> StateHash {
             weight
         }
         None if key.starts_with(layout::BUILDS) => weight_of_build(key, Digest::of(&[value])),
-        // The label vouches for these.
-        None if key.starts_with(layout::FRAGMENTS) => StateHash::default(),
+        // The label vouches for the summary, and the summary for the slots' sums.
+        None if key >= layout::SLOT_SUMS => StateHash::default(),
         None => {
             let chunk = checksum::check(key, value).ok();
             chunk.and_then(|chunk| hash_of_chunk(chunk, hash_key)).unwrap_or_default()

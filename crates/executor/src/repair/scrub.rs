@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Epoch, HashKey, StateHash, Time,
+    Epoch, HashKey, Slot, StateHash, Time,
     store::{Fault, View},
 };
 
@@ -19,7 +19,7 @@ use super::digest_scan::weight_of;
 use crate::{
     checkpoint::{Label, TRANSFER_IN_PROGRESS},
     schedule::NoHash,
-    state::layout,
+    state::{SlotSums, layout},
 };
 
 /// How far the scrub for a dispute has got.
@@ -77,12 +77,21 @@ pub fn scrub_stored(store: &dyn View, hash_key: &HashKey) -> Result<(), Fault> {
 
 pub fn scrub(summary: &Bytes, view: &dyn View, hash_key: &HashKey) -> Result<(), Fault> {
     let (expected, mut found) = (Label::decode(summary)?.stored_hash, StateHash::default());
+    let mut found_in_slots = SlotSums::default();
     view.scan(&[], layout::SUMMARY, &mut |key, value| {
-        found += weight_of(key, value, hash_key);
+        let weight = weight_of(key, value, hash_key);
+        found += weight;
+        if layout::user_key(key).is_some() {
+            found_in_slots.add(layout::slot_of(key), weight);
+        }
         true
     })?;
     if found != expected {
         return Err(Fault::Corrupt(format!("the stored rows hash to {found}, not {expected}")));
     }
-    Ok(())
+    let sums = SlotSums::read(view)?;
+    match (0..Slot::COUNT).find(|&it| sums.of(Slot(it)) != found_in_slots.of(Slot(it))) {
+        Some(slot) => Err(Fault::Corrupt(format!("the rows of slot {slot} do not match its hash"))),
+        None => Ok(()),
+    }
 }

@@ -11,13 +11,16 @@
 //! - Could a sibling catch up from a copy of its state? See [`Running::is_fit_to_donate`].
 
 use lockstep_model::{
-    Epoch, StateHash, Time,
+    Epoch, Time,
     log::Branch,
     message::{DiskState, HealthIssue, RecordRoom, Serving},
 };
 
 use super::Running;
-use crate::{context::Context, schedule::NoHash};
+use crate::{
+    context::Context,
+    schedule::{Hashes, NoHash},
+};
 
 impl Running {
     /// Whether the replica needs a slice or a row set that nobody has kept for it. Only then may a
@@ -54,7 +57,7 @@ impl Running {
     }
 
     /// A hash from an old disk is true of its epoch, but would pass for the partition's newest.
-    pub fn hash_at(&self, epoch: Epoch, now: Time) -> Result<StateHash, NoHash> {
+    pub fn hash_at(&self, epoch: Epoch, now: Time) -> Result<Hashes, NoHash> {
         if !self.has_caught_up() || self.audit.is_mute(now) {
             return Err(NoHash::NotServing);
         }
@@ -62,7 +65,7 @@ impl Running {
     }
 
     /// A hash from before it had caught up must not pass for the newest either.
-    pub fn newest_hash(&self, now: Time) -> Result<(Epoch, StateHash), NoHash> {
+    pub fn newest_hash(&self, now: Time) -> Result<(Epoch, Hashes), NoHash> {
         let hash_history = &self.scheduler.hash_history;
         let newest = hash_history.newest().map(|(epoch, _)| epoch);
         let recent = newest.filter(|&epoch| self.subscription.has_caught_up(epoch));

@@ -64,12 +64,12 @@ impl Running {
                 self.receive_relayed(from, via, *body, context)
             }
             Message::Sibling(Sibling::Hash(epoch, hash)) => {
-                let mine = self.scheduler.hash_history.hash_at(epoch);
+                let mine = self.scheduler.hash_history.hash_at(epoch).map(|it| it.state);
                 self.audit.compare(from, epoch, hash, mine, context)?;
             }
             Message::Sibling(Sibling::WantHash(epoch)) => {
                 if let Ok(hash) = self.scheduler.hash_history.hash_at(epoch) {
-                    context.send(from, Sibling::Hash(epoch, hash));
+                    context.send(from, Sibling::Hash(epoch, hash.state));
                 }
             }
             Message::Sibling(Sibling::WantState { session }) => {

@@ -29,7 +29,7 @@ use pace::PaceMeter;
 use trailing::ArchivedSlices;
 
 use crate::{
-    checkpoint::{Checkpoint, Summary},
+    checkpoint::{Checkpoint, Restored},
     context::Context,
     exchange::{Ask, Route},
     job::{Measurement, Product, Work},
@@ -37,7 +37,6 @@ use crate::{
     recon,
     repair::{Archive, Audit, Donor, Inspection, Scrub},
     schedule::{Scheduler, Turn},
-    state::Records,
     subscription::Subscription,
 };
 
@@ -87,11 +86,11 @@ pub struct Running {
 
 impl Running {
     pub fn new(
-        summary: Summary,
-        records: Records,
+        restored: Restored,
         (measurement, disk_overdraft): (Measurement, u64),
         context: &mut Context,
     ) -> Running {
+        let summary = &restored.summary;
         let (now, watermark) = (context.now, summary.watermark());
         context.counters.add(Event::RestoredMidEpoch, usize::from(!watermark.open.is_empty()));
         // Replicas checkpoint at different moments, so that one of the three is always undisturbed.
@@ -101,8 +100,7 @@ impl Running {
             archived_slices: ArchivedSlices::NONE_YET,
             subscription: Subscription::new(summary.admitted, context),
             scheduler: Scheduler::restore(
-                summary,
-                records,
+                restored,
                 &context.settings,
                 &context.tuning,
                 &context.first_config,
@@ -229,7 +227,13 @@ impl Running {
         while let Some((from, (epoch, theirs))) =
             self.audit.take_comparable(hash_history.complete())
         {
-            self.audit.compare(from, epoch, theirs, hash_history.hash_at(epoch), context)?;
+            self.audit.compare(
+                from,
+                epoch,
+                theirs,
+                hash_history.hash_at(epoch).map(|it| it.state),
+                context,
+            )?;
         }
         self.audit.poll(hash_history, context);
 

@@ -41,7 +41,7 @@ use lockstep_model::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Need, Scheduler, Sent, Task, TaskId, Turn,
+    Hashes, Need, Scheduler, Sent, Task, TaskId, Turn,
     locks::{Kind, Mode},
     task::Duty,
 };
@@ -151,7 +151,7 @@ impl Scheduler {
     pub(super) fn restore_sum(&mut self, task: Task, now: Time, counters: &mut Counters) {
         let Duty::Deposit(stored) = task.duty else { unreachable!("it is a sum") };
         let id = self.last_sum(stored.access.key, (task.epoch, task.time), now, counters);
-        self.hash_history.finish_sum(task.epoch, StateHash::default());
+        self.hash_history.finish_sum(task.epoch, Hashes::default());
         self.sum(id).add(stored.amount);
         self.wake_sum(id);
     }

@@ -6,6 +6,9 @@
 //! of the tallies up to that epoch, and is known once all their tasks have finished. The epoch is
 //! then *complete*.
 //!
+//! Beside the state hash runs the *rows hash*, of the rows alone. Summed over the partitions at one epoch, it
+//! does not depend on where the rows live, so it can prove a restore or a resize.
+//!
 //! A [sum of deposits](super::deposits) that has to wait long is carried forward from epoch to epoch,
 //! and changes its key only in the last. The epochs that it has passed then have no hash. Nor
 //! have those of a [quiet spell](lockstep_model::slice::Pooling), in which amounts come early.
@@ -13,7 +16,10 @@
 //! Invariants: epochs are admitted in ascending order, the complete epoch never goes back, and a
 //! hash may be forgotten but is never wrong.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::AddAssign,
+};
 
 use lockstep_model::{Epoch, LogTime, StateHash, tuning::ExecutorTuning};
 use serde::{Deserialize, Serialize};
@@ -33,10 +39,26 @@ pub enum NoHash {
     Damaged,
 }
 
+/// A partition's two hashes, or a change to them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hashes {
+    /// Of its rows, its idempotency records and its catalog.
+    pub state: StateHash,
+    pub rows: StateHash,
+}
+
+impl AddAssign for Hashes {
+    #[inline]
+    fn add_assign(&mut self, other: Hashes) {
+        self.state += other.state;
+        self.rows += other.rows;
+    }
+}
+
 pub struct HashHistory {
     sums: Sums,
     /// Each hash holds from its epoch until the next entry's. Never empty.
-    history: VecDeque<(Epoch, Option<StateHash>)>,
+    history: VecDeque<(Epoch, Option<Hashes>)>,
 }
 
 /// What a checkpoint holds of the hash history.
@@ -44,7 +66,7 @@ pub struct HashHistory {
 pub struct Sums {
     /// Every task up to here has finished.
     complete: Epoch,
-    hash: StateHash,
+    hash: Hashes,
     /// How many sums have been carried past `complete`. Unless that is none, `hash` lacks them.
     carried: i64,
     /// Whether the last slice was in a quiet spell, which counts as one sum that is carried through it.
@@ -64,7 +86,7 @@ struct Tally {
     waiting_sums: u32,
     /// The sums that were carried forward from this epoch, less those that were carried into it.
     carried: i64,
-    change: StateHash,
+    change: Hashes,
 }
 
 impl Tally {
@@ -74,9 +96,16 @@ impl Tally {
 }
 
 impl Sums {
+    /// Of a state in which every task up to `complete` has finished, and no other has been admitted.
+    pub fn at(complete: Epoch, hash: Hashes) -> Sums {
+        Sums { complete, hash, ..Sums::default() }
+    }
+
     /// The hash of the state as it stands, with some epochs part done.
-    pub fn total(&self) -> StateHash {
-        self.tallies.values().fold(self.hash, |sum, tally| sum + tally.change)
+    pub fn total(&self) -> Hashes {
+        let mut total = self.hash;
+        self.tallies.values().for_each(|tally| total += tally.change);
+        total
     }
 
     /// How many admitted tasks have not finished.
@@ -114,13 +143,13 @@ impl HashHistory {
     }
 
     /// The newest epoch whose hash is known, and that hash.
-    pub fn newest(&self) -> Option<(Epoch, StateHash)> {
+    pub fn newest(&self) -> Option<(Epoch, Hashes)> {
         let known = self.history.iter().rposition(|(_, hash)| hash.is_some())?;
         let until = self.history.get(known + 1).map_or(self.sums.complete, |it| it.0.back(1));
         Some((until, self.history[known].1?))
     }
 
-    pub fn hash_at(&self, epoch: Epoch) -> Result<StateHash, NoHash> {
+    pub fn hash_at(&self, epoch: Epoch) -> Result<Hashes, NoHash> {
         if epoch > self.sums.complete {
             return Err(NoHash::NotYet);
         }
@@ -141,7 +170,7 @@ impl HashHistory {
         self.tally(epoch).waiting_sums += 1;
     }
 
-    pub fn finish_sum(&mut self, epoch: Epoch, change: StateHash) {
+    pub fn finish_sum(&mut self, epoch: Epoch, change: Hashes) {
         let tally = self.tally(epoch);
         tally.waiting_sums = tally.waiting_sums.checked_sub(1).expect("each sum finishes once");
         tally.change += change;
@@ -150,7 +179,7 @@ impl HashHistory {
     /// Makes a sum part of a later epoch, and gives up the hashes of the epochs before that one.
     pub fn carry_sum(&mut self, from: Epoch, to: Epoch) {
         assert!(from < to, "a sum is carried forward");
-        self.finish_sum(from, StateHash::default());
+        self.finish_sum(from, Hashes::default());
         self.begin_sum(to);
         self.tally(from).carried += 1;
         self.tally(to).carried -= 1;
@@ -171,7 +200,7 @@ impl HashHistory {
 
     /// Returns whether the epoch has no unfinished task left.
     #[inline]
-    pub fn finish_tasks(&mut self, epoch: Epoch, count: u32, change: StateHash) -> bool {
+    pub fn finish_tasks(&mut self, epoch: Epoch, count: u32, change: Hashes) -> bool {
         let tally = self.tally(epoch);
         assert!(count <= tally.unfinished, "each task of epoch {epoch} finishes once");
         tally.change += change;
@@ -223,6 +252,10 @@ impl HashHistory {
 mod tests {
     use super::*;
 
+    fn hashes_of(sum: u128) -> Hashes {
+        Hashes { state: StateHash(sum), rows: StateHash(3 * sum) }
+    }
+
     #[test]
     fn the_epochs_that_a_sum_was_carried_past_have_no_hash_even_after_a_restart() {
         let tuning = crate::context::default_tuning();
@@ -230,20 +263,20 @@ mod tests {
         (1..=4).for_each(|epoch| before.admit(Epoch(epoch), LogTime::default(), 1));
         before.begin_sum(Epoch(2));
         before.carry_sum(Epoch(2), Epoch(4));
-        (1..=4).for_each(|epoch| _ = before.finish_tasks(Epoch(epoch), 1, StateHash(1)));
+        (1..=4).for_each(|epoch| _ = before.finish_tasks(Epoch(epoch), 1, hashes_of(1)));
         before.settle(Epoch(4), &tuning);
-        assert_eq!(before.hash_at(Epoch(1)), Ok(StateHash(1)));
-        assert_eq!(before.newest(), Some((Epoch(1), StateHash(1))));
+        assert_eq!(before.hash_at(Epoch(1)), Ok(hashes_of(1)));
+        assert_eq!(before.newest(), Some((Epoch(1), hashes_of(1))));
         assert_eq!(before.sums().open().count(), 0);
 
         for mut history in [HashHistory::new(before.sums().clone()), before] {
             assert_eq!(history.complete(), Epoch(3));
             assert_eq!(history.hash_at(Epoch(3)), Err(NoHash::Forgotten));
-            history.finish_sum(Epoch(4), StateHash(10));
+            history.finish_sum(Epoch(4), hashes_of(10));
             history.settle(Epoch(4), &tuning);
             let hashes = [2, 3, 4].map(|epoch| history.hash_at(Epoch(epoch)).ok());
-            assert_eq!(hashes, [None, None, Some(StateHash(14))]);
-            assert_eq!(history.newest(), Some((Epoch(4), StateHash(14))));
+            assert_eq!(hashes, [None, None, Some(hashes_of(14))]);
+            assert_eq!(history.newest(), Some((Epoch(4), hashes_of(14))));
         }
     }
 
@@ -254,16 +287,16 @@ mod tests {
         hash_history.admit(Epoch(1), LogTime::default(), 1);
         for epoch in (2..=50_000).map(Epoch) {
             hash_history.admit(epoch, LogTime::default(), 1);
-            hash_history.finish_tasks(epoch, 1, StateHash(1));
+            hash_history.finish_tasks(epoch, 1, hashes_of(1));
             hash_history.settle(epoch, &tuning);
             assert!(hash_history.sums.tallies.len() <= tuning.max_unmerged_epochs + 64);
         }
         assert_eq!(hash_history.hash_at(Epoch(2)), Err(NoHash::NotYet));
 
-        hash_history.finish_tasks(Epoch(1), 1, StateHash(1));
+        hash_history.finish_tasks(Epoch(1), 1, hashes_of(1));
         hash_history.settle(Epoch(50_000), &tuning);
-        assert_eq!(hash_history.hash_at(Epoch(1)), Ok(StateHash(1)));
+        assert_eq!(hash_history.hash_at(Epoch(1)), Ok(hashes_of(1)));
         assert_eq!(hash_history.hash_at(Epoch(100)), Err(NoHash::Forgotten));
-        assert_eq!(hash_history.hash_at(Epoch(49_999)), Ok(StateHash(49_999)));
+        assert_eq!(hash_history.hash_at(Epoch(49_999)), Ok(hashes_of(49_999)));
     }
 }

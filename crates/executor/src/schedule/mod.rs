@@ -37,7 +37,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use arguments::Arguments;
 pub use arguments::{ArgumentChanges, StoredArguments};
 pub use deposits::{Amounts, Sum};
-pub use hash_history::{HashHistory, NoHash, Sums};
+pub use hash_history::{HashHistory, Hashes, NoHash, Sums};
 pub use loads::LoadTicket;
 use loads::Loads;
 use locks::{Blocked, Claims, Kind, Locks};
@@ -62,9 +62,9 @@ pub use task::Task;
 use task::{Duty, Locals};
 
 use crate::{
-    checkpoint::Summary,
+    checkpoint::{Restored, Summary},
     exchange::{Addition, Exchange, Route, Wanted},
-    state::{Cache, RecordShares, Records, State},
+    state::{Cache, RecordShares, State},
 };
 
 /// Tasks whose rows are prefetched into the processor's cache together.
@@ -139,8 +139,7 @@ pub struct Turn<'a> {
 impl Scheduler {
     /// Carries on from a checkpoint.
     pub fn restore(
-        summary: Summary,
-        records: Records,
+        Restored { summary, records, slot_sums }: Restored,
         settings: &Settings,
         tuning: &Tuning,
         first_config: &Arc<Config>,
@@ -148,7 +147,8 @@ impl Scheduler {
         now: Time,
     ) -> Scheduler {
         let state = State {
-            cache: Cache::new(settings.memory.cache_bytes, seed).with_hash_key(settings.hash_key),
+            cache: Cache::new(settings.memory.cache_bytes, seed)
+                .with_hashes(settings.hash_key, slot_sums),
             records,
             catalog: summary.catalog,
         };
@@ -672,8 +672,15 @@ impl Scheduler {
         self.performer.state.records.lasts(id, oldest, time)
     }
 
+    /// Adds the change to the rows hash to that of the state hash, for the tasks that have just finished.
+    #[inline]
+    fn both_changes(&mut self, state: StateHash) -> Hashes {
+        Hashes { state, rows: self.performer.state.cache.take_rows_change() }
+    }
+
     #[inline]
     fn count_finished(&mut self, epoch: Epoch, tasks: u32, change: StateHash) {
+        let change = self.both_changes(change);
         if self.hash_history.finish_tasks(epoch, tasks, change) {
             self.performer.exchange.inbox.close_epoch(epoch);
         }
@@ -697,7 +704,10 @@ impl Scheduler {
             self.arguments.storable_bytes -= storable_bytes;
         }
         match task.is_sum() {
-            true => self.hash_history.finish_sum(task.epoch, change),
+            true => {
+                let change = self.both_changes(change);
+                self.hash_history.finish_sum(task.epoch, change);
+            }
             false => self.count_finished(task.epoch, 1, change),
         }
         // Before the release, or a sum behind a loan would be woken twice.
@@ -758,7 +768,7 @@ mod tests {
     use crate::{
         job::Urgency,
         no_procedures::NoProcedures,
-        state::{Load, Loaded},
+        state::{Load, Loaded, Records},
     };
 
     const ORIGIN: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
@@ -768,7 +778,9 @@ mod tests {
         let config = Config::first(lockstep_model::Topology { partitions: 1, lanes: 1 }).into();
         let records = Records::new(&settings, StateHash::default());
         let (tuning, now) = (Tuning::derive(&settings).unwrap(), Time::default());
-        Scheduler::restore(Summary::default(), records, &settings, &tuning, &config, 1, now)
+        let restored =
+            Restored { summary: Summary::default(), records, slot_sums: Default::default() };
+        Scheduler::restore(restored, &settings, &tuning, &config, 1, now)
     }
 
     fn in_turn(act: impl FnOnce(&mut Turn)) {

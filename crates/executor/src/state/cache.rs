@@ -22,7 +22,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::{
-    Load, Loaded, WriteBuffer,
+    Load, Loaded, SlotSums, WriteBuffer,
     coverage::Coverage,
     guarded::GuardedKey,
     index::Index,
@@ -71,6 +71,9 @@ pub struct Cache {
     /// The size of the values that the buffered writes replace or delete.
     replaced_bytes: usize,
     hash_key: HashKey,
+    pub slot_sums: SlotSums,
+    /// What writes have added to the rows hash since that was last taken.
+    rows_change: StateHash,
 }
 
 /// How far the cache has come in moving its contents to new memory.
@@ -124,11 +127,18 @@ impl Cache {
             write_buffer: WriteBuffer::new(),
             replaced_bytes: 0,
             hash_key: HashKey::default(),
+            slot_sums: SlotSums::default(),
+            rows_change: StateHash::default(),
         }
     }
 
-    pub fn with_hash_key(self, hash_key: HashKey) -> Cache {
-        Cache { hash_key, ..self }
+    pub fn with_hashes(self, hash_key: HashKey, slot_sums: SlotSums) -> Cache {
+        Cache { hash_key, slot_sums, ..self }
+    }
+
+    #[inline]
+    pub fn take_rows_change(&mut self) -> StateHash {
+        std::mem::take(&mut self.rows_change)
     }
 
     pub fn bytes(&self) -> usize {
@@ -225,8 +235,9 @@ impl Cache {
         let old = group.rows.at(&place).and_then(|old| old.value);
         let was_large = old.is_some_and(layout::is_large);
         let replaced_bytes = old.map_or(0, <[u8]>::len);
+        let mut change = value.map(|value| hash_key.of_row(key, value)).unwrap_or_default();
         match old {
-            Some(old) => *hash -= hash_key.of_row(key, old),
+            Some(old) => change -= hash_key.of_row(key, old),
             None => {
                 assert!(group.covered.contains(key), "{key} is cold");
                 group.covered.set_present(key);
@@ -247,10 +258,10 @@ impl Cache {
         self.relocation.note_allocated(page_bytes.max(after.saturating_sub(before)));
         self.replaced_bytes += replaced_bytes;
 
-        if let Some(value) = value {
-            *hash += hash_key.of_row(key, value);
-        }
-        self.write_buffer.push(tag, row, was_large);
+        let slot = self.write_buffer.push(tag, row, was_large);
+        self.slot_sums.add(slot, change);
+        self.rows_change += change;
+        *hash += change;
     }
 
     /// Notes that loads are starting. Each must come back through [`Cache::fill`].

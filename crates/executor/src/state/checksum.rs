@@ -10,7 +10,7 @@
 use lockstep_model::{
     Blob,
     message::fingerprint,
-    store::{Fault, View},
+    store::{Direction, Fault, View, Visit},
 };
 
 pub const BYTES: usize = 4;
@@ -41,14 +41,15 @@ impl View for Checked<'_> {
         self.0.get(key)?.map(|stored| check(key, &stored).map(Blob::from)).transpose()
     }
 
-    fn scan(
+    fn scan_in(
         &self,
+        direction: Direction,
         from: &[u8],
         to: &[u8],
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+        visit: &mut Visit,
     ) -> Result<(), Fault> {
         let mut failure = None;
-        self.0.scan(from, to, &mut |key, stored| match check(key, stored) {
+        self.0.scan_in(direction, from, to, &mut |key, stored| match check(key, stored) {
             Ok(value) => visit(key, value),
             Err(fault) => {
                 failure = Some(fault);

@@ -1,32 +1,35 @@
 //! The keys of the state store. Rows come first, by slot and then by tag, so that one tag's rows
-//! are neighbours. Large values, idempotency records, the code of modules and the checkpoint's
-//! summary follow, and last come the witnesses of all these.
+//! are neighbours. Large values, idempotency records, the code of modules, the slots' sums and the
+//! checkpoint's summary follow, and last come the witnesses of all these.
 //!
 //! A large value stands apart, and leaves a stub among the rows. Otherwise every read of a cold
 //! wallet would drag its neighbours' bulk through memory, once for each file that it looks in.
 
-use lockstep_model::{Blob, Digest, LogTime, Position, Slot};
+use lockstep_model::{Blob, Digest, LogTime, Position, Slot, tag_of};
 
 /// Set in the first byte of a row's key, it gives the key of the row's large value.
 pub const LARGE: u8 = 0x40;
 pub const RECORDS: &[u8] = &[0x80];
 /// The code of modules, by digest.
 pub const BUILDS: &[u8] = &[0x81];
+pub const SLOT_SUMS: &[u8] = &[0x82];
 /// The fragments of a summary, after its first.
-pub const FRAGMENTS: &[u8] = &[0x82];
+pub const FRAGMENTS: &[u8] = &[0x83];
 /// The arguments of stuck transactions. They count as fragments, and follow all the others.
-pub const ARGUMENTS: &[u8] = &[0x82, 0xff];
-pub const SUMMARY: &[u8] = &[0x83];
+pub const ARGUMENTS: &[u8] = &[0x83, 0xff];
+pub const SUMMARY: &[u8] = &[0x84];
 /// Comes before any of the other keys, to give the key of its [witness](super::witness).
 pub const WITNESSES: &[u8] = &[0xf0];
 pub const STUB: &[u8] = b"\xff\0large";
+/// A longer value is large.
+pub const MAX_INLINE_BYTES: usize = 1024;
 
 const _: () = assert!(((Slot::COUNT - 1) >> 8) < LARGE as u16);
 
 /// A value that looks like a stub stands apart too, so that a stub is never mistaken.
 #[inline]
 pub fn is_large(value: &[u8]) -> bool {
-    value.len() > 1024 || value == STUB
+    value.len() > MAX_INLINE_BYTES || value == STUB
 }
 
 /// A row's stored key is this, then its tag, then its key.
@@ -39,6 +42,29 @@ pub fn tag_head(tag: &[u8]) -> [u8; 4] {
 pub fn push_tag(out: &mut Vec<u8>, tag: &[u8]) {
     out.extend_from_slice(&tag_head(tag));
     out.extend_from_slice(tag);
+}
+
+/// Appends the stored key of a row.
+pub fn push_row_key(out: &mut Vec<u8>, key: &[u8]) {
+    push_tag(out, tag_of(key));
+    out.extend_from_slice(key);
+}
+
+pub fn row_key(key: &[u8]) -> Vec<u8> {
+    let mut stored = Vec::new();
+    push_row_key(&mut stored, key);
+    stored
+}
+
+/// The place among the large values that matches a place among the rows.
+pub fn large_key(place: &[u8]) -> Vec<u8> {
+    [&[place[0] + LARGE], &place[1..]].concat()
+}
+
+/// The slot of a row or a large value, from the start of its stored key.
+#[inline]
+pub fn slot_of(stored: &[u8]) -> Slot {
+    Slot(u16::from_be_bytes([stored[0] & !LARGE, stored[1]]))
 }
 
 /// The user's key within a stored key, if that is a row's.

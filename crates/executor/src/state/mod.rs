@@ -6,7 +6,7 @@
 //!
 //! Records and the catalog are always in memory, but rows may be on disk only. A read therefore
 //! returns either the rows or the [`Load`] that must run first, and never blocks. Every write also
-//! updates the state hash.
+//! updates the state hash, and the sum of its slot.
 
 mod cache;
 pub mod checksum;
@@ -18,6 +18,7 @@ mod load;
 mod packed;
 mod records;
 mod rows;
+mod slot_sums;
 pub mod witness;
 mod write_buffer;
 
@@ -36,6 +37,7 @@ use lockstep_model::{
     txn::Access,
 };
 pub use records::{RecordShares, Records, hash_of_chunk};
+pub use slot_sums::SlotSums;
 pub use write_buffer::WriteBuffer;
 
 pub struct State {

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lockstep_model::{
     Blob, Digest, StateHash,
-    store::{Fault, Scratch, StateStore, View, Write},
+    store::{Direction, Fault, Scratch, StateStore, View, Visit, Write},
 };
 
 use super::layout;
@@ -51,23 +51,27 @@ impl<S: View + ?Sized> View for Witnessed<S> {
     }
 
     /// The rows that `visit` has been given must not be used unless this succeeds.
-    fn scan(
+    fn scan_in(
         &self,
+        direction: Direction,
         from: &[u8],
         to: &[u8],
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+        visit: &mut Visit,
     ) -> Result<(), Fault> {
-        let (mut unwitnessed, mut end) = (StateHash::default(), witness_key(to));
-        self.0.scan(from, to, &mut |key, value| {
+        let (mut start, mut end) = (witness_key(from), witness_key(to));
+        let mut unwitnessed = StateHash::default();
+        self.0.scan_in(direction, from, to, &mut |key, value| {
             unwitnessed += digest_of(key, value).into();
             let goes_on = visit(key, value);
-            if !goes_on {
-                end = [layout::WITNESSES, key, &[0]].concat();
+            match direction {
+                _ if goes_on => {}
+                Direction::Ascending => end = [layout::WITNESSES, key, &[0]].concat(),
+                Direction::Descending => start = witness_key(key),
             }
             goes_on
         })?;
         let mut are_digests = true;
-        self.0.scan(&witness_key(from), &end, &mut |_, witness| {
+        self.0.scan(&start, &end, &mut |_, witness| {
             match witness.try_into() {
                 Ok(digest) => unwitnessed -= Digest(digest).into(),
                 Err(_) => are_digests = false,
@@ -139,12 +143,14 @@ mod tests {
         let mut reads = Vec::from_iter(keys.map(|key| get(key)));
         for (at, from) in keys.iter().enumerate() {
             for (to, max) in keys[at..].iter().flat_map(|to| (1..4).map(move |max| (to, max))) {
-                let mut rows = Rows::new();
-                let result = store.scan(*from, *to, &mut |key, value| {
-                    rows.push((key.into(), value.into()));
-                    rows.len() < max
-                });
-                reads.push(result.map(|()| rows));
+                for direction in [Direction::Ascending, Direction::Descending] {
+                    let mut rows = Rows::new();
+                    let result = store.scan_in(direction, *from, *to, &mut |key, value| {
+                        rows.push((key.into(), value.into()));
+                        rows.len() < max
+                    });
+                    reads.push(result.map(|()| rows));
+                }
             }
         }
         reads

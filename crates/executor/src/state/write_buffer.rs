@@ -7,7 +7,7 @@
 use std::num::Wrapping;
 
 use lockstep_model::{
-    blob,
+    Slot, blob,
     message::fingerprint,
     store::{Fault, Write},
 };
@@ -72,9 +72,9 @@ impl WriteBuffer {
         self.bytes
     }
 
-    /// `was_large` is whether the value that this replaces stands apart.
+    /// `was_large` is whether the value that this replaces stands apart. Gives the row's slot.
     #[inline]
-    pub fn push(&mut self, tag: &[u8], row: PackedRow, was_large: bool) {
+    pub fn push(&mut self, tag: &[u8], row: PackedRow, was_large: bool) -> Slot {
         let mut head = layout::tag_head(tag);
         let large = row.value.filter(|value| layout::is_large(value));
         let value = large.map(|_| layout::STUB).or(row.value);
@@ -83,6 +83,7 @@ impl WriteBuffer {
             head[0] |= layout::LARGE;
             self.append(head, tag, PackedRow { value: large, ..row });
         }
+        layout::slot_of(&head)
     }
 
     #[inline]

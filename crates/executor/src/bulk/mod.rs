@@ -1,0 +1,22 @@
+//! Whole stores in and out, in *logical rows*: the keys and values that transactions see.
+//!
+//! Migration, backup, restore and the moving of slots all copy much of a store. They do so through this
+//! module, and know nothing of stubs, checksums or witnesses. So the layout can change under them.
+//!
+//! - `builder` makes a store that a replica can open.
+//! - `reader` reads a slot of a stored checkpoint, page by page.
+//!
+//! Both keep rows in the order of [`row_order`], so what one gives the other takes.
+
+mod builder;
+mod reader;
+
+pub use builder::{Beginning, BuildError, Built, StoreBuilder};
+use lockstep_model::{Slot, tag_of};
+pub use reader::{SlotRows, read_slot};
+
+/// Sorts keys by slot, and within a slot keeps each tag's keys together.
+pub fn row_order(key: &[u8]) -> (Slot, usize, &[u8], &[u8]) {
+    let tag = tag_of(key);
+    (Slot::of_tag(tag), tag.len(), tag, key)
+}
