@@ -5,7 +5,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build quick checker test lint test-rust test-clients test-bugs test-checker test-console known-issues bugs promises chaos mixes contention hostile hostile-wide fuzz demo compare sim model-check planted
+.PHONY: build quick checker test all-targets lint test-rust test-clients test-bugs test-checker test-console known-issues bugs promises chaos mixes contention hostile hostile-wide fuzz demo compare sim model-check planted
 
 build:
 	@tools/setup.sh
@@ -25,10 +25,16 @@ checker:
 TEST_PARTS := test-rust test-clients test-bugs test-checker test-console lint
 test:
 	@tools/setup.sh rustfmt clippy chromium curl go go1.24 node openssl prometheus python
-	cargo test $(SELECT) --no-run --quiet
+	@$(MAKE) --no-print-directory all-targets
 	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $$(( ($$(nproc) + 4) / 5 )) $(TEST_PARTS)
 
-lint: build
+# The tests' libraries turn on more features of shared crates. So `build` would compile the workspace
+# a second time, and replace the program under the parts that are running it.
+all-targets:
+	@tools/setup.sh
+	cargo build $(SELECT) --all-targets
+
+lint: all-targets
 	@tools/setup.sh rustfmt clippy go go1.24 python
 	cargo fmt --all --check
 	cargo clippy $(SELECT) --all-targets -- -D warnings
@@ -36,30 +42,29 @@ lint: build
 	cd tests/promises && PATH="$(CURDIR)/target/go1.24/bin:$$PATH" go vet ./...
 	$(PYTHON) ruff format --check && $(PYTHON) ruff check && $(PYTHON) mypy
 
-test-rust: build
+test-rust: all-targets
 	@tools/setup.sh prometheus
 	tools/rust-tests $(SELECT)
 	cargo test $(SELECT) --doc --quiet
 
 # The three clients, the API's descriptions and the documents' examples, against real clusters.
-test-clients: build
+test-clients: all-targets
 	@tools/setup.sh curl go node python
-	cargo build $(SELECT) --examples
 	examples/marketplace/check-build.sh
 	clients/generate.sh --check
 	cd clients/go && go test ./...
 	$(PYTHON) pytest
 
 # The quick reproductions of bugs that are fixed.
-test-bugs: build
+test-bugs: all-targets
 	@tools/setup.sh python openssl
 	tests/bugs/run target/release/lockstep --quick --cores 1 --seconds 300
 
-test-checker: build checker
+test-checker: all-targets checker
 	cd tests/checker && go test ./...
 	bin/checker run --seed 1 --lanes 1 --partitions 2
 
-test-console: build
+test-console: all-targets
 	@tools/setup.sh chromium node
 	cd crates/console/browser && npm ci --no-audit --no-fund --loglevel=error && npm test
 
