@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Epoch, PartitionId, Position, Row, Runtime, Size, Time, Topology, Workspace,
+    Allowance, Epoch, PartitionId, Placement, Position, Row, Runtime, Size, Time, Workspace,
     message::ReconQuery, txn::Access,
 };
 
@@ -66,7 +66,7 @@ pub fn must_compile(recon_query: &ReconQuery, state: &State, runtime: &dyn Runti
 pub fn advance(
     recon_query: &mut ReconQuery,
     state: &mut State,
-    topology: Topology,
+    placement: &Placement,
     partition: PartitionId,
     runtime: &mut dyn Runtime,
 ) -> Result<(), LoadGroup> {
@@ -79,7 +79,7 @@ pub fn advance(
     recon_query.known.iter().for_each(|(access, rows)| carry(&mut size, access, rows));
     for run in 0..ReconQuery::RUNS_PER_HOP {
         let own =
-            recon_query.missing().filter(|access| topology.partition_of(&access.key) == partition);
+            recon_query.missing().filter(|access| placement.partition_of(&access.key) == partition);
         let own: Vec<_> = own.cloned().collect();
         if own.is_empty() && run > 0 {
             break;
@@ -150,6 +150,7 @@ fn carry(size: &mut Size, access: &Access, rows: &[Row]) {
 
 #[cfg(test)]
 mod tests {
+    use lockstep_model::Topology;
     use lockstep_model::{
         Allowance, Blob, Settings, StateHash,
         catalog::{Catalog, Revision},
@@ -189,8 +190,9 @@ mod tests {
             tenant: Default::default(),
             trip: Default::default(),
         };
-        let topology = Topology { partitions: 1, lanes: 1 };
-        advance(&mut recon_query, &mut state, topology, PartitionId(0), &mut NoProcedures).unwrap();
+        let placement = &Topology { partitions: 1, lanes: 1 }.into();
+        advance(&mut recon_query, &mut state, placement, PartitionId(0), &mut NoProcedures)
+            .unwrap();
         assert!(recon_query.missing().next().is_none(), "its trip is over");
     }
 
@@ -217,8 +219,9 @@ mod tests {
             ran_out,
             trip,
         };
-        let topology = Topology { partitions: 1, lanes: 1 };
-        advance(&mut recon_query, &mut state, topology, PartitionId(0), &mut NoProcedures).unwrap();
+        let placement = &Topology { partitions: 1, lanes: 1 }.into();
+        advance(&mut recon_query, &mut state, placement, PartitionId(0), &mut NoProcedures)
+            .unwrap();
         recon_query
     }
 

@@ -12,7 +12,8 @@ use lockstep_api::{self as api, node::Group};
 use lockstep_executor::NoHash;
 use lockstep_membership::founding::Standing;
 use lockstep_model::{
-    Blob, Epoch, LogTime, Memory, NodeId, Tenant, Zone, limits, tuning::IntakeTuning, txn::Txn,
+    Blob, Epoch, LogTime, Memory, NodeId, Placement, Tenant, Zone, limits, tuning::IntakeTuning,
+    txn::Txn,
 };
 use lockstep_sequencer::{Answer, Caller, ContendedSet, Submission, Wait};
 use prost::Message;
@@ -77,6 +78,8 @@ pub struct Queries {
 pub struct Frontend {
     pub(crate) me: NodeId,
     pub(crate) cluster: Arc<ClusterFile>,
+    /// That of a new cluster. A node runs no core whose history has another.
+    placement: Placement,
     /// Both are set in a secure cluster. In an open one, every caller has the grant `anyone`.
     pub(crate) tls: Option<TlsAcceptor>,
     pub(crate) keyring: Option<Arc<Keyring>>,
@@ -109,6 +112,7 @@ impl Frontend {
             tuning: cluster.protocol_tuning(me).intake,
             me,
             copy_lifetime: cluster.settings().copy_lifetime,
+            placement: cluster.topology().into(),
             cluster,
             replacements,
             tls: None,
@@ -141,7 +145,7 @@ impl Frontend {
     /// On a replica, the message that sends a transaction elsewhere.
     pub(crate) fn redirection(&self) -> Option<String> {
         let NodeId::Replica(partition, zone) = self.me else { return None };
-        let name = NodeId::Sequencer(self.cluster.topology().dispatcher_of(partition), zone);
+        let name = NodeId::Sequencer(self.placement.dispatcher_of(partition), zone);
         let address = self.node(name).address;
         Some(format!(
             "{} is a replica: send transactions to a sequencer, such as {name} at {address}",
@@ -175,7 +179,7 @@ impl Frontend {
             Ok(txn) if txn.op.changes_catalog() => Route::Deploy(request.clone().into()),
             Ok(mut txn) => {
                 if !client.grant.rights.may_read() {
-                    txn.conceal_untouched_rows(self.cluster.topology());
+                    txn.conceal_untouched_rows(&self.placement);
                 }
                 let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
                 let timeout = convert::timeout(request);
@@ -215,7 +219,7 @@ impl Frontend {
         timeout: Duration,
         caller: Caller,
     ) -> Submission {
-        Submission::new(txn, self.cluster.topology(), wait, timeout, caller)
+        Submission::new(txn, &self.placement, wait, timeout, caller)
     }
 
     /// Every submission will be answered in the batch's mailbox.

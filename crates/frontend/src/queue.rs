@@ -176,7 +176,10 @@ mod tests {
             let op = Op::Call { module, procedure, args: Vec::new(), discover: false };
             let txn = Draft { id: None, accesses: vec![Access::write(key)], op }.seal(1).unwrap();
             let ticket = Ticket { sequence, request_bytes: 0, received };
-            (ticket, Submission::new(&txn, TOPOLOGY, Wait::Outcome, timeout, Default::default()))
+            (
+                ticket,
+                Submission::new(&txn, &TOPOLOGY.into(), Wait::Outcome, timeout, Default::default()),
+            )
         };
         let account = Pool::new(usize::MAX).open_account();
         Batch {

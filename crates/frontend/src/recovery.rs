@@ -16,7 +16,7 @@ use axum::{
 use lockstep_api::{self as api, recovery_server::SERVICE_NAME};
 use lockstep_membership::founding::{Charter, Standing};
 use lockstep_model::{
-    Epoch, Genesis,
+    Genesis,
     codec::{self, FORMAT_VERSION},
     store::RecoveryBound,
 };
@@ -99,7 +99,9 @@ fn standing(frontend: &Frontend) -> Result<api::Standing, Status> {
 /// Unlike a voucher, it needs no confirmed table of tokens, since a new cluster has none.
 async fn found(frontend: &Frontend, charter: api::Charter) -> Result<api::Standing, Status> {
     // A later genesis needs filled stores, and comes to a folder together with its store.
-    let genesis = codec::decode(&charter.genesis).ok().filter(|it: &Genesis| it.epoch == Epoch(0));
+    let genesis = codec::decode(&charter.genesis)
+        .ok()
+        .filter(|it: &Genesis| *it == Genesis::empty(it.secret));
     let invalid = || Status::invalid_argument("the charter is not that of a new, empty cluster");
     let charter = Charter { genesis: genesis.ok_or_else(invalid)?, founders: charter.founders };
     if charter.founders.len() != frontend.cluster.nodes.len() {

@@ -31,7 +31,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbortCode, Allowance, Blob, DEPOSIT_TAIL_BYTES, Digest, Halt, Output, Size, Topology, Wanted,
+    AbortCode, Allowance, Blob, DEPOSIT_TAIL_BYTES, Digest, Halt, Output, Placement, Size, Wanted,
     Workspace, codec, limits,
     txn::{Access, AccessKind, Txn},
     workspace::Prefixes,
@@ -96,9 +96,9 @@ impl Txn {
     /// Their size still decides how many runs the call takes, which its caller can time. So that
     /// this cannot spell out a key, a prefix that ends within a name is not gathered until the
     /// procedure asks for it.
-    pub fn conceal_untouched_rows(&mut self, topology: Topology) {
+    pub fn conceal_untouched_rows(&mut self, placement: &Placement) {
         let discovers = self.op.discovers();
-        if self.read_write_set.accesses.is_empty() || (!discovers && self.always_fits(topology)) {
+        if self.read_write_set.accesses.is_empty() || (!discovers && self.always_fits(placement)) {
             return;
         }
         let accesses = &mut self.read_write_set.accesses;
@@ -116,13 +116,13 @@ impl Txn {
     }
 
     /// Whether it may read all that it declares, whatever the rows hold.
-    fn always_fits(&self, topology: Topology) -> bool {
+    fn always_fits(&self, placement: &Placement) -> bool {
         const ROW_BYTES: usize = limits::KEY_BYTES + limits::VALUE_BYTES + DEPOSIT_TAIL_BYTES;
         let set = &self.read_write_set;
         let most = Size { rows: set.accesses.len(), bytes: set.accesses.len() * ROW_BYTES };
         debug_assert_eq!(set.allowance, Allowance::FULL);
         !set.accesses.iter().any(|access| access.prefix)
-            && !most.exceeds(set.allowance_per_partition(topology))
+            && !most.exceeds(set.allowance_per_partition(placement))
     }
 }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Allowance, Blob, Digest, PartitionId, Position, Slot, Tenant, Topology, blob,
+    Allowance, Blob, Digest, PartitionId, Placement, Position, Slot, Tenant, blob,
     catalog::{self, Revision},
     codec,
     discovery::Discovery,
@@ -304,21 +304,21 @@ impl Txn {
 impl<Key: Deref<Target = [u8]>> ReadWriteSet<Key> {
     /// What it may read from any one partition: see [`Allowance::per_partition`].
     #[inline]
-    pub fn allowance_per_partition(&self, topology: Topology) -> Allowance {
+    pub fn allowance_per_partition(&self, placement: &Placement) -> Allowance {
         // Trades need not count their partitions. A request's record may be on one of its own.
         match (self.allowance, self.accesses.len() + 1) {
             (Allowance::MIN, _) | (Allowance::FULL, ..=limits::FULL_PARTITIONS) => self.allowance,
-            _ => self.allowance.per_partition(self.partitions(topology).len()),
+            _ => self.allowance.per_partition(self.partitions(placement).len()),
         }
     }
 
     /// The partitions besides its id's without which it cannot run, in order. Its record
     /// [does not age](crate::ageing) while one of them is down.
-    pub fn partners(&self, topology: Topology) -> SmallVec<[PartitionId; 4]> {
-        let home = self.request.map(|request| topology.partition_of_slot(request.slot));
+    pub fn partners(&self, placement: &Placement) -> SmallVec<[PartitionId; 4]> {
+        let home = self.request.map(|request| placement.partition_of_slot(request.slot));
         let needed = self.accesses.iter().filter(|access| access.kind != AccessKind::Deposit);
         let mut partners = SmallVec::new();
-        for partition in needed.map(|access| topology.partition_of(&access.key)) {
+        for partition in needed.map(|access| placement.partition_of(&access.key)) {
             if let (Err(at), true) = (partners.binary_search(&partition), Some(partition) != home) {
                 partners.insert(at, partition);
             }
@@ -327,11 +327,11 @@ impl<Key: Deref<Target = [u8]>> ReadWriteSet<Key> {
     }
 
     /// The partitions touched, in order. A transaction that touches nothing runs on partition 0.
-    pub fn partitions(&self, topology: Topology) -> SmallVec<[PartitionId; 4]> {
+    pub fn partitions(&self, placement: &Placement) -> SmallVec<[PartitionId; 4]> {
         let keys = self.accesses.iter().map(|access| Slot::of_key(&access.key));
         let slots = keys.chain(self.request.map(|request| request.slot));
         let mut partitions = SmallVec::new();
-        for partition in slots.map(|slot| topology.partition_of_slot(slot)) {
+        for partition in slots.map(|slot| placement.partition_of_slot(slot)) {
             if let Err(at) = partitions.binary_search(&partition) {
                 partitions.insert(at, partition);
             }

@@ -13,7 +13,7 @@ use std::{
 };
 
 use crate::{
-    Abort, AbortCode, Allowance, Amount, Blob, Row, Size, Surroundings, Topology, blob, deposit,
+    Abort, AbortCode, Allowance, Amount, Blob, Placement, Row, Size, Surroundings, blob, deposit,
     discovery::{Trace, Tracing},
     limits,
     txn::{Access, ReadWriteSet},
@@ -151,14 +151,14 @@ impl Workspace {
 
     /// Holds the rows that have been given against what may be read from each partition.
     #[inline]
-    pub fn check_partitions(&mut self, read_write_set: &ReadWriteSet, topology: Topology) {
-        let allowance = read_write_set.allowance_per_partition(topology);
+    pub fn check_partitions(&mut self, read_write_set: &ReadWriteSet, placement: &Placement) {
+        let allowance = read_write_set.allowance_per_partition(placement);
         if self.overfull() || !self.read.exceeds(allowance) {
             return;
         }
-        let mut sizes = vec![Size::default(); topology.partitions.into()];
+        let mut sizes = vec![Size::default(); placement.topology().partitions.into()];
         for (key, value) in self.cells.iter().filter_map(Cell::row) {
-            sizes[topology.partition_of(&key).index()].add(&key, &value);
+            sizes[placement.partition_of(&key).index()].add(&key, &value);
         }
         if sizes.iter().any(|size| size.exceeds(allowance)) {
             self.set_overfull();

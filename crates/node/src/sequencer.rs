@@ -46,6 +46,8 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
     };
     let mut deadline = reactor.now();
     let genesis = transport.charter().expect("the node has joined").genesis.clone();
+    let placement = &genesis.first_config(cluster.topology()).placement;
+    assert_eq!(*placement, cluster.topology().into(), "the frontend routes as in a new cluster");
     let settings = cluster.settings_of(*name).founded_on(genesis);
     let mut core = Sequencer::new(*name, cluster.topology(), settings, boot, deadline);
     let mut waiters = Waiters::default();

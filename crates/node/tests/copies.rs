@@ -160,7 +160,8 @@ impl Cluster {
         let accesses = keys.iter().cloned().map(Access::write).collect();
         let txn = Draft { id: None, accesses, op }.seal(1).unwrap();
         let timeout = Duration::from_secs(10);
-        let submission = Submission::new(&txn, TOPOLOGY, Wait::Outcome, timeout, Caller::default());
+        let submission =
+            Submission::new(&txn, &TOPOLOGY.into(), Wait::Outcome, timeout, Caller::default());
 
         self.nodes.values_mut().for_each(|node| node.allocated_bytes = 0);
         let origin = self.nodes.get_mut(&ORIGIN).unwrap();

@@ -25,7 +25,7 @@ use std::ops::RangeInclusive;
 
 use lockstep_consensus::Group;
 use lockstep_model::{
-    Event, HashMap, LaneId, NodeId, Reclaim, Time, Topology, Zone, codec,
+    Event, HashMap, LaneId, NodeId, Placement, Reclaim, Time, Zone, codec,
     log::{Batch, Cut, EpochRecord, LaneEntry, Part, RECENT_BRANCHES},
     message::{Handling, Order, WantParts},
     quota,
@@ -273,7 +273,7 @@ impl Lane {
             fits
         });
         let parts: Vec<Part> =
-            wanted.map(|whole| part_for(reader, lane, &whole, context.topology)).collect();
+            wanted.map(|whole| part_for(reader, lane, &whole, &context.placement)).collect();
         if let Some(newest) = parts.last() {
             if bytes >= tuning.large_reply_bytes {
                 self.replied.insert((to, lane, reader), (first..=newest.id.index, context.now));
@@ -334,7 +334,8 @@ impl Lane {
         let trimmed = self.group.log().base().index;
         for reader in topology.all_lanes().filter(|_| !whole.is_empty()) {
             for to in context.routes.subscribers(reader, context.now) {
-                let parts = whole.iter().map(|it| part_for(reader, lane, it, topology)).collect();
+                let parts =
+                    whole.iter().map(|it| part_for(reader, lane, it, &context.placement)).collect();
                 context.send(to, Order::Parts { lane, reader, parts, trimmed });
             }
         }
@@ -397,11 +398,11 @@ impl Lane {
 }
 
 /// What `reader` is sent of an entry of `lane`.
-fn part_for(reader: LaneId, lane: LaneId, whole: &Part, topology: Topology) -> Part {
-    if topology.deputies_of(lane).any(|deputy| deputy == reader) {
+fn part_for(reader: LaneId, lane: LaneId, whole: &Part, placement: &Placement) -> Part {
+    if placement.topology().deputies_of(lane).any(|deputy| deputy == reader) {
         return whole.clone();
     }
-    let feeds = |partition| topology.dispatcher_of(partition) == reader;
+    let feeds = |partition| placement.dispatcher_of(partition) == reader;
     let content = match &whole.content {
         Some(LaneEntry::Batch(batch)) => {
             let locals =
@@ -457,7 +458,7 @@ mod tests {
     fn a_large_batch_beside_copies_leaves_the_room_for_remedies() {
         let mut settings = Settings::default();
         settings.memory.log_bytes = 8 << 20;
-        let topology = Topology { partitions: 1, lanes: 1 };
+        let topology = lockstep_model::Topology { partitions: 1, lanes: 1 };
         let mut context = Context::new(ME, topology, settings, 1, Time::default());
         let copy = codec::encode(&LaneEntry::CopyForward(CopyForward {
             partition: PartitionId(0),

@@ -795,7 +795,7 @@ impl Sequencer {
         // would take seconds to notice, and meanwhile requests for them would fill the windows.
         let health_issues = if self.assembler.is_stalled(context.now) {
             context
-                .topology
+                .placement
                 .fed_by(context.lane)
                 .map(|fed| (fed, HealthIssue::Unavailable))
                 .collect()

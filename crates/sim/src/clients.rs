@@ -139,7 +139,7 @@ impl World {
             is_admin: tenant <= Tenant::ROOT,
         };
         let submission =
-            Submission::new(txn, self.scenario.topology, wait, timeout, caller).sent_after(date);
+            Submission::new(txn, &self.placement, wait, timeout, caller).sent_after(date);
         let is_random = request.is_some_and(|it| self.clients.random_ids.contains(&it.id));
         let submission = mark(submission);
         let submission = match request {

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Blob, Digest, Env, Epoch, ExecResult, HashMap, LogTime, NodeId, PartitionId, Position, Seed,
-    Settings, Slot, StateHash, Topology, Workspace,
+    Blob, Digest, Env, Epoch, ExecResult, HashMap, LogTime, NodeId, PartitionId, Placement,
+    Position, Seed, Settings, Slot, StateHash, Topology, Workspace,
     ageing::RecordAges,
     catalog::Catalog,
     codec, evaluate,
@@ -18,7 +18,7 @@ use lockstep_model::{
 use crate::{log_history::Contents, procedures::Procedures};
 
 pub struct Oracle {
-    topology: Topology,
+    placement: Placement,
     settings: Settings,
     rows: BTreeMap<Blob, Blob>,
     /// With the earliest expiry of each.
@@ -51,7 +51,7 @@ impl Oracle {
     pub fn new(topology: Topology, settings: Settings) -> Oracle {
         let empty = vec![StateHash::default(); topology.partitions.into()];
         Oracle {
-            topology,
+            placement: settings.genesis.first_config(topology).placement.clone(),
             settings,
             rows: BTreeMap::new(),
             records: HashMap::default(),
@@ -138,11 +138,11 @@ impl Oracle {
             }
         }
         workspace.set_allowance(txn.read_write_set.allowance);
-        workspace.check_partitions(&txn.read_write_set, self.topology);
+        workspace.check_partitions(&txn.read_write_set, &self.placement);
         let request = txn.read_write_set.request;
         let prior = request.and_then(|request| {
             let (record, bucket) = self.records.get(&(request.slot, request.id))?;
-            let ages = &self.ages[self.topology.partition_of_slot(request.slot).index()];
+            let ages = &self.ages[self.placement.partition_of_slot(request.slot).index()];
             ages.is_live(*bucket, record.tenant, &record.partners, time).then(|| record.clone())
         });
 
@@ -153,7 +153,7 @@ impl Oracle {
         for (key, value) in workspace.take_changes_to(&self.rows) {
             took_effect = true;
             let (home, mut change) =
-                (self.topology.partition_of(&key).index(), StateHash::default());
+                (self.placement.partition_of(&key).index(), StateHash::default());
             if let Some(old) = self.rows.remove(&key) {
                 change -= self.settings.hash_key.of_row(&key, &old);
             }
@@ -165,9 +165,9 @@ impl Oracle {
             self.current_rows[home] += change;
         }
         if let Some((request, mut record)) = request.zip(record) {
-            record.partners = txn.read_write_set.partners(self.topology);
+            record.partners = txn.read_write_set.partners(&self.placement);
             took_effect = true;
-            let partition = self.topology.partition_of_slot(request.slot);
+            let partition = self.placement.partition_of_slot(request.slot);
             self.current[partition.index()] +=
                 self.settings.hash_key.of_record(&codec::encode(&record));
             let expiry = self.settings.record_expiry(time);

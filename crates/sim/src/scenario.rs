@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use enum_map::EnumMap;
-use lockstep_model::{HashKey, LaneId, Memory, Settings, Topology, Zone};
+use lockstep_model::{Config, HashKey, LaneId, Memory, Placement, Settings, Topology, Zone};
 
 use crate::{Costs, Incident, MS, Micros, SECOND, dice::Dice, service, workload::Kind};
 
@@ -144,6 +144,16 @@ impl Scenario {
             kinds,
             request_gap_us: dice.spread(3 * MS, 40 * MS),
         }
+    }
+
+    /// Begins with an uneven slot map, so that a core which assumes a new cluster's is found out.
+    pub fn shuffle_slots(&mut self) {
+        let (topology, dice) = (self.topology, &mut Dice::new(self.seed));
+        let partitions = Vec::from_iter(topology.all_partitions());
+        let mut owners = Vec::from_iter((0..dice.between(1, 8)).map(|_| dice.pick(&partitions)));
+        owners.extend(partitions);
+        let placement = Placement::with_owners(topology, owners.into());
+        self.settings.genesis.config = Some(Config { placement, ..Config::first(topology) }.into());
     }
 
     /// The same cluster under a heavy load of deposits, and many outages.

@@ -317,8 +317,7 @@ impl World {
     /// A tag of that partition, with its braces, that starts with `name`.
     pub fn tag_on(&self, partition: PartitionId, name: &str) -> String {
         let mut tags = (0..).map(|number| format!("{{{name}-{number}}}"));
-        let is_there =
-            |tag: &String| self.scenario.topology.partition_of(tag.as_bytes()) == partition;
+        let is_there = |tag: &String| self.placement.partition_of(tag.as_bytes()) == partition;
         tags.find(is_there).expect("every partition has tags")
     }
 }

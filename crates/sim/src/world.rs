@@ -7,7 +7,7 @@ use std::{cmp::Ordering, collections::BinaryHeap};
 
 use lockstep_executor::{Done, Job};
 use lockstep_model::{
-    Epoch, NodeId, Zone,
+    Epoch, NodeId, Placement, Zone,
     message::{Message, Watermark},
     store::Fault,
 };
@@ -31,6 +31,7 @@ const MAX_EVENTS: u64 = 50_000_000;
 
 pub struct World {
     pub(crate) scenario: Scenario,
+    pub(crate) placement: Placement,
     pub(crate) dice: Dice,
     pub(crate) now: Micros,
     agenda: BinaryHeap<Scheduled>,
@@ -131,6 +132,7 @@ impl World {
         let topology = scenario.topology;
         let machines: Vec<_> = topology.nodes().map(Machine::new).collect();
         let mut world = World {
+            placement: scenario.settings.genesis.first_config(topology).placement.clone(),
             now: 0,
             agenda: BinaryHeap::new(),
             scheduled: 0,
@@ -165,7 +167,10 @@ impl World {
     ///
     /// # Panics
     /// If a promise is broken.
-    pub fn play(scenario: Scenario) -> (Tally, u64) {
+    pub fn play(mut scenario: Scenario) -> (Tally, u64) {
+        if scenario.seed % 3 == 1 {
+            scenario.shuffle_slots();
+        }
         tracing::info!("{scenario:#?}");
         let mut world = World::new(scenario);
         match world.scenario.seed % 50 {

@@ -253,7 +253,7 @@ fn ask_blindly(world: &mut World, mut op: Op, accesses: Vec<Access>, discovers: 
     let Op::Call { discover, .. } = &mut op else { unreachable!() };
     *discover = discovers;
     let mut txn = world.seal(Draft { id: None, accesses, op });
-    txn.conceal_untouched_rows(Topology { lanes: 1, partitions: 2 });
+    txn.conceal_untouched_rows(&Topology { lanes: 1, partitions: 2 }.into());
     let call = world.submit(VIA, &txn, Wait::Outcome, 10 * SECOND);
     world.demand("it is answered", |world| world.answer(call).is_some());
     world.answer(call).unwrap().clone()

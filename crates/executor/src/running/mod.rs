@@ -314,7 +314,7 @@ impl Running {
             if context.now - came > context.tuning.sequencer.gateway.recon_timeout {
                 continue;
             }
-            let (topology, partition) = (context.topology, context.partition);
+            let (config, partition) = (self.scheduler.config().clone(), context.partition);
             if self.scheduler.outgoing().is_due() {
                 context.wake_by(context.now);
                 self.recon_queries.push_back((to, came, recon_query));
@@ -332,7 +332,7 @@ impl Running {
             match recon::advance(
                 &mut recon_query,
                 state,
-                topology,
+                &config.placement,
                 partition,
                 &mut *context.runtime,
             ) {

@@ -226,7 +226,7 @@ impl Performer {
             return Err(Need::Arguments);
         }
         if !borrowing.loans.is_empty() {
-            workspace.check_partitions(&txn.read_write_set, self.config.placement.topology());
+            workspace.check_partitions(&txn.read_write_set, &self.config.placement);
         }
         let prior = txn.read_write_set.request.and_then(|request| match run.request_source() {
             Some(source) => inbox.get(loan(source)).expect(HERE).record(),
@@ -237,7 +237,7 @@ impl Performer {
         let (exec_result, mut record) =
             evaluate(txn, env, envelope.expired, prior, workspace, &state.catalog, runtime);
         if let Some(record) = record.as_mut().filter(|_| !borrowing.loans.is_empty()) {
-            record.partners = txn.read_write_set.partners(self.config.placement.topology());
+            record.partners = txn.read_write_set.partners(&self.config.placement);
         }
 
         // A return may hold the writes of several tenants, so each is billed for its own.

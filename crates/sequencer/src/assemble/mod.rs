@@ -22,7 +22,7 @@ use std::{
 };
 
 use lockstep_model::{
-    Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Time, Topology,
+    Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Placement, Time,
     ageing::ServiceMark,
     codec::Raw,
     log::{
@@ -222,9 +222,9 @@ impl Assembler {
         let own = |batch: &Batch| batch.id.origin == context.me && record.time <= batch.deadline;
         let own_batches = log::order(&batches).filter(|(batch, _)| own(batch));
         let own_batches = own_batches.map(|(batch, offsets)| (batch.id, offsets)).collect();
-        self.spells.enter(before, record, &batches, context.topology);
+        self.spells.enter(before, record, &batches, &context.placement);
         let (slices, loan_counts, changes_catalog) =
-            slice(record, &batches, &marks, &mut self.spells, context.topology, self.reader);
+            slice(record, &batches, &marks, &mut self.spells, &context.placement, self.reader);
         Some(Assembled {
             epoch: record.epoch,
             time: record.time,
@@ -245,15 +245,15 @@ fn slice(
     batches: &[Batch],
     marks: &[(PartitionId, ServiceMark)],
     spells: &mut Spells,
-    topology: Topology,
+    placement: &Placement,
     lane: LaneId,
 ) -> (Vec<(PartitionId, Slice)>, LoanCounts, bool) {
     let mut drafts = BTreeMap::<PartitionId, Draft>::new();
-    for (partition, mark) in marks.iter().filter(|(it, _)| topology.dispatcher_of(*it) == lane) {
+    for (partition, mark) in marks.iter().filter(|(it, _)| placement.dispatcher_of(*it) == lane) {
         drafts.entry(*partition).or_default().service_mark = Some(mark.clone().into());
     }
     if record.config_change.is_some() || !spells.ended.is_empty() {
-        for partition in topology.fed_by(lane) {
+        for partition in placement.fed_by(lane) {
             drafts.entry(partition).or_default().pooling.ended = spells.ended.clone();
         }
     }
@@ -264,7 +264,7 @@ fn slice(
         expired: record.time > batch.deadline,
     };
     for (batch, offsets) in log::order(batches) {
-        let fed = batch.locals.iter().filter(|(home, _)| topology.dispatcher_of(*home) == lane);
+        let fed = batch.locals.iter().filter(|(home, _)| placement.dispatcher_of(*home) == lane);
         for (partition, section) in fed {
             let first = envelope(batch, offsets, section.first_ordinal);
             drafts.entry(*partition).or_default().locals.push((first, section.clone()));
@@ -278,31 +278,31 @@ fn slice(
             let section = &batch.cross_partition[round];
             for (ordinal, hint, txn) in batch.round(round) {
                 sources.push(Source { envelope: envelope(batch, offsets, ordinal), section });
-                txns.push((txn, hint.filter(|host| host.0 < topology.partitions)));
+                txns.push((txn, hint.filter(|host| host.0 < placement.topology().partitions)));
             }
         }
-        let mut cross_partition = relevance::sift(&txns, &mut next_loan, lane, topology);
+        let mut cross_partition = relevance::sift(&txns, &mut next_loan, lane, placement);
         // A deploy takes no locks and counts from its position, so it can go ahead of the rest.
         for CrossPartition { index, .. } in
             cross_partition.extract_if(.., |txn| txn.read_write_set.everywhere)
         {
             changes_catalog = true;
-            for partition in topology.fed_by(lane) {
+            for partition in placement.fed_by(lane) {
                 let draft = drafts.entry(partition).or_default();
                 draft.host(round, sources[index], &Borrowing::default(), txns[index].0);
             }
         }
-        let plan = plan::plan(&cross_partition, round, topology);
+        let plan = plan::plan(&cross_partition, round, placement);
         for (home, lend) in &plan.lends {
             if !lend.is_collection() {
-                counts.add(*home, lend, lane, topology);
+                counts.add(*home, lend, lane, placement);
             }
             let pooled = spells.pooled_key(*home, lend);
-            if let Some(key) = pooled.filter(|_| topology.dispatcher_of(lend.host) == lane) {
+            if let Some(key) = pooled.filter(|_| placement.dispatcher_of(lend.host) == lane) {
                 let hosted = &mut drafts.entry(lend.host).or_default().pooling.hosted;
                 hosted.push((*home, lend.loan, key.into()));
             }
-            if topology.dispatcher_of(*home) == lane
+            if placement.dispatcher_of(*home) == lane
                 && pooled.is_none_or(|key| spells.may_begin_pool(*home, lend.host, key))
             {
                 drafts.entry(*home).or_default().lend(round, lend);
@@ -311,7 +311,7 @@ fn slice(
         for (&CrossPartition { index, .. }, (host, borrowing)) in
             cross_partition.iter().zip(&plan.hosts)
         {
-            if topology.dispatcher_of(*host) == lane {
+            if placement.dispatcher_of(*host) == lane {
                 let draft = drafts.entry(*host).or_default();
                 draft.host(round, sources[index], borrowing, txns[index].0);
             }
@@ -325,8 +325,8 @@ fn slice(
 }
 
 impl LoanCounts {
-    fn add(&mut self, home: PartitionId, lend: &Lend<Raw>, lane: LaneId, topology: Topology) {
-        let [from, to] = [home, lend.host].map(|partition| topology.dispatcher_of(partition));
+    fn add(&mut self, home: PartitionId, lend: &Lend<Raw>, lane: LaneId, placement: &Placement) {
+        let [from, to] = [home, lend.host].map(|partition| placement.dispatcher_of(partition));
         if to == lane {
             *self.to_hosts.entry(lend.host).or_default() += 1;
             self.from_lanes.insert(from);

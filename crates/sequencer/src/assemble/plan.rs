@@ -17,7 +17,7 @@
 use foldhash::fast::RandomState;
 use indexmap::IndexSet;
 use lockstep_model::{
-    Digest, HashMap, PartitionId, Slot, Topology,
+    Digest, HashMap, PartitionId, Placement, Slot,
     codec::Raw,
     log::EARLY_ROUND,
     slice::{Borrowing, Lend, LoanKind, LoanNumber, LoanUse, Portion},
@@ -84,13 +84,13 @@ enum Group {
 /// For each of a transaction's accesses, and then its request, the unit's index.
 type Uses = SmallVec<[usize; 8]>;
 
-pub fn plan<'a>(txns: &[CrossPartition<'a>], round: usize, topology: Topology) -> Plan<'a> {
-    let (units, uses) = find_units(txns, topology);
+pub fn plan<'a>(txns: &[CrossPartition<'a>], round: usize, placement: &Placement) -> Plan<'a> {
+    let (units, uses) = find_units(txns, placement);
     let hosts = choose_hosts(txns, &units, &uses);
-    arrange_loans(txns, &units, &uses, hosts, round, topology)
+    arrange_loans(txns, &units, &uses, hosts, round, placement)
 }
 
-fn find_units(txns: &[CrossPartition], topology: Topology) -> (Vec<Unit>, Vec<Uses>) {
+fn find_units(txns: &[CrossPartition], placement: &Placement) -> (Vec<Unit>, Vec<Uses>) {
     let prefixes =
         txns.iter().flat_map(|txn| &txn.read_write_set.accesses).filter(|access| access.prefix);
     let scanned: HashMap<&[u8], ()> = prefixes.map(|access| (tag_of(&access.key), ())).collect();
@@ -111,7 +111,7 @@ fn find_units(txns: &[CrossPartition], topology: Topology) -> (Vec<Unit>, Vec<Us
             if is_new {
                 units.push(Unit {
                     slot,
-                    home: topology.partition_of_slot(slot),
+                    home: placement.partition_of_slot(slot),
                     is_tag: matches!(name, Name::Tag(_)),
                     written: false,
                     seen: false,
@@ -195,7 +195,7 @@ fn arrange_loans<'a>(
     uses: &[Uses],
     hosts: Vec<PartitionId>,
     round: usize,
-    topology: Topology,
+    placement: &Placement,
 ) -> Plan<'a> {
     let mut lends: Vec<(PartitionId, Lend<_>)> = Vec::with_capacity(2 * txns.len());
     let mut users: Vec<u32> = Vec::new();
@@ -211,7 +211,7 @@ fn arrange_loans<'a>(
     for ((CrossPartition { first_loan, hint, read_write_set: txn, .. }, used), host) in
         txns.iter().zip(uses).zip(hosts)
     {
-        let (allowance, tenant) = (txn.allowance_per_partition(topology), txn.tenant);
+        let (allowance, tenant) = (txn.allowance_per_partition(placement), txn.tenant);
         let mut borrowing = Borrowing { is_hinted: hint.is_some(), ..Borrowing::default() };
         let first_new = lends.len();
         for (place, &index) in used.iter().enumerate() {
@@ -301,6 +301,7 @@ fn add_access<'a>(lend: &mut Lend<Raw<'a>>, access: &Access<Raw<'a>>) {
 
 #[cfg(test)]
 mod tests {
+    use lockstep_model::Topology;
     use lockstep_model::{codec, log::MAIN_ROUND};
 
     use super::*;
@@ -319,7 +320,7 @@ mod tests {
     }
 
     fn plan_of(txns: Vec<Vec<Access>>) -> Plan<'static> {
-        plan(&epoch_of(txns), MAIN_ROUND, TOPOLOGY)
+        plan(&epoch_of(txns), MAIN_ROUND, &TOPOLOGY.into())
     }
 
     #[test]
@@ -345,7 +346,7 @@ mod tests {
         for (txn, hint) in epoch.iter_mut().zip([9, 7, 7]) {
             txn.hint = Some(PartitionId(hint));
         }
-        let Plan { hosts, lends } = plan(&epoch, MAIN_ROUND, TOPOLOGY);
+        let Plan { hosts, lends } = plan(&epoch, MAIN_ROUND, &TOPOLOGY.into());
         assert!(hosts[..4].iter().all(|(host, _)| host.0 == 7) && hosts[4].0.0 != 7);
         assert_eq!(lends.iter().filter(|(_, lend)| lend.host.0 == 7).count(), 5);
     }
@@ -420,7 +421,7 @@ mod tests {
             let epoch = epoch_of(vec![accesses; txns]);
             let time = |_| {
                 let start = cpu_time::ThreadTime::now();
-                std::hint::black_box(plan(&epoch, MAIN_ROUND, TOPOLOGY));
+                std::hint::black_box(plan(&epoch, MAIN_ROUND, &TOPOLOGY.into()));
                 start.elapsed()
             };
             (0..5).map(time).min().unwrap()

@@ -13,7 +13,7 @@
 //! learn their hosts, and a host's lane plans those that it hosts anyway.
 
 use lockstep_model::{
-    HashMap, LaneId, PartitionId, Slot, Topology, codec,
+    HashMap, LaneId, PartitionId, Placement, Slot, codec,
     message::fingerprint,
     tag_of,
     txn::{AccessKind, Outline},
@@ -29,9 +29,9 @@ pub fn sift<'a>(
     txns: &[(&'a [u8], Option<PartitionId>)],
     next_loan: &mut u32,
     lane: LaneId,
-    topology: Topology,
+    placement: &Placement,
 ) -> Vec<CrossPartition<'a>> {
-    let is_fed = |partition| topology.dispatcher_of(partition) == lane;
+    let is_fed = |partition| placement.dispatcher_of(partition) == lane;
     // By fingerprint: the first user, and whether some user has no hint.
     let mut names = HashMap::with_capacity_and_hasher(3 * txns.len(), Default::default());
     let mut components = Components::new(txns.len());
@@ -46,7 +46,7 @@ pub fn sift<'a>(
 
         let mut meet = |name: &[u8], slot, is_deposit| {
             let name = fingerprint(name);
-            is_own[index] |= is_fed(topology.partition_of_slot(slot));
+            is_own[index] |= is_fed(placement.partition_of_slot(slot));
             hinted_uses.extend(hint.map(|_| (index, name)));
             if is_deposit {
                 return deposits.push((index, name));
@@ -99,6 +99,7 @@ pub fn sift<'a>(
 
 #[cfg(test)]
 mod tests {
+    use lockstep_model::Topology;
     use lockstep_model::{
         log::MAIN_ROUND,
         txn::{Access, Draft, Op, ReadWriteSet},
@@ -137,7 +138,7 @@ mod tests {
             (Vec::from_iter((0..1000).map(claim)), TOPOLOGY.partition_of(b"{drop}"));
         let txns = Vec::from_iter(claims.iter().map(|txn| (&txn[..], Some(host))));
         for lane in TOPOLOGY.all_lanes() {
-            let planned = sift(&txns, &mut 0, lane, TOPOLOGY).len();
+            let planned = sift(&txns, &mut 0, lane, &TOPOLOGY.into()).len();
             let expected = if lane == TOPOLOGY.dispatcher_of(host) { 1000..1001 } else { 50..150 };
             assert!(expected.contains(&planned), "{planned}");
         }
@@ -148,9 +149,14 @@ mod tests {
         let op = Op::Deploy { name: "shop".into(), version: 1, code: Default::default() };
         let deploy = codec::encode(&Draft { id: None, accesses: Vec::new(), op }.seal(0).unwrap());
         assert!(
-            TOPOLOGY
-                .all_lanes()
-                .all(|lane| sift(&[(&deploy, None)], &mut 0, lane, TOPOLOGY).len() == 1)
+            TOPOLOGY.all_lanes().all(|lane| sift(
+                &[(&deploy, None)],
+                &mut 0,
+                lane,
+                &TOPOLOGY.into()
+            )
+            .len()
+                == 1)
         );
     }
 
@@ -166,19 +172,19 @@ mod tests {
             let mut hint =
                 || (random.u8(..100) < percent).then(|| PartitionId(random.u16(..hosts)));
             let txns: Vec<_> = epoch.iter().map(|txn| (&txn[..], hint())).collect();
-            let all = sift(&txns, &mut 0, LaneId(0), Topology { lanes: 1, ..TOPOLOGY });
+            let all = sift(&txns, &mut 0, LaneId(0), &Topology { lanes: 1, ..TOPOLOGY }.into());
             assert_eq!(all.len(), txns.len());
-            let lends = plan(&all, MAIN_ROUND, TOPOLOGY).lends;
+            let lends = plan(&all, MAIN_ROUND, &TOPOLOGY.into()).lends;
             assert!(lends.is_sorted_by(|(_, one), (_, next)| one.loan < next.loan));
             for lane in TOPOLOGY.all_lanes() {
                 let is_fed = |partition: PartitionId| TOPOLOGY.dispatcher_of(partition) == lane;
                 let own_share = |txns: Vec<_>| {
-                    let mut plan = plan(&txns, MAIN_ROUND, TOPOLOGY);
+                    let mut plan = plan(&txns, MAIN_ROUND, &TOPOLOGY.into());
                     plan.lends.retain(|(home, _)| is_fed(*home));
                     let hosts = txns.iter().map(|txn| txn.index).zip(plan.hosts);
                     (plan.lends, hosts.filter(|(_, (host, _))| is_fed(*host)).collect::<Vec<_>>())
                 };
-                let some = sift(&txns, &mut 0, lane, TOPOLOGY);
+                let some = sift(&txns, &mut 0, lane, &TOPOLOGY.into());
                 assert_eq!(own_share(some.clone()), own_share(all.clone()));
                 let collects = is_fed(TOPOLOGY.partition_of(b"{-fees}"));
                 assert!(

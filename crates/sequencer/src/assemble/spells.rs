@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use lockstep_model::{
-    Digest, PartitionId, Slot, Topology,
+    Digest, PartitionId, Placement, Slot,
     codec::{self, Raw},
     log::{Batch, EpochRecord, ROUNDS},
     slice::Lend,
@@ -45,11 +45,11 @@ impl Spells {
         before: &EpochRecord,
         record: &EpochRecord,
         batches: &[Batch],
-        topology: Topology,
+        placement: &Placement,
     ) {
         self.quiet = record.absent.iter().copied().collect();
         for batch in batches.iter().filter(|_| !record.absent.is_empty()) {
-            for_each_with_work(batch, topology, |partition| _ = self.quiet.remove(&partition));
+            for_each_with_work(batch, placement, |partition| _ = self.quiet.remove(&partition));
         }
         self.ended.clear();
         if before.absent.iter().any(|it| !self.quiet.contains(it)) {
@@ -82,14 +82,14 @@ impl Spells {
 }
 
 /// Visits every partition that the batch may ask to lend, or to run a transaction on keys.
-pub fn for_each_with_work(batch: &Batch, topology: Topology, visit: impl FnMut(PartitionId)) {
+pub fn for_each_with_work(batch: &Batch, placement: &Placement, visit: impl FnMut(PartitionId)) {
     let txns = (0..ROUNDS).flat_map(|round| batch.round(round));
     let named = txns.flat_map(|(_, hint, txn)| {
         let outline: Outline = codec::decode(txn).expect("a sequencer encoded this");
         let locked = outline.accesses.into_iter().filter(|it| it.2 != AccessKind::Deposit);
         let slots = locked.map(|(key, ..)| Slot::of_key(key));
         let slots = slots.chain(outline.request.map(|request| request.slot));
-        slots.map(|slot| topology.partition_of_slot(slot)).chain(hint)
+        slots.map(|slot| placement.partition_of_slot(slot)).chain(hint)
     });
     batch.local_homes.iter().copied().chain(named).for_each(visit);
 }

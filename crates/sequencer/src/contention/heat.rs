@@ -14,7 +14,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Blob, HashMap, LogTime, PartitionId, Slot, Topology, codec,
+    Blob, HashMap, LogTime, PartitionId, Placement, Slot, codec,
     log::{Batch, MAIN_ROUND, ROUNDS},
     message::fingerprint,
     tag_of,
@@ -47,7 +47,7 @@ const MAX_NAME_BYTES: usize = 48;
 pub type TagId = u32;
 
 pub struct Heat {
-    pub topology: Topology,
+    pub placement: Placement,
     pub tuning: ContentionTuning,
     /// By a hash of the key: more of that hash, and the log time of its last write, cut short.
     last_writes: Vec<(u32, u32)>,
@@ -143,11 +143,11 @@ impl Tag {
 }
 
 impl Heat {
-    pub fn new(topology: Topology, tuning: ContentionTuning) -> Heat {
+    pub fn new(placement: &Placement, tuning: ContentionTuning) -> Heat {
         let (tags, by_fingerprint, sightings, epochs, since, now, trip) = Default::default();
         let last_writes = vec![(0, 0); tuning.remembered_keys];
         Heat {
-            topology,
+            placement: placement.clone(),
             tuning,
             last_writes,
             tags,
@@ -326,7 +326,7 @@ impl Heat {
         written.sort_by_key(|&(id, _)| self.tag(id).writes);
         let Some(&(partner, _)) = written.last() else { return written };
         let home = self.tag(partner).home;
-        let is_away = |slot| self.topology.partition_of_slot(slot) != home;
+        let is_away = |slot| self.placement.partition_of_slot(slot) != home;
         let crosses = written.iter().any(|&(tag, _)| self.tag(tag).home != home)
             || outline.request.is_some_and(|request| is_away(request.slot))
             || outline.accesses.iter().any(|(key, ..)| is_away(Slot::of_key(key)));
@@ -380,7 +380,7 @@ impl Heat {
             self.tags.insert(Tag {
                 name: name[..name.len().min(MAX_NAME_BYTES)].into(),
                 fingerprint,
-                home: self.topology.partition_of(key),
+                home: self.placement.partition_of(key),
                 hot_until: LogTime::default(),
                 sightings: 0,
                 writes: 0,

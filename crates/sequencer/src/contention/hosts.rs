@@ -33,14 +33,14 @@ pub fn choose(
 ) -> usize {
     let busiest = |set: &Set| heat.tag(set.members[0]);
     let is_anchored = |set: &Set| 2 * busiest(set).work >= set.work;
-    let mut loads = vec![0; heat.topology.partitions.into()];
+    let mut loads = vec![0; heat.placement.topology().partitions.into()];
     for set in sets.iter_mut().filter(|set| is_anchored(set)) {
         set.host = busiest(set).home;
         loads[set.host.index()] += set.work;
     }
-    let lane_of = |host| heat.topology.dispatcher_of(host).index();
+    let lane_of = |host| heat.placement.dispatcher_of(host).index();
     // By lane: the work of the sets that have been placed, and of those that have yet to be.
-    let mut lanes = vec![(0, 0); heat.topology.lanes.into()];
+    let mut lanes = vec![(0, 0); heat.placement.topology().lanes.into()];
     for set in sets.iter_mut() {
         if is_anchored(set) {
             lanes[lane_of(set.host)].0 += set.work;
@@ -55,7 +55,7 @@ pub fn choose(
         // Partitions with a negligible load count as equal, and are tried in a fixed order. Gateways
         // whose counts differ a little then still move the set to the same one.
         let negligible = (set.work / NEGLIGIBLE_WORK_DIVISOR).max(1);
-        let partitions = heat.topology.partitions;
+        let partitions = heat.placement.topology().partitions;
         let in_turn =
             (0..partitions).map(|step| PartitionId((present.0 % partitions + step) % partitions));
         let mut is_home = vec![false; loads.len()];

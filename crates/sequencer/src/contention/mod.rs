@@ -138,7 +138,7 @@ impl Route {
 impl Contention {
     pub fn new(context: &Context) -> Contention {
         Contention {
-            heat: Heat::new(context.topology, context.tuning.contention),
+            heat: Heat::new(&context.placement, context.tuning.contention),
             sets: Vec::new(),
             hot_tags: 0,
             has_collectors: false,

@@ -15,7 +15,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Event, HashMap, LaneId, NodeId, PartitionId, Tenant, Time, Topology, Zone,
+    Allowance, Event, HashMap, LaneId, NodeId, PartitionId, Placement, Tenant, Time, Zone,
     message::{Class, DepositRoom, DiskState, Flow, GateId, HealthIssue, Hot, Payer, fingerprint},
     quota, tag_of,
 };
@@ -45,7 +45,7 @@ const HOP_OVERDRAFTS: u64 = 4;
 const HOT_WAITERS: u32 = 32;
 
 pub struct Admission {
-    topology: Topology,
+    placement: Placement,
     pub lines: Lines,
     pub tenants: Tenants,
     pub health: Health,
@@ -185,11 +185,11 @@ impl Admission {
             (context.topology, &context.settings.memory, &context.tuning.sequencer);
         Admission {
             lock_room: LockRoom::new(context),
-            topology,
+            placement: context.placement.clone(),
             lines: Lines::new(context),
             tenants: Tenants::default(),
             outages: Outages::new(context),
-            health: Health::new(topology, tuning.status.report_lifetime),
+            health: Health::new(&context.placement, tuning.status.report_lifetime),
             log_bytes: vec![0; topology.lanes.into()],
             waiting_writers: HashMap::default(),
             deferred_work: HashMap::default(),
@@ -567,9 +567,9 @@ impl Admission {
     /// For a request that any partition could answer: a healthy one, or else one that is only behind.
     pub fn any_healthy_partition(&self, context: &mut Context) -> PartitionId {
         let healthy: Vec<_> =
-            self.topology.all_partitions().filter(|&it| !self.is_down(it)).collect();
+            self.placement.topology().all_partitions().filter(|&it| !self.is_down(it)).collect();
         let is_moving = |&it: &_| self.health.health_issue(it) != Some(&HealthIssue::Unavailable);
-        let any_moving = || self.topology.all_partitions().find(is_moving);
+        let any_moving = || self.placement.topology().all_partitions().find(is_moving);
         context.random.choice(healthy).or_else(any_moving).unwrap_or_default()
     }
 
@@ -579,7 +579,7 @@ impl Admission {
     }
 
     pub fn down(&self) -> impl Iterator<Item = PartitionId> {
-        self.topology.all_partitions().filter(|&partition| self.is_down(partition))
+        self.placement.topology().all_partitions().filter(|&partition| self.is_down(partition))
     }
 
     /// What must clear before the request may join the lines.
@@ -676,12 +676,12 @@ impl Admission {
                     return (!submission.is_urgent).then_some(ThrottleReason::Behind(partition));
                 }
                 HealthIssue::Partial { disk: DiskState::AwaitsRoom, .. }
-                    if submission.may_grow(partition, self.topology) =>
+                    if submission.may_grow(partition, &self.placement) =>
                 {
                     return Some(ThrottleReason::Compacting(partition));
                 }
                 HealthIssue::Partial { disk: DiskState::Full, .. }
-                    if submission.may_grow(partition, self.topology) =>
+                    if submission.may_grow(partition, &self.placement) =>
                 {
                     return Some(ThrottleReason::DiskFull(partition));
                 }
@@ -695,7 +695,7 @@ impl Admission {
                 } => (stuck, *has_stopped, full, over_quota, over_disk_share),
             };
             let is_outage = has_stopped && self.health.has_outage();
-            if let Some(tag) = submission.first_stuck(stuck, partition, self.topology) {
+            if let Some(tag) = submission.first_stuck(stuck, partition, &self.placement) {
                 return Some(ThrottleReason::Stuck { partition, tag, is_outage });
             } else if is_outage && self.lock_room.is_too_small(partition, submission.lock_bytes) {
                 return Some(ThrottleReason::LocksFull(partition));
@@ -742,7 +742,8 @@ impl Admission {
 
     /// For the next epoch's [record](lockstep_model::log::EpochRecord::absent).
     pub fn absent(&self, now: Time) -> Vec<PartitionId> {
-        let unheard = self.topology.all_partitions().filter(|&it| self.health.is_unheard(it));
+        let unheard =
+            self.placement.topology().all_partitions().filter(|&it| self.health.is_unheard(it));
         unheard.filter(|&it| !self.outages.has_lately_worked(it, now)).collect()
     }
 

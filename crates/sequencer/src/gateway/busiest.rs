@@ -97,7 +97,7 @@ mod tests {
         let txn = Draft { id: None, accesses: Vec::new(), op }.seal(0).unwrap();
         Submission::new(
             &txn,
-            Topology { partitions: 1, lanes: 1 },
+            &Topology { partitions: 1, lanes: 1 }.into(),
             Wait::Outcome,
             WINDOW,
             Default::default(),

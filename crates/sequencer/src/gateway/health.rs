@@ -15,13 +15,13 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    LaneId, NodeId, PartitionId, Time, Topology,
+    LaneId, NodeId, PartitionId, Placement, Time,
     clock::RunningClock,
     message::{DepositRoom, HealthIssue, RoomForDeposits, StuckLocks},
 };
 
 pub struct Health {
-    topology: Topology,
+    placement: Placement,
     report_lifetime: Duration,
     /// The latest report of each sequencer, by lane and then by zone.
     reports: Vec<[Option<Report>; 3]>,
@@ -53,14 +53,14 @@ pub struct LaneView {
 impl Health {
     /// Nothing is judged until the first status broadcast, which is the sequencer's own, in its
     /// first turn.
-    pub fn new(topology: Topology, report_lifetime: Duration) -> Health {
+    pub fn new(placement: &Placement, report_lifetime: Duration) -> Health {
         Health {
-            topology,
+            placement: placement.clone(),
             report_lifetime,
-            reports: topology.all_lanes().map(|_| Default::default()).collect(),
+            reports: placement.topology().all_lanes().map(|_| Default::default()).collect(),
             listened: RunningClock::skipping_pauses(Time::default(), report_lifetime),
             next_expiry: Duration::MAX,
-            health_issues: vec![None; topology.partitions.into()],
+            health_issues: vec![None; placement.topology().partitions.into()],
             has_outage: false,
             is_spreading: false,
         }
@@ -94,7 +94,7 @@ impl Health {
     }
 
     pub fn unavailable(&self) -> impl Iterator<Item = PartitionId> {
-        let all = self.topology.all_partitions();
+        let all = self.placement.topology().all_partitions();
         all.filter(|&it| self.health_issue(it) == Some(&HealthIssue::Unavailable))
     }
 
@@ -110,7 +110,7 @@ impl Health {
 
     /// What stuck tasks leave of the partition's share for tasks, if that share is known.
     pub fn lock_room(&self, partition: PartitionId) -> Option<usize> {
-        let reports = self.recent(self.topology.dispatcher_of(partition));
+        let reports = self.recent(self.placement.dispatcher_of(partition));
         let share = reports.filter_map(|report| report.view.task_share_bytes).min()?;
         Some(share.saturating_sub(self.stopped_locks(partition).map_or(0, |stuck| stuck.bytes)))
     }
@@ -125,20 +125,22 @@ impl Health {
 
     /// Whether no sequencer is known to hear from a replica of the partition that works.
     pub fn is_unheard(&self, partition: PartitionId) -> bool {
-        let mut reports = self.recent(self.topology.dispatcher_of(partition));
+        let mut reports = self.recent(self.placement.dispatcher_of(partition));
         reports.all(|report| report.view.unheard.contains(&partition))
     }
 
     /// The deposits for which all who keep the partition's slices have room while it is down. If its
     /// lane is silent, any other may be standing in, or a deputy may be about to.
     pub fn room_for_deposits(&self, partition: PartitionId) -> DepositRoom {
-        let lane = self.topology.dispatcher_of(partition);
+        let lane = self.placement.dispatcher_of(partition);
         let rooms = |lane| self.recent(lane).map(|report| &report.view.room_for_deposits);
         let of_stand_ins = || {
-            let wards = self.topology.all_lanes().flat_map(rooms).flat_map(|it| &it.wards);
+            let wards =
+                self.placement.topology().all_lanes().flat_map(rooms).flat_map(|it| &it.wards);
             wards.filter(|(ward, _)| *ward == lane).map(|&(_, room)| room).min()
         };
-        let has_deputy = || self.topology.deputies_of(lane).any(|it| !self.is_silent(it));
+        let has_deputy =
+            || self.placement.topology().deputies_of(lane).any(|it| !self.is_silent(it));
         let said = rooms(lane).map(|it| it.own).min().or_else(of_stand_ins);
         said.unwrap_or_else(|| if has_deputy() { DepositRoom::AnyKeys } else { DepositRoom::None })
     }
@@ -160,15 +162,19 @@ impl Health {
     }
 
     fn judge_all(&mut self) {
-        for partition in self.topology.all_partitions() {
+        for partition in self.placement.topology().all_partitions() {
             self.health_issues[partition.index()] =
                 HealthIssue::of_partition(self.views(partition));
         }
         self.has_outage = self.health_issues.contains(&Some(HealthIssue::Unavailable));
         if self.has_outage {
-            self.topology.all_partitions().for_each(|partition| self.add_stuck_tags(partition));
+            self.placement
+                .topology()
+                .all_partitions()
+                .for_each(|partition| self.add_stuck_tags(partition));
         }
-        let mut stopped = self.topology.all_partitions().filter_map(|it| self.stopped_locks(it));
+        let mut stopped =
+            self.placement.topology().all_partitions().filter_map(|it| self.stopped_locks(it));
         self.is_spreading = stopped.any(|stuck| stuck.is_spreading);
         let expiries =
             self.reports.iter().flatten().flatten().map(|it| it.heard + self.report_lifetime);
@@ -196,7 +202,7 @@ impl Health {
 
     /// What each recent report says of the partition.
     fn views(&self, partition: PartitionId) -> impl Iterator<Item = Option<&HealthIssue>> + Clone {
-        self.recent(self.topology.dispatcher_of(partition)).map(move |report| {
+        self.recent(self.placement.dispatcher_of(partition)).map(move |report| {
             report
                 .view
                 .health_issues
@@ -209,6 +215,7 @@ impl Health {
 
 #[cfg(test)]
 mod tests {
+    use lockstep_model::Topology;
     use lockstep_model::Zone;
 
     use super::*;
@@ -240,7 +247,7 @@ mod tests {
 
     #[test]
     fn the_partitions_of_a_silent_lane_are_unavailable_until_it_is_heard_again() {
-        let mut health = Health::new(TOPOLOGY, Duration::from_millis(150));
+        let mut health = Health::new(&TOPOLOGY.into(), Duration::from_millis(150));
         hear_lanes(&mut health, &[0, 1], 1000);
         assert_eq!(unavailable(&health), []);
         hear_lanes(&mut health, &[0], 1100);
@@ -253,7 +260,7 @@ mod tests {
 
     #[test]
     fn a_sequencer_that_wakes_from_a_pause_does_not_blame_the_other_lanes() {
-        let mut health = Health::new(TOPOLOGY, Duration::from_millis(150));
+        let mut health = Health::new(&TOPOLOGY.into(), Duration::from_millis(150));
         hear_lanes(&mut health, &[0, 1], 1000);
         hear_lanes(&mut health, &[0], 9000);
         assert_eq!(unavailable(&health), []);

@@ -20,7 +20,7 @@ use std::{
 };
 
 use lockstep_model::{
-    Allowance, Epoch, Event, NodeId, Tenant, Time, Topology, Weight,
+    Allowance, Epoch, Event, NodeId, Placement, Tenant, Time, Weight,
     message::{Ask, Class, Flow, GateId, Grant, Order, Pace},
 };
 
@@ -30,7 +30,7 @@ use crate::{context::Context, path::Urgency};
 const HEAVY_ROOMS: u32 = 5;
 
 pub struct Lines {
-    topology: Topology,
+    placement: Placement,
     /// The partitions' gates, and then this sequencer's.
     gates: Vec<GateView>,
     /// By lane, and then this sequencer as the keeper of its own gate.
@@ -111,17 +111,17 @@ struct Keeper {
 
 impl Lines {
     pub fn new(context: &Context) -> Lines {
-        let topology = context.topology;
-        let partitions = topology.all_partitions().flat_map(GateId::of_partition);
+        let placement = &context.placement;
+        let partitions = placement.topology().all_partitions().flat_map(GateId::of_partition);
         let view = |id| {
             let pace = Pace::assumed(id);
             let overdraft = overdraft(pace, context);
             GateView { id, pace, measured_at: None, overdraft, waiters: 0, accounts: [].into() }
         };
         Lines {
-            topology,
+            placement: placement.clone(),
             gates: partitions.chain([GateId::Sequencer]).map(view).collect(),
-            keepers: vec![Keeper::default(); usize::from(topology.lanes) + 1],
+            keepers: vec![Keeper::default(); usize::from(placement.topology().lanes) + 1],
             urgent: BTreeSet::new(),
             epoch: Epoch::default(),
         }
@@ -132,7 +132,7 @@ impl Lines {
         match gate {
             GateId::Partition(partition) => 2 * partition.index(),
             GateId::Locks(partition) => 2 * partition.index() + 1,
-            GateId::Sequencer => 2 * usize::from(self.topology.partitions),
+            GateId::Sequencer => 2 * usize::from(self.placement.topology().partitions),
         }
     }
 
@@ -220,7 +220,7 @@ impl Lines {
         }
         let is_low = account.asks_at.is_none() && account.overdrawn > overdraft / 2;
         if is_low || (is_first && !is_through) {
-            let is_free = self.keepers[keeper_of(gate, self.topology)].is_me;
+            let is_free = self.keepers[keeper_of(gate, &self.placement)].is_me;
             let at = if is_free { now } else { now.max(account.asked_at + tuning.target / 8) };
             account.schedule(Some(at), (gate, flow.tenant), &mut self.urgent);
         }
@@ -277,8 +277,8 @@ impl Lines {
         context: &Context,
     ) -> bool {
         let (now, tuning) = (context.now, &context.tuning.sequencer.admission);
-        let is_me = self.keepers[keeper_of(gate, self.topology)].is_me;
-        let sharers = if is_me { 1 } else { 3 * u32::from(self.topology.lanes) };
+        let is_me = self.keepers[keeper_of(gate, &self.placement)].is_me;
+        let sharers = if is_me { 1 } else { 3 * u32::from(self.placement.topology().lanes) };
         let has_room = !self.is_busy(gate) && self.has_overdraft(gate, flow, 1);
         let index = self.index(gate);
         let view = &mut self.gates[index];
@@ -301,7 +301,7 @@ impl Lines {
     ) {
         let mut unused = Vec::new();
         for Grant { gate, flow, granted, waiting, rest } in grants {
-            self.keepers[keeper_of(gate, self.topology)].awaited_since = None;
+            self.keepers[keeper_of(gate, &self.placement)].awaited_since = None;
             let index = self.index(gate);
             let view = &mut self.gates[index];
             let Some(account) = view.accounts.get_mut(&flow.tenant) else { continue };
@@ -347,7 +347,7 @@ impl Lines {
                     *waiters -= line.withdraw(|_| true);
                 }
             }
-            let keeper = keeper_of(gate, self.topology);
+            let keeper = keeper_of(gate, &self.placement);
             account.ask(
                 gate,
                 measured_at.map(|at| (*pace, now - at)),
@@ -385,7 +385,7 @@ impl Lines {
                 account.overdrawn = account.lines.values().map(Line::overdrawn).sum();
                 if !account.is_urgent(*overdraft) {
                     account.schedule(None, (*id, tenant), &mut self.urgent);
-                    let asks = asks.entry(keeper_of(*id, self.topology)).or_default();
+                    let asks = asks.entry(keeper_of(*id, &self.placement)).or_default();
                     account.ask(*id, measured_at.map(|at| (*pace, now - at)), false, now, asks);
                 }
                 !account.lines.is_empty()
@@ -418,7 +418,8 @@ impl Lines {
                 let leader = context.routes.first(lane, now, &tuning.sequencer.status);
                 NodeId::Sequencer(lane, leader.plus(detour.0 as _))
             };
-            let keeper = self.topology.all_lanes().nth(index).map_or(context.me, member);
+            let keeper =
+                self.placement.topology().all_lanes().nth(index).map_or(context.me, member);
             *is_me = keeper == context.me;
             context.hold(keeper, Order::Asks(asks), Urgency::By(now));
         }
@@ -427,12 +428,12 @@ impl Lines {
 
 /// Its index in `Lines::keepers`.
 #[inline]
-fn keeper_of(gate: GateId, topology: Topology) -> usize {
+fn keeper_of(gate: GateId, placement: &Placement) -> usize {
     match gate {
         GateId::Partition(partition) | GateId::Locks(partition) => {
-            topology.dispatcher_of(partition).index()
+            placement.dispatcher_of(partition).index()
         }
-        GateId::Sequencer => topology.lanes.into(),
+        GateId::Sequencer => placement.topology().lanes.into(),
     }
 }
 
@@ -534,6 +535,7 @@ impl Line {
 
 #[cfg(test)]
 mod tests {
+    use lockstep_model::Topology;
     use lockstep_model::{LaneId, PartitionId, Settings, Zone};
 
     use super::*;

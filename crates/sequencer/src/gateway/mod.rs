@@ -235,7 +235,7 @@ impl Gateway {
         match submission.dated_deadline(&context.settings) {
             // A batch has its members' earliest deadline, which must leave the others enough time.
             Some(dated) if dated < log_time + context.settings.copy_lifetime / 2 => {
-                submission = submission.recall(Refusal::TooOld, context.topology);
+                submission = submission.recall(Refusal::TooOld, &context.placement);
             }
             Some(dated) => deadline = deadline.min(dated),
             None => {}

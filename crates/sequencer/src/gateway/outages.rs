@@ -18,7 +18,7 @@ use std::{
 };
 
 use lockstep_model::{
-    PartitionId, Time, Topology, codec,
+    PartitionId, Placement, Time, codec,
     log::{Batch, ROUNDS},
     message::fingerprint,
     txn::{AccessKind, Outline},
@@ -32,7 +32,7 @@ const LOG_BYTES_PER_KEY: usize = 512;
 const LEARNING_DIVISOR: usize = 128;
 
 pub struct Outages {
-    topology: Topology,
+    placement: Placement,
     /// Fingerprints of each key that has had a deposit, with that deposit's likely host.
     known: BTreeSet<u64>,
     max_known: usize,
@@ -43,7 +43,7 @@ pub struct Outages {
 impl Outages {
     pub fn new(context: &Context) -> Outages {
         Outages {
-            topology: context.topology,
+            placement: context.placement.clone(),
             known: BTreeSet::new(),
             max_known: context.settings.memory.log_bytes / LOG_BYTES_PER_KEY,
             worked: BTreeMap::new(),
@@ -52,14 +52,14 @@ impl Outages {
 
     /// Takes in an epoch's batches. `down` is ascending.
     pub fn observe(&mut self, batches: &[Batch], down: &[PartitionId], context: &Context) {
-        let (now, topology) = (context.now, self.topology);
+        let (now, placement) = (context.now, &self.placement);
         let is_down = |partition| down.binary_search(&partition).is_ok();
         self.worked.retain(|&partition, _| is_down(partition));
         if down.is_empty() {
             return self.known.clear();
         }
         for batch in batches {
-            for_each_with_work(batch, topology, |partition| {
+            for_each_with_work(batch, placement, |partition| {
                 if is_down(partition) {
                     let first = (now, context.settings.epoch_interval);
                     let (at, patience) = self.worked.entry(partition).or_insert(first);
@@ -69,7 +69,7 @@ impl Outages {
             for (_, _, txn) in (0..ROUNDS).flat_map(|round| batch.round(round)) {
                 let outline = codec::decode(txn).expect("a sequencer encoded this");
                 let room = self.max_known - self.known.len();
-                self.known.extend(deposits(outline, is_down, topology).take(room));
+                self.known.extend(deposits(outline, is_down, placement).take(room));
             }
         }
     }
@@ -80,7 +80,7 @@ impl Outages {
 
     /// Whether all the transaction's deposits on the partition would join earlier ones.
     pub fn knows(&self, txn: Outline, partition: PartitionId) -> bool {
-        deposits(txn, |it| it == partition, self.topology).all(|it| self.known.contains(&it))
+        deposits(txn, |it| it == partition, &self.placement).all(|it| self.known.contains(&it))
     }
 
     /// Whether so few keys are known that new ones must be let in, even without room. A fee wallet
@@ -94,10 +94,10 @@ impl Outages {
 fn deposits(
     txn: Outline,
     is_wanted: impl Fn(PartitionId) -> bool,
-    topology: Topology,
+    placement: &Placement,
 ) -> impl Iterator<Item = u64> {
-    let host = txn.request.map(|it| topology.partition_of_slot(it.slot)).unwrap_or_default();
+    let host = txn.request.map(|it| placement.partition_of_slot(it.slot)).unwrap_or_default();
     let keys = txn.accesses.into_iter().filter(|it| it.2 == AccessKind::Deposit).map(|it| it.0);
-    let wanted = keys.filter(move |key| is_wanted(topology.partition_of(key)));
+    let wanted = keys.filter(move |key| is_wanted(placement.partition_of(key)));
     wanted.map(move |key| fingerprint(key).wrapping_add(host.0.into()))
 }

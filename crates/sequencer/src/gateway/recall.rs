@@ -44,7 +44,7 @@ impl Gateway {
         if !has_time || !self.is_owed_a_recall(slot, refusal) {
             return Some(answer);
         }
-        let recall = self.requests[slot].submission.recall(refusal, context.topology);
+        let recall = self.requests[slot].submission.recall(refusal, &context.placement);
         self.requests.start_over(slot, recall);
         self.offer(slot, context);
         None

@@ -319,10 +319,10 @@ fn a_request_whose_keys_are_guesses_holds_room_for_the_copies_that_its_search_ke
     let (module, procedure, args) = ("shop".into(), "buy".into(), Vec::new());
     let op = Op::Call { module, procedure, args, discover: false };
     let mut txn = Draft { id: None, accesses, op }.seal(0).unwrap();
-    let topology = Topology { lanes: 1, partitions: 2 };
-    txn.conceal_untouched_rows(topology);
+    let placement = &Topology { lanes: 1, partitions: 2 }.into();
+    txn.conceal_untouched_rows(placement);
     let (timeout, caller) = Default::default();
-    let submission = Submission::new(&txn, topology, super::Wait::Outcome, timeout, caller);
+    let submission = Submission::new(&txn, placement, super::Wait::Outcome, timeout, caller);
 
     let payer = Payer { tenant: submission.caller.tenant, heavy: false };
     let mut requests = Requests::new(1 << 20, 1000);

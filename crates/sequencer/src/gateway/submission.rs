@@ -10,8 +10,8 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Blob, Digest, Fingerprints, LogTime, Outcome, PartitionId, Position, Settings, Size,
-    Slot, Tenant, Topology, Weight, catalog, codec,
+    Allowance, Blob, Digest, Fingerprints, LogTime, Outcome, PartitionId, Placement, Position,
+    Settings, Size, Slot, Tenant, Weight, catalog, codec,
     discovery::Discovery,
     limits,
     message::{GateId, StuckLocks, fingerprint},
@@ -159,9 +159,9 @@ pub enum Refusal {
 
 impl AskedId {
     /// For a request of which nothing but the id has been read.
-    pub fn new(id: &[u8], tenant: Tenant, topology: Topology) -> AskedId {
+    pub fn new(id: &[u8], tenant: Tenant, placement: &Placement) -> AskedId {
         AskedId {
-            partition: topology.partition_of(id),
+            partition: placement.partition_of(id),
             tenant,
             short_id: Digest::of(&[id]).short(),
         }
@@ -171,7 +171,7 @@ impl AskedId {
 impl Submission {
     pub fn new(
         txn: &Txn,
-        topology: Topology,
+        placement: &Placement,
         wait: Wait,
         timeout: Duration,
         caller: Caller,
@@ -196,18 +196,18 @@ impl Submission {
         let partitions = if read_write_set.everywhere {
             SmallVec::new()
         } else {
-            read_write_set.partitions(topology)
+            read_write_set.partitions(placement)
         };
         let size = Size { rows: read_write_set.accesses.len(), bytes: encoded.len() };
         let min_allowance = Allowance::covering(size, 0);
         let record = read_write_set.request.filter(|_| !matches!(txn.op, Op::LookUp | Op::Recall));
         let is_on_catalog = txn.op.is_on_catalog() && read_write_set.request.is_none();
-        let recorded_on = record.map(|request| topology.partition_of_slot(request.slot));
+        let recorded_on = record.map(|request| placement.partition_of_slot(request.slot));
         let (likely_host, shareable) = match partitions[..] {
             [] | [_] => (partitions.first().copied().unwrap_or_default(), None),
-            _ => roles(&tags, recorded_on, topology),
+            _ => roles(&tags, recorded_on, placement),
         };
-        let request_on = read_write_set.request.map(|it| topology.partition_of_slot(it.slot));
+        let request_on = read_write_set.request.map(|it| placement.partition_of_slot(it.slot));
         Submission {
             id_lock: request_on.zip(read_write_set.request.map(|it| fingerprint(&it.id.0))),
             asked_id: request_on.zip(read_write_set.request).map(|(partition, request)| AskedId {
@@ -215,7 +215,7 @@ impl Submission {
                 tenant: caller.tenant,
                 short_id: request.id.short(),
             }),
-            only_deposits_on: only_deposits_on(&tags, request_on, topology),
+            only_deposits_on: only_deposits_on(&tags, request_on, placement),
             encoded,
             recorded_on,
             max_recorded_bytes: match txn.op {
@@ -329,12 +329,12 @@ impl Submission {
     }
 
     /// The [recall](Op::Recall) that stands in for it, and is refused thus if it finds no record.
-    pub(super) fn recall(&self, refusal: Refusal, topology: Topology) -> Submission {
+    pub(super) fn recall(&self, refusal: Refusal, placement: &Placement) -> Submission {
         let ReadWriteSet::<Blob> { request, .. } =
             codec::decode(&self.encoded).expect("encoded here");
         let read_write_set = ReadWriteSet { request, ..ReadWriteSet::default() };
         let txn = Txn { read_write_set, op: Op::Recall, discovery: Default::default() };
-        let recall = Submission::new(&txn, topology, Wait::Outcome, self.timeout, self.caller);
+        let recall = Submission::new(&txn, placement, Wait::Outcome, self.timeout, self.caller);
         Submission { if_not_on_record: Some(refusal), asked_id: self.asked_id(), ..recall }
     }
 
@@ -384,10 +384,10 @@ impl Submission {
         &self,
         stuck: &StuckLocks,
         partition: PartitionId,
-        topology: Topology,
+        placement: &Placement,
     ) -> Option<u64> {
         // A filter may claim what is not in it, so it is asked as little as possible.
-        let is_here = |slot| topology.partition_of_slot(slot) == partition;
+        let is_here = |slot| placement.partition_of_slot(slot) == partition;
         let here = self.tags.iter().filter(|used| is_here(Slot::of_fingerprint(used.fingerprint)));
         let stuck_tag = |is_deposit, set: &Fingerprints| {
             let tags = here.clone().filter(|used| used.is_deposit == is_deposit);
@@ -417,9 +417,9 @@ impl Submission {
 
     /// Whether it could leave the partition with more to store. What a procedure will do with a key
     /// that it may write is not known yet.
-    pub(super) fn may_grow(&self, partition: PartitionId, topology: Topology) -> bool {
+    pub(super) fn may_grow(&self, partition: PartitionId, placement: &Placement) -> bool {
         let home =
-            |used: &TagUse| topology.partition_of_slot(Slot::of_fingerprint(used.fingerprint));
+            |used: &TagUse| placement.partition_of_slot(Slot::of_fingerprint(used.fingerprint));
         let writes = self.tags.iter().any(|used| used.writes && home(used) == partition);
         !self.only_deletes && (writes || self.recorded_on == Some(partition))
     }
@@ -442,9 +442,9 @@ impl Submission {
 fn only_deposits_on(
     tags: &[TagUse],
     request_on: Option<PartitionId>,
-    topology: Topology,
+    placement: &Placement,
 ) -> SmallVec<[PartitionId; 1]> {
-    let home = |used: &TagUse| topology.partition_of_slot(Slot::of_fingerprint(used.fingerprint));
+    let home = |used: &TagUse| placement.partition_of_slot(Slot::of_fingerprint(used.fingerprint));
     let is_needed = |partition| {
         request_on == Some(partition)
             || tags.iter().any(|used| !used.is_deposit && home(used) == partition)
@@ -456,9 +456,9 @@ fn only_deposits_on(
 fn roles(
     tags: &[TagUse],
     recorded_on: Option<PartitionId>,
-    topology: Topology,
+    placement: &Placement,
 ) -> (PartitionId, Option<(PartitionId, u64)>) {
-    let home = |used: &TagUse| topology.partition_of_slot(Slot::of_fingerprint(used.fingerprint));
+    let home = |used: &TagUse| placement.partition_of_slot(Slot::of_fingerprint(used.fingerprint));
     let mut homes: SmallVec<[_; 4]> = tags.iter().map(|used| (home(used), used)).collect();
     homes.sort_unstable_by_key(|&(home, _)| home);
     let summaries = homes.chunk_by(|a, b| a.0 == b.0).map(|here| {
@@ -533,8 +533,9 @@ fn no_allowance_lets_a_read_or_a_write_that_may_lose_its_id_be_saved() {
 
     let submission = |id: Option<&str>, accesses, op| {
         let txn = Draft { id: id.map(Into::into), accesses, op }.seal(1).unwrap();
-        let (topology, timeout) = (Topology { partitions: 1, lanes: 1 }, Duration::from_secs(1));
-        Submission::new(&txn, topology, Wait::Outcome, timeout, Caller::default())
+        let (placement, timeout) =
+            (&lockstep_model::Topology { partitions: 1, lanes: 1 }.into(), Duration::from_secs(1));
+        Submission::new(&txn, placement, Wait::Outcome, timeout, Caller::default())
     };
     assert!(!submission(Some("id"), Vec::new(), Op::LookUp).can_be_saved());
     assert!(!submission(None, vec![Access::read("key")], Op::Read).can_be_saved());
