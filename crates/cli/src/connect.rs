@@ -31,6 +31,10 @@ impl Connection {
     fn credentials(&self) -> Result<Credentials, Error> {
         let ca = self.ca.clone().or_else(|| env::var_os("LOCKSTEP_CA").map(PathBuf::from));
         let Some(ca) = ca.filter(|ca| !ca.as_os_str().is_empty()) else {
+            if self.token_file.is_some() {
+                let why = "--token-file needs --ca or LOCKSTEP_CA: a token is sent only over TLS";
+                return Err(Error::Credentials(why.into()));
+            }
             return Ok(Credentials::default());
         };
         // The error leaves out the path, which may be the token given by mistake.

@@ -209,6 +209,8 @@ impl Once {
     async fn run(&self, request: impl Into<Request>) -> anyhow::Result<Exit> {
         let mut request = request.into().timeout(self.timeout);
         if let Some(id) = &self.id {
+            // It would count as none, as when a script's variable is unset.
+            anyhow::ensure!(!id.is_empty(), "--id is empty: give an id, or leave the flag out");
             request = request.id(id.as_bytes());
         }
         if let Some(first_sent_ms) = self.first_sent_ms {

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, ffi::OsString, fs, os::unix::ffi::OsStrExt, path::PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use lockstep_frontend::data_json;
 use lockstep_model::{
     Abort, Blob, Halt, Runtime, Workspace,
@@ -68,7 +68,10 @@ pub fn run(Args { module: file, procedure, args, set, json }: Args) -> anyhow::R
     // `lockstep call` takes MODULE.PROCEDURE, so people will type that here too.
     let procedure = procedure.strip_prefix(&format!("{}.", module.info.name)).unwrap_or(&procedure);
     let args: Vec<Blob> = args.iter().map(|arg| arg.as_bytes().into()).collect();
-    let rows = set.into_iter().collect();
+    let mut rows = BTreeMap::new();
+    for (key, value) in set {
+        ensure!(rows.insert(key.clone(), value).is_none(), "--set gives `{key}` twice");
+    }
 
     let trial = Trial::run(&module, &procedure.into(), &args, &rows)?;
     if json {

@@ -61,6 +61,9 @@ impl Credentials {
     pub(crate) fn endpoint(&self, address: &str) -> Result<Endpoint, Error> {
         // The scheme follows from the CA alone: `http://` must not send the token unencrypted.
         let scheme = if self.ca.is_some() { "https" } else { "http" };
+        if self.ca.is_none() && address.starts_with("https://") {
+            return Err(Error::Credentials(format!("`{address}` needs a CA: set LOCKSTEP_CA")));
+        }
         let bare = address.split_once("://").map_or(address, |(_, bare)| bare);
         let endpoint = Endpoint::from_shared(format!("{scheme}://{bare}"))
             .map_err(|_| Error::Unreachable(format!("`{address}` is not HOST:PORT")))?;

@@ -26,7 +26,7 @@ use crate::{
     budget::{self, LARGE_BYTES, PoolAccount, Purpose, Reservation, SMALL_BYTES},
     connection::{Connection, SEND_BUFFER_BYTES, STREAM_WINDOW_BYTES, Site},
     guard::{self, Denial, Errand},
-    http, quoting,
+    headers, http, quoting,
     tenants::Tenancy,
 };
 
@@ -163,6 +163,7 @@ fn admit(
         return Err(no_room(site));
     }
     is_authorised?;
+    headers::check(head)?;
     let mut bytes = CALL_BYTES + header_bytes(head);
     if let Kind::Stream { .. } = Kind::of(head.uri.path()) {
         bytes += STREAM_BYTES;
@@ -243,7 +244,11 @@ impl Call {
             Kind::Http => match self.chunks(body) {
                 None => Body::empty(),
                 Some(mut chunks) => match body::receive(&mut chunks, &self.account).await {
-                    Ok(bytes) => Body::from(bytes),
+                    Ok(bytes) if bytes.is_empty() => Body::empty(),
+                    Ok(bytes) => match headers::check_body_is_read(&head) {
+                        Ok(()) => Body::from(bytes),
+                        Err(denial) => return denial.reply_to(&head),
+                    },
                     Err(why) => {
                         return self.refuse(self.explain(why).reply_to(&head), Some(chunks));
                     }

@@ -39,7 +39,12 @@ pub async fn deploy(
 ) -> api::Answer {
     let (timeout, sent_after_ms) = (convert::timeout(&request), request.sent_after_ms);
     let deadline = Instant::now() + timeout;
-    let op = convert::transaction(&request).expect("it passed before").op;
+    let mut op = convert::transaction(&request).expect("it passed before").op;
+    if !request.id.is_empty() && *target(&mut op).1 == 0 {
+        let message = "an `id` does not make the repeat of a change to a module harmless: \
+                       name the `version` to create, which does";
+        return convert::refused("invalid", message.into(), false);
+    }
     let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
     drop(request);
     let change = Change { frontend, client, deadline, timeout, sent_after_ms };

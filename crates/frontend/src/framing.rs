@@ -72,15 +72,24 @@ impl<Chunks: Stream<Item = Result<Bytes, axum::Error>> + Unpin> Messages<Chunks>
         Messages { chunks, account, is_pipeline: true, chunk, header, buffer: None, waiting: None }
     }
 
-    /// The message of a unary call. Whatever else the client sends is discarded.
+    /// The message of a unary call, which fails if more follows.
     pub async fn single(chunks: Chunks, account: Arc<PoolAccount>) -> Result<Bytes, Unreceived> {
         let mut messages =
             Messages { is_pipeline: false, ..Messages::of_pipeline(chunks, account) };
         let missing = || Err(Unreceived::Failed(Status::internal("the call has no message")));
         let message = messages.next().await.unwrap_or_else(missing);
-        if !matches!(message, Err(Unreceived::Failed(_))) {
-            drop(messages.chunk);
-            body::discard(messages.chunks).await;
+        if matches!(message, Err(Unreceived::Failed(_))) {
+            return message;
+        }
+        let mut has_more = !messages.chunk.is_empty();
+        drop(messages.chunk);
+        let rest = messages
+            .chunks
+            .inspect(|chunk| has_more |= chunk.as_ref().is_ok_and(|it| !it.is_empty()));
+        body::discard(rest).await;
+        if has_more && message.is_ok() {
+            let advice = "this call takes one message: send several requests on a pipeline";
+            return Err(Unreceived::Failed(Status::invalid_argument(advice)));
         }
         message
     }

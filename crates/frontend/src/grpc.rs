@@ -76,14 +76,14 @@ async fn call(
         "Describe" => unary(request, |_| async { Ok(frontend.describe()) }).await,
         "GetStatus" => {
             let status = |encoded| async move {
-                let request = api::StatusRequest::decode(encoded).map_err(wire::malformed)?;
+                let request = wire::message::<api::StatusRequest>(encoded)?;
                 Ok(if request.time_only { frontend.time() } else { frontend.status(client).await })
             };
             unary(request, status).await
         }
         "GetHash" => {
             let hash = |encoded| async move {
-                let request = api::HashRequest::decode(encoded).map_err(wire::malformed)?;
+                let request = wire::message::<api::HashRequest>(encoded)?;
                 // A scrub takes a checkpoint and reads the whole store, and no gate charges for that.
                 if request.scrubbed_since > 0 && !client.is_admin() {
                     return Err(Status::permission_denied(

@@ -277,7 +277,7 @@ struct AtEpoch {
 /// An `?id=` that was silently ignored would cost a caller its exactly-once guarantee.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct NoParams {}
+pub struct NoParams {}
 
 /// What follows `/v1/COLLECTION/` in the path. It may hold slashes, and any byte if escaped.
 fn tail(uri: &Uri) -> Bytes {
@@ -392,11 +392,11 @@ fn found_or_not(answer: &api::Answer, found: bool) -> Reply {
     }
 }
 
-async fn cluster(frontend: Shared) -> Reply {
+async fn cluster(frontend: Shared, _: Params<NoParams>) -> Reply {
     Reply(StatusCode::OK, json::cluster(&frontend.describe()))
 }
 
-async fn status(Caller { frontend, client }: Caller) -> Reply {
+async fn status(Caller { frontend, client }: Caller, _: Params<NoParams>) -> Reply {
     Reply(StatusCode::OK, json::status(&frontend.status(&client).await))
 }
 

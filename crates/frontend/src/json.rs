@@ -19,12 +19,13 @@ const MAX_QUOTED_BYTES: usize = 4096;
 /// Serde's error for a misplaced string quotes all of it, at up to six times its length. So a body
 /// with long strings is first parsed without their contents, which finds any that is misplaced.
 pub fn parse<T: de::DeserializeOwned>(body: &[u8]) -> serde_json::Result<T> {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     if body.len() > MAX_QUOTED_BYTES
         && let Some(outline) = without_long_strings(body)
     {
-        serde_json::from_slice::<T>(&outline)?;
+        serde_json::from_slice::<Object<T>>(&outline)?;
     }
-    serde_json::from_slice(body)
+    serde_json::from_slice(body).map(|Object(body)| body)
 }
 
 /// `None` if there is no long string.
@@ -84,6 +85,26 @@ impl<'de> Deserialize<'de> for Data {
             }
         }
         deserializer.deserialize_any(Visitor).map(Data)
+    }
+}
+
+/// A struct that must be written as an object. Serde would also fill its fields from an array, by
+/// position, and so take `["coins"]` for a read of nothing under the id `coins`.
+struct Object<T>(T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Object<T>, D::Error> {
+        struct Visitor<T>(PhantomData<T>);
+        impl<'de, T: Deserialize<'de>> de::Visitor<'de> for Visitor<T> {
+            type Value = T;
+            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.write_str("an object")
+            }
+            fn visit_map<M: de::MapAccess<'de>>(self, map: M) -> Result<T, M::Error> {
+                T::deserialize(de::value::MapAccessDeserializer::new(map))
+            }
+        }
+        deserializer.deserialize_map(Visitor(PhantomData)).map(Object)
     }
 }
 
@@ -161,10 +182,10 @@ body! {
 }
 
 body! {
-    Update { checks: List<Check>, mutations: List<Mutation> }
+    Update { checks: List<Object<Check>>, mutations: List<Object<Mutation>> }
     => Operation::Update(api::Update {
-        checks: checks.0.into_iter().map(Check::into).collect(),
-        mutations: mutations.0.into_iter().map(Mutation::into).collect(),
+        checks: checks.0.into_iter().map(|Object(check)| check.into()).collect(),
+        mutations: mutations.0.into_iter().map(|Object(mutation)| mutation.into()).collect(),
     })
 }
 

@@ -26,6 +26,7 @@ mod frontend;
 pub mod fuzz;
 mod grpc;
 mod guard;
+mod headers;
 mod http;
 mod inlet;
 #[cfg(test)]
@@ -39,10 +40,13 @@ mod pipeline;
 mod queue;
 mod quoting;
 mod recovery;
+mod schema;
 mod serve;
 mod socket;
 mod stage_totals;
 mod standard;
+#[cfg(test)]
+mod strictness_tests;
 mod tables;
 mod tenants;
 #[cfg(test)]

@@ -21,7 +21,6 @@ use lockstep_model::{
     store::RecoveryBound,
 };
 use lockstep_sequencer::recovery::Voucher;
-use prost::Message;
 use tonic::Status;
 
 use crate::{Command, Frontend, frontend::CORE_IS_BUSY, grpc, guard::Denial, wire};
@@ -43,14 +42,14 @@ async fn call(
         "GetEvidence" => grpc::unary(request, |_| evidence(frontend)).await,
         "Vouch" => {
             let vouch = |encoded| async move {
-                vouch(frontend, api::Voucher::decode(encoded).map_err(wire::malformed)?).await
+                vouch(frontend, wire::message::<api::Voucher>(encoded)?).await
             };
             grpc::unary(request, vouch).await
         }
         "GetStanding" => grpc::unary(request, |_| async { standing(frontend) }).await,
         "Found" => {
             let found = |encoded| async move {
-                found(frontend, api::Charter::decode(encoded).map_err(wire::malformed)?).await
+                found(frontend, wire::message::<api::Charter>(encoded)?).await
             };
             grpc::unary(request, found).await
         }

@@ -47,7 +47,7 @@ pub fn frontend_in(cluster: ClusterFile, name: &str, reactor: &Reactor) -> Front
 }
 
 /// A node whose core gives these answers, round and round.
-fn node(name: &str, answers: Vec<Answer>) -> Fixture {
+pub fn node(name: &str, answers: Vec<Answer>) -> Fixture {
     let reactor = Reactor::new().unwrap();
     serve(frontend(name, &reactor), reactor, answers)
 }
@@ -79,8 +79,13 @@ pub fn serve(frontend: Frontend, mut reactor: Reactor, answers: Vec<Answer>) -> 
 
 impl Fixture {
     pub fn http(&self, line: &str, body: impl AsRef<[u8]>) -> (u16, Value) {
-        let (mut stream, body) = (TcpStream::connect(&self.address).unwrap(), body.as_ref());
-        write!(stream, "{line} HTTP/1.0\r\ncontent-length: {}\r\n\r\n", body.len()).unwrap();
+        let body = body.as_ref();
+        self.raw(&format!("{line} HTTP/1.0\r\ncontent-length: {}", body.len()), body)
+    }
+
+    pub fn raw(&self, head: &str, body: &[u8]) -> (u16, Value) {
+        let mut stream = TcpStream::connect(&self.address).unwrap();
+        write!(stream, "{head}\r\n\r\n").unwrap();
         stream.write_all(body).unwrap();
         let mut reply = String::new();
         stream.read_to_string(&mut reply).unwrap();

@@ -17,13 +17,17 @@ use bytes::Bytes;
 use lockstep_api as api;
 use lockstep_model::{AbortCode, Output, Tenant, Weight, txn::Txn};
 use lockstep_sequencer::{Answer, Caller, Refusal, Wait};
-use prost::Message;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::{Code, Status};
 
-use crate::{Client, Frontend, grpc, guard::Denial, http::Params, json, wire};
+use crate::{
+    Client, Frontend, grpc,
+    guard::Denial,
+    http::{NoParams, Params},
+    json, wire,
+};
 use lockstep_platform::security::{self, Keyring, Listed, Rights, Table, Versioned};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -285,7 +289,7 @@ async fn grpc_call(
 ) -> Response {
     let (desk, client) = (&|sent_after_ms| Desk::dated(&frontend, sent_after_ms), &client);
     let token = |encoded: Bytes| match encoded.len() {
-        ..=MAX_BYTES => api::Token::decode(encoded).map_err(wire::malformed),
+        ..=MAX_BYTES => wire::message::<api::Token>(encoded),
         _ => Err(Status::invalid_argument("the message is too large for a token")),
     };
     match method.as_str() {
@@ -298,14 +302,19 @@ async fn grpc_call(
         }
         "Revoke" => {
             let revoke = |encoded| async move {
-                let api::Token { name, sent_after_ms, .. } = token(encoded)?;
+                let api::Token { name, weight, sent_after_ms, .. } =
+                    without_rights(token(encoded)?)?;
+                if weight != 0 {
+                    return Err(Status::invalid_argument("Revoke takes no `weight`"));
+                }
                 Ok(desk(sent_after_ms)?.revoke(client, &name).await?)
             };
             grpc::unary(request, revoke).await
         }
         "SetWeight" => {
             let set_weight = |encoded| async move {
-                let api::Token { name, weight, sent_after_ms, .. } = token(encoded)?;
+                let api::Token { name, weight, sent_after_ms, .. } =
+                    without_rights(token(encoded)?)?;
                 Ok(desk(sent_after_ms)?.set_weight(client, &name, weight).await?)
             };
             grpc::unary(request, set_weight).await
@@ -313,6 +322,16 @@ async fn grpc_call(
         "List" => grpc::unary(request, |_| async { Ok(desk(None)?.list()) }).await,
         _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
     }
+}
+
+/// A caller who names rights may believe that the call changes them, or revokes only those.
+fn without_rights(token: api::Token) -> Result<api::Token, Status> {
+    if token.role.is_empty() && token.procedures.is_empty() && !token.read {
+        return Ok(token);
+    }
+    Err(Status::invalid_argument(
+        "a token's rights never change: leave out `role`, `procedures` and `read`",
+    ))
 }
 
 #[derive(Default, Deserialize)]
@@ -340,8 +359,7 @@ struct Date {
 type Reply = Result<Json<Value>, Denial>;
 
 fn parse<Body: DeserializeOwned>(body: &[u8]) -> Result<Body, Denial> {
-    serde_json::from_slice(body)
-        .map_err(|error| invalid(format!("cannot read the JSON body: {error}")))
+    json::parse(body).map_err(|error| invalid(format!("cannot read the JSON body: {error}")))
 }
 
 async fn http_create(
@@ -359,7 +377,7 @@ async fn http_create(
     Ok(Json(serde_json::json!({"secret": secret, "version": version})))
 }
 
-async fn http_list(frontend: State<Arc<Frontend>>) -> Reply {
+async fn http_list(frontend: State<Arc<Frontend>>, _: Params<NoParams>) -> Reply {
     Ok(Json(json::tokens(&Desk::new(&frontend)?.list())))
 }
 

@@ -8,29 +8,42 @@ use bytes::Bytes;
 use lockstep_api as api;
 use lockstep_model::txn::Invalid;
 use prost::{
-    DecodeError, Message,
+    DecodeError, Message, Name,
     encoding::{self, DecodeContext, WireType},
 };
 use tonic::Status;
 
-use crate::convert::{self, MAX_ITEMS};
+use crate::{
+    convert::{self, MAX_ITEMS},
+    schema,
+};
 
 /// The field of `Requests`, and those of `Request` whose messages hold lists.
 const REQUESTS_FIELD: u32 = 1;
 const LIST_FIELDS: std::ops::RangeInclusive<u32> = 5..=7;
 
-pub fn malformed(error: DecodeError) -> Status {
+/// The message of any call but `Execute` and `Pipeline`.
+pub fn message<T: Message + Name + Default>(encoded: Bytes) -> Result<T, Status> {
+    schema::decode(encoded).map_err(|Invalid(problem)| Status::invalid_argument(problem))
+}
+
+fn malformed(error: DecodeError) -> Status {
     Status::invalid_argument(error.to_string())
 }
 
 /// Takes the next encoded `Request` off the front of an encoded `Requests`.
 pub fn next_request(requests: &mut Bytes) -> Result<Option<Bytes>, Status> {
-    while let Some((field, contents)) = next_field(requests).map_err(malformed)? {
-        if field == REQUESTS_FIELD {
-            return Ok(Some(contents));
-        }
+    if requests.is_empty() {
+        return Ok(None);
     }
-    Ok(None)
+    let (field, kind) = encoding::decode_key(requests).map_err(malformed)?;
+    if field != REQUESTS_FIELD {
+        return Err(Status::invalid_argument(schema::unknown_field("Requests", field).0));
+    }
+    let mut contents = Bytes::new();
+    encoding::bytes::merge(kind, &mut contents, requests, DecodeContext::default())
+        .map_err(malformed)?;
+    Ok(Some(contents))
 }
 
 /// The request, or the answer that refuses it.
@@ -38,9 +51,9 @@ pub fn request(encoded: Bytes) -> Result<api::Request, Box<api::Answer>> {
     let problem = if encoded.len() > 2 * MAX_ITEMS && count_items(encoded.clone()) > MAX_ITEMS {
         convert::too_many_items()
     } else {
-        match api::Request::decode(encoded.clone()) {
+        match schema::decode(encoded.clone()) {
             Ok(request) => return Ok(request),
-            Err(error) => Invalid(error.to_string()),
+            Err(problem) => problem,
         }
     };
     Err(api::Answer { sequence: sequence_of(encoded), ..convert::invalid(problem) }.into())
@@ -117,7 +130,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn whatever_prost_can_decode_is_decoded_alike(damage in vec(any::<(Index, u8)>(), 0..3)) {
+        fn whatever_prost_decodes_without_loss_is_decoded_alike(damage in vec(any::<(Index, u8)>(), 0..3)) {
             let one = api::Request::decode(&*encoded(Operation::Call(call()))).unwrap();
             let mut bytes = api::Requests { requests: vec![one; 3] }.encode_to_vec();
             damage.into_iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = byte);
@@ -127,7 +140,10 @@ mod tests {
             let ours: Vec<_> = singly.filter_map(|encoded| request(encoded).ok()).collect();
             ours.iter().for_each(|request| _ = convert::transaction(request));
             if let Ok(theirs) = api::Requests::decode(&*bytes) {
-                prop_assert_eq!(ours, theirs.requests);
+                prop_assert!(ours.iter().all(|request| theirs.requests.contains(request)));
+                if theirs.encoded_len() == bytes.len() {
+                    prop_assert_eq!(ours, theirs.requests);
+                }
             }
         }
     }
