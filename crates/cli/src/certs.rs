@@ -1,10 +1,13 @@
 //! `lockstep certs`: makes a cluster secure.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use lockstep_platform::{Certs, ClusterFile};
+use lockstep_platform::{Certs, ClusterFile, security::Issued};
 
-use crate::{exit::Exit, output::say};
+use crate::{
+    exit::Exit,
+    output::{note, say},
+};
 
 /// Make the certificates and the first admin token for a cluster file
 #[derive(clap::Args)]
@@ -22,25 +25,52 @@ pub struct Args {
     /// Another name or address by which clients reach nodes, such as a load balancer's
     #[arg(long, value_name = "HOST", value_delimiter = ',')]
     host: Vec<String>,
+    /// Change to a new CA, and print the steps that bring it in without an outage
+    #[arg(long)]
+    new_ca: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     let (file, certs) = (ClusterFile::load(&args.cluster)?, Certs::beside(&args.cluster));
-    certs.issue(&file, &args.host)?;
-    say(format_args!(
-        "{} has certificates for {} nodes. They last {} days.\n\
-         Each host needs ca.pem, root.hash and NODE.pem for its own nodes, in `certs` beside its \
-         cluster file.\nKeep ca.key and root.token off those hosts. To be the cluster's admin:\n  {}",
-        certs.0.display(),
-        file.nodes.len(),
-        Certs::NODE_DAYS,
-        exports(&certs)
-    ));
+    let issue = if args.new_ca { Certs::change_authority } else { Certs::issue };
+    let issued = issue(&certs, &file, &args.host)?;
+    let (folder, nodes, days) = (certs.0.display(), file.nodes.len(), issued.days);
+    say(format_args!("{folder} has certificates for {nodes} nodes. They last {days} days."));
+    if args.new_ca {
+        say("After each of these steps, restart the nodes one at a time:\n  \
+             1. Copy ca.pem, which now has both CAs, to every host and client.\n  \
+             2. Copy each NODE.pem to its host.\n  \
+             3. Rename ca-new.pem to ca.pem, and copy it to every host and client.");
+    } else {
+        say(format_args!(
+            "Each host needs ca.pem, root.hash and NODE.pem for its own nodes, in `certs` beside its \
+             cluster file.\nKeep ca.key and root.token off those hosts. To be the cluster's admin:\n  {}",
+            exports(&certs)
+        ));
+    }
+    note_changed_secrets(&issued);
     Ok(Exit::Done)
+}
+
+pub fn note_changed_secrets(issued: &Issued) {
+    if issued.has_new_root_token {
+        note(
+            "the root token is new: a node that starts with this root.hash accepts no earlier one",
+        );
+    }
+    if let Some(folder) = &issued.kept_in {
+        note(format_args!("the secrets that were replaced are kept in {}", folder.display()));
+    }
 }
 
 /// The shell's line that sets up a client. It names the token's file, and never shows the token.
 pub fn exports(certs: &Certs) -> String {
-    let (ca, token) = (certs.ca(), certs.root_token());
-    format!("export LOCKSTEP_CA={} LOCKSTEP_TOKEN=$(cat {})", ca.display(), token.display())
+    let (ca, token) = (quoted(&certs.ca()), quoted(&certs.root_token()));
+    format!("export LOCKSTEP_CA={ca} LOCKSTEP_TOKEN=$(cat {token})")
+}
+
+fn quoted(path: &Path) -> String {
+    let path = path.display().to_string();
+    let is_plain = path.chars().all(|it| it.is_alphanumeric() || "/._-".contains(it));
+    if is_plain { path } else { format!("'{}'", path.replace('\'', r"'\''")) }
 }

@@ -17,7 +17,8 @@ Exit codes:
   6  the cluster cannot be reached
   7  get: a key does not exist
   8  verify: some replicas could not be compared
-  9  verify: replicas differ; bench: the final check failed";
+  9  verify: replicas differ; bench: the final check failed
+ 10  done, but its output could not be written";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
@@ -30,6 +31,7 @@ pub enum Exit {
     NotFound = 7,
     Incomplete = 8,
     CheckFailed = 9,
+    OutputLost = 10,
 }
 
 impl Exit {

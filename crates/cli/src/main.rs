@@ -75,9 +75,16 @@ enum Command {
 fn main() -> ExitCode {
     abort_on_panic();
     memory::tune();
-    let command = Cli::parse().command;
+    let command = match Cli::try_parse() {
+        Ok(cli) => cli.command,
+        Err(mistake) if mistake.use_stderr() => mistake.exit(),
+        Err(help) => {
+            output::check(help.print());
+            return output::finish(Exit::Done).into();
+        }
+    };
     raise_open_file_limit();
-    run(command).unwrap_or_else(|error| Exit::report(&error)).into()
+    output::finish(run(command).unwrap_or_else(|error| Exit::report(&error))).into()
 }
 
 fn run(command: Command) -> anyhow::Result<Exit> {

@@ -1,21 +1,60 @@
 //! Writing for people and for scripts. Results go to standard output, and everything else to
-//! standard error. A reader that has gone away, as `head` does, is not an error.
+//! standard error.
+//!
+//! A command goes on when its results cannot be written, since it may be in the middle of a change,
+//! and [`finish`] then fails it. A reader that has gone away, as `head` does, is not an error.
 
 use std::{
     fmt::Display,
-    io::{Write, stderr, stdout},
+    io::{self, ErrorKind, Write, stderr, stdout},
+    os::fd::AsFd,
+    sync::OnceLock,
     time::Duration,
 };
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use rustix::{fs::fdatasync, io::Errno};
 use tabwriter::TabWriter;
 
+use crate::exit::Exit;
+
+/// The first failure to write a result.
+static LOST: OnceLock<io::Error> = OnceLock::new();
+
 pub fn say(line: impl Display) {
-    let _ = writeln!(stdout(), "{line}");
+    check(writeln!(stdout(), "{line}"));
 }
 
 pub fn say_bytes(line: &[u8]) {
-    let _ = stdout().write_all(&[line, b"\n"].concat());
+    check(stdout().write_all(&[line, b"\n"].concat()));
+}
+
+/// For what can never be shown again. It fails even if the reader has gone away, and returns only
+/// once a file has the line on disk.
+pub fn say_secret(line: impl Display) -> io::Result<()> {
+    // Past the buffer of `stdout`, which would keep a line that failed and try it again.
+    let line = format!("{line}\n");
+    std::fs::File::from(stdout().as_fd().try_clone_to_owned()?).write_all(line.as_bytes())?;
+    match fdatasync(stdout()) {
+        // It is not a file.
+        Err(Errno::INVAL | Errno::ROFS) => Ok(()),
+        result => Ok(result?),
+    }
+}
+
+/// Takes the result of a write to standard output.
+pub fn check(written: io::Result<()>) {
+    if let Some(error) = written.err().filter(|error| error.kind() != ErrorKind::BrokenPipe) {
+        _ = LOST.set(error);
+    }
+}
+
+/// The exit code of a command that ended with `exit`, given what became of its output.
+pub fn finish(exit: Exit) -> Exit {
+    check(stdout().flush());
+    let Some(error) = LOST.get() else { return exit };
+    note(format_args!("error: cannot write to standard output: {error}"));
+    if exit == Exit::Done { Exit::OutputLost } else { exit }
 }
 
 pub fn note(line: impl Display) {
@@ -25,8 +64,8 @@ pub fn note(line: impl Display) {
 /// Prints lines of tab-separated cells as aligned columns.
 pub fn table(lines: impl IntoIterator<Item = String>) {
     let mut table = TabWriter::new(stdout());
-    let _ = lines.into_iter().try_for_each(|line| writeln!(table, "{line}"));
-    let _ = table.flush();
+    check(lines.into_iter().try_for_each(|line| writeln!(table, "{line}")));
+    check(table.flush());
 }
 
 /// Text as it is, and anything that would upset a table escaped.

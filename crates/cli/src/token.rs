@@ -4,6 +4,7 @@
 
 use std::time::{Duration, Instant};
 
+use anyhow::bail;
 use clap::value_parser;
 use lockstep_client::{Client, NodeReport, api};
 use lockstep_frontend::tokens_json;
@@ -12,7 +13,7 @@ use serde_json::json;
 use crate::{
     connect::Connection,
     exit::Exit,
-    output::{note, say, table},
+    output::{note, say, say_secret, table},
 };
 
 const SPREAD_TIME: Duration = Duration::from_secs(5);
@@ -78,7 +79,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         Action::Create { name, role, allow, read, weight, connection } => {
             let client = connection.open().await?;
             let token = api::Token {
-                name,
+                name: name.clone(),
                 role,
                 procedures: allow,
                 read,
@@ -87,9 +88,20 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             };
             let api::NewToken { secret, version } = client.create_token(token).await?;
             let behind = await_spread(&client, version).await;
-            match connection.json {
-                true => say(json!({ "secret": secret, "version": version, "behind": behind })),
-                false => say(secret),
+            let shown = match connection.json {
+                true => {
+                    say_secret(json!({ "secret": secret, "version": version, "behind": behind }))
+                }
+                false => say_secret(secret),
+            };
+            if let Err(error) = shown {
+                let fate = match client.revoke_token(&name).await {
+                    Ok(_) => "It has been revoked: create it again".into(),
+                    Err(why) => {
+                        format!("Revoke it, which failed here ({why}), and create it again")
+                    }
+                };
+                bail!("cannot write the token `{name}` to standard output: {error}. {fate}");
             }
         }
         Action::SetWeight { name, weight, connection } => {

@@ -56,7 +56,10 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
         file.save(&path)?;
     }
     if args.secure {
-        Certs::beside(&path).issue(&file, &[])?;
+        let issued = Certs::beside(&path).issue(&file, &[])?;
+        if issued.kept_in.is_some() {
+            crate::certs::note_changed_secrets(&issued);
+        }
     }
     for node in &mut file.nodes {
         if let Some((moved, _)) = claimed_address(&options(node.name))? {

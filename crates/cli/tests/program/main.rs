@@ -18,6 +18,7 @@ mod recovering;
 mod replacing;
 mod rolling;
 mod rows;
+mod secrets;
 mod secure_shop;
 mod security;
 mod slow;

@@ -53,3 +53,15 @@ fn a_missing_cluster_has_an_exit_code_of_its_own() {
     site.expect_error("node --dir . --name seq-0-0", "cannot read the cluster file");
     site.expect(2, "up --dir shop --partitions 0");
 }
+
+#[test]
+fn an_argument_that_could_not_be_honoured_is_refused() {
+    let site = Site::new();
+    site.expect_error("put k v --id=", "--id is empty");
+    site.expect_error("put k v --token-file token", "needs --ca");
+    site.expect_error("put k v --endpoint https://127.0.0.1:PORT", "needs a CA");
+    fs::copy(crate::secure_shop::MODULE, site.path("m.wasm")).unwrap();
+    site.expect_error("try m.wasm transfer a b 1 --set k=1 --set k=2", "`k` twice");
+    site.expect(0, "plan a b c");
+    site.expect_error("certs --host db.example.com:7400", "without a port");
+}

@@ -5,6 +5,8 @@
 //! in its [`Keyring`], and [`Gossip`] keeps the copies current.
 
 mod authority;
+mod certs;
+mod chain;
 mod gossip;
 mod grant;
 mod identity;
@@ -18,7 +20,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-pub use authority::Certs;
+pub use certs::{Certs, Issued};
 pub use gossip::Gossip;
 pub use grant::{Grant, Rights, Role};
 pub use identity::{Expiry, Identity};
@@ -35,17 +37,24 @@ pub enum CertsError {
     Io { verb: &'static str, path: PathBuf, cause: io::Error },
     #[error("cannot use {path}: {problem}; `lockstep certs` makes these files")]
     Unusable { path: PathBuf, problem: String },
+    #[error(
+        "{missing} is missing, though {left} is there. To renew, put back ca.pem, ca.key and \
+         root.hash. To start afresh with a new CA, move the whole folder away"
+    )]
+    Incomplete { missing: PathBuf, left: PathBuf },
+    #[error("`{0}` is not a host: give a name or an IP address, without a port")]
+    NotAHost(String),
 }
 
 const PUBLIC: u32 = 0o644;
 const SECRET: u32 = 0o600;
 
 fn read(path: &Path) -> Result<String, CertsError> {
-    fs::read_to_string(path).map_err(|cause| CertsError::Io {
-        verb: "read",
-        path: path.into(),
-        cause,
-    })
+    fs::read_to_string(path).map_err(failed("read", path))
+}
+
+fn failed(verb: &'static str, path: &Path) -> impl Fn(io::Error) -> CertsError {
+    move |cause| CertsError::Io { verb, path: path.into(), cause }
 }
 
 fn unusable<E: ToString>(path: &Path) -> impl Fn(E) -> CertsError {
@@ -53,9 +62,5 @@ fn unusable<E: ToString>(path: &Path) -> impl Fn(E) -> CertsError {
 }
 
 fn write(path: &Path, mode: u32, contents: &[u8]) -> Result<(), CertsError> {
-    files::replace(path, "tmp", mode, contents).map_err(|cause| CertsError::Io {
-        verb: "write",
-        path: path.into(),
-        cause,
-    })
+    files::replace(path, "tmp", mode, contents).map_err(failed("write", path))
 }
