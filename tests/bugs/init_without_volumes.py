@@ -9,6 +9,7 @@ cluster = Cluster()
 pay_times(cluster, "ann", 100)
 power_cut(cluster)
 unmount(cluster, *cluster.names)
+shutil.rmtree(f"{cluster.dir}/founded", ignore_errors=True)  # The machines are new.
 cluster.start(*cluster.names)
 done = subprocess.run([BINARY, "init", "--endpoint", f"127.0.0.1:{PORT}"], capture_output=True, text=True)
 print((done.stdout + done.stderr).strip())

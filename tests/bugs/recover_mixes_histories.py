@@ -11,6 +11,7 @@ stranger, away = "seq-0-2", "seq-0-1"
 pay_times(cluster, "old", 200)
 power_cut(cluster)
 unmount(cluster, *cluster.names)
+shutil.copy(f"{cluster.dir}/cluster.toml", f"{cluster.dir}/former.toml")
 forget_founding(cluster)
 cluster.start(*cluster.names)
 cluster.found()
@@ -19,7 +20,8 @@ pay_times(cluster, "ann", 20)
 
 power_cut(cluster)
 mount(cluster, stranger)
-cluster.start(*[name for name in cluster.names if name != away])
+cluster.start(*[name for name in cluster.names if name not in (away, stranger)])
+cluster.spawn(stranger, "node", "--name", stranger, "--cluster", f"{cluster.dir}/former.toml")
 time.sleep(3)
 done = subprocess.run([BINARY, "recover", "--accept-data-loss", "--timeout", "10", "--endpoint", f"127.0.0.1:{PORT}"],
                       capture_output=True, text=True)

@@ -4,15 +4,19 @@
 //! interrupted, or run twice at once.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use lockstep_client::{Client, Error, api};
-use lockstep_membership::founding::{Charter, Founding, Judgement, Mixed, Standing, judge};
+use lockstep_membership::founding::{
+    Charter, Founding, Holding, Judgement, Mixed, Standing, judge,
+};
 use lockstep_model::{Genesis, NodeId, codec};
+use lockstep_platform::ClusterFile;
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -29,7 +33,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How many nodes write the charter at once.
 const MAX_DELIVERIES: usize = 32;
 const ADVICE: &str = "Check that their volumes are mounted. To give up all data and begin anew, stop \
-    every node, empty every folder, and give the cluster file a new `id`";
+    every node, empty every folder, and remove the line `founding` from every cluster file";
 
 /// Found a new cluster, once all of its nodes run
 #[derive(clap::Args)]
@@ -38,13 +42,18 @@ A node on an empty folder cannot tell a new cluster from a volume that failed to
 Start every node of a new cluster, and run this command once, with an admin's token. `lockstep up`
 does that for a new folder.
 
-It refuses if any node's folder belongs to an earlier founding, or any node's machine remembers one,
-and it is safe to repeat. Never put it in a unit file or a start-up script: on new machines without
-their volumes, it would found a second cluster.
+The command pins the founding: it adds the line `founding = \"...\"` to the cluster file, or prints
+it. Copy that file to every host. A node serves as soon as its own copy has the line, with no restart.
+
+It refuses if any node's folder or cluster file belongs to an earlier founding, and it is safe to repeat.
 
 Example:
-  lockstep init --endpoint a1:7400")]
+  lockstep init --endpoint a1:7400 --cluster cluster.toml")]
 pub struct Args {
+    /// A cluster file to add the line to. May be repeated [default: cluster.toml and the nodes' own
+    /// files, where this machine has them]
+    #[arg(long, value_name = "FILE")]
+    cluster: Vec<PathBuf>,
     /// How long to wait for every node to answer, and then for the cluster to serve
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     timeout: Duration,
@@ -55,8 +64,8 @@ pub struct Args {
 pub enum Progress {
     /// The command cannot go on until these nodes answer, or until they answer twice alike.
     WaitsFor(Vec<NodeId>),
-    Founded(Founding),
-    WasFounded(Founding),
+    Founded(Charter),
+    WasFounded(Charter),
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
@@ -67,11 +76,13 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             result => break result?,
         }
     };
+    let files = cluster_files(args.cluster.clone(), &client.cluster().id)?;
+    let pin = files.iter().find_map(|(_, pin)| *pin);
     let mut was_unfinished = false;
-    let (founding, is_new) = loop {
-        match attempt(&client).await? {
-            Progress::Founded(founding) => break (founding, true),
-            Progress::WasFounded(founding) => break (founding, was_unfinished),
+    let (charter, is_new) = loop {
+        match attempt(&client, pin).await? {
+            Progress::Founded(charter) => break (charter, true),
+            Progress::WasFounded(charter) => break (charter, was_unfinished),
             Progress::WaitsFor(nodes) => ensure!(
                 Instant::now() < deadline,
                 "every node must answer, since any of them may hold an earlier history. These do \
@@ -82,23 +93,113 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         was_unfinished = true;
         sleep(POLL_INTERVAL).await;
     };
-    if is_new {
+    let (founding, line) = (charter.founding(), ClusterFile::pin_line(charter.founding()));
+    let mut written = Vec::new();
+    for (path, _) in files.iter().filter(|(_, pin)| pin.is_none()) {
+        let advice = || format!("the cluster is founded, but you must add `{line}` to its file");
+        ClusterFile::pin(path, founding).with_context(advice)?;
+        written.push(path.display().to_string());
+    }
+    if args.cluster.is_empty() {
+        written.extend(pin_local_files(&client, founding).await?);
+    }
+    let unpinned = unpinned(&client, &charter).await?;
+    let is_new = is_new || !written.is_empty();
+    if is_new && unpinned.is_empty() {
         await_service(&client, args.timeout).await?;
     }
-    say(match (args.connection.json, is_new) {
-        (true, _) => json!({"founding": founding.to_string(), "new": is_new}).to_string(),
-        (false, true) => format!("The cluster serves, as founding {founding}."),
-        (false, false) => format!("Nothing was changed: the cluster is founding {founding}."),
+    if args.connection.json {
+        let unpinned: Vec<_> = unpinned.iter().map(NodeId::to_string).collect();
+        say(json!({"founding": founding.to_string(), "new": is_new, "unpinned": unpinned}));
+        return Ok(Exit::Done);
+    }
+    if !written.is_empty() {
+        say(format_args!(
+            "Added `{line}` to {}. Keep that line in every copy.",
+            written.join(", ")
+        ));
+    }
+    say(match (unpinned.is_empty(), is_new) {
+        (true, true) => format!("The cluster serves, as founding {founding}."),
+        (true, false) => format!("Nothing was changed: the cluster is founding {founding}."),
+        (false, _) => format!(
+            "One step is left. Every host's cluster file needs this line, at the top:\n\n  {line}\n\n\
+             {}Each node serves once it has the line, with no restart. These wait for it: {}",
+            written.first().map_or(String::new(), |path| format!("Copy {path} to them. ")),
+            names(&unpinned)
+        ),
     });
     Ok(Exit::Done)
 }
 
-/// Takes the founding as far as it can go now. It fails only where trying again would not help.
-pub async fn attempt(client: &Client) -> anyhow::Result<Progress> {
+/// The files to pin, each with the pin that it has.
+fn cluster_files(
+    mut paths: Vec<PathBuf>,
+    id: &str,
+) -> anyhow::Result<Vec<(PathBuf, Option<Founding>)>> {
+    let usual = PathBuf::from(ClusterFile::NAME);
+    if paths.is_empty() && ClusterFile::load(&usual).is_ok_and(|file| file.id == id) {
+        paths.push(usual);
+    }
+    let mut files: Vec<(PathBuf, Option<Founding>)> = Vec::new();
+    for path in paths {
+        let ClusterFile { id: its_id, founding, .. } = ClusterFile::load(&path)?;
+        ensure!(its_id == id, "{} is another cluster's file: check --endpoint", path.display());
+        let agrees = |(_, pin): &(_, Option<_>)| pin.zip(founding).is_none_or(|(a, b)| a == b);
+        ensure!(files.iter().all(agrees), "the cluster files pin different foundings");
+        files.push((path, founding));
+    }
+    Ok(files)
+}
+
+/// Pins the nodes' own files where this machine has them and may write them, and returns their paths.
+async fn pin_local_files(client: &Client, founding: Founding) -> anyhow::Result<Vec<String>> {
+    let standings = client.standings(NODE_TIMEOUT).await?;
+    let paths: BTreeSet<_> = standings.into_iter().map(|it| it.cluster_file).collect();
+    let needs_pin = |file: ClusterFile| file.id == client.cluster().id && file.founding.is_none();
+    let pin = |path: &String| {
+        ClusterFile::load(path.as_ref()).is_ok_and(needs_pin)
+            && ClusterFile::pin(path.as_ref(), founding).is_ok()
+    };
+    Ok(paths.into_iter().filter(pin).collect())
+}
+
+/// The nodes whose cluster files have no pin yet. Being offered the charter makes each look again.
+async fn unpinned(client: &Client, charter: &Charter) -> anyhow::Result<Vec<NodeId>> {
+    let ask = async || {
+        let standings = standings(client).await?.into_iter();
+        anyhow::Ok(standings.filter(|(_, it)| it.pin.is_none()).map(|it| it.0).collect::<Vec<_>>())
+    };
+    deliver_to_all(client, &ask().await?, charter).await?;
+    ask().await
+}
+
+/// Takes the founding as far as it can go without a pin. It fails only where trying again would not
+/// help. `pin` is that of the caller's own cluster file.
+pub async fn attempt(client: &Client, pin: Option<Founding>) -> anyhow::Result<Progress> {
     let standings = standings(client).await?;
+    let silent: Vec<_> =
+        client.topology().nodes().filter(|it| !standings.contains_key(it)).collect();
     let (charter, waiting) = match judge(&standings) {
+        Judgement::Founded { charter, .. } if pin.is_some_and(|it| it != charter.founding()) => {
+            bail!(
+                "the nodes belong to founding {}, but this cluster file pins another. Nothing was \
+                 changed. Check that they run on their own volumes",
+                charter.founding()
+            )
+        }
+        Judgement::Unfounded(_) if let Some(pin) = pin => bail!(
+            "refusing to found the cluster again: this cluster file pins founding {pin}, and every \
+             node runs on an empty folder. Nothing was changed. {ADVICE}"
+        ),
+        // A founder that is silent may have no charter yet, and its peers may be too far to ask.
+        Judgement::Founded { .. }
+            if !silent.is_empty() && standings.values().all(|it| it.pin.is_none()) =>
+        {
+            return Ok(Progress::WaitsFor(silent));
+        }
         Judgement::Founded { charter, waiting } if waiting.is_empty() => {
-            return Ok(Progress::WasFounded(charter.founding()));
+            return Ok(Progress::WasFounded(charter));
         }
         Judgement::Founded { charter, waiting } => (charter, waiting),
         Judgement::Unfounded(founders) => {
@@ -123,27 +224,33 @@ pub async fn attempt(client: &Client) -> anyhow::Result<Progress> {
              empty folders: {}. Nothing was changed. {ADVICE}",
             names(&empty)
         ),
-        Judgement::Remembered(nodes) => {
-            // A silent node may hold the charter of a founding that stopped half way.
-            let silent: Vec<_> =
-                client.topology().nodes().filter(|it| !standings.contains_key(it)).collect();
-            ensure!(
-                !silent.is_empty(),
-                "refusing to found the cluster again: every folder is empty, but the machines of \
-                 these nodes remember its founding: {}. Nothing was changed. {ADVICE}",
-                names(&nodes)
-            );
-            return Ok(Progress::WaitsFor(silent));
-        }
         Judgement::Mixed(mixed) => bail!("{}", describe(&mixed)),
     };
-    let deliveries = stream::iter(&waiting).map(|&node| deliver(client, node, &charter));
+    let missed = deliver_to_all(client, &waiting, &charter).await?;
+    Ok(if missed.is_empty() { Progress::Founded(charter) } else { Progress::WaitsFor(missed) })
+}
+
+/// Returns the nodes that do not have the charter afterwards.
+async fn deliver_to_all(
+    client: &Client,
+    nodes: &[NodeId],
+    charter: &Charter,
+) -> Result<Vec<NodeId>, Error> {
+    let deliveries = stream::iter(nodes).map(|&node| deliver(client, node, charter));
     let taken: Vec<bool> = deliveries.buffered(MAX_DELIVERIES).try_collect().await?;
-    let missed: Vec<_> = waiting.into_iter().zip(taken).filter(|it| !it.1).map(|it| it.0).collect();
-    Ok(match missed.is_empty() {
-        true => Progress::Founded(charter.founding()),
-        false => Progress::WaitsFor(missed),
-    })
+    Ok(nodes.iter().zip(taken).filter(|it| !it.1).map(|it| *it.0).collect())
+}
+
+/// Fails unless the file pins the founding of the nodes that answer.
+pub async fn check_pin(client: &Client, file: &ClusterFile) -> anyhow::Result<()> {
+    let pins: Vec<_> = standings(client).await?.into_values().filter_map(|it| it.pin).collect();
+    let Some(&running) = pins.first() else { bail!("the cluster has not been founded yet") };
+    ensure!(
+        file.founding.is_some_and(|pin| pins.contains(&pin)),
+        "this cluster file is out of date: the running cluster's has the line `{}`",
+        ClusterFile::pin_line(running)
+    );
+    Ok(())
 }
 
 /// The nodes that answer, if they belong to one founding at most. Positions in different histories
@@ -166,16 +273,16 @@ fn describe(Mixed(members): &Mixed) -> String {
 }
 
 async fn standings(client: &Client) -> anyhow::Result<BTreeMap<NodeId, Standing>> {
-    let read = |api::Standing { node, ticket, charter, remembers_founding, .. }| {
-        let standing = match charter {
+    let read = |api::Standing { node, ticket, charter, pin, .. }| {
+        let folder = match charter {
             Some(api::Charter { genesis, founders }) => {
                 let genesis =
                     codec::decode(&genesis).ok().context("a node runs another version")?;
-                Standing::Member(Charter { genesis, founders })
+                Holding::Member(Charter { genesis, founders })
             }
-            None if remembers_founding => Standing::EmptyAfterFounding(ticket),
-            None => Standing::Empty(ticket),
+            None => Holding::Empty(ticket),
         };
+        let standing = Standing { folder, pin: pin.parse().ok() };
         Ok((node.parse().ok().context("the cluster has a node with a strange name")?, standing))
     };
     client.standings(NODE_TIMEOUT).await?.into_iter().map(read).collect()

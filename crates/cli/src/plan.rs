@@ -41,7 +41,8 @@ Example:
   lockstep plan --partitions 8 a1 b1 c1 a2 b2 c2
   lockstep certs              # says which files each host needs, beside cluster.toml
   ssh a1 lockstep node --cluster cluster.toml --dir /var/lib/lockstep --name seq-0-0
-  lockstep init --endpoint a1:7400   # once, when every node runs")]
+  lockstep init --endpoint a1:7400   # once, when every node runs. It adds a line to cluster.toml
+  scp cluster.toml a1:               # and to every other host. The nodes need no restart")]
 pub struct Args {
     /// Names or addresses, at least three, by which the machines and their clients reach them
     #[arg(value_name = "HOST", required = true, value_delimiter = ',')]
@@ -142,9 +143,10 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     say(format_args!("Copy {out} and those to every host, and there run for each of its nodes:"));
     say(format_args!("  lockstep node --cluster {out} --dir DIR --name NODE"));
     say(format_args!(
-        "When all of them run, found the cluster, once:  lockstep init --endpoint {}",
+        "When all of them run, found the cluster, once:  lockstep init --endpoint {} --cluster {out}",
         file.nodes[0].api
     ));
+    say(format_args!("That adds a line to {out}. Copy the file to every host again."));
     Ok(Exit::Done)
 }
 

@@ -11,7 +11,12 @@ use lockstep_model::{NodeId, Topology, Zone};
 use lockstep_node::{NodeError, NodeOptions, claim_name, claimed_address};
 use lockstep_platform::{ClusterFile, NodeEntry};
 
-use crate::{exit::Exit, init::nodes_of_one_founding, node::Home, output::note};
+use crate::{
+    exit::Exit,
+    init::{check_pin, nodes_of_one_founding},
+    node::Home,
+    output::note,
+};
 
 /// How long a node has to answer before it counts as dead.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -101,6 +106,7 @@ async fn await_replaceable(
     accept_data_loss: bool,
 ) -> anyhow::Result<u32> {
     let client = connect(file).await?;
+    check_pin(&client, file).await?;
     let (mut explained, mut alone_since) = (None, None);
     loop {
         let reports = client.statuses(TIMEOUT).await;

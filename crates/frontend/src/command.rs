@@ -40,7 +40,7 @@ pub enum Command {
     Evidence(oneshot::Sender<Option<api::node_evidence::Role>>),
     /// The reply says whether the node took the voucher.
     Vouch(Voucher, oneshot::Sender<bool>),
-    /// For `lockstep init`. The node publishes its standing if it takes the charter.
+    /// For `lockstep init`. A node that waits to be founded answers by publishing its standing.
     Found(Charter),
     /// Stop once that costs the clients nothing.
     Drain,

@@ -94,6 +94,8 @@ pub struct Frontend {
     copy_lifetime: Duration,
     /// The node keeps it up to date. `None` until it has read its folder.
     pub standing: watch::Sender<Option<Standing>>,
+    /// Where the node read its cluster file.
+    pub cluster_file: String,
     pub(crate) tenants: Tenancies,
     pub(crate) tuning: IntakeTuning,
     memory: Memory,
@@ -124,6 +126,7 @@ impl Frontend {
             leader_hint: Arc::default(),
             log_clock: Arc::default(),
             standing: watch::Sender::new(None),
+            cluster_file: String::new(),
             tenants: Tenancies::new(api_bytes(me, &memory)),
             memory,
         }

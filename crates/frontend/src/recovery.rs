@@ -14,7 +14,7 @@ use axum::{
     routing::post,
 };
 use lockstep_api::{self as api, recovery_server::SERVICE_NAME};
-use lockstep_membership::founding::{Charter, Standing};
+use lockstep_membership::founding::{Charter, Holding, Standing};
 use lockstep_model::{
     Genesis,
     codec::{self, FORMAT_VERSION},
@@ -83,16 +83,23 @@ async fn vouch(frontend: &Frontend, voucher: api::Voucher) -> Result<api::Vouche
 
 fn standing(frontend: &Frontend) -> Result<api::Standing, Status> {
     let standing = frontend.standing.borrow().clone();
-    let standing = standing.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))?;
-    let remembers_founding = matches!(standing, Standing::EmptyAfterFounding(_));
-    let (ticket, charter) = match standing {
-        Standing::Empty(ticket) | Standing::EmptyAfterFounding(ticket) => (ticket, None),
-        Standing::Member(Charter { genesis, founders }) => {
+    let Standing { folder, pin } = standing.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))?;
+    let pin = pin.map(|founding| founding.to_string()).unwrap_or_default();
+    let (ticket, charter) = match folder {
+        Holding::Empty(ticket) => (ticket, None),
+        Holding::Member(Charter { genesis, founders }) => {
             (0, Some(api::Charter { genesis: codec::encode(&genesis), founders }))
         }
     };
     let (cluster, node) = (frontend.cluster.id.clone(), frontend.me.to_string());
-    Ok(api::Standing { cluster, node, ticket, charter, remembers_founding })
+    Ok(api::Standing {
+        cluster,
+        node,
+        ticket,
+        charter,
+        pin,
+        cluster_file: frontend.cluster_file.clone(),
+    })
 }
 
 /// Unlike a voucher, it needs no confirmed table of tokens, since a new cluster has none.
@@ -107,7 +114,8 @@ async fn found(frontend: &Frontend, charter: api::Charter) -> Result<api::Standi
         return Err(Status::invalid_argument("the charter is for another number of nodes"));
     }
     let mut changes = frontend.standing.subscribe();
-    if matches!(*changes.borrow(), Some(Standing::Empty(ticket)) if charter.has_founder(ticket)) {
+    let is_waiting = |it: &Standing| it.pin.is_none() || matches!(it.folder, Holding::Empty(_));
+    if changes.borrow().as_ref().is_some_and(is_waiting) {
         frontend.commands.post(None, Command::Found(charter));
         _ = tokio::time::timeout(STORE_TIMEOUT, changes.changed()).await;
     }

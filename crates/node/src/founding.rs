@@ -1,5 +1,5 @@
-//! A node on an empty folder waits here until it belongs to a founding, and a replica on an empty
-//! store until a sibling runs.
+//! A node waits here until its folder holds the charter that its cluster file pins, and a replica on
+//! an empty store until a sibling runs.
 //!
 //! [`lockstep_membership::founding`] has the rules. While it waits, the node runs no core: it
 //! refuses every request, acts on no peer's messages, and leaves its rollback guard alone.
@@ -13,18 +13,21 @@ use std::{
 
 use base64::{Engine, prelude::BASE64_STANDARD as BASE64};
 use lockstep_frontend::{Command, Report, Vitals};
-use lockstep_membership::founding::{Applicant, Charter, Founding, Offer, Standing, Ticket};
+use lockstep_membership::founding::{
+    Applicant, Charter, Founding, Holding, Offer, Standing, Ticket,
+};
 use lockstep_model::{
     NodeId, PartitionId, Zone, codec,
     store::{LogId, LogWrite, Vote},
 };
+use lockstep_platform::ClusterFile;
 use lockstep_sequencer::{Provenance, Refusal};
 use lockstep_storage::{LogStore, RocksStore, files::disk_fault, sealed};
 
-use crate::{NodeError, founded::Founded, node::Node, transport::Transport};
+use crate::{NodeError, node::Node, transport::Transport};
 
 const FILE: &str = "founding";
-/// How often the node calls on those of its peers that it has no connection with.
+/// How often the node looks for a pin, or calls on the peers that it has no connection with.
 const CALL_INTERVAL: Duration = Duration::from_millis(100);
 /// A new cluster is usually founded sooner, and then needs no line in the log.
 const WARN_AFTER: Duration = Duration::from_secs(2);
@@ -34,27 +37,20 @@ pub struct Record {
     path: PathBuf,
     ticket: Option<Ticket>,
     charter: Option<Charter>,
-    /// What the machine remembered at the start, if the folder had no charter.
-    remembered: Vec<Founding>,
 }
 
 impl Record {
     /// Reads the record of the folder, whose store is in `data`. An empty folder gets a ticket.
-    pub fn open(folder: &Path, data: &Path, founded: &Founded) -> Result<Record, NodeError> {
+    pub fn open(folder: &Path, data: &Path) -> Result<Record, NodeError> {
         let path = folder.join(FILE);
         let unusable = |cause| NodeError::Founding { path: path.clone(), cause };
         let text = sealed::read_doubled(&path).map_err(unusable)?;
-        let mut record =
-            Record { path: path.clone(), ticket: None, charter: None, remembered: Vec::new() };
+        let mut record = Record { path: path.clone(), ticket: None, charter: None };
         if let Some(text) = &text {
             record.parse(text).ok_or_else(|| unusable(io::Error::other("it is malformed")))?;
         }
         if record.charter.is_none() && !is_empty(data).map_err(unusable)? {
             return Err(unusable(io::Error::other("it is missing, or older than the data")));
-        }
-        if record.charter.is_none() {
-            let unreadable = |cause| NodeError::Founded { path: founded.dir.clone(), cause };
-            record.remembered = founded.recall().map_err(unreadable)?;
         }
         if text.is_none() {
             record.ticket = Some(lockstep_platform::entropy());
@@ -63,12 +59,32 @@ impl Record {
         Ok(record)
     }
 
-    pub fn standing(&self) -> Standing {
-        let ticket = || self.ticket.expect("an empty folder has a ticket");
-        match &self.charter {
-            Some(charter) => Standing::Member(charter.clone()),
-            None if self.remembered.is_empty() => Standing::Empty(ticket()),
-            None => Standing::EmptyAfterFounding(ticket()),
+    pub fn standing(&self, pin: Option<Founding>) -> Standing {
+        let empty = || Holding::Empty(self.ticket.expect("an empty folder has a ticket"));
+        Standing { folder: self.charter.clone().map_or_else(empty, Holding::Member), pin }
+    }
+
+    /// Stores a charter from `lockstep init`, if it is the folder's first and names it as a founder.
+    fn consider(&mut self, proposed: Option<Charter>) -> Result<(), NodeError> {
+        let is_founder = |it: &Charter| self.ticket.is_some_and(|ticket| it.has_founder(ticket));
+        if self.charter.is_none() && proposed.as_ref().is_some_and(is_founder) {
+            self.charter = proposed;
+            self.store()?;
+        }
+        Ok(())
+    }
+
+    /// Forgets a charter that the cluster file does not pin, unless the folder has run under it.
+    pub fn obey(&mut self, pin: Founding) -> Result<(), NodeError> {
+        match self.charter.as_ref().map(Charter::founding).filter(|&held| held != pin) {
+            Some(held) if self.ticket.is_none() => {
+                Err(NodeError::OtherFounding { path: self.path.clone(), held, pin })
+            }
+            Some(_) => {
+                self.charter = None;
+                self.store()
+            }
+            None => Ok(()),
         }
     }
 
@@ -109,20 +125,26 @@ impl Record {
 pub fn join(
     node: &mut Node,
     mut record: Record,
-    founded: &Founded,
+    cluster_path: &Path,
     provenance: Provenance,
     publish: impl Fn(Standing),
 ) -> Result<Option<Founding>, NodeError> {
-    if let Standing::Empty(ticket) | Standing::EmptyAfterFounding(ticket) = record.standing() {
-        let (remembered, trust_disk) = (record.remembered.clone(), provenance.trust_disk);
-        if !remembered.is_empty() {
-            node.transport.remember_founding();
-        }
-        let applicant = Applicant { name: node.name, ticket, remembered, trust_disk };
-        let Some(charter) = await_charter(node, &applicant)? else { return Ok(None) };
+    let pin = match node.cluster.founding {
+        None => await_pin(node, &mut record, cluster_path, &publish)?,
+        pin => pin,
+    };
+    let Some(founding) = pin else { return Ok(None) };
+    record.obey(founding)?;
+    publish(record.standing(pin));
+    node.transport.pin(node.reactor.now(), founding);
+    if let Holding::Empty(ticket) = record.standing(pin).folder {
+        let trust_disk = provenance.trust_disk;
+        let applicant = Applicant { name: node.name, ticket, pin: founding, trust_disk };
+        let refused = || publish(record.standing(pin));
+        let Some(charter) = await_charter(node, &applicant, refused)? else { return Ok(None) };
         record.charter = Some(charter);
         record.store()?;
-        publish(record.standing());
+        publish(record.standing(pin));
     }
     let (charter, data) = (record.charter.clone().expect("it has joined"), node.folder.data_dir());
     let is_replica = matches!(node.name, NodeId::Replica(..));
@@ -141,14 +163,6 @@ pub fn join(
         let how = if is_founder { "is a founder" } else { "has lost its data, and must catch up" };
         tracing::info!("{} joins founding {}: it {how}", node.name, charter.founding());
     }
-    let founding = charter.founding();
-    if let Err(error) = founded.remember(founding) {
-        tracing::warn!(
-            "cannot write in {}: {error}. Without its volume, this machine will not remember that \
-             the cluster has been founded",
-            founded.dir.display()
-        );
-    }
     node.transport.join(node.reactor.now(), charter);
     // A sequencer needs no such wait, since consensus knows an empty log for a lost one.
     let has_lost_store = is_replica && is_empty(&data).map_err(disk_fault(&data))?;
@@ -162,7 +176,52 @@ fn is_empty(dir: &Path) -> io::Result<bool> {
     Ok(fs::read_dir(dir)?.next().is_none())
 }
 
-fn await_charter(node: &mut Node, applicant: &Applicant) -> Result<Option<Charter>, NodeError> {
+/// Takes a charter from `lockstep init`, and watches the cluster file until it has a pin.
+fn await_pin(
+    node: &mut Node,
+    record: &mut Record,
+    cluster_path: &Path,
+    publish: impl Fn(Standing),
+) -> Result<Option<Founding>, NodeError> {
+    let (mut text, mut problem, path) = (None, None, cluster_path.display());
+    let found = wait(node, |_, turn| {
+        let is_asked = turn.proposed.is_some();
+        if let Err(error) = record.consider(turn.proposed) {
+            return Break(Err(error));
+        }
+        // Hundreds of nodes may share a machine and a long file, so it is parsed only when it changes.
+        let latest = (is_asked || turn.is_time_to_call).then(|| fs::read(cluster_path).ok());
+        if latest.is_some() && latest != text {
+            text = latest;
+            match ClusterFile::load(cluster_path).map(|file| file.founding) {
+                Ok(Some(pin)) => return Break(Ok(pin)),
+                loaded => problem = loaded.err(),
+            }
+        }
+        if is_asked {
+            publish(record.standing(None));
+        }
+        Continue(match (&problem, &record.charter) {
+            (Some(problem), _) => problem.to_string(),
+            (None, Some(charter)) => format!(
+                "its cluster file pins no founding. Put the line `{}` at the top of {path}",
+                ClusterFile::pin_line(charter.founding())
+            ),
+            (None, None) => format!(
+                "its folder is empty, and its cluster file pins no founding. If the cluster is new, \
+                 run `lockstep init`. If not, replace {path} with the cluster's present file"
+            ),
+        })
+    });
+    found?.transpose()
+}
+
+/// Calls `refused` whenever it turns down a charter from `lockstep init`.
+fn await_charter(
+    node: &mut Node,
+    applicant: &Applicant,
+    refused: impl Fn(),
+) -> Result<Option<Charter>, NodeError> {
     let (name, topology) = (node.name, node.cluster.topology());
     // Its group can admit it. The others can only tell it why it waits, or admit a founder.
     let other_group = match name {
@@ -175,51 +234,30 @@ fn await_charter(node: &mut Node, applicant: &Applicant) -> Result<Option<Charte
     };
     let near =
         [name, other_group].map(|member| Zone::ALL.map(|zone| member.in_zone(zone))).concat();
-    let others: Vec<_> = topology.nodes().filter(|&other| other != name).collect();
-    let (mut reach, mut proposed) = (0, None);
     wait(node, |transport, turn| {
-        proposed = turn.proposed.filter(|it| it.has_founder(applicant.ticket)).or(proposed.take());
+        match turn.proposed {
+            Some(it) if it.founding() == applicant.pin && it.has_founder(applicant.ticket) => {
+                return Break(it);
+            }
+            Some(_) => refused(),
+            None => {}
+        }
         let offers = transport.offers();
         if let Some(offer) = offers.iter().find(|it| applicant.takes(it)) {
             return Break(offer.charter.clone());
         }
-        let empty = transport.found_empty();
-        let unseen = others.iter().find(|other| !empty.contains(other));
-        if let Some(charter) = proposed.take_if(|_| unseen.is_none()) {
-            return Break(charter);
-        }
-        let witness = offers.iter().find(|offer| applicant.believes(offer));
-        if turn.is_time_to_call {
-            // A charter that is not confirmed yet sends the node further afield. It starts with the
-            // first node, which settles the matter for all the other founders. It goes on only as
-            // its calls end, or a slow first node would have every node call on every other.
-            let is_unconfirmed = witness.is_none() && (proposed.is_some() || !offers.is_empty());
-            let ended =
-                others[..reach].iter().filter(|&&it| !transport.awaits_greeting(it)).count();
-            reach = if is_unconfirmed { (2 * ended + 1).clamp(reach, others.len()) } else { 0 };
-            let called = near.iter().filter(|&&peer| peer != name).chain(&others[..reach]);
-            called.for_each(|&peer| transport.call_on(peer));
-        }
-        Continue(match (witness, unseen.filter(|_| proposed.is_some()), offers.first()) {
-            (Some(Offer { from, .. }), ..) => format!(
+        let called = near.iter().filter(|&&peer| turn.is_time_to_call && peer != name);
+        called.for_each(|&peer| transport.call_on(peer));
+        Continue(match offers.first() {
+            Some(Offer { from, .. }) => format!(
                 "its folder is empty, though {from} shows that the cluster has a history, and no \
                  node of its group has its own folder. Check that their volumes are mounted"
             ),
-            _ if let Some(founding) = applicant.remembered.first() => format!(
-                "its folder is empty, though its machine remembers founding {founding} of the \
-                 cluster. Check that the node's volume is mounted, and start the rest of its group"
+            None => format!(
+                "its folder is empty, though its cluster file pins founding {}. Check that the \
+                 node's volume is mounted, and start the rest of its group",
+                applicant.pin
             ),
-            (_, Some(peer), _) => {
-                format!("its folder is empty, and it cannot be founded until it reaches {peer}")
-            }
-            (.., Some(Offer { from, .. })) => format!(
-                "its folder is empty, and {from} calls from an address that the cluster file does \
-                 not list. If the cluster is new, stop that process, and run `lockstep init`. If \
-                 not, bring this node's cluster file up to date"
-            ),
-            _ => "its folder is empty. If the cluster is new, run `lockstep init`. If not, check \
-                  that the node's volume is mounted, and start the rest of its group"
-                .into(),
         })
     })
 }
@@ -304,10 +342,9 @@ mod tests {
     #[test]
     fn the_record_keeps_its_format_and_outlives_any_flipped_bit() {
         let (folder, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let founded = Founded::beside(&folder.path().join("cluster.toml"), "shop");
-        let open = || Record::open(folder.path(), data.path(), &founded).unwrap();
+        let open = || Record::open(folder.path(), data.path()).unwrap();
         let mut record = open();
-        assert_eq!(open().standing(), record.standing());
+        assert_eq!(open().standing(None), record.standing(None));
 
         (record.ticket, record.charter) =
             (None, Some(Charter { genesis: Default::default(), founders: vec![2] }));
@@ -319,7 +356,7 @@ mod tests {
             let mut damaged = sound.clone();
             damaged[at] ^= 1;
             fs::write(&record.path, damaged).unwrap();
-            assert_eq!(open().standing(), record.standing());
+            assert_eq!(open().standing(None), record.standing(None));
         }
     }
 }

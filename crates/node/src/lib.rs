@@ -11,7 +11,6 @@
 
 mod doubted;
 mod drain;
-mod founded;
 mod founding;
 mod jobs;
 mod log_writer;

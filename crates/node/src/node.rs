@@ -11,11 +11,12 @@ use std::{
     time::{Instant, SystemTime},
 };
 
+use lockstep_membership::founding::Founding;
 use lockstep_model::{NodeId, store::Fault};
 use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
 
-use crate::{founded::Founded, founding, replica, sequencer, transport::Transport};
+use crate::{founding, replica, sequencer, transport::Transport};
 use lockstep_frontend::{Commands, Frontend, LeaderHint, LogClock, Server};
 use lockstep_platform::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
@@ -84,10 +85,10 @@ pub enum NodeError {
     )]
     Founding { path: PathBuf, cause: io::Error },
     #[error(
-        "cannot read {path}, which says whether the cluster has been founded: {cause}. Let this \
-         user read and write that folder"
+        "{path} says that the folder belongs to founding {held} of the cluster, but the cluster file \
+         pins founding {pin}. Use the folder's own cluster file, or start the node on another folder"
     )]
-    Founded { path: PathBuf, cause: io::Error },
+    OtherFounding { path: PathBuf, held: Founding, pin: Founding },
     #[error(transparent)]
     Folder(#[from] FolderError),
     #[error(transparent)]
@@ -110,7 +111,7 @@ pub struct Node {
 }
 
 /// Runs a node on the calling thread, until SIGINT or SIGTERM or until it fails. It logs through
-/// `tracing`. `cluster_path` is where the cluster file was read.
+/// `tracing`. `cluster_path` is where the cluster file was read, and where a pin is awaited.
 pub fn run_node(
     cluster: &ClusterFile,
     cluster_path: &Path,
@@ -146,18 +147,20 @@ pub fn run_node(
     if let Protection::Secure(certs) = &options.protection {
         frontend.ca = Some(certs.ca());
     }
-    let founded = Founded::beside(cluster_path, &cluster.id);
-    let record = founding::Record::open(&options.folder, &folder.data_dir(), &founded)?;
+    let mut record = founding::Record::open(&options.folder, &folder.data_dir())?;
+    cluster.founding.map(|pin| record.obey(pin)).transpose()?;
+    frontend.cluster_file = std::path::absolute(cluster_path)?.display().to_string();
     let standing = frontend.standing.clone();
     let publish = |news| drop(standing.send_replace(Some(news)));
-    publish(record.standing());
+    publish(record.standing(cluster.founding));
     let (leader_hint, log_clock) = (frontend.leader_hint.clone(), frontend.log_clock.clone());
     let server = Server::start(api, started, frontend)?;
     server.stop_on_signals()?;
 
     let mut node =
         Node { name, cluster, known, folder, reactor, transport, commands, leader_hint, log_clock };
-    let Some(founding) = founding::join(&mut node, record, &founded, provenance, publish)? else {
+    let Some(founding) = founding::join(&mut node, record, cluster_path, provenance, publish)?
+    else {
         tracing::info!("{name} stops, as it was asked to");
         return Ok(());
     };

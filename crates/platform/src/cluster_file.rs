@@ -7,10 +7,12 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
     ops::RangeInclusive,
+    os::unix::fs::{MetadataExt, chown},
     path::{Path, PathBuf},
     time::Duration,
 };
 
+use lockstep_membership::founding::Founding;
 use lockstep_model::{Allowance, Memory, NodeId, Settings, Slot, Topology, tuning::Tuning};
 use lockstep_storage::files;
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,9 @@ use serde::{Deserialize, Serialize};
 pub struct ClusterFile {
     /// Keeps the nodes and folders of different clusters apart.
     pub id: String,
+    /// The pin: which founding this file belongs to. No node runs its core without it.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "pin")]
+    pub founding: Option<Founding>,
     pub partitions: u16,
     pub lanes: u16,
     #[serde(default)]
@@ -172,7 +177,8 @@ impl ClusterFile {
         }
         let Topology { partitions, lanes } = topology;
         let id = format!("{:016x}", crate::entropy());
-        let file = ClusterFile { id, partitions, lanes, settings: Overrides::default(), nodes };
+        let settings = Overrides::default();
+        let file = ClusterFile { id, founding: None, partitions, lanes, settings, nodes };
         file.validate().map_err(ClusterFileError::Layout)?;
         Ok(file)
     }
@@ -181,7 +187,7 @@ impl ClusterFile {
         let unreadable = |cause| ClusterFileError::Io { verb: "read", path: path.into(), cause };
         let invalid = |problem| ClusterFileError::Invalid { path: path.into(), problem };
         let text = fs::read_to_string(path).map_err(unreadable)?;
-        let file: ClusterFile = toml::from_str(&text).map_err(|e| invalid(e.to_string()))?;
+        let file: ClusterFile = toml::from_str(&text).map_err(|e| invalid(explain(&e)))?;
         file.validate().map_err(invalid)?;
         Ok(file)
     }
@@ -193,6 +199,29 @@ impl ClusterFile {
         let text = toml::to_string(self).expect("every field is plain TOML");
         files::replace(path, "tmp", files::USUAL_MODE, text.as_bytes())
             .map_err(|cause| ClusterFileError::Io { verb: "write", path: path.into(), cause })
+    }
+
+    /// The line that pins `founding`.
+    pub fn pin_line(founding: Founding) -> String {
+        format!("founding = \"{founding}\"")
+    }
+
+    /// Pins `founding` in the file at `path`, in place of any earlier pin. Keeps the file's comments,
+    /// its mode and any link to it.
+    pub fn pin(path: &Path, founding: Founding) -> Result<(), ClusterFileError> {
+        let write = || {
+            let path = fs::canonicalize(path)?;
+            let text = fs::read_to_string(&path)?;
+            let mut document: toml_edit::DocumentMut = text.parse().map_err(io::Error::other)?;
+            document["founding"] = toml_edit::value(founding.to_string());
+            // Several commands may write the same pin at once.
+            let (old, draft) = (fs::metadata(&path)?, format!("{:x}.tmp", crate::entropy()));
+            files::replace(&path, &draft, old.mode(), document.to_string().as_bytes())?;
+            // Only root can give a file away, and only then could its owner be locked out.
+            _ = chown(&path, Some(old.uid()), Some(old.gid()));
+            fs::set_permissions(&path, old.permissions())
+        };
+        write().map_err(|cause| ClusterFileError::Io { verb: "write", path: path.into(), cause })
     }
 
     pub fn topology(&self) -> Topology {
@@ -282,6 +311,14 @@ impl ClusterFile {
     }
 }
 
+/// A pin that was appended to the file has become a part of its last table.
+fn explain(error: &toml::de::Error) -> String {
+    match error.message().starts_with("unknown field `founding`") {
+        true => "move the line `founding = ...` to the top of the file".into(),
+        false => error.to_string(),
+    }
+}
+
 fn check_address(name: NodeId, address: &str) -> Result<(), String> {
     is_host_and_port(address).then_some(()).ok_or_else(|| {
         format!("the address `{address}` of {name} is not HOST:PORT with a port of 1-65535")
@@ -301,6 +338,22 @@ fn within(what: &str, value: Option<u64>, range: RangeInclusive<u64>) -> Result<
             Err(format!("{what} must be {} to {}, not {value}", range.start(), range.end()))
         }
         None => Ok(()),
+    }
+}
+
+mod pin {
+    use lockstep_membership::founding::Founding;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(pin: &Option<Founding>, to: S) -> Result<S::Ok, S::Error> {
+        pin.map(|founding| founding.to_string()).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Founding>, D::Error> {
+        let hex = String::deserialize(from)?;
+        let founding = hex.parse().ok().filter(|_| hex.len() == 16);
+        let advice = "`founding` must be the 16 hex digits that `lockstep init` printed";
+        founding.map(Some).ok_or_else(|| D::Error::custom(advice))
     }
 }
 
@@ -346,6 +399,23 @@ mod tests {
         assert_eq!(loaded, file);
         assert_eq!(loaded.nodes[0].api, "127.0.0.1:7000");
         assert_eq!(loaded.settings().memory.cache_bytes, 3 << 20);
+    }
+
+    #[test]
+    fn a_pin_keeps_the_files_comments_and_links() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, link] = ["real.toml", "link.toml"].map(|name| folder.path().join(name));
+        let file = ClusterFile::local(SMALL, 7000).unwrap();
+        let text = format!("\u{feff}# Ours.\n{}", toml::to_string(&file).unwrap());
+        fs::write(&path, text.replace('\n', "\r\n")).unwrap();
+        std::os::unix::fs::symlink(&path, &link).unwrap();
+        for founding in ["00c0ffee00c0ffee", "decafdecafdecaf0"].map(|it| it.parse().unwrap()) {
+            ClusterFile::pin(&link, founding).unwrap();
+            let pinned = ClusterFile { founding: Some(founding), ..file.clone() };
+            assert_eq!(ClusterFile::load(&path).unwrap(), pinned);
+            let text = fs::read_to_string(&path).unwrap();
+            assert!(text.contains("# Ours.") && text.contains(&ClusterFile::pin_line(founding)));
+        }
     }
 
     #[test]
@@ -407,6 +477,8 @@ mod tests {
             ("[settings]", "[settings]\ncache = 1", "unknown field `cache`"),
             ("[settings]", "[settings]\nmemory_mb = 511", "must be 512 to"),
             ("[settings]", "[settings]\nmemory_mb = 600\ncache_mb = 200", "at least 648"),
+            ("[settings]", "[settings]\nfounding = \"00\"", "to the top of the file"),
+            ("lanes = 1", "lanes = 1\nfounding = \"c0ffee\"", "16 hex digits"),
             ("rep-1-2", "rep-1-1", "rep-1-1 is listed twice"),
             ("rep-1-2", "replica", "not a node name"),
             (":7001", ":7000", "used twice"),

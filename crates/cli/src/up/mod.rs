@@ -20,6 +20,7 @@ use anyhow::bail;
 use clap::value_parser;
 use futures::future::join_all;
 use lockstep_client::{Client, Credentials, Error, Options};
+use lockstep_membership::founding::Founding;
 use lockstep_model::NodeId;
 use lockstep_platform::{Certs, ClusterFile, NodeEntry, Overrides};
 use tokio::{
@@ -28,11 +29,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::{
-    front_door::Targets,
-    prepare::{Prepared, UNFOUNDED},
-    processes::Processes,
-};
+use self::{front_door::Targets, prepare::Prepared, processes::Processes};
 use crate::{
     exit::Exit,
     init::{self, Progress},
@@ -152,11 +149,10 @@ async fn start(
     bar.set_message("nodes serving");
     let mut waiting: Vec<_> = file.nodes.iter().collect();
     let mut reminder = Instant::now() + REMINDER_INTERVAL;
-    let (mut is_new, mut client) = (dir.join(UNFOUNDED).exists(), None);
+    let (mut is_new, mut client) = (file.founding.is_none(), None);
     while let Some(first) = waiting.first() {
-        if is_new && found(&file.nodes[0].api, certs, &mut client).await? {
-            fs::remove_file(dir.join(UNFOUNDED))?;
-            fs::File::open(dir)?.sync_all()?;
+        if is_new && let Some(founding) = found(&file.nodes[0].api, certs, &mut client).await? {
+            ClusterFile::pin(&dir.join(ClusterFile::NAME), founding)?;
             (is_new, client) = (false, None);
         }
         bar.set_position((file.nodes.len() - waiting.len()) as u64);
@@ -177,12 +173,12 @@ async fn start(
     Ok(())
 }
 
-/// Tries to do what `lockstep init` does, and returns whether the cluster is founded.
+/// Tries to do what `lockstep init` does, and returns the founding to pin.
 async fn found(
     endpoint: &str,
     certs: Option<&Certs>,
     client: &mut Option<Client>,
-) -> anyhow::Result<bool> {
+) -> anyhow::Result<Option<Founding>> {
     if client.is_none() {
         let credentials = match certs {
             Some(certs) => Credentials::new(&certs.ca(), &fs::read_to_string(certs.root_token())?)?,
@@ -193,8 +189,11 @@ async fn found(
             result => *client = Some(result?),
         }
     }
-    let Some(client) = client else { return Ok(false) };
-    Ok(!matches!(init::attempt(client).await?, Progress::WaitsFor(_)))
+    let Some(client) = client else { return Ok(None) };
+    Ok(match init::attempt(client, None).await? {
+        Progress::Founded(charter) | Progress::WasFounded(charter) => Some(charter.founding()),
+        Progress::WaitsFor(_) => None,
+    })
 }
 
 /// Reports deaths, and carries out the orders of the demo's console.

@@ -16,10 +16,6 @@ use tokio::net::{TcpListener, TcpSocket};
 use super::Args;
 use crate::shape::DEFAULT_PORT;
 
-/// Marks a folder whose cluster `up` has laid out and has yet to found. Empty nodes' folders are no
-/// such sign, since they may be volumes that failed to mount.
-pub const UNFOUNDED: &str = "unfounded";
-
 pub struct Prepared {
     pub file: ClusterFile,
     pub front_door: TcpListener,
@@ -49,9 +45,6 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
 
     fs::create_dir_all(dir).with_context(unusable)?;
     let lock = held.map_or_else(|| lock(dir), Ok).with_context(unusable)?;
-    if existing.is_none() {
-        File::create(dir.join(UNFOUNDED)).with_context(unusable)?;
-    }
     if existing.as_ref() != Some(&file) {
         file.save(&path)?;
     }

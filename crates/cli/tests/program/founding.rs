@@ -1,6 +1,6 @@
 //! A cluster is founded once: volumes that fail to mount, `lockstep init`, and a former cluster's nodes.
 
-use std::{collections::BTreeMap, fs, io::Read, net::TcpListener, time::Duration};
+use std::{collections::BTreeMap, fs, time::Duration};
 
 use lockstep_client::{Client, api};
 use lockstep_model::Topology;
@@ -53,13 +53,20 @@ impl Cluster {
         }
     }
 
-    /// Stops the nodes, and hides their folders. Their machines remember no founding either.
-    fn unmount(&mut self, names: &[&'static str]) {
-        self.unmount_only_volumes(names);
-        fs::remove_dir_all(self.site.path("shop/founded")).unwrap();
+    /// Puts back the cluster file as it was before `init`.
+    fn unpin(&self) {
+        let file = ClusterFile { founding: None, ..self.file.clone() };
+        file.save(&self.site.path("shop/cluster.toml")).unwrap();
     }
 
-    fn unmount_only_volumes(&mut self, names: &[&'static str]) {
+    /// Stops the nodes, and hides their folders. Of their machines only the cluster file is left.
+    fn unmount(&mut self, names: &[&'static str]) {
+        let kept = |name: &str| name == "cluster.toml" || name.contains('-');
+        for entry in fs::read_dir(self.site.path("shop")).unwrap().map(Result::unwrap) {
+            if !kept(entry.file_name().to_str().unwrap()) {
+                fs::remove_dir_all(entry.path()).unwrap();
+            }
+        }
         for name in names {
             self.nodes.remove(name);
             fs::rename(self.site.path("shop").join(name), self.site.path(name)).unwrap();
@@ -137,9 +144,7 @@ fn volumes_fail_to_mount(names: &[&'static str], note: &str) {
         assert_eq!(cluster.succeeds("put sword bob --timeout 1 --saved-only"), None);
     }
     assert_eq!(cluster.succeeds("get sword --timeout 1"), None);
-    if names != ALL {
-        cluster.site.expect_error("init", "refusing to found the cluster again");
-    }
+    cluster.site.expect_error("init", "refusing to found the cluster again");
     cluster.mount(names);
     assert_eq!(cluster.owner(), "alice");
 }
@@ -161,84 +166,104 @@ fn one_replica_that_has_its_disk_keeps_the_cluster_from_being_founded_again() {
 
 #[test]
 fn a_whole_cluster_on_empty_folders_waits_for_an_operator() {
-    volumes_fail_to_mount(&ALL, "lockstep init");
+    volumes_fail_to_mount(&ALL, "its cluster file pins founding");
 }
 
-#[test]
-fn a_cluster_whose_volumes_all_fail_to_mount_after_a_reboot_is_not_founded_again() {
-    let mut cluster = Cluster::founded();
-    cluster.unmount_only_volumes(&ALL);
-    cluster.forget_notes();
-    cluster.start(&ALL);
-    cluster.site.expect_error("init", "refusing to found the cluster again");
-    ALL.into_iter().for_each(|name| cluster.await_report(name, "its machine remembers founding"));
-
-    // Nor can a caller, whose token may have been revoked, do without the command.
-    assert_refuses_a_charter(&cluster);
-    cluster.mount(&ALL);
-    assert_eq!(cluster.owner(), "alice");
-}
-
-#[test]
-fn a_new_machine_takes_no_charter_while_another_machine_remembers_the_founding() {
-    let mut cluster = Cluster::founded();
-    cluster.unmount_only_volumes(&ALL);
-    cluster.forget_notes();
-    fs::create_dir(cluster.site.path("new")).unwrap();
-    cluster.file.save(&cluster.site.path("new/cluster.toml")).unwrap();
-    cluster.start(&REPLICAS);
-    let _new = SEQUENCERS.map(|name| cluster.site.spawn(&format!("node --dir new --name {name}")));
-    ALL.into_iter().for_each(|name| cluster.await_report(name, "its folder is empty"));
-    assert_refuses_a_charter(&cluster);
-}
-
-/// Offers the first node a charter that names every folder, as only `init` should.
-fn assert_refuses_a_charter(cluster: &Cluster) {
+/// Offers a node a charter that names every folder, as only `init` should. Returns whether it is taken.
+fn offer_a_charter(cluster: &Cluster, name: &str) -> bool {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let timeout = Duration::from_secs(120);
         let client = Client::connect(&cluster.file.nodes[0].api).await.unwrap();
         let standings = client.standings(timeout).await.unwrap();
         let founders = standings.iter().map(|it| it.ticket).collect();
-        let charter = api::Charter {
-            genesis: lockstep_model::codec::encode(&lockstep_model::Genesis::default()),
-            founders,
-        };
-        assert_eq!(client.offer_charter(SEQUENCERS[0], charter, timeout).await.unwrap(), None);
-    });
+        let genesis = lockstep_model::codec::encode(&lockstep_model::Genesis::default());
+        let charter = api::Charter { genesis, founders };
+        client.offer_charter(name, charter, timeout).await.unwrap().is_some()
+    })
 }
 
 /// As on new machines, which were given the cluster file but not their volumes.
 #[test]
-#[should_panic = "a second history began"]
-fn known_issue_l11_a_cluster_that_no_machine_remembers_is_not_founded_again() {
+fn a_cluster_that_no_machine_remembers_is_not_founded_again() {
     let mut cluster = Cluster::founded();
     cluster.unmount(&ALL);
     cluster.forget_notes();
     cluster.start(&ALL);
+    ALL.into_iter().for_each(|name| cluster.await_report(name, "its folder is empty"));
     assert_eq!(cluster.succeeds("init"), None, "a second history began");
+
+    // Nor can a caller, whose token may have been revoked, do without the command.
+    assert!(!offer_a_charter(&cluster, SEQUENCERS[0]));
+    cluster.mount(&ALL);
+    assert_eq!(cluster.owner(), "alice");
 }
 
-/// Under the old id the emptied replicas have only lost their disks, and join the one that runs.
+/// The new machines were given the file as it was before `init`. The operator has the present one.
+#[test]
+fn a_charter_that_the_cluster_file_does_not_pin_never_serves() {
+    let mut cluster = Cluster::founded();
+    fs::copy(cluster.site.path("shop/cluster.toml"), cluster.site.path("cluster.toml")).unwrap();
+    cluster.unmount(&SEQUENCERS[..1]);
+    cluster.unpin();
+    cluster.start(&SEQUENCERS[..1]);
+    cluster.await_report(SEQUENCERS[0], "pins no founding");
+    assert!(offer_a_charter(&cluster, SEQUENCERS[0]));
+    cluster.await_report(SEQUENCERS[0], "Put the line");
+
+    fs::copy(cluster.site.path("cluster.toml"), cluster.site.path("shop/cluster.toml")).unwrap();
+    cluster.await_report(SEQUENCERS[0], "\"serving\":true");
+    assert_eq!(cluster.owner(), "alice");
+
+    ALL.into_iter().for_each(|name| drop(cluster.nodes.remove(name)));
+    ALL.into_iter().for_each(|it| fs::remove_dir_all(cluster.site.path("shop").join(it)).unwrap());
+    cluster.unpin();
+    cluster.start(&ALL);
+    cluster.site.expect_error("init", "this cluster file pins founding");
+}
+
+#[test]
+fn no_node_serves_until_the_line_that_init_prints_is_in_its_cluster_file() {
+    let mut cluster = Cluster::planned();
+    cluster.start(&ALL);
+    fs::copy(cluster.site.path("shop/cluster.toml"), cluster.site.path("ours.toml")).unwrap();
+    let said = cluster.site.expect(0, "init --cluster ours.toml").out;
+    let line = said.lines().map(str::trim).find(|it| it.starts_with("founding = ")).unwrap();
+    ALL.into_iter().for_each(|name| cluster.await_report(name, "Put the line"));
+    assert_eq!(cluster.succeeds("put sword bob --timeout 1 --saved-only"), None);
+    assert!(cluster.site.expect(0, "init --cluster ours.toml").out.contains(line));
+    assert!(fs::read_to_string(cluster.site.path("ours.toml")).unwrap().contains(line));
+
+    let path = cluster.site.path("shop/cluster.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("{text}{line}\n")).unwrap();
+    cluster.await_report(ALL[0], "to the top of the file");
+    fs::write(&path, format!("{line}\n{text}")).unwrap();
+    eventually(|| cluster.succeeds("put sword alice").is_some());
+
+    // A file that loses the line is noticed at the next start, and cannot claim a name.
+    cluster.unpin();
+    cluster.nodes.remove("rep-0-0");
+    let replace = "replace rep-0-0 --host 127.0.0.1 --cluster shop/cluster.toml --dir new";
+    cluster.site.expect_error(replace, line);
+    cluster.start(&["rep-0-0"]);
+    cluster.await_report("rep-0-0", "Put the line");
+}
+
 #[test]
 fn a_cluster_that_is_built_again_as_init_advises_ignores_a_former_process_at_its_addresses() {
     let mut cluster = Cluster::founded();
     let (rest, forgotten) = ALL.split_at(5);
-    cluster.unmount_only_volumes(rest);
+    cluster.unmount(rest);
     cluster.start(rest);
-    let record = cluster.site.path("shop/rep-0-0/founding");
-    eventually(|| fs::read_to_string(&record).is_ok_and(|it| it.contains("charter")));
-    cluster.site.expect_error("init", "give the cluster file a new `id`");
+    cluster.site.expect_error("init", "remove the line `founding` from every cluster file");
 
     cluster.nodes.retain(|name, _| forgotten.contains(name));
     rest.iter().for_each(|name| fs::remove_dir_all(cluster.site.path("shop").join(name)).unwrap());
-    cluster.forget_notes();
-    cluster.file.id += "-2";
-    cluster.file.save(&cluster.site.path("shop/cluster.toml")).unwrap();
+    cluster.unpin();
     cluster.start(rest);
-    let refusals = || cluster.report(REPLICAS[0])["counters"]["peer_connections_refused"].as_u64();
-    eventually(|| refusals() > Some(0));
+    cluster.site.expect_error("init", "refusing to found the cluster again");
 
-    cluster.unmount_only_volumes(forgotten);
+    cluster.unmount(forgotten);
     cluster.start(forgotten);
     cluster.site.expect(0, "init");
     eventually(|| cluster.succeeds("put shield bob").is_some());
@@ -246,15 +271,15 @@ fn a_cluster_that_is_built_again_as_init_advises_ignores_a_former_process_at_its
 }
 
 #[test]
-fn up_founds_only_a_folder_that_it_has_laid_out_itself() {
+fn up_founds_only_a_cluster_file_that_has_no_pin() {
     let mut cluster = Cluster::planned();
     fs::remove_dir_all(cluster.site.path("shop")).unwrap();
     assert!(cluster.site.up("up --dir shop --partitions 1 --port PORT").stop(Signal::TERM));
     cluster.file = ClusterFile::load(&cluster.site.path("shop/cluster.toml")).unwrap();
     cluster.unmount(&ALL);
     let up = cluster.site.spawn("up --dir shop");
-    ALL.into_iter().for_each(|name| cluster.await_report(name, "lockstep init"));
-    assert_eq!(cluster.site.json(0, "init")["new"], true);
+    ALL.into_iter().for_each(|name| cluster.await_report(name, "its cluster file pins founding"));
+    cluster.site.expect_error("init", "refusing to found the cluster again");
     assert!(up.stop(Signal::TERM));
 }
 
@@ -297,38 +322,14 @@ fn a_founding_that_reached_only_the_first_node_completes_by_itself() {
     ALL.into_iter().for_each(|name| cluster.await_report(name, "\"serving\":true"));
 }
 
-/// Hundreds of founders that all call on each other would leave the first node no time to answer.
-#[test]
-fn a_founder_calls_on_no_far_node_while_the_first_may_still_answer() {
-    let mut cluster = Cluster::planned_as(Topology { lanes: 1, partitions: 2 });
-    let node = |name: &str| cluster.file.node(name.parse().unwrap()).unwrap().clone();
-    let listen = |name| TcpListener::bind(node(name).peer).unwrap();
-    let [first, far, _near @ ..] =
-        ["seq-0-0", "rep-1-2", "seq-0-1", "seq-0-2", "rep-0-1", "rep-0-2"].map(listen);
-    let api = node("rep-0-0").api;
-    cluster.start(&["rep-0-0"]);
-    let (mut call, _) = first.accept().unwrap();
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let timeout = Duration::from_secs(120);
-        let client = Client::connect(&api).await.unwrap();
-        let founders = vec![client.standings(timeout).await.unwrap()[0].ticket; 9];
-        let charter = api::Charter {
-            genesis: lockstep_model::codec::encode(&lockstep_model::Genesis::default()),
-            founders,
-        };
-        client.offer_charter("rep-0-0", charter, timeout).await.unwrap();
-    });
-    far.accept().unwrap();
-    call.set_nonblocking(true).unwrap();
-    call.read_to_end(&mut Vec::new()).expect("the first call has been given up");
-}
-
 /// The former cluster's log is the longer, so by positions alone it would be the best.
 #[test]
 fn a_node_of_a_former_founding_is_refused_by_its_peers_and_by_recover() {
     let mut cluster = Cluster::founded();
     (0..20).for_each(|_| _ = cluster.succeeds("put sword alice"));
     cluster.unmount(&ALL);
+    fs::copy(cluster.site.path("shop/cluster.toml"), cluster.site.path("former.toml")).unwrap();
+    cluster.unpin();
     cluster.found("bob");
 
     let stranger = "seq-0-2";
@@ -336,7 +337,10 @@ fn a_node_of_a_former_founding_is_refused_by_its_peers_and_by_recover() {
     cluster.forget_notes();
     fs::rename(cluster.site.path("shop").join(stranger), cluster.site.path("own")).unwrap();
     fs::rename(cluster.site.path(stranger), cluster.site.path("shop").join(stranger)).unwrap();
-    cluster.start(&["seq-0-0", stranger]);
+    let start = format!("node --dir shop --name {stranger}");
+    cluster.site.expect_error(&start, "but the cluster file pins founding");
+    cluster.nodes.insert(stranger, cluster.site.spawn(&format!("{start} --cluster former.toml")));
+    cluster.start(&["seq-0-0"]);
     cluster.await_report(stranger, "ignores seq-0-0, which belongs to another founding");
     cluster.await_report("seq-0-0", "ignores seq-0-2, which belongs to another founding");
     cluster.site.expect_error("recover --accept-data-loss", "different foundings");
@@ -355,93 +359,25 @@ fn former_replacements_do_not_capture_the_empty_folders_of_a_new_cluster() {
     let mut cluster = Cluster::founded();
     let _strays = [cluster.replace("seq-0-1", 0), cluster.replace("seq-0-2", 1)];
     cluster.unmount(&ALL);
+    cluster.unpin();
     cluster.start(&ALL);
-    eventually(|| {
-        let said = cluster.succeeds("status --json").unwrap_or_default();
-        said.contains("calls from an address that the cluster file does not list")
-            || said.contains("\"serving\":true")
-    });
     cluster.site.expect(0, "init");
     eventually(|| cluster.succeeds("put shield bob").is_some());
     assert_ne!(cluster.succeeds("get sword").as_deref(), Some("alice"));
 }
 
-/// Every other node moves, and the first then loses its disk.
-fn empty_the_last_node_that_has_not_moved(
-    empty: fn(&mut Cluster, &[&'static str]),
-) -> (Cluster, Vec<Running>) {
-    let mut cluster = Cluster::founded();
-    let moved = (0..).zip(&ALL[1..]).map(|(at, name)| cluster.replace(name, at)).collect();
-    empty(&mut cluster, &ALL[..1]);
-    cluster.start(&ALL[..1]);
-    (cluster, moved)
-}
-
-#[track_caller]
-fn assert_heals(cluster: &Cluster) {
-    eventually(|| {
-        let report = cluster.report(ALL[0]);
-        assert!(!report.to_string().contains("cluster file up to date"), "it needs help");
-        report["serving"] == true
-    });
-    assert_eq!(cluster.owner(), "alice");
-}
-
 #[test]
-fn an_empty_folder_heals_though_every_other_node_has_moved() {
-    let (cluster, _moved) = empty_the_last_node_that_has_not_moved(Cluster::unmount_only_volumes);
-    assert_heals(&cluster);
-}
-
-#[test]
-#[should_panic = "it needs help"]
-fn known_issue_h18_a_reinstalled_machine_heals_though_every_other_node_has_moved() {
-    let (cluster, _moved) = empty_the_last_node_that_has_not_moved(Cluster::unmount);
-    assert_heals(&cluster);
-}
-
-/// Nothing tells these callers from a former cluster's strays, until the cluster file lists one.
-#[test]
-fn an_empty_folder_does_not_join_nodes_that_have_all_moved_until_its_cluster_file_lists_one() {
+fn a_reinstalled_machine_heals_though_every_other_node_has_moved() {
     let mut cluster = Cluster::founded();
     let _moved: Vec<_> = (0..).zip(&ALL[1..]).map(|(at, name)| cluster.replace(name, at)).collect();
     cluster.unmount(&ALL[..1]);
     cluster.start(&ALL[..1]);
-    cluster.await_report(ALL[0], "bring this node's cluster file up to date");
-    let record = fs::read_to_string(cluster.site.path("shop/seq-0-0/founding")).unwrap();
-    assert!(!record.contains("charter"), "the node was captured");
-
-    let moved = cluster.file.nodes.iter_mut().find(|it| it.name.to_string() == ALL[1]).unwrap();
-    [moved.api, moved.peer] = [12, 13].map(|at| format!("127.0.0.1:{}", cluster.site.port + at));
-    cluster.file.save(&cluster.site.path("shop/cluster.toml")).unwrap();
-    cluster.nodes.remove(ALL[0]);
-    cluster.start(&ALL[..1]);
     cluster.await_report(ALL[0], "\"serving\":true");
-}
-
-/// An empty node knows of no revocation, so a revoked root token could make this call.
-#[test]
-fn empty_nodes_take_no_charter_from_a_caller_while_their_peers_have_a_history() {
-    let mut cluster = Cluster::founded();
-    cluster.unmount(&SEQUENCERS);
-    cluster.start(&SEQUENCERS);
-    SEQUENCERS.into_iter().for_each(|name| cluster.await_report(name, "its folder is empty"));
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let timeout = Duration::from_secs(120);
-        let client = Client::connect(&cluster.file.nodes[0].api).await.unwrap();
-        let standings = client.standings(timeout).await.unwrap();
-        let founders = standings.iter().map(|it| it.ticket).collect();
-        let charter = api::Charter {
-            genesis: lockstep_model::codec::encode(&lockstep_model::Genesis::default()),
-            founders,
-        };
-        assert_eq!(client.offer_charter(SEQUENCERS[0], charter, timeout).await.unwrap(), None);
-    });
-    cluster.mount(&SEQUENCERS);
     assert_eq!(cluster.owner(), "alice");
 }
 
-/// Only the second partition shows that the cluster has a history.
+/// An empty node knows of no revocation, so a revoked root token could make this call. Only the second
+/// partition shows that the cluster has a history.
 #[test]
 fn a_lane_that_is_emptied_with_its_first_partition_takes_no_charter() {
     let mut cluster = Cluster::planned_as(Topology { lanes: 1, partitions: 2 });
@@ -450,21 +386,7 @@ fn a_lane_that_is_emptied_with_its_first_partition_takes_no_charter() {
     cluster.unmount(&ALL);
     cluster.start(&ALL);
     ALL.into_iter().for_each(|name| cluster.await_report(name, "its folder is empty"));
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let timeout = Duration::from_secs(120);
-        let client = Client::connect(&cluster.file.nodes[0].api).await.unwrap();
-        let standings = client.standings(timeout).await.unwrap();
-        let founders = standings.iter().map(|it| it.ticket).collect();
-        let charter = api::Charter {
-            genesis: lockstep_model::codec::encode(&lockstep_model::Genesis::default()),
-            founders,
-        };
-        // A slow node may answer before it has met its peers.
-        for _ in 0..20 {
-            let taken = client.offer_charter(SEQUENCERS[0], charter.clone(), timeout).await;
-            assert_eq!(taken.unwrap(), None, "the lane was founded again");
-        }
-    });
+    assert!(!offer_a_charter(&cluster, SEQUENCERS[0]), "the lane was founded again");
 }
 
 /// The log is young, so they could replay it, and let it be trimmed beyond their real stores.

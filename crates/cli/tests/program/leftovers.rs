@@ -37,9 +37,8 @@ fn up_with_ids_kept_for_2_s(site: &Site, flags: &str) -> Running {
     let cluster = fs::read_to_string(site.path("first/cluster.toml")).unwrap();
     fs::create_dir(site.path("shop")).unwrap();
     let cluster = cluster.replace("[settings]", "[settings]\nrequest_ttl_s = 2");
+    let cluster = cluster.replace("founding =", "# founding =");
     fs::write(site.path("shop/cluster.toml"), cluster).unwrap();
-    // `up` founds only a cluster that it has laid out itself.
-    let _init = site.spawn("init");
     site.up("up --dir shop --port PORT")
 }
 

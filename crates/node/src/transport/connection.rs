@@ -50,10 +50,8 @@ pub enum Kinship {
     SameFounding,
     OtherFounding(Founding),
     PeerIsEmpty,
-    /// This node's folder is empty, and the peer knows of a founding. The node believes no news, which
-    /// may be another founding's.
+    /// This node's folder is empty, or one of the two has no pin.
     Unknown,
-    BothEmpty,
 }
 
 /// Why a connection ended.
@@ -258,7 +256,7 @@ impl Connection {
             let Some(payload) = frame::take(bytes, hello::MAX_BYTES).map_err(stranger)? else {
                 return Ok(());
             };
-            let Hello { from, incarnation, founding, remembers_founding, .. } =
+            let Hello { from, incarnation, founding, has_charter, .. } =
                 me.check(payload).map_err(Ended::Refused)?;
             if self.tls.as_ref().is_some_and(|tls| !tls.is_of(from)) {
                 return Err(Ended::Refused(format!("it is not {from}, by its certificate")));
@@ -271,12 +269,10 @@ impl Connection {
             }
             self.incarnation = Some(incarnation);
             self.kinship = match (me.founding, founding) {
-                (None, None) if remembers_founding => Kinship::Unknown,
-                (None, None) => Kinship::BothEmpty,
-                (None, Some(_)) => Kinship::Unknown,
-                (Some(_), None) => Kinship::PeerIsEmpty,
-                (Some(mine), Some(its)) if mine == its => Kinship::SameFounding,
-                (Some(_), Some(its)) => Kinship::OtherFounding(its),
+                (Some(mine), Some(its)) if mine != its => Kinship::OtherFounding(its),
+                (Some(_), Some(_)) if me.has_charter && has_charter => Kinship::SameFounding,
+                (Some(_), Some(_)) if me.has_charter => Kinship::PeerIsEmpty,
+                _ => Kinship::Unknown,
             };
             self.stage = Stage::Greeted;
         }
@@ -296,7 +292,7 @@ impl Connection {
                             membership.fence.learn(heard);
                             is_heard = self.is_heard(membership);
                         }
-                        Kinship::Unknown | Kinship::BothEmpty | Kinship::OtherFounding(_) => {}
+                        Kinship::Unknown | Kinship::OtherFounding(_) => {}
                     },
                     Item::Charter(charter) => self.offered = Some(charter),
                 }

@@ -3,9 +3,9 @@
 //! `lockstep_membership::founding` has the rules. A transport begins without a charter, and hears
 //! no message until [`Transport::join`].
 
-use std::{collections::HashSet, io};
+use std::io;
 
-use lockstep_membership::founding::{Charter, Offer};
+use lockstep_membership::founding::{Charter, Founding, Offer};
 use lockstep_model::{NodeId, Time};
 
 use super::{
@@ -15,20 +15,25 @@ use super::{
 };
 
 impl Transport {
-    /// From now on hears the nodes that have this charter. Every open connection began with a hello
-    /// that said otherwise, so all are closed.
+    /// From now on asks the nodes of this founding for its charter.
+    pub fn pin(&mut self, now: Time, founding: Founding) {
+        self.hello.founding = Some(founding);
+        self.greet_anew(now);
+    }
+
+    /// From now on hears the nodes that have this charter.
     pub fn join(&mut self, now: Time, charter: Charter) {
-        self.hello.founding = Some(charter.founding());
+        (self.hello.founding, self.hello.has_charter) = (Some(charter.founding()), true);
         self.charter = Some(charter);
+        self.greet_anew(now);
+    }
+
+    /// Closes every connection, since each began with a hello that no longer holds.
+    fn greet_anew(&mut self, now: Time) {
         for key in self.connections.iter().map(|(key, _)| key).collect::<Vec<_>>() {
             self.close(now, key, io::Error::other("this node has joined a founding").into());
         }
         self.peers.clear();
-    }
-
-    /// Tells empty peers that they must not found the cluster. No hello may have been sent yet.
-    pub fn remember_founding(&mut self) {
-        self.hello.remembers_founding = true;
     }
 
     pub fn charter(&self) -> Option<&Charter> {
@@ -37,20 +42,10 @@ impl Transport {
 
     /// The charters of the connected peers, while this node has none.
     pub fn offers(&self) -> Vec<Offer> {
-        let connections = || self.connections.iter().map(|(_, connection)| connection);
-        let offer = |connection: &Connection| {
-            let is_located = connections().any(|it| it.dialled && it.offered == connection.offered);
-            Some(Offer { from: connection.peer?, charter: connection.offered.clone()?, is_located })
+        let offer = |(_, it): (_, &Connection)| {
+            Some(Offer { from: it.peer?, charter: it.offered.clone()? })
         };
-        connections().filter(|it| it.offered.is_some()).filter_map(offer).collect()
-    }
-
-    /// The nodes that have said, at their listed addresses, that their folders are empty too, and that
-    /// their machines remember no founding.
-    pub fn found_empty(&self) -> HashSet<NodeId> {
-        let connections = self.connections.iter().map(|(_, connection)| connection);
-        let empty = connections.filter(|it| it.dialled && it.kinship == Kinship::BothEmpty);
-        empty.filter_map(|it| it.peer).collect()
+        self.connections.iter().filter_map(offer).collect()
     }
 
     /// Dials the peer if there is no connection to it, so that the two greet each other.
@@ -59,12 +54,6 @@ impl Transport {
         if peer.active.is_none() && peer.waiting.is_empty() {
             self.outbox_to(name).push(&Item::Replacements(Vec::new()));
         }
-    }
-
-    /// Whether a call on the peer is under way, and has been neither answered nor given up.
-    pub fn awaits_greeting(&self, name: NodeId) -> bool {
-        let active = self.peers.get(&name).and_then(|peer| peer.active);
-        active.is_some_and(|key| self.connections[key].heard_at.is_none())
     }
 
     /// A connected node of another founding, if there is any.
@@ -81,8 +70,9 @@ impl Transport {
             (Kinship::PeerIsEmpty, Some(charter)) if !was_greeted => {
                 connection.outbox.push(&Item::Charter(charter.clone()));
             }
-            (Kinship::OtherFounding(its), Some(charter)) if !was_greeted => {
-                let (mine, remote) = (charter.founding(), connection.remote);
+            (Kinship::OtherFounding(its), _) if !was_greeted => {
+                let (mine, remote) =
+                    (self.hello.founding.expect("it has a pin"), connection.remote);
                 self.traffic.connections_refused += 1;
                 self.complain(
                     now,

@@ -28,6 +28,7 @@ static SOCKET: LazyLock<net::TcpStream> = LazyLock::new(|| {
 fn hello_of(node: NodeId) -> Hello {
     let mut hello = Hello::new(&CLUSTER, node, Default::default());
     hello.founding = Some(Charter { genesis: Default::default(), founders: Vec::new() }.founding());
+    hello.has_charter = true;
     hello
 }
 

@@ -22,10 +22,10 @@ pub struct Hello {
     pub from: NodeId,
     pub incarnation: Incarnation,
     to: NodeId,
-    /// `None` while the sender's folder is empty.
+    /// What the sender's cluster file pins.
     pub founding: Option<Founding>,
-    /// Whether the sender's machine remembers a founding, if its folder is empty.
-    pub remembers_founding: bool,
+    /// False while the sender's folder is empty.
+    pub has_charter: bool,
 }
 
 impl Hello {
@@ -40,7 +40,7 @@ impl Hello {
             incarnation,
             to: me,
             founding: None,
-            remembers_founding: false,
+            has_charter: false,
         }
     }
 
