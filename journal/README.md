@@ -21,6 +21,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [lost data and recovery](lost-data.md) | why an empty machine is no recovery peer, and `lockstep recover` |
 | [the model check](model-check.md) | consensus as a crate, and an exhaustive search of the old-disk rule |
 | [replacing machines](replacing-machines.md) | one name, one live process |
+| [pinned founding](pinned-founding.md) | one cluster file founds one cluster |
 | [protocol in the driver](protocol-in-the-driver.md) | making fencing, gossip, request ageing and shedding pure, and simulating them |
 | [bugs](bugs.md), [fuzzing](fuzzing.md), [the latest check](final-check.md) | what was wrong, and what found it |
 | [simulated costs](simulated-costs.md) | work takes time in the simulator; bounds on memory; service during a fault; the crowd's collapse |

@@ -1,5 +1,7 @@
 # H18. An empty node waited if every other node had moved
 
+**Superseded** by [the pinned founding](../pinned-founding.md), which closes what remained.
+
 **How it showed.** `replace` had moved every other node, and the last one lost its disk. Its peers called it, but it waited until its cluster file listed one of their addresses. An empty disk must heal unaided.
 
 **Cause.** [The fix of L9](l9-narrow-second-histories.md). An empty node could not tell those callers from the strays of a former cluster, so it believed only nodes at listed addresses.

@@ -1,5 +1,7 @@
 # L11. `init` began a second history when every volume failed to mount
 
+**Superseded** by [the pinned founding](../pinned-founding.md), which closes what remained.
+
 **How it showed.** After a power cut no volume mounted. Each node said that its folder was empty, and suggested `lockstep init`, which founded the cluster again. What it then acknowledged was gone once the volumes
 were back: a read found 100 payments of 120 (`init_without_volumes.py`). The guarantees admitted this, and two more exceptions with the same cause:
 
