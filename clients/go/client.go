@@ -10,6 +10,7 @@ package lockstep
 import (
 	"context"
 	"errors"
+	"time"
 
 	"lockstep/internal/pb"
 )
@@ -25,6 +26,7 @@ func Connect(ctx context.Context, endpoints string, config Config) (*Client, err
 	if err != nil {
 		return nil, err
 	}
+	asked := time.Now()
 	cluster, err := describe(ctx, endpoints, dial)
 	if err != nil {
 		return nil, err
@@ -33,6 +35,7 @@ func Connect(ctx context.Context, endpoints string, config Config) (*Client, err
 	if err != nil {
 		return nil, err
 	}
+	routes.time.hear(cluster.LogTimeMs, asked)
 	return &Client{routes}, nil
 }
 
@@ -45,27 +48,16 @@ func (c *Client) Close() {
 type Option func(*pb.Request)
 
 // WithID sets the id under which the request takes effect at most once. Start it with the {tag} of
-// one of the request's keys, and no other partition is involved. A write gets a fresh id otherwise.
+// one of the request's keys, and no other partition is involved. An id of your own choosing leaves a
+// receipt on disk for ever, and one from [Client.NewID] does not. A write gets a fresh id otherwise.
 func WithID(id string) Option {
 	return func(request *pb.Request) { request.Id = []byte(id) }
 }
 
-// WithFirstSent says that the request repeats a call of another client, whose [Client.FirstSent] this
-// is. However late it is made, it then takes no effect a second time.
-func WithFirstSent(firstSentMs uint64) Option {
-	return func(request *pb.Request) { request.SentAfterMs = &firstSentMs }
-}
-
-// FirstSent gives the date of the first attempt under an id whose calls have had no outcome. This
-// client's repeats use it by themselves. For another process's, store it with the id.
-func (c *Client) FirstSent(id string) (firstSentMs uint64, found bool) {
-	return c.routes.dates.first(id)
-}
-
 // Execute runs one transaction, and returns nil only if it committed.
 //
-// It keeps trying until the deadline of ctx: ten seconds if there is none, and at most five minutes
-// or half of the cluster's request_ttl_s. Cancelling ctx does not withdraw the request.
+// It keeps trying until the deadline of ctx: ten seconds if there is none, and at most five minutes.
+// Cancelling ctx does not withdraw the request.
 func (c *Client) Execute(ctx context.Context, op Operation, options ...Option) (*Committed, error) {
 	request := build(op, options)
 	answer := deliver(ctx, c.routes, request)
@@ -97,7 +89,8 @@ func (c *Client) Get(ctx context.Context, key string) (value []byte, exists bool
 	return read.Rows[0].Value, true, nil
 }
 
-// LookUp returns the outcome on record for a request id, or nil if it has not run so far.
+// LookUp returns the outcome on record for a request id, or nil if it has not run so far. A dated id
+// that never ran, and no longer can, is refused as expired.
 func (c *Client) LookUp(ctx context.Context, id string) (*Outcome, error) {
 	request := &pb.Request{Id: []byte(id), Operation: &pb.Request_LookUp{LookUp: &pb.LookUp{}}}
 	answer := deliver(ctx, c.routes, request)
@@ -134,7 +127,7 @@ func (c *Client) Deploy(ctx context.Context, name string, code []byte) (Module, 
 		}
 	}
 	deploy := func(version uint32) ([]Module, error) {
-		op := &pb.Request_Deploy{Deploy: &pb.Deploy{Name: name, Code: code, Version: version}}
+		op := &pb.Request_Deploy{Deploy: &pb.Deploy{Name: name, Code: copyOf(code), Version: version}}
 		return c.modules(ctx, &pb.Request{Operation: op})
 	}
 	if modules, err = deploy(version); errors.Is(err, ErrAborted) {

@@ -3,7 +3,7 @@
 // A request may have several copies out, each on a different sequencer and all under one id. The
 // first outcome wins. Only the client knows of all the copies, so only it may conclude "refused",
 // and it does so only when every copy was refused. Once any copy is known to be saved, the answer
-// is never less than that.
+// is never less than that. Only the refusal expired speaks for all copies of an id.
 
 package lockstep
 
@@ -11,6 +11,7 @@ import (
 	"context"
 	"math/rand"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -38,39 +39,25 @@ type reply struct {
 	answer *pb.Answer
 }
 
-// longestTimeout ends retries well before the record of a first attempt can expire.
-func longestTimeout(cluster *pb.Cluster) time.Duration {
-	if cluster.RequestTtlS == 0 {
-		return timeoutMax
-	}
-	return clamp(time.Duration(cluster.RequestTtlS)*time.Second/2, 0, timeoutMax)
-}
-
-func deliver(ctx context.Context, rs *routes, request *pb.Request) (result *pb.Answer) {
+// deliver also gives the request an id, if the client is to make that.
+func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 	if proto.Size(request) > maxMessageBytes/2 {
 		return verdict(pb.Status_STATUS_REFUSED, "invalid", "the request is too large: split it up", false)
+	}
+	if !utf8.ValidString(request.GetCall().GetProcedure()) || !utf8.ValidString(request.GetDeploy().GetName()) {
+		return verdict(pb.Status_STATUS_REFUSED, "invalid", "the name of the procedure or module is not UTF-8", false)
 	}
 	timeout := timeoutDefault
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = time.Until(deadline)
 	}
-	timeout = clamp(timeout, 0, rs.longestTimeout)
+	timeout = clamp(timeout, 0, timeoutMax)
 	// Returning cancels the copies that lost.
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answerBy := time.Now().Add(timeout - clamp(timeout/10, 0, grace))
-	dates := rs.dates.forCall(request)
-	defer func() { dates.end(result, request.SavedOnly) }()
-	if dates.id != "" {
-		var refusal *pb.Answer
-		if dates.beganMs, refusal = rs.askTime(ctx); refusal != nil {
-			return refusal
-		}
-	}
-
 	var known knowledge
 	var last *route
-	home := rs.topology.homeLane(request)
 	out, replies := map[*route]bool{}, make(chan reply, maxCopies)
 	review, backOff := time.After(0), backOffMin
 	pause := func() {
@@ -85,11 +72,14 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) (result *pb.A
 		case <-ctx.Done():
 			return known.conclude(len(out))
 		case <-review:
-			mayHaveRun := len(out) > 0 || known.saved != nil || known.unknown != nil
 			if len(out) < maxCopies && mayRetry() {
-				if r := rs.pick(home, out, last); r != nil {
+				// Until a copy has been sent, the id can take a newer date.
+				if last == nil && request.IdIsRandom {
+					request.Id = freshID(firstKey(request), rs.time.get())
+				}
+				if r := rs.pick(rs.topology.homeLane(request), out, last); r != nil {
 					out[r], last = true, r
-					go func(date uint64) { replies <- reply{r, send(ctx, rs, r, request, date, answerBy)} }(dates.next(mayHaveRun))
+					go send(ctx, rs, r, copyFor(request, answerBy), replies)
 				}
 			}
 			if len(out) == 0 {
@@ -102,29 +92,45 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) (result *pb.A
 			if isOutcome(answer) || request.SavedOnly && answer.Status == pb.Status_STATUS_SAVED {
 				return answer
 			}
-			delete(out, ended.from)
-			known.learn(answer, dates.isPastTTL)
+			if isExpired(answer) {
+				if !request.IdIsRandom {
+					return answer
+				}
+				// No caller has seen the id, so start again under a new one, and hear no more of the old.
+				known, last = knowledge{refused: answer}, nil
+				out, replies = map[*route]bool{}, make(chan reply, maxCopies)
+			} else {
+				delete(out, ended.from)
+				known.learn(answer)
+			}
 			pause()
 		}
 	}
 	return known.conclude(0)
 }
 
-func send(ctx context.Context, rs *routes, r *route, request *pb.Request, sentAfterMs uint64, answerBy time.Time) *pb.Answer {
+func copyFor(request *pb.Request, answerBy time.Time) *pb.Request {
+	return &pb.Request{
+		Id:         request.Id,
+		IdIsRandom: request.IdIsRandom,
+		SavedOnly:  request.SavedOnly,
+		TimeoutMs:  uint32(clamp(time.Until(answerBy), time.Millisecond, time.Minute).Milliseconds()),
+		Operation:  request.Operation,
+	}
+}
+
+func send(ctx context.Context, rs *routes, r *route, request *pb.Request, replies chan<- reply) {
 	sent := time.Now()
-	answer, err := r.stub.Execute(ctx, &pb.Request{
-		Id:          request.Id,
-		IdIsRandom:  request.IdIsRandom,
-		SavedOnly:   request.SavedOnly,
-		TimeoutMs:   uint32(clamp(answerBy.Sub(sent), time.Millisecond, time.Minute).Milliseconds()),
-		SentAfterMs: &sentAfterMs,
-		Operation:   request.Operation,
-	})
+	answer, err := r.stub.Execute(ctx, request)
 	rs.settle(r, answer, time.Since(sent))
 	if err != nil {
-		return answerFor(err)
+		answer = answerFor(err)
 	}
-	return answer
+	// Only a sequencer that has just had the request ordered is sure to know the present time.
+	if answer.Position != nil || isExpired(answer) {
+		rs.time.hear(answer.LogTimeMs, sent)
+	}
+	replies <- reply{r, answer}
 }
 
 // answerFor interprets a failed call. Only one that was turned away at the door had no effect.
@@ -151,24 +157,27 @@ func isOutcome(answer *pb.Answer) bool {
 	return answer.GetStatus() == pb.Status_STATUS_COMMITTED || answer.GetStatus() == pb.Status_STATUS_ABORTED
 }
 
+func isExpired(answer *pb.Answer) bool {
+	return answer.Status == pb.Status_STATUS_REFUSED && answer.Reason.GetCode() == "expired"
+}
+
 // knowledge is what the copies that ended without an outcome have said.
 type knowledge struct {
 	saved, unknown, refused *pb.Answer
-	// final is set once a refusal has ruled out further copies.
+	// final is set once an answer has ruled out further copies.
 	final bool
 }
 
-func (k *knowledge) learn(answer *pb.Answer, isPastTTL bool) {
+func (k *knowledge) learn(answer *pb.Answer) {
 	switch answer.Status {
 	case pb.Status_STATUS_SAVED:
 		k.saved = answer
 	case pb.Status_STATUS_REFUSED:
 		k.refused = answer
-		// After too_old, the client may have known only an old time, and the answer has told it better.
-		code := answer.Reason.GetCode()
-		k.final = k.final || !answer.Reason.GetRetryable() && (code != "too_old" || isPastTTL) || overloadCodes[code]
+		k.final = k.final || !answer.Reason.GetRetryable() || overloadCodes[answer.Reason.GetCode()]
 	default:
 		k.unknown = answer
+		k.final = k.final || answer.Reason.GetCode() == "forgotten"
 	}
 }
 

@@ -1,17 +1,8 @@
-// The operations, and the ids that make writes safe to repeat.
+// The operations.
 
 package lockstep
 
-import (
-	"crypto/rand"
-	"encoding/base64"
-
-	"google.golang.org/protobuf/proto"
-
-	"lockstep/internal/pb"
-)
-
-const maxIDBytes = 256
+import "lockstep/internal/pb"
 
 // An Operation is a [Read], an [Update] or a [Call].
 type Operation interface {
@@ -64,7 +55,7 @@ func Absent(key string) Check {
 
 // Equals holds if the key exists with this value.
 func Equals(key string, value []byte) Check {
-	return Check{&pb.Check{Key: []byte(key), Condition: &pb.Check_Equals{Equals: value}}}
+	return Check{&pb.Check{Key: []byte(key), Condition: &pb.Check_Equals{Equals: copyOf(value)}}}
 }
 
 // AtLeast holds if the key's number is n or more.
@@ -79,7 +70,7 @@ func AtMost(key string, n int64) Check {
 
 // Put sets the key.
 func Put(key string, value []byte) Mutation {
-	return Mutation{&pb.Mutation{Key: []byte(key), Change: &pb.Mutation_Put{Put: value}}}
+	return Mutation{&pb.Mutation{Key: []byte(key), Change: &pb.Mutation_Put{Put: copyOf(value)}}}
 }
 
 // Delete removes the key, if it exists.
@@ -110,8 +101,6 @@ func (u Update) encode() (*pb.Request, bool) {
 	for _, m := range u.Mutations {
 		update.Mutations = append(update.Mutations, m.mutation)
 	}
-	// Copied, because a losing copy may still be encoded after the caller has reused its values.
-	update = proto.Clone(update).(*pb.Update)
 	return &pb.Request{Operation: &pb.Request_Update{Update: update}}, len(u.Mutations) > 0
 }
 
@@ -131,29 +120,19 @@ func (c Call) encode() (*pb.Request, bool) {
 	return &pb.Request{Operation: &pb.Request_Call{Call: call}}, !readsOnly
 }
 
+// build leaves the id empty, and sets IdIsRandom, if the client is to make the id.
 func build(op Operation, options []Option) *pb.Request {
 	request, writes := op.encode()
 	for _, option := range options {
 		option(request)
 	}
-	if writes && len(request.Id) == 0 {
-		request.Id = []byte(NewID(string(firstKey(request))))
-		request.IdIsRandom = true
-	}
+	request.IdIsRandom = writes && len(request.Id) == 0
 	return request
 }
 
-// NewID returns a fresh request id that lives in the same partition as key.
-func NewID(key string) string {
-	var random [12]byte
-	if _, err := rand.Read(random[:]); err != nil {
-		panic(err)
-	}
-	id := base64.RawURLEncoding.EncodeToString(random[:])
-	if tagged := "{" + string(tagOf([]byte(key))) + "}" + id; key != "" && len(tagged) <= maxIDBytes {
-		return tagged
-	}
-	return id
+// copyOf lets a caller reuse its buffer, though the request may be encoded much later.
+func copyOf(value []byte) []byte {
+	return append([]byte{}, value...)
 }
 
 func asBytes(list []string) [][]byte {

@@ -36,20 +36,16 @@ type route struct {
 	stub pb.LockstepClient
 
 	// These are guarded by routes.mu.
-	leader, behind, quiet, deniesToken bool
-	owed                               int
+	leader, behind, quiet bool
+	owed                  int
 	// When it last answered, or began to owe.
 	silentSince time.Time
-	// When it was last asked for the time, and whether it has yet to answer.
-	askedTime time.Time
-	owesTime  bool
 }
 
 type routes struct {
-	dial           dialer
-	topology       topology
-	longestTimeout time.Duration
-	dates          *dates
+	dial     dialer
+	topology topology
+	time     *recentTime
 	// open is done once the client is closed.
 	open context.Context
 	stop context.CancelFunc
@@ -61,15 +57,10 @@ type routes struct {
 	replacements uint64
 	// A moving average of the time from sending a copy to its outcome.
 	usualWait time.Duration
-	// The inquiry that has not begun, if any call waits for one, and whether another is under way.
-	nextInquiry *inquiry
-	inquiring   bool
-	// The route that last told the time.
-	teller *route
 }
 
 func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
-	rs := &routes{dial: dial, longestTimeout: longestTimeout(cluster), dates: newDates(cluster), all: map[string]*route{}}
+	rs := &routes{dial: dial, time: newRecentTime(cluster.RequestTtlS), all: map[string]*route{}}
 	rs.topology = topology{cluster.Partitions, cluster.Lanes}
 	rs.open, rs.stop = context.WithCancel(context.Background())
 	if err := rs.follow(cluster); err != nil {
@@ -118,12 +109,14 @@ func (rs *routes) close() {
 func (rs *routes) watch(r *route) {
 	for r.conn.GetState() != connectivity.Shutdown {
 		ctx, cancel := context.WithTimeout(rs.open, statusTimeout)
+		asked := time.Now()
 		status, err := r.stub.GetStatus(ctx, &pb.StatusRequest{})
-		rs.dates.hearStatus(status)
+		if status.GetServing() {
+			rs.time.hear(status.LogTimeMs, asked)
+		}
 		rs.mu.Lock()
 		r.leader, r.behind = status.GetLaneLeader(), !status.GetServing()
 		r.quiet = r.quiet && err != nil
-		r.deniesToken = isDenial(err)
 		moved := status.GetReplacements() > rs.replacements
 		rs.mu.Unlock()
 		// If this fails, the next status leads here again.
@@ -190,7 +183,6 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	r.owed--
-	rs.dates.hearAnswer(answer)
 	if answer != nil {
 		r.silentSince, r.quiet = time.Now(), false
 		r.behind = r.behind || answer.Reason.GetCode() == "draining"

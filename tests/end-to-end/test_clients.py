@@ -1,9 +1,11 @@
 """Every client passes every case of clients/cases.json, which clients/README.md explains."""
 
 import json
+import re
 import subprocess
 import sys
 import time
+import zlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -114,6 +116,7 @@ class Story:
                 answers += self.ask(requests)
         for answer in answers:
             assert fits(expected, answer), f"{request} gave {answer}, and not {expected}"
+            assert "is_dated" not in step or is_dated(answer["id"]), answer
         self.known |= answers[-1] | {"sent": len(answers)}
 
     def is_caught(self, step: Json) -> bool:
@@ -164,6 +167,11 @@ class Story:
         if self.client:
             self.client.communicate()
             assert self.client.returncode == 0
+
+
+def is_dated(id: str) -> bool:
+    has_form = re.fullmatch(".*@t[0-9a-f]{44}", id) is not None
+    return has_form and zlib.crc32(id[:-8].encode()) == int(id[-8:], 16)
 
 
 def commits(node: Json) -> int:

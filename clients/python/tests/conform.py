@@ -39,6 +39,8 @@ async def run(
             code = Path(fields["file"]).read_bytes()
             module = await client.deploy(fields["name"], code, timeout=timeout)
             return {"status": "committed", "version": module.version}
+        if op == "new_id":
+            return {"status": "committed", "id": client.new_id(fields["key"]).decode()}
         if op == "look_up":
             found = await client.look_up(id or "", timeout=timeout)
             return {"status": "committed", "found": found and describe(found)}

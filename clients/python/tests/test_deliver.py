@@ -1,7 +1,9 @@
 """Stories that a real cluster cannot be made to tell on cue. ../../cases.json has the rest."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
+import enum
+import time
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from typing import Any
 
@@ -9,6 +11,7 @@ import grpc
 import pytest
 
 import lockstep
+from lockstep._operation import build
 from lockstep.v1 import lockstep_pb2 as pb
 
 COMMIT = pb.Answer(status=pb.STATUS_COMMITTED)
@@ -33,20 +36,16 @@ async def scripted(
     answers: list[pb.Answer | str],
     ids: list[bytes],
     request_ttl_s: int = 600,
-    dates: list[int] | None = None,
-    described_ms: int = 10,
-    status_ms: int = 0,
-    serving: bool = True,
-    tell_time: Callable[[], Awaitable[int]] | None = None,
+    status_ms: Callable[[], int] = int,
+    answer_to: Callable[[bytes], pb.Answer] | None = None,
 ) -> AsyncIterator[lockstep.Client]:
     """A client of three sequencers, which give the nth copy to reach any of them the nth answer."""
     script = iter(answers)
+    questions: list[bool] = []
 
     async def execute(request: bytes, context: Any) -> bytes:
         ids.append(pb.Request.FromString(request).id)
-        if dates is not None:
-            dates.append(pb.Request.FromString(request).sent_after_ms)
-        answer = next(script, COMMIT)
+        answer = answer_to(ids[-1]) if answer_to else next(script, COMMIT)
         if isinstance(answer, pb.Answer):
             return answer.SerializeToString()
         if answer == SILENCE:
@@ -54,15 +53,12 @@ async def scripted(
         raise await context.abort(grpc.StatusCode.UNAVAILABLE, "gone")
 
     async def describe(request: bytes, context: Any) -> bytes:
-        cluster = pb.Cluster(nodes=nodes, request_ttl_s=request_ttl_s, log_time_ms=described_ms)
+        cluster = pb.Cluster(nodes=nodes, request_ttl_s=request_ttl_s, log_time_ms=10)
         return cluster.SerializeToString()
 
     async def status(request: bytes, context: Any) -> bytes:
-        if tell_time and pb.StatusRequest.FromString(request).time_only:
-            return pb.NodeStatus(serving=True, log_time_ms=await tell_time()).SerializeToString()
-        if status_ms:
-            await asyncio.sleep(0.2)
-        return pb.NodeStatus(serving=serving, log_time_ms=status_ms).SerializeToString()
+        questions.append(pb.StatusRequest.FromString(request).time_only)
+        return pb.NodeStatus(serving=True, log_time_ms=status_ms()).SerializeToString()
 
     calls = {"Execute": execute, "Describe": describe, "GetStatus": status}
     handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
@@ -82,6 +78,7 @@ async def scripted(
             yield client
     finally:
         await server.stop(None)
+    assert not any(questions), "it asked for the time alone"
 
 
 @pytest.mark.parametrize(("answers", "expected"), STORIES.values(), ids=STORIES.keys())
@@ -112,123 +109,114 @@ def test_overload_is_reported_with_the_clusters_advice() -> None:
     assert refusal.value.retry_after == 0.25
 
 
-def too_old(log_time_ms: int) -> pb.Answer:
-    reason = pb.Reason(code="too_old")
-    return pb.Answer(status=pb.STATUS_REFUSED, reason=reason, log_time_ms=log_time_ms)
+def date_of(id: bytes) -> int | None:
+    suffix = id.partition(b"@t")[2]
+    return int(suffix[:12], 16) if suffix else None
 
 
-def test_no_date_is_over_the_ttl_after_that_of_a_copy_that_may_have_run() -> None:
+def dates(ids: list[bytes]) -> list[int | None]:
+    return [date_of(id) for id in dict.fromkeys(ids)]
+
+
+def at_time(present_ms: int, late: pb.Answer = COMMIT) -> Callable[[bytes], pb.Answer]:
+    """Commits an id inside its window, and gives any other the answer `late`."""
+
+    def answer_to(id: bytes) -> pb.Answer:
+        if (date_of(id) or present_ms) + 600_000 < present_ms:
+            return pb.Answer(status=late.status, reason=late.reason, log_time_ms=present_ms)
+        return pb.Answer(status=COMMIT.status, position=pb.Position(), log_time_ms=present_ms)
+
+    return answer_to
+
+
+def test_writes_are_dated_by_answers_and_never_ask_the_time() -> None:
     async def story() -> None:
-        answers: list[pb.Answer | str] = [too_old(20), CRASH, too_old(900_000), NO_LEADER]
-        async with scripted(answers, [], dates=dates) as client:
+        async with scripted([], ids, answer_to=at_time(20)) as client:
             await client.execute(CLAIM)
-
-    dates: list[int] = []
-    asyncio.run(story())
-    # On a busy machine a hedge may go out before the first answer is in, and so fix the first date.
-    assert dates[0] == 10 and set(dates) <= {10, 20, 600_010, 600_020}
-
-
-def test_a_repeat_is_dated_within_the_ttl_of_a_call_that_had_no_outcome() -> None:
-    async def story() -> None:
-        late = pb.Answer(status=pb.STATUS_REFUSED, reason=HOT_KEY.reason, log_time_ms=900_000)
-        answers: list[pb.Answer | str] = [SAVED, *[late] * 99]
-        async with scripted(answers, [], dates=dates) as client:
-            with pytest.raises(lockstep.Saved):
-                await client.execute(CLAIM, id="order")
-            assert client.first_sent_ms("order") == 10
-            with pytest.raises(lockstep.Refused):
-                await client.execute(CLAIM, id="order")
-            with pytest.raises(lockstep.Refused):
-                await client.execute(CLAIM, id="another client's", first_sent_ms=10)
-
-    dates: list[int] = []
-    asyncio.run(story())
-    assert set(dates) == {10, 600_010}
-
-
-def test_a_client_that_does_not_know_the_time_waits_for_it() -> None:
-    async def story() -> None:
-        async with scripted([], [], dates=dates, described_ms=0, status_ms=900_000) as client:
             await client.execute(CLAIM)
-            assert dates[0] == 900_000
-
-    dates: list[int] = []
-    asyncio.run(story())
-
-
-def test_a_client_that_hears_no_time_sends_nothing_and_says_so() -> None:
-    async def story() -> None:
-        async with scripted([SILENCE] * 3, [], serving=False) as client:
-            await client.execute(CLAIM, timeout=1)
-
-    with pytest.raises(lockstep.Refused):
-        asyncio.run(story())
-
-
-def test_a_write_is_dated_by_no_time_that_was_asked_for_before_it_began() -> None:
-    """An hour passes that no clock shows, while a question and all statuses are on their way."""
-
-    async def story() -> None:
-        present_ms, asked, resumed = 10, asyncio.Event(), asyncio.Event()
-
-        async def tell_time() -> int:
-            told_ms = present_ms
-            asked.set()
-            await resumed.wait()
-            return told_ms
-
-        async with scripted([], ids, dates=dates, status_ms=10, tell_time=tell_time) as client:
-            earlier = asyncio.create_task(client.execute(CLAIM))
-            await asyncio.wait_for(asked.wait(), 30)
-            present_ms = 3_600_000
-            later = asyncio.create_task(client.execute(CLAIM, id="later"))
-            await asyncio.sleep(0.01)
-            resumed.set()
-            await asyncio.gather(earlier, later)
 
     ids: list[bytes] = []
-    dates: list[int] = []
     asyncio.run(story())
-    assert dates[ids.index(b"later")] == 3_600_000
+    assert dates(ids) == [10, 20]
 
 
-def test_writes_share_a_question_for_the_time_which_passes_over_silent_sequencers() -> None:
-    questions = 0
-
-    async def tell_time() -> int:
-        nonlocal questions
-        questions += 1
-        if questions <= 2:
-            await asyncio.Event().wait()
-        return 10
-
+def test_an_idle_client_follows_the_time_even_back_to_a_rebuilt_clusters() -> None:
     async def story() -> None:
-        async with scripted([], [], tell_time=tell_time) as client:
-            await asyncio.gather(*(client.execute(CLAIM, timeout=60) for _ in range(200)))
+        times = [900_000, 5, 0]
+        async with scripted([], [], status_ms=lambda: times[0]) as client, asyncio.timeout(60):
+            while times[0]:
+                await asyncio.sleep(0.01)
+                if date_of(client.new_id("k")) == times[0]:
+                    del times[0]
 
-    asyncio.run(story())
-    assert 2 < questions < 100
-
-
-def test_the_time_of_a_rebuilt_cluster_replaces_the_old_one() -> None:
-    async def story() -> None:
-        async with scripted([], [], dates=dates, described_ms=900_000, status_ms=5) as client:
-            async with asyncio.timeout(30):
-                while 5 not in dates:
-                    await client.execute(CLAIM)
-
-    dates: list[int] = []
     asyncio.run(story())
 
 
-def test_retries_end_before_the_cluster_can_forget_the_id() -> None:
+@pytest.mark.parametrize("clock", ["monotonic", "time"])
+def test_a_write_is_undated_once_either_clock_says_that_the_time_is_old(
+    clock: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
     async def story() -> None:
-        async with scripted([SILENCE] * 3, [], request_ttl_s=4) as client, asyncio.timeout(60):
-            await client.execute(CLAIM, timeout=300)
+        async with scripted([], ids) as client:
+            clocks = {"monotonic": time.monotonic, "time": time.time}
+            clocks[clock] = lambda: getattr(time, clock)() + 61
+            monkeypatch.setattr("lockstep._ids.time", type("Clocks", (), clocks))
+            await client.execute(CLAIM)
 
-    with pytest.raises(lockstep.Unknown):
-        asyncio.run(story())
+    ids: list[bytes] = []
+    asyncio.run(story())
+    assert dates(ids) == [None]
+
+
+def test_an_expired_id_is_replaced_only_if_its_caller_has_not_seen_it() -> None:
+    async def story() -> None:
+        expired = pb.Answer(status=pb.STATUS_REFUSED, reason=pb.Reason(code="expired"))
+        async with scripted([], ids, answer_to=at_time(3_600_000, expired)) as client:
+            seen = client.new_id("bob")
+            await client.execute(CLAIM)
+            with pytest.raises(lockstep.Refused, match="expired"):
+                await client.execute(CLAIM, id=seen)
+
+    ids: list[bytes] = []
+    asyncio.run(story())
+    assert dates(ids) == [10, 3_600_000, 10]
+
+
+def test_an_id_that_may_have_run_is_never_replaced() -> None:
+    async def story() -> None:
+        forgotten = pb.Answer(status=pb.STATUS_UNKNOWN, reason=pb.Reason(code="forgotten"))
+        async with scripted([], ids, answer_to=at_time(3_600_000, forgotten)) as client:
+            with pytest.raises(lockstep.Unknown, match="forgotten"):
+                await client.execute(CLAIM)
+
+    ids: list[bytes] = []
+    asyncio.run(story())
+    assert dates(ids) == [10] and len(ids) <= 3
+
+
+def test_a_member_of_an_enum_stands_for_its_value() -> None:
+    class Rarity(str, enum.Enum):  # noqa: UP042
+        EPIC = "epic"
+
+    class Price(int, enum.Enum):
+        SWORD = 30
+
+    request = build(lockstep.Call("m.p", (Rarity.EPIC, Price.SWORD)), Price.SWORD)
+    assert (list(request.call.args), request.id) == ([b"epic", b"30"], b"30")
+
+
+@pytest.mark.parametrize(
+    "args", [bytearray(b"ab"), memoryview(b"ab"), {"a": 1}, {"a", "b"}, iter("ab"), [1.0], [None]]
+)
+def test_arguments_that_would_be_changed_are_refused(args: Any) -> None:
+    with pytest.raises(TypeError):
+        build(lockstep.Call("m.p", args), None)
+
+
+@pytest.mark.parametrize("amount", [True, 1.0, 1.5, "1", None])
+def test_an_amount_is_a_whole_number(amount: Any) -> None:
+    with pytest.raises(TypeError, match="whole number"):
+        lockstep.Update().add("k", amount)
 
 
 def test_what_cannot_write_gets_no_id() -> None:

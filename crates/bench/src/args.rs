@@ -49,6 +49,9 @@ pub struct Args {
     /// Bytes of filler for each player that is created.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=4 << 20))]
     pub filler_bytes: u32,
+    /// Give each write an id of the kind that a caller chooses, which leaves a receipt, and not a dated one.
+    #[arg(long)]
+    pub chosen_ids: bool,
 
     /// The share of trades and claims sent twice at once under one id.
     #[arg(long, default_value_t = 0.0, value_parser = share, help_heading = REALISM)]

@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 use crate::{
     Args, crowd,
     ledger::{Books, Ledger, SetSum, lock},
-    market::Op,
+    market::{Op, Text, join},
     population::Population,
     retrying::resend_window,
     tally::{Ending, Pace, Sample, Tally, grown},
@@ -52,6 +52,8 @@ pub struct Stage<'a> {
 struct Flight {
     op: Op,
     serial: u64,
+    /// Made for its first sending, if it writes.
+    id: Option<Text>,
     intended: Instant,
     unanswered: u8,
     retry: bool,
@@ -70,6 +72,7 @@ struct Ticket {
 
 struct Generator<'a> {
     stage: &'a Stage<'a>,
+    client: &'a Client,
     drawer: Drawer<'a>,
     flights: Slab<Flight>,
     next_serial: u64,
@@ -92,8 +95,8 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
         .thread_name("bench-client")
         .enable_all()
         .build()?;
-    let options =
-        Options { timeout: Duration::from_millis(args.timeout_ms), max_in_flight: MAX_IN_FLIGHT };
+    let timeout = Duration::from_millis(args.timeout_ms).min(resend_window(stage.client));
+    let options = Options { timeout, max_in_flight: MAX_IN_FLIGHT };
     let client = runtime.block_on(async { stage.client.fork(options) });
 
     let share = args.my_share();
@@ -102,6 +105,7 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
     let mut arrivals = Arrivals::new(args, share.count * stage.threads, rng.fork()).peekable();
     let mut generator = Generator {
         stage,
+        client: &client,
         drawer: Drawer { args, population, ledger, rng },
         flights: Slab::new(),
         next_serial: thread.into(),
@@ -220,6 +224,7 @@ impl Generator<'_> {
         let flight = self.flights.insert(Flight {
             op,
             serial: self.next_serial,
+            id: None,
             intended,
             unanswered: 0,
             retry: repeats && self.drawer.chance(self.stage.args.retries),
@@ -254,7 +259,12 @@ impl Generator<'_> {
     fn copy(&mut self, flight: usize) -> Request {
         let flight = &mut self.flights[flight];
         flight.unanswered += 1;
-        self.stage.ledger.names.request(&flight.op, flight.serial)
+        let (names, serial) = (&self.stage.ledger.names, flight.serial);
+        let new_id = |tag: &[u8]| match self.stage.args.chosen_ids {
+            true => join(&[tag, &names.unique(serial)]),
+            false => Text::from_vec(self.client.new_id(tag)),
+        };
+        names.request(&flight.op, serial, |tag| flight.id.get_or_insert_with(|| new_id(tag)))
     }
 
     fn on_answer(&mut self, ticket: Ticket, answer: Answer, at: Instant) {

@@ -176,8 +176,14 @@ impl Names {
         }
     }
 
-    /// The same operation and serial number always make the same request, id included.
-    pub fn request(&self, op: &Op, serial: u64) -> Request {
+    /// The same operation and serial number always make the same request. `id` gives the id of a
+    /// write, for the tag under which it belongs.
+    pub fn request<Id: AsRef<[u8]>>(
+        &self,
+        op: &Op,
+        serial: u64,
+        id: impl FnOnce(&[u8]) -> Id,
+    ) -> Request {
         let (home, call) = match *op {
             Op::View(ref wallets) => return view(wallets.iter().map(|it| decimal(it.player))),
             Op::ViewFees { .. } => return view([self.fee_wallet()]),
@@ -222,7 +228,7 @@ impl Names {
                 (buyer, call.write(coins_key(&decimal(buyer))).discover())
             }
         };
-        Request::from(call).id(join(&[b"{", &decimal(home), b"}", &self.unique(serial)]))
+        Request::from(call).id(id(&join(&[b"{", &decimal(home), b"}"])))
     }
 
     fn trade(&self, deal: Deal, fee: bool) -> Call {

@@ -13,8 +13,8 @@ const USUAL_TTL_S: u32 = 600;
 /// All that can be in the name of an item.
 const NAME_BYTES: &[u8] = b"-.0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
 
-/// For how long after its first sending an id may be sent again. Later, its record could be gone,
-/// and it could take effect twice. The last fifth of the record's life is for copies on their way.
+/// For how long after its first sending an id may be sent again. Later, a dated id's record could
+/// be gone, and so could any id's on a server of version 0.1. The last fifth is for copies on their way.
 pub fn resend_window(client: &Client) -> Duration {
     let ttl_s = match client.cluster().request_ttl_s {
         0 => USUAL_TTL_S,
@@ -37,15 +37,16 @@ pub enum Wanted {
 impl Retrying<'_> {
     /// Sends the request under one id until it commits or aborts.
     pub async fn outcome(self, request: impl Into<Request>) -> Result<Answer> {
-        let (request, deadline) = (request.into().identified(), Instant::now() + self.max_wait);
+        let (request, deadline) = (self.client.identify(request), Instant::now() + self.max_wait);
         // Set once a copy with an id may have run.
         let mut resend_until: Option<Instant> = None;
         loop {
-            let (sent_at, mut copy) = (Instant::now(), request.clone());
-            if let Some(until) = resend_until {
-                ensure!(sent_at < until, "no outcome came while the request's id was remembered");
-                copy = copy.timeout((until - sent_at).min(Options::default().timeout));
-            }
+            let sent_at = Instant::now();
+            let left = resend_until.map_or(resend_window(self.client), |until| {
+                until.saturating_duration_since(sent_at)
+            });
+            ensure!(!left.is_zero(), "no outcome came while the request's id was remembered");
+            let copy = request.clone().timeout(left.min(Options::default().timeout));
             let answer = self.client.execute(copy).await;
             if matches!(answer, Answer::Saved(_) | Answer::Unknown(_)) && request.get_id().is_some()
             {

@@ -96,6 +96,17 @@ async fn refusals_and_lost_answers_count_as_failures_but_the_books_still_balance
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn trades_have_dated_ids_unless_chosen_ones_are_asked_for() {
+    for (flag, expected) in [("", [false, true]), ("--chosen-ids", [true, false])] {
+        let database = OneMap::start(Fault::None).await;
+        let report =
+            bench(&database, &format!("--players 300 --rate 100 --retries 0.5 {flag}")).await;
+        assert_eq!(report["checked"], true, "{}", report["check"]);
+        assert_eq!(database.id_kinds().map(|count| count > 0), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_database_that_breaks_a_promise_fails_the_check() {
     for fault in [Fault::LosesTrades, Fault::ForgetsIds] {
         let report = bench(&OneMap::start(fault).await, "--players 3000 --retries 0.1").await;

@@ -189,10 +189,11 @@ impl Delete {
 /// The flags of a transaction that may write.
 #[derive(clap::Args)]
 struct Once {
-    /// Take effect at most once under this id, however often it is repeated [default: a fresh one]
+    /// Take effect at most once under this id, however late it is repeated. An id of your own leaves a
+    /// receipt on disk for ever [default: a fresh, dated one]
     #[arg(long)]
     id: Option<OsString>,
-    /// The date that an attempt without an outcome gave. No repeat, however late, then runs twice
+    /// The log time of the first attempt. Over `request_ttl_s` later, a repeat no longer runs
     #[arg(long, value_name = "LOG_TIME", requires = "id")]
     first_sent_ms: Option<u64>,
     /// Return as soon as it is saved, without waiting for its outcome. No effect with --id
@@ -213,20 +214,26 @@ impl Once {
             anyhow::ensure!(!id.is_empty(), "--id is empty: give an id, or leave the flag out");
             request = request.id(id.as_bytes());
         }
-        if let Some(first_sent_ms) = self.first_sent_ms {
-            request = request.first_sent_ms(first_sent_ms);
-        }
         if self.saved_only {
             request = request.saved_only();
         }
-        let request = request.identified();
         let client = self.connection.open().await?;
+        if let Some(first_sent_ms) = self.first_sent_ms {
+            let window_ms = 1000 * u64::from(client.cluster().request_ttl_s);
+            let now_ms = client.log_time_ms().unwrap_or(first_sent_ms);
+            request = request.sent_after_ms(now_ms.min(first_sent_ms.saturating_add(window_ms)));
+        }
+        let request = client.identify(request);
         let answer = client.execute(request.clone()).await;
         let exit = report(&answer, &self.connection);
         if let (Answer::Unknown(_) | Answer::Saved(_), Some(id)) = (&answer, request.get_id()) {
-            let date = client.first_sent_ms(id).map(|it| format!(" --first-sent-ms {it}"));
-            let (id, date) = (legible(id), date.unwrap_or_default());
-            note(format_args!("to learn its outcome, repeat it with --id '{id}'{date}"));
+            match answer.reason() {
+                Some(why) if !why.retryable => note("read its keys to see whether it took effect"),
+                _ => note(format_args!(
+                    "to learn its outcome, repeat it with --id '{}'",
+                    legible(id)
+                )),
+            }
         } else if self.id.is_some() && matches!(&answer, Answer::Refused(why) if why.retryable) {
             note("an earlier attempt with this id may still take effect: repeat it to find out");
         }

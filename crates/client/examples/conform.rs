@@ -31,6 +31,10 @@ async fn run(client: &Client, fields: &Value) -> Value {
                 Err(error) => panic!("{error}"),
             };
         }
+        "new_id" => {
+            let id = String::from_utf8(client.new_id(text(&fields["key"]))).unwrap();
+            return json!({"status": "committed", "id": id});
+        }
         "look_up" => Request::look_up(text(&fields["id"])),
         "read" => {
             texts("prefixes").fold(texts("keys").fold(Read::new(), Read::key), Read::prefix).into()
@@ -47,7 +51,7 @@ async fn run(client: &Client, fields: &Value) -> Value {
         }
     };
     request = request.timeout(Duration::from_millis(fields["timeout_ms"].as_u64().unwrap()));
-    request = request.id(fields["id"].as_str().unwrap_or_default()).identified();
+    request = client.identify(request.id(fields["id"].as_str().unwrap_or_default()));
     let saved_only = fields["saved_only"] == true;
     let id = String::from_utf8_lossy(request.get_id().unwrap_or_default()).into_owned();
     match client.execute(if saved_only { request.saved_only() } else { request }).await {

@@ -20,10 +20,9 @@
 //! Every request gets exactly one [`Answer`], by its deadline.
 
 mod answer;
-mod clock;
 mod credentials;
-mod dates;
 mod hashes;
+mod ids;
 mod link;
 mod multiplexer;
 mod nodes;
@@ -43,8 +42,9 @@ pub use answer::{Answer, Committed};
 use bytes::Bytes;
 pub use credentials::Credentials;
 pub use hashes::{Comparison, ReplicaHash};
+use ids::{Moment, RecentTime};
 pub use lockstep_api as api;
-use lockstep_model::{Digest, Topology};
+use lockstep_model::{Digest, Topology, tag_of};
 pub use nodes::NodeReport;
 use pending::Submission;
 pub use request::{Call, Read, Request, Update};
@@ -83,6 +83,7 @@ pub struct Client {
     /// Unbounded in type only: each submission holds one of `room`'s permits.
     submissions: mpsc::UnboundedSender<Submission>,
     room: Arc<Semaphore>,
+    time: Arc<RecentTime>,
 }
 
 impl Client {
@@ -97,20 +98,30 @@ impl Client {
         credentials: Credentials,
         options: Options,
     ) -> Result<Client, Error> {
-        Ok(Client::start(Arc::new(nodes::Nodes::describe(endpoints, credentials).await?), options))
+        let asked = Moment::now();
+        let nodes = nodes::Nodes::describe(endpoints, credentials).await?;
+        let time = RecentTime::new(nodes.cluster.request_ttl_s);
+        time.hear(nodes.cluster.log_time_ms, asked);
+        Ok(Client::start(Arc::new(nodes), time, options))
     }
 
     /// Another client of the same cluster, with its own streams and a multiplexer on the current
     /// runtime. One multiplexer uses at most one core.
     pub fn fork(&self, options: Options) -> Client {
-        Client::start(self.nodes.clone(), options)
+        Client::start(self.nodes.clone(), self.time.fork(), options)
     }
 
-    fn start(nodes: Arc<nodes::Nodes>, options: Options) -> Client {
+    fn start(nodes: Arc<nodes::Nodes>, time: RecentTime, options: Options) -> Client {
         let (submissions, inbox) = mpsc::unbounded_channel();
-        let room = Arc::new(Semaphore::new(options.max_in_flight));
-        tokio::spawn(multiplexer::run(nodes.clone(), options.timeout, inbox, room.clone()));
-        Client { nodes, submissions, room }
+        let (room, time) = (Arc::new(Semaphore::new(options.max_in_flight)), Arc::new(time));
+        tokio::spawn(multiplexer::run(
+            nodes.clone(),
+            time.clone(),
+            options.timeout,
+            inbox,
+            room.clone(),
+        ));
+        Client { nodes, submissions, room, time }
     }
 
     /// As it was described when the client connected.
@@ -120,6 +131,24 @@ impl Client {
 
     pub fn topology(&self) -> Topology {
         self.nodes.topology
+    }
+
+    /// The log's time, if this client has heard it lately.
+    pub fn log_time_ms(&self) -> Option<u64> {
+        self.time.get(Moment::now()).map(|time| time.millis)
+    }
+
+    /// A fresh id in the partition of `key`, to store with an order before it is sent. It is dated, so
+    /// send it soon: after `request_ttl_s` it can no longer run, and is refused as `expired` if it never
+    /// did. A client that has no recent time gives an undated id instead.
+    pub fn new_id(&self, key: impl AsRef<[u8]>) -> Vec<u8> {
+        ids::fresh(tag_of(key.as_ref()), self.time.get(Moment::now())).into_vec()
+    }
+
+    /// Gives a write that has no id one like [`Client::new_id`]'s, beside its first key. You can then
+    /// send a clone again, or look its id up, after an unknown answer.
+    pub fn identify(&self, request: impl Into<Request>) -> Request {
+        request.into().identified_at(self.time.get(Moment::now()))
     }
 
     /// Runs one transaction. Dropping the future does not withdraw it.
@@ -160,16 +189,14 @@ impl Client {
     }
 
     fn enqueue(&self, request: Request, done: impl FnOnce(Answer, Instant) + Send + 'static) {
-        if request.is_unrepeatable {
+        if let Some(message) = request.mistake {
             self.room.add_permits(1);
-            let message =
-                "this client may send a change twice, so name the version that it creates";
             return done(
                 Answer::Refused(answer::reason("invalid", message, false)),
                 Instant::now(),
             );
         }
-        let submission = Submission { request: request.identified(), done: Box::new(done) };
+        let submission = Submission { request, done: Box::new(done) };
         if let Err(unsent) = self.submissions.send(submission) {
             self.room.add_permits(1);
             let reason = answer::reason("closed", "the client's runtime has stopped", false);
@@ -247,14 +274,8 @@ impl Client {
         Ok(answer.committed()?.modules.into_iter().find(|module| module.name == name))
     }
 
-    /// The date of the first attempt under an id, if a call has ended unknown or saved and none has had
-    /// the outcome since. This client's repeats use it by themselves. For another process's, store it
-    /// with the id, and give it to [`Request::first_sent_ms`].
-    pub fn first_sent_ms(&self, id: impl AsRef<[u8]>) -> Option<u64> {
-        self.nodes.first_dates.read().unwrap().get(id.as_ref())
-    }
-
-    /// What became of a request id. `None` means that it has not run so far, or is forgotten.
+    /// What became of a request id. `None` means that it has not run so far. A dated id that never ran,
+    /// and no longer can, is refused as `expired`.
     pub async fn look_up(&self, id: impl AsRef<[u8]>) -> Result<Option<Answer>, Error> {
         Ok(self.execute(Request::look_up(id)).await.committed()?.found.map(|found| *found))
     }

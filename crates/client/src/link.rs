@@ -1,4 +1,4 @@
-//! The task that keeps a pipeline open to one sequencer, and asks it for its status and the time.
+//! The task that keeps a pipeline open to one sequencer, and asks it for its status.
 //!
 //! Its events arrive in order, so after [`Event::Closed`] nothing sent earlier is ever answered.
 
@@ -6,10 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::BufMut;
 use lockstep_api::{self as api, lockstep_client::LockstepClient};
-use tokio::{
-    sync::{mpsc, watch},
-    time::sleep,
-};
+use tokio::{sync::mpsc, time::sleep};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{
     codec::{BufferSettings, Codec, EncodeBuf, Encoder},
@@ -19,7 +16,8 @@ use tonic_prost::{ProstCodec, ProstDecoder};
 
 use crate::{
     credentials::Signed,
-    nodes::{Nodes, explain, within},
+    ids::Moment,
+    nodes::{Nodes, explain},
 };
 
 /// Beyond this many, requests gather in the route's own buffer.
@@ -28,7 +26,7 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 /// A token that is new may yet arrive at the sequencer.
 const DENIED_PAUSE: Duration = Duration::from_secs(1);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
-pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An encoded `api::Requests`.
 pub(crate) type Frame = Vec<u8>;
@@ -43,11 +41,7 @@ pub(crate) enum Event {
         serving: bool,
         leader: bool,
         log_time_ms: u64,
-    },
-    /// The answer to a question of the [clock](crate::clock), if the sequencer knows the time.
-    Time {
-        question: u64,
-        log_time_ms: Option<u64>,
+        asked: Moment,
     },
 }
 
@@ -56,7 +50,6 @@ pub(crate) async fn run(
     route: usize,
     nodes: Arc<Nodes>,
     index: usize,
-    mut questions: watch::Receiver<u64>,
     events: mpsc::Sender<(usize, Event)>,
 ) {
     // Sending fails only once the multiplexer is gone, and this task goes with it.
@@ -75,7 +68,6 @@ pub(crate) async fn run(
                     }
                     Err(status) => explain(&status),
                 },
-                why = ask_time(channel.clone(), &mut questions, route, &events) => why,
                 never = watch(&nodes, channel, route, &events) => never,
             },
             Err(error) => explain(&tonic::Status::from_error(error.into())),
@@ -112,33 +104,18 @@ async fn watch(
 ) -> String {
     let mut stub = LockstepClient::new(channel);
     loop {
+        let asked = Moment::now();
         if let Ok(status) = nodes.status(&mut stub, STATUS_TIMEOUT).await {
             let event = Event::Status {
                 serving: status.serving,
                 leader: status.lane_leader,
                 log_time_ms: status.log_time_ms,
+                asked,
             };
             let _ = events.send((route, event)).await;
         }
         sleep(STATUS_INTERVAL).await;
     }
-}
-
-async fn ask_time(
-    channel: Signed,
-    questions: &mut watch::Receiver<u64>,
-    route: usize,
-    events: &mpsc::Sender<(usize, Event)>,
-) -> String {
-    let mut stub = LockstepClient::new(channel);
-    while questions.changed().await.is_ok() {
-        let question = *questions.borrow_and_update();
-        let asked = stub.get_status(api::StatusRequest { time_only: true });
-        let status = within(STATUS_TIMEOUT, asked).await.ok().filter(|it| it.serving);
-        let event = Event::Time { question, log_time_ms: status.map(|it| it.log_time_ms) };
-        let _ = events.send((route, event)).await;
-    }
-    "the client has stopped".into()
 }
 
 /// Sends frames as they are, and decodes answers as usual.

@@ -12,7 +12,7 @@ use std::{
 };
 
 use lockstep_api::{self as api, node::Group};
-use lockstep_model::{HashMap, LaneId, Topology};
+use lockstep_model::{HashMap, Topology};
 use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinSet,
@@ -22,7 +22,7 @@ use tokio::{
 use crate::{
     Answer,
     answer::reason,
-    clock::Clock,
+    ids::{Moment, RecentTime},
     link::{self, Event},
     nodes::Nodes,
     pending::{MAX_COPIES, Pending, Submission},
@@ -57,7 +57,6 @@ enum Occasion {
 }
 
 struct Multiplexer {
-    nodes: Arc<Nodes>,
     routes: Vec<Route>,
     topology: Topology,
     /// The routes that have refused the token since they were last open, and their words.
@@ -66,9 +65,7 @@ struct Multiplexer {
     agenda: BinaryHeap<Reverse<(Instant, u64)>>,
     next_sequence: u64,
     default_timeout: Duration,
-    max_timeout: Duration,
-    log_time_ms: u64,
-    clock: Clock,
+    time: Arc<RecentTime>,
     /// A moving average of the time from sending a copy to its outcome.
     usual_wait: Duration,
     /// In requests submitted.
@@ -82,25 +79,25 @@ struct Multiplexer {
 
 pub(crate) async fn run(
     nodes: Arc<Nodes>,
+    time: Arc<RecentTime>,
     default_timeout: Duration,
     mut inbox: mpsc::UnboundedReceiver<Submission>,
     room: Arc<Semaphore>,
 ) {
     let (reports, mut events) = mpsc::channel(256);
-    let (mut routes, mut clock, mut links) = (Vec::new(), Clock::default(), JoinSet::new());
+    let (mut routes, mut links) = (Vec::new(), JoinSet::new());
     for (index, node) in nodes.cluster.nodes.iter().enumerate() {
         if let Some(Group::Lane(lane)) = node.group {
-            let questions = clock.add_route();
-            links.spawn(link::run(routes.len(), nodes.clone(), index, questions, reports.clone()));
+            links.spawn(link::run(routes.len(), nodes.clone(), index, reports.clone()));
             routes.push(Route::new(node.name.clone(), lane, node.zone));
         }
     }
-    let mut multiplexer = Multiplexer::new(routes, clock, &nodes, default_timeout);
+    let mut multiplexer = Multiplexer::new(routes, time, nodes.topology, default_timeout);
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut batch, mut open, mut last_tick) = (Vec::new(), true, Instant::now());
 
-    while open || !multiplexer.pending.is_empty() || multiplexer.clock.holds_any() {
+    while open || !multiplexer.pending.is_empty() {
         let mut ticked = false;
         let mut event = tokio::select! {
             count = inbox.recv_many(&mut batch, TURN_REQUESTS), if open => {
@@ -124,42 +121,29 @@ pub(crate) async fn run(
                 multiplexer.hedge_around_quiet_routes();
             }
             multiplexer.review_due();
-            multiplexer.refuse_undated();
             last_tick = multiplexer.now;
         }
-        multiplexer.clock.ask(&multiplexer.routes, multiplexer.now);
         multiplexer.routes.iter_mut().for_each(Route::flush);
         room.add_permits(std::mem::take(&mut multiplexer.ended));
-    }
-}
-
-/// Retries must end well before the record of a first attempt can expire.
-fn max_timeout(cluster: &api::Cluster) -> Duration {
-    match cluster.request_ttl_s {
-        0 => TIMEOUT_MAX,
-        ttl_s => TIMEOUT_MAX.min(Duration::from_secs(ttl_s.into()) / 2),
     }
 }
 
 impl Multiplexer {
     fn new(
         routes: Vec<Route>,
-        clock: Clock,
-        nodes: &Arc<Nodes>,
+        time: Arc<RecentTime>,
+        topology: Topology,
         default_timeout: Duration,
     ) -> Multiplexer {
         Multiplexer {
-            nodes: nodes.clone(),
             routes,
             denials: BTreeMap::new(),
             pending: HashMap::default(),
             agenda: BinaryHeap::new(),
             next_sequence: 0,
             default_timeout,
-            topology: nodes.topology,
-            max_timeout: max_timeout(&nodes.cluster),
-            log_time_ms: nodes.cluster.log_time_ms,
-            clock,
+            topology,
+            time,
             usual_wait: Duration::ZERO,
             hedge_credit: 0,
             stalled: false,
@@ -169,9 +153,7 @@ impl Multiplexer {
     }
 
     fn is_busy(&self) -> bool {
-        !self.agenda.is_empty()
-            || self.clock.holds_any()
-            || self.routes.iter().any(Route::has_unsent)
+        !self.agenda.is_empty() || self.routes.iter().any(Route::has_unsent)
     }
 
     fn quiet_after(&self) -> Duration {
@@ -179,14 +161,13 @@ impl Multiplexer {
     }
 
     fn admit(&mut self, batch: &mut Vec<Submission>) {
+        if batch.is_empty() {
+            return;
+        }
         // The answers that came before these in the turn may have taken a while.
-        let taken_at = Instant::now();
-        let mut by_lane = BTreeMap::new();
-        for mut submission in batch.drain(..) {
-            let request = &mut submission.request;
-            let remembered = |id| self.nodes.first_dates.read().unwrap().get(id);
-            request.first_sent_ms =
-                request.first_sent_ms.or_else(|| request.recorded_id().and_then(remembered));
+        let (taken_at, began) = (Instant::now(), Moment::now());
+        let (date, mut by_lane) = (self.time.get(began), BTreeMap::new());
+        for submission in batch.drain(..) {
             let size = submission.request.size_bytes();
             if size > api::MAX_MESSAGE_BYTES / 2 {
                 // It would break the stream for every other request on it.
@@ -195,58 +176,26 @@ impl Multiplexer {
                 continue;
             }
             let timeout = submission.request.timeout.unwrap_or(self.default_timeout);
-            let pending =
-                Pending::new(submission, taken_at, self.now + timeout.min(self.max_timeout));
-            self.next_sequence += 1;
+            let deadline = self.now + timeout.min(TIMEOUT_MAX);
+            let mut pending = Pending::new(submission, taken_at, deadline, began);
+            if pending.has_own_id {
+                pending.submission.request.draw_id(date);
+            }
             self.hedge_credit = (self.hedge_credit + 1).min(HEDGES_SAVED * REQUESTS_PER_HEDGE);
-            if pending.submission.request.recorded_id().is_some() {
-                self.clock.hold(self.next_sequence, pending);
-            } else {
-                self.send_first(self.next_sequence, pending, &mut by_lane);
+            let lane = pending.submission.request.home_lane(self.topology);
+            let route = by_lane.entry(lane).or_insert(None);
+            if route.is_none_or(|route: usize| !self.routes[route].is_usable()) {
+                *route = routes::first(&self.routes, lane);
             }
+            let sequence = self.enrol(pending);
+            self.send(sequence, *route);
         }
     }
 
-    /// Sends the writes that have waited for the answer to this question.
-    fn hear_time(&mut self, route: usize, question: u64, began_ms: u64) {
-        let mut by_lane = BTreeMap::new();
-        for (sequence, mut write) in self.clock.hear(route, question) {
-            write.began_ms = began_ms;
-            if self.now < write.deadline {
-                self.send_first(sequence, write, &mut by_lane);
-            } else {
-                self.end_unsent(write, None);
-            }
-        }
-    }
-
-    /// Ends the writes that wait for the time in vain.
-    fn refuse_undated(&mut self) {
-        let denial = self.denial().filter(|_| !self.routes.iter().any(Route::is_open));
-        let over =
-            if denial.is_some() { self.clock.take_all() } else { self.clock.sweep(self.now) };
-        over.into_iter().for_each(|(_, write)| self.end_unsent(write, denial.clone()));
-    }
-
-    fn end_unsent(&mut self, mut write: Pending, denial: Option<Answer>) {
-        let answer = denial.unwrap_or_else(|| write.conclusion());
-        self.end(write.submission, write.taken_at, answer);
-    }
-
-    /// `by_lane` holds the routes of those that are sent along with it.
-    fn send_first(
-        &mut self,
-        sequence: u64,
-        pending: Pending,
-        by_lane: &mut BTreeMap<Option<LaneId>, Option<usize>>,
-    ) {
-        let lane = pending.submission.request.home_lane(self.topology);
-        self.pending.insert(sequence, pending);
-        let route = by_lane.entry(lane).or_insert(None);
-        if route.is_none_or(|route: usize| !self.routes[route].is_usable()) {
-            *route = routes::first(&self.routes, lane);
-        }
-        self.send(sequence, *route);
+    fn enrol(&mut self, pending: Pending) -> u64 {
+        self.next_sequence += 1;
+        self.pending.insert(self.next_sequence, pending);
+        self.next_sequence
     }
 
     /// Sends a copy, or backs off if there is nowhere to send it.
@@ -254,7 +203,6 @@ impl Multiplexer {
         let Some(route) = route else { return self.find_no_route(sequence) };
         let pending = self.pending.get_mut(&sequence).expect("only pending requests are sent");
         let timeout_ms = (pending.deadline - self.now).as_millis().clamp(1, SERVER_TIMEOUT_MAX_MS);
-        pending.date(self.log_time_ms, 1000 * u64::from(self.nodes.cluster.request_ttl_s));
         self.routes[route].send(&pending.submission.request, sequence, timeout_ms as u32, self.now);
         pending.copies.push(route);
         pending.last_sent = Some((route, self.now));
@@ -294,14 +242,6 @@ impl Multiplexer {
     fn conclude(&mut self, sequence: u64) {
         let mut pending = self.pending.remove(&sequence).expect("a request ends once");
         let answer = pending.conclusion();
-        let request = &pending.submission.request;
-        let is_open = match answer {
-            Answer::Saved(_) => !request.saved_only,
-            _ => matches!(answer, Answer::Unknown(_)),
-        };
-        if let Some(id) = request.recorded_id().filter(|_| is_open) {
-            self.nodes.first_dates.write().unwrap().remember(id, pending.first_sent_ms);
-        }
         self.end(pending.submission, pending.taken_at, answer);
     }
 
@@ -312,14 +252,9 @@ impl Multiplexer {
                 self.routes[route].reset(Some(stream));
             }
             Event::Denied(why) => _ = self.denials.insert(route, why),
-            Event::Time { question, log_time_ms: Some(time) } => {
-                self.hear_time(route, question, time)
-            }
-            Event::Time { log_time_ms: None, .. } => self.clock.give_up_on(route),
-            Event::Status { serving, leader, log_time_ms } => {
-                // One that serves is believed even if its time is earlier: the cluster may be a new one.
-                if serving && log_time_ms > 0 {
-                    self.log_time_ms = log_time_ms;
+            Event::Status { serving, leader, log_time_ms, asked } => {
+                if serving {
+                    self.time.hear(log_time_ms, asked);
                 }
                 (self.routes[route].serving, self.routes[route].leader) = (serving, leader);
             }
@@ -328,13 +263,12 @@ impl Multiplexer {
                 if let Some(zone) = answers.last().and_then(|answer| answer.leader_zone) {
                     routes::follow_leader(&mut self.routes, route, zone);
                 }
+                self.hear_time(&answers);
                 for answer in answers {
-                    self.log_time_ms = self.log_time_ms.max(answer.log_time_ms);
                     self.on_answer(route, answer.sequence, answer.into());
                 }
             }
             Event::Closed(why) => {
-                self.clock.give_up_on(route);
                 let owed = self.routes[route].owes();
                 self.routes[route].reset(None);
                 if owed {
@@ -348,13 +282,35 @@ impl Multiplexer {
         }
     }
 
+    /// Only a sequencer that has just had the request ordered is sure to know the present time.
+    fn hear_time(&self, answers: &[api::Answer]) {
+        let was_ordered = |answer: &&api::Answer| {
+            answer.position.is_some()
+                || answer.reason.as_ref().is_some_and(|it| it.code == "expired")
+        };
+        let dated = |answer: &api::Answer| {
+            Some((answer.log_time_ms, self.pending.get(&answer.sequence)?.began))
+        };
+        if let Some((millis, asked)) = answers.iter().rev().filter(was_ordered).find_map(dated) {
+            self.time.hear(millis, asked);
+        }
+    }
+
+    /// Ends the request, or starts it again under a new id if its caller has not seen the old one.
+    fn on_expired(&mut self, sequence: u64, reason: api::Reason) {
+        let Some(mut pending) = self.pending.remove(&sequence) else { return };
+        if !pending.has_own_id {
+            return self.end(pending.submission, pending.taken_at, Answer::Refused(reason));
+        }
+        pending.expire(reason);
+        // Under a new number, it hears no more of its old copies.
+        let sequence = self.enrol(pending);
+        self.back_off(sequence);
+    }
+
     fn on_answer(&mut self, route: usize, sequence: u64, answer: Answer) {
         if let Answer::Committed(_) | Answer::Aborted(..) = answer {
             let Some(pending) = self.pending.remove(&sequence) else { return };
-            let request = &pending.submission.request;
-            if let Some(id) = request.first_sent_ms.and(request.recorded_id()) {
-                self.nodes.first_dates.write().unwrap().forget(id);
-            }
             if let Some((last_route, sent_at)) = pending.last_sent
                 && last_route == route
             {
@@ -365,6 +321,11 @@ impl Multiplexer {
             return self.end(pending.submission, pending.taken_at, answer);
         }
 
+        if let Answer::Refused(reason) = &answer
+            && reason.code == "expired"
+        {
+            return self.on_expired(sequence, reason.clone());
+        }
         let draining = matches!(&answer, Answer::Refused(reason) if reason.code == "draining");
         self.routes[route].serving &= !draining;
         let Some(pending) = self.pending.get_mut(&sequence) else { return };
@@ -424,6 +385,17 @@ impl Multiplexer {
         }
     }
 
+    /// For a request that has had to wait with no copy sent under its id. The time may be newer by now.
+    fn send_first(&mut self, sequence: u64) {
+        let pending = self.pending.get_mut(&sequence).expect("only pending requests are sent");
+        pending.began = Moment::now();
+        if pending.has_own_id {
+            pending.submission.request.draw_id(self.time.get(pending.began));
+        }
+        let lane = pending.submission.request.home_lane(self.topology);
+        self.send(sequence, routes::first(&self.routes, lane));
+    }
+
     /// Ends, retries or hedges a request, or leaves it for later.
     fn review(&mut self, sequence: u64, occasion: Occasion) {
         let slow = occasion == Occasion::Due;
@@ -433,12 +405,8 @@ impl Multiplexer {
         if self.now >= pending.deadline + grace {
             return self.conclude(sequence);
         }
-        let route = match pending.last_sent {
-            Some((failed, _)) => routes::other(&self.routes, failed, copies),
-            None => {
-                routes::first(&self.routes, pending.submission.request.home_lane(self.topology))
-            }
-        };
+        let Some((failed, _)) = pending.last_sent else { return self.send_first(sequence) };
+        let route = routes::other(&self.routes, failed, copies);
         if copies.is_empty() {
             return self.send(sequence, route);
         }

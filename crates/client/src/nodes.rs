@@ -15,7 +15,7 @@ use lockstep_model::Topology;
 use tokio::{runtime::Handle, sync::Semaphore};
 use tonic::transport::{Channel, Endpoint};
 
-use crate::{Client, Credentials, Error, credentials::Signed, dates::FirstDates, tokens::refusal};
+use crate::{Client, Credentials, Error, credentials::Signed, tokens::refusal};
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -37,8 +37,6 @@ pub(crate) struct Nodes {
     home: Handle,
     /// Whether every node has been asked something, so that most have a connection.
     has_asked_all: AtomicBool,
-    /// Shared by forks, since any of them may make the repeat.
-    pub first_dates: RwLock<FirstDates>,
 }
 
 struct Place {
@@ -91,7 +89,6 @@ impl Nodes {
             places,
             home: Handle::current(),
             has_asked_all: false.into(),
-            first_dates: RwLock::default(),
         })
     }
 

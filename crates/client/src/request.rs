@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_api::{self as api, check::Condition, mutation::Change};
-use lockstep_model::{LaneId, Slot, Topology, explicit_tag, limits, tag_of};
+use lockstep_model::{LaneId, LogTime, Slot, Topology, explicit_tag, tag_of};
 use prost::{Message, encoding};
-use smallvec::SmallVec;
 
-type Id = SmallVec<[u8; 40]>;
+use crate::ids::{self, Id};
 
 // Each operation's field in `api::Request`.
 const READ: u32 = 5;
@@ -32,21 +31,18 @@ pub struct Request {
     field: u32,
     body: Vec<u8>,
     id: Id,
-    /// Whether [`Request::identified`] made the id.
+    /// Whether the client drew the id for this very request.
     id_is_random: bool,
     /// The tag of the first key, where a generated id is placed.
     tag: Id,
     /// The rank of the list that holds that key. See [`Request::touch`].
     tag_rank: u8,
     writes: bool,
-    /// Whether it changes a module without naming a version, so that each copy could take effect.
-    pub(crate) is_unrepeatable: bool,
+    /// Why it must not be sent, if it would not do what its caller asked for.
+    pub(crate) mistake: Option<&'static str>,
     pub(crate) saved_only: bool,
     pub(crate) timeout: Option<Duration>,
-    /// The date of an earlier call's first attempt.
-    pub(crate) first_sent_ms: Option<u64>,
-    /// The date of the next copy. Only a request with an id needs it.
-    pub(crate) sent_after_ms: u64,
+    sent_after_ms: Option<u64>,
 }
 
 /// Reads keys and prefixes at one point in the order.
@@ -70,7 +66,8 @@ impl Request {
     }
 
     fn change(field: u32, body: Vec<u8>, version: u32) -> Request {
-        Request { is_unrepeatable: version == 0, ..Request::new(field, body) }
+        let unnamed = "this client may send a change twice, so name the version that it creates";
+        Request { mistake: (version == 0).then_some(unnamed), ..Request::new(field, body) }
     }
 
     pub fn list_modules() -> Request {
@@ -96,7 +93,12 @@ impl Request {
     /// request twice, and each copy would roll back once.
     pub fn roll_back(name: &str, to: Option<u32>, version: u32) -> Request {
         let roll_back = api::RollBack { name: name.into(), to: to.unwrap_or(0), version };
-        Request::change(ROLL_BACK, roll_back.encode_to_vec(), version)
+        let mut request = Request::change(ROLL_BACK, roll_back.encode_to_vec(), version);
+        if to == Some(0) {
+            // On the wire, 0 means the previous code.
+            request.mistake = Some("there is no version 0 to roll back to: versions count from 1");
+        }
+        request
     }
 
     /// Creates exactly this version of the module, with `MODULE.PROCEDURE` disabled or enabled.
@@ -107,16 +109,17 @@ impl Request {
     }
 
     /// Sets the id under which the request takes effect at most once. Start it with the `{tag}` of
-    /// one of the request's keys, and no other partition is involved.
+    /// one of the request's keys, and no other partition is involved. An id of your own choosing leaves
+    /// a receipt on disk for ever, and one from [`Client::new_id`](crate::Client::new_id) does not.
     pub fn id(mut self, id: impl AsRef<[u8]>) -> Request {
         (self.id, self.id_is_random) = (Id::from_slice(id.as_ref()), false);
         self
     }
 
-    /// Says that this repeats a call of another client, whose [date](crate::Client::first_sent_ms)
-    /// this is. However late it is made, it then takes no effect a second time.
-    pub fn first_sent_ms(mut self, first_sent_ms: u64) -> Request {
-        self.first_sent_ms = Some(first_sent_ms);
+    /// Sets a deadline: a copy that arrives over 10 s after this log time does not run. It gets the
+    /// outcome on record for its id, or else is refused as `too_old`.
+    pub fn sent_after_ms(mut self, log_time_ms: u64) -> Request {
+        self.sent_after_ms = Some(log_time_ms);
         self
     }
 
@@ -127,40 +130,35 @@ impl Request {
         self
     }
 
-    /// Sets how long the request is tried for: at most five minutes, and at most half of the
-    /// cluster's `request_ttl_s`.
+    /// Sets how long the request is tried for: at most five minutes.
     pub fn timeout(mut self, timeout: Duration) -> Request {
         self.timeout = Some(timeout);
         self
     }
 
-    /// Gives a write an id if it has none. The client does this before sending; do it yourself to
-    /// be able to send a clone again, or to look it up, after an unknown answer.
-    pub fn identified(mut self) -> Request {
-        const DIGITS: &[u8; 64] =
-            b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz-_";
-        const RANDOM_DIGITS: usize = 16;
-        if !self.writes || !self.id.is_empty() {
-            return self;
+    /// Gives a write that has no id a random, undated one. That never expires, and leaves a receipt
+    /// for ever. [`Client::identify`](crate::Client::identify) gives a dated one.
+    pub fn identified(self) -> Request {
+        self.identified_at(None)
+    }
+
+    pub(crate) fn identified_at(mut self, date: Option<LogTime>) -> Request {
+        if self.needs_id() {
+            self.draw_id(date);
         }
-        if (1..=limits::ID_BYTES - RANDOM_DIGITS - 2).contains(&self.tag.len()) {
-            self.id.push(b'{');
-            self.id.extend_from_slice(&self.tag);
-            self.id.push(b'}');
-        }
-        let random: [u8; RANDOM_DIGITS] = rand::random::<u128>().to_le_bytes();
-        self.id.extend_from_slice(&random.map(|byte| DIGITS[usize::from(byte % 64)]));
-        self.id_is_random = true;
         self
+    }
+
+    pub(crate) fn needs_id(&self) -> bool {
+        self.writes && self.id.is_empty()
+    }
+
+    pub(crate) fn draw_id(&mut self, date: Option<LogTime>) {
+        (self.id, self.id_is_random) = (ids::fresh(&self.tag, date), true);
     }
 
     pub fn get_id(&self) -> Option<&[u8]> {
         (!self.id.is_empty()).then_some(&self.id)
-    }
-
-    /// The id under which it would leave a record.
-    pub(crate) fn recorded_id(&self) -> Option<&[u8]> {
-        self.get_id().filter(|_| self.field != LOOK_UP)
     }
 
     /// The lane that feeds the partition on which the request will probably run: that of its id's
@@ -178,13 +176,12 @@ impl Request {
     /// Appends one copy to an encoded `api::Requests`.
     pub(crate) fn append_to(&self, frame: &mut Vec<u8>, sequence: u64, timeout_ms: u32) {
         let delimited = |length: usize| 1 + prost::length_delimiter_len(length) + length;
-        let date = (!self.id.is_empty()).then_some(self.sent_after_ms);
         let length = encoding::uint64::encoded_len(1, &sequence)
             + delimited(self.id.len())
             + encoding::bool::encoded_len(3, &self.saved_only)
             + encoding::uint32::encoded_len(4, &timeout_ms)
             + encoding::bool::encoded_len(14, &self.id_is_random)
-            + date.map_or(0, |date| encoding::uint64::encoded_len(15, &date))
+            + self.sent_after_ms.map_or(0, |date| encoding::uint64::encoded_len(15, &date))
             + delimited(self.body.len());
         open(frame, 1, length);
         encoding::uint64::encode(1, &sequence, frame);
@@ -192,7 +189,7 @@ impl Request {
         encoding::bool::encode(3, &self.saved_only, frame);
         encoding::uint32::encode(4, &timeout_ms, frame);
         encoding::bool::encode(14, &self.id_is_random, frame);
-        if let Some(date) = date {
+        if let Some(date) = self.sent_after_ms {
             encoding::uint64::encode(15, &date, frame);
         }
         append(frame, self.field, &self.body);
@@ -386,12 +383,13 @@ impl From<Call> for Request {
 #[cfg(test)]
 mod tests {
     use api::request::Operation;
+    use lockstep_model::limits;
 
     use super::*;
 
     fn on_the_wire(request: impl Into<Request>) -> api::Request {
         let mut frame = Vec::new();
-        request.into().identified().append_to(&mut frame, 300, 9000);
+        request.into().identified_at(Some(LogTime { millis: 5 })).append_to(&mut frame, 300, 9000);
         api::Requests::decode(&frame[..]).unwrap().requests.remove(0)
     }
 
@@ -477,10 +475,10 @@ mod tests {
                 id_is_random: false,
                 saved_only: true,
                 timeout_ms: 9000,
-                sent_after_ms: Some(0),
+                sent_after_ms: Some(7),
                 operation: Some(operation),
             };
-            assert_eq!(on_the_wire(request.id("mine").saved_only()), expected);
+            assert_eq!(on_the_wire(request.id("mine").saved_only().sent_after_ms(7)), expected);
         }
     }
 
@@ -498,7 +496,10 @@ mod tests {
         assert_eq!(tag_of(&on_the_wire(claim()).id), b"bob");
         assert_ne!(on_the_wire(claim()).id, on_the_wire(claim()).id);
         assert_eq!(tag_of(&on_the_wire(Update::new().put("plain", "1")).id), b"plain");
-        assert!(on_the_wire(Update::new().put([b'k'; 1000], "1")).id.len() <= limits::ID_BYTES);
+        for length in 200..300 {
+            let id = on_the_wire(Update::new().put(vec![b'k'; length], "1")).id;
+            assert!(id.len() <= limits::ID_BYTES);
+        }
         assert!(!on_the_wire(Call::new("m.buy")).id.is_empty());
         assert!(on_the_wire(Call::new("m.view").read("{bob}/coins")).id.is_empty());
         assert!(on_the_wire(Read::new().key("k")).id.is_empty());

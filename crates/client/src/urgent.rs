@@ -42,7 +42,7 @@ impl Client {
         let (mut stub, _) = select_ok(sequencers.map(|it| Box::pin(ask(it)))).await.ok()?;
 
         let mut frame = Vec::new();
-        request.identified().append_to(&mut frame, 0, TIMEOUT.as_millis() as u32);
+        self.identify(request).append_to(&mut frame, 0, TIMEOUT.as_millis() as u32);
         let mut call = tonic::Request::new(api::Requests::decode(&frame[..]).ok()?.requests.pop()?);
         call.metadata_mut().insert(api::URGENT_HEADER, MetadataValue::from_static("1"));
         match within(TIMEOUT + STATUS_TIMEOUT, stub.execute(call)).await {

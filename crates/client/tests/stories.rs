@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fake::{Cluster, Manner, TIMEOUT_SHORT};
+use fake::{Cluster, Manner, TIMEOUT_SHORT, date_of};
 use futures::future::join_all;
 use lockstep_client::{Answer, Call, Client, Error, Options, Read, Request, Update};
 use lockstep_model::PartitionId;
@@ -140,87 +140,74 @@ async fn a_refusal_of_one_copy_proves_nothing_about_another() {
     }
 }
 
-#[tokio::test]
-async fn a_client_that_does_not_know_the_time_waits_for_it() {
-    let cluster = Cluster::start(1).await;
-    let client = cluster.client_at(900_000).await;
-    client.execute(write()).await.committed().unwrap();
-    assert!(!cluster.dates_seen().contains(&0));
-}
-
-/// An hour passes that no clock shows, while a question and all statuses are on their way.
-#[tokio::test]
-async fn a_write_is_dated_by_no_time_that_was_asked_for_before_it_began() {
-    let cluster = Cluster::start(1).await;
-    let client = cluster.client_at(10).await;
-    client.submit(write().first_sent_ms(0), drop);
-    while cluster.questions_seen() + cluster.copies_seen() == 0 {
-        tokio::time::sleep(Duration::from_millis(1)).await;
-    }
-    cluster.leap_to(3_600_000);
-    client.execute(write()).await.committed().unwrap();
-    // The earlier write's date is at most the ttl.
-    assert!(cluster.dates_seen().contains(&3_600_000), "{:?}", cluster.dates_seen());
-}
-
-#[tokio::test]
-async fn writes_share_a_question_for_the_time_which_passes_over_silent_sequencers() {
-    let cluster = Cluster::start(1).await;
-    cluster.withhold_time("seq-0-0");
-    cluster.withhold_time("seq-0-1");
-    let client = cluster.client(Options::default()).await;
-    for answer in join_all((0..1000).map(|_| client.execute(write()))).await {
-        answer.committed().unwrap();
-    }
-    assert!((1..100).contains(&cluster.questions_seen()), "{}", cluster.questions_seen());
-}
-
-#[tokio::test]
-async fn a_client_that_hears_no_time_sends_nothing_and_says_so() {
+/// A client that last heard the time 10, and hears no more from statuses.
+async fn frozen_client(present_ms: u64) -> (Cluster, Client) {
     let cluster = Cluster::described_as(600, 1, |it| it.log_time_ms = 10).await;
-    cluster.set_all(Manner::CutOff);
-    let client = cluster.client_at(20).await;
-    let answer = client.execute(write().timeout(TIMEOUT_SHORT)).await;
-    assert!(matches!(answer, Answer::Refused(_)), "{answer}");
-    assert_eq!(cluster.copies_seen(), 0);
+    let client = cluster.client(Options::default()).await;
+    cluster.set_time(0, present_ms);
+    (cluster, client)
 }
 
-#[tokio::test]
-async fn a_repeat_is_dated_within_the_ttl_of_a_call_that_ended_unknown() {
-    let cluster = Cluster::start(1).await;
-    let (client, order) = (cluster.client_at(5).await, || write().id("order"));
-    cluster.set_all(Manner::Silent);
-    while client.first_sent_ms("order").is_none() {
-        let _ = client.execute(order().timeout(TIMEOUT_SHORT)).await;
-    }
-    cluster.set_all(Manner::Commit);
-    let other = cluster.client_at(900_000).await;
-    client.fork(Options::default()).execute(order()).await.committed().unwrap();
-    other.execute(order().first_sent_ms(5)).await.committed().unwrap();
-    let dates = cluster.dates_seen();
-    assert!(dates.iter().all(|date| [5, 600_005].contains(date)), "{dates:?}");
-    assert_eq!(client.first_sent_ms("order"), None);
-}
-
-#[tokio::test]
-async fn the_time_of_a_rebuilt_cluster_replaces_the_old_one() {
-    let cluster = Cluster::described_as(600, 1, |it| it.log_time_ms = 900_000).await;
-    let (client, began) = (cluster.client_at(5).await, std::time::Instant::now());
-    while !cluster.dates_seen().contains(&5) {
-        assert!(began.elapsed() < Duration::from_secs(30), "it keeps the old cluster's time");
-        client.execute(write()).await.committed().unwrap();
+async fn until_new_ids_are_dated(client: &Client, date: Option<u64>) {
+    let began = Instant::now();
+    while date_of(&client.new_id("k")) != date {
+        assert!(began.elapsed() < Duration::from_secs(60), "no id has the date {date:?}");
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }
 
 #[tokio::test]
-async fn retries_end_before_the_cluster_can_forget_the_id() {
-    let cluster = Cluster::remembering_ids_for(2, 1).await;
+async fn writes_are_dated_by_answers_and_never_ask_the_time() {
+    let (cluster, client) = frozen_client(20).await;
+    client.execute(write()).await.committed().unwrap();
+    client.execute(write()).await.committed().unwrap();
+    assert_eq!((cluster.dates_seen(), cluster.questions_seen()), (vec![Some(10), Some(20)], 0));
+}
+
+#[tokio::test]
+async fn an_idle_client_follows_the_time_even_back_to_a_rebuilt_clusters() {
+    let (cluster, client) = frozen_client(0).await;
+    for time in [900_000, 5] {
+        cluster.set_time(time, time);
+        until_new_ids_are_dated(&client, Some(time)).await;
+    }
+}
+
+#[tokio::test]
+async fn without_a_recent_time_a_write_is_sent_under_an_undated_id() {
+    let cluster = Cluster::described_as(2, 1, |it| it.log_time_ms = 10).await;
     let client = cluster.client(Options::default()).await;
-    cluster.set_all(Manner::Silent);
-    let answer = client.execute(write().timeout(Duration::from_secs(300)));
-    let answer = tokio::time::timeout(Duration::from_secs(60), answer).await.expect("it gives up");
-    assert!(matches!(answer, Answer::Unknown(_)), "{answer}");
+    cluster.set_all(Manner::CutOff);
+    cluster.set_time(10, 10);
+    until_new_ids_are_dated(&client, None).await;
+    assert!(matches!(client.execute(write().timeout(TIMEOUT_SHORT)).await, Answer::Unknown(_)));
+    assert_eq!(cluster.dates_seen(), [None]);
+}
+
+#[tokio::test]
+async fn an_expired_id_is_replaced_only_if_its_caller_has_not_seen_it() {
+    let (cluster, client) = frozen_client(3_600_000).await;
+    let seen = [write().id(client.new_id("alice")), client.identify(write())];
+    client.execute(write()).await.committed().unwrap();
+    assert_eq!(cluster.dates_seen(), [Some(10), Some(3_600_000)]);
+
+    // `expired` speaks for a copy that was lost, too.
+    cluster.set("seq-0-0", Manner::HangUp);
+    for request in seen {
+        let answer = client.execute(request).await;
+        assert!(matches!(answer, Answer::Refused(_)) && code(&answer) == "expired", "{answer}");
+    }
+    assert_eq!(cluster.dates_seen(), [Some(10), Some(10), Some(10), Some(3_600_000)]);
+}
+
+#[tokio::test]
+async fn an_id_that_may_have_run_is_never_replaced() {
+    let (cluster, client) = frozen_client(3_600_000).await;
+    cluster.set_all(Manner::Forget);
+    let answer = client.execute(write()).await;
+    assert!(matches!(answer, Answer::Unknown(_)) && code(&answer) == "forgotten", "{answer}");
+    assert_eq!(cluster.dates_seen(), [Some(10)]);
+    assert!(cluster.copies_seen() <= 3, "asking again cannot help");
 }
 
 #[test]
@@ -332,6 +319,7 @@ async fn a_change_that_names_no_version_is_never_sent() {
     for change in [
         Request::deploy("shop", "code".into(), 0),
         Request::roll_back("shop", None, 0),
+        Request::roll_back("shop", Some(0), 2),
         Request::set_disabled("shop.trade", true, 0),
     ] {
         assert_eq!(code(&client.execute(change).await), "invalid");

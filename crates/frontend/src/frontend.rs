@@ -12,8 +12,8 @@ use lockstep_api::{self as api, node::Group};
 use lockstep_executor::NoHash;
 use lockstep_membership::founding::Standing;
 use lockstep_model::{
-    Blob, Epoch, LogTime, Memory, NodeId, Placement, Tenant, Zone, limits, tuning::IntakeTuning,
-    txn::Txn,
+    Blob, DatedId, Epoch, LogTime, Memory, NodeId, Placement, Tenant, Zone, limits,
+    tuning::IntakeTuning, txn::Txn,
 };
 use lockstep_sequencer::{Answer, Caller, ContendedSet, Submission, Wait};
 use prost::Message;
@@ -201,7 +201,8 @@ impl Frontend {
     /// A date that this sequencer may yet catch up with can be retried. Any other is a mistake.
     fn refusal_of_date(&self, request: &api::Request) -> Option<api::Answer> {
         let is_ahead = |&date: &u64| self.log_clock.is_far_before(date, self.copy_lifetime);
-        let date = request.sent_after_ms.filter(is_ahead)?;
+        let id_date = DatedId::parse(&request.id).map(|id| id.date.millis);
+        let date = request.sent_after_ms.max(id_date).filter(is_ahead)?;
         Some(if self.log_clock.is_foreign(date, Instant::now()) {
             let message = format!(
                 "the request's date, {date}, is not a log time of this cluster: \

@@ -18,7 +18,7 @@ import (
 type object = map[string]any
 
 type request struct {
-	Op, ID, Procedure, Name, File       string
+	Op, ID, Key, Procedure, Name, File  string
 	SavedOnly                           bool `json:"saved_only"`
 	TimeoutMs                           int  `json:"timeout_ms"`
 	Keys, Prefixes, Args, Reads, Writes []string
@@ -68,6 +68,8 @@ func run(client *lockstep.Client, r request) object {
 		check(err)
 		module, err := client.Deploy(ctx, r.Name, code)
 		return unless(err, object{"status": "committed", "version": module.Version})
+	case r.Op == "new_id":
+		return object{"status": "committed", "id": client.NewID(r.Key)}
 	case r.Op == "look_up":
 		found, err := client.LookUp(ctx, r.ID)
 		answer := object{"status": "committed", "found": nil}

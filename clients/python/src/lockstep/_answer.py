@@ -102,3 +102,7 @@ def verdict(status: pb.Status, code: str, message: str, *, retryable: bool = Tru
 
 def is_outcome(answer: pb.Answer) -> bool:
     return answer.status in (pb.STATUS_COMMITTED, pb.STATUS_ABORTED)
+
+
+def is_expired(answer: pb.Answer) -> bool:
+    return answer.status == pb.STATUS_REFUSED and answer.reason.code == "expired"

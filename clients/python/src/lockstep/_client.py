@@ -17,8 +17,8 @@ from ._answer import (
     position,
     verdict,
 )
-from ._clock import Clock
 from ._deliver import deliver
+from ._ids import fresh_id, now
 from ._node import Access, describe
 from ._operation import Data, Operation, Read, build, encode
 from ._routes import Routes
@@ -35,21 +35,23 @@ async def connect(
     `ca` is the path of a secure cluster's CA certificate, and turns TLS on. It defaults to
     $LOCKSTEP_CA, and `token` to $LOCKSTEP_TOKEN.
     """
-    access = Access(ca, token)
-    return Client(Routes(await describe(endpoints, access), access))
+    access, asked = Access(ca, token), now()
+    cluster = await describe(endpoints, access)
+    routes = Routes(cluster, access)
+    routes.time.hear(cluster.log_time_ms, asked)
+    return Client(routes)
 
 
 class Client:
     """Talks to every sequencer of one cluster. Many tasks of one event loop may use it at once.
 
-    A request is tried for `timeout` seconds, and at most five minutes or half of the cluster's
-    `request_ttl_s`. Cancelling its task does not withdraw it, so give it an id of your own if you
-    may cancel it.
+    A request is tried for `timeout` seconds, and at most five minutes. Cancelling its task does not
+    withdraw it, so give it an id from `new_id` if you may cancel it.
     """
 
     def __init__(self, routes: Routes) -> None:
         """Use `connect`."""
-        self._routes, self._clock = routes, Clock(routes)
+        self._routes = routes
 
     async def __aenter__(self) -> Self:
         return self
@@ -60,59 +62,50 @@ class Client:
     async def close(self) -> None:
         """Closes the connections. Requests that are still in flight end as unknown."""
         await self._routes.close()
-        await self._clock.close()
 
     async def execute(
-        self,
-        operation: Operation,
-        *,
-        id: Data | None = None,
-        first_sent_ms: int | None = None,
-        timeout: float = TIMEOUT_S,
+        self, operation: Operation, *, id: Data | None = None, timeout: float = TIMEOUT_S
     ) -> Committed:
         """Runs one transaction, and raises an `Error` unless it committed.
 
         It takes effect at most once under `id`. Start that with the {tag} of one of its keys, and
-        no other partition is involved. A write gets a fresh id otherwise. To repeat another
-        client's call, also give that client's `first_sent_ms`.
+        no other partition is involved. An id of your own choosing leaves a receipt on disk for
+        ever, and one from `new_id` does not. A write gets a fresh id otherwise.
         """
-        request = dated(build(operation, id), first_sent_ms)
-        return committed(await self._commit(request, timeout))
+        return committed(await self._commit(build(operation, id), timeout))
 
     async def save(
-        self,
-        operation: Operation,
-        *,
-        id: Data | None = None,
-        first_sent_ms: int | None = None,
-        timeout: float = TIMEOUT_S,
+        self, operation: Operation, *, id: Data | None = None, timeout: float = TIMEOUT_S
     ) -> Position:
         """Returns as soon as the request is durable and ordered, at or before this position.
 
         It may yet abort. With an id of yours, which another request may have, this waits for the
         outcome all the same.
         """
-        request = dated(build(operation, id), first_sent_ms)
+        request = build(operation, id)
         request.saved_only = True
-        answer = await deliver(self._routes, self._clock, request, timeout)
+        answer = await deliver(self._routes, request, timeout)
         if answer.status not in (pb.STATUS_SAVED, pb.STATUS_COMMITTED):
             raise failure(answer, request.id)
         return position(answer.position)
 
-    def first_sent_ms(self, id: Data) -> int | None:
-        """The date of the first attempt under an id whose calls have had no outcome.
+    def new_id(self, key: Data) -> bytes:
+        """A fresh id in the partition of `key`, to store with an order before it is sent.
 
-        This client's repeats use it by themselves. For another process's, store it with the id.
-        However late a repeat with this date is made, it takes no effect a second time.
+        It is dated, so send it soon: after `request_ttl_s` it can no longer run, and is refused as
+        `expired` if it never did. A client that has no recent time gives an undated id instead.
         """
-        return self._routes.dates.first.get(encode(id))
+        return fresh_id(encode(key), self._routes.time.get())
 
     async def get(self, key: Data, *, timeout: float = TIMEOUT_S) -> bytes | None:
         """Reads one key."""
         return (await self.execute(Read([key]), timeout=timeout)).rows.get(encode(key))
 
     async def look_up(self, id: Data, *, timeout: float = TIMEOUT_S) -> Committed | Error | None:
-        """The commit or the `Aborted` on record for an id, or None if it has not run so far."""
+        """The commit or the `Aborted` on record for an id, or None if it has not run so far.
+
+        A dated id that never ran, and no longer can, is refused as `expired`.
+        """
         answer = await self._commit(pb.Request(id=encode(id), look_up=pb.LookUp()), timeout)
         if not answer.HasField("found"):
             return None
@@ -151,13 +144,7 @@ class Client:
             return await deploy_as(2)
 
     async def _commit(self, request: pb.Request, timeout_s: float) -> pb.Answer:
-        answer = await deliver(self._routes, self._clock, request, timeout_s)
+        answer = await deliver(self._routes, request, timeout_s)
         if answer.status != pb.STATUS_COMMITTED:
             raise failure(answer, request.id)
         return answer
-
-
-def dated(request: pb.Request, first_sent_ms: int | None) -> pb.Request:
-    if first_sent_ms is not None:
-        request.sent_after_ms = first_sent_ms
-    return request

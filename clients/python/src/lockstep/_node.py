@@ -62,8 +62,8 @@ class Node:
         request = pb.DescribeRequest()
         return await self._describe(request, timeout=timeout_s, metadata=self._metadata)
 
-    async def status(self, timeout_s: float, time_only: bool = False) -> pb.NodeStatus:
-        request = pb.StatusRequest(time_only=time_only)
+    async def status(self, timeout_s: float) -> pb.NodeStatus:
+        request = pb.StatusRequest()
         return await self._status(request, timeout=timeout_s, metadata=self._metadata)
 
     async def close(self) -> None:

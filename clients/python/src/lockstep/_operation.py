@@ -1,21 +1,22 @@
-"""The operations, and the ids that make writes safe to repeat."""
+"""The operations, and how Python's values become their bytes."""
 
-import secrets
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field
 from typing import Self, TypeAlias
 
-from ._placement import first_key, tag_of
+from ._ids import fresh_id
 from .v1 import lockstep_pb2 as pb
 
 Data: TypeAlias = bytes | str | int
-"""Bytes. Text stands for its UTF-8, and a number for its decimal text."""
+"""Bytes. Text stands for its UTF-8, and a number for its decimal text.
+
+So does a member of an enum that derives from `str` or `int`: it stands for its value.
+"""
 
 # Not Sequence, which one bare key would satisfy.
 DataList: TypeAlias = (
     list[Data] | list[str] | list[bytes] | list[int] | list[str | int] | tuple[Data, ...]
 )
-
-MAX_ID_BYTES = 256
 
 
 @dataclass(frozen=True)
@@ -65,10 +66,10 @@ class Update:
         return self._check(pb.Check(key=encode(key), equals=encode(value)))
 
     def at_least(self, key: Data, number: int) -> Self:
-        return self._check(pb.Check(key=encode(key), at_least=number))
+        return self._check(pb.Check(key=encode(key), at_least=whole(number)))
 
     def at_most(self, key: Data, number: int) -> Self:
-        return self._check(pb.Check(key=encode(key), at_most=number))
+        return self._check(pb.Check(key=encode(key), at_most=whole(number)))
 
     def put(self, key: Data, value: Data) -> Self:
         return self._mutate(pb.Mutation(key=encode(key), put=encode(value)))
@@ -77,11 +78,11 @@ class Update:
         return self._mutate(pb.Mutation(key=encode(key), delete=True))
 
     def add(self, key: Data, number: int) -> Self:
-        return self._mutate(pb.Mutation(key=encode(key), add=number))
+        return self._mutate(pb.Mutation(key=encode(key), add=whole(number)))
 
     def deposit(self, key: Data, number: int) -> Self:
         """Adds without reading the key, so it never aborts, and waits for no other deposit."""
-        return self._mutate(pb.Mutation(key=encode(key), deposit=number))
+        return self._mutate(pb.Mutation(key=encode(key), deposit=whole(number)))
 
     def _check(self, check: pb.Check) -> Self:
         self._message.checks.append(check)
@@ -96,13 +97,15 @@ Operation: TypeAlias = Read | Update | Call
 
 
 def new_id(key: Data) -> bytes:
-    """A fresh request id that lives in the same partition as `key`."""
-    key, random = encode(key), secrets.token_urlsafe(12).encode()
-    tagged = b"{%b}%b" % (tag_of(key), random)
-    return tagged if key and len(tagged) <= MAX_ID_BYTES else random
+    """A fresh, undated id in the partition of `key`.
+
+    It never expires, and leaves a receipt for ever. `Client.new_id` gives one that does not.
+    """
+    return fresh_id(encode(key), 0)
 
 
 def build(operation: Operation, id: Data | None) -> pb.Request:
+    """Leaves the id empty, and sets `id_is_random`, if the client is to make the id."""
     match operation:
         case Read(keys, prefixes):
             request = pb.Request(read=pb.Read(keys=each(keys), prefixes=each(prefixes)))
@@ -113,7 +116,7 @@ def build(operation: Operation, id: Data | None) -> pb.Request:
         case Call():
             call = pb.Call(
                 procedure=operation.procedure,
-                args=each(operation.args),
+                args=each(operation.args, Sequence),
                 writes=each(operation.writes),
                 write_prefixes=each(operation.write_prefixes),
                 reads=each(operation.reads),
@@ -128,19 +131,31 @@ def build(operation: Operation, id: Data | None) -> pb.Request:
         case _:
             raise TypeError(f"give a Read, an Update or a Call, not {type(operation).__name__}")
     request.id = b"" if id is None else encode(id)
-    if writes and not request.id:
-        request.id = new_id(first_key(request))
-        request.id_is_random = True
+    request.id_is_random = writes and not request.id
     return request
 
 
 def encode(data: Data) -> bytes:
-    if isinstance(data, bool) or not isinstance(data, Data):
-        raise TypeError(f"give bytes, text or a whole number, not {type(data).__name__}")
-    return data if isinstance(data, bytes) else str(data).encode()
+    # Not str(), with which a subclass such as an enum gives its name.
+    if isinstance(data, bytes):
+        return data
+    if isinstance(data, str):
+        return str.encode(data)
+    if isinstance(data, int) and not isinstance(data, bool):
+        return int.__repr__(data).encode()
+    raise TypeError(f"give bytes, text or a whole number, not {type(data).__name__}")
 
 
-def each(items: DataList) -> list[bytes]:
-    if isinstance(items, str | bytes):
+def whole(number: int) -> int:
+    if isinstance(number, bool) or not hasattr(number, "__index__"):
+        raise TypeError(f"give a whole number, not {type(number).__name__}")
+    return number
+
+
+def each(items: DataList, kind: type = Collection) -> list[bytes]:
+    """A dict would lose values, a generator be empty in a repeat, and a set reorder arguments."""
+    if isinstance(items, str | bytes | bytearray | memoryview):
         raise TypeError(f"give a list, as in [{items!r}]")
+    if isinstance(items, Mapping) or not isinstance(items, kind):
+        raise TypeError(f"give a list or a tuple, not {type(items).__name__}")
     return [encode(item) for item in items]

@@ -17,8 +17,8 @@ from time import monotonic
 
 import grpc
 
-from ._answer import is_outcome, verdict
-from ._dates import Dates
+from ._answer import is_expired, is_outcome, verdict
+from ._ids import RecentTime, now
 from ._node import Access, Node, answer_for
 from ._placement import home_lane
 from .v1 import lockstep_pb2 as pb
@@ -30,7 +30,6 @@ QUIET_MAX_S = 1.0
 MAX_IN_FLIGHT = 512
 STATUS_INTERVAL_S = 0.5
 STATUS_TIMEOUT_S = 2.0
-TIMEOUT_MAX_S = 300
 
 
 @dataclass(eq=False)
@@ -40,13 +39,9 @@ class Route:
     leader: bool = False
     behind: bool = False
     quiet: bool = False
-    denies_token: bool = False
     owed: int = 0
     silent_since: float = 0
     """When it last answered, or began to owe."""
-    asked_time: float = 0
-    """When it was last asked for the time."""
-    owes_time: bool = False
 
     def cost(self, home: int | None, last: "Route | None") -> tuple[object, ...]:
         """Whatever ailed the last route tried may ail its lane, or its zone."""
@@ -66,9 +61,7 @@ class Routes:
         # A moving average of the time from sending a copy to its outcome.
         self._usual_wait_s = 0.0
         self.room = asyncio.Semaphore(MAX_IN_FLIGHT)
-        # Retries must end well before the record of a first attempt can expire.
-        self.longest_timeout_s = min(cluster.request_ttl_s / 2 or TIMEOUT_MAX_S, TIMEOUT_MAX_S)
-        self.dates = Dates(cluster)
+        self.time = RecentTime(cluster.request_ttl_s)
         self.open = True
         self._follow(cluster)
 
@@ -86,21 +79,18 @@ class Routes:
     async def _watch(self, route: Route) -> None:
         while self._all[route.info.name] is route:
             try:
+                asked = now()
                 status = await route.node.status(STATUS_TIMEOUT_S)
                 route.leader, route.behind = status.lane_leader, not status.serving
-                route.quiet = route.denies_token = False
-                self.dates.hear_status(status)
+                route.quiet = False
+                if status.serving:
+                    self.time.hear(status.log_time_ms, asked)
                 if status.replacements > self._replacements:
                     self._follow(await route.node.describe(STATUS_TIMEOUT_S))
-            except grpc.aio.AioRpcError as error:
+            except grpc.aio.AioRpcError:
                 route.leader, route.behind = False, True
-                route.denies_token = error.code() == grpc.StatusCode.UNAUTHENTICATED
             await asyncio.sleep(STATUS_INTERVAL_S)
         await route.node.close()
-
-    @property
-    def all(self) -> Collection[Route]:
-        return self._all.values()
 
     @property
     def quiet_after_s(self) -> float:
@@ -133,7 +123,7 @@ class Routes:
         return task
 
     async def _ask(self, route: Route, copy: pb.Request) -> pb.Answer:
-        sent = monotonic()
+        sent = now()
         try:
             answer = await route.node.execute(copy)
         except grpc.aio.AioRpcError as error:
@@ -144,7 +134,9 @@ class Routes:
                 raise
             return verdict(pb.STATUS_UNKNOWN, "disconnected", "the connection was closed")
         route.silent_since, route.quiet = monotonic(), False
-        self.dates.hear_answer(answer)
+        # Only a sequencer that has just had the request ordered is sure to know the present time.
+        if answer.HasField("position") or is_expired(answer):
+            self.time.hear(answer.log_time_ms, sent)
         route.behind |= answer.reason.code == "draining"
         if answer.HasField("leader_zone"):
             for other in self._all.values():
@@ -152,7 +144,7 @@ class Routes:
                     other.leader = other.info.zone == answer.leader_zone
         if is_outcome(answer):
             # One straggler must not make the client slow to notice the next.
-            wait_s = min(monotonic() - sent, 2 * self.quiet_after_s)
+            wait_s = min(monotonic() - sent.monotonic, 2 * self.quiet_after_s)
             self._usual_wait_s += (wait_s - self._usual_wait_s) / 16
         return answer
 

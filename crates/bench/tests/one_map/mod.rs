@@ -13,7 +13,7 @@ use lockstep_client::{
     api::{self, lockstep_server, mutation::Change, node::Group, request::Operation},
 };
 use lockstep_model::{
-    Blob, Digest, Epoch, ExecResult, Output, Position, StateHash, Workspace,
+    Blob, DatedId, Digest, Epoch, ExecResult, Output, Position, StateHash, Workspace,
     catalog::Catalog,
     evaluate,
     txn::{Access, AccessKind, Draft, IdempotencyRecord, Mutation, Op, Txn},
@@ -51,6 +51,7 @@ struct State {
     sandbox: Sandbox,
     epoch: u64,
     replacements: u32,
+    id_kinds: [u32; 2],
     /// When each trade in doubt came first, and last.
     doubts: BTreeMap<Vec<u8>, (Instant, Instant)>,
 }
@@ -97,6 +98,11 @@ impl OneMap {
     pub fn max_resend(&self) -> Duration {
         let state = self.state.lock().unwrap();
         state.doubts.values().map(|&(first, last)| last - first).max().unwrap()
+    }
+
+    /// How many trades came with a chosen id, and how many with a dated one.
+    pub fn id_kinds(&self) -> [u32; 2] {
+        self.state.lock().unwrap().id_kinds
     }
 
     pub async fn client(&self) -> Client {
@@ -226,6 +232,7 @@ impl State {
 
     fn answer(&mut self, request: api::Request) -> Result<api::Answer> {
         let (sequence, id, txn) = (request.sequence, request.id.to_vec(), transaction(request));
+        self.id_kinds[usize::from(DatedId::parse(&id).is_some())] += u32::from(is_trade(&txn));
         if self.fault == Fault::KeepsTradesInDoubt && is_trade(&txn) {
             let now = Instant::now();
             self.doubts.entry(id).or_insert((now, now)).1 = now;
@@ -285,7 +292,12 @@ impl lockstep_server::Lockstep for OneMap {
         _: Request<api::StatusRequest>,
     ) -> Result<Response<api::NodeStatus>> {
         let replacements = self.state.lock().unwrap().replacements.into();
-        Ok(Response::new(api::NodeStatus { serving: true, replacements, ..Default::default() }))
+        Ok(Response::new(api::NodeStatus {
+            serving: true,
+            replacements,
+            log_time_ms: 1,
+            ..Default::default()
+        }))
     }
 
     async fn get_hash(&self, request: Request<api::HashRequest>) -> Result<Response<api::Hash>> {

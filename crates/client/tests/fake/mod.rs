@@ -2,7 +2,7 @@
 //! statuses always say that lane L is led from zone L.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -13,7 +13,7 @@ use lockstep_client::{
     Client, Credentials, Options, Read,
     api::{self, lockstep_server, node::Group},
 };
-use lockstep_model::{NodeId, Topology};
+use lockstep_model::{DatedId, NodeId, Topology};
 use tokio::net::TcpListener;
 use tonic::{Request, Response, Result, Status, Streaming, transport::server::TcpIncoming};
 
@@ -25,6 +25,8 @@ pub enum Manner {
     Commit,
     Save,
     Refuse(&'static str),
+    /// Has no record of any dated id, and cannot tell whether it ran.
+    Forget,
     Silent,
     /// Keeps its stream lively, but answers none of the requests.
     Dawdle,
@@ -38,12 +40,10 @@ pub enum Manner {
 struct State {
     manner: Manner,
     ids_seen: Vec<Bytes>,
-    dates_seen: Vec<u64>,
-    /// If this is set, statuses are slow and give it as the log's time.
-    log_time_ms: u64,
-    /// If this is set, it replaces `log_time_ms` in the answers to questions for the time alone.
-    present_ms: Option<u64>,
-    withholds_time: bool,
+    /// What statuses give as the log's time.
+    status_ms: u64,
+    /// What answers give as the log's time. A dated id has expired if it is over the window older.
+    present_ms: u64,
     questions_seen: usize,
     reads_seen: usize,
     leader_zone: Option<u32>,
@@ -71,11 +71,7 @@ async fn listen() -> TcpListener {
 
 impl Cluster {
     pub async fn start(lanes: u16) -> Cluster {
-        Cluster::remembering_ids_for(600, lanes).await
-    }
-
-    pub async fn remembering_ids_for(request_ttl_s: u32, lanes: u16) -> Cluster {
-        Cluster::described_as(request_ttl_s, lanes, |_| {}).await
+        Cluster::described_as(600, lanes, |_| {}).await
     }
 
     /// `change` alters what the nodes say of the cluster.
@@ -162,31 +158,25 @@ impl Cluster {
         self.nodes[name].state.lock().unwrap().ids_seen.clone()
     }
 
-    /// Connects once the statuses give this time, and meets no sequencer beforehand.
-    pub async fn client_at(&self, log_time_ms: u64) -> Client {
-        self.nodes.values().for_each(|node| node.state.lock().unwrap().log_time_ms = log_time_ms);
-        let address = &self.nodes["rep-0-0"].cluster.nodes[0].address;
-        Client::connect_as(address, Credentials::default(), Options::default()).await.unwrap()
+    /// Sets the log's time in statuses, and in answers.
+    pub fn set_time(&self, status_ms: u64, present_ms: u64) {
+        for node in self.nodes.values() {
+            let mut state = node.state.lock().unwrap();
+            (state.status_ms, state.present_ms) = (status_ms, present_ms);
+        }
     }
 
-    /// From now on, only a client that asks for the time alone hears this one.
-    pub fn leap_to(&self, present_ms: u64) {
-        self.nodes
-            .values()
-            .for_each(|node| node.state.lock().unwrap().present_ms = Some(present_ms));
-    }
-
-    /// From now on this sequencer never answers a question for the time alone.
-    pub fn withhold_time(&self, name: &str) {
-        self.nodes[name].state.lock().unwrap().withholds_time = true;
-    }
-
+    /// For the time alone.
     pub fn questions_seen(&self) -> usize {
         self.nodes.values().map(|node| node.state.lock().unwrap().questions_seen).sum()
     }
 
-    pub fn dates_seen(&self) -> Vec<u64> {
-        self.nodes.values().flat_map(|node| node.state.lock().unwrap().dates_seen.clone()).collect()
+    /// The dates of the different ids that have been seen, in order. An undated id has none.
+    pub fn dates_seen(&self) -> Vec<Option<u64>> {
+        let ids: BTreeSet<_> = self.nodes.keys().flat_map(|name| self.ids_seen_by(name)).collect();
+        let mut dates: Vec<_> = ids.iter().map(|id| date_of(id)).collect();
+        dates.sort_unstable();
+        dates
     }
 
     pub fn copies_seen(&self) -> usize {
@@ -194,18 +184,13 @@ impl Cluster {
     }
 }
 
+pub fn date_of(id: &[u8]) -> Option<u64> {
+    DatedId::parse(id).map(|id| id.date.millis)
+}
+
 impl Node {
     fn manner(&self) -> Manner {
         self.state.lock().unwrap().manner
-    }
-
-    async fn tell_time(&self) -> u64 {
-        if self.state.lock().unwrap().withholds_time {
-            std::future::pending().await
-        }
-        let mut state = self.state.lock().unwrap();
-        state.questions_seen += 1;
-        state.present_ms.unwrap_or(state.log_time_ms)
     }
 
     fn answer(&self, requests: Vec<api::Request>) -> Option<Result<api::Answers>> {
@@ -213,26 +198,34 @@ impl Node {
         let ids = requests.iter().map(|request| request.id.clone());
         state.reads_seen += ids.clone().filter(Bytes::is_empty).count();
         state.ids_seen.extend(ids.filter(|id| !id.is_empty()));
-        state.dates_seen.extend(requests.iter().filter_map(|request| request.sent_after_ms));
         let (status, code) = match state.manner {
             Manner::Commit | Manner::Diverge => (api::Status::Committed, ""),
             Manner::Save => (api::Status::Saved, ""),
             Manner::Refuse(code) => (api::Status::Refused, code),
+            Manner::Forget => (api::Status::Unknown, "forgotten"),
             Manner::Silent | Manner::Dawdle | Manner::CutOff => return None,
             Manner::HangUp => return Some(Err(Status::unavailable("dying"))),
         };
-        let answer = |request: api::Request| api::Answer {
-            sequence: request.sequence,
-            leader_zone: state.leader_zone,
-            status: status.into(),
-            position: Some(api::Position { epoch: 7, index: 0 }),
-            reason: Some(api::Reason {
-                code: code.into(),
-                retryable: true,
-                retry_after_ms: if code == "overloaded" { 250 } else { 0 },
+        let answer = |request: api::Request| {
+            let is_expired = status == api::Status::Committed
+                && date_of(&request.id).is_some_and(|date| date + 600_000 < state.present_ms);
+            let (status, code) =
+                if is_expired { (api::Status::Refused, "expired") } else { (status, code) };
+            api::Answer {
+                sequence: request.sequence,
+                leader_zone: state.leader_zone,
+                log_time_ms: state.present_ms,
+                status: status.into(),
+                position: matches!(status, api::Status::Committed | api::Status::Saved)
+                    .then_some(api::Position { epoch: 7, index: 0 }),
+                reason: Some(api::Reason {
+                    code: code.into(),
+                    retryable: !matches!(code, "expired" | "forgotten"),
+                    retry_after_ms: if code == "overloaded" { 250 } else { 0 },
+                    ..Default::default()
+                }),
                 ..Default::default()
-            }),
-            ..Default::default()
+            }
         };
         Some(Ok(api::Answers { answers: requests.into_iter().map(answer).collect() }))
     }
@@ -272,13 +265,8 @@ impl lockstep_server::Lockstep for Node {
         if self.manner() == Manner::HangUp && !self.leader {
             return Err(Status::unavailable("dying"));
         }
-        let log_time_ms = match request.get_ref().time_only {
-            true => self.tell_time().await,
-            false => self.state.lock().unwrap().log_time_ms,
-        };
-        if log_time_ms > 0 {
-            tokio::time::sleep(Duration::from_millis(200)).await;
-        }
+        self.state.lock().unwrap().questions_seen += usize::from(request.get_ref().time_only);
+        let log_time_ms = self.state.lock().unwrap().status_ms;
         let status = api::NodeStatus {
             serving: self.manner() != Manner::CutOff,
             lane_leader: self.leader,

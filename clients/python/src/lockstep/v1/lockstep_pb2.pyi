@@ -421,11 +421,13 @@ class HashRequest(_message.Message):
     def __init__(self, epoch: _Optional[int] = ..., scrubbed_since: _Optional[int] = ...) -> None: ...
 
 class Hash(_message.Message):
-    __slots__ = ("partition", "epoch", "hash")
+    __slots__ = ("partition", "epoch", "hash", "rows_hash")
     PARTITION_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     HASH_FIELD_NUMBER: _ClassVar[int]
+    ROWS_HASH_FIELD_NUMBER: _ClassVar[int]
     partition: int
     epoch: int
     hash: str
-    def __init__(self, partition: _Optional[int] = ..., epoch: _Optional[int] = ..., hash: _Optional[str] = ...) -> None: ...
+    rows_hash: str
+    def __init__(self, partition: _Optional[int] = ..., epoch: _Optional[int] = ..., hash: _Optional[str] = ..., rows_hash: _Optional[str] = ...) -> None: ...
