@@ -22,8 +22,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, Config, Digest, LogTime, Settings, StateHash,
-    ageing::RecordAges,
+    Blob, Change, Config, Digest, HashKey, LogTime, Settings, StateHash,
     catalog::{BuildChange, Catalog},
     codec, first_variant, limits,
     log::Stamp,
@@ -37,9 +36,9 @@ use crate::{
     exchange::{Holding, SentLog},
     schedule::{ArgumentChanges, Scheduler, Sums, Task},
     state::{
-        CheckpointNumber, RecordShares, Records, SlotSums, WriteBuffer,
-        checksum::{self, Checked},
+        CheckpointNumber, RecordShares, RecordTotals, Records, SlotSums, WriteBuffer, checksum,
         layout,
+        receipts::{ReceiptChanges, ReceiptTotals},
     },
 };
 
@@ -52,8 +51,9 @@ pub struct Summary {
     /// `None` stands for the one with which the history began.
     pub config: Option<Arc<Config>>,
     pub sums: Sums,
-    pub retired_records: StateHash,
-    pub record_ages: RecordAges,
+    /// The [horizon](lockstep_model::log::EpochRecord::receipts_since) of the last slice.
+    pub receipts_since: LogTime,
+    pub records: RecordTotals,
     pub catalog: Catalog,
     /// Unfinished, in the order of admission.
     pub tasks: Vec<Task>,
@@ -92,6 +92,7 @@ pub struct Checkpoint {
     summary: Summary,
     arguments: ArgumentChanges,
     write_buffer: WriteBuffer,
+    receipts: ReceiptChanges,
     records: Vec<Change>,
     builds: Vec<BuildChange>,
     slot_sums: Vec<Change>,
@@ -144,7 +145,7 @@ impl Summary {
 
     fn stored_hash(&self) -> StateHash {
         let mut hash = self.sums.total().state;
-        hash -= self.retired_records + self.catalog.hash();
+        hash -= self.records.unstored_hash() + self.catalog.hash();
         let builds = self.catalog.stored_builds();
         builds.fold(hash, |sum, digest| sum + weight_of_build(&layout::build_key(digest), digest))
     }
@@ -172,17 +173,21 @@ impl Checkpoint {
         scheduler.renew_ration();
         let state = scheduler.state_mut();
         let (write_buffer, checkpoint_number) = state.cache.take_write_buffer();
+        let oldest = summary.tasks.iter().find(|task| !task.is_sum());
+        let purge_before = oldest.map_or(summary.receipts_since, |it| it.receipts_since);
+        let receipts = state.records.receipts.take_changes(checkpoint_number, purge_before);
         let rest = Checkpoint::first(summary, &mut state.records, &mut state.cache.slot_sums);
-        Checkpoint { checkpoint_number, arguments, write_buffer, builds, ..rest }
+        Checkpoint { checkpoint_number, arguments, write_buffer, receipts, builds, ..rest }
     }
 
-    /// One without rows or builds, which a new store has been given already.
+    /// One without rows, receipts or builds, which a new store has been given already.
     pub fn first(summary: Summary, records: &mut Records, slot_sums: &mut SlotSums) -> Checkpoint {
         Checkpoint {
             checkpoint_number: CheckpointNumber::default(),
             summary,
             arguments: ArgumentChanges::default(),
             write_buffer: WriteBuffer::new(),
+            receipts: ReceiptChanges::default(),
             records: records.take_changes(),
             builds: Vec::new(),
             slot_sums: slot_sums.take_changes(),
@@ -196,15 +201,17 @@ impl Checkpoint {
         self.arguments.added()
     }
 
-    /// Makes it durable, and gives its watermark and its encoded label. `on_key` is given each
+    /// Makes it durable, and gives its watermark, its encoded label and the stored receipts' totals. `on_key` is given each
     /// key that it writes or deletes, in order.
     pub fn store(
         self,
         store: &dyn StateStore,
+        hash_key: &HashKey,
         mut on_key: impl FnMut(&[u8]),
-    ) -> Result<(Watermark, Bytes), Fault> {
+    ) -> Result<(Watermark, Bytes, ReceiptTotals), Fault> {
         let Checkpoint {
-            summary,
+            mut summary,
+            receipts,
             arguments,
             write_buffer,
             mut records,
@@ -216,6 +223,7 @@ impl Checkpoint {
         } = self;
         summary.check_slot_sums(rows_hash)?;
         write_buffer.check()?;
+        let receipts = receipts.writes(store, &mut summary.records.receipts, hash_key)?;
         for (key, chunk) in &mut records {
             *chunk = chunk.take().map(|chunk| checksum::add(key, &chunk));
         }
@@ -242,10 +250,10 @@ impl Checkpoint {
         let fragments = fragments.iter().map(|(key, fragment)| (&key[..], *fragment));
         let summary_rows = fragments.chain([(layout::SUMMARY, Some(&label[..]))]);
         let builds = builds.iter().map(|(key, code)| (&key[..], code.as_deref()));
-        let rows = write_buffer.sorted().chain(writes_of(&records));
+        let rows = write_buffer.sorted().chain(writes_of(&receipts)).chain(writes_of(&records));
         let writes = rows.chain(builds).chain(writes_of(&slot_sums)).chain(summary_rows);
         store.commit(&mut writes.inspect(|(key, _)| on_key(key)))?;
-        Ok((summary.watermark(), label))
+        Ok((summary.watermark(), label, summary.records.receipts))
     }
 }
 
@@ -274,12 +282,7 @@ pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<Restored>
         }
     };
     summary.catalog.restore_code(|digest| read_build(store, digest))?;
-    let mut records =
-        Records::new(settings, summary.retired_records).with_ages(summary.record_ages.clone());
-    Checked(store).scan(layout::RECORDS, layout::BUILDS, &mut |key, chunk| {
-        records.restore(layout::chunk_expiry(key).expect("the key of a chunk"), chunk);
-        true
-    })?;
+    let records = Records::restore(store, settings, summary.records.clone(), summary.time)?;
     let slot_sums = SlotSums::read(store)?;
     summary.check_slot_sums(slot_sums.total())?;
     Ok(Some(Restored { summary, records, slot_sums }))
@@ -353,11 +356,11 @@ pub mod tests {
             let builds = catalog.take_build_changes();
             let mut summary = Summary { catalog: catalog.without_code(), ..Summary::default() };
             // This balances the catalog's part of the state hash, which the default sums lack.
-            summary.retired_records -= catalog.hash();
-            let records = &mut Records::new(&Settings::default(), StateHash::default());
+            summary.records.retired -= catalog.hash();
+            let records = &mut Records::new(&Settings::default(), Default::default());
             let rest = Checkpoint::first(summary, records, &mut SlotSums::default());
             let checkpoint = Checkpoint { builds, ..rest };
-            label = checkpoint.store(&disk, |_| {}).unwrap().1;
+            label = checkpoint.store(&disk, &Default::default(), |_| {}).unwrap().1;
             catalog.checkpointed();
         }
         let stored = (1..=6).filter(|&version| read_build(&disk, digest(version)).is_ok());

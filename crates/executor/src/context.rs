@@ -8,8 +8,8 @@
 use std::sync::Arc;
 
 use lockstep_model::{
-    Config, Counters, LaneId, NodeId, PartitionId, Runtime, Settings, Time, Topology,
-    message::Message, tuning::Tuning,
+    Config, Counters, LaneId, NodeId, PartitionId, Runtime, Settings, Time, message::Message,
+    tuning::Tuning,
 };
 
 use crate::{
@@ -22,7 +22,6 @@ use crate::{
 pub struct Context {
     pub me: NodeId,
     pub partition: PartitionId,
-    pub topology: Topology,
     /// The configuration with which the history began. The scheduler has the present one.
     pub first_config: Arc<Config>,
     pub settings: Settings,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Change, Digest, HashKey, NodeId, Settings, StateHash,
+    Blob, Change, Digest, HashKey, NodeId, Settings, StateHash,
     message::{Message, Rows, Watermark},
     store::{Fault, StateStore, View, writes_of},
     txn::Op,
@@ -19,7 +19,11 @@ use crate::{
     checkpoint::{self, Checkpoint, Restored},
     repair::{self, DigestScan, Donation, KeyRun, Place, Retrieval, Shelving},
     schedule::{LoadTicket, StoredArguments, TaskId},
-    state::{CheckpointNumber, LoadGroup, Loaded, witness::Witnessed},
+    state::{
+        CheckpointNumber, LoadGroup, Loaded,
+        receipts::{self, ReceiptScan, ReceiptTotals},
+        witness::Witnessed,
+    },
 };
 
 /// Jobs may run in any order and side by side. Each result goes to [`Replica::finished`].
@@ -57,10 +61,12 @@ impl Urgency {
 }
 
 pub(crate) enum Work {
-    Restore(Settings),
+    Restore(Box<Settings>),
     Load(Vec<LoadGroup>, LoadTicket),
     LoadArguments(TaskId, StoredArguments),
     LoadBuild(Digest),
+    /// Lists the ids of some receipts, from this stored key on.
+    ScanReceipts(Blob),
     Checkpoint {
         checkpoint: Box<Checkpoint>,
         offer: bool,
@@ -94,9 +100,11 @@ pub(crate) enum Product {
     Loaded(Vec<Loaded>, LoadTicket),
     ArgumentsLoaded(TaskId, Op),
     BuildLoaded(Digest, Bytes),
+    ReceiptsScanned(ReceiptScan),
     Checkpointed {
         checkpoint_number: CheckpointNumber,
         watermark: Watermark,
+        receipts: ReceiptTotals,
         offer: Option<(Bytes, Arc<dyn View>)>,
         keys: Option<Arc<KeyRun>>,
         measurement: Measurement,
@@ -159,16 +167,21 @@ impl Job {
             Work::LoadBuild(digest) => {
                 Product::BuildLoaded(digest, checkpoint::read_build(&**store, digest)?)
             }
+            Work::ScanReceipts(from) => {
+                Product::ReceiptsScanned(receipts::scan_ids(&*store.clone().snapshot(), &from)?)
+            }
             Work::Checkpoint { checkpoint, offer, lists_keys } => {
                 let checkpoint_number = checkpoint.checkpoint_number;
                 let mut keys = lists_keys.then(KeyRun::default);
                 let on_key = |key: &[u8]| keys.iter_mut().for_each(|keys| keys.push(key));
-                let (watermark, summary) = checkpoint.store(&**store, on_key)?;
+                let (watermark, summary, receipts) =
+                    checkpoint.store(&**store, hash_key, on_key)?;
                 let keys = keys.map(KeyRun::seal);
                 let offer = offer.then(|| (summary, store.clone().snapshot()));
                 Product::Checkpointed {
                     checkpoint_number,
                     watermark,
+                    receipts,
                     offer,
                     keys,
                     measurement: Measurement::of(&**store)?,

@@ -36,7 +36,9 @@ mod schedule;
 mod state;
 mod subscription;
 
-pub use bulk::{Beginning, BuildError, Built, SlotRows, StoreBuilder, read_slot, row_order};
+pub use bulk::{
+    Beginning, BuildError, Built, SlotRows, StoreBuilder, read_receipts, read_slot, row_order,
+};
 pub use checkpoint::stored_watermark;
 pub use job::{Done, Job, Urgency};
 use lockstep_model::{Counters, Epoch, NodeId, message::Message};
@@ -71,6 +73,9 @@ pub struct Status {
     /// The code of modules that is in memory.
     pub code_bytes: u64,
     pub record_bytes: u64,
+    /// The receipts of chosen ids in the stored checkpoint, and about what they take on disk.
+    pub receipts: u64,
+    pub receipt_bytes: u64,
     /// The most that any tenant has used of its quota of records. At 100 its requests are refused.
     pub record_quota_percent: u64,
     /// Loans and returns kept for other partitions to replay.

@@ -174,7 +174,7 @@ mod tests {
         {
             catalog.change(op, Position { epoch: Epoch(1), index }, &mut StateHash::default());
         }
-        let records = Records::new(&Settings::default(), StateHash::default());
+        let records = Records::new(&Settings::default(), Default::default());
         let mut state = State { cache: Cache::new(0, 1), records, catalog };
 
         let (args, known, touched, allowance) = Default::default();
@@ -201,7 +201,7 @@ mod tests {
         let mut cache = Cache::new(0, 1);
         let started = cache.start_loads(1);
         cache.fill(Loaded { load: Load::Tag("a".into()), rows, stopped_at: None }, started);
-        let records = Records::new(&Settings::default(), StateHash::default());
+        let records = Records::new(&Settings::default(), Default::default());
         let mut state = State { cache, records, catalog: Catalog::default() };
 
         // This one is cold, so a query that went on gathering would ask for a load.

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use lockstep_model::{
     Counters, Epoch, Event, NodeId, Runtime, Settings, Time, Topology, Zone,
-    message::{Message, RecordRoom, Relayed, Sibling, Up, Watermark},
+    message::{Message, Relayed, Sibling, Up, Watermark},
     store::Fault,
     tuning::Tuning,
 };
@@ -41,7 +41,6 @@ pub struct Replica {
     /// An offer that waits for the running jobs to end.
     offer: Option<Offer>,
     reported: Option<(Watermark, Time)>,
-    reported_room: Option<RecordRoom>,
     /// When to tell the siblings this replica's share for records again.
     next_record_share: Time,
     /// Suspicion is ignored until then, so that a lasting difference cannot keep the partition down.
@@ -81,7 +80,6 @@ impl Replica {
             next_progress: now,
             me,
             partition,
-            topology,
             first_config: settings.genesis.first_config(topology),
             settings,
             now,
@@ -93,14 +91,13 @@ impl Replica {
             wake: now,
         };
         context.record_shares.set(me.zone(), context.settings.memory.record_bytes);
-        context.start(Work::Restore(context.settings.clone()));
+        context.start(Work::Restore(context.settings.clone().into()));
         Replica {
             context,
             phase: Phase::Restoring,
             donor_search: None,
             offer: None,
             reported: None,
-            reported_room: None,
             next_record_share: now,
             next_recheck: now,
             draining: false,
@@ -164,7 +161,7 @@ impl Replica {
                 let rest = (now - *since) * tuning.recheck_rest_factor;
                 self.next_recheck = now + rest.max(tuning.min_recheck_rest);
                 context.counters.count(Event::Scrubbed);
-                context.start(Work::Restore(context.settings.clone()));
+                context.start(Work::Restore(context.settings.clone().into()));
                 self.phase = Phase::Restoring;
             }
             (Phase::Running(running), product) => running.finished(product, context),
@@ -191,7 +188,7 @@ impl Replica {
             }
             Phase::Transferring(transfer) if transfer.is_finished() => {
                 context.counters.count(Event::TransferFinished);
-                context.start(Work::Restore(context.settings.clone()));
+                context.start(Work::Restore(context.settings.clone().into()));
                 self.phase = Phase::Restoring;
             }
             Phase::Transferring(transfer) if transfer.is_hopeless(context) => {
@@ -289,6 +286,8 @@ impl Replica {
                 status.cache_bytes = state.cache.bytes() as u64;
                 status.code_bytes = state.catalog.code_bytes() as u64;
                 status.record_bytes = state.records.bytes() as u64;
+                let receipts = state.records.receipts.totals();
+                (status.receipts, status.receipt_bytes) = (receipts.count, receipts.bytes);
                 let quota_use = state.records.quota_use(&self.context.record_shares);
                 let percent = quota_use.map(|(_, percent)| percent as u64).max().unwrap_or(0);
                 status.record_quota_percent = percent;
@@ -358,28 +357,20 @@ impl Replica {
             Phase::Transferring(transfer) => (transfer.watermark(), false),
             Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => return,
         };
-        let room = match &self.phase {
-            Phase::Running(running) => running.record_room(context),
-            _ => None,
-        };
-        let is_news = room.is_some_and(|it| it.is_news_since(self.reported_room, context.topology));
-        if is_news
-            || self.reported.as_ref().is_none_or(|(old, at)| {
-                old != watermark
-                    || context.now - *at >= context.tuning.executor.checkpoint_report_interval
-            })
-        {
-            let (branch, serving) = match &self.phase {
-                Phase::Running(running) => (running.branch(), running.serving(context)),
+        if self.reported.as_ref().is_none_or(|(old, at)| {
+            old != watermark
+                || context.now - *at >= context.tuning.executor.checkpoint_report_interval
+        }) {
+            let branch = match &self.phase {
+                Phase::Running(running) => running.branch(),
                 _ => Default::default(),
             };
             for zone in Zone::ALL {
                 let dispatcher = NodeId::Sequencer(context.feeding_lane(), zone);
-                let (watermark, serving) = (watermark.clone(), serving.clone());
-                context.send(dispatcher, Up::Checkpoint { watermark, durable, branch, serving });
+                let watermark = watermark.clone();
+                context.send(dispatcher, Up::Checkpoint { watermark, durable, branch });
             }
             self.reported = Some((watermark.clone(), context.now));
-            self.reported_room = room;
         }
     }
 

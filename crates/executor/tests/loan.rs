@@ -447,7 +447,7 @@ impl Cluster {
                 }
                 Relayed::RowSets(reply) => (*to, show_row_sets(from, &reply.row_sets)),
                 Relayed::ReconQuery(_) => unreachable!("every key is declared"),
-                Relayed::Suspect | Relayed::Reminder(..) => {
+                Relayed::Suspect => {
                     unreachable!("only sequencers send that")
                 }
             },

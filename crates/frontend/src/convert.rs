@@ -145,6 +145,11 @@ pub fn answer(answer: Answer) -> api::Answer {
             let answer = refused(refusal.code(), refusal.to_string(), refusal.retryable());
             with_advice(answer, refusal.retry_after())
         }
+        Answer::Forgotten => {
+            let message = "the id's window has ended and its record is gone: it cannot run now, but may have, so check the data";
+            let reason = reason("forgotten", message.into(), false);
+            api::Answer { status: api::Status::Unknown.into(), reason, ..Default::default() }
+        }
         Answer::Unknown => {
             let message = "the request may have taken effect: send it again with the same id";
             let reason = reason("no_answer", message.into(), true);

@@ -88,7 +88,8 @@ impl From<&api::Answer> for Reply {
             (api::Status::Refused, "not_a_sequencer") => StatusCode::MISDIRECTED_REQUEST,
             (
                 api::Status::Refused,
-                "id_reused" | "too_old" | "version_ahead" | "not_deployed" | "catalog_full",
+                "id_reused" | "expired" | "too_old" | "version_ahead" | "not_deployed"
+                | "catalog_full",
             ) => StatusCode::UNPROCESSABLE_ENTITY,
             (api::Status::Refused, "overloaded" | "hot_key" | "over_quota") => {
                 StatusCode::TOO_MANY_REQUESTS

@@ -35,6 +35,8 @@ const SIZES: &[(&str, &str)] = &[
     ("throttled_requests", "Requests held back by admission, which are refused if that lasts"),
     ("cache_bytes", "Rows held in memory"),
     ("record_bytes", "Request ids remembered"),
+    ("receipts", "Receipts of chosen ids on disk"),
+    ("receipt_bytes", "What the receipts of chosen ids take on disk"),
     (
         "record_quota_percent",
         "The most that any token has used of its quota of idempotency records",

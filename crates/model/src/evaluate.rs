@@ -35,7 +35,7 @@ pub trait Runtime: Send {
 ///
 /// `prior` is the live record of its request id, if any, and `expired` says whether this copy
 /// missed its deadline. Afterwards the workspace holds the changes and deposits to apply, and the record to
-/// store is returned beside the execution result. The caller fills in its partners.
+/// store is returned beside the execution result.
 pub fn evaluate(
     txn: &Txn,
     env: Env,
@@ -106,10 +106,10 @@ pub fn evaluate(
         IdempotencyRecord {
             id: request.id,
             tenant,
+            slot: request.slot,
             fingerprint: request.fingerprint,
             position,
             outcome,
-            partners: Default::default(),
         }
     });
     (ExecResult::Decided(position, outcome), record)

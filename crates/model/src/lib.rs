@@ -4,7 +4,6 @@
 //! crate defines both sides of it: what is in the log ([`txn`], [`log`]) and what one transaction
 //! does ([`evaluate()`]). It also holds what the nodes say to each other ([`message`]).
 
-pub mod ageing;
 mod allowance;
 pub mod blob;
 mod by_epoch;
@@ -59,7 +58,7 @@ pub use placement::{Placement, Slot, Topology, explicit_tag, tag_of};
 pub use pull::{Pull, PullTimers};
 pub use recent::{Recent, Retention};
 pub use reclaim::Reclaim;
-pub use request_id::DatedId;
+pub use request_id::{DatedId, IdKind, Window};
 pub use settings::Settings;
 pub use time::{LogTime, Time};
 pub use workspace::{Change, Halt, Workspace};

@@ -10,9 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     Config, ConfigChange, Digest, Epoch, Genesis, LaneId, LogTime, NodeId, PartitionId, Topology,
-    Zone,
-    ageing::ServiceMark,
-    codec,
+    Zone, codec,
     message::Watermark,
     slice::Slice,
     store::{Entry, EntryId},
@@ -24,8 +22,6 @@ pub enum LaneEntry {
     Batch(Batch),
     CopyForward(CopyForward),
     Watermarks(Watermarks),
-    /// For each partition that the lane feeds and that has served.
-    ServiceMarks(Vec<(PartitionId, ServiceMark)>),
 }
 
 /// The watermark of every partition that one lane feeds. The writer is that lane, or its deputy.
@@ -134,6 +130,9 @@ pub struct EpochRecord {
     /// The time that procedures see, in milliseconds since 1970 in UTC. It is the latest that the wall
     /// clocks of a majority of the epoch log's members have reached, and it never goes back.
     pub wall_ms: u64,
+    /// The horizon of receipts: those that were made earlier no longer count, and may be deleted. It never
+    /// moves back, and moves at all only with a [retention](crate::Settings::receipt_retention).
+    pub receipts_since: LogTime,
     /// The version of the [`Config`] that is in force.
     pub config_version: u32,
     /// Set if that version begins here.
@@ -247,9 +246,6 @@ impl Part {
                 copy_forward.slices.iter().map(Slice::bytes).sum()
             }
             Some(LaneEntry::Watermarks(watermarks)) => size_of_val(&watermarks.by_partition[..]),
-            Some(LaneEntry::ServiceMarks(marks)) => {
-                marks.iter().map(|it| size_of_val(it) + it.1.heap_bytes()).sum()
-            }
             None => 0,
         };
         size_of::<Part>() + content
@@ -277,6 +273,7 @@ impl EpochRecord {
         let mut cuts = self.cuts.iter().zip(&before.cuts);
         self.epoch == before.epoch.next()
             && self.time >= before.time
+            && (before.receipts_since..=self.time).contains(&self.receipts_since)
             && self.wall_ms >= before.wall_ms
             && self.config_version
                 == before.config_version + u32::from(self.config_change.is_some())
@@ -292,6 +289,7 @@ impl EpochRecord {
             epoch: genesis.epoch,
             time: genesis.time,
             wall_ms: genesis.wall_ms,
+            receipts_since: LogTime::default(),
             config_version: config.version,
             config_change: None,
             restated_config: Some(config),

@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Allowance, Blob, Change, Digest, Epoch, Fingerprints, LaneId, LogTime, NodeId, PartitionId,
-    Reclaim, Row, StateHash, Tenant, Topology, Weight, Zone,
-    ageing::{BucketRange, Renewed},
+    Reclaim, Row, StateHash, Tenant, Weight, Zone,
     codec::{self, Raw},
     log::{Batch, BatchId, Branch, Cut, Part, SealedRecord, Stamp},
     slice::{LoanId, Slice},
@@ -278,7 +277,6 @@ pub enum Order {
         replica: (PartitionId, Zone),
         watermark: Watermark,
         durable: bool,
-        serving: Option<Serving>,
     },
     /// From a gateway to the keeper of some gates, and the reply.
     Asks(Vec<Ask>),
@@ -338,8 +336,6 @@ pub struct StatusBroadcast {
     /// The partitions of the sender's lane of which no replica that works subscribes to it.
     pub unheard: Vec<PartitionId>,
     pub room_for_deposits: RoomForDeposits,
-    /// Whether its log is so full that it may refuse any request. No [record ages](crate::ageing) then.
-    pub is_shut: bool,
     /// How much of its copy of its lane's log counts against the log's share.
     pub log_bytes: u64,
     /// While it copies a large backlog forward: the last epoch that this will release.
@@ -348,8 +344,6 @@ pub struct StatusBroadcast {
     pub log_share_bytes: usize,
     /// The smallest share for tasks of the replicas that subscribe to it.
     pub task_share_bytes: Option<usize>,
-    /// For the partitions that its lane feeds.
-    pub record_rooms: Vec<(PartitionId, RecordRoom)>,
     /// How many light requests the sender has had since its last broadcast.
     pub light_requests: u32,
     /// The tenants whose long requests it has lately let through its own gate.
@@ -628,65 +622,7 @@ pub enum Up {
     Reclaims(Reclaims),
     /// The replica's checkpoint, or with `durable` unset the one that it is fetching.
     /// The `branch` says which history a durable one is of.
-    Checkpoint { watermark: Watermark, durable: bool, branch: Branch, serving: Option<Serving> },
-}
-
-/// A replica's word that it is up to date, for its partition's [service marks](crate::ageing).
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Serving {
-    /// The buckets of the ids that tasks have locked for long.
-    pub stuck_buckets: Vec<BucketRange>,
-    /// The buckets of the records of which it has been [reminded](Relayed::Reminder), until a mark renews them.
-    pub asked_for: Renewed,
-    /// `None` if it leaves that to a sibling.
-    pub record_room: Option<RecordRoom>,
-}
-
-/// What is left of a partition's share for idempotency records.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RecordRoom {
-    pub bytes: usize,
-    /// The most that stuck tasks can take of that, once they run.
-    pub owed_bytes: usize,
-    /// The records of later epochs have yet to be taken off.
-    pub as_of: Epoch,
-}
-
-impl RecordRoom {
-    /// What a record takes beside its outcome.
-    pub const OVERHEAD_BYTES: usize = 64;
-    /// Enough for one request with the least allowance, so that small records can fill the share.
-    const MIN_PART_BYTES: usize = 10 << 10;
-
-    /// How much of it each gateway may fill before it hears more.
-    #[inline]
-    pub fn part(self, topology: Topology) -> usize {
-        if self.owed_bytes > self.bytes {
-            return 0;
-        }
-        (self.free_bytes() / (Zone::ALL.len() * usize::from(topology.lanes)))
-            .max(Self::MIN_PART_BYTES)
-    }
-
-    #[inline]
-    fn free_bytes(self) -> usize {
-        self.bytes.saturating_sub(self.owed_bytes)
-    }
-
-    /// What two replicas' reports come to. The quicker has made more records, and so owes fewer.
-    pub fn merged(self, other: RecordRoom) -> RecordRoom {
-        RecordRoom {
-            bytes: self.bytes.min(other.bytes),
-            owed_bytes: self.owed_bytes.min(other.owed_bytes),
-            as_of: self.as_of.max(other.as_of),
-        }
-    }
-
-    /// Whether so much has been filled since `told` that gateways should hear of it at once.
-    #[inline]
-    pub fn is_news_since(self, told: Option<RecordRoom>, topology: Topology) -> bool {
-        told.is_none_or(|told| self.free_bytes() + self.part(topology) / 8 < told.free_bytes())
-    }
+    Checkpoint { watermark: Watermark, durable: bool, branch: Branch },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -700,8 +636,6 @@ pub enum Relayed {
     ReconQuery(ReconQuery),
     /// A sequencer has seen two replicas differ in a result or a loan that rests on the receiver's rows.
     Suspect,
-    /// The [short](crate::Digest::short) ids under which a tenant has asked without getting an outcome.
-    Reminder(Tenant, Vec<u64>),
 }
 
 /// How much a replica wants of the row sets that it names.

@@ -1,4 +1,5 @@
-//! How a transaction ends. Everything here is deterministic: all replicas get the same value.
+//! How a transaction ends. Everything here is deterministic: all replicas get the same value,
+//! but for [`ExecResult::Evicted`].
 //! What goes wrong on one node only is a [`Fault`](crate::store::Fault), never an abort.
 
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,15 @@ pub enum ExecResult {
     /// A change to the catalog named a version so old that nothing tells whether an earlier copy
     /// created it. Nothing was written.
     Forgotten,
+    /// The copy was ordered before its id's date. Nothing was written or recorded.
+    DateAhead,
+    /// The copy was ordered after its id's window. Nothing was written or recorded.
+    WindowEnded,
+    /// A look-up or a recall came after its id's window, and no copy ran within that.
+    NeverRan,
+    /// A look-up or a recall came after its id's window, and this replica may have evicted the record. It
+    /// is the only result on which replicas may differ.
+    Evicted,
 }
 
 /// What a stale run found out.

@@ -9,12 +9,54 @@
 //! before them. The checksum keeps a caller's own id from being taken for a dated one by accident.
 //! Clients in other languages make the same text, so it can never change.
 
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
 use crate::{Blob, LogTime};
 
 const MARKER: &[u8] = b"@t";
 const DATE_DIGITS: usize = 12;
 const RANDOM_DIGITS: usize = 24;
 const CHECKSUM_DIGITS: usize = 8;
+
+/// When a request may run, and for how long its record is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IdKind {
+    /// It runs only from this date until `request_ttl` later, and its record is kept throughout.
+    Dated(LogTime),
+    /// It runs at any time, and leaves a receipt.
+    Chosen,
+    /// A sequencer drew it for a write that had no id. Only that sequencer sends copies, and its
+    /// record outlasts their deadline.
+    Anonymous,
+}
+
+/// Where a time lies for an id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Window {
+    Ahead,
+    Open,
+    /// With the id's date.
+    Ended(LogTime),
+}
+
+impl IdKind {
+    /// Whether its record is a receipt.
+    #[inline]
+    pub fn is_chosen(self) -> bool {
+        self == IdKind::Chosen
+    }
+
+    #[inline]
+    pub fn window(self, time: LogTime, request_ttl: Duration) -> Window {
+        match self {
+            IdKind::Dated(date) if time < date => Window::Ahead,
+            IdKind::Dated(date) if time > date + request_ttl => Window::Ended(date),
+            _ => Window::Open,
+        }
+    }
+}
 
 /// The parts of a dated id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +82,20 @@ impl<'a> DatedId<'a> {
         let dated = DatedId { prefix, date, random: read_hex(random)? };
         let expected = crc32fast::hash(&id[..id.len() - CHECKSUM_DIGITS]);
         (read_hex(checksum)? == expected.into()).then_some(dated)
+    }
+
+    /// All of it but the date, in half the bytes of its text.
+    #[inline]
+    pub(crate) fn pack(&self) -> Blob {
+        let mut packed = smallvec::SmallVec::<[u8; 64]>::from_slice(self.prefix);
+        packed.extend_from_slice(&self.random.to_le_bytes()[..RANDOM_DIGITS / 2]);
+        Blob::from(&packed[..])
+    }
+
+    pub(crate) fn unpack(packed: &'a [u8], date: LogTime) -> DatedId<'a> {
+        let (prefix, random) = packed.split_at(packed.len() - RANDOM_DIGITS / 2);
+        let random = random.iter().rev().fold(0, |number, &byte| number << 8 | u128::from(byte));
+        DatedId { prefix, date, random }
     }
 
     /// The id, which is ASCII after its prefix.

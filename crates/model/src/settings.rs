@@ -10,10 +10,13 @@ use crate::{Genesis, HashKey, LogTime, Memory};
 pub struct Settings {
     /// The tick: under load, each lane appends once in this time, and one epoch is cut.
     pub epoch_interval: Duration,
-    /// How long a request id is remembered. Outcomes depend on it, so it is fixed with the cluster.
+    /// How long after its date a dated id may run. Outcomes depend on it, so it is fixed with the cluster.
     pub request_ttl: Duration,
     /// How long after its submission a copy of a request may still run. Fixed like `request_ttl`.
     pub copy_lifetime: Duration,
+    /// For how long the receipt of a chosen id is kept, or `None` for ever. Only the epoch leader's counts:
+    /// see [`EpochRecord::receipts_since`](crate::log::EpochRecord::receipts_since).
+    pub receipt_retention: Option<Duration>,
     /// How long the first follower in rank waits for a silent leader, on a healthy machine.
     pub election_timeout: Duration,
     /// The least round trip between two nodes that timers allow for. They follow a longer one.
@@ -49,6 +52,7 @@ impl Default for Settings {
             epoch_interval: Duration::from_millis(5),
             request_ttl: Duration::from_secs(600),
             copy_lifetime: Duration::from_secs(20),
+            receipt_retention: None,
             election_timeout: Duration::from_millis(40),
             round_trip: Duration::from_millis(5),
             report_interval: Duration::from_millis(100),
@@ -77,22 +81,30 @@ impl Settings {
         self.epoch_interval.max(self.report_interval)
     }
 
-    /// The earliest time at which an idempotency record made at `made` stops counting: an outage
-    /// [postpones](crate::ageing) that. It outlives every copy submitted within `request_ttl` of the
-    /// first, and the time is rounded up so that records expire in bulk.
-    pub fn record_expiry(&self, made: LogTime) -> LogTime {
-        let step_ms = self.expiry_step_ms();
-        let rounded = LogTime { millis: (made.millis / step_ms + 1) * step_ms };
-        rounded + self.record_life()
-    }
-
-    /// For how long a record counts while its partition serves.
+    /// For how long the record of a write without an id is kept. It outlives every copy
+    /// that is submitted within `request_ttl` of the first.
     pub fn record_life(&self) -> Duration {
         self.request_ttl + self.copy_lifetime
     }
 
-    /// The time between two expiries.
+    /// Rounds up the last time at which a record counts, so that records expire in bulk.
+    #[inline]
+    pub fn bucket_of(&self, until: LogTime) -> LogTime {
+        LogTime { millis: until.millis.next_multiple_of(self.expiry_step_ms()) }
+    }
+
+    /// The time between two buckets of records.
+    #[inline]
     pub fn expiry_step_ms(&self) -> u64 {
         (self.request_ttl.as_millis() as u64 / 2000).max(10)
+    }
+
+    /// The time before which receipts no longer count at `now`. A receipt outlives every copy that is
+    /// submitted within its retention. The horizon moves in steps, since each gives every partition a slice.
+    pub fn receipt_horizon(&self, now: LogTime) -> LogTime {
+        let Some(retention) = self.receipt_retention else { return LogTime::default() };
+        let life_ms = (retention + self.copy_lifetime).as_millis() as u64;
+        let step_ms = life_ms.div_ceil(64);
+        LogTime { millis: now.millis.saturating_sub(life_ms) / step_ms * step_ms }
     }
 }

@@ -18,11 +18,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Allowance, Blob, Change, Config, Digest, Epoch, LogTime, PartitionId, Tenant,
-    ageing::ServiceMark,
+    Allowance, Blob, Change, Config, Epoch, LogTime, PartitionId, Tenant,
     codec::{self, Raw, shared::Shared},
     log::{BatchId, ROUNDS, Section},
-    txn::{Access, IdempotencyRecord},
+    txn::{Access, IdempotencyRecord, Request},
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +29,8 @@ use crate::{
 pub struct Slice {
     pub epoch: Epoch,
     pub time: LogTime,
+    /// The epoch's [horizon](crate::log::EpochRecord::receipts_since). A slice may have no other news.
+    pub receipts_since: LogTime,
     pub wall_ms: u64,
     /// The configuration that begins with this epoch, if one does. Every partition then has a slice.
     pub config: Option<Arc<Config>>,
@@ -39,8 +40,6 @@ pub struct Slice {
     pub cross_partition: u32,
     /// The local transactions, with the envelope of each section's first.
     pub locals: Vec<(Envelope, Section)>,
-    /// A slice may hold nothing else.
-    pub service_mark: Option<Box<ServiceMark>>,
     pub pooling: Pooling,
 }
 crate::first_variant!(Slice);
@@ -121,8 +120,8 @@ pub struct Lend<Key = Blob> {
     pub host: PartitionId,
     /// Sorted, and with no key or prefix twice. Only a collection has a deposit, and nothing else.
     pub accesses: Vec<Access<Key>>,
-    /// The id of a request whose record goes along.
-    pub request: Option<Digest>,
+    /// A request whose record goes along.
+    pub request: Option<Request>,
     /// The largest allowance among the transactions that use it, and the tenant of that one.
     pub allowance: Allowance,
     pub tenant: Tenant,
@@ -302,10 +301,9 @@ impl Slice {
     pub fn bytes(&self) -> usize {
         let locals: usize = self.locals.iter().map(|(_, section)| section.txns.len() + 64).sum();
         let rounds = self.rounds.iter().map(|round| round.lends.0.len() + round.hosted.bytes());
-        let mark = self.service_mark.as_ref().map_or(0, |mark| mark.heap_bytes());
         let pooled = self.pooling.hosted.iter().map(|it| size_of_val(it) + it.2.heap_bytes());
         let config = self.config.iter().map(codec::encoded_len);
-        rounds.chain(pooled).chain(config).sum::<usize>() + locals + mark + 64
+        rounds.chain(pooled).chain(config).sum::<usize>() + locals + 64
     }
 }
 

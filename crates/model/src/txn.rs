@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Allowance, Blob, Digest, PartitionId, Placement, Position, Slot, Tenant, blob,
+    Allowance, Blob, DatedId, Digest, IdKind, PartitionId, Placement, Position, Slot, Tenant, blob,
     catalog::{self, Revision},
     codec,
     discovery::Discovery,
@@ -27,6 +27,8 @@ pub struct Txn {
     pub read_write_set: ReadWriteSet,
     pub op: Op,
     pub discovery: Discovery,
+    /// See [`Txn::id_text`].
+    packed_id: Blob,
 }
 
 /// The planner only passes keys on, so its keys are [`Raw`](codec::Raw) and point into the log.
@@ -149,8 +151,10 @@ pub enum Mutation {
 pub struct Request {
     pub slot: Slot,
     pub id: Digest,
-    /// Of what the caller supplied, without anything that reconnaissance added.
+    /// Of what the caller supplied, without anything that reconnaissance added. Receipts keep it for
+    /// ever, so the way in which it is computed can never change.
     pub fingerprint: [u8; 8],
+    pub kind: IdKind,
 }
 
 /// What a partition remembers of a request, so that a repeat gets the first answer.
@@ -159,12 +163,11 @@ pub struct IdempotencyRecord {
     pub id: Digest,
     /// Whose quota of records it counts against.
     pub tenant: Tenant,
+    pub slot: Slot,
     pub fingerprint: [u8; 8],
     pub position: Position,
-    /// An encoded [`Outcome`](crate::Outcome).
+    /// An encoded [`Outcome`](crate::Outcome). Receipts keep it for ever, so its encoding can only be extended.
     pub outcome: Blob,
-    /// See [`ReadWriteSet::partners`].
-    pub partners: SmallVec<[PartitionId; 4]>,
 }
 
 /// A transaction as a caller gives it.
@@ -271,14 +274,49 @@ impl<Key: Ord + Deref<Target = [u8]>> Access<Key> {
     }
 }
 
+impl Request {
+    /// The name of its id's lock. It begins with the slot.
+    #[inline]
+    pub fn lock_name(&self) -> [u8; 18] {
+        let mut name = [0; 18];
+        name[..2].copy_from_slice(&self.slot.0.to_be_bytes());
+        name[2..].copy_from_slice(&self.id.0);
+        name
+    }
+}
+
+impl IdempotencyRecord {
+    /// The slot of a record from format 13, which did not store one.
+    pub const NO_SLOT: Slot = Slot(u16::MAX);
+}
+
 impl Txn {
+    /// One that no caller has sent as such.
+    pub fn internal(read_write_set: ReadWriteSet, op: Op) -> Txn {
+        Txn { read_write_set, op, discovery: Discovery::Declared, packed_id: Blob::default() }
+    }
+
+    /// The id as its caller gave it, if it gave one.
+    pub fn id_text(&self) -> Option<Blob> {
+        match self.read_write_set.request.filter(|_| self.op != Op::Recall)?.kind {
+            IdKind::Dated(date) => Some(DatedId::unpack(&self.packed_id, date).text()),
+            IdKind::Chosen => Some(self.packed_id.clone()),
+            IdKind::Anonymous => None,
+        }
+    }
+
+    /// What its id takes in memory beside its own size.
+    pub fn id_bytes(&self) -> usize {
+        self.packed_id.heap_bytes()
+    }
+
     /// Appends its encoding as a request of `tenant`.
     #[inline]
     pub fn encode_for(&self, tenant: Tenant, out: &mut Vec<u8>) {
         let ReadWriteSet { allowance, tenant: _, request, accesses, everywhere } =
             &self.read_write_set;
         codec::append(out, &(allowance, tenant, request, accesses, everywhere));
-        codec::append(out, &(&self.op, &self.discovery));
+        codec::append(out, &(&self.op, &self.discovery, &self.packed_id));
     }
 
     /// Changes the allowance of an encoded transaction.
@@ -290,14 +328,14 @@ impl Txn {
     /// Reads the table of tokens, if its version is later than `newer_than`. No draft can do that.
     pub fn read_tokens(newer_than: u32) -> Txn {
         let op = Op::ReadModule { name: catalog::TOKENS.into(), newer_than };
-        Txn { read_write_set: ReadWriteSet::default(), op, discovery: Discovery::Declared }
+        Txn::internal(ReadWriteSet::default(), op)
     }
 
     /// Makes `table` this version of the table of tokens, if the version is the next one.
     pub fn write_tokens(version: u32, table: Bytes) -> Txn {
         let op = Op::Deploy { name: catalog::TOKENS.into(), version, code: table };
         let read_write_set = ReadWriteSet { everywhere: true, ..ReadWriteSet::default() };
-        Txn { read_write_set, op, discovery: Discovery::Declared }
+        Txn::internal(read_write_set, op)
     }
 }
 
@@ -310,20 +348,6 @@ impl<Key: Deref<Target = [u8]>> ReadWriteSet<Key> {
             (Allowance::MIN, _) | (Allowance::FULL, ..=limits::FULL_PARTITIONS) => self.allowance,
             _ => self.allowance.per_partition(self.partitions(placement).len()),
         }
-    }
-
-    /// The partitions besides its id's without which it cannot run, in order. Its record
-    /// [does not age](crate::ageing) while one of them is down.
-    pub fn partners(&self, placement: &Placement) -> SmallVec<[PartitionId; 4]> {
-        let home = self.request.map(|request| placement.partition_of_slot(request.slot));
-        let needed = self.accesses.iter().filter(|access| access.kind != AccessKind::Deposit);
-        let mut partners = SmallVec::new();
-        for partition in needed.map(|access| placement.partition_of(&access.key)) {
-            if let (Err(at), true) = (partners.binary_search(&partition), Some(partition) != home) {
-                partners.insert(at, partition);
-            }
-        }
-        partners
     }
 
     /// The partitions touched, in order. A transaction that touches nothing runs on partition 0.
@@ -351,6 +375,11 @@ impl Op {
 
     pub fn changes_catalog(&self) -> bool {
         matches!(self, Op::Deploy { .. } | Op::Revise { .. })
+    }
+
+    /// Whether it only reads the record of its id.
+    pub fn is_on_record(&self) -> bool {
+        matches!(self, Op::LookUp | Op::Recall)
     }
 
     pub fn discovers(&self) -> bool {
@@ -417,6 +446,7 @@ impl Draft {
         let fingerprint = Digest::of(&[&supplied]).short().to_le_bytes();
 
         let everywhere = op.changes_catalog();
+        let mut packed_id = Blob::default();
         let request = match id {
             _ if everywhere => {
                 accesses.clear();
@@ -424,13 +454,21 @@ impl Draft {
             }
             Some(id) => {
                 within("a request id", id.len(), limits::ID_BYTES, "bytes")?;
-                Some(Request { slot: Slot::of_key(&id), id: Digest::of(&[&id]), fingerprint })
+                if op == Op::LookUp {
+                    // It must run where the record is, since only that replica knows what it has evicted.
+                    accesses.clear();
+                }
+                let (slot, digest, dated) =
+                    (Slot::of_key(&id), Digest::of(&[&id]), DatedId::parse(&id));
+                let kind = dated.map_or(IdKind::Chosen, |it| IdKind::Dated(it.date));
+                packed_id = dated.map(|it| it.pack()).unwrap_or(id);
+                Some(Request { slot, id: digest, fingerprint, kind })
             }
             None if op == Op::LookUp => return Err(Invalid("give the id to look up".into())),
             None if op.discovers() || accesses.iter().any(Access::may_change) => {
                 let id = nonce.to_le_bytes();
                 let slot = first_slot.unwrap_or_else(|| Slot::of_tag(&id));
-                Some(Request { slot, id: Digest(id), fingerprint })
+                Some(Request { slot, id: Digest(id), fingerprint, kind: IdKind::Anonymous })
             }
             None => None,
         };
@@ -443,6 +481,7 @@ impl Draft {
             },
             op,
             discovery: Discovery::Declared,
+            packed_id,
         })
     }
 }

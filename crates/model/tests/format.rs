@@ -1,7 +1,7 @@
 //! The log and the messages. The executor, the storage and the server pin their own formats.
 
 use lockstep_model::{
-    AbortCode, Config, ExecResult, NodeId, Outcome, Output, Topology, assert_formats,
+    AbortCode, Config, ExecResult, IdKind, NodeId, Outcome, Output, Topology, assert_formats,
     catalog::Revision,
     discovery::Discovery,
     log::{EpochRecord, LaneEntry},
@@ -20,7 +20,7 @@ fn a_change_to_any_format_comes_with_a_new_version() {
         (14, "666039de1e9e2bd4"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Consensus, Handling, Order, Down, Up, Relayed, Want,
-            Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,
+            Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, IdKind, Txn, Lend, LoanKind, Borrowing,
             Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed, Config, EpochRecord, Slice
         ],
         EpochRecord::genesis(Topology { partitions: 1, lanes: 1 }, &Default::default()).seal()

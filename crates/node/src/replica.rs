@@ -132,6 +132,8 @@ fn report(status: Status) -> Report {
         sizes: vec![
             ("cache_bytes", status.cache_bytes),
             ("record_bytes", status.record_bytes),
+            ("receipts", status.receipts),
+            ("receipt_bytes", status.receipt_bytes),
             ("record_quota_percent", status.record_quota_percent),
             ("sent_log_bytes", status.sent_log_bytes),
             ("archive_bytes", status.archive_bytes),

@@ -46,6 +46,8 @@ pub struct Overrides {
     pub checkpoint_interval_s: Option<u64>,
     /// Outcomes depend on it, so it cannot change once the cluster has started.
     pub request_ttl_s: Option<u64>,
+    /// For how long the receipts of chosen ids are kept. By default that is for ever.
+    pub receipt_retention_s: Option<u64>,
     /// See [`Settings::disks_never_restored`].
     pub disks_never_restored: Option<bool>,
     /// For experiments: an artificial one-way delay on every link between two nodes.
@@ -265,6 +267,7 @@ impl ClusterFile {
                 default.checkpoint_interval,
             ),
             request_ttl: seconds(overrides.request_ttl_s, default.request_ttl),
+            receipt_retention: overrides.receipt_retention_s.map(Duration::from_secs),
             disks_never_restored: overrides
                 .disks_never_restored
                 .unwrap_or(default.disks_never_restored),
@@ -285,6 +288,8 @@ impl ClusterFile {
         Tuning::derive(&self.settings()).map_err(|broken| broken.to_string())?;
         within("`checkpoint_interval_s`", overrides.checkpoint_interval_s, 1..=3600)?;
         within("`request_ttl_s`", overrides.request_ttl_s, 1..=7 * 86_400)?;
+        let retentions = self.settings().request_ttl.as_secs()..=100 * 365 * 86_400;
+        within("`receipt_retention_s`", overrides.receipt_retention_s, retentions)?;
 
         let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
         for NodeEntry { name, api, peer } in &self.nodes {

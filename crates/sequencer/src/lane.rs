@@ -130,13 +130,6 @@ impl Lane {
         bytes <= context.settings.memory.max_log_bytes()
     }
 
-    /// Whether gateways may be refusing requests for lack of room in the log, or for its epochs.
-    pub fn may_refuse(&self, chain: &Chain, context: &Context) -> bool {
-        let memory = &context.settings.memory;
-        self.log_bytes(context) >= quota(memory.log_bytes, 0) / 8 * 7
-            || self.is_full_of_epochs(chain, context)
-    }
-
     pub fn is_full_of_epochs(&self, chain: &Chain, context: &Context) -> bool {
         self.epoch_bytes(chain, context) > context.settings.memory.epoch_bytes
     }
@@ -420,10 +413,7 @@ fn part_for(reader: LaneId, lane: LaneId, whole: &Part, placement: &Placement) -
             whole.content.clone()
         }
         Some(LaneEntry::Watermarks(_)) => whole.content.clone(),
-        Some(LaneEntry::ServiceMarks(marks)) if marks.iter().any(|(of, _)| feeds(*of)) => {
-            whole.content.clone()
-        }
-        Some(LaneEntry::CopyForward(_) | LaneEntry::ServiceMarks(_)) | None => None,
+        Some(LaneEntry::CopyForward(_)) | None => None,
     };
     Part { content, ..*whole }
 }

@@ -43,7 +43,7 @@ mod stand_in;
 mod ward_log;
 
 pub use contention::ContendedSet;
-pub use gateway::{Answer, AskedId, Caller, Refusal, Submission, SubmissionId, Wait};
+pub use gateway::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
 pub use lockstep_consensus::Provenance;
 use std::time::Duration;
 

@@ -33,7 +33,7 @@ use crate::{
     deputy::Deputy,
     dispatch::{Dispatcher, Router},
     epochs::{Chain, EpochMember},
-    gateway::{AskedId, Gates, Gateway, LaneView, Leader, Outlook, Submission, SubmissionId},
+    gateway::{Gates, Gateway, LaneView, Leader, Outlook, Submission, SubmissionId},
     lane::Lane,
     path::{Speed, Urgency},
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
@@ -135,11 +135,6 @@ impl Sequencer {
         );
     }
 
-    /// For a request that the driver has refused by itself: its caller is still asking.
-    pub fn note_turned_away(&mut self, asked: AskedId) {
-        self.gateway.reminders.note(asked, &mut self.context);
-    }
-
     pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {
         let context = &mut self.context;
         context.now = now;
@@ -159,15 +154,13 @@ impl Sequencer {
                 self.receive_order(from, lane, message)
             }
             (Message::Up(message), NodeId::Replica(partition, zone)) => {
-                if let Up::Checkpoint { ref watermark, durable, branch, ref serving } = message {
+                if let Up::Checkpoint { ref watermark, durable, branch } = message {
                     if durable && !self.chain.has_reached(watermark.through, branch) {
                         return;
                     }
                     for to in lacking_reports(self.lane.group.leader(), context) {
                         let (replica, watermark) = ((partition, zone), watermark.clone());
-                        let serving = serving.clone();
-                        context
-                            .send(to, Order::Checkpoint { replica, watermark, durable, serving });
+                        context.send(to, Order::Checkpoint { replica, watermark, durable });
                     }
                 }
                 self.dispatcher.receive(partition, zone, message, context);
@@ -453,22 +446,21 @@ impl Sequencer {
             }
             (Order::WantEpochs { after }, _) => self.chain.send_after(from, after, context),
             (Order::Reclaims(reclaims), _) => context.reclaims.hear(from, reclaims, context.now),
-            (Order::Checkpoint { replica, watermark, durable, serving }, _) => {
+            (Order::Checkpoint { replica, watermark, durable }, _) => {
                 let lane = context.placement.dispatcher_of(replica.0);
                 if lane == context.lane {
-                    self.dispatcher.overhear(replica, watermark, durable, serving, context)
+                    self.dispatcher.overhear(replica, watermark, durable, context)
                 } else if let Some(stand_in) = self.stand_ins.iter_mut().find(|it| it.ward == lane)
                 {
                     // The sequencer that passed it on has checked its branch.
                     let branch = Default::default();
-                    let report = Up::Checkpoint { watermark, durable, branch, serving };
+                    let report = Up::Checkpoint { watermark, durable, branch };
                     stand_in.dispatcher.receive(replica.0, replica.1, report, context)
                 } else if from_lane == lane {
                     // It is on a detour.
                     for to in Vec::from_iter(standing_in_for(lane, context)) {
-                        let (watermark, serving) = (watermark.clone(), serving.clone());
-                        context
-                            .send(to, Order::Checkpoint { replica, watermark, durable, serving });
+                        let watermark = watermark.clone();
+                        context.send(to, Order::Checkpoint { replica, watermark, durable });
                     }
                 }
             }
@@ -490,12 +482,8 @@ impl Sequencer {
                 {
                     self.gateway.admission.log_bytes[lane.index()] = broadcast.log_bytes as usize;
                 }
-                self.gateway.admission.record_windows.hear(&broadcast.record_rooms);
                 if let Some(epoch) = broadcast.copying_through {
                     self.gateway.admission.tenants.forgive(epoch);
-                }
-                if broadcast.is_shut {
-                    self.dispatcher.service.hear_of_shut_log(context);
                 }
                 self.log_shares.insert(from, broadcast.log_share_bytes);
                 context.settings.memory.log_bytes =
@@ -553,7 +541,7 @@ impl Sequencer {
         dispatcher.assemble(assembler, chain, context, |assembled, context| {
             let Assembled { epoch, time, loan_counts, batches, own_batches, .. } = assembled;
             self.router.plan(epoch, &loan_counts, context);
-            self.gateway.hear_epoch(epoch, own_batches, context);
+            self.gateway.hear_epoch((epoch, time), own_batches, context);
             if assembled.changes_catalog {
                 self.gateway.unread_change = Some(epoch);
             }
@@ -566,14 +554,6 @@ impl Sequencer {
         if head == Some(assembler.done()) {
             self.level_at = context.now;
             dispatcher.release_log(lane, assembler, chain, context);
-        }
-        if in_touch {
-            let is_down = |partition| self.gateway.admission.is_down(partition);
-            dispatcher.service.poll(is_down, chain, lane, context);
-            for service in self.stand_ins.iter_mut().map(|it| &mut it.dispatcher.service) {
-                service.hear_from(&dispatcher.service);
-                service.poll(is_down, chain, lane, context);
-            }
         }
         let memory = &context.settings.memory;
         let shares = self.deputies.len() * memory.max_log_bytes() + memory.log_bytes;
@@ -784,9 +764,9 @@ impl Sequencer {
         }
         let context = &mut self.context;
         let has_new_role = self.standing.leads != self.lane.group.is_leader();
-        let has_news = has_new_role || self.dispatcher.service.has_news_of_room();
         let watching = self.dispatcher.needs_watching() || !self.health_issues.is_empty();
-        if !(regular || has_news || (watching && context.is_due(self.next_health_issue_check))) {
+        if !(regular || has_new_role || (watching && context.is_due(self.next_health_issue_check)))
+        {
             return;
         }
         self.next_health_issue_check =
@@ -802,7 +782,7 @@ impl Sequencer {
         } else {
             self.dispatcher.health_issues(context)
         };
-        if !regular && !has_news && health_issues == self.health_issues {
+        if !regular && !has_new_role && health_issues == self.health_issues {
             return context.wake_by(self.next_health_issue_check);
         }
         self.health_issues = health_issues;
@@ -827,13 +807,11 @@ impl Sequencer {
             room_for_deposits: self.room_for_deposits(),
             log_share_bytes: self.log_shares[&self.context.me],
             task_share_bytes: self.dispatcher.task_share_bytes(),
-            is_shut: self.dispatcher.service.is_shut(&self.context),
             log_bytes: self.lane.log_bytes(&self.context) as u64,
             copying_through: self
                 .dispatchers()
                 .filter_map(|it| it.copying_through(&self.context))
                 .max(),
-            record_rooms: self.dispatcher.service.tell_record_rooms(&self.context),
             long_senders: self.gates.long_senders(),
             light_requests: std::mem::take(&mut self.gateway.light_requests),
         };

@@ -6,7 +6,7 @@
 //!
 //! A stand-in assembles its ward's slices from the truncation point on, and releases the log as the
 //! ward's leader would, with entries in its own log. If the ward has a member left, that one passes on
-//! the replicas' reports, the watermarks move and records age. Otherwise the slices are copied forward. When the
+//! the replicas' reports, and the watermarks move. Otherwise the slices are copied forward. When the
 //! ward returns, it skips to the truncation point and finds its slices there, as it would in a
 //! copy-forward of its own. A stand-in's slices take the memory that the deputy's copies and the
 //! sequencer's own slices leave. If that is too little, it drops them, and begins again once there is more

@@ -3,7 +3,7 @@
 //! The oracle says what each copy of a request in the log came to. This ties those runs to the
 //! submissions that could have caused them: the same request, given to the same sequencer.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
 
 use lockstep_model::{
     AbortCode, Allowance, Digest, ExecResult, HashMap, LogTime, NodeId, Position, Tenant,
@@ -16,13 +16,15 @@ use lockstep_sequencer::{Answer, Refusal, SubmissionId};
 
 use crate::{Seen, Tally, oracle::Run};
 
+#[derive(Default)]
 pub struct Audit {
-    request_ttl: Duration,
     /// By token.
     submissions: Vec<Submitted>,
     copies: HashMap<(Digest, NodeId), Copies>,
-    /// By request id: where and when it took effect.
-    effects: HashMap<Digest, Vec<(Position, LogTime)>>,
+    /// By request id: where it took effect, and until when that binds a repeat.
+    effects: HashMap<Digest, Vec<(Position, u64)>>,
+    /// The ids of which a client was told that they have expired.
+    expired: BTreeSet<Digest>,
     /// The latest position that any client has been told.
     told: Option<Position>,
 }
@@ -63,11 +65,6 @@ fn permitted(txn: &Txn) -> &Vec<Access> {
 }
 
 impl Audit {
-    pub fn new(request_ttl: Duration) -> Audit {
-        let (copies, effects) = Default::default();
-        Audit { request_ttl, submissions: Vec::new(), copies, effects, told: None }
-    }
-
     pub fn submitted(
         &mut self,
         txn: Txn,
@@ -139,7 +136,11 @@ impl Audit {
             if let Some(request) = run.txn.read_write_set.request {
                 let effects = self.effects.entry(request.id).or_default();
                 tally.seen[Seen::IdForgotten] += u64::from(!effects.is_empty());
-                effects.push((position, run.time));
+                effects.push((position, run.binds_until));
+                assert!(
+                    !self.expired.contains(&request.id),
+                    "an expired id has run, at {position}"
+                );
             }
         }
         let copies = self.copies.entry(key).or_default();
@@ -183,10 +184,20 @@ impl Audit {
                         unfounded()
                     );
                 }
+                if *refusal == Refusal::Expired {
+                    let id = sent.txn.read_write_set.request.expect("only an id expires").id;
+                    assert!(runs.any(|run| run.is_late), "{}", unfounded());
+                    assert!(
+                        !self.effects.contains_key(&id),
+                        "{submission_id:?} is called expired, but has run"
+                    );
+                    self.expired.insert(id);
+                }
                 for &index in &copies.effects {
                     self.check_effect(&copies.runs[index], &copies.submission_ids);
                 }
             }
+            Answer::Forgotten => assert!(runs.any(|run| run.is_late), "{}", unfounded()),
             Answer::Unknown => {}
         }
     }
@@ -214,7 +225,7 @@ impl Audit {
         let effects =
             sent.txn.read_write_set.request.and_then(|request| self.effects.get(&request.id));
         let mut effects = effects.into_iter().flatten();
-        effects.any(|&(first, time)| first < position && sent.time <= time + self.request_ttl)
+        effects.any(|&(first, until)| first < position && sent.time.millis <= until)
     }
 }
 
@@ -224,7 +235,16 @@ fn count(run: &Run, tally: &mut Tally) {
         ExecResult::OverAllowance => tally.saw(Seen::OverAllowance),
         ExecResult::Expired => tally.saw(Seen::CopyExpired),
         ExecResult::IdReused => tally.saw(Seen::IdReused),
-        ExecResult::Decided(first, _) if *first < run.position => tally.saw(Seen::RepeatAnswered),
+        ExecResult::DateAhead => tally.saw(Seen::DateAhead),
+        ExecResult::WindowEnded => tally.saw(Seen::WindowEnded),
+        ExecResult::NeverRan => tally.saw(Seen::NeverRan),
+        ExecResult::Evicted => unreachable!("the oracle forgets nothing"),
+        ExecResult::Decided(first, _) if *first < run.position => {
+            tally.saw(Seen::RepeatAnswered);
+            let is_chosen = run.txn.read_write_set.request.is_some_and(|it| it.kind.is_chosen());
+            tally.seen[Seen::LateRepeatAnswered] += u64::from(run.is_late);
+            tally.seen[Seen::ReceiptAnswered] += u64::from(is_chosen);
+        }
         ExecResult::Decided(_, Err(abort)) => match abort.code {
             AbortCode::TooLarge => tally.saw(Seen::TooLarge),
             AbortCode::OutOfFuel => tally.saw(Seen::OutOfFuel),

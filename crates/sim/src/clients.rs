@@ -1,5 +1,6 @@
 //! Clients that never wait for each other. They hedge, retry through other sequencers, and repeat
-//! requests long after the answer, so that copies of one id race and outlive its record.
+//! requests long after the answer, so that copies of one id race and outlive its window. Some
+//! have been frozen, and make ids with old dates. A few make them with dates that are yet to come.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -47,7 +48,7 @@ pub struct Attempt {
 
 impl Clients {
     pub fn new(scenario: &Scenario, dice: Dice) -> Clients {
-        let workload = Workload::new(dice, scenario.tags);
+        let workload = Workload::new(dice, Dice::new(!scenario.seed), scenario.tags);
         let (waiting, random_ids, anonymous_ids, dates) = Default::default();
         Clients {
             workload,
@@ -68,7 +69,9 @@ impl World {
         if draft.id.is_none() {
             self.clients.anonymous_ids.insert(Digest(nonce.to_le_bytes()));
         }
+        let id = draft.id.clone().filter(|_| !draft.op.changes_catalog());
         let txn = draft.seal(nonce).expect("the simulator's requests are valid");
+        assert_eq!(txn.id_text(), id, "a transaction keeps the text of its id");
         let request = txn.read_write_set.request.filter(|_| is_random);
         self.clients.random_ids.extend(request.map(|it| it.id));
         txn
@@ -128,6 +131,7 @@ impl World {
         let date = request.and_then(|it| self.clients.dates.get(&it.id)).map(|&(_, it)| it);
         // A copy with a date is held to the promise as of then, however late it comes.
         let sent_at = date.unwrap_or(self.log_history.head().time);
+        self.oracle.ids.sent(txn);
         let submission_id = self.audit.submitted(txn.clone(), tenant, via, sent_at);
         let _tracing = self.tracing_as(via);
         debug!("is given {submission_id:?} for {wait:?} within {} ms: {txn:?}", timeout_us / MS);
@@ -174,15 +178,17 @@ impl World {
         }
         let gap_us = dice.between(0, 2 * pace.0);
         let kind = dice.weighted(kinds).expect("some kind has a weight");
+        workload.clock = (self.log_history.head().time, self.scenario.settings.request_ttl);
         let draft = match self.oracle.version_of(MODULE) {
             0 if dice.percent(30) => workload::deploy(1, 0),
             version => workload.draft(kind, version),
         };
         self.after(gap_us, Event::NewRequest);
 
-        let is_dated = draft.id.as_ref().is_some_and(workload::is_random);
+        let has_deadline =
+            draft.id.as_ref().is_some_and(|id| id.ends_with(workload::RANDOM.as_bytes()));
         let attempt = Attempt { txn: self.seal(draft), number: 1 };
-        if is_dated && attempt.txn.read_write_set.request.is_some() {
+        if has_deadline && attempt.txn.read_write_set.request.is_some() {
             self.date(&attempt.txn);
         }
         if self.dice.percent(10) {
@@ -224,11 +230,13 @@ impl World {
 
         let Some(mut attempt) = self.clients.waiting.remove(&submission_id) else { return };
         attempt.number += 1;
-        let remembered_us = self.scenario.settings.record_expiry(LogTime::default()).millis * MS;
+        let remembered_us = self.scenario.settings.record_life().as_micros() as Micros;
         let (chance, delay_us) = match answer {
-            Answer::Decided(..) => (10, self.dice.between(0, remembered_us * 3 / 2)),
+            Answer::Decided(..) => (10, self.dice.between(0, remembered_us * 2)),
             Answer::Saved(_) => (50, self.dice.spread(10, SECOND)),
-            Answer::Refused(_) | Answer::Unknown => (60, self.dice.spread(MS, 2 * SECOND)),
+            Answer::Refused(_) | Answer::Unknown | Answer::Forgotten => {
+                (60, self.dice.spread(MS, 2 * SECOND))
+            }
         };
         if attempt.number <= MAX_ATTEMPTS && self.dice.percent(chance) {
             self.after(delay_us, Event::Attempt(attempt.into()));

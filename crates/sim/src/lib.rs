@@ -16,6 +16,7 @@ mod faults;
 mod fencing;
 mod footprint;
 mod gossip;
+mod id_rules;
 mod log_disk;
 mod log_history;
 mod machine;
@@ -39,6 +40,7 @@ mod workload;
 mod world;
 
 pub use cost::Costs;
+pub use id_rules::dated_id;
 pub use machine::Backup;
 pub use nemesis::Incident;
 pub use scenario::Scenario;

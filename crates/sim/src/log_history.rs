@@ -6,8 +6,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use lockstep_model::{
-    Digest, Epoch, Genesis, HashMap, LaneId, NodeId, PartitionId, Topology,
-    ageing::ServiceMark,
+    Digest, Epoch, Genesis, HashMap, LaneId, NodeId, Topology,
     log::{Batch, Cut, EpochRecord, LaneEntry, SealedRecord, Stamp},
     store::{Entry, EntryId},
 };
@@ -28,8 +27,6 @@ pub struct LogHistory {
 #[derive(Default)]
 pub struct Contents {
     pub batches: Vec<Batch>,
-    /// The last for each partition.
-    pub service_marks: BTreeMap<PartitionId, ServiceMark>,
 }
 
 impl LogHistory {
@@ -108,10 +105,8 @@ impl LogHistory {
         let cuts = |lane: LaneId| (head.cuts[lane.index()], record.cuts[lane.index()]);
         let mut contents = Contents::default();
         for entry in record.lane_order().flat_map(|lane| self.between(lane, cuts(lane))) {
-            match entry {
-                LaneEntry::Batch(batch) => contents.batches.push(batch),
-                LaneEntry::ServiceMarks(marks) => contents.service_marks.extend(marks),
-                _ => {}
+            if let LaneEntry::Batch(batch) = entry {
+                contents.batches.push(batch);
             }
         }
         for Batch { id, .. } in &contents.batches {

@@ -1,7 +1,7 @@
 //! Draws faults from the seed, with a taste for leaders and for the worst moment.
 
 use enum_map::Enum;
-use lockstep_model::{LaneId, LogTime, NodeId, PartitionId, Zone};
+use lockstep_model::{LaneId, NodeId, PartitionId, Zone};
 use tracing::info;
 
 use crate::{
@@ -235,7 +235,7 @@ impl World {
                 self.wake_by(node, self.now);
             }
             Incident::Unread => {
-                let remembered_ms = self.scenario.settings.record_expiry(LogTime::default()).millis;
+                let remembered_ms = self.scenario.settings.record_life().as_millis() as u64;
                 let span_us = self.dice.between(0, 2 * remembered_ms * MS);
                 let number = self.dice.between(0, CONNECTIONS - 1);
                 match self.dice.percent(30) {

@@ -6,25 +6,25 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Blob, Digest, Env, Epoch, ExecResult, HashMap, LogTime, NodeId, PartitionId, Placement,
-    Position, Seed, Settings, Slot, StateHash, Topology, Workspace,
-    ageing::RecordAges,
+    Blob, Env, Epoch, ExecResult, HashMap, NodeId, PartitionId, Placement, Position, Seed,
+    Settings, StateHash, Topology, Workspace,
     catalog::Catalog,
     codec, evaluate,
     log::{self, Batch, EpochRecord},
-    txn::{IdempotencyRecord, Txn},
+    txn::{Op, Txn},
 };
 
-use crate::{log_history::Contents, procedures::Procedures};
+use crate::{id_rules::IdRules, log_history::Contents, procedures::Procedures};
 
 pub struct Oracle {
     placement: Placement,
     settings: Settings,
     rows: BTreeMap<Blob, Blob>,
-    /// With the earliest expiry of each.
-    records: HashMap<(Slot, Digest), (IdempotencyRecord, LogTime)>,
-    /// By partition.
-    ages: Vec<RecordAges>,
+    pub ids: IdRules,
+    /// By partition: the most memory that the records made so far can take.
+    record_bytes: Vec<usize>,
+    /// The look-ups and recalls that came after their id's window, each with the id's partition.
+    late_asks: HashMap<(NodeId, u64, u64, u32), PartitionId>,
     catalog: Catalog,
     current: Vec<StateHash>,
     /// By epoch from the genesis on, then by partition.
@@ -41,10 +41,13 @@ pub struct Run {
     pub txn: Txn,
     pub origin: NodeId,
     pub position: Position,
-    pub time: LogTime,
     pub exec_result: ExecResult,
     /// Whether it changed anything: a row, a record or the catalog.
     pub took_effect: bool,
+    /// Whether it came after its id's window.
+    pub is_late: bool,
+    /// See [`IdRules::binds_until`].
+    pub binds_until: u64,
 }
 
 impl Oracle {
@@ -52,10 +55,11 @@ impl Oracle {
         let empty = vec![StateHash::default(); topology.partitions.into()];
         Oracle {
             placement: settings.genesis.first_config(topology).placement.clone(),
+            ids: IdRules::new(settings.clone()),
             settings,
             rows: BTreeMap::new(),
-            records: HashMap::default(),
-            ages: vec![RecordAges::default(); topology.partitions.into()],
+            record_bytes: vec![0; topology.partitions.into()],
+            late_asks: HashMap::default(),
             catalog: Catalog::default(),
             current: empty.clone(),
             current_rows: empty.clone(),
@@ -79,16 +83,23 @@ impl Oracle {
         self.exec_results.get(&envelope)
     }
 
+    /// Whether a replica may say of this copy that it has evicted the record. It must have needed the memory.
+    pub fn may_be_evicted(&self, envelope: (NodeId, u64, u64, u32)) -> bool {
+        let memory = &self.settings.memory;
+        let room = memory.closed_record_bytes.min(memory.record_bytes);
+        self.late_asks.get(&envelope).is_some_and(|home| self.record_bytes[home.index()] > room)
+    }
+
     pub fn version_of(&self, module: &str) -> u32 {
         let end = Position { epoch: Epoch(u64::MAX), index: 0 };
         self.catalog.find(module.as_bytes(), end).map_or(0, |module| module.info.version)
     }
 
     pub fn run_epoch(&mut self, record: &EpochRecord, contents: &Contents) -> Vec<Run> {
-        let Contents { batches, service_marks } = contents;
-        for (partition, mark) in service_marks {
-            self.ages[partition.index()].advance(mark, record.time, &self.settings);
-        }
+        let Contents { batches } = contents;
+        let life = self.settings.receipt_retention.map(|it| it + self.settings.copy_lifetime);
+        let is_due = life.is_some_and(|life| record.receipts_since + life <= record.time);
+        assert!(is_due || record.receipts_since.millis == 0, "receipts are purged too early");
         let mut envelopes = Vec::new();
         for (batch, offsets) in log::order(batches) {
             let locals = batch.locals.iter().map(|(_, section)| section);
@@ -115,18 +126,44 @@ impl Oracle {
                 _ => {
                     let seed = Seed::Secret(self.settings.hash_key);
                     let env = Env { position, wall_ms: record.wall_ms, seed };
-                    self.run(&txn, env, time, time > *deadline)
+                    self.run(&txn, env, record, time > *deadline)
                 }
             };
-            self.exec_results.insert((id.origin, id.boot, id.number, ordinal), exec_result.clone());
-            runs.push(Run { txn, origin: id.origin, position, time, exec_result, took_effect });
+            let (copy, origin) = ((id.origin, id.boot, id.number, ordinal), id.origin);
+            self.exec_results.insert(copy, exec_result.clone());
+            let is_late = self.ids.window(&txn).is_some_and(|(_, last)| time.millis > last);
+            if let (true, Op::LookUp | Op::Recall, Some(it)) =
+                (is_late, &txn.op, txn.read_write_set.request)
+            {
+                self.late_asks.insert(copy, self.placement.partition_of_slot(it.slot));
+            }
+            let binds_until = self.ids.binds_until(&txn, time);
+            runs.push(Run {
+                txn,
+                origin,
+                position,
+                exec_result,
+                took_effect,
+                is_late,
+                binds_until,
+            });
         }
         self.hashes.push(self.current.clone());
         self.rows_hashes.push(self.current_rows.clone());
         runs
     }
 
-    fn run(&mut self, txn: &Txn, env: Env, time: LogTime, expired: bool) -> (ExecResult, bool) {
+    fn run(
+        &mut self,
+        txn: &Txn,
+        env: Env,
+        epoch: &EpochRecord,
+        expired: bool,
+    ) -> (ExecResult, bool) {
+        let prior = match self.ids.judge(txn, epoch) {
+            Ok(prior) => prior,
+            Err(exec_result) => return (exec_result, false),
+        };
         let mut workspace = Workspace::default();
         for access in &txn.read_write_set.accesses {
             if access.prefix {
@@ -140,11 +177,6 @@ impl Oracle {
         workspace.set_allowance(txn.read_write_set.allowance);
         workspace.check_partitions(&txn.read_write_set, &self.placement);
         let request = txn.read_write_set.request;
-        let prior = request.and_then(|request| {
-            let (record, bucket) = self.records.get(&(request.slot, request.id))?;
-            let ages = &self.ages[self.placement.partition_of_slot(request.slot).index()];
-            ages.is_live(*bucket, record.tenant, &record.partners, time).then(|| record.clone())
-        });
 
         let (exec_result, record) =
             evaluate(txn, env, expired, prior, &mut workspace, &self.catalog, &mut Procedures);
@@ -164,14 +196,14 @@ impl Oracle {
             self.current[home] += change;
             self.current_rows[home] += change;
         }
-        if let Some((request, mut record)) = request.zip(record) {
-            record.partners = txn.read_write_set.partners(&self.placement);
+        if let Some((request, record)) = request.zip(record) {
             took_effect = true;
             let partition = self.placement.partition_of_slot(request.slot);
             self.current[partition.index()] +=
                 self.settings.hash_key.of_record(&codec::encode(&record));
-            let expiry = self.settings.record_expiry(time);
-            self.records.insert((request.slot, request.id), (record, expiry));
+            let bytes = codec::encoded_len(&record) + 24;
+            let is_receipt = self.ids.keep(txn, record, epoch.time);
+            self.record_bytes[partition.index()] += if is_receipt { 0 } else { bytes };
         }
         (exec_result, took_effect)
     }

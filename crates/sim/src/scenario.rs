@@ -99,6 +99,12 @@ impl Scenario {
             settings.memory.inbox_bytes = service::INBOX_BYTES;
             settings.memory.task_bytes = service::TASK_BYTES;
         }
+        let id_dice = &mut Dice::new(seed.rotate_left(32));
+        settings.receipt_retention = id_dice.percent(30).then_some(settings.request_ttl);
+        if !owes_service {
+            settings.memory.closed_record_bytes = id_dice.pick(&[0, 1 << 10, 16 << 10, 1 << 30]);
+            settings.memory.receipt_filter_bytes = id_dice.pick(&[64, 64, 1 << 10, 1 << 20]);
+        }
         // A stale load matters only if loads of one tag overlap, and written rows are soon evicted.
         let stale_loads = !owes_service && dice.percent(15);
         kinds[Kind::Ballast] = 0;
@@ -233,6 +239,7 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
         epoch_interval,
         request_ttl,
         copy_lifetime,
+        receipt_retention: None,
         election_timeout,
         round_trip: Duration::from_millis(dice.pick(&[5, 5, 3, 10])),
         report_interval: Duration::from_millis(dice.pick(&[100, 100, 50])),

@@ -50,7 +50,15 @@ pub enum Seen {
     Epoch,
     RepeatAnswered,
     IdReused,
+    /// An id ran again, after its retention or with no receipt.
     IdForgotten,
+    /// A repeat got its first answer after its id's window.
+    LateRepeatAnswered,
+    ReceiptAnswered,
+    DateAhead,
+    WindowEnded,
+    NeverRan,
+    RecordEvicted,
     CopyExpired,
     RunStale,
     OverAllowance,

@@ -1,14 +1,16 @@
 //! What clients ask for: every kind of request, on so few keys that nearly all of them conflict.
 
+use std::time::Duration;
+
 use enum_map::Enum;
 use lockstep_model::{
-    Blob,
+    Blob, LogTime,
     catalog::Revision,
     limits,
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
 
-use crate::dice::Dice;
+use crate::{dice::Dice, id_rules};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enum)]
 pub enum Kind {
@@ -58,6 +60,10 @@ const FEES: &str = "{t1}/fees";
 
 pub struct Workload {
     pub dice: Dice,
+    /// For the kind and the date of an id.
+    id_dice: Dice,
+    /// The log's time, and `request_ttl`.
+    pub clock: (LogTime, Duration),
     tags: u64,
     ids: Vec<Blob>,
     bulk_left: u32,
@@ -67,7 +73,7 @@ pub struct Workload {
 pub const RANDOM: &str = "-random";
 
 pub fn is_random(id: &Blob) -> bool {
-    id.ends_with(RANDOM.as_bytes())
+    id.ends_with(RANDOM.as_bytes()) || id_rules::date_of(id).is_some()
 }
 
 /// Written without being read and under no declared prefix, so no answer depends on its value.
@@ -106,8 +112,8 @@ fn read(accesses: Vec<Access>) -> Draft {
 }
 
 impl Workload {
-    pub fn new(dice: Dice, tags: u64) -> Workload {
-        Workload { dice, tags, ids: Vec::new(), bulk_left: 8 }
+    pub fn new(dice: Dice, id_dice: Dice, tags: u64) -> Workload {
+        Workload { dice, id_dice, clock: Default::default(), tags, ids: Vec::new(), bulk_left: 8 }
     }
 
     /// `version` is the module's current one.
@@ -307,8 +313,20 @@ impl Workload {
             (None, true) => format!("{{t{}}}#{serial}", self.tag()),
             (_, false) => format!("request-{serial}"),
         });
+        let id = if self.id_dice.percent(50) { self.dated(&id) } else { id };
         self.ids.push(id.clone());
         id
+    }
+
+    /// Most clients know the time. One that was frozen may be behind by more than the window.
+    fn dated(&mut self, prefix: &[u8]) -> Blob {
+        let (dice, (now, window)) = (&mut self.id_dice, self.clock);
+        let millis = match dice.between(0, 99) {
+            0..3 => now.millis + dice.spread(1, 2000),
+            3..15 => now.millis.saturating_sub(dice.between(0, 2 * window.as_millis() as u64)),
+            _ => now.millis.saturating_sub(dice.spread(1, 100)),
+        };
+        id_rules::dated_id(prefix, LogTime { millis }, dice.any()).into()
     }
 
     fn old_id(&mut self, is_fit: fn(&Blob) -> bool) -> Blob {

@@ -149,7 +149,7 @@ impl World {
             weights: Default::default(),
             log_history: LogHistory::new(topology, &scenario.settings.genesis),
             oracle: Oracle::new(topology, scenario.settings.clone()),
-            audit: Audit::new(scenario.settings.request_ttl),
+            audit: Audit::default(),
             stage_log: Default::default(),
             tally: Tally::default(),
             digest: Xxh3Default::new(),

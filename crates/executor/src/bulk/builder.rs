@@ -1,6 +1,6 @@
 //! Makes a complete store from sorted rows, without running a transaction.
 //!
-//! A store keeps rows, large values and the witnesses of each in four ranges of keys. Sorted rows fill each
+//! A store keeps rows, large values, receipts and the witnesses of each in six ranges of keys. Sorted rows fill each
 //! range from its start. So the builder commits one *run* of one range at a time, no two commits overlap, and
 //! the store has nothing to compact: each byte is written once.
 //!
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use lockstep_model::{
     Blob, Digest, HashKey, LogTime, Settings, Slot, StateHash,
     catalog::Catalog,
-    limits,
+    codec, limits,
     log::Stamp,
     store::{Fault, StateStore, writes_of},
     txn::IdempotencyRecord,
@@ -23,7 +23,8 @@ use crate::{
     checkpoint::{self, Checkpoint, Summary},
     schedule::{Hashes, Sums},
     state::{
-        Records, SlotSums, checksum, layout,
+        RecordTotals, Records, SlotSums, checksum, layout,
+        receipts::{Receipt, ReceiptKey, ReceiptTotals},
         witness::{Witnessed, digest_of},
     },
 };
@@ -60,12 +61,15 @@ pub struct Built {
     pub state_hash: StateHash,
 }
 
-/// Holds four runs and the idempotency records in memory, however many rows there are.
+/// Holds six runs and the idempotency records in memory, however many rows there are.
 pub struct StoreBuilder {
     store: Arc<dyn StateStore>,
     hash_key: HashKey,
     rows: Range,
     large_values: Range,
+    receipts: Range,
+    last_receipt: Option<ReceiptKey>,
+    receipt_totals: ReceiptTotals,
     /// The stored keys of the last row, and of the one that is being added.
     last_key: Vec<u8>,
     key: Vec<u8>,
@@ -105,11 +109,14 @@ impl StoreBuilder {
             hash_key: settings.hash_key,
             rows: Range::default(),
             large_values: Range::default(),
+            receipts: Range::default(),
+            last_receipt: None,
+            receipt_totals: ReceiptTotals::default(),
             last_key: Vec::new(),
             key: Vec::new(),
             count: 0,
             slot_sums: SlotSums::default(),
-            records: Records::new(settings, StateHash::default()),
+            records: Records::new(settings, RecordTotals::default()),
             records_hash: StateHash::default(),
         })
     }
@@ -143,9 +150,24 @@ impl StoreBuilder {
         self.slot_sums.of(slot)
     }
 
-    /// Adds an idempotency record that was made at log time `made_at`. Each id may come once, in any order.
-    pub fn record(&mut self, record: &IdempotencyRecord, made_at: LogTime) {
-        self.records_hash += self.records.insert(record, made_at);
+    /// Adds an idempotency record that counts through log time `until`. Each id may come once, in any order.
+    pub fn record(&mut self, record: &IdempotencyRecord, until: LogTime) {
+        self.records_hash += self.records.insert_until(record, until);
+    }
+
+    /// Adds the receipt of a chosen id. Receipts must ascend by slot, and then by id.
+    pub fn receipt(
+        &mut self,
+        record: IdempotencyRecord,
+        made_at: LogTime,
+    ) -> Result<(), BuildError> {
+        let (key, receipt) = (ReceiptKey(record.slot, record.id), Receipt::of(record, made_at));
+        if self.last_receipt.replace(key) >= Some(key) {
+            return Err(BuildError::OutOfOrder(key.stored()));
+        }
+        self.records_hash += receipt.hash(key, &self.hash_key);
+        self.receipt_totals.add(&receipt);
+        Ok(self.receipts.push(&key.stored(), &codec::encode_blob(&receipt), &*self.store)?)
     }
 
     /// Makes the store complete and durable. `code_of` is asked for the builds that the catalog counts as stored
@@ -155,7 +177,9 @@ impl StoreBuilder {
         Beginning { stamp, time, mut catalog }: Beginning,
         mut code_of: impl FnMut(Digest) -> Result<Bytes, Fault>,
     ) -> Result<Built, BuildError> {
-        for Range { entries, witnesses } in [&mut self.rows, &mut self.large_values] {
+        for Range { entries, witnesses } in
+            [&mut self.rows, &mut self.large_values, &mut self.receipts]
+        {
             entries.commit(&*self.store)?;
             witnesses.commit(&*self.store)?;
         }
@@ -175,10 +199,20 @@ impl StoreBuilder {
             admitted: stamp,
             time,
             sums: Sums::at(stamp.epoch, hashes),
+            records: RecordTotals {
+                // The history before this one may have run any dated id whose window has ended.
+                forgotten_before: time,
+                receipts: self.receipt_totals,
+                ..RecordTotals::default()
+            },
             catalog: catalog.without_code(),
             ..Summary::default()
         };
-        Checkpoint::first(summary, &mut self.records, &mut self.slot_sums).store(&store, |_| {})?;
+        Checkpoint::first(summary, &mut self.records, &mut self.slot_sums).store(
+            &store,
+            &self.hash_key,
+            |_| {},
+        )?;
         Ok(Built { rows: self.count, rows_hash: hashes.rows, state_hash: hashes.state })
     }
 }

@@ -89,7 +89,7 @@ impl Exchange {
         } else {
             (row_set, portion_bytes) = state.gather_portions(&lend.portions)?;
         }
-        row_set.record = lend.request.and_then(|id| state.records.get(id, task.time));
+        row_set.record = task.lent_record(lend, &state.records).map_err(LoadGroup::alone)?;
         if !row_set.left_out.is_empty() {
             // Rows that were left out cost time to read, though the row set does not show it.
             outgoing.charge(lend.allowance);
@@ -164,8 +164,7 @@ impl Exchange {
         // The old values must be in the cache, to be subtracted from the hash. Check them all
         // before the first write, so that the return is applied whole or not at all.
         for (key, _) in returned.rows().iter().filter(|(key, _)| !summed.contains(&**key)) {
-            let alone = |load| LoadGroup { loads: vec![load], allowance: Allowance::MIN };
-            state.cache.need(key).map_err(alone)?;
+            state.cache.need(key).map_err(LoadGroup::alone)?;
         }
         let RowSet { rows, record, .. } = self.inbox.discard(id);
         for (key, value) in rows {
@@ -175,8 +174,8 @@ impl Exchange {
                 state.cache.write(&key, value.as_ref(), &mut change);
             }
         }
-        if let Some(record) = record {
-            change += state.records.insert(&record, task.time);
+        if let Some((request, record)) = lend.request.zip(record) {
+            change += state.records.insert(request, record, task.as_of());
         }
         Ok(change)
     }

@@ -182,7 +182,7 @@ impl Exchange {
         state: &mut State,
         outgoing: &mut Outgoing,
     ) -> bool {
-        let record = lend.request.and_then(|id| state.records.get(id, task.time));
+        let Ok(record) = task.lent_record(lend, &state.records) else { return false };
         let mut row_set = RowSet { record, ..RowSet::default() };
         let mut bytes = 0;
         // No writer is ahead of the task on these keys, so their values cannot change before the

@@ -56,13 +56,6 @@ impl Audit {
         self.disputes().any(|(_, dispute)| !dispute.won && now - dispute.since >= self.grace)
     }
 
-    /// Whether a sibling has completed an epoch that this replica has not, and is still heard to say so.
-    pub fn trails_a_sibling(&self, context: &Context) -> bool {
-        let max_silence = 3 * context.tuning.executor.hash_interval;
-        let leads = |peer: &Peer| peer.early.is_some() && context.now - peer.led_at < max_silence;
-        self.siblings.iter().any(leads)
-    }
-
     pub fn notes(&self) -> impl Iterator<Item = String> {
         self.disputes().map(|(node, dispute)| {
             let verdict =

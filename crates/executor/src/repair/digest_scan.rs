@@ -18,7 +18,7 @@ use lockstep_model::{
 use super::changed_keys::ChangedKeys;
 use crate::{
     checkpoint::weight_of_build,
-    state::{checksum, hash_of_chunk, layout, witness::digest_of},
+    state::{checksum, hash_of_chunk, layout, receipts::hash_of_receipt, witness::digest_of},
 };
 
 /// A scan reads this many times what one message may carry, since most of it is not sent.
@@ -83,6 +83,10 @@ pub fn weight_of(key: &[u8], value: &[u8], hash_key: &HashKey) -> StateHash {
                 weight -= hash_key.of_row(user_key, layout::STUB);
             }
             weight
+        }
+        None if key.starts_with(layout::RECEIPTS) => {
+            let receipt = checksum::check(key, value).ok();
+            receipt.and_then(|it| hash_of_receipt(key, it, hash_key)).unwrap_or_default()
         }
         None if key.starts_with(layout::BUILDS) => weight_of_build(key, Digest::of(&[value])),
         // The label vouches for the summary, and the summary for the slots' sums.

@@ -33,9 +33,9 @@ use crate::{
 };
 
 /// Ranges that are copied side by side. Each has one request or job at a time.
-pub const STREAMS: usize = 8;
-/// Four of them are of rows, and the others of idempotency records.
-const ROW_BOUNDS: [&[u8]; 5] = [b"", &[0x20], &[0x40], &[0x60], layout::RECORDS];
+pub const STREAMS: usize = 9;
+/// Four of them are of rows, one of receipts, and the others of idempotency records.
+const ROW_BOUNDS: [&[u8]; 6] = [b"", &[0x20], &[0x40], &[0x60], layout::RECEIPTS, layout::RECORDS];
 
 /// Asks both siblings for a checkpoint, until one makes an offer.
 pub struct DonorSearch {

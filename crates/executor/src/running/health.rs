@@ -7,13 +7,12 @@
 //! - Could it do so after a restart? See [`Running::is_restartable`].
 //! - Should an operator count it as serving? See [`Running::impediment`].
 //! - Should sequencers hold back requests for it? See [`Running::health_issue`].
-//! - Could a caller learn an outcome from it, so that records may age? See [`Running::serving`].
 //! - Could a sibling catch up from a copy of its state? See [`Running::is_fit_to_donate`].
 
 use lockstep_model::{
     Epoch, Time,
     log::Branch,
-    message::{DiskState, HealthIssue, RecordRoom, Serving},
+    message::{DiskState, HealthIssue},
 };
 
 use super::Running;
@@ -111,9 +110,8 @@ impl Running {
         }
         let (sent_log, memory) = (&self.scheduler.exchange().sent_log, &context.settings.memory);
         let full = sent_log.full(memory.sent_log_bytes, &context.tuning.executor);
-        let (records, defers) = (&self.scheduler.state().records, self.defers_on_records(context));
-        let records = records.quota_use(&context.record_shares);
-        let records = records.filter(|&(_, percent)| percent >= 100 && !defers);
+        let records = self.scheduler.state().records.quota_use(&context.record_shares);
+        let records = records.filter(|&(_, percent)| percent >= 100);
         let over_quota: Vec<_> = records.map(|(tenant, _)| tenant).collect();
         let disk = self.disk_state();
         let over_disk_share = self.scheduler.over_disk_share(now);
@@ -148,36 +146,6 @@ impl Running {
         let row_set = self.gone_row_set.filter(|&id| self.scheduler.exchange().inbox.awaits(id));
         let mut gone = slice.into_iter().chain(row_set.map(|id| id.epoch));
         self.lacks_inputs = gone.any(|epoch| self.archivist(epoch, 0, context).is_none());
-    }
-
-    /// One replica's word shuts a quota. A replica whose tasks hang keeps expired records for them,
-    /// and would keep it shut for ever. It leaves the word to a sibling that is ahead.
-    fn defers_on_records(&self, context: &Context) -> bool {
-        self.audit.trails_a_sibling(context) && self.scheduler.keeps_expired_records()
-    }
-
-    /// `None` if it does not serve, or leaves the word to a sibling.
-    pub fn record_room(&self, context: &Context) -> Option<RecordRoom> {
-        let is_under_way = self.scheduler.hash_history.complete() < self.admitted();
-        (self.serves(context.now) && !self.defers_on_records(context)).then(|| RecordRoom {
-            bytes: self.scheduler.state().records.room(&context.record_shares),
-            owed_bytes: self.scheduler.owed_records.bytes(),
-            as_of: self.admitted().back(is_under_way.into()),
-        })
-    }
-
-    /// `None` unless it answers new requests as they come.
-    pub fn serving(&self, context: &Context) -> Option<Serving> {
-        let wait = context.tuning.executor.hold_records_after;
-        self.serves(context.now).then(|| Serving {
-            stuck_buckets: self.scheduler.buckets_locked_for(wait),
-            asked_for: self.scheduler.state().records.asked_for(),
-            record_room: self.record_room(context),
-        })
-    }
-
-    fn serves(&self, now: Time) -> bool {
-        !self.audit.is_mute(now) && self.subscription.is_current(self.admitted(), now)
     }
 
     pub(super) fn is_fit_to_donate(&self, now: Time) -> bool {

@@ -137,9 +137,6 @@ impl Running {
                     None => {}
                 }
             }
-            (Relayed::Reminder(tenant, ids), _) => {
-                self.scheduler.state_mut().records.remind(tenant, &ids, context.now)
-            }
             _ if self.audit.is_mute(context.now) || !self.is_checked() => {}
             (Relayed::WantRowSets { wanted, want }, _) if is_sibling => {
                 self.archive.ask(from, Query::RowSets(wanted, want));

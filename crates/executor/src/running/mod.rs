@@ -159,7 +159,17 @@ impl Running {
                 context.counters.count(Event::BuildLoaded);
                 self.scheduler.build_loaded(digest, code);
             }
-            Product::Checkpointed { checkpoint_number, watermark, offer, keys, measurement } => {
+            Product::ReceiptsScanned(scan) => {
+                self.scheduler.state_mut().records.receipts.scanned(scan)
+            }
+            Product::Checkpointed {
+                checkpoint_number,
+                watermark,
+                receipts,
+                offer,
+                keys,
+                measurement,
+            } => {
                 assert!(self.checkpointing, "only a checkpoint that was started can finish");
                 // Senders may have dropped whatever the old watermark covers.
                 assert!(watermark.includes(&self.watermark), "a watermark never goes back");
@@ -168,6 +178,7 @@ impl Running {
                     .counters
                     .add(Event::CheckpointedMidEpoch, usize::from(!watermark.open.is_empty()));
                 self.scheduler.state_mut().cache.checkpointed(checkpoint_number);
+                self.scheduler.state_mut().records.receipts.checkpointed(receipts);
                 self.scheduler.arguments_stored();
                 self.scheduler.state_mut().catalog.checkpointed();
                 (self.watermark, self.checkpointing) = (watermark, false);
@@ -487,6 +498,9 @@ impl Running {
     fn start_loads(&mut self, context: &mut Context) {
         for digest in self.scheduler.state_mut().catalog.take_build_loads() {
             context.start(Work::LoadBuild(digest));
+        }
+        if let Some(from) = self.scheduler.state_mut().records.receipts.take_scan() {
+            context.start(Work::ScanReceipts(from));
         }
         for (groups, ticket) in self.scheduler.take_loads(context.now) {
             context.start(Work::Load(groups, ticket));

@@ -229,7 +229,13 @@ impl Scheduler {
             tenant: Tenant::ANYONE,
         };
         self.hash_history.begin_sum(epoch);
-        let task = Task { epoch, time, wall_ms: 0, duty: Duty::Deposit(sum) };
+        let task = Task {
+            epoch,
+            time,
+            wall_ms: 0,
+            receipts_since: Default::default(),
+            duty: Duty::Deposit(sum),
+        };
         self.enqueue(task, Sent::Nothing, now, false, counters)
     }
 

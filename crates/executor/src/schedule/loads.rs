@@ -130,7 +130,7 @@ impl Scheduler {
             match load {
                 _ if !is_new => {}
                 // These are small, and can run side by side.
-                Load::Tag(_) => {
+                Load::Tag(_) | Load::Receipt(_) => {
                     let alone = LoadGroup { loads: vec![load], allowance };
                     self.loads.queue(payer, &alone).push_back(alone)
                 }
@@ -188,7 +188,15 @@ impl Scheduler {
                     self.ready.push_back(task);
                 }
             }
-            self.performer.state.cache.fill(loaded, ticket.started);
+            let State { cache, records, .. } = &mut self.performer.state;
+            let Load::Receipt(key) = loaded.load else {
+                cache.fill(loaded, ticket.started);
+                continue;
+            };
+            cache.end_load(ticket.started);
+            if self.locks.is_used((Kind::Request, &key.lock_name())) {
+                records.receipts.fill(key, loaded.rows.first().map(|(_, receipt)| &receipt[..]));
+            }
         }
         if self.loads.waiters.is_empty() {
             assert_eq!(self.loads.reserved_bytes, 0, "a finished load still reserves bytes");
@@ -224,6 +232,8 @@ impl Scheduler {
             counters,
         );
         cache.relocate(self.tuning.max_eviction_steps);
+        let settled = cache.settled();
+        self.performer.state.records.receipts.settle(settled);
     }
 
     /// Gets the processor fetching the memory that these tasks are about to use.
@@ -237,13 +247,18 @@ impl Scheduler {
     /// for as long as it waits, so this is not done once such rows have overfilled the cache.
     pub(super) fn prefetch(&mut self, id: TaskId) {
         let (task, state) = (&self.tasks[id.0].task, &mut self.performer.state);
-        if state.cache.excess_bytes() < self.memory.load_bytes
+        if state.cache.excess_bytes() + state.records.receipts.loaded_bytes()
+            < self.memory.load_bytes
             && self.loads.reserved_bytes < self.memory.load_bytes
         {
             // A loan locks the keys of its users' deposits as written, but lends no row for them.
             let deposits = task.deposit_keys();
             let read = task.own_accesses().filter(|it| deposits.binary_search(&it.key).is_err());
-            let cold = state.cold_rows(None, read, task.allowance());
+            let receipt = task
+                .own_request()
+                .filter(|it| it.kind.is_chosen())
+                .and_then(|it| state.records.get(it, task.as_of()).err());
+            let cold = state.cold_rows(receipt, read, task.allowance());
             self.request(cold, task.payer(), None);
         }
     }

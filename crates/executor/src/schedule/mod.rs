@@ -25,7 +25,6 @@ mod hash_history;
 mod loads;
 mod locks;
 mod long;
-mod owed_records;
 mod perform;
 mod ration;
 mod stopwatch;
@@ -42,15 +41,12 @@ pub use loads::LoadTicket;
 use loads::Loads;
 use locks::{Blocked, Claims, Kind, Locks};
 use lockstep_model::{
-    Config, Counters, Digest, Epoch, Event, LogTime, Memory, Runtime, Seed, Settings, StateHash,
-    Time,
-    ageing::BucketRange,
+    Config, Counters, Epoch, Event, LogTime, Memory, Runtime, Seed, Settings, StateHash, Time,
     log::Stamp,
     message::{Resent, Slices, Watermark},
     slice::{Inherited, LoanId},
     tuning::{ExecutorTuning, Tuning},
 };
-use owed_records::OwedRecords;
 use perform::Performer;
 pub use perform::{Need, Outgoing, Sent};
 use ration::Ration;
@@ -78,15 +74,16 @@ pub struct Scheduler {
     pub hash_history: HashHistory,
     admitted: Stamp,
     time: LogTime,
+    receipts_since: LogTime,
     /// No records are dropped before this.
     next_sweep: LogTime,
+    sweep_interval: Duration,
     /// The rest of the last slice. These count as admitted, but have not asked for their locks.
     locals: Locals,
     /// A buffer for tasks on their way in.
     group: Vec<Task>,
     tasks: Slab<Queued>,
     stuck: Stuck,
-    pub owed_records: OwedRecords,
     queued_so_far: u64,
     /// When a queued task last finished.
     finished_at: Time,
@@ -159,12 +156,13 @@ impl Scheduler {
             hash_history: HashHistory::new(summary.sums),
             admitted: summary.admitted,
             time: summary.time,
+            receipts_since: summary.receipts_since,
             next_sweep: summary.time,
+            sweep_interval: Duration::from_millis(settings.expiry_step_ms()),
             locals: Locals::default(),
             group: Vec::new(),
             tasks: Slab::new(),
             stuck: Stuck::default(),
-            owed_records: OwedRecords::default(),
             queued_so_far: 0,
             finished_at: now,
             locks: Locks::default(),
@@ -205,9 +203,9 @@ impl Scheduler {
             time: self.time,
             config: Some(self.config().clone()),
             sums: self.hash_history.sums().clone(),
-            retired_records: state.records.retired(),
+            receipts_since: self.receipts_since,
+            records: state.records.totals(),
             record_shares,
-            record_ages: state.records.ages().clone(),
             catalog: state.catalog.without_code(),
             tasks: queued
                 .into_iter()
@@ -297,7 +295,8 @@ impl Scheduler {
     /// Whether tasks may run. They must wait for a checkpoint once too much has been written for
     /// memory or for the disk, since a small call can write megabytes.
     pub fn has_room(&self) -> bool {
-        let written = self.performer.state.cache.write_buffer_bytes();
+        let State { cache, records, .. } = &self.performer.state;
+        let written = cache.write_buffer_bytes() + records.receipts.unstored_bytes();
         written <= self.tuning.write_buffer_overrun_factor * self.memory.checkpoint_bytes
             && written as u64 <= self.storable_bytes
     }
@@ -355,9 +354,7 @@ impl Scheduler {
             self.locals = Locals::of(slice);
             self.slice_bytes += slice.bytes();
             self.hash_history.admit(slice.epoch, slice.time, slice.tasks());
-            if let Some(mark) = &slice.service_mark {
-                self.performer.state.records.age(mark, slice.time);
-            }
+            self.receipts_since = slice.receipts_since;
             self.follow_spells(slice, turn.counters);
             count += self.take_in(Task::cross_partition(slice), turn);
         }
@@ -464,18 +461,6 @@ impl Scheduler {
         self.performer.exchange.inbox.take_overdue(oldest_open, now, &self.tuning, needs_of)
     }
 
-    /// The buckets of the records, made or yet to be made, whose ids are locked by tasks that are
-    /// still unfinished `wait` after they were ordered.
-    pub fn buckets_locked_for(&self, wait: Duration) -> Vec<BucketRange> {
-        let is_old = |time: LogTime| time + wait <= self.time;
-        if !self.hash_history.sums().oldest().is_some_and(|(_, time)| is_old(time)) {
-            return Vec::new();
-        }
-        let old = self.tasks.iter().map(|(_, queued)| &queued.task).filter(|it| is_old(it.time));
-        let ids = old.filter_map(|task| Some((task.own_request()?, task.time)));
-        self.performer.state.records.buckets_of(ids)
-    }
-
     /// The epochs that are still unfinished, `wait` after they were ordered, ascending.
     pub fn unfinished_for(&self, wait: Duration) -> impl Iterator<Item = (Epoch, LogTime)> {
         self.hash_history.sums().open().take_while(move |&(_, time)| time + wait <= self.time)
@@ -489,22 +474,12 @@ impl Scheduler {
         if now < self.next_sweep {
             return;
         }
-        // Renewals can keep too many buckets to look through in every turn.
-        self.next_sweep = now + records.expiry_step();
-        let open = self.hash_history.sums().open().map(|(_, time)| time);
-        records.compact_ages(now, &Vec::from_iter(open));
-        if records.has_expired(now) {
+        // There may be too many tasks to look through in every turn.
+        self.next_sweep = now + self.sweep_interval;
+        if records.close(now) {
             let locked = self.tasks.iter().filter_map(|(_, queued)| queued.task.own_request());
-            counters.add(Event::RecordsExpired, records.expire(now, locked.collect()));
-            // Stuck tasks keep theirs, and there may be too many tasks to look through often.
-            if records.has_expired(now) {
-                self.next_sweep = now + self.tuning.checkpoint_report_interval;
-            }
+            counters.add(Event::RecordsExpired, records.evict(locked.map(|it| it.id).collect()));
         }
-    }
-
-    pub fn keeps_expired_records(&self) -> bool {
-        self.performer.state.records.has_expired(self.time)
     }
 
     /// With no task queued, nothing may still be held or counted on a task's behalf. A leak here
@@ -518,7 +493,11 @@ impl Scheduler {
         assert!(self.stuck.is_empty(), "a finished task still counts as stuck");
         assert!(self.exchange().inbox.awaits_nothing(), "a finished task still awaits a row set");
         assert!(self.ration.is_unclaimed(), "a finished sum still claims a part of the ration");
-        assert_eq!(self.owed_records.bytes(), 0, "room is kept for a finished task's record");
+        assert_eq!(
+            self.state().records.receipts.loaded_bytes(),
+            0,
+            "a receipt has outlived its lock"
+        );
         assert_eq!(self.task_bytes, 0, "finished tasks still count against the budget");
     }
 
@@ -566,7 +545,9 @@ impl Scheduler {
         let mut free = true;
         if !locks.is_empty()
             && (task.own_tags().any(|tag| locks.is_used((Kind::Tag, tag)))
-                || task.own_request().is_some_and(|id| locks.is_used((Kind::Request, &id.0)))
+                || task
+                    .own_request()
+                    .is_some_and(|it| locks.is_used((Kind::Request, &it.lock_name())))
                 || task.shared_loans().next().is_some())
         {
             task.for_each_lock(|name, mode| free = free && locks.is_free(name, mode));
@@ -654,9 +635,7 @@ impl Scheduler {
             let earlier = ahead.renewable().filter(|earlier| earlier.host == lend.host)?;
             let what = match self.locks.name_of(lock) {
                 (Kind::Key, key) => Inherited::Key(key.clone()),
-                (Kind::Request, _) if self.keeps_record(lend.request?, task.time) => {
-                    Inherited::Record
-                }
+                (Kind::Request, _) if self.keeps_record(ahead, task) => Inherited::Record,
                 _ => return None,
             };
             Some((what, ahead.row_set(earlier.loan)))
@@ -666,10 +645,12 @@ impl Scheduler {
         exchange.send_renewal(task, lend, inherited, state, outgoing)
     }
 
-    /// Whether any record of this id that an unfinished task has, or makes, is still live at `time`.
-    fn keeps_record(&self, id: Digest, time: LogTime) -> bool {
+    /// Whether any record of its id that an unfinished task has, or makes, counts for `task` if it does
+    /// for the task `ahead` of it.
+    fn keeps_record(&self, ahead: &Task, task: &Task) -> bool {
         let (_, oldest) = self.hash_history.sums().open().next().expect("a task is unfinished");
-        self.performer.state.records.lasts(id, oldest, time)
+        let lasts = |request| self.performer.state.records.lasts(request, oldest, task.time);
+        ahead.receipts_since == task.receipts_since && task.own_request().is_some_and(lasts)
     }
 
     /// Adds the change to the rows hash to that of the state hash, for the tasks that have just finished.
@@ -699,7 +680,6 @@ impl Scheduler {
         self.task_work -= u64::from(work);
         self.performer.exchange.inbox.end_booking(id);
         if stuck {
-            self.owed_records.remove(id);
             self.stuck.freed(&task, &locks, &self.locks);
             self.arguments.storable_bytes -= storable_bytes;
         }
@@ -713,6 +693,12 @@ impl Scheduler {
         // Before the release, or a sum behind a loan would be woken twice.
         self.hand_over_amounts(&sums, turn.counters);
         self.release(id, &locks, turn.now);
+        let records = &mut self.performer.state.records;
+        if let Some(request) = task.own_request().filter(|_| records.receipts.loaded_bytes() > 0)
+            && !self.locks.is_used((Kind::Request, &request.lock_name()))
+        {
+            records.unlocked(request);
+        }
     }
 
     #[inline]
@@ -733,9 +719,7 @@ impl Scheduler {
 #[test]
 fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
     use lockstep_model::{
-        NodeId,
-        ageing::Age,
-        assert_formats,
+        IdKind, NodeId, assert_formats,
         catalog::{Revision, Step},
         discovery::Discovery,
         slice::LoanKind,
@@ -746,8 +730,8 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
     assert_formats!(
         (14, "1c1cc9c8cb3080e8"),
         [
-            NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Discovery, Duty, Age,
-            Config, Step, Summary, Label
+            NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Discovery, Duty,
+            IdKind, Config, Step, Summary, Label
         ]
     );
 }
@@ -776,7 +760,7 @@ mod tests {
     fn empty() -> Scheduler {
         let settings = Settings::default();
         let config = Config::first(lockstep_model::Topology { partitions: 1, lanes: 1 }).into();
-        let records = Records::new(&settings, StateHash::default());
+        let records = Records::new(&settings, Default::default());
         let (tuning, now) = (Tuning::derive(&settings).unwrap(), Time::default());
         let restored =
             Restored { summary: Summary::default(), records, slot_sums: Default::default() };

@@ -228,17 +228,20 @@ impl Performer {
         if !borrowing.loans.is_empty() {
             workspace.check_partitions(&txn.read_write_set, &self.config.placement);
         }
-        let prior = txn.read_write_set.request.and_then(|request| match run.request_source() {
-            Some(source) => inbox.get(loan(source)).expect(HERE).record(),
-            None => state.records.get(request.id, task.time),
-        });
-
+        let request = txn.read_write_set.request;
+        let barred = request.and_then(|request| state.records.bar(request, &txn.op, task.time));
+        let prior = match (request.filter(|_| barred.is_none()), run.request_source()) {
+            (Some(_), Some(source)) => inbox.get(loan(source)).expect(HERE).record(),
+            (Some(request), None) => {
+                state.records.prior(request, task.as_of()).map_err(LoadGroup::alone)?
+            }
+            (None, _) => None,
+        };
         let env = Env { position, wall_ms: task.wall_ms, seed: self.seed };
-        let (exec_result, mut record) =
-            evaluate(txn, env, envelope.expired, prior, workspace, &state.catalog, runtime);
-        if let Some(record) = record.as_mut().filter(|_| !borrowing.loans.is_empty()) {
-            record.partners = txn.read_write_set.partners(&self.config.placement);
-        }
+        let (exec_result, record) = match barred {
+            Some(exec_result) => (exec_result, None),
+            None => evaluate(txn, env, envelope.expired, prior, workspace, &state.catalog, runtime),
+        };
 
         // A return may hold the writes of several tenants, so each is billed for its own.
         if borrowing.loans.iter().any(|used| used.returns()) {
@@ -280,9 +283,13 @@ impl Performer {
             counters
                 .add(Event::DepositBundled, usize::from(!borrowing.loans[source].is_collection()));
         }
-        match (record, run.request_source()) {
-            (Some(record), Some(source)) => inbox.get(loan(source)).expect(HERE).set_record(record),
-            (Some(record), None) => change += state.records.insert(&record, task.time),
+        match (request.zip(record), run.request_source()) {
+            (Some((_, record)), Some(source)) => {
+                inbox.get(loan(source)).expect(HERE).set_record(record)
+            }
+            (Some((request, record)), None) => {
+                change += state.records.insert(request, record, task.as_of())
+            }
             (None, _) => {}
         }
         // Even an abort returns its loans: their homes hold locks until then.

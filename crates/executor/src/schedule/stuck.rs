@@ -275,7 +275,6 @@ impl Scheduler {
             // Task ids are reused, so the order tells whether this is still the same task.
             if let Some(queued) = self.tasks.get_mut(id.0).filter(|queued| queued.order == order) {
                 queued.stuck = true;
-                self.owed_records.add(id, &queued.task);
                 self.arguments.count_as_storable(queued);
                 stuck.count(&queued.task, &queued.locks, &self.locks, 1);
             }

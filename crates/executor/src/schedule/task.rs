@@ -12,12 +12,12 @@ use std::collections::VecDeque;
 
 use bytes::Buf;
 use lockstep_model::{
-    Allowance, Blob, Digest, Epoch, LogTime, blob, codec, limits,
+    Allowance, Blob, Epoch, LogTime, blob, codec, limits,
     log::Section,
     message::Payer,
     slice::{Borrowing, Envelope, Lend, LoanId, LoanNumber, LoanUse, Round, Slice},
     tag_of,
-    txn::{Access, Op, Txn},
+    txn::{Access, IdempotencyRecord, Op, Request, Txn},
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -26,12 +26,17 @@ use super::{
     StoredArguments, Sum,
     locks::{Kind, Mode, Name},
 };
-use crate::exchange::Needs;
+use crate::{
+    exchange::Needs,
+    state::{AsOf, Load, Records},
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Task {
     pub epoch: Epoch,
     pub time: LogTime,
+    /// Its epoch's [horizon](lockstep_model::log::EpochRecord::receipts_since).
+    pub receipts_since: LogTime,
     pub wall_ms: u64,
     pub duty: Duty,
 }
@@ -59,6 +64,7 @@ pub struct Run {
 pub struct Locals {
     epoch: Epoch,
     time: LogTime,
+    receipts_since: LogTime,
     wall_ms: u64,
     /// What is left of each section, and the envelope of the first of that.
     sections: VecDeque<(Envelope, Section)>,
@@ -76,6 +82,7 @@ impl Task {
             epoch: slice.epoch,
             time: slice.time,
             wall_ms: slice.wall_ms,
+            receipts_since: slice.receipts_since,
             duty,
         })
     }
@@ -169,8 +176,8 @@ impl Task {
                 visit((Kind::Key, key), Mode::of(write));
             }
         }
-        if let Some(id) = self.own_request() {
-            visit((Kind::Request, &id.0), Mode::Exclusive);
+        if let Some(request) = self.own_request() {
+            visit((Kind::Request, &request.lock_name()), Mode::Exclusive);
         }
         for used in self.shared_loans() {
             let name = [self.epoch.0, used.loan.0.into()].map(u64::to_le_bytes);
@@ -213,7 +220,9 @@ impl Task {
                 lend.accesses.iter().chain(portions).map(key).sum()
             }
             Duty::Run(Run { txn, .. }) => {
-                txn.read_write_set.accesses.iter().map(key).sum::<usize>() + txn.discovery.bytes()
+                txn.read_write_set.accesses.iter().map(key).sum::<usize>()
+                    + txn.discovery.bytes()
+                    + txn.id_bytes()
             }
             Duty::Deposit(sum) => key(&sum.access),
         };
@@ -251,10 +260,26 @@ impl Task {
         (lend.accesses.len() <= MAX_KEYS && accesses.all(is_lent_key)).then_some(lend)
     }
 
-    pub fn own_request(&self) -> Option<Digest> {
+    #[inline]
+    pub fn as_of(&self) -> AsOf {
+        AsOf { time: self.time, receipts_since: self.receipts_since }
+    }
+
+    /// The record that goes with its loan, if any does.
+    #[inline]
+    pub fn lent_record(
+        &self,
+        lend: &Lend,
+        records: &Records,
+    ) -> Result<Option<IdempotencyRecord>, Load> {
+        lend.request.map_or(Ok(None), |request| records.get(request, self.as_of()))
+    }
+
+    #[inline]
+    pub fn own_request(&self) -> Option<Request> {
         match &self.duty {
             Duty::Run(run) if run.request_source().is_some() => None,
-            Duty::Run(run) => run.txn.read_write_set.request.map(|request| request.id),
+            Duty::Run(run) => run.txn.read_write_set.request,
             Duty::Lend(lend) => lend.request,
             Duty::Deposit(_) => None,
         }
@@ -280,6 +305,7 @@ impl Locals {
             epoch: slice.epoch,
             time: slice.time,
             wall_ms: slice.wall_ms,
+            receipts_since: slice.receipts_since,
             sections: sections.collect(),
         }
     }
@@ -306,7 +332,13 @@ impl Iterator for Locals {
         section.txns.advance(section.txns.len() - rest.len());
         (*envelope, section.count) = (envelope.plus(1), section.count - 1);
         self.sections.pop_front_if(|(_, section)| section.count == 0);
-        Some(Task { epoch: self.epoch, time: self.time, wall_ms: self.wall_ms, duty })
+        Some(Task {
+            epoch: self.epoch,
+            time: self.time,
+            wall_ms: self.wall_ms,
+            receipts_since: self.receipts_since,
+            duty,
+        })
     }
 }
 
@@ -401,6 +433,7 @@ mod tests {
                 epoch: Epoch(1),
                 time: Default::default(),
                 wall_ms: 0,
+                receipts_since: Default::default(),
                 duty: Duty::Lend(lend),
             };
             task.renewable().is_some()

@@ -264,19 +264,22 @@ impl Cache {
         *hash += change;
     }
 
-    /// Notes that loads are starting. Each must come back through [`Cache::fill`].
+    /// Notes that loads are starting. Each must come back through [`Cache::fill`] or [`Cache::end_load`].
     pub fn start_loads(&mut self, count: usize) -> CheckpointNumber {
         *self.loads.entry(self.durable).or_default() += count;
         self.durable
     }
 
-    pub fn fill(&mut self, Loaded { load, rows, stopped_at }: Loaded, started: CheckpointNumber) {
+    pub fn end_load(&mut self, started: CheckpointNumber) {
         let running = self.loads.get_mut(&started).expect("the load was started");
         *running -= 1;
         if *running == 0 {
             self.loads.remove(&started);
         }
+    }
 
+    pub fn fill(&mut self, Loaded { load, rows, stopped_at }: Loaded, started: CheckpointNumber) {
+        self.end_load(started);
         let at = self.find(load.tag()).unwrap_or_else(|| self.create(load.tag()));
         let group = &mut self.groups[at];
         let before = group.bytes();
@@ -296,6 +299,7 @@ impl Cache {
             }
         }
         match load {
+            Load::Receipt(_) => unreachable!("receipts are not cached as rows"),
             Load::Key(key) => {
                 if stopped_at.is_none() && !is_known(group, &key, &group.rows.locate(&key)) {
                     group.covered.set_absent(&key, checkpoint_number);
@@ -404,7 +408,7 @@ impl Cache {
 
     /// Every load that is running or yet to start sees the writes of this checkpoint number.
     #[inline]
-    fn settled(&self) -> CheckpointNumber {
+    pub fn settled(&self) -> CheckpointNumber {
         self.loads.first_key_value().map_or(self.durable, |(&oldest, _)| oldest)
     }
 

@@ -35,13 +35,18 @@ impl<T: Copy + Eq> Index<T> {
         table.insert_unique(spread(short), (short, value), |entry| spread(entry.0));
     }
 
-    /// Removes the entry, if it is there.
+    /// Removes the entry, and says whether it was there.
     #[inline]
-    pub fn remove(&mut self, hash: u64, value: T) {
+    pub fn remove(&mut self, hash: u64, value: T) -> bool {
         let (shard, short) = split(hash);
-        if let Ok(entry) = self.shards[shard].find_entry(spread(short), |e| *e == (short, value)) {
-            entry.remove();
-        }
+        let entry = self.shards[shard].find_entry(spread(short), |e| *e == (short, value));
+        entry.map(|entry| entry.remove()).is_ok()
+    }
+
+    /// Every value in the shards of these hashes, in no fixed order. A hash's top 16 bits decide its shard.
+    pub fn in_shards_of(&self, hashes: impl Iterator<Item = u64>) -> impl Iterator<Item = T> {
+        let shards = std::collections::BTreeSet::from_iter(hashes.map(|hash| split(hash).0));
+        shards.into_iter().flat_map(|shard| self.shards[shard].iter().map(|&(_, value)| value))
     }
 }
 
@@ -80,7 +85,7 @@ mod tests {
         let (mut index, mut sizes) = (Index::new(), Vec::<usize>::new());
         for number in 0..10 * LIVE {
             index.insert(hash(number), number);
-            number.checked_sub(LIVE).inspect(|&old| index.remove(hash(old), old));
+            number.checked_sub(LIVE).inspect(|&old| _ = index.remove(hash(old), old));
             if number % (LIVE / 40) == 0 {
                 sizes.push(bytes(&index));
             }

@@ -1,5 +1,5 @@
 //! The keys of the state store. Rows come first, by slot and then by tag, so that one tag's rows
-//! are neighbours. Large values, idempotency records, the code of modules, the slots' sums and the
+//! are neighbours. Large values, receipts, idempotency records, the code of modules, the slots' sums and the
 //! checkpoint's summary follow, and last come the witnesses of all these.
 //!
 //! A large value stands apart, and leaves a stub among the rows. Otherwise every read of a cold
@@ -9,15 +9,18 @@ use lockstep_model::{Blob, Digest, LogTime, Position, Slot, tag_of};
 
 /// Set in the first byte of a row's key, it gives the key of the row's large value.
 pub const LARGE: u8 = 0x40;
-pub const RECORDS: &[u8] = &[0x80];
+/// By slot, and then by the digest of the id. All earlier keys are those of rows.
+pub const RECEIPTS: &[u8] = &[0x80];
+/// Chunks of the other idempotency records, by the end of their window.
+pub const RECORDS: &[u8] = &[0x81];
 /// The code of modules, by digest.
-pub const BUILDS: &[u8] = &[0x81];
-pub const SLOT_SUMS: &[u8] = &[0x82];
+pub const BUILDS: &[u8] = &[0x82];
+pub const SLOT_SUMS: &[u8] = &[0x83];
 /// The fragments of a summary, after its first.
-pub const FRAGMENTS: &[u8] = &[0x83];
+pub const FRAGMENTS: &[u8] = &[0x84];
 /// The arguments of stuck transactions. They count as fragments, and follow all the others.
-pub const ARGUMENTS: &[u8] = &[0x83, 0xff];
-pub const SUMMARY: &[u8] = &[0x84];
+pub const ARGUMENTS: &[u8] = &[0x84, 0xff];
+pub const SUMMARY: &[u8] = &[0x85];
 /// Comes before any of the other keys, to give the key of its [witness](super::witness).
 pub const WITNESSES: &[u8] = &[0xf0];
 pub const STUB: &[u8] = b"\xff\0large";
@@ -70,7 +73,7 @@ pub fn slot_of(stored: &[u8]) -> Slot {
 /// The user's key within a stored key, if that is a row's.
 pub fn user_key(stored: &[u8]) -> Option<&[u8]> {
     let (&[high, _, length @ ..], rest) = stored.split_first_chunk::<4>()?;
-    (high < RECORDS[0]).then(|| rest.get(usize::from(u16::from_be_bytes(length))..))?
+    (high < RECEIPTS[0]).then(|| rest.get(usize::from(u16::from_be_bytes(length))..))?
 }
 
 /// How much of the store lies before a place in it, in steps of which there are [`STEPS`].

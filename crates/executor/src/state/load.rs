@@ -10,7 +10,7 @@ use lockstep_model::{
     tag_of,
 };
 
-use super::{checksum::Checked, layout};
+use super::{checksum::Checked, layout, receipts::ReceiptKey};
 
 /// A tag's first load reads this much. That is all of a typical tag, after which the cache also
 /// knows which keys do *not* exist, and a new key costs no read.
@@ -26,6 +26,8 @@ pub enum Load {
         prefix: Blob,
         from: Blob,
     },
+    /// It gives one row if there is a receipt, whose value is that receipt, encoded.
+    Receipt(ReceiptKey),
 }
 
 /// Loads that run in order, and share one allowance.
@@ -48,6 +50,7 @@ impl Load {
         match self {
             Load::Tag(tag) => tag,
             Load::Key(key) | Load::Prefix { prefix: key, .. } => tag_of(key),
+            Load::Receipt(_) => &[],
         }
     }
 
@@ -64,6 +67,9 @@ impl Load {
 
         let (mut rows, mut stopped_at, mut failure) = (Vec::new(), None, None);
         match &self {
+            Load::Receipt(key) => {
+                rows.extend(store.get(&key.stored())?.map(|value| (Blob::default(), value)));
+            }
             Load::Tag(_) => {
                 let mut room = TAG_BYTES;
                 store.scan(&tag, &layout::after_prefix(&tag), &mut |key, value| {
@@ -111,6 +117,10 @@ impl Load {
 }
 
 impl LoadGroup {
+    pub fn alone(load: Load) -> LoadGroup {
+        LoadGroup { loads: vec![load], allowance: Allowance::MIN }
+    }
+
     pub fn has_scan(&self) -> bool {
         self.loads.iter().any(|load| matches!(load, Load::Prefix { .. }))
     }
@@ -118,7 +128,8 @@ impl LoadGroup {
     /// About the most that it can bring into memory.
     pub fn max_bytes(&self) -> usize {
         let max_bytes = self.loads.iter().map(|load| match load {
-            Load::Tag(_) => TAG_BYTES,
+            // Few ids have a receipt, and few receipts are large.
+            Load::Tag(_) | Load::Receipt(_) => TAG_BYTES,
             Load::Key(_) => limits::VALUE_BYTES,
             Load::Prefix { .. } => limits::TXN_BYTES,
         });

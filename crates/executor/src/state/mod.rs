@@ -4,7 +4,7 @@
 //! only when all earlier writers have finished and no later writer has started, so nothing here
 //! needs versions or latches.
 //!
-//! Records and the catalog are always in memory, but rows may be on disk only. A read therefore
+//! The catalog is always in memory, but rows and receipts may be on disk only. A read therefore
 //! returns either the rows or the [`Load`] that must run first, and never blocks. Every write also
 //! updates the state hash, and the sum of its slot.
 
@@ -36,7 +36,7 @@ use lockstep_model::{
     slice::{Portion, RowSet},
     txn::Access,
 };
-pub use records::{RecordShares, Records, hash_of_chunk};
+pub use records::{AsOf, RecordShares, RecordTotals, Records, hash_of_chunk, receipts};
 pub use slot_sums::SlotSums;
 pub use write_buffer::WriteBuffer;
 
@@ -215,7 +215,7 @@ mod tests {
         let rows = keys.into_iter().map(|key| (key.into(), "1".into())).collect();
         let started = cache.start_loads(1);
         cache.fill(Loaded { load: Load::Tag("a".into()), rows, stopped_at: None }, started);
-        let records = Records::new(&Settings::default(), StateHash::default());
+        let records = Records::new(&Settings::default(), Default::default());
         State { cache, records, catalog: Catalog::default() }
     }
 
@@ -272,7 +272,7 @@ mod tests {
     #[test]
     fn a_prefix_within_one_that_has_been_gathered_is_not_scanned_again() {
         // The cache is cold, so any scan would ask for a load.
-        let records = Records::new(&Settings::default(), StateHash::default());
+        let records = Records::new(&Settings::default(), Default::default());
         let mut state = State { cache: Cache::new(0, 1), records, catalog: Catalog::default() };
         let mut workspace = Workspace::default();
         workspace.declare_prefix(&Access::read("{a}").as_prefix(), [("{a}xy".into(), "1".into())]);

@@ -50,7 +50,7 @@ impl Pile {
 
 impl WriteBuffer {
     pub fn new() -> WriteBuffer {
-        WriteBuffer::of(vec![Pile::default(); layout::RECORDS[0].into()])
+        WriteBuffer::of(vec![Pile::default(); layout::RECEIPTS[0].into()])
     }
 
     fn of(piles: Vec<Pile>) -> WriteBuffer {

@@ -88,9 +88,6 @@ pub struct ExecutorTuning {
     // Checkpoints.
     /// How often a replica repeats its watermark to the dispatchers, if it has not changed.
     pub checkpoint_report_interval: Duration,
-    /// An epoch that is unfinished for this long [holds](crate::ageing) the records made until then,
-    /// and so does an outage. That is longer than any queue that the gates allow, and well within a record's spare life.
-    pub hold_records_after: Duration,
     /// By zone: a replica checkpoints at this many sixteenths of each byte limit. Siblings write
     /// the same rows, and would otherwise all checkpoint at the same moment.
     pub checkpoint_sixteenths: [usize; 3],
@@ -175,7 +172,6 @@ impl ExecutorTuning {
             returned_loan_retention: 10 * round_trip + 2 * epoch_interval,
 
             checkpoint_report_interval: 10 * report_interval,
-            hold_records_after: base.copy_lifetime / 4,
             checkpoint_sixteenths: [16, 13, 10],
             write_buffer_cache_divisor: 8,
             write_buffer_overrun_factor: 2,

@@ -138,11 +138,6 @@ pub struct DispatchTuning {
 
     /// How often watermarks are written and sent at the least, unless checkpoints are more frequent still.
     pub watermarks_interval: Duration,
-    /// The time between two [service marks](crate::ageing). A record outlasts its life by up to
-    /// twice that.
-    pub service_mark_interval: Duration,
-    /// The time between two looks at which partitions serve. Marks come no more often.
-    pub service_look_interval: Duration,
     /// How long a replica's report of its checkpoint is taken to mean that the replica is alive. A
     /// sequencer that has just started waits this long for all three reports.
     pub checkpoint_report_lifetime: Duration,
@@ -263,8 +258,6 @@ impl DispatchTuning {
             unavailable_after: base.round_trip * 10,
             subscription_timeout: base.report_interval * 10,
             watermarks_interval: base.report_interval * 10,
-            service_look_interval: base.report_interval.min(base.request_ttl / 16),
-            service_mark_interval: (base.request_ttl / 64).min(base.copy_lifetime / 2),
             checkpoint_report_lifetime: base.report_interval * 30,
             reclaim_lifetime: base.report_interval * 5 / 2,
             third_replica_grace: base.report_interval * 3,

@@ -96,7 +96,7 @@ impl Rights {
             // A look-up gives away any caller's result, so it is as much a read as the others.
             _ if !self.may_read() => Some("read, list modules or look up ids"),
             Operation::LookUp(_) => None,
-            // Its record would be a write, and would deny the id to whoever meant to use it.
+            // Its receipt would take room on disk for ever, and deny the id to whoever meant to use it.
             Operation::Read(_) | Operation::ListModules(_) => {
                 (!request.id.is_empty()).then_some("give a read an id")
             }

@@ -23,7 +23,6 @@ use std::{
 
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Placement, Time,
-    ageing::ServiceMark,
     codec::Raw,
     log::{
         self, Batch, BatchId, CopyForward, EpochRecord, LaneEntry, Offsets, Part, ROUNDS, Section,
@@ -87,7 +86,6 @@ struct Draft {
     rounds: [(Vec<u8>, HostedDraft); ROUNDS],
     cross_partition: u32,
     locals: Vec<(Envelope, Section)>,
-    service_mark: Option<Box<ServiceMark>>,
     pooling: Pooling,
 }
 
@@ -110,7 +108,7 @@ impl Draft {
     }
 
     fn finish(self, record: &EpochRecord) -> Slice {
-        let Draft { rounds, cross_partition, locals, service_mark, pooling } = self;
+        let Draft { rounds, cross_partition, locals, pooling } = self;
         let rounds = rounds.map(|(lends, hosted)| Round {
             lends: lends.into_boxed_slice().into(),
             hosted: hosted.finish(),
@@ -119,11 +117,11 @@ impl Draft {
             epoch: record.epoch,
             time: record.time,
             wall_ms: record.wall_ms,
+            receipts_since: record.receipts_since,
             config: record.config_change.as_ref().map(|change| change.config.clone()),
             rounds,
             cross_partition,
             locals,
-            service_mark,
             pooling,
         }
     }
@@ -204,7 +202,6 @@ impl Assembler {
         // A deputy has whole entries of its ward, which also hold what other lanes need.
         let feeds = |partition| context.placement.dispatcher_of(partition) == self.reader;
         let (mut batches, mut copy_forwards, mut watermarks) = (Vec::new(), Vec::new(), Vec::new());
-        let mut marks = Vec::new();
         for lane in record.lane_order() {
             for entry in self.parts[lane.index()].take(record.cuts[lane.index()].entry) {
                 match entry {
@@ -214,7 +211,6 @@ impl Assembler {
                     }
                     LaneEntry::CopyForward(_) => {}
                     LaneEntry::Watermarks(new) => watermarks.push(new),
-                    LaneEntry::ServiceMarks(new) => marks.extend(new),
                 }
             }
         }
@@ -224,7 +220,7 @@ impl Assembler {
         let own_batches = own_batches.map(|(batch, offsets)| (batch.id, offsets)).collect();
         self.spells.enter(before, record, &batches, &context.placement);
         let (slices, loan_counts, changes_catalog) =
-            slice(record, &batches, &marks, &mut self.spells, &context.placement, self.reader);
+            slice((before, record), &batches, &mut self.spells, &context.placement, self.reader);
         Some(Assembled {
             epoch: record.epoch,
             time: record.time,
@@ -241,18 +237,16 @@ impl Assembler {
 
 /// The slices that are not empty, of the partitions that `lane` feeds. Also says whether the epoch may change the catalog.
 fn slice(
-    record: &EpochRecord,
+    (before, record): (&EpochRecord, &EpochRecord),
     batches: &[Batch],
-    marks: &[(PartitionId, ServiceMark)],
     spells: &mut Spells,
     placement: &Placement,
     lane: LaneId,
 ) -> (Vec<(PartitionId, Slice)>, LoanCounts, bool) {
     let mut drafts = BTreeMap::<PartitionId, Draft>::new();
-    for (partition, mark) in marks.iter().filter(|(it, _)| placement.dispatcher_of(*it) == lane) {
-        drafts.entry(*partition).or_default().service_mark = Some(mark.clone().into());
-    }
-    if record.config_change.is_some() || !spells.ended.is_empty() {
+    // A partition whose disk is full gets no work, and must hear of the horizon all the same.
+    let moves_horizon = record.receipts_since > before.receipts_since;
+    if record.config_change.is_some() || moves_horizon || !spells.ended.is_empty() {
         for partition in placement.fed_by(lane) {
             drafts.entry(partition).or_default().pooling.ended = spells.ended.clone();
         }

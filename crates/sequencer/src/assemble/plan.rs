@@ -266,7 +266,7 @@ fn arrange_loans<'a>(
             }
             match access {
                 Some(access) => add_access(lend, access),
-                None => lend.request = txn.request.map(|request| request.id),
+                None => lend.request = txn.request,
             }
             let source = places[number];
             borrowing.loans[source].write |= access.is_none_or(Access::may_change);

@@ -260,9 +260,11 @@ impl EpochMember {
         // Log time advances by what has elapsed here, so leaders' clocks need not agree. It counts
         // whole milliseconds, and the remainder stays in `clock` for the next epoch.
         let elapsed = Duration::from_millis((now - leader_state.clock).as_millis() as u64);
+        let time = last.time + elapsed.min(tuning.max_time_step);
         let mut record = EpochRecord {
             epoch: last.epoch.next(),
-            time: last.time + elapsed.min(tuning.max_time_step),
+            time,
+            receipts_since: context.settings.receipt_horizon(time).max(last.receipts_since),
             wall_ms: last.wall_ms,
             config_version: last.config_version,
             config_change: None,

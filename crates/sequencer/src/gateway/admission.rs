@@ -28,7 +28,6 @@ use super::{
     lines::{Lines, Part},
     lock_room::LockRoom,
     outages::Outages,
-    record_windows::{Claim, RecordWindows},
     tenants::Tenants,
 };
 use crate::{contention::Route, context::Context};
@@ -56,7 +55,6 @@ pub struct Admission {
     waiting_writers: HashMap<u64, u32>,
     /// What each flow has waiting at the sequencer's gate for a partition's. It takes up room there already.
     deferred_work: HashMap<(GateId, Flow), u64>,
-    pub record_windows: RecordWindows,
     /// The fingerprints of tags that have just been copied or collected, and until when that counts.
     shared: Box<[(u64, Time); 256]>,
     /// Of administrators' requests on the catalog that are in flight.
@@ -83,7 +81,6 @@ pub struct Charge {
     lock_work: Option<u32>,
     /// Its place in the windows for locks, if it has that instead.
     window: Option<u32>,
-    record: Option<Claim>,
     /// While the copy waits at the sequencer's gate: what will join its partitions' lines next, and
     /// the need with which it counts in [`Admission::deferred_work`].
     deferred: Option<(Part, Allowance)>,
@@ -125,8 +122,6 @@ pub enum ThrottleReason {
     SentLogFull(PartitionId, PartitionId),
     /// The tenant has used its quota of the idempotency records that the request would add to.
     OverQuota(PartitionId),
-    /// The copies in flight have taken the request's part of this gateway's window for records.
-    RecordWindow(PartitionId),
     /// The tenant has more loads waiting for the partition's disks than they can soon run.
     DiskShare(PartitionId),
     /// The request could add to what the partition stores, and its disks have no room for that.
@@ -165,13 +160,6 @@ impl Charge {
         partitions.filter(move |&it| !(skips_gates && submission.does_without(it)))
     }
 
-    /// The largest record that the copy could leave with this allowance.
-    #[inline]
-    fn claim(&self, submission: &Submission, allowance: Allowance) -> Option<Claim> {
-        let outcome_bytes = submission.max_recorded_bytes.min(allowance.bytes() as u32);
-        Some(Claim { partition: submission.recorded_on?, flow: self.flow, outcome_bytes })
-    }
-
     /// By whom the copy's memory is held.
     #[inline]
     pub fn payer(&self) -> Payer {
@@ -193,7 +181,6 @@ impl Admission {
             log_bytes: vec![0; topology.lanes.into()],
             waiting_writers: HashMap::default(),
             deferred_work: HashMap::default(),
-            record_windows: RecordWindows::new(topology, memory.record_bytes),
             shared: Box::new([Default::default(); 256]),
             catalog_bytes: 0,
             undelivered_bytes: [0; 2],
@@ -240,7 +227,6 @@ impl Admission {
             answer_bytes,
             lock_work: None,
             window: None,
-            record: None,
             deferred: None,
             skips_gates,
             flow,
@@ -286,13 +272,7 @@ impl Admission {
             estimate.generous().min(Allowance::MAX_GENEROUS)
         };
         let heavy = Payer { heavy: true, ..charge.payer() };
-        // What is given for nothing must leave room for what others need.
-        let is_cramped =
-            charge.claim(submission, wanted).is_some_and(|it| !self.record_windows.has_room(it, 2));
-        if wanted <= charge.allowance
-            || is_cramped
-            || self.health_issue(submission, heavy).is_some()
-        {
+        if wanted <= charge.allowance || self.health_issue(submission, heavy).is_some() {
             return;
         }
         let mut gates = charge.gated(submission).map(GateId::Partition);
@@ -371,8 +351,6 @@ impl Admission {
             charge.window =
                 Some(self.lock_room.take(charge.gated(submission), submission.lock_bytes));
         }
-        charge.record = charge.claim(submission, charge.allowance);
-        charge.record.into_iter().for_each(|claim| self.record_windows.take(claim));
         // The sequencer's gate comes first. Parts that had passed their partitions' gates would gather
         // behind it, and then reach a partition all at once.
         let own = parts.pop().expect("the last part is the sequencer's");
@@ -447,7 +425,6 @@ impl Admission {
     pub fn release(&mut self, submission: &Submission, charge: &Charge) {
         self.end_deferral(submission, charge);
         self.catalog_bytes -= if submission.is_urgent { submission.encoded.len() } else { 0 };
-        charge.record.into_iter().for_each(|claim| self.record_windows.give_back(claim));
         charge.window.into_iter().for_each(|place| self.lock_room.give_back(place));
     }
 
@@ -601,27 +578,6 @@ impl Admission {
         self.health_issue(submission, payer)
     }
 
-    /// What keeps the copy from claiming room for its record. A request that has had a run may use
-    /// the room beyond its quota, so that an overload finishes what it starts.
-    #[inline]
-    pub fn record_issue(
-        &self,
-        submission: &Submission,
-        charge: &Charge,
-        has_run: bool,
-    ) -> Option<ThrottleReason> {
-        let (claim, windows) = (charge.claim(submission, charge.allowance)?, &self.record_windows);
-        if windows.has_room(claim, 1) && (has_run || windows.is_fair(claim)) {
-            None
-        } else if windows.is_nearly_full(claim.partition) {
-            Some(ThrottleReason::OverQuota(claim.partition))
-        } else if charge.flow.hot.is_some() || self.crowded_gate(submission, charge).is_some() {
-            Some(ThrottleReason::GateFull(GateId::Partition(claim.partition), charge.flow))
-        } else {
-            Some(ThrottleReason::RecordWindow(claim.partition))
-        }
-    }
-
     /// What must clear before the request may be proposed to `lane`, which is `None` if no lane has a leader.
     #[inline]
     pub fn lane_issue(
@@ -716,7 +672,7 @@ impl Admission {
                 return Some(ThrottleReason::DiskShare(partition));
             }
             let is_over = over_quota.iter().any(|it| [Tenant::ANYONE, payer.tenant].contains(it));
-            (is_over && submission.recorded_on == Some(partition))
+            (is_over && submission.recorded_on == Some(partition) && !submission.leaves_receipt())
                 .then_some(ThrottleReason::OverQuota(partition))
         })
     }
@@ -751,7 +707,6 @@ impl Admission {
     /// throttled, or called hot, for no reason.
     pub fn assert_drained(&self) {
         assert_eq!(self.catalog_bytes, 0, "the catalog's window has leaked");
-        assert!(self.record_windows.is_drained(), "the room for records has leaked");
         assert!(self.lock_room.is_drained(), "the window for locks has leaked");
         assert!(self.deferred_work.is_empty(), "the room at a gate has leaked");
         assert!(self.waiting_writers.is_empty(), "a key is awaited by a request that has ended");
@@ -782,8 +737,7 @@ impl ThrottleReason {
             ThrottleReason::DiskShare(_) => Event::ThrottledDiskShare,
             ThrottleReason::DiskFull(_) | ThrottleReason::Compacting(_) => Event::ThrottledDiskFull,
             ThrottleReason::BusyCatalog => Event::ThrottledBusyCatalog,
-            ThrottleReason::RecordWindow(_)
-            | ThrottleReason::GateFull(GateId::Partition(_) | GateId::Locks(_), _) => {
+            ThrottleReason::GateFull(GateId::Partition(_) | GateId::Locks(_), _) => {
                 Event::PartitionGateFull
             }
             ThrottleReason::GateFull(GateId::Sequencer, _) => Event::SequencerGateFull,
@@ -804,9 +758,6 @@ impl ThrottleReason {
                 Refusal::HotKey { retry_after_ms }
             }
             ThrottleReason::GateFull(gate, _) => Refusal::OverShare { gate, retry_after_ms },
-            ThrottleReason::RecordWindow(partition) => {
-                Refusal::OverShare { gate: GateId::Partition(partition), retry_after_ms }
-            }
             ThrottleReason::OverQuota(partition) => Refusal::RecordQuota(partition),
             ThrottleReason::DiskFull(partition) => Refusal::DiskFull(partition),
             ThrottleReason::Behind(_)
@@ -853,9 +804,6 @@ impl ThrottleReason {
                 format!(
                     "{caller} has used its quota of idempotency records on partition {partition}"
                 )
-            }
-            ThrottleReason::RecordWindow(partition) => {
-                format!("{caller} has as many writes in flight as partition {partition} can record")
             }
             ThrottleReason::DiskShare(partition) => {
                 format!(

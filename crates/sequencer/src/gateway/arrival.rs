@@ -1,12 +1,11 @@
-//! Request ageing: decides until when, in the log's time, a request that is read now may run.
+//! Decides until when, in the log's time, a request that is read now may run.
 //!
 //! # The problem
 //!
-//! A client may send one request to several sequencers, and the request must take effect at most
-//! once (promise 6). The first copy to run leaves an idempotency record, which later copies find.
-//! Records expire, so every copy has a deadline, and a record outlives the deadline of any copy
-//! that arrived in time. But a copy can wait on this machine for any length of time before it is
-//! read. If its deadline counted from the reading, it could run after its record has expired.
+//! Every copy of a request has a deadline, after which it does nothing. A caller that has given up
+//! relies on that, and so does a record that is kept only for a while: that of a write without an id, or a
+//! receipt with a retention. But a copy can wait on this machine for any length of time before it is
+//! read. If its deadline counted from the reading, it could run long after it was sent.
 //!
 //! # The idea
 //!

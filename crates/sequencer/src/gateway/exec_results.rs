@@ -14,15 +14,15 @@
 //! copy answers the request, but only the latest copy's result can cause another copy to be sent.
 
 use lockstep_model::{
-    Allowance, Epoch, Event, ExecResult, PartitionId, Position,
+    Allowance, Epoch, Event, ExecResult, LogTime, PartitionId, Position, Window,
     codec::{self, Raw},
     log::{BatchId, Offsets},
     message::{Addressed, GateId, Pace, fingerprint},
 };
 
 use super::{
-    Answer, Gateway, Handle, Refusal, Request, Stage, Wait, admission::Cost, estimates::MAX_SHORT,
-    proposals::Member, reply,
+    Answer, Gateway, Handle, Refusal, Request, Stage, Submission, Wait, admission::Cost,
+    estimates::MAX_SHORT, proposals::Member, reply,
 };
 use crate::context::Context;
 
@@ -36,12 +36,18 @@ fn raise(allowance: Allowance) -> Allowance {
     allowance.raised_by(LEVELS_PER_RAISE).min(max)
 }
 
+/// The fingerprint of the one result that a sound replica need not share with its siblings.
+#[cold]
+fn evicted() -> u64 {
+    fingerprint(&codec::encode(&ExecResult::Evicted))
+}
+
 impl Gateway {
     /// Takes note of an epoch. The requests in the batches that it covers are now ordered, and
     /// those that cannot need another run are saved.
     pub fn hear_epoch(
         &mut self,
-        epoch: Epoch,
+        (epoch, time): (Epoch, LogTime),
         batches: Vec<(BatchId, Offsets)>,
         context: &mut Context,
     ) {
@@ -57,7 +63,10 @@ impl Gateway {
             for (&Member { handle, allowance, .. }, ordinal) in proposal.members.iter().zip(0..) {
                 // A run that may turn out stale, or pass its allowance, promises nothing.
                 let request = self.requests.find(handle).filter(|_| allowance == Allowance::FULL);
-                let Some(request) = request.filter(|it| it.submission.can_be_saved()) else {
+                let is_sure = |it: &Submission| {
+                    it.can_be_saved() && it.window(time, &context.settings) == Window::Open
+                };
+                let Some(request) = request.filter(|it| is_sure(&it.submission)) else {
                     continue;
                 };
                 let position = *request
@@ -100,6 +109,7 @@ impl Gateway {
             let copy = fingerprint(exec_result);
             match *first_exec_result {
                 Some(first) if first == copy => {}
+                Some(first) if [first, copy].contains(&evicted()) => {}
                 Some(_) => {
                     tracing::error!(
                         number,
@@ -155,6 +165,10 @@ impl Gateway {
             ExecResult::IdReused
             | ExecResult::NotOnRecord
             | ExecResult::Forgotten
+            | ExecResult::DateAhead
+            | ExecResult::WindowEnded
+            | ExecResult::NeverRan
+            | ExecResult::Evicted
             | ExecResult::Expired => {}
         }
         if let Some(charge) = charge.filter(|_| is_latest_copy && !submission.is_urgent) {
@@ -163,11 +177,6 @@ impl Gateway {
         }
         match exec_result {
             ExecResult::Decided(position, outcome) => {
-                if let Some(partition) = request.submission.recorded_on {
-                    let (windows, tenant) =
-                        (&mut self.admission.record_windows, request.submission.caller.tenant);
-                    windows.note_made(partition, position.epoch, tenant, cost.answer_bytes);
-                }
                 if let Request { recon: Some(recon), submission, .. } = request {
                     let estimates =
                         &mut self.admission.tenants.account(submission.caller.tenant).estimates;
@@ -186,7 +195,27 @@ impl Gateway {
                 let refusal = request.submission.if_not_on_record.expect("it is a recall");
                 self.finish(slot, Answer::Refused(refusal), context)
             }
+            ExecResult::NeverRan => {
+                // Only a look-up or a recall gets this, and neither has an effect.
+                request.live_copies = 0;
+                self.finish(slot, Answer::Refused(Refusal::Expired), context)
+            }
+            ExecResult::Evicted => self.finish(slot, Answer::Forgotten, context),
             ExecResult::Forgotten => self.finish(slot, Answer::Unknown, context),
+            ExecResult::DateAhead | ExecResult::WindowEnded => {
+                request.forget_copy(context.now);
+                let is_awaited = request.submission_id.is_some();
+                match (request.live_copies, exec_result) {
+                    (0, ExecResult::DateAhead) => {
+                        self.finish(slot, Answer::Refused(Refusal::DateAhead), context)
+                    }
+                    (0, _) if is_awaited => self.recall(slot, Refusal::Expired, context),
+                    (_, ExecResult::DateAhead) => self.retry(handle, number, context),
+                    // An earlier copy may have run, so the recall could not truthfully be refused. The
+                    // caller's next try becomes one.
+                    _ => self.finish(slot, Answer::Unknown, context),
+                }
+            }
             ExecResult::Expired => {
                 context.counters.count(Event::ExpiredCopy);
                 request.forget_copy(context.now);

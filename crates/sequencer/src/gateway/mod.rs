@@ -30,9 +30,11 @@
 //! - When a run has changed nothing and shown that another is pointless: the id belongs to another
 //!   request (`IdReused`), or the keys have changed under it too often (`Stale`).
 //! - When it was sent too long ago to run, and its id is not on record (`TooOld`).
+//! - When its id's date is ahead of the log's time (`DateAhead`), or its id's window has ended and it has
+//!   never run (`Expired`).
 //!
-//! A request that may be a repeat is refused only after a `recall` has looked for its record. If there
-//! is no time for that, `reminders` keep the record.
+//! A request that may be a repeat is refused only after a `recall` has looked for its record, if there
+//! is time for that.
 //!
 //! The frontend refuses some requests before they get here: for a bad token, a malformed request or
 //! a lack of memory.
@@ -57,8 +59,6 @@ mod outages;
 mod proposals;
 mod recall;
 mod recon;
-mod record_windows;
-mod reminders;
 mod request;
 mod search;
 mod submission;
@@ -75,7 +75,7 @@ pub use gate::Gates;
 pub use health::LaneView;
 use lines::Part;
 use lockstep_model::{
-    Epoch, Event, LaneId, LogTime, PartitionId, Time,
+    Epoch, Event, LaneId, LogTime, PartitionId, Time, Window,
     log::Batch,
     message::{GateId, Grant, Hot, Pace, Payer, ReconQuery},
     tuning::{GatewayTuning, SequencerTuning},
@@ -83,8 +83,6 @@ use lockstep_model::{
 pub use proposals::Leader;
 use proposals::{Builders, Proposals};
 use recon::{Next, carried_bytes};
-pub use reminders::AskedId;
-use reminders::Reminders;
 use request::{Handle, Request, Requests, Stage};
 pub use submission::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
 use throttle_queue::{Queue, ThrottleQueue};
@@ -99,7 +97,6 @@ pub struct Gateway {
     pub throttle_queue: ThrottleQueue,
     pub admission: Admission,
     proposals: Proposals,
-    pub reminders: Reminders,
     last_round: Option<Time>,
     next_sweep: Time,
     next_expiry: Time,
@@ -147,7 +144,6 @@ impl Gateway {
             throttle_queue: ThrottleQueue::default(),
             admission: Admission::new(context),
             proposals: Proposals::new(context),
-            reminders: Reminders::default(),
             last_round: None,
             leads: false,
             successor_due: None,
@@ -187,7 +183,6 @@ impl Gateway {
             context.wake_by(context.now);
         }
         self.admission.forget_idle();
-        self.reminders.send(context);
         if self.requests.is_empty() {
             self.admission.assert_drained();
         } else if self
@@ -210,9 +205,8 @@ impl Gateway {
         log_time: LogTime,
         context: &mut Context,
     ) {
-        let asked = submission.asked_id();
         if self.draining {
-            return self.answer(submission_id, asked, Answer::Refused(Refusal::Draining), context);
+            return reply(submission_id, Answer::Refused(Refusal::Draining), context);
         }
         submission.is_remedy |= submission.is_routine && self.unread_change.is_some();
         let tenant = submission.caller.tenant;
@@ -222,17 +216,16 @@ impl Gateway {
         self.light_requests += u32::from(!heavy);
         if !self.requests.has_room_for(&submission, payer) {
             context.counters.count(Event::PendingFull);
-            return self.answer(
-                submission_id,
-                asked,
-                Answer::Refused(Refusal::Overloaded),
-                context,
-            );
+            return reply(submission_id, Answer::Refused(Refusal::Overloaded), context);
         }
         let Some(mut deadline) = self.arrival.deadline(waited, log_time, context.now) else {
-            return self.answer(submission_id, asked, Answer::Refused(Refusal::Late), context);
+            return reply(submission_id, Answer::Refused(Refusal::Late), context);
         };
-        match submission.dated_deadline(&context.settings) {
+        let has_ended = matches!(submission.window(log_time, &context.settings), Window::Ended(_));
+        match submission.callers_deadline(&context.settings) {
+            _ if has_ended && submission.recorded_on.is_some() => {
+                submission = submission.recall(Refusal::Expired, &context.placement);
+            }
             // A batch has its members' earliest deadline, which must leave the others enough time.
             Some(dated) if dated < log_time + context.settings.copy_lifetime / 2 => {
                 submission = submission.recall(Refusal::TooOld, &context.placement);
@@ -244,7 +237,7 @@ impl Gateway {
             submission = submission.queued_for(self.arrival.delay(waited, context.now));
         }
         if submission.timeout.is_zero() {
-            return self.answer(submission_id, asked, Answer::Refused(Refusal::Late), context);
+            return reply(submission_id, Answer::Refused(Refusal::Late), context);
         }
         if !submission.discovers {
             self.busiest.see(&submission, context.now);
@@ -451,9 +444,8 @@ impl Gateway {
         let route = self.contention.route(&submission.tags, submission.only_partition(), is_down);
         let lane = self.proposals.choose_lane(route.cadence(), &outlook.leaders, context);
         let lane_issue = self.admission.lane_issue(submission, lane, outlook, context);
-        let reason = lane_issue
-            .or(self.admission.throttle_reason(submission, queue.payer, context))
-            .or_else(|| self.window_issue(slot, queue, context));
+        let reason =
+            lane_issue.or(self.admission.throttle_reason(submission, queue.payer, context));
         let tuning = &context.tuning.sequencer.admission;
         // A long wait must not pass for a failover that has lasted too long, or the token's other
         // requests would be turned away from its start.
@@ -510,20 +502,6 @@ impl Gateway {
         may_wait && !self.draining
     }
 
-    /// For a request that waits for the window for records: that reason, if it still holds.
-    fn window_issue(
-        &mut self,
-        slot: usize,
-        queue: Queue,
-        context: &mut Context,
-    ) -> Option<ThrottleReason> {
-        let ThrottleReason::RecordWindow(_) = queue.throttle_reason else { return None };
-        let charge = self.quote(slot, context);
-        let Request { submission, copies, .. } = &self.requests[slot];
-        let reason = self.admission.record_issue(submission, &charge, *copies > 0);
-        reason.filter(|&it| it == queue.throttle_reason)
-    }
-
     /// Charges for the request's next copy and puts it in line, or else throttles or refuses it.
     #[inline]
     fn offer(&mut self, slot: usize, context: &mut Context) {
@@ -533,15 +511,6 @@ impl Gateway {
         let Request { submission, copies, live_copies, .. } = &self.requests[slot];
         if let Some(reason) = self.admission.throttle_reason(submission, charge.payer(), context) {
             return self.throttle(slot, reason, charge.payer(), context);
-        }
-        let reason = self.admission.record_issue(submission, &charge, *copies > 0);
-        if let Some(reason) = reason.filter(|_| *live_copies == 0) {
-            if let ThrottleReason::RecordWindow(_) = reason {
-                return self.throttle(slot, reason, charge.payer(), context);
-            }
-            self.note(slot, reason, context);
-            let refusal = reason.refusal(context.tuning.sequencer.admission.room);
-            return self.finish(slot, Answer::Refused(refusal), context);
         }
         let plain = charge;
         self.admission.widen(submission, &mut charge, context);
@@ -671,8 +640,7 @@ impl Gateway {
                 match request.submission_id.take_if(|_| is_sent) {
                     Some(submission_id) => {
                         request.expires = now + forget_after;
-                        let asked = request.submission.asked_id();
-                        self.answer(submission_id, asked, answer, context);
+                        reply(submission_id, answer, context);
                     }
                     None => self.finish(slot, answer, context),
                 }
@@ -802,24 +770,8 @@ impl Gateway {
                 let harmless = u32::from(refusal == Refusal::IdReused);
                 assert!(live_copies <= harmless, "refused as {refusal:?} while a copy may yet run");
             }
-            self.answer(submission_id, submission.asked_id(), answer, context);
+            reply(submission_id, answer, context);
         }
-    }
-
-    /// Replies, and keeps the record of a caller who must ask again.
-    #[inline]
-    fn answer(
-        &mut self,
-        submission_id: SubmissionId,
-        asked: Option<AskedId>,
-        answer: Answer,
-        context: &mut Context,
-    ) {
-        let is_settled = matches!(answer, Answer::Decided(..) | Answer::Refused(Refusal::IdReused));
-        if let Some(asked) = asked.filter(|_| !is_settled) {
-            self.reminders.note(asked, context);
-        }
-        reply(submission_id, answer, context);
     }
 }
 
@@ -830,7 +782,7 @@ fn reply(submission_id: SubmissionId, answer: Answer, context: &mut Context) {
         Answer::Decided(_, Ok(_)) => Event::Committed,
         Answer::Decided(_, Err(_)) => Event::Aborted,
         Answer::Refused(_) => Event::Refused,
-        Answer::Unknown => Event::Unknown,
+        Answer::Unknown | Answer::Forgotten => Event::Unknown,
     });
     context.effects.answers.push((submission_id, answer));
 }

@@ -3,15 +3,15 @@
 //! # The problem
 //!
 //! A gateway cannot tell a repeat from a new request. If it refused both for as long as some key,
-//! partition or quota is unavailable, the record would expire meanwhile, and the first repeat to be
-//! admitted would run again.
+//! partition or quota is unavailable, a caller would not learn an outcome that has long been decided. And once
+//! the window of a dated id has ended, a repeat must not run at all.
 //!
 //! # The idea
 //!
 //! Whatever the reason for a refusal, the request is first replaced with a *recall*. That names only
 //! the id, leaves no record, and has a flow of its own at the gates. If it finds the record, the caller
-//! gets the outcome. Otherwise the caller gets the refusal. While an outage stops the recall too, the
-//! record [does not age](lockstep_model::ageing).
+//! gets the outcome. Otherwise the caller gets the refusal. After the window, it gets
+//! `Expired` if the id has certainly never run, and `Forgotten` if the record may have been evicted.
 //!
 //! Invariant: a recall has no effect, and takes over only from a request that has no live copy.
 
@@ -44,10 +44,16 @@ impl Gateway {
         if !has_time || !self.is_owed_a_recall(slot, refusal) {
             return Some(answer);
         }
+        self.recall(slot, refusal, context);
+        None
+    }
+
+    /// Puts a recall in the place of a request that has no live copy.
+    pub(super) fn recall(&mut self, slot: usize, refusal: Refusal, context: &mut Context) {
+        self.end_charge(slot, context);
         let recall = self.requests[slot].submission.recall(refusal, &context.placement);
         self.requests.start_over(slot, recall);
         self.offer(slot, context);
-        None
     }
 
     /// Gives up on the requests that are still waiting for admission at their last call.
@@ -75,6 +81,7 @@ impl Gateway {
         request.submission.may_be_repeat
             && request.submission_id.is_some()
             && refusal.retryable()
+            && refusal != Refusal::DateAhead
             && has_room()
     }
 }

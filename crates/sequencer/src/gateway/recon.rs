@@ -211,9 +211,7 @@ impl Recon {
         if let Some(search) = &self.search {
             search.declare(&mut txn);
         }
-        let mut new = Submission::new(&txn, &context.placement, old.wait, old.timeout, old.caller);
-        new.asked_id = old.asked_id();
-        new
+        Submission::new(&txn, &context.placement, old.wait, old.timeout, old.caller)
     }
 
     /// All three replicas are asked and the first to answer is used, as for everything else.

@@ -10,17 +10,16 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Blob, Digest, Fingerprints, LogTime, Outcome, PartitionId, Placement, Position,
-    Settings, Size, Slot, Tenant, Weight, catalog, codec,
+    Allowance, Blob, Fingerprints, IdKind, LogTime, Outcome, PartitionId, Placement, Position,
+    Settings, Size, Slot, Tenant, Weight, Window, catalog, codec,
     discovery::Discovery,
-    limits,
     message::{GateId, StuckLocks, fingerprint},
     tag_of,
     txn::{Access, AccessKind, Mutation, Op, Outline, ReadWriteSet, Txn},
 };
 use smallvec::SmallVec;
 
-use super::{AskedId, estimates::MAX_LIGHT};
+use super::estimates::MAX_LIGHT;
 use crate::contention::TagUse;
 
 /// About what a queued task takes besides its keys and its arguments.
@@ -66,12 +65,9 @@ pub struct Submission {
     pub(super) tags: SmallVec<[TagUse; 2]>,
     /// The partition that locks its request id, and the fingerprint of that lock.
     id_lock: Option<(PartitionId, u64)>,
-    /// Its id, if its caller gave one.
-    pub(super) asked_id: Option<AskedId>,
+    id_kind: Option<IdKind>,
     /// The partition on which it would leave an idempotency record.
     pub(super) recorded_on: Option<PartitionId>,
-    /// The most that the outcome in that record can take, whatever its allowance.
-    pub(super) max_recorded_bytes: u32,
     /// Whether a different request may have left a record under its id. It would then not run.
     may_lose_id: bool,
     /// Whether an earlier attempt may have left its record.
@@ -117,6 +113,8 @@ pub enum Answer {
     Refused(Refusal),
     /// It may have taken effect, or may yet.
     Unknown,
+    /// Its dated id can no longer run, and nothing says whether it did. To ask again is of no use.
+    Forgotten,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -155,17 +153,14 @@ pub enum Refusal {
         "this copy came too long after `sent_after_ms` to run: an earlier copy may have taken effect, so check before making the request anew"
     )]
     TooOld,
-}
-
-impl AskedId {
-    /// For a request of which nothing but the id has been read.
-    pub fn new(id: &[u8], tenant: Tenant, placement: &Placement) -> AskedId {
-        AskedId {
-            partition: placement.partition_of(id),
-            tenant,
-            short_id: Digest::of(&[id]).short(),
-        }
-    }
+    #[error(
+        "the id's date is ahead of the cluster's time: take the date from this cluster, or try again later"
+    )]
+    DateAhead,
+    #[error(
+        "the id's window has ended, and it has never run: make the request again with a new id"
+    )]
+    Expired,
 }
 
 impl Submission {
@@ -200,7 +195,7 @@ impl Submission {
         };
         let size = Size { rows: read_write_set.accesses.len(), bytes: encoded.len() };
         let min_allowance = Allowance::covering(size, 0);
-        let record = read_write_set.request.filter(|_| !matches!(txn.op, Op::LookUp | Op::Recall));
+        let record = read_write_set.request.filter(|_| !txn.op.is_on_record());
         let is_on_catalog = txn.op.is_on_catalog() && read_write_set.request.is_none();
         let recorded_on = record.map(|request| placement.partition_of_slot(request.slot));
         let (likely_host, shareable) = match partitions[..] {
@@ -209,19 +204,11 @@ impl Submission {
         };
         let request_on = read_write_set.request.map(|it| placement.partition_of_slot(it.slot));
         Submission {
-            id_lock: request_on.zip(read_write_set.request.map(|it| fingerprint(&it.id.0))),
-            asked_id: request_on.zip(read_write_set.request).map(|(partition, request)| AskedId {
-                partition,
-                tenant: caller.tenant,
-                short_id: request.id.short(),
-            }),
+            id_lock: request_on.zip(read_write_set.request.map(|it| fingerprint(&it.lock_name()))),
+            id_kind: read_write_set.request.map(|it| it.kind),
             only_deposits_on: only_deposits_on(&tags, request_on, placement),
             encoded,
             recorded_on,
-            max_recorded_bytes: match txn.op {
-                Op::Update { .. } => limits::MESSAGE_BYTES as u32,
-                _ => limits::RECORDED_BYTES as u32,
-            },
             lock_bytes: read_write_set.accesses.iter().map(Access::queued_bytes).sum::<usize>()
                 as u32
                 + TASK_BYTES,
@@ -292,7 +279,7 @@ impl Submission {
     /// Says that its caller gave no id, so that it is no repeat and can be saved.
     #[inline]
     pub fn anonymous(self) -> Submission {
-        Submission { may_be_repeat: false, asked_id: None, ..self.with_random_id() }
+        Submission { may_be_repeat: false, ..self.with_random_id() }
     }
 
     /// Says that a node sends it at intervals. In a long outage, such requests would use up any room
@@ -307,24 +294,27 @@ impl Submission {
         Submission { sent_after, ..self }
     }
 
-    /// The id whose record must be [kept](super::reminders) if this gets no outcome. A caller that has
-    /// drawn the id itself and dates its copies knows its first date, and needs no record to be safe.
-    #[inline]
-    pub fn asked_id(&self) -> Option<AskedId> {
-        let knows_first_date = self.may_be_repeat && !self.may_lose_id && self.sent_after.is_some();
-        self.asked_id.filter(|_| !knows_first_date)
-    }
-
     /// Whether any of its accesses may be a guess.
     #[inline]
     pub fn has_guesses(&self) -> bool {
         self.has_guesses
     }
 
-    /// The last time at which a dated copy may run. A record outlives `request_ttl` by just as much,
-    /// so a repeat that is dated within `request_ttl` finds it, however long it is held on its way.
+    /// Where a log time lies for its id.
     #[inline]
-    pub(super) fn dated_deadline(&self, settings: &Settings) -> Option<LogTime> {
+    pub(super) fn window(&self, time: LogTime, settings: &Settings) -> Window {
+        self.id_kind.map_or(Window::Open, |kind| kind.window(time, settings.request_ttl))
+    }
+
+    /// Whether its record goes to disk, and so takes none of its token's quota of memory.
+    #[inline]
+    pub(super) fn leaves_receipt(&self) -> bool {
+        self.id_kind == Some(IdKind::Chosen)
+    }
+
+    /// The last time at which it may run, if its caller has said when it was sent.
+    #[inline]
+    pub(super) fn callers_deadline(&self, settings: &Settings) -> Option<LogTime> {
         self.recorded_on.and(self.sent_after).map(|sent| sent + settings.copy_lifetime)
     }
 
@@ -333,9 +323,9 @@ impl Submission {
         let ReadWriteSet::<Blob> { request, .. } =
             codec::decode(&self.encoded).expect("encoded here");
         let read_write_set = ReadWriteSet { request, ..ReadWriteSet::default() };
-        let txn = Txn { read_write_set, op: Op::Recall, discovery: Default::default() };
+        let txn = Txn::internal(read_write_set, Op::Recall);
         let recall = Submission::new(&txn, placement, Wait::Outcome, self.timeout, self.caller);
-        Submission { if_not_on_record: Some(refusal), asked_id: self.asked_id(), ..recall }
+        Submission { if_not_on_record: Some(refusal), ..recall }
     }
 
     /// The first of its keys for which `is_it` holds. Its arguments are not decoded.
@@ -501,6 +491,8 @@ impl Refusal {
             Refusal::Stale => "stale",
             Refusal::IdReused => "id_reused",
             Refusal::TooOld => "too_old",
+            Refusal::DateAhead => "date_ahead",
+            Refusal::Expired => "expired",
         }
     }
 
@@ -523,7 +515,7 @@ impl Refusal {
 
     /// Whether the same request may succeed later.
     pub fn retryable(&self) -> bool {
-        !matches!(self, Refusal::IdReused | Refusal::TooOld)
+        !matches!(self, Refusal::IdReused | Refusal::TooOld | Refusal::Expired)
     }
 }
 

@@ -18,9 +18,6 @@ use lockstep_model::{Time, message::Payer, tuning::AdmissionTuning};
 use super::{Handle, ThrottleReason};
 
 const OUTWAITED_ROOM: usize = 32;
-/// A flood fills a window for records too, so this many may wait for one. It is what a partition's
-/// peak of 2,000 requests a second brings in the time for which they may wait.
-const WINDOW_ROOM: usize = 800;
 /// Those who wait for a compaction are let go at once, into what may be little room on a disk.
 const COMPACTION_ROOM: usize = 32;
 /// Those who wait until their timeout hold their token's memory and their places on its connections.
@@ -59,7 +56,6 @@ impl ThrottleQueue {
     pub fn turns_away(&self, queue: Queue) -> bool {
         let room = match queue.throttle_reason {
             _ if self.outwaited.contains_key(&queue) => OUTWAITED_ROOM,
-            ThrottleReason::RecordWindow(_) => WINDOW_ROOM,
             ThrottleReason::Compacting(_) => COMPACTION_ROOM,
             _ => return false,
         };

@@ -1,0 +1,311 @@
+//! What a partition remembers of request ids, so that each takes effect once.
+//!
+//! The [kind](IdKind) of an id decides where its record goes. A chosen id can be repeated at any time, so
+//! its record is a *receipt* on disk (`receipts`). Any other record decides outcomes only for some minutes,
+//! and stays in memory (`buckets`).
+//!
+//! Gateways hear that a quota is used up only after more requests have been admitted. So a replica
+//! *spills* each large outcome beyond a quota: it keeps a stub in memory, and the whole record
+//! beside the receipts until the stub is evicted.
+//!
+//! The state hash holds every record that was ever made. What a replica drops, purges or spills moves to its
+//! *retired* hash, so replicas need do none of that in step.
+//!
+//! Invariant: [`Records::get`] depends only on the log.
+
+mod buckets;
+mod filter;
+pub mod receipts;
+#[cfg(test)]
+mod tests;
+
+use buckets::Buckets;
+pub use buckets::hash_of_chunk;
+use lockstep_model::{
+    Blob, Change, Digest, ExecResult, IdKind, LogTime, Settings, Slot, StateHash, Tenant, Window,
+    Zone, codec,
+    store::{Fault, View},
+    txn::{IdempotencyRecord, Op, Request},
+};
+use receipts::{Receipt, ReceiptKey, ReceiptTotals, Receipts};
+use serde::{Deserialize, Serialize};
+
+use super::{Load, checksum::Checked, layout};
+
+/// A smaller outcome takes less memory than its way to the disk would.
+const MIN_SPILLED_BYTES: usize = 256;
+/// Set in a slot, it gives the place of the slot's spilled records, which no receipt shares.
+const SPILLED: u16 = 0x8000;
+const _: () = assert!(Slot::COUNT <= SPILLED);
+
+pub struct Records {
+    settings: Settings,
+    buckets: Buckets,
+    pub receipts: Receipts,
+}
+
+/// The times by which a task judges records. Both are its epoch's.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct AsOf {
+    pub time: LogTime,
+    pub receipts_since: LogTime,
+}
+
+/// What a checkpoint's summary holds of the records.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RecordTotals {
+    pub retired: StateHash,
+    /// A dated id whose window ends before this may have run, though it has no record.
+    pub forgotten_before: LogTime,
+    pub receipts: ReceiptTotals,
+}
+
+/// Each replica's share of memory for records, by zone, as far as it is known.
+///
+/// Every replica must keep every record, including a replica that is slow or down just now. So all
+/// of them measure quotas against the smallest share. Siblings tell each other theirs, and a
+/// checkpoint remembers them, in case a sibling is still down after a restart.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RecordShares([Option<usize>; 3]);
+
+impl RecordShares {
+    pub fn set(&mut self, zone: Zone, bytes: usize) {
+        self.0[zone.index()] = Some(bytes);
+    }
+
+    /// Takes from a checkpoint the shares that have not been heard of since the start.
+    pub fn recall(&mut self, stored: RecordShares) {
+        self.0 = std::array::from_fn(|zone| self.0[zone].or(stored.0[zone]));
+    }
+
+    fn smallest(&self) -> usize {
+        self.0.into_iter().flatten().min().expect("a replica knows its own share")
+    }
+}
+
+impl RecordTotals {
+    /// The part of the state hash that no stored record or receipt accounts for.
+    pub fn unstored_hash(&self) -> StateHash {
+        self.retired + self.receipts.retired
+    }
+}
+
+impl Records {
+    pub fn new(settings: &Settings, totals: RecordTotals) -> Records {
+        let mut buckets = Buckets::new(settings);
+        (buckets.retired, buckets.forgotten_before) = (totals.retired, totals.forgotten_before);
+        let filter_bytes = settings.memory.receipt_filter_bytes;
+        let receipts = Receipts::new(totals.receipts, filter_bytes, settings.hash_key);
+        Records { settings: settings.clone(), buckets, receipts }
+    }
+
+    /// Reads those of a stored checkpoint, whose log time is `now`.
+    pub fn restore(
+        store: &dyn View,
+        settings: &Settings,
+        totals: RecordTotals,
+        now: LogTime,
+    ) -> Result<Records, Fault> {
+        let mut records = Records::new(settings, totals);
+        records.buckets.close(now);
+        Checked(store).scan(layout::RECORDS, layout::BUILDS, &mut |key, chunk| {
+            records.buckets.restore(layout::chunk_expiry(key).expect("the key of a chunk"), chunk);
+            true
+        })?;
+        Ok(records)
+    }
+
+    pub fn totals(&self) -> RecordTotals {
+        let Buckets { retired, forgotten_before, .. } = self.buckets;
+        RecordTotals { retired, forgotten_before, receipts: self.receipts.totals().clone() }
+    }
+
+    /// The memory of the records that cannot be evicted.
+    pub fn bytes(&self) -> usize {
+        self.buckets.open_bytes()
+    }
+
+    pub fn unstored_bytes(&self) -> usize {
+        self.buckets.unstored_bytes() + self.receipts.unstored_bytes()
+    }
+
+    /// See [`Buckets::quota_use`].
+    pub fn quota_use(&self, shares: &RecordShares) -> impl Iterator<Item = (Tenant, usize)> {
+        self.buckets.quota_use(shares.smallest())
+    }
+
+    /// Has the memory for these ids fetched, all at once.
+    pub fn warm(&self, requests: impl Iterator<Item = Request>) {
+        let warm = |it: &Request| {
+            self.buckets.warm(it.slot, it.id)
+                | (it.kind.is_chosen() && self.receipts.may_have(it.id))
+        };
+        std::hint::black_box(requests.filter(warm).count());
+    }
+
+    /// The request's record, if it has one that counts for a task. The task must hold the id's lock.
+    #[inline]
+    pub fn get(&self, request: Request, as_of: AsOf) -> Result<Option<IdempotencyRecord>, Load> {
+        let in_memory = self.buckets.get(request.slot, request.id);
+        if let Some((record, _)) = in_memory.filter(|(_, until)| as_of.time <= *until) {
+            return self.whole(record).map(Some);
+        } else if !request.kind.is_chosen() {
+            return Ok(None);
+        }
+        let key = ReceiptKey(request.slot, request.id);
+        let receipt = self.receipts.get(key)?.filter(|it| it.made >= as_of.receipts_since);
+        Ok(receipt.map(|it| it.clone().record(key)))
+    }
+
+    /// What a task at the id's home finds for a transaction, which [`Records::bar`] has let pass.
+    #[inline]
+    pub fn prior(&self, request: Request, as_of: AsOf) -> Result<Option<IdempotencyRecord>, Load> {
+        // Whatever is left of a dated id answers a late look-up or recall.
+        let time = if let IdKind::Dated(date) = request.kind { date } else { as_of.time };
+        self.get(request, AsOf { time, ..as_of })
+    }
+
+    /// The result of a transaction that its id's window keeps from being evaluated. After the window, a
+    /// look-up or a recall is evaluated only if this replica still has the record.
+    #[inline]
+    pub fn bar(&self, request: Request, op: &Op, time: LogTime) -> Option<ExecResult> {
+        let Settings { request_ttl, .. } = self.settings;
+        match (request.kind.window(time, request_ttl), op.is_on_record()) {
+            (Window::Open, _) | (Window::Ahead, true) => None,
+            (Window::Ahead, false) => Some(ExecResult::DateAhead),
+            (Window::Ended(_), false) => Some(ExecResult::WindowEnded),
+            (Window::Ended(_), true) if self.buckets.get(request.slot, request.id).is_some() => {
+                None
+            }
+            (Window::Ended(date), true) => {
+                let is_kept =
+                    self.settings.bucket_of(date + request_ttl) >= self.buckets.forgotten_before;
+                Some(if is_kept { ExecResult::NeverRan } else { ExecResult::Evicted })
+            }
+        }
+    }
+
+    /// Whether no record of this id can stop counting between the two times, even one that is yet to be
+    /// made. A dated id's can, but then decides nothing.
+    pub fn lasts(&self, request: Request, from: LogTime, to: LogTime) -> bool {
+        let ends = || self.buckets.get(request.slot, request.id).map(|(_, until)| until);
+        matches!(request.kind, IdKind::Dated(_))
+            || (to <= from + self.settings.record_life()
+                && ends().is_none_or(|it| !(from..to).contains(&it)))
+    }
+
+    /// Adds the record that a task has made, and returns its hash.
+    #[inline]
+    pub fn insert(
+        &mut self,
+        request: Request,
+        record: IdempotencyRecord,
+        as_of: AsOf,
+    ) -> StateHash {
+        let until = match request.kind {
+            IdKind::Chosen => {
+                let (key, may_replace) =
+                    (ReceiptKey(record.slot, record.id), as_of.receipts_since > LogTime::default());
+                return self.receipts.insert(key, Receipt::of(record, as_of.time), may_replace);
+            }
+            IdKind::Dated(date) => date + self.settings.request_ttl,
+            IdKind::Anonymous => as_of.time + self.settings.record_life(),
+        };
+        let is_full =
+            || self.buckets.is_over_quota(record.tenant, self.settings.memory.record_bytes);
+        if record.outcome.len() >= MIN_SPILLED_BYTES && is_full() {
+            return self.spill(record, until);
+        }
+        self.insert_until(&record, until)
+    }
+
+    /// Adds a record that counts at least through `until`, and returns its hash.
+    #[inline]
+    pub fn insert_until(&mut self, record: &IdempotencyRecord, until: LogTime) -> StateHash {
+        self.buckets.insert(record, self.settings.bucket_of(until))
+    }
+
+    #[cold]
+    fn spill(&mut self, record: IdempotencyRecord, until: LogTime) -> StateHash {
+        let hash = self.settings.hash_key.of_record(&codec::encode(&record));
+        let stub = IdempotencyRecord { outcome: Blob::default(), ..record };
+        // No retention applies to it.
+        let whole = Receipt::of(record, LogTime { millis: u64::MAX });
+        let stored =
+            self.receipts.insert(spill_key(&stub), whole, true) + self.insert_until(&stub, until);
+        self.buckets.retired += hash;
+        self.buckets.retired -= stored;
+        hash
+    }
+
+    /// Puts a spilled outcome back. No encoded outcome is empty.
+    #[inline]
+    fn whole(&self, record: IdempotencyRecord) -> Result<IdempotencyRecord, Load> {
+        if !record.outcome.is_empty() {
+            return Ok(record);
+        }
+        let whole = self.receipts.get(spill_key(&record))?.expect("it lasts as long as its stub");
+        Ok(whole.clone().record(ReceiptKey(record.slot, record.id)))
+    }
+
+    /// To be called when no task has the id's lock, or waits for it.
+    #[inline]
+    pub fn unlocked(&mut self, request: Request) {
+        for slot in [request.slot.0, request.slot.0 | SPILLED] {
+            self.receipts.forget_loaded(ReceiptKey(Slot(slot), request.id));
+        }
+    }
+
+    /// Frees the quotas of the records whose windows have ended by `now`. Says whether some of those must
+    /// be [evicted](Records::evict).
+    pub fn close(&mut self, now: LogTime) -> bool {
+        self.buckets.close(now);
+        self.buckets.closed_bytes() > self.max_closed_bytes()
+    }
+
+    fn max_closed_bytes(&self) -> usize {
+        let memory = &self.settings.memory;
+        memory.closed_record_bytes.min(memory.record_bytes.saturating_sub(self.bytes()))
+    }
+
+    /// See [`Buckets::evict`].
+    pub fn evict(&mut self, mut locked: Vec<Digest>) -> usize {
+        locked.sort_unstable();
+        let is_locked = |id| locked.binary_search(&id).is_ok();
+        self.buckets.evict(self.max_closed_bytes(), is_locked, |record| {
+            // The length of the outcome comes last, and a stub's is zero.
+            let stub = record.ends_with(&[0]).then(|| buckets::decode(record));
+            stub.filter(|it| it.outcome.is_empty())
+                .inspect(|it| self.receipts.remove(spill_key(it)));
+        })
+    }
+
+    /// The records in memory of one slot, by id, each with the last time at which it counts.
+    #[allow(dead_code, reason = "slots cannot move yet")]
+    pub fn of_slot(&self, slot: Slot) -> Result<Vec<(IdempotencyRecord, LogTime)>, Load> {
+        let records = self.buckets.of_slot(slot).into_iter();
+        records.map(|(record, until)| Ok((self.whole(record)?, until))).collect()
+    }
+
+    /// See [`Buckets::quartiles`].
+    pub fn quartiles(&self) -> [LogTime; 3] {
+        self.buckets.quartiles()
+    }
+
+    /// The chunks to store and to delete, in key order.
+    pub fn take_changes(&mut self) -> Vec<Change> {
+        self.buckets.take_changes()
+    }
+}
+
+fn spill_key(record: &IdempotencyRecord) -> ReceiptKey {
+    ReceiptKey(Slot(record.slot.0 | SPILLED), record.id)
+}
+
+impl ReceiptKey {
+    /// The [name](Request::lock_name) of the lock under which it is read.
+    pub fn lock_name(self) -> [u8; 18] {
+        let (slot, kind) = (Slot(self.0.0 & !SPILLED), IdKind::Chosen);
+        Request { slot, id: self.1, fingerprint: [0; 8], kind }.lock_name()
+    }
+}

@@ -1,0 +1,354 @@
+//! Receipts: the records of chosen ids, which stay on disk.
+//!
+//! A receipt is stored under its slot and its id's digest. It is in memory only until a checkpoint has
+//! stored it, and while a task that has asked for it holds the id's lock. The [`Filter`] spares nearly
+//! every new id the look at the disk.
+//!
+//! With a retention, a receipt counts only for the tasks whose
+//! [horizon](lockstep_model::log::EpochRecord::receipts_since) has not passed it. That depends only on the
+//! log, so replicas need not delete receipts in step. Each checkpoint's job deletes some. It is the store's only
+//! writer, so it cannot delete a receipt that has been made anew meanwhile.
+//!
+//! Invariant: a receipt leaves memory only when every load, running or yet to start, would find it.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use lockstep_model::{
+    Blob, Change, Digest, HashKey, HashMap, LogTime, Position, Slot, StateHash, Tenant, codec,
+    store::{Fault, View},
+    txn::IdempotencyRecord,
+};
+use serde::{Deserialize, Serialize};
+
+use super::filter::Filter;
+use crate::state::{
+    CheckpointNumber, Load,
+    checksum::{self, Checked},
+    layout,
+};
+
+/// What a receipt takes in the store besides its value: its key, its witness and the tables' own bytes.
+const STORED_OVERHEAD_BYTES: u64 = 64;
+/// What it takes in memory besides its outcome, at the table's average load.
+const UNSTORED_OVERHEAD_BYTES: usize = 160;
+/// One job reads this much for a filter, which the executor's thread takes in within a millisecond.
+const SCAN_BYTES: usize = 1 << 20;
+/// A checkpoint looks for old receipts among this many times what it adds, and [`SCAN_BYTES`] more. So
+/// about a quarter of the stored receipts are past their retention, at most.
+const PURGE_FACTOR: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReceiptKey(pub Slot, pub Digest);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub made: LogTime,
+    tenant: Tenant,
+    fingerprint: [u8; 8],
+    position: Position,
+    outcome: Blob,
+}
+
+/// What a checkpoint's summary says of the stored receipts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReceiptTotals {
+    pub count: u64,
+    pub bytes: u64,
+    /// The hash of every receipt that has been deleted.
+    pub retired: StateHash,
+    /// The stored key at which the search for old receipts goes on.
+    purge_cursor: Blob,
+}
+
+pub struct Receipts {
+    totals: ReceiptTotals,
+    unstored: Generation,
+    /// Those of recent checkpoints, oldest first.
+    storing: VecDeque<(CheckpointNumber, Generation)>,
+    /// What the disk holds for the ids that are locked.
+    loaded: HashMap<ReceiptKey, Option<Receipt>>,
+    loaded_bytes: usize,
+    filter: Filter,
+    hash_key: HashKey,
+}
+
+/// The writes between two checkpoints.
+#[derive(Default)]
+struct Generation {
+    writes: Arc<HashMap<ReceiptKey, Write>>,
+    bytes: usize,
+    /// The hash of the receipts that a later write has replaced before they were stored.
+    replaced: StateHash,
+}
+
+#[derive(Clone)]
+struct Write {
+    receipt: Option<Receipt>,
+    /// Whether the store may have a receipt under the same key.
+    may_replace: bool,
+}
+
+/// The part of a checkpoint that concerns receipts.
+#[derive(Default)]
+pub struct ReceiptChanges {
+    generation: Generation,
+    /// No task can need an older receipt any more.
+    purge_before: LogTime,
+}
+
+/// The ids of some consecutive receipts, and the key after them unless they are the last.
+pub struct ReceiptScan {
+    pub ids: Vec<Digest>,
+    pub next: Option<Blob>,
+}
+
+impl ReceiptKey {
+    pub fn stored(self) -> Blob {
+        let mut key = [layout::RECEIPTS[0]; 19];
+        key[1..3].copy_from_slice(&self.0.0.to_be_bytes());
+        key[3..].copy_from_slice(&self.1.0);
+        Blob::from(&key[..])
+    }
+
+    fn of_stored(key: &[u8]) -> Option<ReceiptKey> {
+        let (&slot, id) = key.strip_prefix(layout::RECEIPTS)?.split_first_chunk()?;
+        Some(ReceiptKey(Slot(u16::from_be_bytes(slot)), Digest(id.try_into().ok()?)))
+    }
+}
+
+impl Receipt {
+    pub fn of(record: IdempotencyRecord, made: LogTime) -> Receipt {
+        let IdempotencyRecord { tenant, fingerprint, position, outcome, .. } = record;
+        Receipt { made, tenant, fingerprint, position, outcome }
+    }
+
+    pub fn record(self, ReceiptKey(slot, id): ReceiptKey) -> IdempotencyRecord {
+        let Receipt { tenant, fingerprint, position, outcome, .. } = self;
+        IdempotencyRecord { id, tenant, slot, fingerprint, position, outcome }
+    }
+
+    pub fn hash(&self, key: ReceiptKey, hash_key: &HashKey) -> StateHash {
+        hash_key.of_record(&codec::encode_blob(&self.clone().record(key)))
+    }
+
+    fn decode(value: &[u8]) -> Result<Receipt, Fault> {
+        codec::decode(value).map_err(|error| Fault::Corrupt(format!("a receipt: {error}")))
+    }
+}
+
+impl Receipts {
+    pub fn new(totals: ReceiptTotals, filter_bytes: usize, hash_key: HashKey) -> Receipts {
+        let filter = Filter::new(totals.count as usize, filter_bytes);
+        let (unstored, storing, loaded, loaded_bytes) = Default::default();
+        Receipts { totals, unstored, storing, loaded, loaded_bytes, filter, hash_key }
+    }
+
+    /// As of the last checkpoint that was stored.
+    pub fn totals(&self) -> &ReceiptTotals {
+        &self.totals
+    }
+
+    pub fn unstored_bytes(&self) -> usize {
+        self.unstored.bytes
+    }
+
+    pub fn loaded_bytes(&self) -> usize {
+        self.loaded_bytes
+    }
+
+    #[inline]
+    pub fn may_have(&self, id: Digest) -> bool {
+        self.filter.may_contain(id)
+    }
+
+    #[inline]
+    pub fn get(&self, key: ReceiptKey) -> Result<Option<&Receipt>, Load> {
+        if !self.may_have(key.1) {
+            return Ok(None);
+        }
+        let known = self.written(key).or_else(|| self.loaded.get(&key));
+        known.map(Option::as_ref).ok_or(Load::Receipt(key))
+    }
+
+    fn written(&self, key: ReceiptKey) -> Option<&Option<Receipt>> {
+        let storing = self.storing.iter().rev().map(|(_, generation)| generation);
+        let mut newest_first = [&self.unstored].into_iter().chain(storing);
+        newest_first.find_map(|it| it.writes.get(&key)).map(|write| &write.receipt)
+    }
+
+    /// Adds a receipt, and returns its hash. `may_replace` says whether its key can have had another.
+    #[inline]
+    pub fn insert(&mut self, key: ReceiptKey, receipt: Receipt, may_replace: bool) -> StateHash {
+        let (hash, may_replace) =
+            (receipt.hash(key, &self.hash_key), may_replace && self.may_have(key.1));
+        self.filter.insert(key.1);
+        self.write(key, Write { receipt: Some(receipt), may_replace });
+        hash
+    }
+
+    pub fn remove(&mut self, key: ReceiptKey) {
+        self.write(key, Write { receipt: None, may_replace: true });
+    }
+
+    #[inline]
+    fn write(&mut self, key: ReceiptKey, write: Write) {
+        self.forget_loaded(key);
+        self.unstored.bytes += bytes_in_memory(&write.receipt);
+        let writes = Arc::get_mut(&mut self.unstored.writes);
+        let replaced = writes.expect("no checkpoint has it yet").insert(key, write);
+        if let Some(receipt) = replaced.and_then(|old| old.receipt) {
+            self.unstored.replaced += receipt.hash(key, &self.hash_key);
+        }
+    }
+
+    /// Takes in what a load has found for an id that is locked.
+    pub fn fill(&mut self, key: ReceiptKey, encoded: Option<&[u8]>) {
+        let receipt = encoded.map(|it| Receipt::decode(it).expect("it has passed its checksum"));
+        // A receipt that is in memory may have been written since the load began.
+        if self.written(key).is_none() && !self.loaded.contains_key(&key) {
+            self.loaded_bytes += bytes_in_memory(&receipt);
+            self.loaded.insert(key, receipt);
+        }
+    }
+
+    #[inline]
+    pub fn forget_loaded(&mut self, key: ReceiptKey) {
+        if !self.loaded.is_empty() {
+            self.loaded_bytes -= self.loaded.remove(&key).as_ref().map_or(0, bytes_in_memory);
+        }
+    }
+
+    pub fn take_changes(
+        &mut self,
+        number: CheckpointNumber,
+        purge_before: LogTime,
+    ) -> ReceiptChanges {
+        // With room for as many again, the table need not grow in the middle of a turn.
+        let writes =
+            HashMap::with_capacity_and_hasher(self.unstored.writes.len(), Default::default());
+        let next = Generation { writes: writes.into(), ..Generation::default() };
+        let generation = std::mem::replace(&mut self.unstored, next);
+        self.storing
+            .push_back((number, Generation { writes: generation.writes.clone(), ..generation }));
+        ReceiptChanges { generation, purge_before }
+    }
+
+    pub fn checkpointed(&mut self, totals: ReceiptTotals) {
+        self.totals = totals;
+    }
+
+    /// Lets go of the receipts of the checkpoints that every load sees.
+    pub fn settle(&mut self, settled: CheckpointNumber) {
+        while self.storing.pop_front_if(|(number, _)| *number <= settled).is_some() {}
+    }
+
+    /// The key from which a job should [scan](scan_ids) for the filter now, if any.
+    pub fn take_scan(&mut self) -> Option<Blob> {
+        let in_memory = self.storing.iter().map(|(_, it)| it).chain([&self.unstored]);
+        let count: usize = in_memory.clone().map(|it| it.writes.len()).sum();
+        #[allow(clippy::disallowed_methods, reason = "a filter is the same in any order")]
+        let ids = in_memory.flat_map(|it| it.writes.keys().map(|key| key.1));
+        self.filter.take_cursor(self.totals.count as usize + count, ids)
+    }
+
+    pub fn scanned(&mut self, scan: ReceiptScan) {
+        self.filter.scanned(scan);
+    }
+}
+
+#[inline]
+fn bytes_in_memory(receipt: &Option<Receipt>) -> usize {
+    UNSTORED_OVERHEAD_BYTES + receipt.as_ref().map_or(0, |it| it.outcome.heap_bytes())
+}
+
+impl ReceiptChanges {
+    /// The writes for the store, in key order. It brings `totals` up to date with them.
+    pub fn writes(
+        self,
+        store: &dyn View,
+        totals: &mut ReceiptTotals,
+        hash_key: &HashKey,
+    ) -> Result<Vec<Change>, Fault> {
+        let Generation { writes: new, replaced, .. } = self.generation;
+        totals.retired += replaced;
+        #[allow(clippy::disallowed_methods, reason = "they are sorted at once")]
+        let mut sorted = Vec::from_iter(new.iter());
+        sorted.sort_unstable_by_key(|(key, _)| (key.0, u128::from_be_bytes(key.1.0)));
+
+        let (mut writes, bytes_before) = (Vec::with_capacity(sorted.len()), totals.bytes);
+        for (&key, Write { receipt, may_replace }) in sorted {
+            let stored_key = key.stored();
+            if *may_replace && let Some(old) = Checked(store).get(&stored_key)? {
+                totals.retire(key, &Receipt::decode(&old)?, hash_key);
+            }
+            let value = receipt.as_ref().inspect(|it| totals.add(it)).map(codec::encode_blob);
+            let value = value.map(|value| checksum::add(&stored_key, &value));
+            writes.push((stored_key, value));
+        }
+
+        if self.purge_before > LogTime::default() {
+            let from = totals.purge_cursor.clone().max(layout::RECEIPTS.into());
+            let max_bytes =
+                SCAN_BYTES + PURGE_FACTOR * totals.bytes.saturating_sub(bytes_before) as usize;
+            let next = scan(store, (&from, layout::RECORDS), max_bytes, |key, receipt| {
+                if receipt.made < self.purge_before && !new.contains_key(&key) {
+                    totals.retire(key, &receipt, hash_key);
+                    writes.push((key.stored(), None));
+                }
+            })?;
+            totals.purge_cursor = next.unwrap_or_default();
+            writes.sort_by(|a, b| a.0.cmp(&b.0));
+        }
+        Ok(writes)
+    }
+}
+
+impl ReceiptTotals {
+    pub fn add(&mut self, receipt: &Receipt) {
+        self.count += 1;
+        self.bytes += stored_bytes(receipt);
+    }
+
+    fn retire(&mut self, key: ReceiptKey, receipt: &Receipt, hash_key: &HashKey) {
+        self.count -= 1;
+        self.bytes -= stored_bytes(receipt);
+        self.retired += receipt.hash(key, hash_key);
+    }
+}
+
+fn stored_bytes(receipt: &Receipt) -> u64 {
+    codec::encoded_len(receipt) as u64 + STORED_OVERHEAD_BYTES
+}
+
+/// Visits about `max_bytes` of receipts within a range of stored keys. Gives the key of the next, if any.
+pub fn scan(
+    store: &dyn View,
+    (from, to): (&[u8], &[u8]),
+    max_bytes: usize,
+    mut visit: impl FnMut(ReceiptKey, Receipt),
+) -> Result<Option<Blob>, Fault> {
+    let (mut bytes, mut next, mut failure) = (0, None, None);
+    Checked(store).scan(from, to, &mut |stored_key, value| {
+        if bytes >= max_bytes {
+            next = Some(Blob::from(stored_key));
+            return false;
+        }
+        bytes += value.len() + STORED_OVERHEAD_BYTES as usize;
+        let key = ReceiptKey::of_stored(stored_key).expect("its checksum covers the key");
+        failure = Receipt::decode(value).map(|receipt| visit(key, receipt)).err();
+        failure.is_none()
+    })?;
+    failure.map_or(Ok(next), Err)
+}
+
+/// The next piece for a filter. No commit may change `snapshot`.
+pub fn scan_ids(snapshot: &dyn View, from: &[u8]) -> Result<ReceiptScan, Fault> {
+    let mut ids = Vec::new();
+    let next = scan(snapshot, (from, layout::RECORDS), SCAN_BYTES, |key, _| ids.push(key.1))?;
+    Ok(ReceiptScan { ids, next })
+}
+
+/// What a stored receipt adds to the state hash, or `None` if it is no receipt.
+pub fn hash_of_receipt(stored_key: &[u8], value: &[u8], hash_key: &HashKey) -> Option<StateHash> {
+    Some(Receipt::decode(value).ok()?.hash(ReceiptKey::of_stored(stored_key)?, hash_key))
+}
