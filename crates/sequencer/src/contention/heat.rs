@@ -245,6 +245,8 @@ impl Heat {
                 let outlines: Vec<(_, Outline)> = batch.round(round).map(outline).collect();
                 self.warm(&outlines);
                 for (hint, outline) in outlines {
+                    // Like the planner, it ignores a hint at a partition that does not exist.
+                    let hint = hint.filter(|host| host.0 < self.placement.topology().partitions);
                     for (id, _) in self.observe_txn(&outline) {
                         let tag = &mut self.tags[id as usize];
                         tag.hint = if round == MAIN_ROUND { hint } else { tag.hint };
