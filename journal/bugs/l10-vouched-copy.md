@@ -46,6 +46,8 @@ The story `a_start_on_an_outdated_folder_does_not_outdate_the_newer_one` fails w
 
 ## What no protocol can fix
 
+**Superseded by [registrars](../registrars.md).** The proof holds, but needs the zone's replicas to be copied too. With one folder copied, nothing is lost any more.
+
 No protocol keeps all three of these:
 
 1. **Recovery.** After a power cut in which one zone is lost for good, the other two can serve again, on an operator's word if need be.

@@ -272,7 +272,7 @@ fn describe(Mixed(members): &Mixed) -> String {
     )
 }
 
-async fn standings(client: &Client) -> anyhow::Result<BTreeMap<NodeId, Standing>> {
+pub async fn standings(client: &Client) -> anyhow::Result<BTreeMap<NodeId, Standing>> {
     let read = |api::Standing { node, ticket, charter, pin, .. }| {
         let folder = match charter {
             Some(api::Charter { genesis, founders }) => {

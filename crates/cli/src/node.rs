@@ -33,13 +33,17 @@ pub struct Args {
     name: NodeId,
     /// Let a sequencer vote without checking its disk against its peers
     ///
-    /// The last resort when a majority has lost its disks. Try `lockstep recover` first. If this disk
-    /// is old or empty, acknowledged writes can be lost, so this needs --accept-data-loss. It does
-    /// not apply to a log from before the node was last replaced, or last rejoined: see `lockstep
-    /// replace --adopt-log`. Afterwards, never start the node on another of its folders.
+    /// The last resort when a majority has lost its disks. Try `lockstep recover` first. It does not
+    /// apply to a log from before the node was last replaced or last started, which its peers and the
+    /// registrars remember: see `lockstep replace --adopt-log`. On a replica, the flag starts an empty
+    /// store without a sibling, and lets a registrar count although it has lost its records.
     #[arg(long)]
     trust_disk: bool,
     /// Accept that --trust-disk can lose acknowledged writes
+    ///
+    /// That happens if the disk is empty, or is a snapshot that was taken during the node's last run.
+    /// With an older copy it happens only if a registrar was also restored from a backup, or was
+    /// started empty with these flags.
     #[arg(long, requires = "trust_disk")]
     accept_data_loss: bool,
     /// How `up` makes sure that it leaves no node behind

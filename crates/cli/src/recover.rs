@@ -3,13 +3,17 @@
 //! This file only gathers the evidence, explains the judgement and delivers the vouchers. The
 //! judgement is [`lockstep_sequencer::recovery::judge`], which the simulator runs too.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use lockstep_client::{
     Client,
     api::{self, node::Group, node_evidence::Role},
 };
+use lockstep_membership::founding::Holding;
 use lockstep_model::{
     Epoch, NodeId, PartitionId,
     codec::{self, FORMAT_VERSION},
@@ -22,7 +26,7 @@ use tokio::time::sleep;
 use crate::{
     connect::{Connection, seconds},
     exit::Exit,
-    init::nodes_of_one_founding,
+    init::{nodes_of_one_founding, standings},
     output::{note, say},
 };
 
@@ -49,6 +53,9 @@ Example:
   lockstep recover --endpoint a1:7400,b1:7400")]
 pub struct Args {
     /// Go ahead. If a sequencer runs on an old copy of its disk, acknowledged writes can be lost
+    ///
+    /// A copy from before the sequencer's last start is refused all the same, unless a registrar was
+    /// restored from a backup too. A snapshot that was taken during its last run may go unnoticed.
     #[arg(long)]
     accept_data_loss: bool,
     /// How long to wait for the cluster to serve afterwards
@@ -92,6 +99,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         ),
         Judgement::Recoverable(plan) => plan,
     };
+    require_registrars(&client, &plan).await?;
     let explanation = explain(&client, &evidence, &plan);
     if args.connection.json {
         note(explanation)
@@ -112,6 +120,28 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     }
     await_service(&client, args.timeout).await?;
     conclude(true, "The cluster serves again. Now `lockstep replace` each node that is gone.")
+}
+
+/// A bare majority would take the vouchers, and then wait for the registrars.
+async fn require_registrars(client: &Client, plan: &Plan) -> anyhow::Result<()> {
+    let (topology, standings) = (client.topology(), standings(client).await?);
+    let charters = standings.iter().filter_map(|(&node, standing)| match &standing.folder {
+        Holding::Member(charter) => Some((node, charter)),
+        _ => None,
+    });
+    let charters = BTreeMap::from_iter(charters);
+    let charter = charters.values().next().context("no node has answered: run this again")?;
+    let registrars = charter.genesis.first_config(topology).registrars.clone();
+    let absent = Vec::from_iter(registrars.iter().copied().filter(|it| !charters.contains_key(it)));
+    let is_bare = plan.attendance.intact.len() <= topology.epoch_members().len() / 2 + 1;
+    ensure!(
+        !is_bare || absent.len() * 2 < registrars.len(),
+        "refusing to recover, because most of the registrars must run, and these do not: {}.\n\
+         They would know if a sequencer has run on another folder. Nothing was changed. Start them, \
+         or see \"Waiting for registrars\" in docs/runbook.md",
+        names(&absent)
+    );
+    Ok(())
 }
 
 /// Judges until two judgements in a row agree. Nodes answer at different moments, so one judgement
@@ -173,8 +203,7 @@ fn explain(client: &Client, evidence: &Evidence, plan: &Plan) -> String {
          Recovery must ASSUME that none of these was restored from a backup, a snapshot or any other\n\
          copy since it last ran: {}.\n\
          If that is true, nothing is lost. If it is false, writes that were acknowledged after epoch \
-         {epoch}\nare lost for good, and a node that still has them stops with a fork when it returns.\n\
-         Afterwards, never start these nodes on another of their folders: that can lose writes too.",
+         {epoch}\nare lost for good, and a node that still has them stops with a fork when it returns.",
         describe(attendance),
         heard.len(),
         names(&unheard),

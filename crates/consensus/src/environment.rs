@@ -23,9 +23,12 @@ pub trait Environment {
 
     fn provenance(&self) -> Provenance;
 
+    /// The cluster's [registrars](crate::registrar).
+    fn registrars(&self) -> Vec<NodeId>;
+
     fn now(&self) -> Time;
 
-    /// Sends a message to another member. The network may lose, delay, repeat or reorder it.
+    /// Sends a message to a member or a registrar. The network may lose, delay, repeat or reorder it.
     fn send(&mut self, to: NodeId, log: LogId, message: Consensus);
 
     /// Starts a write. Writes must become durable in order, and each must then be reported through

@@ -16,6 +16,7 @@
 //! A member whose disk has stalled answers only heartbeats. Any other answer would wait for the
 //! disk, in memory. To its peers, that looks like lost messages, which they send again.
 
+mod register;
 mod rejoin;
 
 use std::time::Duration;
@@ -47,6 +48,11 @@ pub struct Group {
     /// When the current recovery round began, and when its probe is next sent.
     round_started_at: Time,
     next_probe: Time,
+    registrars: Vec<NodeId>,
+    /// The registrars that have yet to store the start under which this member takes part, and when
+    /// they are next told of it.
+    unaware_registrars: Vec<NodeId>,
+    next_announcement: Time,
     /// Whether the rollback guard showed the disk to be an old copy. Cleared on becoming a voter.
     proved_old: bool,
     timer: ElectionTimer,
@@ -86,7 +92,7 @@ impl Group {
         let (now, group_size) = (env.now(), members.len());
         let member_index = members.iter().position(|&member| member == env.me()).expect("a member");
         assert!(group_size <= Roster::MAX_MEMBERS, "the roster has a place for each member");
-        let tuning = env.tuning();
+        let (tuning, registrars) = (env.tuning(), env.registrars());
         let mut timer = ElectionTimer::new(tuning, member_index, group_size, preferred, now);
         timer.reset(now);
         let mut raft = DurableRaft::new(id, members, member_index, stored, &tuning);
@@ -99,9 +105,12 @@ impl Group {
             provenance: env.provenance(),
             status: Status::Recovering,
             trimmed_by_leader: 0,
-            recovery_round: RecoveryRound::new(env.boot(), group_size - 1),
+            recovery_round: RecoveryRound::new(env.boot(), group_size - 1, registrars.len()),
             round_started_at: now,
             next_probe: now,
+            registrars,
+            unaware_registrars: Vec::new(),
+            next_announcement: now,
             proved_old: false,
             timer,
             led_at: now,
@@ -170,7 +179,9 @@ impl Group {
                 _ => false,
             },
             Consensus::Probe { .. } => is_stalled(),
-            Consensus::RecoveryResponse { .. } | Consensus::Resign { .. } => false,
+            Consensus::RecoveryResponse { .. }
+            | Consensus::Resign { .. }
+            | Consensus::Registry(_) => false,
         }
     }
 
@@ -260,6 +271,9 @@ impl Group {
     }
 
     pub fn receive(&mut self, from: NodeId, message: Consensus, env: &mut impl Environment) {
+        if let Consensus::Registry(message) = message {
+            return self.receive_from_registrar(from, message, env);
+        }
         let Some(member_index) = self.raft.members.iter().position(|&member| member == from) else {
             return;
         };
@@ -283,13 +297,16 @@ impl Group {
             Consensus::Resign { term, successor } if term == self.term() => {
                 self.hear_resignation(successor, env)
             }
-            Consensus::RecoveryResponse { .. } | Consensus::Resign { .. } => {}
+            Consensus::RecoveryResponse { .. }
+            | Consensus::Resign { .. }
+            | Consensus::Registry(_) => {}
         }
     }
 
     /// Does whatever is due: a probe, a heartbeat, a resignation or a campaign.
     pub fn poll(&mut self, env: &mut impl Environment) {
         let now = env.now();
+        self.announce_start(env);
         if self.status != Status::Voter {
             self.probe(env);
         } else if self.retired {

@@ -40,13 +40,14 @@
 //!   also fences the lanes, through [`Group::hear_fences`].
 //! - **The rollback guard.** Before the driver sends a promise, it records [`Group::promised`] in
 //!   the machine's shared memory, which a restore of the disk does not touch. If only the process
-//!   has died, [`Group::recall`] takes that record as the bound, and no peer is needed. A reboot
-//!   loses the record, which is safe, because the member then asks its peers.
+//!   has died, [`Group::recall`] takes that record as the bound, and a majority is enough. A reboot
+//!   loses the record, which is safe, because the member then asks all of its peers.
 //! - **An operator,** who knows that a disk was not restored: `lockstep recover`, `--trust-disk`
 //!   or the setting `disks_never_restored`. `trust.rs` has the one rule that all three obey.
 //!
-//! The last two speak only for the machine or the folder at hand. So with any bound but the guard's,
-//! the member first *enrols* with its peers, who then overrule its name's other folders (`trust.rs`).
+//! The last two speak only for the machine or the folder at hand. So the member's peers first store
+//! each start, and then overrule its name's other folders (`trust.rs`). Beside a silent peer, a
+//! majority of the [registrars](registrar) must store it too.
 //!
 //! Without any of these the member waits. In the story above, A and B wait for C: the group gives
 //! up availability rather than lose the trade.
@@ -71,7 +72,8 @@
 //! - [`empty_disk`](../tests/scripts/empty_disk): a machine is replaced, and catches up.
 //! - [`former_machine`](../tests/scripts/former_machine): a name returns to a machine that had it.
 //! - [`outdated_folder`](../tests/scripts/outdated_folder): the same, with no command given.
-//! - [`rollback_guard`](../tests/scripts/rollback_guard): a restart that needs no peer.
+//! - [`rollback_guard`](../tests/scripts/rollback_guard): a restart beside a dead peer.
+//! - [`unseen_copy`](../tests/scripts/unseen_copy): only the registrars know that a copy has run.
 //! - [`handover`](../tests/scripts/handover): a leader gives way to a quicker member.
 //! - [`late_append`](../tests/scripts/late_append): a learner is not told what a dead leader sent.
 //! - [`fence`](../tests/scripts/fence): a group of five recovers a member without its leader.
@@ -85,6 +87,7 @@ mod group;
 mod learner;
 mod log;
 mod recovery;
+pub mod registrar;
 mod timer;
 mod trust;
 mod wire;

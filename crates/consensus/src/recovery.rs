@@ -54,8 +54,15 @@
 //!
 //! The word gives the bound, but the member goes through the same rounds to enrol. Each ends once
 //! enough peers have responded to intersect every majority. If too many stay silent until the round
-//! times out, a majority that includes the member is enough. Only intact logs count, or an outdated
-//! folder could raise its number beside an empty one until it passed for the latest.
+//! times out, a majority that includes the member is enough, together with a majority of the
+//! [registrars](crate::registrar). Only intact logs count, or an outdated folder could raise its
+//! number beside an empty one until it passed for the latest.
+//!
+//! # On the rollback guard's word
+//!
+//! The guard gives the bound, and one round stores the member's resumption. That round too ends with
+//! enough intact peers to intersect every majority, or with a majority of both the group and the
+//! registrars, whichever comes first. It waits for no timeout.
 //!
 //! # A member that has lost its data counts as a silent one
 //!
@@ -72,7 +79,7 @@
 mod model_check;
 
 use lockstep_model::{
-    message::{Consensus, RecoveryResponse},
+    message::{Consensus, RecoveryResponse, Registry},
     store::{RecoveryBound, Roster},
 };
 
@@ -137,12 +144,20 @@ impl Status {
         }
     }
 
-    /// The floor to record in the rollback guard, for the next process on this machine.
-    pub fn promised_floor(self, synced: Rank) -> Option<Rank> {
+    /// The bound to record in the rollback guard, for the next process on this machine. `recalled` is
+    /// the last process's, which still holds while this one has taken no part.
+    pub fn promised(
+        self,
+        term: u64,
+        synced: Rank,
+        recalled: Option<RecoveryBound>,
+    ) -> Option<RecoveryBound> {
         match self {
-            Status::Recovering => None,
-            Status::CatchingUp { floor } => Some(floor),
-            Status::Voter => Some(synced),
+            Status::Recovering => {
+                recalled.map(|it| RecoveryBound { term: term.max(it.term), ..it })
+            }
+            Status::CatchingUp { floor } => Some(RecoveryBound { term, floor }),
+            Status::Voter => Some(RecoveryBound { term, floor: synced }),
         }
     }
 }
@@ -170,9 +185,11 @@ pub enum Outcome {
     /// The member must raise its enrolment before it probes again.
     Enrol,
     Bounded(RecoveryBound),
+    /// The member's resumption has been stored, so the rollback guard's bound holds.
+    Resumed(RecoveryBound),
 }
 
-/// The responses to one member's current probe. Peers are numbered from zero.
+/// The responses to one member's current probe. Peers and registrars are numbered from zero.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RecoveryRound {
     /// The member's boot number and the round's number together are the probe's nonce.
@@ -181,25 +198,31 @@ pub struct RecoveryRound {
     /// The term that a peer must enter before it responds, if this round is a fence.
     fence: Option<u64>,
     responses: Vec<Option<RecoveryResponse>>,
+    /// Which registrars have stored this round's roster in a complete record.
+    registered: Vec<bool>,
     /// The peers' boot numbers in the last complete round.
     previous_boots: Vec<u64>,
     /// How often the member has raised its enrolment for this recovery.
     raises: u8,
     /// The bound that an operator's word gives.
     vouched: Option<RecoveryBound>,
+    /// The bound that the rollback guard gives, until the member's resumption has been stored.
+    recalled: Option<RecoveryBound>,
 }
 
 impl RecoveryRound {
-    pub fn new(boot: u64, peers: usize) -> RecoveryRound {
+    pub fn new(boot: u64, peers: usize, registrars: usize) -> RecoveryRound {
         let (responses, previous_boots) = (vec![None; peers], Vec::new());
         RecoveryRound {
             boot,
             round: 0,
             fence: None,
             responses,
+            registered: vec![false; registrars],
             previous_boots,
             raises: 0,
             vouched: None,
+            recalled: None,
         }
     }
 
@@ -207,7 +230,7 @@ impl RecoveryRound {
     pub fn start_again(&mut self) {
         self.start_round(None);
         self.previous_boots.clear();
-        (self.raises, self.vouched) = (0, None);
+        (self.raises, self.vouched, self.recalled) = (0, None, None);
     }
 
     /// Takes an operator's word for the bound, which holds once the member has enrolled.
@@ -217,6 +240,15 @@ impl RecoveryRound {
 
     pub fn is_vouched_for(&self) -> bool {
         self.vouched.is_some()
+    }
+
+    /// Takes the rollback guard's bound, which holds once the member's resumption has been stored.
+    pub fn recall(&mut self, bound: RecoveryBound) {
+        self.recalled = Some(bound);
+    }
+
+    pub fn recalled(&self) -> Option<RecoveryBound> {
+        self.recalled
     }
 
     /// A peer that has enrolled again since it responded was not the voter that it took itself for.
@@ -237,9 +269,50 @@ impl RecoveryRound {
         Consensus::Probe { boot, round, fence, roster: Box::new(roster) }
     }
 
+    pub fn registration(&self, roster: Roster) -> Registry {
+        Registry::Register { boot: self.boot, round: self.round, roster: Box::new(roster) }
+    }
+
+    /// Whether the member and the peers that have stored this round's roster are a majority.
+    pub fn is_stored_by_majority(&self) -> bool {
+        self.responses.iter().flatten().count() >= self.responses.len() / 2
+    }
+
+    /// No registrar is asked before a majority of the group has responded. An emptied registrar
+    /// relies on that. A member that enrols with its peers asks only to hear whether it is outdated.
+    pub fn registrars_to_ask(&self, status: Status) -> impl Iterator<Item = usize> {
+        let has_reason = self.raises == 0 || self.is_vouched_for();
+        let may_ask = status == Status::Recovering && has_reason && self.is_stored_by_majority();
+        (0..self.registered.len()).filter(move |&it| may_ask && !self.registered[it])
+    }
+
+    /// The registrars that have not confirmed this round, if nothing else keeps it from ending.
+    pub fn awaited_registrars(&self, status: Status) -> Option<impl Iterator<Item = usize>> {
+        let has_peers = match self.recalled {
+            Some(_) => self.is_stored_by_majority(),
+            None => self.is_vouched_for() && self.has_majority(),
+        };
+        (status == Status::Recovering && has_peers && !self.is_registered())
+            .then(|| self.registrars_to_ask(status))
+    }
+
+    /// Takes the reply of a registrar whose record is complete, while the member is recovering.
+    pub fn receive_registered(&mut self, registrar: usize, nonce: (u64, u64)) -> Outcome {
+        self.registered[registrar] |= nonce == (self.boot, self.round);
+        if self.recalled.is_some() && self.is_registered() {
+            self.resume()
+        } else {
+            Outcome::Pending
+        }
+    }
+
     /// Gives up on this round and starts another. The new round is a fence if that is permitted and
     /// enough voters have responded for a fence to succeed.
     pub fn time_out(&mut self, may_fence: bool, status: Status) -> Outcome {
+        // No new round could end sooner than this one.
+        if self.recalled.is_some() || self.awaited_registrars(status).is_some() {
+            return Outcome::Pending;
+        }
         if self.is_vouched_for() && self.has_majority() {
             return self.end_vouched_round(status);
         }
@@ -261,13 +334,16 @@ impl RecoveryRound {
             return Outcome::Pending;
         }
         self.responses[peer] = Some(response);
+        if self.recalled.is_some() {
+            return if self.meets_every_majority() { self.resume() } else { Outcome::Pending };
+        }
         if self.fence.is_some()
             && let Some(bound) = self.voter_quorum()
         {
             self.start_round(None);
             return Outcome::Bounded(bound);
         }
-        if self.is_vouched_for() && self.intact_responses() > self.responses.len() / 2 {
+        if self.is_vouched_for() && self.meets_every_majority() {
             return self.end_vouched_round(status);
         }
 
@@ -306,6 +382,20 @@ impl RecoveryRound {
         self.intact_responses() >= self.responses.len() / 2
     }
 
+    /// Whether every majority has one of the intact peers that have responded.
+    fn meets_every_majority(&self) -> bool {
+        self.intact_responses() > self.responses.len() / 2
+    }
+
+    fn is_registered(&self) -> bool {
+        self.registered.iter().filter(|&&has_stored| has_stored).count() > self.registered.len() / 2
+    }
+
+    fn resume(&mut self) -> Outcome {
+        self.start_round(None);
+        Outcome::Resumed(self.recalled.take().expect("the guard has given a bound"))
+    }
+
     fn end_vouched_round(&mut self, status: Status) -> Outcome {
         if self.must_enrol(status) {
             return self.enrol();
@@ -327,6 +417,7 @@ impl RecoveryRound {
     fn start_round(&mut self, fence: Option<u64>) {
         (self.round, self.fence) = (self.round + 1, fence);
         self.responses.fill(None);
+        self.registered.fill(false);
     }
 
     /// The bound that the voters give, if enough have responded to intersect every majority.

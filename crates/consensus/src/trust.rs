@@ -11,7 +11,7 @@
 //! |---|---|---|
 //! | the disk was emptied | the member: there is no mark | lost |
 //! | the name has been claimed again since | the member: the mark names another incarnation | superseded, which counts as lost |
-//! | the name has taken part on another log since | the peers: they hold a later *enrolment* | outdated, which counts as an old copy that nobody may vouch for |
+//! | the name has taken part on another log since | the peers and the registrars: they hold a later *enrolment* | outdated, which counts as an old copy that nobody may vouch for |
 //! | an earlier copy was put back | the rollback guard, the peers, or an operator | lost if the guard proves it old, and otherwise intact as far as the member knows |
 //!
 //! A member whose log is lost catches up from voters, and until then counts as a silent member.
@@ -38,8 +38,8 @@
 //! outdates nothing, and serves again once the real folders are back.
 //!
 //! A start that the guard does prove may still be on a copy of the folder, made while the node was
-//! stopped. It cannot wait for its peers, so it only counts a *resumption* in its roster, and the
-//! original is outdated to all who have heard from the copy since. That count is apart from the
+//! stopped. It counts a *resumption* in its roster, which outdates the original. The guard never gives
+//! two folders the same count, so one round is enough to store it. That count is apart from the
 //! enrolment, since a folder that nobody hears must not come to outrank one that has enrolled.
 //!
 //! Nor may an outdated folder, started beside its old guard, outdate the newer one. So a count is
@@ -53,7 +53,8 @@
 //! because the operator who gives that word may not know where the name has been.
 //!
 //! The word lets a member enrol without a peer that stays silent, as long as a majority responds.
-//! That peer cannot know the name's other folders to be outdated, so the operator must discard them.
+//! That peer cannot know the name's other folders to be outdated, so the
+//! [registrars](crate::registrar) remember it instead.
 //!
 //! A superseded or outdated log has a word of its own, `replace --adopt-log`: the machines in between
 //! never took part in the group. The log is then as intact as it was before the name left it.

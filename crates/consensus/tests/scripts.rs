@@ -15,10 +15,12 @@
 //! | `never_restored A` | sets `disks_never_restored` for a member's later starts |
 //! | `isolate A`, `heal` | loses all messages to and from a member, and ends that |
 //! | `delay A`, `release A` | holds a member's messages back, and delivers those to one member |
+//! | `registrar up`, `registrar down` | lets messages reach the one registrar, R, or loses them |
 //! | `reports` | prints what each member may report to a learner |
 //! | `status` | prints each member's state and log |
 //!
-//! Messages and syncs take no time. The output leaves out heartbeats, and any message that repeats
+//! Messages and syncs take no time. The output leaves out heartbeats, what a member tells the registrar in the
+//! background, and any message that repeats
 //! an earlier one of the same command. An entry is shown as `index@term`, and a term of a later
 //! generation as `generation.count`. A roster has each member's enrolment, and their
 //! resumptions are summed.
@@ -29,13 +31,22 @@
 use std::{collections::VecDeque, error::Error, time::Duration};
 
 use goldenscript::{Command, Context, Runner};
-use lockstep_consensus::{Environment, Group, Provenance, generation_of};
+use lockstep_consensus::{
+    Environment, Group, Provenance, generation_of,
+    registrar::{GroupId, Groups, Records, Registrar, RegistrarEffects},
+};
 use lockstep_model::{
-    Counters, Incarnation, LaneId, NodeId, Settings, Time, Zone,
-    message::{Consensus, RaftKind, RaftMessage},
-    store::{Entry, LogId, LogWrite, Promise, StoredLog},
+    Counters, Incarnation, LaneId, NodeId, PartitionId, Settings, Time, Zone,
+    message::{Consensus, Message, RaftKind, RaftMessage, Registry},
+    store::{Entry, LogId, LogWrite, Promise, Roster, StoredLog},
     tuning::{ConsensusTuning, Tuning},
 };
+
+const REGISTRAR: NodeId = NodeId::Replica(PartitionId(0), Zone(0));
+
+fn tuning() -> ConsensusTuning {
+    Tuning::derive(&Settings::default()).expect("the defaults are valid").consensus
+}
 
 /// One life of a member's process.
 struct Process {
@@ -58,7 +69,11 @@ impl Environment for Process {
     }
 
     fn tuning(&self) -> ConsensusTuning {
-        Tuning::derive(&Settings::default()).expect("the defaults are valid").consensus
+        tuning()
+    }
+
+    fn registrars(&self) -> Vec<NodeId> {
+        vec![REGISTRAR]
     }
 
     fn provenance(&self) -> Provenance {
@@ -102,6 +117,10 @@ struct Machine {
 #[derive(Default)]
 struct World {
     machines: Vec<Machine>,
+    registrar: Option<Registrar>,
+    is_registrar_down: bool,
+    /// The registrar's replies, each with the member that it is for.
+    replies: VecDeque<(usize, Registry)>,
     now: Time,
     network: VecDeque<(usize, usize, Consensus)>,
     delayed: Vec<(usize, usize, Consensus)>,
@@ -146,8 +165,10 @@ impl World {
                 self.output.push(format!("{me} is now {}", role(&group)));
             }
             for (to, message) in process.outbox.drain(..) {
-                let to = nodes.iter().position(|&node| node == to).expect("a member");
-                self.send(member, to, message);
+                match nodes.iter().position(|&node| node == to) {
+                    Some(to) => self.send(member, to, message),
+                    None => self.register(member, message, group.is_recovering()),
+                }
             }
             let Some(write) = process.writes.pop_front() else { break };
             self.machines[member].disk.apply(&write);
@@ -176,9 +197,42 @@ impl World {
         }
     }
 
+    /// Gives a member's request to the registrar, whose write takes no time.
+    fn register(&mut self, member: usize, message: Consensus, is_shown: bool) {
+        let Consensus::Registry(request) = message else { panic!("{message:?} is for a member") };
+        let (from, sender) = (self.nodes()[member], &self.machines[member]);
+        if self.is_registrar_down || sender.isolated || sender.is_delayed {
+            return;
+        }
+        let (registrar, mut effects) =
+            (self.registrar.as_mut().expect("founded"), RegistrarEffects::default());
+        registrar.receive(from, LogId::Epochs, request);
+        registrar.poll(self.now, &mut effects);
+        if effects.store.take().is_some() {
+            registrar.stored(self.now, true);
+            registrar.poll(self.now, &mut effects);
+        }
+        for (_, message) in effects.messages {
+            if let Message::Consensus(_, Consensus::Registry(reply)) = message
+                && let Registry::Registered { round, roster, .. } = &reply
+            {
+                let (me, roster) = (name(member), describe_roster(roster));
+                let line = format!("  {me} <> R  Register round={round}, and R has {roster}");
+                self.output.extend(is_shown.then_some(line));
+                self.replies.push_back((member, reply));
+            }
+        }
+    }
+
     fn deliver_all(&mut self) {
-        while let Some((from, to, message)) = self.network.pop_front() {
-            let from = self.nodes()[from];
+        loop {
+            let (from, to, message) = if let Some((from, to, message)) = self.network.pop_front() {
+                (self.nodes()[from], to, message)
+            } else if let Some((to, reply)) = self.replies.pop_front() {
+                (REGISTRAR, to, Consensus::Registry(reply))
+            } else {
+                return;
+            };
             self.act(to, |group, process| group.receive(from, message, process));
         }
     }
@@ -218,12 +272,16 @@ impl Runner for World {
             ("found", None) => {
                 let founder = || Machine { disk: StoredLog::of_founder(), ..Machine::default() };
                 self.machines.resize_with(first.parse()?, founder);
+                let groups = Groups::from([(GroupId::Epochs, self.nodes())]);
+                let records = Records::default().declared_complete(&groups);
+                self.registrar = Some(Registrar::new(groups, tuning(), records, 1, self.now));
                 (0..self.machines.len()).for_each(|member| self.start(member));
                 self.pass_time(200);
                 self.output.clear();
                 self.print_status();
             }
             ("run", None) => self.pass_time(first.parse()?),
+            ("registrar", None) => self.is_registrar_down = first == "down",
             ("status", None) => self.print_status(),
             ("reports", None) => {
                 for (member, machine) in self.machines.iter().enumerate() {
@@ -284,11 +342,11 @@ fn name(member: usize) -> char {
 }
 
 fn role(group: &Group) -> &'static str {
-    match group.promised() {
-        None => "recovering",
-        Some(_) if group.is_leader() => "leader",
-        Some(_) if group.is_voter() => "voter",
-        Some(_) => "catching up",
+    match group {
+        _ if group.is_recovering() => "recovering",
+        _ if group.is_leader() => "leader",
+        _ if group.is_voter() => "voter",
+        _ => "catching up",
     }
 }
 
@@ -310,6 +368,16 @@ fn entries(entries: &[Entry]) -> String {
     format!("[{}]", entries.iter().map(entry).collect::<Vec<_>>().join(", "))
 }
 
+fn describe_roster(roster: &Roster) -> String {
+    let enrolled = roster.enrolments.iter().filter(|&&it| it != 0);
+    let enrolments: Vec<_> = enrolled.map(u64::to_string).collect();
+    let resumptions = match roster.resumptions.iter().sum() {
+        0 => String::new(),
+        sum @ 1u32.. => format!(" resumptions={sum}"),
+    };
+    format!("roster=[{}]{resumptions}", enrolments.join(" "))
+}
+
 fn describe_write(write: &LogWrite, mine: Incarnation) -> String {
     let vote = write.vote.map(|vote| {
         let choice = vote.member.checked_sub(1).map_or('-', |member| name(member as usize));
@@ -318,14 +386,8 @@ fn describe_write(write: &LogWrite, mine: Incarnation) -> String {
             Some(number) if number == mine.number => "true".into(),
             Some(number) => format!("for incarnation {number}"),
         };
-        let enrolled = vote.roster.enrolments.iter().filter(|&&it| it != 0);
-        let roster: Vec<_> = enrolled.map(u64::to_string).collect();
-        let (term, roster) = (term(vote.term), roster.join(" "));
-        let resumptions = match vote.roster.resumptions.iter().sum() {
-            0 => String::new(),
-            sum @ 1u32.. => format!(" resumptions={sum}"),
-        };
-        format!("term={term} vote={choice} intact={intact} roster=[{roster}]{resumptions}")
+        let (term, roster) = (term(vote.term), describe_roster(&vote.roster));
+        format!("term={term} vote={choice} intact={intact} {roster}")
     });
     let appended = (!write.entries.is_empty()).then(|| entries(&write.entries));
     vote.into_iter().chain(appended).collect::<Vec<_>>().join(" ")
@@ -350,6 +412,7 @@ fn describe(message: &Consensus) -> Option<String> {
             let successor = successor.map_or('-', |member| name(member.into()));
             format!("Resign term={} successor={successor}", term(*resigned))
         }
+        Consensus::Registry(_) => unreachable!("only the registrar gets these"),
         Consensus::Raft(message) => {
             let RaftMessage { kind, log_term, index, commit, reject, .. } = *message;
             let details = match kind {
@@ -402,6 +465,11 @@ fn outdated_folder() {
 #[test]
 fn rollback_guard() {
     run_script("rollback_guard");
+}
+
+#[test]
+fn unseen_copy() {
+    run_script("unseen_copy");
 }
 
 #[test]

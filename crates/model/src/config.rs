@@ -27,7 +27,7 @@ pub struct Config {
     /// The format that the cluster stores, sends and behaves by. A node that does not speak it stops.
     pub format: u32,
     pub placement: Placement,
-    /// The replicas that remember how far the history has got, for sequencers whose disks went back.
+    /// The replicas that record the sequencers' starts, so that no sequencer votes on a former folder.
     pub registrars: Vec<NodeId>,
     /// Whether replicas keep a change log.
     pub recording: bool,

@@ -19,7 +19,7 @@ use crate::{
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    /// Between the members of a Raft group.
+    /// Between the members of a Raft group, or a member and a registrar.
     Consensus(LogId, Consensus),
     /// Between any two sequencers.
     Order(Order),
@@ -125,16 +125,30 @@ pub enum Consensus {
         /// The index of the member that should campaign at once, in a planned handover.
         successor: Option<u8>,
     },
+    Registry(Registry),
+}
+
+/// Between a member of a Raft group and a registrar. `lockstep_consensus` explains it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Registry {
+    /// A member asks a registrar to store its roster.
+    Register { boot: u64, round: u64, roster: Box<Roster> },
+    /// The reply, with all that the registrar has stored. It counts only if the record is complete.
+    Registered { boot: u64, round: u64, is_complete: bool, roster: Box<Roster> },
+    /// A registrar that has started asks a member what it may have forgotten.
+    WantRoster { boot: u64 },
+    /// The reply, which only a voter gives.
+    Roster { boot: u64, roster: Box<Roster> },
 }
 
 impl Consensus {
-    /// The sender's roster when it made the message.
+    /// The sending member's roster when it made a message to a peer.
     pub fn roster(&self) -> Option<Roster> {
         match self {
             Consensus::Raft(RaftMessage { roster, .. })
             | Consensus::Probe { roster, .. }
             | Consensus::RecoveryResponse { roster, .. } => Some(**roster),
-            Consensus::Resign { .. } => None,
+            Consensus::Resign { .. } | Consensus::Registry(_) => None,
         }
     }
 }

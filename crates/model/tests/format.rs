@@ -7,7 +7,7 @@ use lockstep_model::{
     log::{EpochRecord, LaneEntry},
     message::{
         Addressed, Class, Consensus, DepositRoom, DiskState, Down, GateId, Handling, HealthIssue,
-        Hot, Leg, Message, Order, RaftKind, Relayed, Sibling, Tokens, Trip, Up, Want,
+        Hot, Leg, Message, Order, RaftKind, Registry, Relayed, Sibling, Tokens, Trip, Up, Want,
     },
     slice::{Borrowing, Inherited, Lend, LoanKind, Renewal, Slice},
     store::LogId,
@@ -19,7 +19,7 @@ fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
         (14, "666039de1e9e2bd4"),
         [
-            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Consensus, Handling, Order, Down, Up, Relayed, Want,
+            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Consensus, Handling, Order, Down, Up, Relayed, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, IdKind, Txn, Lend, LoanKind, Borrowing,
             Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed, Config, EpochRecord, Slice
         ],

@@ -24,7 +24,7 @@ use lockstep_platform::ClusterFile;
 use lockstep_sequencer::{Provenance, Refusal};
 use lockstep_storage::{LogStore, RocksStore, files::disk_fault, sealed};
 
-use crate::{NodeError, node::Node, transport::Transport};
+use crate::{NodeError, node::Node, registrar::RecordsFile, transport::Transport};
 
 const FILE: &str = "founding";
 /// How often the node looks for a pin, or calls on the peers that it has no connection with.
@@ -150,6 +150,10 @@ pub fn join(
     let is_replica = matches!(node.name, NodeId::Replica(..));
     if let Some(ticket) = record.ticket.take() {
         let is_founder = charter.has_founder(ticket);
+        let topology = node.cluster.topology();
+        if is_founder && let Some(file) = RecordsFile::of(node, &charter) {
+            file.found(topology)?;
+        }
         if is_founder && is_replica && is_empty(&data).map_err(disk_fault(&data))? {
             RocksStore::open(&data)?;
         } else if is_founder && !is_replica {

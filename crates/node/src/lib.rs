@@ -15,6 +15,7 @@ mod founding;
 mod jobs;
 mod log_writer;
 mod node;
+mod registrar;
 mod replica;
 mod rollback_guard;
 mod sequencer;

@@ -16,7 +16,7 @@ use lockstep_model::{NodeId, store::Fault};
 use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
 
-use crate::{founding, replica, sequencer, transport::Transport};
+use crate::{founding, registrar::RegistrarDriver, replica, sequencer, transport::Transport};
 use lockstep_frontend::{Commands, Frontend, LeaderHint, LogClock, Server};
 use lockstep_platform::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
@@ -165,10 +165,11 @@ pub fn run_node(
         return Ok(());
     };
     let mut inspected = None;
+    let mut registrar = RegistrarDriver::start(&node, provenance.trust_disk)?;
     loop {
         let result = match name {
             NodeId::Sequencer(..) => sequencer::run(&mut node, founding, provenance),
-            NodeId::Replica(..) => replica::run(&mut node, &mut inspected),
+            NodeId::Replica(..) => replica::run(&mut node, registrar.as_mut(), &mut inspected),
         };
         let Err(NodeError::Fault(fault @ Fault::Corrupt(_))) = result else {
             return result.inspect(|()| tracing::info!("{name} stops, as it was asked to"));

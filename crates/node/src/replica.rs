@@ -4,7 +4,11 @@ use std::sync::Arc;
 
 use lockstep_api::node_evidence::Role;
 use lockstep_executor::{Effects, Hashes, Job, NoHash, Replica, Status, Urgency};
-use lockstep_model::{Epoch, store::StateStore};
+use lockstep_model::{
+    Epoch,
+    message::{Consensus, Message},
+    store::StateStore,
+};
 use lockstep_procedure::Sandbox;
 use lockstep_storage::RocksStore;
 
@@ -14,14 +18,20 @@ use crate::{
     drain::Drain,
     jobs::{self, Pool},
     node::Node,
+    registrar::RegistrarDriver,
 };
 use lockstep_frontend::{Command, HashQuery, Report, Vitals};
 
 /// Begins again from the store whenever a bit has flipped in the cache.
-pub fn run(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeError> {
+pub fn run(
+    node: &mut Node,
+    mut registrar: Option<&mut RegistrarDriver>,
+    inspected: &mut Option<Epoch>,
+) -> Result<(), NodeError> {
     loop {
-        if let Some(result) = lockstep_executor::unless_cache_changes(|| run_core(node, inspected))
-        {
+        if let Some(result) = lockstep_executor::unless_cache_changes(|| {
+            run_core(node, registrar.as_deref_mut(), inspected)
+        }) {
             return result;
         }
         tracing::error!(
@@ -33,7 +43,11 @@ pub fn run(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeErr
 
 /// `inspected` is the latest epoch since which anyone has demanded a scrub. A core runs again only
 /// after damage, so every demand from before this run has failed, however well the repair goes.
-fn run_core(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeError> {
+fn run_core(
+    node: &mut Node,
+    mut registrar: Option<&mut RegistrarDriver>,
+    inspected: &mut Option<Epoch>,
+) -> Result<(), NodeError> {
     let failed = *inspected;
     let Node { name, cluster, folder, reactor, transport, commands, .. } = node;
     let genesis = transport.charter().expect("the node has joined").genesis.clone();
@@ -58,7 +72,12 @@ fn run_core(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeEr
     let mut drain = Drain::of_replica();
     loop {
         let now = transport.receive(reactor, deadline, |now, from, message| {
-            core.receive(now, from, message);
+            match (message, &mut registrar) {
+                (Message::Consensus(log, Consensus::Registry(message)), Some(registrar)) => {
+                    registrar.receive(from, log, message)
+                }
+                (message, _) => core.receive(now, from, message),
+            }
         })?;
         for done in finished.take() {
             core.finished(now, done?);
@@ -102,6 +121,9 @@ fn run_core(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeEr
             }
         }
         deadline = core.poll(now, &mut effects)?;
+        if let Some(registrar) = &mut registrar {
+            registrar.poll(now, &mut effects.messages, &mut deadline);
+        }
         transport.send(now, effects.messages.drain(..));
         let mut take =
             |urgency| effects.jobs.extract_if(.., |it| it.urgency() == urgency).collect();

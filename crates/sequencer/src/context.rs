@@ -184,6 +184,10 @@ impl lockstep_consensus::Environment for Context {
         self.provenance
     }
 
+    fn registrars(&self) -> Vec<NodeId> {
+        self.settings.genesis.first_config(self.topology).registrars.clone()
+    }
+
     fn now(&self) -> Time {
         self.now
     }

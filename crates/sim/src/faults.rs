@@ -146,6 +146,7 @@ impl World {
         Backup {
             logs: machine.log_disk.durable.clone(),
             rows: machine.state_disk.state().rows.clone(),
+            records: machine.records.clone(),
         }
     }
 
@@ -172,6 +173,7 @@ impl World {
         let _tracing = self.tracing_as(node);
         info!("gets an older disk, or an empty one");
         self.forget_replacements(node);
+        self.restore_records(node, backup.records);
         let machine = self.machine_mut(node);
         (machine.flag, machine.seems_current) = (None, false);
         machine.log_disk.replace(backup.logs);

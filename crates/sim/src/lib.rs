@@ -25,6 +25,7 @@ mod network;
 mod operator;
 mod oracle;
 mod procedures;
+mod registrar;
 mod replaced;
 mod scenario;
 mod service;

@@ -48,6 +48,8 @@ pub struct Vacated {
     /// Whether the name may have rejoined from its next folder without a peer: on an operator's word,
     /// or on its note's.
     pub(crate) was_vouched_for: bool,
+    /// Whether a registrar has been restored from a backup since the name left.
+    pub(crate) has_old_registrar: bool,
 }
 
 /// What a machine knows of replacements.
@@ -156,21 +158,25 @@ impl World {
             was_whole: self.is_whole(node),
             was_vouched_for: self.scenario.settings.disks_never_restored
                 && folder.logs.has_entries(LogId::Lane),
+            has_old_registrar: false,
         };
         self.restore(node, folder, MS);
         self.reboot(node);
         self.machine_mut(node).vacated = Some(vacated);
     }
 
-    /// Whether [`World::move_back`] is within the promises. A peer that was away while the name
-    /// rejoined on an operator's word must have heard of that first.
+    /// Whether [`World::move_back`] is within the promises. If a registrar has been restored from a
+    /// backup, a peer that was away while the name rejoined must have heard of that first.
     pub(crate) fn can_move_back(&self, node: NodeId) -> bool {
         let have_heard = |group: &[NodeId], log| {
             let Some(member) = group.iter().position(|&it| it == node) else { return true };
             let roster = |of| self.machine(of).log_disk.durable.log(log).vote.roster;
             group.iter().all(|&peer| !roster(peer).is_behind(&roster(node), member))
         };
-        self.machine(node).vacated.as_ref().is_none_or(|it| !it.was_vouched_for)
+        self.machine(node)
+            .vacated
+            .as_ref()
+            .is_none_or(|it| !(it.was_vouched_for && it.has_old_registrar))
             || (have_heard(&group_of(node), LogId::Lane)
                 && have_heard(&self.epoch_members, LogId::Epochs))
     }

@@ -5,6 +5,7 @@
 
 use std::{cmp::Ordering, collections::BinaryHeap};
 
+use lockstep_consensus::registrar::{Records, groups_of};
 use lockstep_executor::{Done, Job};
 use lockstep_model::{
     Epoch, NodeId, Placement, Zone,
@@ -112,6 +113,8 @@ pub(crate) enum Local {
         writes: usize,
     },
     RunJob(Box<Job>),
+    StoreRecords(Records),
+    RecordsStored,
     /// With the bytes of rows that the job has loaded.
     JobDone(Box<Result<Done, Fault>>, u64),
     Crash {
@@ -156,6 +159,10 @@ impl World {
             scenario,
             dice,
         };
+        for node in world.registrars() {
+            world.machine_mut(node).records =
+                Records::default().declared_complete(&groups_of(topology));
+        }
         topology.nodes().for_each(|node| world.start(node));
         world.after(0, Event::Inspect);
         world.after(0, Event::NewRequest);
@@ -226,6 +233,8 @@ impl World {
             Event::Local { node, life, event } if life == self.machine(node).life => match event {
                 Local::Wake => self.wake(node),
                 Local::Synced { writes } => self.synced(node, writes),
+                Local::StoreRecords(records) => self.store_records(node, records),
+                Local::RecordsStored => self.records_stored(node),
                 Local::RunJob(job) => self.run_job(node, *job),
                 Local::JobDone(result, loaded_bytes) => self.job_done(node, *result, loaded_bytes),
                 Local::Crash { down_us } => self.crash(node, down_us),

@@ -390,3 +390,112 @@ fn a_folder_that_an_older_one_has_outdated_serves_once_it_is_adopted_and_recover
     let question = ask_for_owner(&mut world, moving);
     assert_eq!(owner(&mut world, question).as_deref(), Some("bob"));
 }
+
+/// A name runs on a copy of its folder and gives the sword to Bob, while one peer is down all along.
+/// The other peer then stops for ten seconds. The name returns to its original, and an operator
+/// vouches for both disks. `meanwhile` comes just before that return.
+fn return_beside_the_absent_peer(
+    leave: impl FnOnce(&mut World, NodeId),
+    meanwhile: impl FnOnce(&mut World),
+) {
+    let (mut world, [knowing, absent, moving]) = running();
+    give_sword(&mut world, knowing, "alice");
+    world.kill(absent, 3600 * SECOND);
+    leave(&mut world, moving);
+    world.run_for(4 * SECOND);
+    give_sword(&mut world, knowing, "bob");
+
+    world.kill(knowing, 10 * SECOND);
+    meanwhile(&mut world);
+    world.move_back(moving);
+    for node in [absent, moving] {
+        world.reboot(node);
+        world.trust_disk(node);
+    }
+    world.revive(absent);
+    world.run_for(4 * SECOND);
+    demand_bob(world, moving);
+}
+
+fn run_a_copy_with_trust_disk(world: &mut World, moving: NodeId) {
+    world.move_away(moving, true);
+    world.trust_disk(moving);
+}
+
+fn kill_replicas(world: &mut World, down_us: u64) {
+    TOPOLOGY.replicas().for_each(|node| world.kill(node, down_us));
+}
+
+#[test]
+fn registrars_outdate_the_original_of_a_copy_that_was_vouched_for() {
+    return_beside_the_absent_peer(run_a_copy_with_trust_disk, |world| kill_replicas(world, MS));
+}
+
+#[test]
+fn registrars_outdate_the_original_of_a_copy_that_took_over_under_its_note() {
+    return_beside_the_absent_peer(World::swap_for_copy, |world| kill_replicas(world, MS));
+}
+
+#[test]
+fn an_operators_word_waits_for_the_registrars() {
+    return_beside_the_absent_peer(run_a_copy_with_trust_disk, |world| {
+        kill_replicas(world, 8 * SECOND)
+    });
+}
+
+/// Zone 2 misses the copy's start. Zone 0 then loses its disks, and zone 1 is away.
+#[test]
+fn emptied_registrars_do_not_make_a_majority_with_those_that_were_away() {
+    let in_zone = |zone| TOPOLOGY.replicas().filter(move |node| node.zone() == Zone(zone));
+    let leave = |world: &mut World, moving| {
+        in_zone(2).for_each(|node| world.kill(node, 3600 * SECOND));
+        run_a_copy_with_trust_disk(world, moving);
+    };
+    return_beside_the_absent_peer(leave, |world| {
+        TOPOLOGY.sequencers().for_each(|node| world.isolate(node, 100 * MS));
+        in_zone(0).for_each(|node| world.restore(node, Backup::default(), MS));
+        in_zone(1).for_each(|node| world.kill(node, 8 * SECOND));
+        in_zone(2).for_each(|node| world.revive(node));
+    });
+}
+
+#[test]
+fn a_restart_waits_for_registrars_only_beside_a_missing_peer() {
+    let (mut world, [first, second, third]) = running();
+    let votes = |world: &World| world.sequencer_status(first).unwrap().epoch_voter;
+    kill_replicas(&mut world, 3600 * SECOND);
+    world.kill(first, MS);
+    world.run_for(200 * MS);
+    assert!(votes(&world));
+
+    world.kill(third, 3600 * SECOND);
+    // The second process must find the note as the first did.
+    for _ in 0..2 {
+        world.kill(first, MS);
+        world.run_for(2 * SECOND);
+        assert!(!votes(&world));
+    }
+    let notes = world.sequencer_status(first).unwrap().notes;
+    assert!(
+        notes.iter().any(|it| it.contains("registrars") && it.contains("rep-0-0")),
+        "{notes:?}"
+    );
+    TOPOLOGY.replicas().filter(|it| it.zone() != Zone(0)).for_each(|node| world.revive(node));
+    world.run_for(2 * SECOND);
+    give_sword(&mut world, second, "alice");
+    world.settle();
+}
+
+#[test]
+fn registrars_that_have_all_lost_their_disks_in_turn_count_again() {
+    let (mut world, [first, second, dead]) = running();
+    for node in TOPOLOGY.replicas() {
+        world.restore(node, Backup::default(), MS);
+        world.demand("it has caught up", |world| world.is_whole(node));
+    }
+    world.kill(dead, 3600 * SECOND);
+    [first, second].into_iter().for_each(|node| world.kill(node, MS));
+    world.run_for(2 * SECOND);
+    give_sword(&mut world, second, "alice");
+    world.settle();
+}

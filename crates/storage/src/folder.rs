@@ -109,6 +109,10 @@ impl Folder {
         Ok(())
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// Where the node's store lives.
     pub fn data_dir(&self) -> PathBuf {
         self.path.join(DATA)

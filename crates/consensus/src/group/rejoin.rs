@@ -72,6 +72,9 @@ impl Group {
         let silent = peers(|heard| heard.is_none());
         let lost = peers(|heard| heard.is_some_and(|peer| !peer.intact));
         let lost_count = lost.len() + usize::from(!self.is_intact());
+        if let Some(reason) = self.wait_for_registrars() {
+            return Some(reason);
+        }
         Some(match self.status {
             Status::Voter => return None,
             Status::CatchingUp { .. } if self.leader().is_some() => {
@@ -79,6 +82,12 @@ impl Group {
             }
             Status::CatchingUp { .. } => {
                 format!("must catch up before it votes, and has no leader to follow ({ADVICE})")
+            }
+            Status::Recovering if self.recovery_round.recalled().is_some() => {
+                format!(
+                    "has restarted, and waits for a majority: {} did not answer",
+                    silent.join(", ")
+                )
             }
             Status::Recovering if self.recovery_round.is_vouched_for() => {
                 "an operator vouches for its disk, and it waits to enrol with a majority".into()
@@ -132,9 +141,9 @@ impl Group {
     /// A bound on all that this member has promised so far, in this life and before. The driver
     /// must record it in the rollback guard before it sends this member's messages.
     pub fn promised(&self) -> Option<Promise> {
-        let floor = self.status.promised_floor(self.raft.synced_last)?;
+        let recalled = self.recovery_round.recalled();
+        let bound = self.status.promised(self.term(), self.raft.synced_last, recalled)?;
         let durable = self.is_intact().then(|| self.raft.rank_after_crash());
-        let bound = RecoveryBound { term: self.term(), floor };
         Some(Promise { bound, durable, roster: self.log().vote.roster })
     }
 
@@ -158,7 +167,7 @@ impl Group {
         }
         if let Some(bound) = verdict.recalled {
             env.counters().add(Event::Recalled, usize::from(bound.floor <= self.rank()));
-            self.accept(bound, env);
+            self.recovery_round.recall(bound);
         }
     }
 
@@ -188,7 +197,7 @@ impl Group {
     /// This member's name has enrolled again since the enrolment that the member was acting under,
     /// so its bound says nothing of what the name has promised. It starts again as after a reboot.
     fn withdraw(&mut self, env: &mut impl Environment) {
-        if self.status != Status::Recovering {
+        if self.status != Status::Recovering || self.recovery_round.recalled().is_some() {
             let (log, enrolment) =
                 (self.raft.id, self.log().vote.roster.enrolments[self.member_index]);
             // A member that was catching up may itself have asked for the fence.
@@ -203,6 +212,7 @@ impl Group {
             (self.status, self.endorsed_in) = (Status::Recovering, None);
         }
         self.recovery_round.start_again();
+        self.unaware_registrars.clear();
         (self.round_started_at, self.next_probe) = (env.now(), env.now());
         let Verdict { vote, vouched, .. } =
             self.provenance.judge(self.member_index, self.log().vote, self.rank(), None);
@@ -284,6 +294,9 @@ impl Group {
                 }
                 env.counters().add(Event::FoundBehind, usize::from(self.rank() < floor));
                 self.timer.reset(env.now());
+                (self.unaware_registrars, self.next_announcement) =
+                    (self.registrars.clone(), env.now());
+                env.wake_by(env.now());
             }
         }
         self.status = self.status.with_floor(floor);
@@ -297,6 +310,11 @@ impl Group {
             return;
         }
         let now = env.now();
+        // A member that has its bound, and no majority to use it with, gains nothing by a fence.
+        if self.recovery_round.recalled().is_some() && !self.recovery_round.is_stored_by_majority()
+        {
+            self.led_at = now;
+        }
         if now - self.round_started_at >= self.tuning.fence_after {
             // A lane is fenced by the epoch log, and never fences itself.
             let may_fence = self.raft.id == LogId::Epochs && self.needs_fence(now);
@@ -310,6 +328,7 @@ impl Group {
             // If the peers stored an enrolment that this disk lost, it would pass for another's.
             self.raft.send_when_synced(self.peer(peer), probe.clone(), env);
         }
+        self.ask_registrars(env);
         env.wake_by(self.next_probe);
     }
 
@@ -322,14 +341,17 @@ impl Group {
     ) {
         let peer = self.peer_number(member_index);
         let own_log = OwnLog::of(self.is_intact());
+        let had_majority = self.recovery_round.is_stored_by_majority();
         let outcome = self.recovery_round.receive(peer, nonce, response, own_log, self.status);
         if outcome != Outcome::Pending {
             self.round_started_at = env.now();
+        } else if !had_majority {
+            self.ask_registrars(env);
         }
         self.act_on(outcome, env);
     }
 
-    fn act_on(&mut self, outcome: Outcome, env: &mut impl Environment) {
+    pub(super) fn act_on(&mut self, outcome: Outcome, env: &mut impl Environment) {
         match outcome {
             Outcome::Pending => {}
             Outcome::Unconfirmed => self.next_probe = env.now(),
@@ -338,6 +360,11 @@ impl Group {
                 self.next_probe = env.now();
             }
             Outcome::Bounded(bound) => self.accept(bound, env),
+            Outcome::Resumed(bound) => {
+                self.accept(bound, env);
+                // If the guard's floor is above the log, the peers may know a lower one.
+                self.next_probe = env.now();
+            }
         }
     }
 

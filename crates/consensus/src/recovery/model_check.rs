@@ -36,6 +36,7 @@
 //!   every member. A living leader may endorse a follower at any moment.
 //! - **A replaced process stops at once,** which is how fencing makes it look to the others.
 //!   `lockstep replace` never waits, as with `--accept-data-loss`.
+//! - **Registrars** are described in `model_check/registrars.rs`.
 //! - **`lockstep recover`** asks the members in one step, and looks for no proof of an old disk.
 //!
 //! Not covered: trimming and snapshots, a group's first election, the epoch log's fence of a lane,
@@ -44,12 +45,15 @@
 //! Each test gives its bound as a [`Budget`]. The larger bounds, and the group of five, are ignored
 //! by default. `make model-check` runs them.
 
+mod registrars;
+
 use std::sync::Arc;
 
 use lockstep_model::{
     Incarnation,
     store::{Promise, Vote},
 };
+use registrars::Registrar;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::*;
@@ -141,7 +145,7 @@ struct Disk {
     /// knows this.
     is_passed_over: bool,
     /// Whether the run that last wrote this disk has gone on with another, under its rollback guard.
-    /// The operator does not vouch for this one until every peer has heard from that one.
+    /// Without registrars, the operator does not vouch for this one until every peer has heard from that one.
     is_backup: bool,
 }
 
@@ -196,6 +200,10 @@ struct Member {
 impl Member {
     fn is_intact(&self) -> bool {
         self.disk.intact_for == Some(self.incarnation)
+    }
+
+    fn recalled(&self) -> Option<RecoveryBound> {
+        self.round.as_ref()?.recalled()
     }
 
     /// Mirrors `Group::vouch`.
@@ -272,6 +280,11 @@ struct Budget {
     silences_a_peer: bool,
     /// Whether members report to a learner.
     has_learner: bool,
+    /// Whether registrars remember the starts. The operator then keeps every folder.
+    has_registrars: bool,
+    empty_registrars: u8,
+    /// Whether a member asks one registrar in a step, and not a majority.
+    splits_registrations: bool,
 }
 
 impl Budget {
@@ -287,6 +300,7 @@ struct State {
     /// Both are sorted, so that the order in which they arose does not tell states apart.
     leaderships: Vec<Leadership>,
     ballots: Vec<Ballot>,
+    registrars: Vec<Registrar>,
     left: Budget,
 }
 
@@ -322,6 +336,15 @@ enum Step {
     },
     TimeOutRound {
         may_fence: bool,
+    },
+    Register {
+        registrar: usize,
+    },
+    TellRegistrar {
+        registrar: usize,
+    },
+    EmptyRegistrar {
+        registrar: usize,
     },
 }
 
@@ -374,8 +397,14 @@ enum Without {
     SecondRaise,
     /// A member that goes on with its last run does not count that.
     Resumptions,
-    /// An operator keeps a folder although its name has enrolled elsewhere without a peer.
-    Discarding,
+    /// A registrar confirms a start, and forgets it.
+    Registrars,
+    /// One registrar passes for a majority.
+    RegistrarMajority,
+    /// An emptied registrar counts at once.
+    Abstention,
+    /// A member asks the registrars before any peer has stored its start.
+    PeersFirst,
 }
 
 impl Without {
@@ -516,7 +545,11 @@ impl State {
         let ballots = self.ballots.iter().flat_map(|it| [it.roster, it.heard]);
         let sent = self.leaderships.iter().map(|it| it.roster).chain(ballots);
         let own = self.members[usize::from(id)].disk.roster;
-        disks.map(|disk| disk.roster).chain(sent).any(|other| is_behind(own, other, id))
+        disks
+            .map(|disk| disk.roster)
+            .chain(sent)
+            .chain(self.registered_rosters())
+            .any(|other| is_behind(own, other, id))
     }
 
     fn has_one_leader_a_term(&self) -> bool {
@@ -543,10 +576,7 @@ impl Search {
     fn promised(member: &Member) -> Option<Promise> {
         let Disk { term, log, .. } = member.disk;
         Some(Promise {
-            bound: RecoveryBound {
-                term: real_term(term),
-                floor: member.status.promised_floor(log.rank())?,
-            },
+            bound: member.status.promised(real_term(term), log.rank(), member.recalled())?,
             durable: member.is_intact().then(|| log.rank()),
             roster: real_roster(member.disk.roster),
         })
@@ -599,8 +629,9 @@ impl Search {
         let member = state.member(id);
         (member.boot, member.flag) = (member.boot + 1, flag);
         self.judge(state, id, guard);
-        let Member { status, disk, former, .. } = state.member(id);
-        if guard.is_some() && *status != Status::Recovering {
+        let has_resumed = state.member(id).recalled().is_some();
+        let Member { disk, former, .. } = state.member(id);
+        if has_resumed && !self.budget.has_registrars {
             let twins = former.iter_mut().filter(|(it, _)| it.enrolled_as == disk.enrolled_as);
             twins.for_each(|(twin, _)| twin.is_backup = twin.intact_for.is_some());
         }
@@ -620,7 +651,8 @@ impl Search {
         let member = state.member(id);
         member.endorsed_in = None;
         let peers = usize::from(self.members - 1);
-        member.round = Some(Arc::new(RecoveryRound::new(member.boot.into(), peers)));
+        let registrars = self.budget.registrars().len().max(1);
+        member.round = Some(Arc::new(RecoveryRound::new(member.boot.into(), peers, registrars)));
         if self.without == Some(Without::Recovery) {
             member.status = Status::Voter;
             return;
@@ -635,8 +667,8 @@ impl Search {
         if let Some(bound) = verdict.vouched {
             member.vouch(bound);
         }
-        if let Some(bound) = verdict.recalled {
-            self.accept(state, id, bound);
+        if let Some((bound, round)) = verdict.recalled.zip(member.round.as_mut()) {
+            Arc::make_mut(round).recall(bound);
         }
     }
 
@@ -691,14 +723,14 @@ impl Search {
         })
     }
 
-    /// Whether the operator has discarded this former folder. That is owed once the name has taken
+    /// Whether the operator has discarded this former folder. Without registrars, that is owed once the name has taken
     /// part elsewhere on an operator's word, without a peer that still knows nothing of it.
     fn is_discarded(&self, state: &State, id: u8, folder: Disk) -> bool {
         let knows_better = |member: &Member| is_behind(folder.roster, member.disk.roster, id);
         state.members[usize::from(id)].has_skipped_a_peer
             && folder.is_passed_over
             && !state.members.iter().all(knows_better)
-            && self.without != Some(Without::Discarding)
+            && !self.budget.has_registrars
     }
 
     /// Each way in which the member may be started again, with each flag that would be truthful.
@@ -823,7 +855,7 @@ impl Search {
             Outcome::Enrol if self.without.is_some_and(Without::skips_enrolment) => {}
             Outcome::Enrol if is_last_raise && self.without == Some(Without::SecondRaise) => {}
             Outcome::Enrol => disk.mark(trust::enrolling(id.into(), disk.marks())),
-            Outcome::Bounded(bound) => self.accept(state, id, bound),
+            Outcome::Bounded(bound) | Outcome::Resumed(bound) => self.accept(state, id, bound),
         }
     }
 
@@ -884,6 +916,7 @@ impl Search {
         if state.members[usize::from(id)].former.iter().any(|(folder, _)| folder.is_backup) {
             (0..self.members).filter(|&peer| peer != id).for_each(|peer| add(Step::Tell { peer }));
         }
+        self.registrar_steps(state, id, &mut add);
         self.restarts_of(state, id, &mut add);
         if left.recovers > 0 {
             add(Step::RecoverTheOthers);
@@ -931,7 +964,13 @@ impl Model for Search {
                 round: None,
             };
             let members = (0..self.members).map(member).collect();
-            State { members, leaderships: vec![first], ballots: Vec::new(), left: self.budget }
+            State {
+                members,
+                leaderships: vec![first],
+                ballots: Vec::new(),
+                registrars: self.budget.registrars(),
+                left: self.budget,
+            }
         };
         vec![state(0), state(1)]
     }
@@ -1000,6 +1039,9 @@ impl Model for Search {
             Step::RecoverTheOthers => self.recover(&mut state, id)?,
             Step::Tell { peer } => _ = self.hear(&mut state, peer, id, disk.roster),
             Step::Probe { peer } => self.probe(&mut state, id, peer),
+            Step::Register { registrar } => self.register(&mut state, id, registrar),
+            Step::TellRegistrar { registrar } => state.tell_registrar(id, registrar),
+            Step::EmptyRegistrar { registrar } => state.empty_registrar(registrar),
             Step::TimeOutRound { may_fence } => {
                 state.left.fences -= u8::from(may_fence);
                 let member = state.member(id);
@@ -1041,6 +1083,7 @@ impl Model for Search {
         }
         state.leaderships.sort_unstable();
         state.ballots.sort_unstable();
+        state.sort_registrars();
         (state != *before).then_some(state)
     }
 
@@ -1095,6 +1138,9 @@ const OLD_DISK: Budget = Budget {
     campaigns_early: true,
     silences_a_peer: false,
     has_learner: false,
+    has_registrars: false,
+    empty_registrars: 0,
+    splits_registrations: false,
 };
 const EMPTY_DISK: Budget = Budget { old_disks: 0, empty_disks: 1, ..OLD_DISK };
 
@@ -1229,13 +1275,6 @@ fn a_copy_that_takes_over_under_the_same_guard_outdates_its_original() {
         assert_safe(3, budget);
         assert_broken(3, budget, Without::Resumptions, NOTHING_LOST);
     }
-}
-
-/// No protocol can do without this: `journal/bugs/l10-vouched-copy.md` has the argument.
-#[test]
-fn an_original_must_be_discarded_if_its_copy_has_enrolled_without_a_peer() {
-    let budget = Budget { moves_to_copies: true, trusts: 1, ..TWO_MOVES };
-    assert_broken(3, budget, Without::Discarding, NOTHING_LOST);
 }
 
 #[test]
