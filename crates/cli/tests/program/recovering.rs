@@ -101,10 +101,18 @@ impl Cluster {
     }
 
     /// A and C give the sword to Bob while B is down. Then C is paused, and A and B return from a
-    /// power cut, A on a copy of its disk from when the sword was Alice's.
+    /// power cut, A on a copy of its disk from when the sword was Alice's. So are the registrars'
+    /// files, which would otherwise give the copy away.
     fn forget_bob(&mut self, before_the_cut: impl FnOnce(&mut Cluster)) {
+        self.restore_a_copy(&REPLICAS, before_the_cut);
+        [A, B].into_iter().for_each(|name| self.await_report(name, "until it hears from seq-0-2"));
+    }
+
+    fn restore_a_copy(&mut self, registrars: &[&str], before_the_cut: impl FnOnce(&mut Cluster)) {
         self.cut_power(B);
         self.nodes.remove(A);
+        let paths = registrars.iter().map(|name| self.site.path(&format!("shop/{name}/registrar")));
+        let records: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
         let [disk, copy] = ["shop/seq-0-0", "copy"].map(|path| self.site.path(path));
         assert!(Command::new("cp").arg("-a").args([&disk, &copy]).status().unwrap().success());
         self.start(A);
@@ -115,8 +123,8 @@ impl Cluster {
         REPLICAS.into_iter().chain([A]).for_each(|name| self.cut_power(name));
         fs::remove_dir_all(&disk).unwrap();
         fs::rename(copy, disk).unwrap();
+        records.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
         self.start_all_but(&[C]);
-        [A, B].into_iter().for_each(|name| self.await_report(name, "until it hears from seq-0-2"));
     }
 
     fn replace(&self, name: &str, flags: &str) -> Running {
@@ -164,6 +172,31 @@ fn an_empty_machine_does_not_vouch_for_an_old_disk() {
     cluster.await_report(A, "seq-0-2 lost the data that would show it");
     let read = cluster.site.command("get sword").output().unwrap();
     assert!(matches!(read.status.code(), Some(4 | 5)), "{read:?}");
+}
+
+#[test]
+fn recover_refuses_a_folder_whose_name_the_registrars_have_seen_start_since() {
+    let mut cluster = Cluster::new(ONE_LANE, |_, _| {});
+    cluster.restore_a_copy(&[], |_| {});
+    cluster.await_report(A, "has missed an enrolment");
+    cluster.site.expect_error("recover --accept-data-loss", "not a majority");
+
+    cluster.signal(C, Signal::CONT);
+    assert_eq!(cluster.owner(), "bob");
+}
+
+#[test]
+fn recover_names_the_registrars_that_it_lacks() {
+    let mut cluster = Cluster::new(ONE_LANE, |_, _| {});
+    cluster.cut_all_power();
+    cluster.start_all_but(&[C, REPLICAS[1], REPLICAS[2]]);
+    [A, B].into_iter().for_each(|name| cluster.await_report(name, "until it hears from seq-0-2"));
+    cluster.site.expect_error("recover --accept-data-loss", "these do not: rep-0-1, rep-0-2");
+
+    cluster.start(REPLICAS[1]);
+    cluster.await_report(REPLICAS[1], "\"reachable\":true");
+    cluster.site.expect(0, "recover --accept-data-loss");
+    assert_eq!(cluster.owner(), "alice");
 }
 
 #[test]
