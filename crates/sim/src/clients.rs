@@ -9,7 +9,7 @@ use std::{
 
 use enum_map::EnumMap;
 use lockstep_model::{
-    Digest, LogTime, NodeId, Tenant, codec,
+    Blob, Digest, LogTime, NodeId, Tenant, codec,
     txn::{Draft, Txn},
 };
 use lockstep_sequencer::{Answer, Caller, Submission, SubmissionId, Wait};
@@ -19,6 +19,7 @@ use crate::{
     MS, Micros, SECOND, Scenario, Seen,
     connections::{CONNECTIONS, Request},
     dice::Dice,
+    id_rules,
     machine::Machine,
     workload::{self, Kind, MODULE, Workload},
     world::{Event, World},
@@ -36,6 +37,8 @@ pub struct Clients {
     anonymous_ids: BTreeSet<Digest>,
     /// By id, for the requests whose copies are dated: the first date, and the latest.
     dates: BTreeMap<Digest, (LogTime, LogTime)>,
+    /// If every id is to be dated: the dated id that stands for each.
+    dated_ids: Option<BTreeMap<Blob, Blob>>,
     /// The mean gap between requests, and until when it holds.
     pace: (Micros, Micros),
 }
@@ -57,13 +60,31 @@ impl Clients {
             random_ids,
             anonymous_ids,
             dates,
+            dated_ids: None,
             pace: (0, 0),
         }
     }
 }
 
 impl World {
-    pub fn seal(&mut self, draft: Draft) -> Txn {
+    /// From now on, each chosen id stands for a dated one, which is made when the id is first used.
+    pub fn use_dated_ids(&mut self) {
+        self.clients.dated_ids = Some(BTreeMap::new());
+    }
+
+    /// The time of the newest epoch.
+    pub fn log_time(&self) -> LogTime {
+        self.log_history.head().time
+    }
+
+    pub fn seal(&mut self, mut draft: Draft) -> Txn {
+        let now = self.log_time();
+        if let (Some(id), Some(dated_ids)) = (&mut draft.id, &mut self.clients.dated_ids)
+            && id_rules::date_of(id).is_none()
+        {
+            let dated = || id_rules::dated_id(id, now, 0).into();
+            *id = dated_ids.entry(id.clone()).or_insert_with(dated).clone();
+        }
         let nonce = u128::from(self.dice.any()) << 64 | u128::from(self.dice.any());
         let is_random = draft.id.as_ref().is_none_or(workload::is_random);
         if draft.id.is_none() {

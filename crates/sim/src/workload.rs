@@ -69,11 +69,11 @@ pub struct Workload {
     bulk_left: u32,
 }
 
-/// Ends an id that stands for a random one: its caller says so, and no other request is given it.
+/// Marks an id that stands for a random one: its caller says so, and no other request is given it.
 pub const RANDOM: &str = "-random";
 
 pub fn is_random(id: &Blob) -> bool {
-    id.ends_with(RANDOM.as_bytes()) || id_rules::date_of(id).is_some()
+    id.windows(RANDOM.len()).any(|part| part == RANDOM.as_bytes())
 }
 
 /// Written without being read and under no declared prefix, so no answer depends on its value.

@@ -306,9 +306,9 @@ fn a_refusal_is_prompt_says_when_to_retry_and_leaves_the_partition_busy() {
     }
 }
 
-/// Thirty sequencers divide the room for records, which is what the least budget has left at peak load.
+/// The room for records is what the least budget has left at peak load.
 #[test]
-fn a_brief_stall_gets_no_call_refused_although_the_window_for_records_is_small() {
+fn a_brief_stall_gets_no_call_refused_although_the_room_for_records_is_small() {
     let topology = Topology { lanes: 10, partitions: 1 };
     let mut world = quiet(topology, |it| it.settings.memory.record_bytes = 64 << 20);
     checkout(&mut world, 600, |world, millis| {

@@ -219,6 +219,7 @@ fn repeats_of_requests_build_no_queue_in_a_crowd() {
 fn a_record_that_expires_between_two_loans_to_one_host_is_not_inherited() {
     let mut scenario = scenario();
     scenario.settings.request_ttl = Duration::from_millis(500);
+    scenario.settings.receipt_retention = Some(Duration::from_millis(500));
     scenario.settings.copy_lifetime = Duration::from_millis(300);
     let mut market = Market::open(scenario);
     let [drop, bot] = [0, 1].map(|home| market.world.tag_on(PartitionId(home), "tag"));

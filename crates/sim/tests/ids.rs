@@ -1,18 +1,18 @@
-//! An id takes effect once, and its caller learns the outcome, after outages that are many times as
-//! long as an id's life.
+//! An id takes effect once, and its caller learns the outcome, however late it asks and after
+//! outages that are many times as long as an id's window.
 
 use std::time::Duration;
 
 use lockstep_model::{
-    LaneId, Memory, NodeId, Output, PartitionId, Tenant, Topology, Zone,
+    LaneId, LogTime, Memory, NodeId, Output, PartitionId, Settings, Tenant, Topology, Zone,
     txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, Wait};
-use lockstep_sim::{Backup, Kind, MS, Micros, RANDOM, SECOND, Scenario, World};
+use lockstep_sim::{Backup, Kind, MS, Micros, RANDOM, SECOND, Scenario, World, dated_id};
 
 const TOPOLOGY: Topology = Topology { lanes: 2, partitions: 2 };
 const VIA: NodeId = NodeId::Sequencer(LaneId(1), Zone(0));
-/// Of a record: `request_ttl` and `copy_lifetime` together.
+/// `request_ttl` and `copy_lifetime` together.
 const LIFE: Micros = 6 * SECOND;
 const OUTAGE: Micros = 4 * LIFE;
 
@@ -21,9 +21,16 @@ fn running() -> (World, [String; 2]) {
     running_with(|_| {})
 }
 
-fn start(topology: Topology, adjust: impl FnOnce(&mut Memory)) -> World {
+/// One world whose ids are chosen, and one whose ids are dated.
+fn with_each_kind(running: impl Fn() -> (World, [String; 2])) -> [(World, [String; 2]); 2] {
+    let mut dated = running();
+    dated.0.use_dated_ids();
+    [running(), dated]
+}
+
+fn start(topology: Topology, adjust: impl FnOnce(&mut Settings)) -> World {
     let mut scenario = Scenario::calm(1, topology);
-    adjust(&mut scenario.settings.memory);
+    adjust(&mut scenario.settings);
     scenario.settings.request_ttl = Duration::from_secs(4);
     scenario.settings.copy_lifetime = Duration::from_secs(2);
     scenario.kinds = enum_map::EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
@@ -39,6 +46,10 @@ fn running_with(adjust: impl FnOnce(&mut Memory)) -> (World, [String; 2]) {
 }
 
 fn running_on(topology: Topology, adjust: impl FnOnce(&mut Memory)) -> (World, [String; 2]) {
+    with_wallets(topology, |settings| adjust(&mut settings.memory))
+}
+
+fn with_wallets(topology: Topology, adjust: impl FnOnce(&mut Settings)) -> (World, [String; 2]) {
     let world = start(topology, adjust);
     let wallets = [0, 1].map(|home| {
         let mut keys = (0..).map(|number| format!("{{wallet{number}}}"));
@@ -78,11 +89,10 @@ fn pause(world: &mut World, partition: u16) {
     }
 }
 
-/// Sits out the outage. The payment must then be on record, not run again, and be forgotten in time.
+/// Sits out the outage. The payment must then be on record, and not run again.
 fn assert_paid_once(mut world: World, wallets: &[String]) {
     world.run_for(OUTAGE);
     world.demand_serving();
-    // The ages of records are part of a checkpoint.
     world.run_for(SECOND);
     TOPOLOGY.replicas().for_each(|node| world.crash(node, 10 * MS));
     world.run_for(SECOND);
@@ -98,45 +108,55 @@ fn assert_paid_once(mut world: World, wallets: &[String]) {
     assert!(rows.len() == wallets.len() && rows.iter().all(|(_, coins)| **coins == *b"1"));
 
     world.run_for(LIFE + SECOND);
-    assert!(!is_on_record(&mut world, &payment));
+    assert!(is_on_record(&mut world, &payment));
     world.settle();
 }
 
 #[test]
 fn a_payment_that_is_saved_as_its_partition_stops_runs_once() {
-    let (mut world, wallets) = running();
-    pause(&mut world, 0);
-    assert!(matches!(ask(&mut world, payment(&wallets[..1]), Wait::Saved), Answer::Saved(_)));
-    assert_paid_once(world, &wallets[..1]);
+    for (mut world, wallets) in with_each_kind(running) {
+        pause(&mut world, 0);
+        assert!(matches!(ask(&mut world, payment(&wallets[..1]), Wait::Saved), Answer::Saved(_)));
+        assert_paid_once(world, &wallets[..1]);
+    }
 }
 
 #[test]
 fn a_payment_that_waits_on_a_healthy_partition_for_a_dead_one_runs_once() {
-    let (mut world, wallets) = running();
-    pause(&mut world, 1);
-    assert!(matches!(ask(&mut world, payment(&wallets), Wait::Saved), Answer::Saved(_)));
-    assert_paid_once(world, &wallets);
+    for (mut world, wallets) in with_each_kind(running) {
+        pause(&mut world, 1);
+        assert!(matches!(ask(&mut world, payment(&wallets), Wait::Saved), Answer::Saved(_)));
+        assert_paid_once(world, &wallets);
+    }
 }
 
 /// The payment has run and is in every checkpoint, but its answer may have been lost.
 #[test]
 fn a_payment_just_before_an_outage_of_either_of_its_partitions_runs_once() {
     for partition in [0, 1] {
-        let (mut world, wallets) = running();
-        assert!(matches!(ask(&mut world, payment(&wallets), Wait::Outcome), Answer::Decided(..)));
-        world.run_for(SECOND);
-        pause(&mut world, partition);
-        assert_paid_once(world, &wallets);
+        for (mut world, wallets) in with_each_kind(running) {
+            assert!(matches!(
+                ask(&mut world, payment(&wallets), Wait::Outcome),
+                Answer::Decided(..)
+            ));
+            world.run_for(SECOND);
+            pause(&mut world, partition);
+            assert_paid_once(world, &wallets);
+        }
     }
 }
 
 #[test]
 fn a_payment_just_before_an_outage_of_its_lane_runs_once() {
-    let (mut world, wallets) = running();
-    assert!(matches!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), Answer::Decided(..)));
-    let lane = TOPOLOGY.dispatcher_of(PartitionId(0));
-    Zone::ALL.into_iter().for_each(|zone| world.kill(NodeId::Sequencer(lane, zone), OUTAGE));
-    assert_paid_once(world, &wallets[..1]);
+    for (mut world, wallets) in with_each_kind(running) {
+        assert!(matches!(
+            ask(&mut world, payment(&wallets[..1]), Wait::Outcome),
+            Answer::Decided(..)
+        ));
+        let lane = TOPOLOGY.dispatcher_of(PartitionId(0));
+        Zone::ALL.into_iter().for_each(|zone| world.kill(NodeId::Sequencer(lane, zone), OUTAGE));
+        assert_paid_once(world, &wallets[..1]);
+    }
 }
 
 const SIX_LANES: Topology = Topology { lanes: 6, partitions: 6 };
@@ -154,28 +174,33 @@ fn a_payment_just_before_the_logs_fill_up_behind_a_lost_majority_runs_once() {
     let shares: [fn(&mut Memory); 2] =
         [|memory| memory.log_bytes = 256 << 10, |memory| memory.epoch_bytes = 192 << 10];
     for small_share in shares {
-        let (mut world, wallets) = running_on(SIX_LANES, small_share);
-        let (wallets, filler) = (&wallets[1..], world.tag_on(PartitionId(1), "filler"));
-        stop_trimming(&mut world, OUTAGE + LIFE / 2);
-        world.run_for(SECOND);
-        assert!(matches!(ask(&mut world, payment(wallets), Wait::Saved), Answer::Saved(_)));
-        let mutations = vec![Mutation::Put(filler.into(), vec![0; 2000].into())];
-        let op = Op::Update { checks: Vec::new(), mutations };
-        let (write, paid) = (Draft { id: None, accesses: Vec::new(), op }, world.now());
-        while ask(&mut world, write.clone(), Wait::Outcome) != Answer::Refused(Refusal::Overloaded)
-        {
-            assert!(world.now() < paid + LIFE / 2, "the logs do not fill");
+        for (mut world, wallets) in with_each_kind(|| running_on(SIX_LANES, small_share)) {
+            let (wallets, filler) = (&wallets[1..], world.tag_on(PartitionId(1), "filler"));
+            stop_trimming(&mut world, OUTAGE + LIFE / 2);
+            world.run_for(SECOND);
+            assert!(matches!(ask(&mut world, payment(wallets), Wait::Saved), Answer::Saved(_)));
+            let mutations = vec![Mutation::Put(filler.into(), vec![0; 2000].into())];
+            let op = Op::Update { checks: Vec::new(), mutations };
+            let (write, paid) = (Draft { id: None, accesses: Vec::new(), op }, world.now());
+            while ask(&mut world, write.clone(), Wait::Outcome)
+                != Answer::Refused(Refusal::Overloaded)
+            {
+                assert!(world.now() < paid + LIFE / 2, "the logs do not fill");
+            }
+            let look_up = Draft { op: Op::LookUp, ..payment(wallets) };
+            assert_eq!(
+                ask(&mut world, look_up, Wait::Outcome),
+                Answer::Refused(Refusal::Overloaded)
+            );
+            assert_paid_once(world, wallets);
         }
-        let look_up = Draft { op: Op::LookUp, ..payment(wallets) };
-        assert_eq!(ask(&mut world, look_up, Wait::Outcome), Answer::Refused(Refusal::Overloaded));
-        assert_paid_once(world, wallets);
     }
 }
 
 /// The payment's own lane has room, but its caller knows only a sequencer of a lane that has none.
 #[test]
 fn a_payment_just_before_another_lanes_log_fills_up_runs_once() {
-    let mut world = start(SIX_LANES, |it| it.log_bytes = 256 << 10);
+    let mut world = start(SIX_LANES, |it| it.memory.log_bytes = 256 << 10);
     let (wallet, filler) =
         ([world.tag_on(PartitionId(2), "wallet")], world.tag_on(PartitionId(1), "filler"));
     stop_trimming(&mut world, OUTAGE);
@@ -197,30 +222,11 @@ fn a_payment_just_before_another_lanes_log_fills_up_runs_once() {
     assert_eq!(repeats.find(|answer| matches!(answer, Answer::Decided(..))), Some(first));
 }
 
-/// The lane can write no marks, so its deputy does.
-#[test]
-fn ids_expire_in_their_time_on_a_lane_that_has_one_sequencer_left() {
-    let (mut world, wallets) = running_on(Topology { lanes: 3, partitions: 3 }, |_| {});
-    let usual = write_for(&mut world, LIFE + SECOND);
-    for zone in [1, 2] {
-        world.kill(NodeId::Sequencer(LaneId(0), Zone(zone)), OUTAGE);
-    }
-    write_for(&mut world, LIFE);
-    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
-    write_for(&mut world, 4 * SECOND);
-    assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first);
-    let during = write_for(&mut world, LIFE);
-    assert!(during < usual * 5 / 4, "{during} after {usual}");
-    assert!(!is_on_record(&mut world, &payment(&wallets[..1])));
-    world.run_for(OUTAGE / 2);
-    world.settle();
-}
-
 #[test]
 fn a_repeat_learns_its_outcome_while_its_like_are_shed() {
-    let (mut world, wallets) = running_with(|memory| memory.record_bytes = 1 << 20);
+    let (mut world, wallets) = running();
     let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
-    let flood = (0..1000).map(|_| Draft { id: None, ..payment(&wallets[..1]) });
+    let flood = (0..8000).map(|_| Draft { id: None, ..payment(&wallets[..1]) });
     let drafts = flood.clone().chain([payment(&wallets[..1])]).chain(flood.take(1));
     let sent = Vec::from_iter(drafts.map(|draft| {
         let txn = world.seal(draft);
@@ -241,7 +247,7 @@ fn a_repeat_learns_its_outcome_while_its_like_are_shed() {
 
 /// Sends a burst of new payments, which takes all the recalls, and just behind it a try that is shed.
 fn try_behind_a_burst(world: &mut World, wallets: &[String], draft: Draft) {
-    for number in 0..2000 {
+    for number in 0..8000 {
         let id = Some(format!("{}{}-{number}{RANDOM}", wallets[0], world.now()).into());
         let txn = world.seal(Draft { id, ..payment(&wallets[..1]) });
         world.submit(VIA, &txn, Wait::Outcome, SECOND);
@@ -251,138 +257,25 @@ fn try_behind_a_burst(world: &mut World, wallets: &[String], draft: Draft) {
 }
 
 #[test]
-fn an_undated_repeat_that_is_shed_at_every_try_runs_once() {
-    let (mut world, wallets) = running_with(|memory| memory.record_bytes = 2 << 20);
-    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
-    let end = world.now() + LIFE + SECOND;
-    while world.now() < end {
-        try_behind_a_burst(&mut world, &wallets, payment(&wallets[..1]));
-        world.run_for(SECOND);
-    }
-    assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first, "it was paid twice");
-}
-
-/// Each look-up that is turned away gives the record a whole new life.
-#[test]
-fn a_record_that_is_asked_for_in_vain_outlasts_restarts_and_keeps_no_other() {
-    let (mut world, wallets) = running_with(|memory| memory.record_bytes = 2 << 20);
-    let other = Draft { id: Some(format!("{}other", wallets[0]).into()), ..payment(&wallets[..1]) };
-    ask(&mut world, other.clone(), Wait::Outcome);
-    world.run_for(100 * MS);
-    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
-    for _ in 0..4 {
-        world.run_for(2 * SECOND);
-        TOPOLOGY.replicas().for_each(|node| world.crash(node, 10 * MS));
-        world.run_for(SECOND);
-        world.demand_serving();
-        world.run_for(500 * MS);
-        // With so little time there is no recall.
-        let look_up = Draft { op: Op::LookUp, ..payment(&wallets[..1]) };
-        let answer = ask_within(&mut world, look_up, Wait::Outcome, 0);
-        assert_eq!(answer, Answer::Refused(Refusal::Late));
-    }
-    world.run_for(4 * SECOND);
-    assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first, "it was paid twice");
-    assert!(!is_on_record(&mut world, &other));
-    world.run_for(LIFE);
-    assert!(!is_on_record(&mut world, &payment(&wallets[..1])));
-    world.settle();
-}
-
-#[test]
-fn a_repeat_among_more_refusals_than_can_be_looked_up_runs_once() {
-    let (mut world, wallets) = running_on(Topology { lanes: 5, partitions: 5 }, |_| {});
-    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
-    world.run_for(3 * SECOND);
-    let flood = (0..20_000).map(|number| Draft {
-        id: Some(format!("{}{number}", wallets[0]).into()),
-        ..payment(&wallets[..1])
-    });
-    for draft in
-        flood.clone().take(10_000).chain([payment(&wallets[..1])]).chain(flood.skip(10_000))
-    {
-        let txn = world.seal(draft);
-        world.submit(VIA, &txn, Wait::Outcome, 0);
-    }
-    world.run_for(4 * SECOND);
-    assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first, "it was paid twice");
-    world.run_for(LIFE);
-    assert!(!is_on_record(&mut world, &payment(&wallets[..1])));
-}
-
-#[test]
-fn a_burst_of_refusals_in_each_life_keeps_no_other_record() {
-    let (mut world, wallets) = running_on(Topology { lanes: 5, partitions: 5 }, |_| {});
-    ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
-    for _ in 0..2 {
-        world.run_for(LIFE / 2);
-        for number in 0..20_000 {
-            let id = Some(format!("{}{number}", wallets[0]).into());
-            ask_in_vain(&mut world, Draft { id, ..payment(&wallets[..1]) });
+fn a_repeat_that_is_shed_at_every_try_runs_once() {
+    for (mut world, wallets) in with_each_kind(running) {
+        let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+        let end = world.now() + LIFE + SECOND;
+        while world.now() < end {
+            try_behind_a_burst(&mut world, &wallets, payment(&wallets[..1]));
+            world.run_for(SECOND);
         }
+        assert_eq!(
+            ask(&mut world, payment(&wallets[..1]), Wait::Outcome),
+            first,
+            "it was paid twice"
+        );
     }
-    world.run_for(LIFE / 2);
-    assert!(!is_on_record(&mut world, &payment(&wallets[..1])), "nobody has asked for it");
 }
 
-/// Each of the two is asked for once, at one end of a burst, when its life is almost over.
+/// The simulator compares all hashes and results.
 #[test]
-fn a_large_burst_of_refusals_renews_just_the_records_that_it_asks_for() {
-    let (mut world, wallets) = running_on(Topology { lanes: 5, partitions: 5 }, |_| {});
-    let order = |number: u32| Draft {
-        id: Some(format!("{}order-{number}", wallets[0]).into()),
-        ..payment(&wallets[..1])
-    };
-    let [first, unasked, last] = [0, 200_000, 100_000];
-    for number in [first, unasked, last] {
-        ask(&mut world, order(number), Wait::Outcome);
-        world.run_for(100 * MS);
-    }
-    world.run_for(LIFE - SECOND);
-    (first..=last).for_each(|number| ask_in_vain(&mut world, order(number)));
-    world.run_for(LIFE / 2);
-    let on_record = [first, unasked, last].map(|it| is_on_record(&mut world, &order(it)));
-    assert_eq!(on_record, [true, false, true]);
-}
-
-/// One payment is repeated more often than a replica will look for it. Another was made before it, and is
-/// then asked for once if `is_asked_for`. Returns whether that one has outlasted its life.
-fn outlasts_a_flood_of_repeats(is_asked_for: bool) -> bool {
-    let (mut world, wallets) = running_on(Topology { lanes: 5, partitions: 5 }, |_| {});
-    let other = Draft { id: Some(format!("{}other", wallets[0]).into()), ..payment(&wallets[..1]) };
-    ask(&mut world, other.clone(), Wait::Outcome);
-    world.run_for(100 * MS);
-    ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
-    world.run_for(LIFE / 2);
-    (0..300_000).for_each(|_| ask_in_vain(&mut world, payment(&wallets[..1])));
-    if is_asked_for {
-        ask_in_vain(&mut world, other.clone());
-        (0..2000).for_each(|_| ask_in_vain(&mut world, payment(&wallets[..1])));
-    }
-    world.run_for(LIFE / 2 + 2 * SECOND);
-    is_on_record(&mut world, &other)
-}
-
-#[test]
-fn a_repeat_behind_more_repeats_than_a_replica_looks_for_keeps_its_record() {
-    assert!(outlasts_a_flood_of_repeats(true));
-}
-
-#[test]
-#[should_panic(expected = "nobody has asked for it")]
-fn known_issue_h20_a_flood_of_repeats_keeps_no_other_record() {
-    assert!(!outlasts_a_flood_of_repeats(false), "nobody has asked for it");
-}
-
-/// With so little time there is no recall.
-fn ask_in_vain(world: &mut World, payment: Draft) {
-    let txn = world.seal(Draft { op: Op::LookUp, ..payment });
-    world.submit(VIA, &txn, Wait::Outcome, 0);
-}
-
-/// Only some replicas hear each reminder. The simulator compares all hashes and results.
-#[test]
-fn replicas_agree_on_renewed_records_however_they_catch_up() {
+fn replicas_agree_on_receipts_that_are_purged_and_made_anew_however_they_catch_up() {
     let replica = |zone| NodeId::Replica(PartitionId(0), Zone(zone));
     let sequencer = |zone| NodeId::Sequencer(LaneId(0), Zone(zone));
     let faults: [&dyn Fn(&mut World); 6] = [
@@ -396,7 +289,7 @@ fn replicas_agree_on_renewed_records_however_they_catch_up() {
         },
     ];
     for fault in faults {
-        let (mut world, wallets) = running_on(Topology { lanes: 3, partitions: 3 }, |_| {});
+        let (mut world, wallets) = with_wallets(Topology { lanes: 3, partitions: 3 }, keep_briefly);
         let order = |number: u64| Draft {
             id: Some(format!("{}order-{number}", wallets[0]).into()),
             ..payment(&wallets[..1 + number as usize % 2])
@@ -406,22 +299,19 @@ fn replicas_agree_on_renewed_records_however_they_catch_up() {
             if round == 6 {
                 fault(&mut world);
             }
-            (0..2).for_each(|number| ask_in_vain(&mut world, order(number)));
             // These are repeated at about the time that they expire.
-            ask_in_vain(&mut world, order(2 + round % 20));
             let txn = world.seal(order(2 + round % 13));
             world.submit(VIA, &txn, Wait::Outcome, SECOND);
             world.run_for(500 * MS);
         }
         world.demand_serving();
-        assert_eq!([0, 1].map(|it| ask(&mut world, order(it), Wait::Outcome)), first[..2]);
+        assert!((0..2).all(|it| ask(&mut world, order(it), Wait::Outcome) != first[it as usize]));
         world.settle();
     }
 }
 
-/// It needs only some way to one of the id's replicas.
 #[test]
-fn an_undated_repeat_through_a_sequencer_that_does_not_serve_runs_once() {
+fn a_repeat_through_a_sequencer_that_does_not_serve_runs_once() {
     fn cut_from(world: &mut World, is_cut: fn(NodeId) -> bool) {
         for other in TOPOLOGY.nodes().filter(|&it| it != VIA && is_cut(it)) {
             world.cut(VIA, other, OUTAGE);
@@ -436,36 +326,37 @@ fn an_undated_repeat_through_a_sequencer_that_does_not_serve_runs_once() {
         (0, |world| TOPOLOGY.nodes().for_each(|it| world.cut(it, VIA, OUTAGE))),
     ];
     for (number, (home, fault)) in faults.into_iter().enumerate() {
-        let (mut world, wallets) = running();
-        let payment = || payment(&wallets[home..=home]);
-        let first = ask(&mut world, payment(), Wait::Outcome);
-        fault(&mut world);
-        let end = world.now() + OUTAGE + SECOND;
-        while world.now() < end {
-            ask_in_vain(&mut world, payment());
-            world.run_for(500 * MS);
+        for (mut world, wallets) in with_each_kind(running) {
+            let payment = || payment(&wallets[home..=home]);
+            let first = ask(&mut world, payment(), Wait::Outcome);
+            fault(&mut world);
+            let end = world.now() + OUTAGE + SECOND;
+            while world.now() < end {
+                let txn = world.seal(payment());
+                world.submit(VIA, &txn, Wait::Outcome, 0);
+                world.run_for(500 * MS);
+            }
+            assert_eq!(
+                ask(&mut world, payment(), Wait::Outcome),
+                first,
+                "paid twice by fault {number}"
+            );
         }
-        assert_eq!(
-            ask(&mut world, payment(), Wait::Outcome),
-            first,
-            "paid twice by fault {number}"
-        );
     }
 }
 
-/// To the rest of the cluster, this caller has gone away.
 #[test]
-#[should_panic(expected = "it was paid twice")]
-fn known_issue_r1_an_undated_repeat_through_a_sequencer_that_is_cut_off_runs_once() {
-    let (mut world, wallets) = running();
-    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
-    world.isolate(VIA, 2 * LIFE);
-    let mut repeats = (0..100).map(|_| {
-        world.run_for(500 * MS);
-        ask(&mut world, payment(&wallets[..1]), Wait::Outcome)
-    });
-    let outcome = repeats.find(|answer| matches!(answer, Answer::Decided(..))).unwrap();
-    assert_eq!(outcome, first, "it was paid twice");
+fn a_repeat_through_a_sequencer_that_is_cut_off_runs_once() {
+    for (mut world, wallets) in with_each_kind(running) {
+        let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+        world.isolate(VIA, 2 * LIFE);
+        let mut repeats = (0..100).map(|_| {
+            world.run_for(500 * MS);
+            ask(&mut world, payment(&wallets[..1]), Wait::Outcome)
+        });
+        let outcome = repeats.find(|answer| matches!(answer, Answer::Decided(..))).unwrap();
+        assert_eq!(outcome, first, "it was paid twice");
+    }
 }
 
 /// Writes steadily to partition 0, and then gives the size of its records.
@@ -477,27 +368,6 @@ fn write_for(world: &mut World, span_us: Micros) -> u64 {
         world.run_for(20 * MS);
     }
     world.replica_status(NodeId::Replica(PartitionId(0), Zone(0))).unwrap().record_bytes
-}
-
-#[test]
-fn sequencers_that_restart_during_an_outage_hold_the_same_records_as_before() {
-    let (mut world, wallets) = running();
-    let usual = write_for(&mut world, LIFE + SECOND);
-    assert!(matches!(ask(&mut world, payment(&wallets), Wait::Outcome), Answer::Decided(..)));
-    world.run_for(100 * MS);
-    for zone in Zone::ALL {
-        world.kill(NodeId::Replica(PartitionId(1), zone), 2 * OUTAGE);
-    }
-    for _ in 0..3 {
-        write_for(&mut world, LIFE);
-        for zone in Zone::ALL {
-            world.crash(NodeId::Sequencer(LaneId(0), zone), 10 * MS);
-            write_for(&mut world, SECOND);
-        }
-    }
-    let during = write_for(&mut world, LIFE);
-    assert!(during < usual * 5 / 2, "{during} after {usual}");
-    assert!(is_on_record(&mut world, &payment(&wallets)));
 }
 
 #[test]
@@ -585,7 +455,7 @@ fn hold_copies(later_us: Option<Micros>) {
         answers.push(ask(&mut world, payment(&wallets), Wait::Outcome));
     }
     answers.dedup();
-    assert_eq!(answers, [first, Answer::Refused(Refusal::TooOld)]);
+    assert_eq!(answers, [first]);
     world.settle();
 }
 
@@ -599,7 +469,7 @@ fn nor_does_the_copy_of_a_second_call_that_has_a_date_of_its_own() {
     hold_copies(Some(3900 * MS));
 }
 
-/// Its date is long past, but the outage has kept its record.
+/// Its `sent_after` is long past.
 #[test]
 fn a_dated_copy_learns_the_outcome_after_an_outage() {
     let (mut world, wallets) = running();
@@ -621,11 +491,10 @@ fn repeat_a_deposit_on_a_dead_partition(is_dated: bool, timeout_us: Micros) {
         let id = Some(format!("{}fee-{number}{RANDOM}", wallets[0]).into());
         Draft { id, accesses: Vec::new(), op: Op::Update { checks: Vec::new(), mutations } }
     };
+    if is_dated {
+        world.use_dated_ids();
+    }
     let paid = (0..1000).map_while(|number| {
-        if is_dated {
-            let txn = world.seal(fee(number));
-            world.date(&txn);
-        }
         let answer = ask(&mut world, fee(number), Wait::Outcome);
         matches!(answer, Answer::Decided(_, Ok(_))).then_some((number, answer))
     });
@@ -636,12 +505,9 @@ fn repeat_a_deposit_on_a_dead_partition(is_dated: bool, timeout_us: Micros) {
         assert_eq!(ask_within(&mut world, fee(number), Wait::Outcome, timeout_us), first);
         world.run_for(500 * MS);
     }
-    if is_dated {
-        world.run_for(OUTAGE);
-        world.demand_serving();
-        let repeat = ask(&mut world, fee(number), Wait::Outcome);
-        assert!(repeat == first || repeat == Answer::Refused(Refusal::TooOld), "{repeat:?}");
-    }
+    world.run_for(OUTAGE);
+    world.demand_serving();
+    assert_eq!(ask(&mut world, fee(number), Wait::Outcome), first);
 }
 
 #[test]
@@ -657,34 +523,36 @@ fn a_dated_deposit_on_a_partition_that_is_already_down_runs_once() {
     repeat_a_deposit_on_a_dead_partition(true, SECOND);
 }
 
-/// Its record has no partner, and is not held, but its key cannot be had until the outage ends.
+/// Its key cannot be had until the outage ends.
 #[test]
 fn a_repeat_learns_its_outcome_while_its_key_waits_for_a_dead_partition() {
-    let (mut world, wallets) = running();
-    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
-    pause(&mut world, 1);
-    let trade = Draft { id: None, ..payment(&wallets) };
-    assert_eq!(ask(&mut world, trade, Wait::Outcome), Answer::Unknown);
-    let other = ask(&mut world, Draft { id: None, ..payment(&wallets[..1]) }, Wait::Outcome);
-    assert_eq!(other, Answer::Refused(Refusal::PartitionUnavailable(PartitionId(0))));
-    assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first);
+    for (mut world, wallets) in with_each_kind(running) {
+        let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+        pause(&mut world, 1);
+        let trade = Draft { id: None, ..payment(&wallets) };
+        assert_eq!(ask(&mut world, trade, Wait::Outcome), Answer::Unknown);
+        let other = ask(&mut world, Draft { id: None, ..payment(&wallets[..1]) }, Wait::Outcome);
+        assert_eq!(other, Answer::Refused(Refusal::PartitionUnavailable(PartitionId(0))));
+        assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first);
+    }
 }
 
 /// The repeat holds the id's lock while it waits for a key, so not even a recall can read the record.
 #[test]
-fn a_record_does_not_age_while_a_repeat_of_it_is_stuck() {
-    let (mut world, wallets) = running();
-    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
-    world.run_for(SECOND);
-    pause(&mut world, 1);
-    let trade = world.seal(Draft { id: None, ..payment(&wallets) });
-    world.submit(VIA, &trade, Wait::Outcome, SECOND);
-    world.run_for(10 * MS);
-    let repeat = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
-    assert!(matches!(repeat, Answer::Unknown | Answer::Saved(_)), "{repeat:?}");
-    world.run_for(OUTAGE);
-    world.demand_serving();
-    assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first);
+fn a_record_outlasts_a_repeat_of_it_that_is_stuck() {
+    for (mut world, wallets) in with_each_kind(running) {
+        let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+        world.run_for(SECOND);
+        pause(&mut world, 1);
+        let trade = world.seal(Draft { id: None, ..payment(&wallets) });
+        world.submit(VIA, &trade, Wait::Outcome, SECOND);
+        world.run_for(10 * MS);
+        let repeat = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+        assert!(matches!(repeat, Answer::Unknown | Answer::Saved(_)), "{repeat:?}");
+        world.run_for(OUTAGE);
+        world.demand_serving();
+        assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first);
+    }
 }
 
 /// One payment is stuck, and a lifetime's worth of others was made before it.
@@ -708,4 +576,161 @@ fn a_load_that_fits_its_quota_still_fits_while_another_partition_is_down() {
     pay(&mut world, "during the outage");
     pay(&mut world, "late in the outage");
     pay(&mut world, "after the outage");
+}
+
+fn keep_briefly(settings: &mut Settings) {
+    settings.receipt_retention = Some(Duration::from_secs(4));
+}
+
+fn with_date(wallets: &[String], millis: u64) -> Draft {
+    let id = dated_id(wallets[0].as_bytes(), LogTime { millis }, 7);
+    Draft { id: Some(id.into()), ..payment(wallets) }
+}
+
+fn coins(world: &mut World, wallet: &str) -> Option<String> {
+    let draft = Draft { id: None, accesses: vec![Access::read(wallet)], op: Op::Read };
+    match ask(world, draft, Wait::Outcome) {
+        Answer::Decided(_, Ok(Output::Rows(rows))) => rows.first().map(|row| row.1.to_string()),
+        other => panic!("a read got {other:?}"),
+    }
+}
+
+#[test]
+fn a_dated_id_runs_neither_before_its_date_nor_after_its_window() {
+    for partitions in [1, 2] {
+        let (mut world, wallets) = running();
+        let (wallets, now) = (&wallets[..partitions], world.log_time().millis);
+        let [early, late] = [now + 2000, now].map(|date| with_date(wallets, date));
+        for wait in [Wait::Outcome, Wait::Saved] {
+            assert_eq!(ask(&mut world, early.clone(), wait), Answer::Refused(Refusal::DateAhead));
+        }
+        world.run_for(4500 * MS);
+        for draft in [late.clone(), Draft { op: Op::LookUp, ..late }] {
+            assert_eq!(ask(&mut world, draft, Wait::Outcome), Answer::Refused(Refusal::Expired));
+        }
+        assert_eq!(coins(&mut world, &wallets[0]), None);
+        assert!(matches!(ask(&mut world, early, Wait::Outcome), Answer::Decided(_, Ok(_))));
+        world.settle();
+    }
+}
+
+/// Each is admitted within its window, and some are ordered after it. The simulator checks every *saved*.
+#[test]
+fn a_payment_at_the_very_end_of_its_window_runs_or_is_told_that_it_never_will() {
+    let (mut world, wallets) = running();
+    world.run_for(LIFE);
+    let answers = Vec::from_iter((0..200).map(|number| {
+        let date = world.log_time().millis - 4000 + number / 2 % 25;
+        let id = dated_id(
+            format!("{}{RANDOM}", wallets[0]).as_bytes(),
+            LogTime { millis: date },
+            number,
+        );
+        let wait = [Wait::Saved, Wait::Outcome][number as usize % 2];
+        ask(&mut world, Draft { id: Some(id.into()), ..payment(&wallets) }, wait)
+    }));
+    let expired = answers.iter().filter(|it| **it == Answer::Refused(Refusal::Expired)).count();
+    assert!(world.tally().seen[lockstep_sim::Seen::WindowEnded] > 0 && expired < 200);
+    assert_eq!(coins(&mut world, &wallets[1]), Some((200 - expired).to_string()));
+    world.settle();
+}
+
+#[test]
+fn a_repeat_whose_record_has_been_evicted_is_told_so_and_never_that_it_has_expired() {
+    let (mut world, wallets) = running_with(|memory| memory.closed_record_bytes = 4 << 10);
+    let paid = with_date(&wallets, world.log_time().millis);
+    let first = ask(&mut world, paid.clone(), Wait::Outcome);
+    world.run_for(LIFE);
+    assert_eq!(ask(&mut world, paid.clone(), Wait::Outcome), first);
+
+    write_for(&mut world, 2 * LIFE);
+    assert_eq!(ask(&mut world, paid.clone(), Wait::Outcome), Answer::Forgotten);
+    TOPOLOGY.replicas().for_each(|node| world.crash(node, 10 * MS));
+    world.run_for(SECOND);
+    world.demand_serving();
+    assert_eq!(ask(&mut world, paid.clone(), Wait::Outcome), Answer::Forgotten);
+    assert_eq!(ask(&mut world, Draft { op: Op::LookUp, ..paid }, Wait::Outcome), Answer::Forgotten);
+    assert_eq!(coins(&mut world, &wallets[1]).unwrap(), "1");
+    world.settle();
+}
+
+/// The repeat is ordered within the window, and runs long after it.
+#[test]
+fn a_record_is_not_evicted_under_a_repeat_that_waits_for_another_partition() {
+    let (mut world, wallets) = running_with(|memory| memory.closed_record_bytes = 0);
+    let paid = with_date(&wallets[..1], world.log_time().millis);
+    ask(&mut world, paid.clone(), Wait::Outcome);
+    pause(&mut world, 1);
+    for draft in [Draft { id: None, ..payment(&wallets) }, paid] {
+        let txn = world.seal(draft);
+        world.submit(VIA, &txn, Wait::Outcome, SECOND);
+        world.run_for(10 * MS);
+    }
+    write_for(&mut world, OUTAGE + SECOND);
+    world.demand_serving();
+    assert_eq!(coins(&mut world, &wallets[0]).unwrap(), "2");
+    world.settle();
+}
+
+fn receipts(world: &World) -> [u64; 3] {
+    Zone::ALL
+        .map(|zone| world.replica_status(NodeId::Replica(PartitionId(0), zone)).unwrap().receipts)
+}
+
+/// Makes a payment under each of so many chosen ids.
+fn pay_orders(world: &mut World, wallets: &[String], count: u32) -> Vec<Answer> {
+    let order =
+        |number| Draft { id: Some(format!("{}{number}", wallets[0]).into()), ..payment(wallets) };
+    (0..count).map(|number| ask(world, order(number), Wait::Outcome)).collect()
+}
+
+/// The smallest filter is built again every 64 receipts, and takes most ids for known ones.
+#[test]
+fn receipts_answer_repeats_after_restarts_and_on_replicas_that_have_fetched_them() {
+    for filter_bytes in [64, 1 << 20] {
+        let (mut world, wallets) = running_with(|it| it.receipt_filter_bytes = filter_bytes);
+        let firsts = pay_orders(&mut world, &wallets, 300);
+        world.run_for(OUTAGE);
+        assert_eq!(receipts(&world), [300; 3]);
+        for zone in Zone::ALL {
+            world.restore(NodeId::Replica(PartitionId(0), zone), Backup::default(), MS);
+            world.run_for(SECOND);
+            world.demand_serving();
+        }
+        TOPOLOGY.replicas().for_each(|node| world.crash(node, 10 * MS));
+        world.run_for(20 * MS);
+        world.demand_serving();
+        assert_eq!(pay_orders(&mut world, &wallets, 300), firsts);
+        assert_eq!(coins(&mut world, &wallets[1]).unwrap(), "300");
+        world.settle();
+    }
+}
+
+#[test]
+fn with_a_retention_receipts_count_for_that_long_and_then_leave_the_disk() {
+    let (mut world, wallets) = with_wallets(TOPOLOGY, keep_briefly);
+    let (start, firsts) = (world.now(), pay_orders(&mut world, &wallets, 20));
+    world.run_for(start + 4 * SECOND - world.now());
+    assert_eq!(pay_orders(&mut world, &wallets, 20), firsts);
+    assert_eq!(receipts(&world), [20; 3]);
+    world.run_for(LIFE);
+    assert_eq!(receipts(&world), [0; 3]);
+    pay_orders(&mut world, &wallets, 20);
+    assert_eq!(coins(&mut world, &wallets[1]).unwrap(), "40");
+    world.settle();
+}
+
+#[test]
+fn chosen_ids_need_no_quota_of_memory_but_need_room_on_disk() {
+    let (mut world, wallets) = running_with(|memory| memory.record_bytes = 4 << 10);
+    let firsts = pay_orders(&mut world, &wallets[..1], 200);
+    assert!(firsts.iter().all(|it| matches!(it, Answer::Decided(_, Ok(_)))));
+    TOPOLOGY.replicas().for_each(|node| world.resize_disk(node, Some(1)));
+    world.run_for(SECOND);
+    let read =
+        Draft { accesses: vec![Access::read(&*wallets[0])], op: Op::Read, ..payment(&wallets) };
+    assert_eq!(
+        ask(&mut world, read, Wait::Outcome),
+        Answer::Refused(Refusal::DiskFull(PartitionId(0)))
+    );
 }

@@ -24,6 +24,7 @@ fn running(change: impl FnOnce(&mut Scenario)) -> World {
     scenario.settings.request_ttl = Duration::from_secs(10);
     change(&mut scenario);
     let mut world = World::new(scenario);
+    world.use_dated_ids();
     world.demand_serving();
     let mutations = vec![Mutation::Put("row".into(), vec![7; 60_000].into())];
     let op = Op::Update { checks: Vec::new(), mutations };
@@ -118,13 +119,11 @@ fn a_replica_that_hangs_at_its_quota_does_not_keep_it_shut() {
         assert!(is_committed(ask(&mut world, read)));
     }
     world.run_for(SECOND);
-    let held = world.replica_status(replica(2)).unwrap().record_quota_percent;
-    assert!(held >= 100, "the hanging replica has dropped its records: {held}");
     let answer = recorded_read(&mut world, "later");
     assert!(matches!(answer, Answer::Decided(_, Ok(_))), "{answer:?}");
 }
 
-/// The sibling that was ahead can no longer report, so those that left the word to it must speak.
+/// The sibling that was ahead can no longer report.
 #[test]
 fn replicas_that_hang_behind_a_dead_sibling_keep_the_quota() {
     let mut world = running(|_| {});

@@ -716,6 +716,7 @@ fn a_replica_whose_hash_is_outvoted_gives_up_its_state_and_fetches_its_siblings(
 #[test]
 fn a_replica_fetches_more_records_of_one_expiry_than_fit_in_a_frame() {
     let mut world = running_with_small_frames();
+    world.use_dated_ids();
     let (via, key) = (NodeId::Sequencer(LaneId(0), Zone(0)), tag_on(0));
     assert!(committed(&ask(&mut world, via, put(&key, &"x".repeat(60_000)), SECOND)));
     let read = |number| Draft { id: Some(format!("{key}{number}{RANDOM}").into()), ..get(&key) };

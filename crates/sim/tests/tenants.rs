@@ -23,6 +23,7 @@ fn running(topology: Topology, change: impl FnOnce(&mut Scenario)) -> World {
     scenario.kinds[Kind::Deploy] = 0;
     change(&mut scenario);
     let mut world = World::new(scenario);
+    world.use_dated_ids();
     world.demand_serving();
     world.run_for(SECOND);
     world
@@ -127,7 +128,7 @@ fn requests_that_need_more_than_the_estimate_get_the_outcome_that_they_would_hav
 
 /// The simulator fails the run if a replica passes its share. These records would be six times that.
 #[test]
-fn a_burst_of_large_records_stops_before_the_replicas_can_report_it() {
+fn a_burst_of_large_records_spills_to_disk_and_its_repeats_are_answered() {
     let mut world = running(SMALL, |scenario| scenario.settings.memory.record_bytes = 1 << 20);
     let key = tag_on(SMALL, 0);
     assert!(committed(&ask(&mut world, GAME, put(&key, vec![7; 60_000]))));
@@ -140,6 +141,19 @@ fn a_burst_of_large_records_stops_before_the_replicas_can_report_it() {
     assert!(burst.iter().any(|&it| world.answer(it).is_some_and(committed)));
     let held = world.replica_status(NodeId::Replica(PartitionId(0), Zone(0))).unwrap().record_bytes;
     assert!(held <= (1 << 20) + (96 << 10), "{held}");
+    assert!(committed(&ask(&mut world, GAME, put(&key, vec![8]))), "another token has room");
+
+    SMALL.replicas().for_each(|node| world.crash(node, 10 * MS));
+    world.run_for(SECOND);
+    world.demand_serving();
+    let firsts =
+        Vec::from_iter(burst.iter().map(|&it| world.answer(it).cloned().filter(committed)));
+    assert!(firsts.iter().flatten().count() > 17, "all the records fit in memory");
+    for (number, first) in firsts.into_iter().enumerate().filter(|(_, first)| first.is_some()) {
+        let id = Some(format!("{key}{number}").into());
+        let repeat = ask(&mut world, HOSTILE, Draft { id, ..read(vec![Access::read(&*key)]) });
+        assert!(Some(repeat) == first, "read {number} has another answer");
+    }
     world.settle();
 }
 
@@ -210,17 +224,13 @@ fn large_reads_that_have_just_got_stuck_find_room_for_their_records() {
     fill_the_share_at_once_beside_stuck_reads(None);
 }
 
-/// The least of the replicas' sums counts, and the dead one's last was zero.
 #[test]
-#[should_panic(expected = "bytes of idempotency records")]
-fn known_issue_v7_large_reads_that_got_stuck_as_a_replica_died_find_room_for_their_records() {
+fn large_reads_that_got_stuck_as_a_replica_died_find_room_for_their_records() {
     fill_the_share_at_once_beside_stuck_reads(Some(NodeId::Replica(PartitionId(0), Zone(2))));
 }
 
-/// No replica can count a request that is still in a lane.
 #[test]
-#[should_panic(expected = "bytes of idempotency records")]
-fn known_issue_v7_large_reads_that_were_held_in_a_lane_find_room_for_their_records() {
+fn large_reads_that_were_held_in_a_lane_find_room_for_their_records() {
     let topology = Topology { lanes: 3, partitions: 3 };
     let mut world = running(topology, |scenario| scenario.settings.memory.record_bytes = 4 << 20);
     let key = world.tag_on(PartitionId(0), "key");

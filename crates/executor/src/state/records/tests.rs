@@ -1,1 +1,132 @@
+use std::time::Duration;
 
+use lockstep_model::{
+    Position, limits,
+    store::{StateStore, writes_of},
+};
+
+use super::*;
+use crate::{
+    checkpoint::tests::Disk,
+    state::{CheckpointNumber, checksum},
+};
+
+fn request(number: u32, kind: IdKind) -> Request {
+    let (slot, id) = (Slot(number as u16 % 100), Digest::of(&[&number.to_le_bytes()]));
+    Request { slot, id, fingerprint: [0; 8], kind }
+}
+
+fn record(Request { slot, id, fingerprint, .. }: Request, outcome: &Blob) -> IdempotencyRecord {
+    let (tenant, position, outcome) = (Tenant::ANYONE, Position::default(), outcome.clone());
+    IdempotencyRecord { id, tenant, slot, fingerprint, position, outcome }
+}
+
+fn at(seconds: u64) -> AsOf {
+    AsOf { time: LogTime { millis: 1000 * seconds }, ..AsOf::default() }
+}
+
+/// Makes `count` records with one date, with a checkpoint half way, and follows them to their end.
+fn flood(mut settings: Settings, count: u32, outcome_bytes: usize) {
+    (settings.memory.record_bytes, settings.memory.closed_record_bytes) = (1 << 40, 0);
+    let outcome = Blob::from(vec![7; outcome_bytes]);
+    let request = |number| request(number, IdKind::Dated(LogTime::default()));
+    let mut records = Records::new(&settings, RecordTotals::default());
+    let (mut hash, mut stored) = (StateHash::default(), Vec::new());
+    for half in [0..count / 2, count / 2..count] {
+        half.map(request).for_each(|it| hash += records.insert(it, record(it, &outcome), at(0)));
+        stored.extend(records.take_changes());
+    }
+    assert!(stored.is_sorted_by(|a, b| a.0 < b.0));
+
+    let disk = Disk::default();
+    for (key, chunk) in &mut stored {
+        let chunk = chunk.take().unwrap();
+        assert!(chunk.len() < settings.fragment_bytes + outcome_bytes + 64, "{}", chunk.len());
+        disk.commit(&mut writes_of(&[(key.clone(), Some(checksum::add(key, &chunk)))])).unwrap();
+    }
+    let restored = Records::restore(&disk, &settings, RecordTotals::default(), at(0).time).unwrap();
+    for mut records in [records, restored] {
+        let is_found = |it| records.get(it, at(600)) == Ok(Some(record(it, &outcome)));
+        assert!((0..count).map(request).all(is_found));
+        assert!(records.take_changes().is_empty());
+        assert!(!records.close(at(600).time) && records.close(at(601).time));
+        assert_eq!(records.evict(Vec::new()), 1);
+        assert_eq!((records.bytes(), records.totals().retired), (0, hash));
+        assert_eq!(records.bar(request(0), &Op::Recall, at(601).time), Some(ExecResult::Evicted));
+        assert_eq!(records.take_changes(), stored);
+    }
+}
+
+#[test]
+fn records_that_expire_together_are_held_and_stored_in_pieces() {
+    flood(Settings { fragment_bytes: 1000, ..Settings::default() }, 101, 100);
+}
+
+#[test]
+#[ignore = "takes 13 GiB of memory"]
+fn over_4_gib_of_records_expire_together() {
+    flood(Settings::default(), 66_000, limits::RECORDED_BYTES);
+}
+
+#[test]
+fn a_slot_lists_just_its_own_records() {
+    let (mut records, outcome) =
+        (Records::new(&Settings::default(), RecordTotals::default()), "ok".into());
+    let requests = (0..5000).map(|number| request(number, IdKind::Dated(LogTime::default())));
+    requests.clone().for_each(|it| _ = records.insert(it, record(it, &outcome), at(0)));
+    let own = requests.filter(|it| it.slot == Slot(7));
+    let mut expected = Vec::from_iter(own.map(|it| (record(it, &outcome), at(600).time)));
+    expected.sort_by_key(|it| it.0.id);
+    assert_eq!(records.of_slot(Slot(7)), Ok(expected));
+}
+
+#[test]
+fn a_record_without_a_slot_answers_a_chosen_id_until_its_time() {
+    let mut records = Records::new(&Settings::default(), RecordTotals::default());
+    let chosen = request(1, IdKind::Chosen);
+    let old =
+        IdempotencyRecord { slot: IdempotencyRecord::NO_SLOT, ..record(chosen, &"ok".into()) };
+    records.insert_until(&old, at(600).time);
+    assert_eq!([600, 601].map(|it| records.get(chosen, at(it))), [Ok(Some(old)), Ok(None)]);
+}
+
+#[test]
+fn a_slow_load_does_not_hide_a_receipt_that_was_made_meanwhile() {
+    let mut records = Records::new(&Settings::default(), RecordTotals::default());
+    let chosen = request(1, IdKind::Chosen);
+    let (key, made) = (ReceiptKey(chosen.slot, chosen.id), record(chosen, &"ok".into()));
+    records.receipts.fill(key, None);
+    records.insert(chosen, made.clone(), at(0));
+    records.receipts.take_changes(CheckpointNumber(1), LogTime::default());
+    records.receipts.fill(key, None);
+    assert_eq!(records.get(chosen, at(1)), Ok(Some(made)));
+    records.receipts.settle(CheckpointNumber(1));
+    assert_eq!(records.get(chosen, at(1)), Err(Load::Receipt(key)));
+}
+
+#[test]
+fn a_spilled_outcome_leaves_the_disk_with_its_stub() {
+    let mut settings = Settings::default();
+    (settings.memory.record_bytes, settings.memory.closed_record_bytes) = (10_000, 0);
+    let (mut records, disk) = (Records::new(&settings, RecordTotals::default()), Disk::default());
+    let (outcome, mut hash) = (Blob::from(vec![7; 5000]), StateHash::default());
+    let requests = (0..10).map(|number| request(number, IdKind::Dated(LogTime::default())));
+    requests.clone().for_each(|it| hash += records.insert(it, record(it, &outcome), at(0)));
+    assert!(records.bytes() < 11_000);
+    assert!(
+        requests.into_iter().all(|it| records.get(it, at(1)) == Ok(Some(record(it, &outcome))))
+    );
+
+    let store = |records: &mut Records, number| {
+        let changes = records.receipts.take_changes(CheckpointNumber(number), at(1).time);
+        let mut totals = records.receipts.totals().clone();
+        let writes = changes.writes(&disk, &mut totals, &settings.hash_key).unwrap();
+        disk.commit(&mut writes_of(&writes)).unwrap();
+        records.receipts.checkpointed(totals);
+        records.receipts.totals().count
+    };
+    assert_eq!(store(&mut records, 1), 8);
+    assert!(records.close(at(600).time + Duration::from_millis(1)));
+    records.evict(Vec::new());
+    assert_eq!((store(&mut records, 2), records.totals().unstored_hash()), (0, hash));
+}
