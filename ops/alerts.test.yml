@@ -207,6 +207,20 @@ tests:
           - exp_labels: {cluster: a, partition: "3", severity: ticket, runbook: over-quota}
             exp_annotations: {summary: A token has used 60% of its quota of idempotency records on partition 3.}
 
+  - name: receipts are reported weeks before they fill a disk
+    interval: 1m
+    input_series:
+      - {series: 'lockstep_receipt_bytes{cluster="a", node="rep-0-0"}', values: 0+100x120}
+      - {series: 'lockstep_receipt_bytes{cluster="a", node="rep-1-0"}', values: 0+10x120}
+      - {series: 'lockstep_disk_free_bytes{cluster="a", node="rep-0-0"}', values: 1000000x120}
+      - {series: 'lockstep_disk_free_bytes{cluster="a", node="rep-1-0"}', values: 1000000x120}
+    alert_rule_test:
+      - eval_time: 2h
+        alertname: LockstepReceiptsGrowing
+        exp_alerts:
+          - exp_labels: {cluster: a, node: rep-0-0, severity: ticket, runbook: receipts}
+            exp_annotations: {summary: 'Receipts of chosen ids take a quarter of the disk of rep-0-0, or will fill it within two weeks.'}
+
   - name: certificates that will expire are reported once for the cluster
     interval: 1m
     input_series:

@@ -115,6 +115,15 @@ groups:
         annotations:
           summary: A token has used {{ $value }}% of its quota of idempotency records on partition {{ $labels.partition }}.
 
+      - alert: LockstepReceiptsGrowing
+        expr: |
+          lockstep_receipt_bytes / lockstep_disk_size_bytes > 0.25
+            or 14 * 86400 * deriv(lockstep_receipt_bytes[6h]) / lockstep_disk_free_bytes > 1
+        for: 1h
+        labels: {severity: ticket, runbook: receipts}
+        annotations:
+          summary: 'Receipts of chosen ids take a quarter of the disk of {{ $labels.node }}, or will fill it within two weeks.'
+
       - alert: LockstepCertificatesExpiring
         expr: sum by (cluster) (lockstep_certificate_expiring) > 0
         labels: {severity: ticket, runbook: expiring-certificates}

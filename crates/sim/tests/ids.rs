@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    LaneId, LogTime, Memory, NodeId, Output, PartitionId, Settings, Tenant, Topology, Zone,
+    LaneId, LogTime, Memory, NodeId, Output, PartitionId, Tenant, Topology, Zone,
     txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, Wait};
@@ -28,9 +28,9 @@ fn with_each_kind(running: impl Fn() -> (World, [String; 2])) -> [(World, [Strin
     [running(), dated]
 }
 
-fn start(topology: Topology, adjust: impl FnOnce(&mut Settings)) -> World {
+fn start(topology: Topology, adjust: impl FnOnce(&mut Scenario)) -> World {
     let mut scenario = Scenario::calm(1, topology);
-    adjust(&mut scenario.settings);
+    adjust(&mut scenario);
     scenario.settings.request_ttl = Duration::from_secs(4);
     scenario.settings.copy_lifetime = Duration::from_secs(2);
     scenario.kinds = enum_map::EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
@@ -46,10 +46,10 @@ fn running_with(adjust: impl FnOnce(&mut Memory)) -> (World, [String; 2]) {
 }
 
 fn running_on(topology: Topology, adjust: impl FnOnce(&mut Memory)) -> (World, [String; 2]) {
-    with_wallets(topology, |settings| adjust(&mut settings.memory))
+    with_wallets(topology, |scenario| adjust(&mut scenario.settings.memory))
 }
 
-fn with_wallets(topology: Topology, adjust: impl FnOnce(&mut Settings)) -> (World, [String; 2]) {
+fn with_wallets(topology: Topology, adjust: impl FnOnce(&mut Scenario)) -> (World, [String; 2]) {
     let world = start(topology, adjust);
     let wallets = [0, 1].map(|home| {
         let mut keys = (0..).map(|number| format!("{{wallet{number}}}"));
@@ -200,7 +200,7 @@ fn a_payment_just_before_the_logs_fill_up_behind_a_lost_majority_runs_once() {
 /// The payment's own lane has room, but its caller knows only a sequencer of a lane that has none.
 #[test]
 fn a_payment_just_before_another_lanes_log_fills_up_runs_once() {
-    let mut world = start(SIX_LANES, |it| it.memory.log_bytes = 256 << 10);
+    let mut world = start(SIX_LANES, |it| it.settings.memory.log_bytes = 256 << 10);
     let (wallet, filler) =
         ([world.tag_on(PartitionId(2), "wallet")], world.tag_on(PartitionId(1), "filler"));
     stop_trimming(&mut world, OUTAGE);
@@ -224,13 +224,13 @@ fn a_payment_just_before_another_lanes_log_fills_up_runs_once() {
 
 #[test]
 fn a_repeat_learns_its_outcome_while_its_like_are_shed() {
-    let (mut world, wallets) = running();
+    let (mut world, wallets) = with_wallets(TOPOLOGY, |it| it.costs.transaction_ns = 200_000);
     let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
     let flood = (0..8000).map(|_| Draft { id: None, ..payment(&wallets[..1]) });
     let drafts = flood.clone().chain([payment(&wallets[..1])]).chain(flood.take(1));
     let sent = Vec::from_iter(drafts.map(|draft| {
         let txn = world.seal(draft);
-        world.run_for(1);
+        world.run_for(40);
         world.submit(VIA, &txn, Wait::Outcome, SECOND)
     }));
     world.run_for(2 * SECOND);
@@ -245,9 +245,9 @@ fn a_repeat_learns_its_outcome_while_its_like_are_shed() {
     assert_eq!(world.answer(repeat), Some(&first));
 }
 
-/// Sends a burst of new payments, which takes all the recalls, and just behind it a try that is shed.
+/// Sends a burst of new payments, which takes all the room, and just behind it a try that is shed.
 fn try_behind_a_burst(world: &mut World, wallets: &[String], draft: Draft) {
-    for number in 0..8000 {
+    for number in 0..2000 {
         let id = Some(format!("{}{}-{number}{RANDOM}", wallets[0], world.now()).into());
         let txn = world.seal(Draft { id, ..payment(&wallets[..1]) });
         world.submit(VIA, &txn, Wait::Outcome, SECOND);
@@ -258,7 +258,8 @@ fn try_behind_a_burst(world: &mut World, wallets: &[String], draft: Draft) {
 
 #[test]
 fn a_repeat_that_is_shed_at_every_try_runs_once() {
-    for (mut world, wallets) in with_each_kind(running) {
+    let with_little_room = || with_wallets(TOPOLOGY, |it| it.settings.limit_divisor = 4096);
+    for (mut world, wallets) in with_each_kind(with_little_room) {
         let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
         let end = world.now() + LIFE + SECOND;
         while world.now() < end {
@@ -578,8 +579,8 @@ fn a_load_that_fits_its_quota_still_fits_while_another_partition_is_down() {
     pay(&mut world, "after the outage");
 }
 
-fn keep_briefly(settings: &mut Settings) {
-    settings.receipt_retention = Some(Duration::from_secs(4));
+fn keep_briefly(scenario: &mut Scenario) {
+    scenario.settings.receipt_retention = Some(Duration::from_secs(4));
 }
 
 fn with_date(wallets: &[String], millis: u64) -> Draft {
@@ -667,6 +668,25 @@ fn a_record_is_not_evicted_under_a_repeat_that_waits_for_another_partition() {
         world.run_for(10 * MS);
     }
     write_for(&mut world, OUTAGE + SECOND);
+    world.demand_serving();
+    assert_eq!(coins(&mut world, &wallets[0]).unwrap(), "2");
+    world.settle();
+}
+
+/// The restart makes the replicas read the receipt again, long after the horizon has passed it.
+#[test]
+fn a_receipt_is_not_purged_under_a_repeat_that_waits_for_another_partition() {
+    let (mut world, wallets) = with_wallets(TOPOLOGY, keep_briefly);
+    ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+    pause(&mut world, 1);
+    for draft in [Draft { id: None, ..payment(&wallets) }, payment(&wallets[..1])] {
+        let txn = world.seal(draft);
+        world.submit(VIA, &txn, Wait::Outcome, SECOND);
+        world.run_for(10 * MS);
+    }
+    world.run_for(2 * LIFE);
+    Zone::ALL.into_iter().for_each(|zone| world.crash(NodeId::Replica(PartitionId(0), zone), MS));
+    world.run_for(OUTAGE);
     world.demand_serving();
     assert_eq!(coins(&mut world, &wallets[0]).unwrap(), "2");
     world.settle();

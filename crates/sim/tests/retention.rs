@@ -565,6 +565,7 @@ fn fetch_beside_new_records(seed: u64) {
     scenario.kinds[Kind::BlindWrite] = 1;
     let settings = &mut scenario.settings;
     [settings.request_ttl, settings.copy_lifetime] = [Duration::from_secs(1); 2];
+    settings.memory.closed_record_bytes = 0;
     settings.checkpoint_interval = Duration::from_millis(35);
     (settings.fetch_chunk_bytes, settings.memory.changed_key_bytes) = (93, 12_000);
     let mut world = running(scenario);
