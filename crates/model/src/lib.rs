@@ -35,6 +35,7 @@ mod settings;
 pub mod slice;
 pub mod stages;
 pub mod store;
+pub mod text;
 mod time;
 pub mod tuning;
 pub mod txn;

@@ -9,6 +9,7 @@ mod folder;
 mod kept;
 mod log;
 mod manifest;
+mod pace;
 mod scratch;
 pub mod sealed;
 mod space;

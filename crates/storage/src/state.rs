@@ -34,6 +34,7 @@ use rocksdb::{
 use crate::{
     files::{self, disk_fault},
     kept, manifest,
+    pace::Pace,
     scratch::ScratchFile,
     space::Space,
 };
@@ -42,7 +43,6 @@ const DEFAULT_CACHE_BYTES: usize = 32 << 20;
 /// Every read may have to look in every unmerged file, so at this many a commit waits for
 /// compaction. RocksDB applies its own limit only to writes that go through a memtable.
 const UNMERGED_FILES: u64 = 32;
-const MAX_COMPACTION_BYTES_PER_S: i64 = 800 << 20;
 const COUNTED_PIECE_BYTES: u64 = 2 << 20;
 const READ_BACK_BYTES: usize = 512 << 10;
 /// What a table takes for a row besides its key and value, at most.
@@ -55,6 +55,7 @@ const STAGED: &str = "staged";
 pub struct RocksStore {
     db: DB,
     options: Options,
+    pace: Pace,
     commits: AtomicU64,
     /// Held from an ingestion until the tail is saved, so that no tail lists a table whose ingestion failed.
     /// It says whether one has.
@@ -74,7 +75,8 @@ impl RocksStore {
         files::create_dir(dir).map_err(disk_fault(dir))?;
         manifest::mend(dir)?;
         manifest::check(dir)?;
-        let mut options = options(cache_bytes)?;
+        let (mut options, pace) = (options(cache_bytes)?, Pace::new());
+        options.set_compaction_filter_factory(pace.clone());
         // Tables with no manifest are a damaged store, not a new one.
         options.create_if_missing(files_of_kind(dir, "sst")?.is_empty());
         let db = DB::open(&options, dir).map_err(fault_of_opening)?;
@@ -83,7 +85,8 @@ impl RocksStore {
             .try_for_each(fs::remove_file)
             .map_err(disk_fault(dir))?;
         let (commits, committing) = (AtomicU64::new(0), Mutex::new(false));
-        let store = RocksStore { db, options, commits, committing, counted: Mutex::default() };
+        let store =
+            RocksStore { db, options, pace, commits, committing, counted: Mutex::default() };
         store.save_tail()?;
         Ok(store)
     }
@@ -147,6 +150,7 @@ impl RocksStore {
             if !space()?.is_overdrawn(table_bytes, || self.row_bytes())? {
                 break;
             }
+            self.pace.hurry();
             self.release_inputs()?;
             thread::sleep(Duration::from_millis(10));
         }
@@ -158,6 +162,7 @@ impl RocksStore {
         if !space.is_short(self.number(properties::LIVE_SST_FILES_SIZE)?) {
             return Ok(false);
         }
+        self.pace.hurry();
         let is_compacting = self.is_compacting()?;
         self.release_inputs()?;
         Ok(is_compacting)
@@ -180,13 +185,17 @@ impl RocksStore {
     }
 
     fn wait_for_compaction(&self) -> Result<(), Fault> {
-        // After a failure compaction stops for good, and the ingestion reports why.
-        while self.number(&properties::num_files_at_level(0))? >= UNMERGED_FILES
-            && self.number(properties::BACKGROUND_ERRORS)? == 0
-        {
+        loop {
+            let unmerged = self.number(&properties::num_files_at_level(0))?;
+            if unmerged >= UNMERGED_FILES / 2 {
+                self.pace.hurry();
+            }
+            // After a failure compaction stops for good, and the ingestion reports why.
+            if unmerged < UNMERGED_FILES || self.number(properties::BACKGROUND_ERRORS)? > 0 {
+                return Ok(());
+            }
             thread::sleep(Duration::from_millis(10));
         }
-        Ok(())
     }
 }
 
@@ -363,8 +372,6 @@ fn options(cache_bytes: usize) -> Result<Options, Fault> {
     options.set_compression_type(DBCompressionType::None);
     // Small, steady writes, so that another process's fsync never queues behind a whole table.
     options.set_bytes_per_sync(1 << 20);
-    // Compaction starts at a twentieth of this, and gains 5% a second for as long as it has work.
-    options.set_auto_tuned_ratelimiter(MAX_COMPACTION_BYTES_PER_S, 10_000, 10);
 
     // Hundreds of replicas may share a machine.
     options.set_max_background_jobs(2);
