@@ -1,5 +1,7 @@
 # V11. Single bytes between other HTTP/2 frames took a node past its budget
 
+The fix, its tests and its cost are superseded by [serving HTTP/2](../http2.md).
+
 **How it showed.** A read-only token opened 24 pipelines, left their answers unread, and sent one byte after each 8 KB of a frame that means nothing. A sequencer with 512 MiB took 715 (`tests/bugs/crafted_frames.py`).
 
 **Cause.** A stream reserves its receive window. But the HTTP/2 library keeps each unread frame as a slice of its read buffer, so each byte kept a buffer alive. Filtering frames would not help,

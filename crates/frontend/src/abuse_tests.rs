@@ -15,8 +15,9 @@ use socket2::{Domain, Socket, Type};
 
 use crate::{
     budget::{PoolAccount, Purpose},
-    connection::{Limits, Retirement, SEND_BUFFER_BYTES},
+    connection::{Limits, Retirement},
     guard::Errand,
+    http2::{SEND_BUFFER_BYTES, STREAM_WINDOW_BYTES},
     pipeline::Pipeline,
     tenants::Tenancies,
     tests::smallest_sequencer,
@@ -86,7 +87,8 @@ impl Node {
         socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         socket.set_nodelay(true).unwrap();
         let unsent = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
-        let mut link = Link { socket, unsent, next_stream: 1, was_asked_to_go: false };
+        let mut link =
+            Link { socket, unsent, next_stream: 1, last_stream: 0, was_asked_to_go: false };
         link.frame(SETTINGS, 0, 0, &[&[0, 4][..], &window.to_be_bytes()].concat());
         link.frame(WINDOW_UPDATE, 0, 0, &WIDE_OPEN.to_be_bytes());
         link
@@ -106,6 +108,8 @@ struct Link {
     /// Sent in one piece before the next read, so that the node finds all the calls at once.
     unsent: Vec<u8>,
     next_stream: u32,
+    /// That of the frame which was read last.
+    last_stream: u32,
     was_asked_to_go: bool,
 }
 
@@ -142,6 +146,7 @@ impl Link {
         self.socket.read_exact(&mut head)?;
         let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
         self.socket.read_exact(&mut payload)?;
+        self.last_stream = u32::from_be_bytes([head[5], head[6], head[7], head[8]]);
         self.was_asked_to_go |= head[3] == GOAWAY;
         if head[3..5] == [PING, 0] {
             self.frame(PING, ACK, 0, &payload);
@@ -358,25 +363,84 @@ fn the_largest_deploy_is_read_when_the_pool_is_full() {
 }
 
 #[test]
-fn a_pipeline_that_is_not_read_pays_for_frames_that_come_among_others() {
+fn a_pipeline_of_small_messages_that_is_not_read_is_held_back_and_then_answered_whole() {
     const UNKNOWN: u8 = 0xee;
+    const REQUESTS: usize = 60_000;
     let node = Node::open();
     let mut link = node.link(0);
     let stream = link.call(PIPELINE, 0);
-    // The refusals of these fill the stream's buffer, so it stops reading.
-    let requests = api::Requests { requests: vec![api::Request::default(); 30_000] };
-    for piece in framing::frame(&requests).chunks(FRAME_BYTES) {
-        link.frame(DATA, 0, stream, piece);
+    // It is refused at once. Once the refusals fill the stream's buffer, the stream stops reading.
+    let message = framing::frame(&api::Requests { requests: vec![tests::read(1, "")] });
+    let (mut sent, mut window, mut answers) = (0, STREAM_WINDOW_BYTES, Vec::new());
+    // Sends what the window allows, and reads up to the echo of a ping. Returns the requests sent so far.
+    let mut exchange = |link: &mut Link, filler_bytes: usize| {
+        while sent < REQUESTS && window >= message.len() {
+            (sent, window) = (sent + 1, window - message.len());
+            link.frame(DATA, if sent == REQUESTS { END_STREAM } else { 0 }, stream, &message);
+            if filler_bytes > 0 {
+                link.frame(UNKNOWN, 0, 0, &vec![0; filler_bytes]);
+            }
+        }
+        link.frame(PING, 0, 0, &[0; 8]);
+        loop {
+            match link.next().expect("the connection goes on") {
+                (PING, ..) => return (sent, false),
+                (HEADERS, flags, _) if flags & END_STREAM > 0 => return (sent, true),
+                (DATA, _, bytes) => answers.extend(bytes),
+                (WINDOW_UPDATE, _, more) if link.last_stream == stream => {
+                    window += u32::from_be_bytes(more.try_into().unwrap()) as usize;
+                }
+                (kind, _, why) => assert!(kind != GOAWAY, "{}", why.escape_ascii()),
+            }
+        }
+    };
+    // The node's first frames open the windows.
+    link.next_of(WINDOW_UPDATE).unwrap();
+    link.frame(SETTINGS, ACK, 0, &[]);
+    let stalled_at = (0..50).map(|round| exchange(&mut link, round * 100).0).last().unwrap();
+    assert!(stalled_at * message.len() <= 2 * STREAM_WINDOW_BYTES, "{stalled_at} were taken");
+
+    link.frame(WINDOW_UPDATE, 0, stream, &WIDE_OPEN.to_be_bytes());
+    while !exchange(&mut link, 0).1 {}
+    let (mut rest, mut answered) = (&answers[..], 0);
+    while let [0, a, b, c, d, tail @ ..] = rest {
+        let (message, tail) = tail.split_at(u32::from_be_bytes([*a, *b, *c, *d]) as usize);
+        (rest, answered) = (tail, answered + api::Answers::decode(message).unwrap().answers.len());
     }
-    link.next_of(HEADERS).unwrap();
-    for _ in 0..2000 {
-        link.frame(DATA, 0, stream, &[0; 256]);
-        link.frame(UNKNOWN, 0, 0, &[0; 8000]);
+    assert_eq!(answered, REQUESTS);
+}
+
+#[test]
+fn a_connection_outlives_a_burst_of_cancelled_calls() {
+    const RESET: u8 = 3;
+    const CANCEL: u32 = 8;
+    let node = Node::open();
+    let mut link = node.link(WIDE_OPEN);
+    for _ in 0..500 {
+        let stream = link.call("/lockstep.v1.Lockstep/Execute", 0);
+        link.frame(RESET, 0, stream, &CANCEL.to_be_bytes());
     }
     link.frame(PING, 0, 0, &[0; 8]);
-    link.next_of(PING).unwrap();
-    // That is more than the window, so it has been taken out of HTTP/2's buffers.
-    assert!(node.anyone.account.held() > 1 << 20, "{}", node.anyone.account.held());
+    link.next_of(PING).expect("the connection goes on");
+    assert_eq!(link.burst("/healthz", 1), 1);
+}
+
+#[test]
+fn a_node_that_is_out_of_connections_says_so_and_answers_health_checks() {
+    const MAX_CONNECTIONS: usize = 32;
+    let node = Node::start(FOR_EVER, |frontend, _| {
+        frontend.tenants = Tenancies::within(256 << 20, MAX_CONNECTIONS);
+    });
+    let ask = |path: &str| {
+        let (mut socket, mut status) = (TcpStream::connect(node.address).unwrap(), [0; 12]);
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        write!(socket, "GET {path} HTTP/1.1\r\nhost: localhost\r\n\r\n").unwrap();
+        socket.read_exact(&mut status).expect("an answer");
+        (str::from_utf8(&status[9..]).unwrap().to_owned(), socket)
+    };
+    let idle: Vec<_> = (0..3 * MAX_CONNECTIONS).map(|_| ask("/healthz")).collect();
+    assert!(idle.iter().all(|(status, _)| status == "200"));
+    assert_eq!(ask("/v1/keys/k").0, "429");
 }
 
 #[test]

@@ -24,9 +24,11 @@ use crate::{
     Client,
     body::{self, Chunks, Unreceived},
     budget::{self, LARGE_BYTES, PoolAccount, Purpose, Reservation, SMALL_BYTES},
-    connection::{Connection, SEND_BUFFER_BYTES, STREAM_WINDOW_BYTES, Site},
+    connection::{Connection, Site},
     guard::{self, Denial, Errand},
-    headers, http, quoting,
+    headers, http,
+    http2::{SEND_BUFFER_BYTES, STREAM_WINDOW_BYTES},
+    quoting,
     tenants::Tenancy,
 };
 
@@ -96,6 +98,10 @@ impl Kind {
     }
 }
 
+pub fn is_stream(path: &str) -> bool {
+    matches!(Kind::of(path), Kind::Stream { .. })
+}
+
 /// Admits or refuses the call at once, and returns the rest of the work.
 pub fn start(
     connection: Arc<Connection>,
@@ -112,7 +118,7 @@ pub fn start(
     });
     let tenancy = client.as_ref().map_or(connection.tenancy(), |it| &it.tenancy).clone();
     let account = client.as_ref().map_or(&tenancy.memory, |it| &it.account).clone();
-    let is_stream = matches!(Kind::of(head.uri.path()), Kind::Stream { .. });
+    let is_stream = is_stream(head.uri.path());
     connection.call_opened(&tenancy, is_stream);
 
     // Nothing that a stranger sends is worth the memory, or the time to discard it.
@@ -123,10 +129,6 @@ pub fn start(
             (Some(payment), Ok(head))
         }
         Err(denial) => (pay_for_refusal(&connection, &tenancy), Err(denial.reply_to(&head))),
-    };
-    let body = match is_stream && verdict.is_ok() {
-        true => connection.inlets.open(body, account.clone()),
-        false => body,
     };
     let must_move = was_stranger && connection.has_own_worker();
     let call = Arc::new(Call { connection, is_stream, account, _payment, _tenancy: tenancy });
@@ -165,7 +167,7 @@ fn admit(
     is_authorised?;
     headers::check(head)?;
     let mut bytes = CALL_BYTES + header_bytes(head);
-    if let Kind::Stream { .. } = Kind::of(head.uri.path()) {
+    if is_stream(head.uri.path()) {
         bytes += STREAM_BYTES;
         head.extensions.insert(StreamRoom(Semaphore::new(UNSENT_BYTES).into()));
     }

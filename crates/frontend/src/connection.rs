@@ -24,17 +24,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{
-    Router,
-    body::Body,
-    http::{Request, Version},
-};
+use axum::{Router, body::Body, http::Request};
 use futures::{FutureExt, future::BoxFuture};
-use hyper::service::service_fn;
-use hyper_util::{
-    rt::{TokioIo, TokioTimer},
-    server::conn::auto,
-};
+use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use lockstep_model::{Time, clock::RunningClock};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
@@ -50,7 +43,7 @@ use crate::{
     Client, Frontend,
     backlog::{Backlog, Watched},
     budget::{Purpose, Reservation},
-    call,
+    call, http2,
     inlet::Inlets,
     socket::{Flow, Socket},
     tables::Tables,
@@ -59,15 +52,9 @@ use crate::{
 };
 use lockstep_platform::security::Grant;
 
-pub const STREAMS_PER_CONNECTION: usize = 4096;
-pub const STREAM_WINDOW_BYTES: usize = 256 << 10;
-/// Several streams' worth, so that one stalled stream leaves room for the others.
-const CONNECTION_WINDOW_BYTES: usize = 8 * STREAM_WINDOW_BYTES;
-/// With this much of a stream's response unsent, no more of the response is made.
-pub const SEND_BUFFER_BYTES: usize = 64 << 10;
 /// [`CONNECTION_BYTES`] covers the tables for this many calls, and as many refusals or health checks.
 pub const PREPAID_CALLS: usize = 4;
-const HEADER_BYTES: usize = 64 << 10;
+pub const HEADER_BYTES: usize = 64 << 10;
 const IDLE_BEFORE_PROBE: Duration = Duration::from_secs(30);
 /// A client that takes none of what it is sent for this long is dropped.
 const UNREAD_TIMEOUT: Duration = Duration::from_secs(120);
@@ -152,7 +139,7 @@ struct Home {
     /// `None` in an open cluster, where connections stay in the lobby.
     worker: Option<Handle>,
     _buffers: Reservation,
-    _descriptor: Option<Reservation>,
+    _descriptor: Reservation,
 }
 
 type Serving = BoxFuture<'static, Result<(), BoxError>>;
@@ -245,10 +232,10 @@ impl Connection {
     pub fn settle(&self, tenancy: &Arc<Tenancy>) -> bool {
         let find_home = || {
             let _buffers = tenancy.memory.reserve(Purpose::Small, CONNECTION_BYTES)?;
-            let mut home =
-                Home { tenancy: tenancy.clone(), worker: None, _buffers, _descriptor: None };
-            if self.site.frontend.keyring.is_some() {
-                home._descriptor = Some(tenancy.connections.reserve(Purpose::Small, 1)?);
+            let is_secure = self.site.frontend.keyring.is_some();
+            let _descriptor = self.site.frontend.tenants.descriptor_for(tenancy, is_secure)?;
+            let mut home = Home { tenancy: tenancy.clone(), worker: None, _buffers, _descriptor };
+            if is_secure {
                 let crew = tenancy.crew.get_or_init(|| self.site.workers.least_used_crew());
                 home.worker = Some(crew.next_worker().ok()?);
             }
@@ -307,10 +294,10 @@ impl Connection {
         serving: &mut Serving,
         context: &mut Context,
     ) -> Poll<Result<(), BoxError>> {
-        self.flow.read_in_turn_bytes.store(0, Relaxed);
-        let turn = serving.poll_unpin(context);
-        self.inlets.note_read(self.flow.read_in_turn_bytes.load(Relaxed));
-        match turn {
+        if self.flow.read_in_turn_bytes.swap(0, Relaxed) > 0 {
+            self.inlets.gather();
+        }
+        match serving.poll_unpin(context) {
             _ if self.is_overdrawn.load(Relaxed) => Poll::Ready(Err("it had no room".into())),
             poll => poll,
         }
@@ -339,32 +326,20 @@ impl Connection {
         tcp_of: fn(&mut Stream) -> &mut TcpStream,
         encrypted: bool,
     ) -> Result<(), BoxError> {
-        let mut builder = auto::Builder::new(Spawner(self.clone()));
-        builder
-            .http1()
-            .timer(TokioTimer::new())
-            .header_read_timeout(self.site.limits.header_time)
-            .max_buf_size(HEADER_BYTES);
-        builder
-            .http2()
-            .max_header_list_size(HEADER_BYTES as u32)
-            .max_concurrent_streams(STREAMS_PER_CONNECTION as u32)
-            .max_send_buf_size(SEND_BUFFER_BYTES)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES as u32)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES as u32);
-        let stream = Watched::new(stream, self.backlog.clone());
-        let socket = Socket { stream, tcp_of, flow: self.flow.clone(), unsent: &[] };
-        let connection = self.clone();
-        let service = service_fn(move |request: Request<_>| {
-            connection.flow.is_http2.store(request.version() == Version::HTTP_2, Relaxed);
-            let response = call::start(connection.clone(), request.map(Body::new), encrypted);
-            response.map(Ok::<_, Infallible>)
+        let mut socket =
+            Socket::new(Watched::new(stream, self.backlog.clone()), tcp_of, &self.flow);
+        let is_http2 = socket.speaks_http2().await?;
+        let close = Notify::new();
+        let mut serving = pin!(async {
+            match is_http2 {
+                true => Ok(http2::serve(self.clone(), socket, encrypted, close.notified()).await?),
+                false => Ok(self.serve_http1(socket, encrypted, close.notified()).await?),
+            }
         });
-        let mut serving = pin!(builder.serve_connection(TokioIo::new(socket), service));
         tokio::select! {
             biased;
             result = &mut serving => return result,
-            () = self.time_to_retire() => self.flow.must_warn.store(true, Relaxed),
+            () = self.time_to_retire() => self.flow.must_warn.store(is_http2, Relaxed),
         }
         // Most clients end the connection themselves once they are warned.
         let notice_time = self.site.limits.retirement.notice_time;
@@ -372,7 +347,7 @@ impl Connection {
         tokio::select! {
             biased;
             result = &mut serving => return result,
-            () = sleep_while_running(warning_time) => serving.as_mut().graceful_shutdown(),
+            () = sleep_while_running(warning_time) => close.notify_one(),
         }
         let overdue = async {
             sleep_while_running(notice_time - warning_time).await;
@@ -382,6 +357,41 @@ impl Connection {
             biased;
             result = serving => result,
             () = overdue => Err("it stayed after it was asked to go".into()),
+        }
+    }
+
+    async fn serve_http1(
+        self: &Arc<Self>,
+        socket: impl AsyncRead + AsyncWrite + Unpin,
+        encrypted: bool,
+        closing: impl Future<Output = ()>,
+    ) -> Result<(), hyper::Error> {
+        let service = service_fn(|request: Request<Incoming>| {
+            call::start(self.clone(), request.map(Body::new), encrypted).map(Ok::<_, Infallible>)
+        });
+        let mut serving = pin!(
+            http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(self.site.limits.header_time)
+                .max_buf_size(HEADER_BYTES)
+                // A client may end its side after its request, and still wait for the answer.
+                .half_close(true)
+                .serve_connection(TokioIo::new(socket), service)
+        );
+        tokio::select! {
+            biased;
+            result = &mut serving => return result,
+            () = closing => serving.as_mut().graceful_shutdown(),
+        }
+        serving.await
+    }
+
+    /// Starts an HTTP/2 call's task on the thread that the connection is on, or is moving to.
+    pub fn spawn(&self, task: impl Future<Output: Send + 'static> + Send + 'static) {
+        match self.worker() {
+            _ if self.is_overdrawn.load(Relaxed) => {}
+            Some(worker) => drop(worker.spawn(task)),
+            None => drop(tokio::spawn(task)),
         }
     }
 
@@ -404,20 +414,6 @@ impl Connection {
 
     fn has_revoked_token(&self) -> bool {
         self.grants.lock().unwrap().iter().any(|grant| grant.is_revoked())
-    }
-}
-
-/// Starts the tasks of HTTP/2's calls on the thread that the connection is on, or is moving to.
-#[derive(Clone)]
-struct Spawner(Arc<Connection>);
-
-impl<Task: Future<Output = ()> + Send + 'static> hyper::rt::Executor<Task> for Spawner {
-    fn execute(&self, task: Task) {
-        match self.0.worker() {
-            _ if self.0.is_overdrawn.load(Relaxed) => {}
-            Some(worker) => drop(worker.spawn(task)),
-            None => drop(tokio::spawn(task)),
-        }
     }
 }
 

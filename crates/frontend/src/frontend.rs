@@ -365,6 +365,11 @@ impl Frontend {
         report
     }
 
+    /// Once its certificate has expired, a node's open connections go on working, but no new one can be made.
+    pub(crate) fn is_ready(&self, report: &Report) -> bool {
+        report.serving && !self.expiry.is_some_and(|it| it.has_come(SystemTime::now()))
+    }
+
     /// The budget, the limits of this role's shares, and what the API holds of its own.
     fn memory_sizes(&self) -> impl Iterator<Item = (&'static str, u64)> {
         let memory = &self.memory;

@@ -26,7 +26,8 @@ const UNCONFIRMED: &str = "it has not yet compared its tokens with a sequencer's
 const UNCHECKED: &str = "it has not yet compared its tokens with the catalog's, for which some \
                          partition must run";
 const UNHEARD: &str = "this token is newer than its copy of the tokens";
-const NO_ROOM: &str = "this token has used its share of the node's memory: try again later";
+const NO_ROOM: &str =
+    "this token has used its share of the node's memory or connections: try again later";
 /// Room comes back as the token's requests are answered, and nearly all are answered within this.
 const NO_ROOM_RETRY_AFTER: Duration = Duration::from_millis(100);
 

@@ -427,10 +427,8 @@ async fn ready(frontend: Shared, known: Option<Extension<Client>>) -> (StatusCod
         Some(client) => frontend.report_for(client).await,
         None => frontend.report(&frontend.tenants.strangers).await,
     };
-    // The connections that are open go on working, but no new one can be made.
-    let has_expired = frontend.expiry.is_some_and(|it| it.has_come(std::time::SystemTime::now()));
     match report {
-        report if report.serving && !has_expired => (StatusCode::OK, "ok\n".into()),
+        report if frontend.is_ready(&report) => (StatusCode::OK, "ok\n".into()),
         _ if known.is_none() => (StatusCode::SERVICE_UNAVAILABLE, "not serving\n".into()),
         report => {
             (StatusCode::SERVICE_UNAVAILABLE, format!("not serving: {}\n", report.notes.join("; ")))

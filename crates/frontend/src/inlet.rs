@@ -1,170 +1,122 @@
-//! The body of a stream, which its handler may leave unread for any length of time.
+//! The body of an HTTP/2 call. A stream's handler may leave it unread for any length of time.
 //!
 //! HTTP/2's window bounds the unread bytes, and not the memory that they keep alive. Each unread frame
-//! is a slice of the buffer into which it was read, so a client that sends one byte between large frames
-//! of any other kind makes each byte hold a whole buffer.
+//! has an entry in the library's queue, and is a slice of the buffer into which it was read. So the
+//! library closes a connection on which a few thousand small frames wait, as those of an honest
+//! pipeline do, and a single byte between other frames holds a whole buffer.
 //!
-//! Those buffers hold nothing but what the connection has read. So once it has read more than a window
-//! beyond what a stream has taken, that stream's frames are copied out, into memory that is reserved. If
-//! there is no room, the stream fails. A stream that has its connection to itself is seldom copied.
+//! So before the connection reads on, each stream's unread frames are gathered into one buffer. The
+//! window opens only for what the handler has finished with, which holds the client back.
 //!
-//! Invariant: a stream keeps alive at most [`MAX_UNTAKEN_BYTES`] of what its connection has read, and
-//! one turn's bytes more.
+//! Invariant: a stream holds at most a window of bytes, and the frames of its connection's last turn.
 
 use std::{
-    collections::VecDeque,
+    mem,
+    pin::Pin,
     sync::{Arc, Mutex, Weak},
-    task::{Context, Poll, Waker},
+    task::{Context, Poll, Waker, ready},
 };
 
-use axum::body::{Body, BodyDataStream};
+use axum::body::{Body, HttpBody};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
-use tonic::Status;
+use futures::stream;
+use h2::RecvStream;
+use http_body::{Frame, SizeHint};
 
-use crate::{
-    budget::{self, PoolAccount, Purpose},
-    connection::STREAM_WINDOW_BYTES,
-    guard::Denial,
-};
+use crate::http2::STREAM_WINDOW_BYTES;
 
-/// A window, and the headers of the frames that fill it.
-const MAX_UNTAKEN_BYTES: usize = STREAM_WINDOW_BYTES / 4 * 5;
-/// What a copy takes besides its bytes.
-const COPY_OVERHEAD_BYTES: usize = 256;
-
-/// Those of one connection.
+/// The streams of one connection.
 #[derive(Default)]
 pub struct Inlets(Mutex<Vec<Weak<Mutex<Inlet>>>>);
 
-struct Inlet {
-    /// `None` once it has ended.
-    frames: Option<BodyDataStream>,
-    /// These come before `frames`.
-    copies: VecDeque<Result<Bytes, axum::Error>>,
-    /// What the connection has read since no frame was waiting, less what has been taken since.
-    untaken_bytes: usize,
-    account: Arc<PoolAccount>,
+pub struct Inlet {
+    frames: RecvStream,
+    announced_bytes: Option<u64>,
+    /// These bytes come before `frames`, and so does the failure that follows them.
+    gathered: Vec<u8>,
+    failure: Option<h2::Error>,
+    /// The length of the chunk that the handler has in hand.
+    lent_bytes: usize,
     reader: Waker,
 }
 
 impl Inlets {
-    pub fn open(&self, body: Body, account: Arc<PoolAccount>) -> Body {
-        let inlet = Arc::new(Mutex::new(Inlet {
-            frames: Some(body.into_data_stream()),
-            copies: VecDeque::new(),
-            untaken_bytes: 0,
-            account,
-            reader: Waker::noop().clone(),
-        }));
+    pub fn open(&self, inlet: Inlet) -> Body {
+        let inlet = Arc::new(Mutex::new(inlet));
         self.0.lock().unwrap().push(Arc::downgrade(&inlet));
-        Body::from_stream(stream::poll_fn(move |context| inlet.lock().unwrap().take(context)))
+        Body::from_stream(stream::poll_fn(move |context| {
+            let mut inlet = inlet.lock().unwrap();
+            inlet.reader.clone_from(context.waker());
+            inlet.take(context)
+        }))
     }
 
-    /// Call it after each turn of the connection.
-    pub fn note_read(&self, bytes: usize) {
+    /// Call it between two turns of the connection, as late as possible: most frames are taken by then.
+    pub fn gather(&self) {
         self.0.lock().unwrap().retain(|inlet| {
-            inlet.upgrade().inspect(|inlet| inlet.lock().unwrap().note_read(bytes)).is_some()
+            inlet.upgrade().inspect(|inlet| inlet.lock().unwrap().gather()).is_some()
         });
     }
 }
 
 impl Inlet {
-    fn take(&mut self, context: &mut Context) -> Poll<Option<Result<Bytes, axum::Error>>> {
-        self.reader.clone_from(context.waker());
-        if let Some(copy) = self.copies.pop_front() {
-            return Poll::Ready(Some(copy));
-        }
-        let Some(frames) = &mut self.frames else { return Poll::Ready(None) };
-        let poll = frames.poll_next_unpin(context);
-        self.untaken_bytes = match &poll {
-            Poll::Ready(Some(Ok(frame))) => self.untaken_bytes.saturating_sub(frame.len()),
-            _ => 0,
-        };
-        poll
+    pub fn new(frames: RecvStream, announced_bytes: Option<u64>) -> Inlet {
+        let (gathered, reader) = (Vec::new(), Waker::noop().clone());
+        Inlet { frames, announced_bytes, gathered, failure: None, lent_bytes: 0, reader }
     }
 
-    fn note_read(&mut self, bytes: usize) {
-        self.untaken_bytes += bytes;
-        if self.untaken_bytes > MAX_UNTAKEN_BYTES {
-            self.untaken_bytes = 0;
-            self.copy_frames();
-            self.reader.wake_by_ref();
+    fn take(&mut self, context: &mut Context) -> Poll<Option<Result<Bytes, h2::Error>>> {
+        if self.lent_bytes > 0 {
+            self.frames.flow_control().release_capacity(mem::take(&mut self.lent_bytes))?;
         }
+        let chunk = if !self.gathered.is_empty() {
+            self.gathered.shrink_to_fit();
+            Some(Ok(mem::take(&mut self.gathered).into()))
+        } else if let Some(failure) = self.failure.take() {
+            Some(Err(failure))
+        } else {
+            ready!(self.frames.poll_data(context))
+        };
+        self.lent_bytes = chunk.iter().flatten().map(Bytes::len).sum();
+        Poll::Ready(chunk)
     }
 
-    fn copy_frames(&mut self) {
-        let Some(frames) = &mut self.frames else { return };
-        let (mut copy, context) = (Vec::new(), &mut Context::from_waker(&self.reader));
-        let end = loop {
-            match frames.poll_next_unpin(context) {
-                Poll::Ready(Some(Ok(frame))) => copy.extend_from_slice(&frame),
-                Poll::Ready(end) => break Some(end),
-                Poll::Pending => break None,
-            }
-        };
-        if !copy.is_empty() {
-            copy.shrink_to_fit();
-            match self.account.reserve(Purpose::Large, copy.len() + COPY_OVERHEAD_BYTES) {
-                Some(room) => self.copies.push_back(Ok(budget::attach(copy, room))),
-                None => {
-                    return self.end(Some(Err(axum::Error::new(Status::from(Denial::no_room())))));
+    /// The library has woken the reader for whatever is found here.
+    fn gather(&mut self) {
+        let context = &mut Context::from_waker(&self.reader);
+        while self.failure.is_none()
+            && let Poll::Ready(Some(next)) = self.frames.poll_data(context)
+        {
+            match next {
+                Ok(frame) => {
+                    let (held, needed) = (self.gathered.len(), self.gathered.len() + frame.len());
+                    let window = STREAM_WINDOW_BYTES.saturating_sub(self.lent_bytes).max(needed);
+                    self.gathered.reserve_exact(needed.next_power_of_two().min(window) - held);
+                    self.gathered.extend_from_slice(&frame);
                 }
+                Err(failure) => self.failure = Some(failure),
             }
         }
-        if let Some(failure) = end {
-            self.end(failure);
-        }
-    }
-
-    fn end(&mut self, failure: Option<Result<Bytes, axum::Error>>) {
-        self.copies.extend(failure);
-        self.frames = None;
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::convert::Infallible;
+/// For a body that is read at once.
+impl HttpBody for Inlet {
+    type Data = Bytes;
+    type Error = h2::Error;
 
-    use futures::{FutureExt, channel::mpsc};
-
-    use super::*;
-    use crate::budget::Pool;
-
-    const BUFFER_BYTES: usize = 8 << 10;
-
-    /// Sends a byte in each of so many buffers to a stream that is not read. Gives the most buffers that
-    /// were alive, and then what the stream holds.
-    fn stall(buffers: usize, room: usize) -> (usize, Vec<u8>, bool) {
-        let (inlets, alive) = (Inlets::default(), Arc::new(()));
-        let (frames, received) = mpsc::unbounded::<Result<Bytes, Infallible>>();
-        let body = inlets.open(Body::from_stream(received), Pool::new(room).open_account());
-        let send = |number| {
-            let buffer = budget::attach(vec![number as u8; BUFFER_BYTES], alive.clone());
-            _ = frames.unbounded_send(Ok(buffer.slice(..1)));
-            inlets.note_read(BUFFER_BYTES);
-            Arc::strong_count(&alive) - 1
-        };
-        let most_alive = (0..buffers).map(send).max().unwrap();
-        drop(frames);
-        let chunks: Vec<_> = body.into_data_stream().collect().now_or_never().unwrap();
-        let bytes = chunks.iter().flatten().flatten().copied().collect();
-        (most_alive, bytes, chunks.iter().any(Result::is_err))
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
+        self.take(context).map_ok(Frame::data)
     }
 
-    #[test]
-    fn an_unread_stream_keeps_few_buffers_alive_and_loses_no_byte() {
-        let (most_alive, bytes, has_failed) = stall(1000, 1 << 20);
-        assert!(most_alive * BUFFER_BYTES <= MAX_UNTAKEN_BYTES, "{most_alive} buffers");
-        assert!(!has_failed && bytes.into_iter().eq((0..1000).map(|number| number as u8)));
+    fn is_end_stream(&self) -> bool {
+        self.frames.is_end_stream()
     }
 
-    #[test]
-    fn without_room_for_the_copies_it_fails_and_leaves_no_gap() {
-        let (most_alive, bytes, has_failed) = stall(1000, 2000);
-        assert!(most_alive * BUFFER_BYTES <= MAX_UNTAKEN_BYTES, "{most_alive} buffers");
-        assert!(has_failed && !bytes.is_empty());
-        assert!(bytes.iter().enumerate().all(|(number, &byte)| byte == number as u8));
+    fn size_hint(&self) -> SizeHint {
+        self.announced_bytes.map(SizeHint::with_exact).unwrap_or_default()
     }
 }

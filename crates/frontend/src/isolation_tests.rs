@@ -153,7 +153,7 @@ async fn streams_are_refused_once_their_windows_would_not_fit() {
             Ok(stream) => streams.push(stream),
             Err(status) => break status,
         }
-        assert!(streams.len() * connection::STREAM_WINDOW_BYTES <= room_bytes);
+        assert!(streams.len() * http2::STREAM_WINDOW_BYTES <= room_bytes);
     };
     assert_eq!((refusal.code(), streams.len() > 100), (tonic::Code::ResourceExhausted, true));
     assert_eq!(refusal.metadata().get("grpc-retry-pushback-ms").unwrap(), "100");

@@ -20,12 +20,18 @@ const MAX_QUOTED_BYTES: usize = 4096;
 /// with long strings is first parsed without their contents, which finds any that is misplaced.
 pub fn parse<T: de::DeserializeOwned>(body: &[u8]) -> serde_json::Result<T> {
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    // JSON in UTF-16 or UTF-32 has a zero in its first character, which may follow a mark.
+    if body.iter().take(4).any(|&byte| byte == 0) {
+        return Err(de::Error::custom("it is not in UTF-8"));
+    }
     if body.len() > MAX_QUOTED_BYTES
         && let Some(outline) = without_long_strings(body)
     {
         serde_json::from_slice::<Object<T>>(&outline)?;
     }
-    serde_json::from_slice(body).map(|Object(body)| body)
+    serde_json::from_slice(body).map(|Object(body)| body).map_err(|error| {
+        str::from_utf8(body).map_or(de::Error::custom("it is not in UTF-8"), |_| error)
+    })
 }
 
 /// `None` if there is no long string.

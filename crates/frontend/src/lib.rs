@@ -28,6 +28,7 @@ mod grpc;
 mod guard;
 mod headers;
 mod http;
+mod http2;
 mod inlet;
 #[cfg(test)]
 mod isolation_tests;

@@ -26,10 +26,10 @@ use tonic::Status;
 use crate::{
     Batch, Client, Frontend,
     budget::{LARGE_BYTES, Purpose, Reservation, SMALL_BYTES},
-    connection::SEND_BUFFER_BYTES,
     convert,
     frontend::{Route, Routed},
     guard::Denial,
+    http2::SEND_BUFFER_BYTES,
     mailbox::{Letter, Mailbox, Ticket},
     wire,
     workers::on_helper,

@@ -22,7 +22,7 @@ use crate::{
     Command, Frontend,
     backlog::{Backlog, Watched},
     connection::{Connection, Limits, Site},
-    grpc, http, recovery, standard, tenants, tokens,
+    grpc, http, recovery, standard, tokens,
     workers::Workers,
 };
 
@@ -128,7 +128,7 @@ pub(crate) fn source_of(stream: &net::TcpStream) -> IpAddr {
 }
 
 async fn accept(mut listener: Watched<TcpListener>, site: Arc<Site>) {
-    let places = Arc::new(Semaphore::new(tenants::max_connections()));
+    let places = Arc::new(Semaphore::new(site.frontend.tenants.max_connections));
     let max_strangers = site.limits.strangers.min(site.frontend.tenants.max_strangers);
     let mut strangers: VecDeque<Weak<Connection>> = VecDeque::new();
     loop {

@@ -19,13 +19,15 @@ use std::{
 };
 
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
     net::TcpStream,
 };
 
 use crate::backlog::Watched;
 
+/// The HTTP/2 library also limits the small frames that wait in it. Those of one turn stay below that.
 const TURN_BYTES: usize = 64 << 10;
+const HTTP2_START: &[u8] = b"PRI ";
 /// HTTP/2's `GOAWAY`, with no error and the highest stream id, so that it turns down no call.
 const WARNING: &[u8] = &[0, 0, 8, 7, 0, 0, 0, 0, 0, 0x7f, 0xff, 0xff, 0xff, 0, 0, 0, 0];
 
@@ -36,8 +38,7 @@ pub struct Flow {
     pub is_write_blocked: AtomicBool,
     /// Set when the connection has changed threads, and cleared when the socket has followed.
     pub has_moved: AtomicBool,
-    pub is_http2: AtomicBool,
-    /// Set to have the client make no further calls here, and cleared when the socket has begun to say so.
+    /// Set to have an HTTP/2 client make no further calls here, and cleared when the socket has begun to say so.
     ///
     /// The library's own shutdown takes no more calls once a ping has come back. But gRPC's clients
     /// answer a ping ahead of the calls that they have queued, and the library then takes those
@@ -46,15 +47,35 @@ pub struct Flow {
 }
 
 pub struct Socket<Stream> {
-    pub stream: Watched<Stream>,
+    stream: Watched<Stream>,
     /// Finds the TCP stream beneath any encryption.
-    pub tcp_of: fn(&mut Stream) -> &mut TcpStream,
-    pub flow: Arc<Flow>,
+    tcp_of: fn(&mut Stream) -> &mut TcpStream,
+    flow: Arc<Flow>,
     /// What is left of a warning, which goes before anything else.
-    pub unsent: &'static [u8],
+    unsent: &'static [u8],
+    /// What has been read to tell the protocol, and is yet to be read by that.
+    peeked: Vec<u8>,
+}
+
+impl<Stream: AsyncRead + Unpin> Socket<Stream> {
+    /// Call it before anything is read.
+    pub async fn speaks_http2(&mut self) -> io::Result<bool> {
+        let mut start = vec![0; HTTP2_START.len()];
+        self.read_exact(&mut start).await?;
+        self.peeked = start;
+        Ok(self.peeked == HTTP2_START)
+    }
 }
 
 impl<Stream: Unpin> Socket<Stream> {
+    pub fn new(
+        stream: Watched<Stream>,
+        tcp_of: fn(&mut Stream) -> &mut TcpStream,
+        flow: &Arc<Flow>,
+    ) -> Socket<Stream> {
+        Socket { stream, tcp_of, flow: flow.clone(), unsent: &[], peeked: Vec::new() }
+    }
+
     /// Registers the socket with the current thread's runtime, if the connection has moved.
     fn follow(&mut self) -> io::Result<()> {
         if self.flow.has_moved.load(Relaxed) {
@@ -99,6 +120,11 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Socket<Stream> {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         self.follow()?;
+        if !self.peeked.is_empty() {
+            let length = self.peeked.len().min(buffer.remaining());
+            buffer.put_slice(self.peeked.drain(..length).as_slice());
+            return Poll::Ready(Ok(()));
+        }
         let read_bytes = self.flow.read_in_turn_bytes.load(Relaxed);
         if read_bytes >= TURN_BYTES {
             context.waker().wake_by_ref();
@@ -137,7 +163,7 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Socket<Stream> {
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         self.follow()?;
         // HTTP/2 flushes in every turn, and only between frames.
-        if self.flow.must_warn.load(Relaxed) && self.flow.is_http2.load(Relaxed) {
+        if self.flow.must_warn.load(Relaxed) {
             self.flow.must_warn.store(false, Relaxed);
             self.unsent = WARNING;
         }

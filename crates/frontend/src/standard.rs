@@ -49,7 +49,7 @@ struct Health(Arc<Frontend>);
 impl Health {
     async fn of(&self, client: &Client, service: &str) -> ServingStatus {
         match service {
-            "" | SERVICE_NAME if self.0.report(&client.tenancy).await.serving => {
+            "" | SERVICE_NAME if self.0.is_ready(&self.0.report(&client.tenancy).await) => {
                 ServingStatus::Serving
             }
             "" | SERVICE_NAME => ServingStatus::NotServing,

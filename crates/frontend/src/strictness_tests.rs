@@ -1,6 +1,10 @@
 //! No part of a request is changed or dropped: what cannot be honoured is refused, and never runs.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::{
+    io::{self, Write},
+    net::{Shutdown, TcpStream},
+    sync::atomic::Ordering::SeqCst,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, executor::block_on, stream};
@@ -80,6 +84,9 @@ fn a_body_or_query_that_would_be_misread_or_unread_is_refused() {
     ] {
         assert_invalid(node.http(line, body), complaint);
     }
+    for body in [&b"\xff\xfe{\0}\0"[..], b"{\"keys\": [\"caf\xe9\"]}"] {
+        assert_invalid(node.http("POST /v1/read", body), "not in UTF-8");
+    }
     assert_eq!(node.submitted.load(SeqCst), 0);
     assert_eq!(node.http("POST /v1/read", "\u{feff}{\"keys\": [\"k\"]}\r\n").0, 202);
 }
@@ -145,5 +152,16 @@ async fn a_change_to_a_token_that_names_rights_is_refused() {
     let revoked = client.revoke(token.clone()).await.unwrap_err();
     for error in [revoked, client.set_weight(token).await.unwrap_err()] {
         assert!(error.message().contains("rights never change"), "{error}");
+    }
+}
+
+#[test]
+fn a_client_that_ends_its_side_after_its_request_is_answered() {
+    let node = node("seq-0-0", vec![Answer::Saved(AT)]);
+    for _ in 0..20 {
+        let mut stream = TcpStream::connect(&node.address).unwrap();
+        stream.write_all(b"PUT /v1/keys/k HTTP/1.1\r\ncontent-length: 1\r\n\r\nv").unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+        assert!(io::read_to_string(stream).unwrap().starts_with("HTTP/1.1 202"));
     }
 }

@@ -12,7 +12,8 @@ use std::{
 
 use crate::{
     budget::{Purpose, Reservation},
-    connection::{PREPAID_CALLS, STREAMS_PER_CONNECTION},
+    connection::PREPAID_CALLS,
+    http2::STREAMS_PER_CONNECTION,
     tenants::{CONNECTION_BYTES, Tenancy},
 };
 

@@ -13,13 +13,14 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, OnceLock, atomic::AtomicU64},
+    time::{Duration, Instant},
 };
 
 use lockstep_model::Tenant;
 use rustix::process::{Resource, getrlimit};
 
 use crate::{
-    budget::{Pool, PoolAccount, Purpose},
+    budget::{Pool, PoolAccount, Purpose, Reservation},
     frontend::Queries,
     guard::Errand,
     workers::Crew,
@@ -27,6 +28,7 @@ use crate::{
 
 /// What a connection is counted as: the buffers of HTTP and TLS, when they are full.
 pub const CONNECTION_BYTES: usize = 128 << 10;
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub struct Tenancy {
     /// `None` for the node itself.
@@ -34,7 +36,7 @@ pub struct Tenancy {
     pub memory: Arc<PoolAccount>,
     monitoring: Arc<PoolAccount>,
     administration: Arc<PoolAccount>,
-    pub connections: Arc<PoolAccount>,
+    connections: Arc<PoolAccount>,
     /// Counts the part of `memory` that is held for HTTP/2's tables.
     pub tables: Arc<PoolAccount>,
     pub crew: OnceLock<Arc<Crew>>,
@@ -56,21 +58,29 @@ pub struct Tenancies {
     pub node: Arc<Tenancy>,
     /// How many connections of strangers fit in the budget.
     pub max_strangers: usize,
+    /// Strangers and settled connections together never fill this, so another can always be accepted.
+    pub max_connections: usize,
+    /// When the log last said that connections have run out.
+    warned_at: Mutex<Option<Instant>>,
     /// Calls and requests that were refused because their tenant had no room.
     pub refusals: AtomicU64,
 }
 
 /// Clients get half of the file descriptors at most, so that they cannot starve the disk or the peers.
-pub fn max_connections() -> usize {
+fn max_connections() -> usize {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 20) as usize / 2
 }
 
 impl Tenancies {
-    /// Sets a sixth of `api_bytes` aside for the connections of strangers, and up to half of the
-    /// file descriptors.
     pub fn new(api_bytes: usize) -> Tenancies {
+        Tenancies::within(api_bytes, max_connections())
+    }
+
+    /// Sets a sixth of `api_bytes` aside for the connections of strangers, and up to a quarter of
+    /// `max_connections`.
+    pub fn within(api_bytes: usize, max_connections: usize) -> Tenancies {
         let strangers_bytes = api_bytes / 6;
-        let max_strangers = (strangers_bytes / CONNECTION_BYTES).min(max_connections() / 2);
+        let max_strangers = (strangers_bytes / CONNECTION_BYTES).min(max_connections / 4);
         // Few strangers fill their buffers, which leaves this much for their calls and for the
         // two small pools.
         let spare_bytes = strangers_bytes / 2;
@@ -79,7 +89,7 @@ impl Tenancies {
             monitoring: Pool::new(spare_bytes / 8 * 3),
             // The largest module must fit, even at the smallest budget.
             administration: Pool::new(spare_bytes / 8 * 3),
-            connections: Pool::new(max_connections() - max_strangers),
+            connections: Pool::new(max_connections - max_strangers - 1),
         };
         let apart = |tenant, bytes| {
             Tenancy::new(tenant, &Pools { memory: Pool::new(bytes), ..pools.clone() })
@@ -91,6 +101,8 @@ impl Tenancies {
             node: apart(None, usize::MAX),
             pools,
             max_strangers,
+            max_connections,
+            warned_at: Mutex::default(),
             refusals: 0.into(),
         }
     }
@@ -104,6 +116,28 @@ impl Tenancies {
         let tenancy = Tenancy::new(Some(tenant), &self.pools);
         by_token.insert(tenant, tenancy.clone());
         tenancy
+    }
+
+    /// A place for a connection that settles. The one tenant of an open cluster may have them all.
+    pub fn descriptor_for(&self, tenancy: &Tenancy, is_secure: bool) -> Option<Reservation> {
+        let account = &tenancy.connections;
+        let is_within = |_: &_| account.held() + self.max_strangers < self.max_connections;
+        let descriptor = match is_secure {
+            true => account.reserve(Purpose::Small, 1),
+            false => Some(account.charge(1)).filter(is_within),
+        };
+        if descriptor.is_none() {
+            let mut warned_at = self.warned_at.lock().unwrap();
+            if warned_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL) {
+                *warned_at = Some(Instant::now());
+                tracing::warn!(
+                    "a token has {} connections, and calls on further ones are refused: close idle \
+                     connections, or raise the limit on open files",
+                    account.held()
+                );
+            }
+        }
+        descriptor
     }
 
     /// What all tokens have reserved together.
