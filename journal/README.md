@@ -10,6 +10,10 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [absent keys](absent-keys.md) | why a scan pays only for the rows that exist |
 | [reconnaissance](reconnaissance.md) | reconnaissance queries, and validating keys and not values |
 | [driver](driver.md) | sockets, timers and the API's cost |
+| [compaction's pace](compaction-pace.md) | a filter that sleeps by the monotonic clock, in place of RocksDB's rate limiter |
+| [serving HTTP/2](http2.md) | h2 without hyper, so that small frames can be held back; the libraries' other defaults |
+| [honour or refuse](honour-or-refuse.md) | headers, bodies and protobuf fields that were dropped; secrets and lost output |
+| [certificates and files](certificates-and-files.md) | renewals, outside CAs and changing the CA; byte order marks; `data` on another volume |
 | [client and benchmark](client-and-benchmark.md) | when to hedge, and counting honestly |
 | [first version](first-version.md) | `v0.1.0` and its figures |
 | [recovery](recovery.md) | checkpoints in mid-epoch, dead partitions, fetching state |

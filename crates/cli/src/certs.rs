@@ -36,6 +36,9 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let issued = issue(&certs, &file, &args.host)?;
     let (folder, nodes, days) = (certs.0.display(), file.nodes.len(), issued.days);
     say(format_args!("{folder} has certificates for {nodes} nodes. They last {days} days."));
+    if days < Certs::NODE_DAYS.into() {
+        note("they end with their CA: renew that, or change it with --new-ca");
+    }
     if args.new_ca {
         say("After each of these steps, restart the nodes one at a time:\n  \
              1. Copy ca.pem, which now has both CAs, to every host and client.\n  \

@@ -3,6 +3,7 @@
 use std::{env, fs, path::PathBuf, time::Duration};
 
 use lockstep_client::{Client, Credentials, Error, Options};
+use lockstep_model::text;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection and output")]
@@ -40,9 +41,14 @@ impl Connection {
         // The error leaves out the path, which may be the token given by mistake.
         let unreadable = |error| Error::Credentials(format!("--token-file: {error}"));
         let token = match &self.token_file {
-            Some(path) => fs::read_to_string(path).map_err(unreadable)?,
+            Some(path) => {
+                fs::read(path).and_then(|saved| text::decode(&saved)).map_err(unreadable)?
+            }
             None => Credentials::token_in_env(),
         };
+        if self.token_file.is_some() && token.trim().is_empty() {
+            return Err(Error::Credentials("--token-file: the file is empty".into()));
+        }
         Credentials::new(&ca, &token)
     }
 }

@@ -4,6 +4,7 @@
 
 use std::{env, fs, path::Path, time::Duration};
 
+use lockstep_model::text;
 use tonic::{
     Request, Status,
     metadata::AsciiMetadataValue,
@@ -33,11 +34,12 @@ impl Credentials {
     /// `ca` is the cluster's `ca.pem`.
     pub fn new(ca: &Path, token: &str) -> Result<Credentials, Error> {
         let unusable = |problem| Error::Credentials(format!("{}: {problem}", ca.display()));
-        let pem = fs::read_to_string(ca).map_err(|error| unusable(error.to_string()))?;
+        let pem = fs::read(ca).and_then(|saved| text::decode(&saved));
+        let pem = pem.map_err(|error| unusable(error.to_string()))?;
         if !pem.contains("BEGIN CERTIFICATE") {
             return Err(unusable("it holds no certificate".into()));
         }
-        let token = token.trim();
+        let token = token.trim_start_matches('\u{feff}').trim();
         let mut header = AsciiMetadataValue::try_from(format!("Bearer {token}"))
             .map_err(|_| Error::Credentials("the token is not one line of text".into()))?;
         header.set_sensitive(true);

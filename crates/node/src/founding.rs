@@ -22,7 +22,7 @@ use lockstep_model::{
 };
 use lockstep_platform::ClusterFile;
 use lockstep_sequencer::{Provenance, Refusal};
-use lockstep_storage::{LogStore, RocksStore, files::disk_fault, sealed};
+use lockstep_storage::{Folder, LogStore, RocksStore, files::disk_fault, sealed};
 
 use crate::{NodeError, node::Node, registrar::RecordsFile, transport::Transport};
 
@@ -49,7 +49,7 @@ impl Record {
         if let Some(text) = &text {
             record.parse(text).ok_or_else(|| unusable(io::Error::other("it is malformed")))?;
         }
-        if record.charter.is_none() && !is_empty(data).map_err(unusable)? {
+        if record.charter.is_none() && !Folder::has_no_store(data).map_err(unusable)? {
             return Err(unusable(io::Error::other("it is missing, or older than the data")));
         }
         if text.is_none() {
@@ -154,7 +154,7 @@ pub fn join(
         if is_founder && let Some(file) = RecordsFile::of(node, &charter) {
             file.found(topology)?;
         }
-        if is_founder && is_replica && is_empty(&data).map_err(disk_fault(&data))? {
+        if is_founder && is_replica && Folder::has_no_store(&data).map_err(disk_fault(&data))? {
             RocksStore::open(&data)?;
         } else if is_founder && !is_replica {
             let vote = Some(Vote::of_founder(provenance.incarnation));
@@ -169,15 +169,11 @@ pub fn join(
     }
     node.transport.join(node.reactor.now(), charter);
     // A sequencer needs no such wait, since consensus knows an empty log for a lost one.
-    let has_lost_store = is_replica && is_empty(&data).map_err(disk_fault(&data))?;
+    let has_lost_store = is_replica && Folder::has_no_store(&data).map_err(disk_fault(&data))?;
     if has_lost_store && !provenance.trust_disk {
         return Ok(await_sibling(node)?.map(|()| founding));
     }
     Ok(Some(founding))
-}
-
-fn is_empty(dir: &Path) -> io::Result<bool> {
-    Ok(fs::read_dir(dir)?.next().is_none())
 }
 
 /// Takes a charter from `lockstep init`, and watches the cluster file until it has a pin.

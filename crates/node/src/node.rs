@@ -120,6 +120,9 @@ pub fn run_node(
     let (name, started) = (options.name, Instant::now());
     let [api, peers] = claim_ports(cluster, options)?;
     let tls = protect(options, [&api, &peers])?;
+    if let Some((claimed, _)) = claimed_address(options)? {
+        check_host(options, &claimed)?;
+    }
     let folder = Folder::open(&options.folder, &identity(cluster, name))?;
 
     tracing::info!("{name} of cluster {} serves clients at {}", cluster.id, api.local_addr()?);
@@ -217,11 +220,15 @@ pub fn claim_name(
     // A claim stops the old machine for good, so it is made only by a node that can start.
     let ports = listen(&node)?;
     protect(options, ports.each_ref())?;
-    if let Protection::Secure(certs) = &options.protection {
-        security::Identity::check_host(certs, node.name, address::host_of(&node.api))?;
-    }
+    check_host(options, &node)?;
     let _lock = Folder::open(&options.folder, &identity(cluster, options.name))?;
     Ok(Membership::load(&options.folder, options.name)?.claim(node, earlier)?)
+}
+
+/// No cluster file names a replacement's host, so a certificate can easily lack it.
+fn check_host(options: &NodeOptions, node: &NodeEntry) -> Result<(), NodeError> {
+    let Protection::Secure(certs) = &options.protection else { return Ok(()) };
+    Ok(security::Identity::check_host(certs, node.name, address::host_of(&node.api))?)
 }
 
 /// The addresses that the folder was given by [`claim_name`], and which replacement of its node

@@ -13,7 +13,7 @@ use std::{
 };
 
 use lockstep_membership::founding::Founding;
-use lockstep_model::{Allowance, Memory, NodeId, Settings, Slot, Topology, tuning::Tuning};
+use lockstep_model::{Allowance, Memory, NodeId, Settings, Slot, Topology, text, tuning::Tuning};
 use lockstep_storage::files;
 use serde::{Deserialize, Serialize};
 
@@ -188,7 +188,7 @@ impl ClusterFile {
     pub fn load(path: &Path) -> Result<ClusterFile, ClusterFileError> {
         let unreadable = |cause| ClusterFileError::Io { verb: "read", path: path.into(), cause };
         let invalid = |problem| ClusterFileError::Invalid { path: path.into(), problem };
-        let text = fs::read_to_string(path).map_err(unreadable)?;
+        let text = fs::read(path).and_then(|saved| text::decode(&saved)).map_err(unreadable)?;
         let file: ClusterFile = toml::from_str(&text).map_err(|e| invalid(explain(&e)))?;
         file.validate().map_err(invalid)?;
         Ok(file)
@@ -199,7 +199,7 @@ impl ClusterFile {
         let invalid = |problem| ClusterFileError::Invalid { path: path.into(), problem };
         self.validate().map_err(invalid)?;
         let text = toml::to_string(self).expect("every field is plain TOML");
-        files::replace(path, "tmp", files::USUAL_MODE, text.as_bytes())
+        files::replace(&files::target_of(path), "tmp", files::USUAL_MODE, text.as_bytes())
             .map_err(|cause| ClusterFileError::Io { verb: "write", path: path.into(), cause })
     }
 
@@ -213,7 +213,7 @@ impl ClusterFile {
     pub fn pin(path: &Path, founding: Founding) -> Result<(), ClusterFileError> {
         let write = || {
             let path = fs::canonicalize(path)?;
-            let text = fs::read_to_string(&path)?;
+            let text = text::decode(&fs::read(&path)?)?;
             let mut document: toml_edit::DocumentMut = text.parse().map_err(io::Error::other)?;
             document["founding"] = toml_edit::value(founding.to_string());
             // Several commands may write the same pin at once.

@@ -26,6 +26,12 @@ pub fn replace(path: &Path, draft_extension: &str, mode: u32, contents: &[u8]) -
     sync_dir(draft.parent().expect("a file is in a directory"))
 }
 
+/// The file that `path` links to, or else `path`. To [`replace`] a link itself would leave whoever
+/// else reads that file with the old contents.
+pub fn target_of(path: &Path) -> PathBuf {
+    fs::canonicalize(path).unwrap_or_else(|_| path.into())
+}
+
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
     fs::File::open(dir)?.sync_all()
 }

@@ -7,7 +7,8 @@
 //!
 //! Data that seems damaged may be the last copy, since one mistake can reach every member of a group.
 //! So it is never deleted on suspicion. It is *set aside*, as `doubted-1`, `doubted-2` and so on, and
-//! deleted only once the node has caught up without it.
+//! deleted only once the node has caught up without it. If `data` is a link or a mount point, it stays
+//! where it is, and those folders are made inside it.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -26,6 +27,10 @@ const DATA: &str = "data";
 const DOUBTED: &str = "doubted-";
 /// What is being deleted, so that nobody takes half a store for a whole one.
 const DISCARDED: &str = "discarded";
+/// In `data`, while its files are being set aside one by one.
+const MOVING: &str = "doubted.partial";
+/// The root of a fresh file system has this, and is as good as empty.
+const LOST_AND_FOUND: &str = "lost+found";
 /// A disk that spoils this many stores in a row is beyond healing.
 const MAX_DOUBTED: usize = 8;
 const MAX_ROTTED_BYTES: usize = 3;
@@ -64,6 +69,8 @@ pub enum FolderError {
          named doubted-N hold what was set aside. Replace the disk, or move them elsewhere"
     )]
     KeepsFailing(PathBuf),
+    #[error("{0} is a link to nothing: mount its volume, or create the folder that it names")]
+    Unmounted(PathBuf),
     #[error("cannot use {0}: {1}")]
     Io(PathBuf, io::Error),
 }
@@ -95,9 +102,7 @@ impl Folder {
         if claim != Claim::Ours {
             folder.write_identity(identity).map_err(io_error(path))?;
         }
-        files::remove_dir_if_present(&path.join(DISCARDED))
-            .and_then(|()| files::create_dir(&folder.data_dir()))
-            .map_err(io_error(path))?;
+        folder.tidy().map_err(io_error(path))?;
         Ok(folder)
     }
 
@@ -118,24 +123,51 @@ impl Folder {
         self.path.join(DATA)
     }
 
-    /// Leaves the data directory empty, and returns where its contents are now. Its store must be
-    /// closed. A crash moves all of it or none.
+    /// Whether a data directory holds nothing of a store.
+    pub fn has_no_store(data: &Path) -> io::Result<bool> {
+        Ok(store_files(data)?.is_empty())
+    }
+
+    /// Leaves the data directory without a store, and returns where that is now. The store must be
+    /// closed. After a crash, the next [`Folder::open`] finds all of it moved or none.
     pub fn set_data_aside(&self) -> Result<PathBuf, FolderError> {
-        let numbers = self.doubted_numbers().map_err(io_error(&self.path))?;
-        if numbers.len() >= MAX_DOUBTED {
+        if self.doubted()?.len() >= MAX_DOUBTED {
             return Err(FolderError::KeepsFailing(self.path.clone()));
         }
-        let place = self.doubted_dir(numbers.last().map_or(1, |last| last.saturating_add(1)));
-        fs::rename(self.data_dir(), &place)
-            .and_then(|()| files::create_dir(&self.data_dir()))
-            .map_err(io_error(&self.path))?;
-        Ok(place)
+        let data = self.data_dir();
+        let set_aside = || {
+            if !data.is_symlink() {
+                let place = self.next_doubted(&self.path)?;
+                match fs::rename(&data, &place) {
+                    // It is a mount point.
+                    Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
+                    renamed => {
+                        return renamed.and_then(|()| files::create_dir(&data)).map(|()| place);
+                    }
+                }
+            }
+            files::create_dir(&data.join(MOVING))?;
+            self.finish_moving()
+        };
+        set_aside().map_err(io_error(&self.path))
+    }
+
+    /// Moves the store's files, or those that a crash has left, into a `doubted-N` on their own volume.
+    fn finish_moving(&self) -> io::Result<PathBuf> {
+        let (data, moving) = (self.data_dir(), self.data_dir().join(MOVING));
+        for file in store_files(&data)? {
+            fs::rename(&file, moving.join(file.file_name().expect("it was listed")))?;
+        }
+        [&moving, &data].into_iter().try_for_each(|dir| files::sync_dir(dir))?;
+        let place = self.next_doubted(&data)?;
+        fs::rename(moving, &place)?;
+        files::sync_dir(&data).map(|()| place)
     }
 
     /// What has been set aside, oldest first.
     pub fn doubted(&self) -> Result<Vec<PathBuf>, FolderError> {
-        let numbers = self.doubted_numbers().map_err(io_error(&self.path))?;
-        Ok(numbers.into_iter().map(|number| self.doubted_dir(number)).collect())
+        let numbered = self.numbered_doubted().map_err(io_error(&self.path))?;
+        Ok(numbered.into_iter().map(|(_, path)| path).collect())
     }
 
     /// Deletes one of [`Folder::doubted`]. Only a node that has caught up may do so.
@@ -146,20 +178,27 @@ impl Folder {
         fs::remove_dir_all(discarded)
     }
 
-    fn doubted_dir(&self, number: u32) -> PathBuf {
-        self.path.join(format!("{DOUBTED}{number}"))
+    fn next_doubted(&self, within: &Path) -> io::Result<PathBuf> {
+        let number = self.numbered_doubted()?.last().map_or(1, |(last, _)| last.saturating_add(1));
+        Ok(within.join(format!("{DOUBTED}{number}")))
     }
 
-    fn doubted_numbers(&self) -> io::Result<Vec<u32>> {
-        let mut numbers = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
-            let entry = entry?;
-            let name = entry.file_name();
-            let number = name.to_str().and_then(|name| name.strip_prefix(DOUBTED)?.parse().ok());
-            numbers.extend(number.filter(|&number| self.doubted_dir(number) == entry.path()));
+    fn numbered_doubted(&self) -> io::Result<Vec<(u32, PathBuf)>> {
+        let paths = [files::list(&self.path)?, files::list(&self.data_dir())?].concat();
+        let numbered = paths.into_iter().filter_map(|path| Some((doubted_number(&path)?, path)));
+        let mut numbered = Vec::from_iter(numbered);
+        numbered.sort_unstable();
+        Ok(numbered)
+    }
+
+    /// Creates the data directory, and finishes whatever a crash has interrupted.
+    fn tidy(&self) -> io::Result<()> {
+        let data = self.data_dir();
+        for dir in [&self.path, &data] {
+            files::remove_dir_if_present(&dir.join(DISCARDED))?;
         }
-        numbers.sort_unstable();
-        Ok(numbers)
+        files::create_dir(&data)?;
+        if data.join(MOVING).exists() { self.finish_moving().map(drop) } else { Ok(()) }
     }
 
     fn lock(path: &Path) -> Result<Folder, FolderError> {
@@ -173,7 +212,10 @@ impl Folder {
 
     /// An error if the folder is, or may be, somebody else's.
     fn claim(&self, identity: &Identity) -> Result<Claim, FolderError> {
-        let path = &self.path;
+        let (path, data) = (&self.path, self.data_dir());
+        if data.is_symlink() && !data.exists() {
+            return Err(FolderError::Unmounted(data));
+        }
         match fs::read(path.join(IDENTITY)) {
             Ok(stored) => match identity.compare(&stored, path) {
                 Err(FolderError::Damaged(_)) if identity.resembles(&stored) => Ok(Claim::Rotted),
@@ -182,11 +224,12 @@ impl Folder {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 for entry in fs::read_dir(path).map_err(io_error(path))? {
                     let name = entry.map_err(io_error(path))?.file_name();
-                    if name == DATA {
+                    let is_blank =
+                        |files: Vec<PathBuf>| files.iter().all(|it| it.ends_with(LOST_AND_FOUND));
+                    if name == DATA && !files::list(&data).is_ok_and(is_blank) {
                         return Err(FolderError::Damaged(path.clone()));
                     }
-                    // The root of a fresh file system is as good as empty.
-                    if name != NEW_IDENTITY && name != "lost+found" {
+                    if ![DATA, NEW_IDENTITY, LOST_AND_FOUND].iter().any(|known| name == *known) {
                         return Err(FolderError::Foreign(path.clone()));
                     }
                 }
@@ -258,6 +301,19 @@ impl Identity {
         }
         Ok(())
     }
+}
+
+fn doubted_number(path: &Path) -> Option<u32> {
+    let digits = path.file_name()?.to_str()?.strip_prefix(DOUBTED)?;
+    digits.parse().ok().filter(|number: &u32| number.to_string() == digits)
+}
+
+fn store_files(data: &Path) -> io::Result<Vec<PathBuf>> {
+    let is_apart = |path: &PathBuf| {
+        doubted_number(path).is_some()
+            || [MOVING, DISCARDED, LOST_AND_FOUND].iter().any(|name| path.ends_with(name))
+    };
+    Ok(files::list(data)?.into_iter().filter(|path| !is_apart(path)).collect())
 }
 
 fn io_error(path: &Path) -> impl Fn(io::Error) -> FolderError {
@@ -393,5 +449,37 @@ mod tests {
         drop(folder);
         assert!(Folder::open(root.path(), &identity()).unwrap().doubted().unwrap().is_empty());
         assert!(!root.path().join(DISCARDED).exists());
+    }
+
+    #[test]
+    fn data_on_another_volume_is_set_aside_there_even_across_a_crash() {
+        let (root, volume) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (data, store) = (root.path().join(DATA), volume.path().join("store"));
+        std::os::unix::fs::symlink(&store, &data).unwrap();
+        assert!(refusal(root.path(), &identity()).contains("mount its volume"));
+        fs::create_dir_all(store.join(LOST_AND_FOUND)).unwrap();
+        let fill = || ["a", "b"].map(|name| fs::write(store.join(name), name).unwrap());
+
+        let folder = Folder::open(root.path(), &identity()).unwrap();
+        fill();
+        assert!(!Folder::has_no_store(&data).unwrap());
+        folder.set_data_aside().unwrap();
+        assert!(Folder::has_no_store(&data).unwrap());
+        drop(folder);
+        fill();
+        fs::create_dir(store.join(MOVING)).unwrap();
+        fs::rename(store.join("a"), store.join(MOVING).join("a")).unwrap();
+
+        let copies = Folder::open(root.path(), &identity()).unwrap().doubted().unwrap();
+        assert_eq!(copies, ["doubted-1", "doubted-2"].map(|name| data.join(name)));
+        for copy in copies {
+            assert_eq!(
+                ["a", "b"].map(|name| fs::read_to_string(copy.join(name)).unwrap()),
+                ["a", "b"]
+            );
+            Folder::delete_doubted(&copy).unwrap();
+        }
+        assert!(data.is_symlink());
+        assert_eq!(files::list(&store).unwrap(), [store.join(LOST_AND_FOUND)]);
     }
 }

@@ -21,7 +21,7 @@ use clap::value_parser;
 use futures::future::join_all;
 use lockstep_client::{Client, Credentials, Error, Options};
 use lockstep_membership::founding::Founding;
-use lockstep_model::NodeId;
+use lockstep_model::{NodeId, text};
 use lockstep_platform::{Certs, ClusterFile, NodeEntry, Overrides};
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -181,7 +181,9 @@ async fn found(
 ) -> anyhow::Result<Option<Founding>> {
     if client.is_none() {
         let credentials = match certs {
-            Some(certs) => Credentials::new(&certs.ca(), &fs::read_to_string(certs.root_token())?)?,
+            Some(certs) => {
+                Credentials::new(&certs.ca(), &text::decode(&fs::read(certs.root_token())?)?)?
+            }
             None => Credentials::default(),
         };
         match Client::connect_as(endpoint, credentials, Options::default()).await {

@@ -1,15 +1,18 @@
-//! A node's certificate nears its end, and reaches it.
+//! Certificates near their end and reach it, are renewed, and change their CA.
 
 use std::{
     fs,
     time::{Duration, SystemTime},
 };
 
-use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair};
+use lockstep_platform::{Certs, ClusterFile, security::Identity};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+};
 use rustix::process::Signal;
 
 use crate::{
-    harness::{Running, eventually},
+    harness::{Running, Site, eventually},
     secure_shop::Shop,
 };
 
@@ -66,4 +69,105 @@ fn a_node_is_not_ready_once_its_certificate_has_ended() {
     let (end, _node) = ready.expect("it was never ready");
     eventually(|| SystemTime::now() > end + Duration::from_secs(1));
     assert_eq!(readiness(), 503);
+}
+
+fn restart(site: &Site) -> Running {
+    eventually(|| site.ports_are_free());
+    site.up("up --dir shop")
+}
+
+#[test]
+fn an_outside_intermediate_renews_the_nodes_for_clients_that_trust_only_the_root() {
+    let Shop { up, mut site, .. } = Shop::open(1);
+    assert!(up.stop(Signal::TERM));
+    let authority = |name: &str, days: u64| {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::OrganizationName, "Example");
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        params.not_after = (SystemTime::now() + Duration::from_secs(days * 86_400)).into();
+        (params, KeyPair::generate().unwrap())
+    };
+    let ((root, root_key), (issuing, key)) = (authority("root", 20), authority("issuing", 400));
+    let root_pem = root.self_signed(&root_key).unwrap().pem();
+    let issuing = issuing.signed_by(&key, &Issuer::new(root, root_key)).unwrap().pem();
+    fs::write(site.path("shop/certs/ca.pem"), root_pem.clone() + &issuing).unwrap();
+    fs::write(site.path("shop/certs/ca.key"), key.serialize_pem()).unwrap();
+    assert!(site.expect(0, "certs --cluster shop/cluster.toml").out.contains("last 20 days"));
+
+    fs::write(site.path("root.pem"), root_pem).unwrap();
+    site.env[0].1 = "root.pem".into();
+    let _up = restart(&site);
+    assert_eq!(site.expect(0, "get {bob}/coins").out, "0\n");
+    eventually(|| site.expect(0, "status").out.contains("within 20 days"));
+}
+
+#[test]
+fn a_renewal_takes_its_issuer_from_the_ca_and_not_from_the_clusters_id() {
+    let site = Site::new();
+    site.expect(0, "plan --port PORT 127.0.0.1 b.invalid c.invalid");
+    site.expect(0, "certs");
+    let mut file = ClusterFile::load(&site.path("cluster.toml")).unwrap();
+    file.id = "second-attempt".into();
+    file.save(&site.path("cluster.toml")).unwrap();
+    site.expect(0, "certs");
+    Identity::load(&Certs(site.path("certs")), file.nodes[0].name).unwrap();
+}
+
+#[test]
+fn a_change_of_ca_covers_a_replaced_host() {
+    const CERTS: &str = "certs --cluster shop/cluster.toml";
+    let Shop { up, site, .. } = Shop::open(1);
+    site.expect(0, &format!("{CERTS} --host 127.0.0.2"));
+    site.signal(NAME, Signal::KILL);
+    eventually(|| site.has_ended(NAME));
+    let replacement = site.spawn(&format!("replace {NAME} --host 127.0.0.2 --dir shop"));
+    site.await_serving(NAME);
+    assert!(replacement.stop(Signal::TERM) && up.stop(Signal::TERM));
+
+    // A new folder would know nothing of that host.
+    fs::rename(site.path("shop/certs"), site.path("former")).unwrap();
+    fs::create_dir(site.path("shop/certs")).unwrap();
+    fs::copy(site.path("former/root.hash"), site.path("shop/certs/root.hash")).unwrap();
+    site.expect_error(CERTS, "--new-ca");
+    fs::remove_dir_all(site.path("shop/certs")).unwrap();
+    site.expect(0, CERTS);
+    site.expect_error(&format!("node --dir shop --name {NAME}"), "--host 127.0.0.2");
+    fs::remove_dir_all(site.path("shop/certs")).unwrap();
+    fs::rename(site.path("former"), site.path("shop/certs")).unwrap();
+
+    site.expect(0, &format!("{CERTS} --new-ca"));
+    // In the middle of the change, one node still has the old CA's certificate.
+    let (own, new) = (site.path("shop/certs/seq-0-0.pem"), site.path("new.pem"));
+    fs::rename(&own, &new).unwrap();
+    fs::copy(site.path("shop/certs/old-1/seq-0-0.pem"), &own).unwrap();
+    assert!(restart(&site).stop(Signal::TERM));
+    fs::rename(new, own).unwrap();
+    fs::rename(site.path("shop/certs/ca-new.pem"), site.path("shop/certs/ca.pem")).unwrap();
+    let _up = restart(&site);
+    site.await_serving(NAME);
+    assert_eq!(site.expect(0, "get {bob}/coins").out, "0\n");
+}
+
+#[test]
+fn files_as_windows_saves_them_are_read_like_clean_ones() {
+    let Shop { up, site, .. } = Shop::open(1);
+    assert!(up.stop(Signal::TERM));
+    let marked = |name: &str| {
+        "\u{feff}".to_owned() + &fs::read_to_string(site.path(name)).unwrap().replace('\n', "\r\n")
+    };
+    let utf16 = |text: String| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    for name in ["certs/ca.pem", "certs/root.hash", "certs/seq-0-0.pem"] {
+        let name = format!("shop/{name}");
+        fs::write(site.path(&name), marked(&name)).unwrap();
+    }
+    for name in ["shop/cluster.toml", "shop/certs/rep-0-0.pem", "shop/certs/root.token"] {
+        fs::write(site.path(name), utf16(marked(name))).unwrap();
+    }
+    let _up = restart(&site);
+    assert_eq!(site.expect(0, "get {bob}/coins --token-file shop/certs/root.token").out, "0\n");
+    fs::write(site.path("latin"), b"caf\xe9").unwrap();
+    site.expect_error("get k --token-file latin", "UTF-8");
+    fs::write(site.path("empty"), "\r\n").unwrap();
+    site.expect_error("get k --token-file empty", "is empty");
 }

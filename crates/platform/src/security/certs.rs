@@ -91,7 +91,8 @@ impl Certs {
         let (_lock, hosts) = (self.lock()?, self.all_hosts(aliases)?);
         if !may_exist(&self.ca()) {
             let nodes = cluster.nodes.iter().map(|node| self.node(node.name));
-            if let Some(left) = [self.ca_key()].into_iter().chain(nodes).find(|it| may_exist(it)) {
+            let mut used = [self.ca_key(), self.root_hash()].into_iter().chain(nodes);
+            if let Some(left) = used.find(|it| may_exist(it)) {
                 return Err(CertsError::Incomplete { missing: self.ca(), left });
             }
             let name = format!("Lockstep cluster {}", cluster.id);

@@ -1,14 +1,11 @@
 //! What a node proves itself with, and checks others against. Read once, when it starts.
 
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{sync::Arc, time::SystemTime};
 
 use lockstep_model::NodeId;
 use lockstep_storage::sealed;
 use rustls::{
-    CertificateError, ClientConfig, RootCertStore, ServerConfig,
+    ClientConfig, RootCertStore, ServerConfig,
     client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
@@ -16,7 +13,11 @@ use rustls::{
     version::TLS13,
 };
 
-use super::{Certs, CertsError, Seal, read, unusable};
+use super::{
+    Certs, CertsError, Seal,
+    chain::{self, Certificate},
+    read, unusable,
+};
 
 #[derive(Clone)]
 pub struct Identity {
@@ -29,7 +30,7 @@ pub struct Identity {
     pub(super) root_hash: String,
 }
 
-/// When the node's certificate ends. From then on nobody can open a connection to the node.
+/// When the node's certificate ends, or the first of those above it. From then on nobody can open a connection to the node.
 #[derive(Clone, Copy)]
 pub struct Expiry(SystemTime);
 
@@ -63,16 +64,20 @@ pub fn certified_name(node: NodeId) -> ServerName<'static> {
 impl Identity {
     pub fn load(certs: &Certs, me: NodeId) -> Result<Identity, CertsError> {
         let (ca, own) = (certs.ca(), certs.node(me));
+        let trusted = Certificate::all_in(&read(&ca)?).map_err(unusable(&ca))?;
         let mut roots = RootCertStore::empty();
-        for certificate in CertificateDer::pem_slice_iter(read(&ca)?.as_bytes()) {
-            roots.add(certificate.map_err(unusable(&ca))?).map_err(unusable(&ca))?;
+        for certificate in &trusted {
+            roots.add(certificate.der().clone()).map_err(unusable(&ca))?;
         }
         let pem = read(&own)?;
-        let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>();
-        let chain = chain.map_err(unusable(&own))?;
+        let chain = Certificate::all_in(&pem).map_err(unusable(&own))?;
+        // Nodes do not check a trusted CA's dates, but most clients do.
+        let expiry =
+            Expiry(chain::end(&chain::upward(&chain[0], &[&chain, &trusted[..]].concat())));
+        let chain = chain.iter().map(|it| it.der().clone()).collect();
         // The parser's own error may quote the file.
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())
-            .map_err(|_| unusable(&own)("it holds no private key"))?;
+            .map_err(|_| unusable(&own)("it holds no unencrypted private key"))?;
         let seal = Seal::from_pem(&pem).unwrap_or_else(|| Seal::from_node_key(key.secret_der()));
         // With a damaged hash, revoking the root token here would leave it in force elsewhere.
         let stored = format!("{}\n", read(&certs.root_hash())?.trim());
@@ -80,7 +85,7 @@ impl Identity {
             unusable(&certs.root_hash())("it fails its checksum: copy it again, or delete it")
         })?;
         let root_hash = root_hash.trim().into();
-        Identity::new(me, roots.into(), chain, key, seal, root_hash).map_err(unusable(&own))
+        Identity::new(me, roots.into(), chain, key, expiry, seal, root_hash).map_err(unusable(&own))
     }
 
     /// Fails if clients that reach `me` at `host` would refuse its certificate.
@@ -99,6 +104,7 @@ impl Identity {
         roots: Arc<RootCertStore>,
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
+        expiry: Expiry,
         seal: Seal,
         root_hash: String,
     ) -> Result<Identity, tower::BoxError> {
@@ -114,18 +120,16 @@ impl Identity {
         let (own, rest) = chain.split_first().ok_or("it holds no certificate")?;
         let of_servers =
             WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-        let verify = |at| of_servers.verify_server_cert(own, rest, &certified_name(me), &[], at);
-        verify(UnixTime::now())?;
-        // The library tells the date only when it refuses a certificate.
-        let far_future = UnixTime::since_unix_epoch(Duration::from_secs(1 << 40));
-        let end = match verify(far_future) {
-            Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext {
-                not_after,
-                ..
-            })) => not_after,
-            _ => far_future,
-        };
-        let expiry = Expiry(SystemTime::UNIX_EPOCH + Duration::from_secs(end.as_secs()));
+        let verdict =
+            of_servers.verify_server_cert(own, rest, &certified_name(me), &[], UnixTime::now());
+        verdict.map_err(|error| {
+            format!("{error}. It must hold the node's own certificate, and then any that lead to a CA in ca.pem")
+        })?;
+        let of_clients =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        of_clients.verify_client_cert(own, rest, UnixTime::now()).map_err(|error| {
+            format!("nodes dial each other with it, so it must allow `clientAuth` too ({error})")
+        })?;
 
         let server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?;
@@ -135,8 +139,6 @@ impl Identity {
             .with_single_cert(chain.clone(), key.clone_key())?;
         for_clients.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
 
-        let of_clients =
-            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
         let mut accepting = server
             .with_client_cert_verifier(of_clients)
             .with_single_cert(chain.clone(), key.clone_key())?;
@@ -170,6 +172,8 @@ impl Identity {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use lockstep_model::Topology;
 
     use super::*;

@@ -26,6 +26,7 @@ pub use grant::{Grant, Rights, Role};
 pub use identity::{Expiry, Identity};
 pub use keyring::Keyring;
 pub use lockstep_membership::copy::Versioned;
+use lockstep_model::text;
 use lockstep_storage::files;
 pub use seal::Seal;
 pub use secret::{claimed_version, new_token};
@@ -39,7 +40,8 @@ pub enum CertsError {
     Unusable { path: PathBuf, problem: String },
     #[error(
         "{missing} is missing, though {left} is there. To renew, put back ca.pem, ca.key and \
-         root.hash. To start afresh with a new CA, move the whole folder away"
+         root.hash. To change the CA, run `lockstep certs --new-ca` on the old folder. To start \
+         afresh, move the whole folder away"
     )]
     Incomplete { missing: PathBuf, left: PathBuf },
     #[error("`{0}` is not a host: give a name or an IP address, without a port")]
@@ -50,7 +52,7 @@ const PUBLIC: u32 = 0o644;
 const SECRET: u32 = 0o600;
 
 fn read(path: &Path) -> Result<String, CertsError> {
-    fs::read_to_string(path).map_err(failed("read", path))
+    fs::read(path).and_then(|saved| text::decode(&saved)).map_err(failed("read", path))
 }
 
 fn failed(verb: &'static str, path: &Path) -> impl Fn(io::Error) -> CertsError {
@@ -62,5 +64,5 @@ fn unusable<E: ToString>(path: &Path) -> impl Fn(E) -> CertsError {
 }
 
 fn write(path: &Path, mode: u32, contents: &[u8]) -> Result<(), CertsError> {
-    files::replace(path, "tmp", mode, contents).map_err(failed("write", path))
+    files::replace(&files::target_of(path), "tmp", mode, contents).map_err(failed("write", path))
 }
