@@ -22,7 +22,7 @@ type Client struct {
 
 // Connect finds the cluster from HOST:PORT of any of its nodes, or several joined by commas.
 func Connect(ctx context.Context, endpoints string, config Config) (*Client, error) {
-	dial, err := config.dialer()
+	dial, err := config.dialer(endpoints)
 	if err != nil {
 		return nil, err
 	}

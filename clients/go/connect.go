@@ -6,7 +6,9 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"time"
@@ -35,12 +37,15 @@ type Config struct {
 
 type dialer func(address string) (*grpc.ClientConn, error)
 
-func (config Config) dialer() (dialer, error) {
+func (config Config) dialer(endpoints string) (dialer, error) {
 	if config.CA == "" {
 		config.CA = os.Getenv("LOCKSTEP_CA")
 	}
 	if config.Token == "" {
 		config.Token = os.Getenv("LOCKSTEP_TOKEN")
+	}
+	if config.CA == "" && strings.Contains(endpoints, "https://") {
+		return nil, errors.New("lockstep: an https:// endpoint needs the cluster's CA: set LOCKSTEP_CA")
 	}
 	transport := insecure.NewCredentials()
 	if config.CA != "" {
@@ -59,6 +64,8 @@ func (config Config) dialer() (dialer, error) {
 	reconnect.BaseDelay, reconnect.MaxDelay = 100*time.Millisecond, time.Second
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(transport),
+		// The variables for web proxies are not meant for a database, and the other clients ignore them.
+		grpc.WithNoProxy(),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: 3 * time.Second}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
@@ -79,6 +86,14 @@ func (token bearer) GetRequestMetadata(context.Context, ...string) (map[string]s
 
 func (bearer) RequireTransportSecurity() bool { return true }
 
+// bare drops the scheme of a URL, since TLS follows from the CA alone.
+func bare(endpoint string) string {
+	if _, rest, isURL := strings.Cut(endpoint, "://"); isURL {
+		endpoint = rest
+	}
+	return strings.TrimSuffix(strings.TrimSpace(endpoint), "/")
+}
+
 // describe asks all the endpoints at once, and believes the first to answer.
 func describe(ctx context.Context, endpoints string, dial dialer) (*pb.Cluster, error) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
@@ -91,7 +106,12 @@ func describe(ctx context.Context, endpoints string, dial dialer) (*pb.Cluster, 
 	replies := make(chan reply, len(addresses))
 	for _, address := range addresses {
 		go func(address string) {
-			conn, err := dial(strings.TrimSpace(address))
+			address = bare(address)
+			if _, _, err := net.SplitHostPort(address); err != nil {
+				replies <- reply{nil, fmt.Errorf("`%s` is not HOST:PORT", address)}
+				return
+			}
+			conn, err := dial(address)
 			if err != nil {
 				replies <- reply{nil, err}
 				return

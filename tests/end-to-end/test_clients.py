@@ -70,7 +70,9 @@ class Story:
             self.send(step)
         if "connect" in step:
             addresses = [self.cluster.nodes[name]["address"] for name in step["connect"]]
-            self.connect(",".join(addresses), step)
+            ports = [address.rpartition(":")[2] for address in addresses]
+            form = step.get("as", "127.0.0.1:PORT")
+            self.connect(",".join(form.replace("PORT", port) for port in ports), step)
         if "lockstep" in step:
             self.known["output"] = self.cluster.run(*step["lockstep"].split())
         for name in step.get("pause", []):

@@ -68,7 +68,9 @@ impl Credentials {
         }
         let bare = address.split_once("://").map_or(address, |(_, bare)| bare);
         let endpoint = Endpoint::from_shared(format!("{scheme}://{bare}"))
-            .map_err(|_| Error::Unreachable(format!("`{address}` is not HOST:PORT")))?;
+            .ok()
+            .filter(|endpoint| endpoint.uri().port().is_some())
+            .ok_or_else(|| Error::Unreachable(format!("`{address}` is not HOST:PORT")))?;
         let Some(ca) = &self.ca else { return Ok(endpoint) };
         let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']);
         let tls = ClientTlsConfig::new()

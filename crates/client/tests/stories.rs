@@ -259,6 +259,15 @@ async fn all_that_waits_on_one_silent_leader_is_rescued_once_another_answers() {
     }
 }
 
+#[test]
+fn a_client_that_has_outlived_its_runtime_says_so() {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let client =
+        runtime().block_on(async { Cluster::start(1).await.client(Options::default()).await });
+    let answer = runtime().block_on(client.execute(write()));
+    assert!(matches!(answer, Answer::Refused(_)) && code(&answer) == "closed", "{answer}");
+}
+
 #[tokio::test]
 async fn a_full_client_refuses_rather_than_queue_without_end() {
     let cluster = Cluster::start(1).await;

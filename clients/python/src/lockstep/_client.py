@@ -4,6 +4,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
+from . import _fork
 from ._answer import (
     Aborted,
     Committed,
@@ -35,6 +36,7 @@ async def connect(
     `ca` is the path of a secure cluster's CA certificate, and turns TLS on. It defaults to
     $LOCKSTEP_CA, and `token` to $LOCKSTEP_TOKEN.
     """
+    _fork.check()
     access, asked = Access(ca, token), now()
     cluster = await describe(endpoints, access)
     routes = Routes(cluster, access)
@@ -43,7 +45,9 @@ async def connect(
 
 
 class Client:
-    """Talks to every sequencer of one cluster. Many tasks of one event loop may use it at once.
+    """Talks to every sequencer of one cluster. Many tasks may use it at once.
+
+    It belongs to the process and the event loop that connected it.
 
     A request is tried for `timeout` seconds, and at most five minutes. Cancelling its task does not
     withdraw it, so give it an id from `new_id` if you may cancel it.

@@ -29,6 +29,7 @@ OVERLOAD_CODES = {"overloaded", "over_quota", "disk_full", "hot_key", "partition
 
 async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.Answer:
     """Also gives the request an id, if the client is to make that."""
+    routes.check_owner()
     if request.ByteSize() > MAX_MESSAGE_BYTES // 2:
         message = "the request is too large: split it up"
         return verdict(pb.STATUS_REFUSED, "invalid", message, retryable=False)

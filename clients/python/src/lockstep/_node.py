@@ -6,7 +6,9 @@ from pathlib import Path
 
 import grpc
 
+from . import _fork
 from ._answer import failure, verdict
+from ._names import resolve
 from .v1 import lockstep_pb2 as pb
 
 MAX_MESSAGE_BYTES = 32 << 20
@@ -18,6 +20,8 @@ OPTIONS = (
     ("grpc.keepalive_time_ms", 10_000),
     # Or a new client would inherit an old one's wait before reconnecting.
     ("grpc.use_local_subchannel_pool", 1),
+    # The variables for web proxies are not meant for a database, and the other clients ignore them.
+    ("grpc.enable_http_proxy", 0),
 )
 
 
@@ -34,11 +38,40 @@ class Node:
     """A connection to one node. Its calls raise `grpc.aio.AioRpcError`."""
 
     def __init__(self, address: str, access: Access) -> None:
-        self._metadata = access.metadata
+        # TLS follows from the CA alone, and not from a scheme.
+        self._address = address.strip().rpartition("://")[2].removesuffix("/")
+        self._access, self._metadata = access, access.metadata
+        self._channel: grpc.aio.Channel | None = None
+        self._places: set[str] = set()
+        self._has_answered = self.is_closed = False
+        _fork.connections.add(self)
+
+    async def _locate(self, timeout_s: float) -> None:
+        """Resolves the name again, unless the last poll was answered."""
+        has_answered, self._has_answered = self._has_answered, False
+        if has_answered:
+            return
+        try:
+            async with asyncio.timeout(timeout_s):
+                places = await resolve(self._address)
+        except (OSError, ValueError) as error:
+            if self._channel:
+                return  # The node may still be where it was.
+            why, none = str(error) or "the resolver gave no answer", grpc.aio.Metadata()
+            raise grpc.aio.AioRpcError(grpc.StatusCode.UNAVAILABLE, none, none, why) from None
+        if set(places) != self._places:
+            old, self._places = self._channel, set(places)
+            self._open("ipv6:" + ",".join(places))
+            if old:
+                await old.close(None)
+
+    def _open(self, target: str) -> None:
+        # The authority is also the name that the node's certificate must have.
+        tls, options = self._access.tls, (*OPTIONS, ("grpc.default_authority", self._address))
         self._channel = channel = (
-            grpc.aio.secure_channel(address, access.tls, OPTIONS)
-            if access.tls
-            else grpc.aio.insecure_channel(address, OPTIONS)
+            grpc.aio.secure_channel(target, tls, options)
+            if tls
+            else grpc.aio.insecure_channel(target, options)
         )
         service = "/lockstep.v1.Lockstep"
         self._execute = channel.unary_unary(
@@ -53,21 +86,28 @@ class Node:
 
     @property
     def connected(self) -> bool:
-        return self._channel.get_state(try_to_connect=True) == grpc.ChannelConnectivity.READY
+        state = self._channel and self._channel.get_state(try_to_connect=True)
+        return state == grpc.ChannelConnectivity.READY
 
     async def execute(self, request: pb.Request) -> pb.Answer:
         return await self._execute(request, metadata=self._metadata)
 
     async def describe(self, timeout_s: float) -> pb.Cluster:
+        if not self._channel:
+            await self._locate(timeout_s)
         request = pb.DescribeRequest()
         return await self._describe(request, timeout=timeout_s, metadata=self._metadata)
 
     async def status(self, timeout_s: float) -> pb.NodeStatus:
-        request = pb.StatusRequest()
-        return await self._status(request, timeout=timeout_s, metadata=self._metadata)
+        await self._locate(timeout_s)
+        status = await self._status(pb.StatusRequest(), timeout=timeout_s, metadata=self._metadata)
+        self._has_answered = True
+        return status
 
     async def close(self) -> None:
-        await self._channel.close(None)
+        self.is_closed = True
+        if self._channel:
+            await self._channel.close(None)
 
 
 def answer_for(error: grpc.aio.AioRpcError) -> pb.Answer:
@@ -80,9 +120,12 @@ def answer_for(error: grpc.aio.AioRpcError) -> pb.Answer:
 
 async def describe(endpoints: str, access: Access) -> pb.Cluster:
     """Asks all the endpoints at once, and believes the first to answer."""
+    if "https://" in endpoints and not access.tls:
+        message = "an https:// endpoint needs the cluster's CA: set LOCKSTEP_CA"
+        raise failure(verdict(pb.STATUS_REFUSED, "invalid", message, retryable=False))
 
     async def ask(address: str) -> pb.Cluster | pb.Answer:
-        node = Node(address.strip(), access)
+        node = Node(address, access)
         try:
             return await node.describe(DESCRIBE_TIMEOUT_S)
         except grpc.aio.AioRpcError as error:
@@ -100,6 +143,7 @@ async def describe(endpoints: str, access: Access) -> pb.Cluster:
     finally:
         for task in asked:
             task.cancel()
+        await asyncio.wait(asked)
     if refusal := failures.get(pb.STATUS_REFUSED):
         raise failure(refusal)
     message = f"cannot reach a cluster at {endpoints}: {failures[pb.STATUS_UNKNOWN].reason.message}"

@@ -17,6 +17,7 @@ from time import monotonic
 
 import grpc
 
+from . import _fork
 from ._answer import is_expired, is_outcome, verdict
 from ._ids import RecentTime, now
 from ._node import Access, Node, answer_for
@@ -52,7 +53,7 @@ class Route:
 
 class Routes:
     def __init__(self, cluster: pb.Cluster, access: Access) -> None:
-        self._access = access
+        self._access, self._loop = access, asyncio.get_running_loop()
         self._partitions, self._lanes = cluster.partitions, cluster.lanes
         self._all: dict[str, Route] = {}
         self._watchers: set[asyncio.Task[None]] = set()
@@ -64,6 +65,14 @@ class Routes:
         self.time = RecentTime(cluster.request_ttl_s)
         self.open = True
         self._follow(cluster)
+
+    def check_owner(self) -> None:
+        _fork.check()
+        if asyncio.get_running_loop() is not self._loop:
+            raise RuntimeError(
+                "this client belongs to another event loop: connect once in each asyncio.run(), "
+                "and once in each thread"
+            )
 
     def _follow(self, cluster: pb.Cluster) -> None:
         """Connects to each sequencer that is new, or has passed to another machine."""
@@ -77,7 +86,7 @@ class Routes:
                 watcher.add_done_callback(self._watchers.discard)
 
     async def _watch(self, route: Route) -> None:
-        while self._all[route.info.name] is route:
+        while self._all.get(route.info.name) is route:
             try:
                 asked = now()
                 status = await route.node.status(STATUS_TIMEOUT_S)
@@ -149,7 +158,10 @@ class Routes:
         return answer
 
     async def close(self) -> None:
-        self.open = False
+        self.check_owner()
+        # Nothing may keep a closed node, or a later fork would find its channel.
+        self.open, routes, self._all = False, self._all.values(), {}
         for watcher in self._watchers:
             watcher.cancel()
-        await asyncio.gather(*(route.node.close() for route in self._all.values()))
+        closing = (route.node.close() for route in routes)
+        await asyncio.gather(*self._watchers, *closing, return_exceptions=True)
