@@ -3,6 +3,7 @@
 package lockstep
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -25,6 +26,8 @@ import (
 const (
 	describeTimeout = 5 * time.Second
 	maxMessageBytes = 32 << 20
+	// Some editors begin a file with it, and PEM files get concatenated.
+	byteOrderMark = "\uFEFF"
 )
 
 // Config says how to reach a secure cluster. What is left empty comes from the environment.
@@ -54,7 +57,7 @@ func (config Config) dialer(endpoints string) (dialer, error) {
 			return nil, fmt.Errorf("lockstep: cannot read the CA certificate: %w", err)
 		}
 		roots := x509.NewCertPool()
-		if !roots.AppendCertsFromPEM(pem) {
+		if !roots.AppendCertsFromPEM(bytes.ReplaceAll(pem, []byte(byteOrderMark), nil)) {
 			return nil, fmt.Errorf("lockstep: %s is not a certificate in PEM", config.CA)
 		}
 		transport = credentials.NewTLS(&tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13})
@@ -70,7 +73,7 @@ func (config Config) dialer(endpoints string) (dialer, error) {
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 	}
-	if token := strings.TrimSpace(config.Token); token != "" && config.CA != "" {
+	if token := strings.TrimSpace(strings.TrimPrefix(config.Token, byteOrderMark)); token != "" && config.CA != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(token)))
 	}
 	return func(address string) (*grpc.ClientConn, error) {

@@ -36,6 +36,17 @@ class Cluster:
         self.killed: list[str] = []
         self.processes: list[subprocess.Popen[str]] = []
 
+    def write_file(self, settings: Json) -> None:
+        """A cluster file of one lane and one partition, for settings that `up` has no flag for."""
+        lines = [f'id = "{os.urandom(8).hex()}"', "partitions = 1", "lanes = 1", "[settings]"]
+        lines += [f"{name} = {value}" for name, value in settings.items()]
+        names = [f"{role}-0-{zone}" for role in ("seq", "rep") for zone in range(3)]
+        for port, name in zip(range(self.port, self.port + PORTS, 2), names, strict=False):
+            lines += ["[[node]]", f'name = "{name}"', f'api = "127.0.0.1:{port}"']
+            lines += [f'peer = "127.0.0.1:{port + 1}"']
+        self.folder.mkdir()
+        (self.folder / "cluster.toml").write_text("\n".join(lines))
+
     def run(self, *arguments: str) -> str:
         command = [str(self.program), *arguments]
         return subprocess.check_output(
@@ -99,10 +110,16 @@ class Cluster:
 
 @contextmanager
 def running(
-    *flags: str, program: Path = LOCKSTEP, blocks: range = BLOCKS, quiet: bool = False
+    *flags: str,
+    program: Path = LOCKSTEP,
+    blocks: range = BLOCKS,
+    quiet: bool = False,
+    settings: Json | None = None,
 ) -> Iterator[Cluster]:
     with claimed_ports(blocks) as port, tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(Path(folder, "cluster"), port, program, quiet)
+        if settings:
+            cluster.write_file(settings)
         try:
             up = cluster.spawn("up", "--port", str(cluster.port), *flags)
             assert up.stdout and up.stdout.readline().startswith("ready")

@@ -8,6 +8,7 @@ import time
 import zlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -213,3 +214,16 @@ def test_secure(case: str, secure_cluster: Cluster, command: list[str]) -> None:
 @pytest.mark.parametrize("case", [case for case in CASES if case.startswith("lanes:")])
 def test_lanes(case: str, two_lanes: Cluster, command: list[str]) -> None:
     tell(case, two_lanes, command)
+
+
+def test_byte_order_marks_are_ignored(
+    secure_cluster: Cluster, command: list[str], tmp_path: Path
+) -> None:
+    env, bundle = secure_cluster.env, tmp_path / "bundle.pem"
+    files = [ROOT / "tests/end-to-end/other-ca.pem", Path(env["LOCKSTEP_CA"])]
+    bundle.write_text("".join(f"\ufeff{file.read_text()}" for file in files), encoding="utf-8")
+    marked = {"LOCKSTEP_CA": str(bundle), "LOCKSTEP_TOKEN": f"\ufeff{env['LOCKSTEP_TOKEN']}\r\n"}
+    story = Story(secure_cluster, command)
+    story.take({"connect": ["seq-0-0"], "env": marked})
+    story.take({"send": {"op": "read", "keys": ["k"]}})
+    story.close()

@@ -51,7 +51,11 @@ async fn run(client: &Client, fields: &Value) -> Value {
         }
     };
     request = request.timeout(Duration::from_millis(fields["timeout_ms"].as_u64().unwrap()));
-    request = client.identify(request.id(fields["id"].as_str().unwrap_or_default()));
+    // An empty id leaves the matter to the client, which does not tell the id that it makes.
+    request = match fields["id"].as_str() {
+        Some(id) => request.id(id),
+        None => client.identify(request),
+    };
     let saved_only = fields["saved_only"] == true;
     let id = String::from_utf8_lossy(request.get_id().unwrap_or_default()).into_owned();
     match client.execute(if saved_only { request.saved_only() } else { request }).await {

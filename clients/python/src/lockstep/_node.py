@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from codecs import BOM_UTF8
 from pathlib import Path
 
 import grpc
@@ -30,8 +31,11 @@ class Access:
 
     def __init__(self, ca: str | Path | None, token: str | None) -> None:
         ca, token = ca or os.environ.get("LOCKSTEP_CA"), token or os.environ.get("LOCKSTEP_TOKEN")
-        self.tls = grpc.ssl_channel_credentials(Path(ca).read_bytes()) if ca else None
-        self.metadata = (("authorization", f"Bearer {token.strip()}"),) if token and ca else ()
+        # Some editors begin a file with a byte order mark, and PEM files get concatenated.
+        pem = Path(ca).read_bytes().replace(BOM_UTF8, b"") if ca else None
+        token = (token or "").removeprefix("\ufeff").strip()
+        self.tls = grpc.ssl_channel_credentials(pem) if ca else None
+        self.metadata = (("authorization", f"Bearer {token}"),) if token and ca else ()
 
 
 class Node:
