@@ -208,7 +208,7 @@ def catalog():
 
 def lifetime():
     with Shop({"request_ttl_s": 30}, partitions=2, lanes=2) as c:
-        sent, end, repeats, lives = [], time.time() + 80, Counter(), []
+        sent, end, heard = [], time.time() + 80, [[] for _ in range(200)]
         def disturb():
             while time.time() < end:
                 for leader in [name for name in c.sequencers if c.status(name).get("epoch_leader")][:1]:
@@ -218,16 +218,29 @@ def lifetime():
                         c.kill(leader), c.start(leader), c.ready(leader)
         (thread := threading.Thread(target=disturb)).start()
         def caller(n):
-            body, began = {"id": f"life{n}", "mutations": [{"key": f"count{n}", "add": 1}], "timeout_ms": 60000}, time.time()
-            for due in (0, 15, 28, 29, 29.7):  # each copy has a thread, so that it can wait at a paused sequencer
+            """Odd callers have dated ids. Every other one of those sends its first copy as the window ends."""
+            body = {"id": dated()(f"life{n}") if n % 2 else f"life{n}", "mutations": [{"key": f"count{n}", "add": 1}], "timeout_ms": 60000}
+            began = time.time()
+            for due in (0, 15, 28, 29, 29.7, 30.3, 33, 40)[4 * (n % 4 == 3):]:  # each copy has a thread, so that it can wait at a paused sequencer
                 time.sleep(max(0, began + due - time.time()))
-                if time.time() < began + 29.9:
-                    sent.append(threading.Thread(target=lambda: repeats.update([word(c.send("POST", "/v1/update", body, node=random.choice(c.sequencers)))])))
-                    sent[-1].start()
+                sent.append(threading.Thread(target=lambda: heard[n].append(c.send("POST", "/v1/update", body, node=random.choice(c.sequencers)))))
+                sent[-1].start()
+        def dated():
+            while True:
+                with contextlib.suppress(OSError, http.client.HTTPException):
+                    if c.status(c.sequencers[0]).get("serving"):
+                        return c.dated_ids()
+                time.sleep(0.1)
         callers = [threading.Timer(n / 5, caller, [n]) for n in range(200)]
         [t.start() for t in callers], [t.join() for t in callers], thread.join(), [t.join() for t in sent]
-        counts = Counter(row["value"] for row in c.read(keys=[f"count{n}" for n in range(200)])["rows"])
-        expect("A28", f"200 ids repeated to the end of their life, while epoch leaders fail: {dict(repeats)}", set(counts), {"1"})
+        counts = {row["key"]: row["value"] for row in c.read(keys=[f"count{n}" for n in range(200)])["rows"]}
+        def is_true(n):
+            words, count = set(map(word, heard[n])), counts.get(f"count{n}", "0")
+            positions = {str(answer["position"]) for answer in heard[n] if answer["status"] == "committed"}
+            may_miss = n % 4 == 3 and "committed" not in words
+            return len(positions) <= 1 and (count == "0" and may_miss or count == "1" and "refused:expired" not in words)
+        repeats = Counter(word(answer) for answers in heard for answer in answers)
+        expect("A28", f"200 ids of both kinds repeated past request_ttl_s, while epoch leaders fail: {dict(repeats)}", [heard[n] for n in range(200) if not is_true(n)][:1], [])
 
 
 def security():
@@ -416,7 +429,8 @@ def fairness():
                 expect(row, f"{whose} checkout beside {what} {dict(heard or {})}: {tally}", is_served, True)
         c.update({"key": "large", "put": "x" * 60000})
         other = checkout(modest)
-        heard = flood(lambda n: {"id": f"id{n}", "args": ["whole", "large", ""], "reads": ["large"]}, 25, 30, "refused:over_quota")
+        new_id = c.dated_ids()
+        heard = flood(lambda n: {"id": new_id(), "args": ["whole", "large", ""], "reads": ["large"]}, 25, 30, "refused:over_quota")
         time.sleep(1)
         tally = other.stop().between()
         expect("F6", f"another token beside one that fills its quota {dict(heard)}: {tally}", ("refused:over_quota" in heard, tally.failed), (True, 0))
@@ -560,22 +574,27 @@ def revocation():
 
 
 def outage():
-    """Payments are saved as a partition or its lane stops, for three times the life of an id."""
+    """Payments are saved as a partition or its lane stops, for four times the window of a dated id."""
     for how in ("paused", "killed", "without its lane"):
         with Shop({"request_ttl_s": 8}, partitions=3, lanes=3) as c:
             down, up = tag_on(1, 3), tag_on(0, 3)
             shapes = [(down, [down]), (down, [down, up]), (up, [up, down]), (up, [down])]
             bodies = [{"id": "{%s}order%d" % (home, n), "id_is_random": n % 8 < 4, "mutations": [{"key": "{%s}/paid%d" % (tag, n), "add": 1} for tag in tags], "timeout_ms": 500}
                       for n, (home, tags) in enumerate(shapes * 4)]
+            new_id = c.dated_ids()
+            bodies += [{**body, "id": new_id(body["id"]), "mutations": [{**it, "key": it["key"] + "d"} for it in body["mutations"]]} for body in bodies]
+            expired = set()
             victims, heard, healed, end = c.replicas[3:6], Counter(), threading.Event(), time.time() + 100
             def caller(n):
                 send = lambda **more: c.send("POST", "/v1/update", {**bodies[n], **more}, node=random.choice(c.sequencers[:3]))
                 answer = send(saved_only=n % 8 < 4)
                 heard["first " + word(answer)] += 1
-                while answer["status"] != "committed" and time.time() < end:
+                while word(answer) not in ("committed", "refused:expired") and time.time() < end:
                     # Some callers keep repeating, and some wait until they hear that the outage is over.
-                    time.sleep(0.5) if n < 8 else (healed.wait(), time.sleep(0.3))
+                    time.sleep(0.5) if n % 16 < 8 else (healed.wait(), time.sleep(0.3))
                     answer = send()
+                if word(answer) == "refused:expired" and n >= 16:
+                    expired.add(n)
                 again = send()
                 heard["another position"] += again["status"] == "committed" and again["position"] != answer.get("position")
             time.sleep(1)
@@ -586,9 +605,10 @@ def outage():
             time.sleep(32)
             c.start(*[name for name in c.names if name not in c.processes]), c.signal(signal.SIGCONT, *victims)
             healed.set(), [t.join() for t in callers]
-            keys = [m["key"] for body in bodies for m in body["mutations"]]
-            counts = Counter(row["value"] for row in c.read(keys=keys).get("rows", []))
-            expect("A28 G7", f"repeats after a partition was {how} {dict(+heard)}", (dict(counts), heard["another position"]), ({"1": len(keys)}, 0))
+            keys = {m["key"]: n for n, body in enumerate(bodies) for m in body["mutations"]}
+            counts = {row["key"]: row["value"] for row in c.read(keys=list(keys)).get("rows", [])}
+            wrong = [key for key, n in keys.items() if counts.get(key) != (None if n in expired else "1")]
+            expect("A28 G7", f"repeats after a partition was {how} {dict(+heard)}, and {len(expired)} expired", (wrong, heard["another position"]), ([], 0))
 
 
 def phantoms():
@@ -835,20 +855,19 @@ def copies():
             counts = Counter(len(arrivals[name]) for name in ids)
             # A slow answer may draw a hedge, but a retry would double every count.
             expect("C7", f"{caller.name} sends this many copies when told {code}: {dict(counts)}", (answers, counts[1] >= 15), ({"refused"}, True))
-        caller.add("k", 20000, id=(name := f"no_leader/{secrets.token_hex(6)}")), time.sleep(1)
+        caller.add("k", 5000, id=(name := f"no_leader/{secrets.token_hex(6)}")), time.sleep(1)
         span = arrivals[name][-1] - arrivals[name][0]
-        expect("C3", f"{caller.name} has 20 s, ids live for 6, and it sends {len(arrivals[name])} copies in {span:.1f} s", 1 < span < 3.5, True)
+        expect("C3", f"{caller.name} has 5 s, and sends {len(arrivals[name])} copies in {span:.1f} s", 3.5 < span < 5.5, True)
         caller.close()
     server.stop(0)
 
 
 def repeats():
-    """Undated repeats are turned away for three times the life of an id, while replicas are killed."""
+    """Repeats of chosen ids are turned away for three times `request_ttl_s`, while replicas are killed."""
     import raw_pipeline as raw
     def pay(c, bodies):
         for body in bodies:
             assert word(c.until("POST", "/v1/update", body)) == "committed"
-            time.sleep(1)  # a renewal also keeps the token's other records of the same moment
     def keep_asking(c, ask):
         end, turn = time.time() + 33, 0
         while time.time() < end:
@@ -856,16 +875,15 @@ def repeats():
             if turn % 8 == 0:
                 c.kill(victim := random.choice(c.replicas)), c.start(victim)
     def judge(c, how, bodies, heard):
-        """The first body is never repeated. Its id must have been forgotten, or the others prove nothing."""
-        control, *counts = [(word(c.update(*body["mutations"], id=body["id"])), c.value(body["mutations"][0]["key"])) for body in bodies]
-        if control != ("committed", "2") or heard["committed"]:
-            print("A25", f"unsure repeats that are {how} got {dict(heard)}, and the control {control}")
-        else:
-            expect("A25 G7", f"repeats that are {how} {dict(heard)}", set(counts), {("committed", "1")})
+        """The first body is repeated only now."""
+        counts = [(word(c.update(*body["mutations"], id=body["id"])), c.value(body["mutations"][0]["key"])) for body in bodies]
+        if heard["committed"]:
+            print("A25", f"unsure repeats that are {how} got {dict(heard)}")
+        expect("A25 G7", f"repeats that are {how} {dict(heard)}", set(counts), {("committed", "1")})
     payment = lambda name, *more: {"id": "{ann}" + name, "mutations": [{"key": "{ann}/" + name, "add": 1}, *more]}
     with Shop({"request_ttl_s": 10, "memory_mb": 512}, partitions=2, lanes=1) as c:
         pages = [{"key": "{%s}/page" % tag, "put": "p" * 100000} for tag in (tag_on(0, 2), tag_on(1, 2))]
-        bodies, heard = [payment("control"), payment("first", *pages), dict(reversed(payment("last", *pages).items()))], Counter()
+        bodies, heard = [payment("quiet"), payment("first", *pages), dict(reversed(payment("last", *pages).items()))], Counter()
         pay(c, bodies)
         def behind_uploads(turn):
             node, links = c.sequencers[turn % 3], []
@@ -876,7 +894,7 @@ def repeats():
             [link.close() for link in links]
         keep_asking(c, behind_uploads), judge(c, "refused unread", bodies, heard)
     with Shop({"request_ttl_s": 10, "memory_mb": 512}, partitions=2, lanes=1) as c:
-        bodies, pipeline = [payment(name) for name in ("control", "a", "b")], raw.Pipeline(c, c.sequencers[1])
+        bodies, pipeline = [payment(name) for name in ("quiet", "a", "b")], raw.Pipeline(c, c.sequencers[1])
         pay(c, bodies)
         def behind_a_burst(turn):
             requests = [("burst", raw.options(id=f"{{ann}}{turn}-{n}") + raw.update(raw.add("{ann}/a", 0))) for n in range(15000)]

@@ -43,6 +43,7 @@ RANDOM = {
     "archives": ["-worlds", "large,huge,fee,tally", "-faults", "outrun", "-lanes", "1", "-partitions", "2", "-settings", SHORT_WINDOW],
     "deputies": ["-worlds", "mix,fee,tally", "-faults", "apart,deputies", "-lanes", "4", "-partitions", "4", "-settings", SMALL],
     "tokens": ["-worlds", "chase,cut,market,tally", "-faults", "copied,copied,storm,outage", "-lanes", "1", "-secure"],
+    "windows": ["-worlds", "mix,fee,chase,tally", "-faults", "storm,outage,majority", "-ttl", "2"],
     "doctor": ["-worlds", "mix,fee,tally", "-faults", "storm,majority", "-seconds", "30", "-doctor"],
 }
 # The groups of directed.py with their cores, the longest first.

@@ -38,6 +38,7 @@ func exchange(method, address, path string, body []byte, timeout time.Duration) 
 		return 0, nil, err
 	}
 	defer response.Body.Close()
+	hearLogTime(response.Header)
 	text, err := io.ReadAll(response.Body)
 	return response.StatusCode, text, err
 }

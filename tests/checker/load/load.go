@@ -15,7 +15,7 @@ import (
 	. "lockstep/checker/history"
 )
 
-// Longest keeps a run and its closing look-ups within the 10 minutes for which ids are remembered.
+// Longest keeps a run and its closing look-ups within the 10 minutes of a dated id's window.
 const Longest = 7 * time.Minute
 
 // Deadline is how long a healthy cluster may take over anything. It tells stuck from slow.

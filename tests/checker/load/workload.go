@@ -6,7 +6,6 @@ package load
 
 import (
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -83,15 +82,6 @@ func (c *client) create(kind workload, name string) *world {
 		c.persist(c.load.newOperation(name, SetUp, setUp))
 	}
 	return w
-}
-
-// newID usually takes the tag of one of the request's keys, and sometimes brings in a partition.
-func (c *client) newID(key string) string {
-	id := fmt.Sprint(c.load.name, "-", c.load.unique())
-	if c.chance(25) {
-		return id
-	}
-	return key[:strings.Index(key, "}")+1] + id
 }
 
 // write submits a request under a new id, placed by the given key.
