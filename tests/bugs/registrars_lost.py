@@ -3,6 +3,7 @@
 The sequencers must not take an operator's word on the strength of one registrar. They must say so, and
 the runbook's last resort must then bring the cluster back.
 """
+
 import shutil
 import time
 

@@ -91,7 +91,7 @@ def test_every_route_and_method_is_described(cluster: Cluster) -> None:
 def test_the_server_takes_exactly_the_fields_described(cluster: Cluster) -> None:
     def accepted(method: str, path: str, body: object = None) -> set[str]:
         """The server lists them when it is given another."""
-        answer = http(cluster, method, path, json.dumps(body).encode())[2]
+        answer = http(cluster, method, path, json.dumps(body).encode() if body else b"")[2]
         return set(re.findall(r"`(\w+)`", answer["reason"]["message"].split("field `other`")[1]))
 
     def described(name: str) -> set[str]:
