@@ -15,6 +15,7 @@ mod driver;
 mod faults;
 mod fencing;
 mod footprint;
+mod genesis;
 mod gossip;
 mod id_rules;
 mod log_disk;

@@ -14,7 +14,9 @@ use lockstep_model::{
     txn::{Op, Txn},
 };
 
-use crate::{id_rules::IdRules, log_history::Contents, procedures::Procedures};
+use crate::{
+    genesis::Inheritance, id_rules::IdRules, log_history::Contents, procedures::Procedures,
+};
 
 pub struct Oracle {
     placement: Placement,
@@ -23,8 +25,9 @@ pub struct Oracle {
     pub ids: IdRules,
     /// By partition: the most memory that the records made so far can take.
     record_bytes: Vec<usize>,
-    /// The look-ups and recalls that came after their id's window, each with the id's partition.
-    late_asks: HashMap<(NodeId, u64, u64, u32), PartitionId>,
+    /// The look-ups and recalls that came after their id's window, each with the id's partition. It is
+    /// `None` if the window ended before the genesis, so that no replica has ever had the record.
+    late_asks: HashMap<(NodeId, u64, u64, u32), Option<PartitionId>>,
     catalog: Catalog,
     current: Vec<StateHash>,
     /// By epoch from the genesis on, then by partition.
@@ -51,25 +54,36 @@ pub struct Run {
 }
 
 impl Oracle {
-    pub fn new(topology: Topology, settings: Settings) -> Oracle {
-        let empty = vec![StateHash::default(); topology.partitions.into()];
+    pub fn new(topology: Topology, settings: Settings, inheritance: Inheritance) -> Oracle {
+        let Inheritance { rows, catalog } = inheritance;
+        let placement = settings.genesis.first_config(topology).placement.clone();
+        let mut current_rows = vec![StateHash::default(); topology.partitions.into()];
+        for (key, value) in &rows {
+            current_rows[placement.partition_of(key).index()] +=
+                settings.hash_key.of_row(key, value);
+        }
+        let current = Vec::from_iter(current_rows.iter().map(|&rows| rows + catalog.hash()));
         Oracle {
-            placement: settings.genesis.first_config(topology).placement.clone(),
+            placement,
             ids: IdRules::new(settings.clone()),
             settings,
-            rows: BTreeMap::new(),
+            rows,
             record_bytes: vec![0; topology.partitions.into()],
             late_asks: HashMap::default(),
-            catalog: Catalog::default(),
-            current: empty.clone(),
-            current_rows: empty.clone(),
-            rows_hashes: vec![empty.clone()],
-            hashes: vec![empty],
+            catalog,
+            rows_hashes: vec![current_rows.clone()],
+            hashes: vec![current.clone()],
+            current,
+            current_rows,
             exec_results: HashMap::default(),
         }
     }
 
     pub fn hash(&self, epoch: Epoch, partition: PartitionId) -> Option<StateHash> {
+        // That of an empty store, whatever the genesis.
+        if epoch == Epoch(0) {
+            return Some(StateHash::default());
+        }
         let since_genesis = epoch.0.checked_sub(self.settings.genesis.epoch.0)?;
         Some(self.hashes.get(since_genesis as usize)?[partition.index()])
     }
@@ -87,7 +101,9 @@ impl Oracle {
     pub fn may_be_evicted(&self, envelope: (NodeId, u64, u64, u32)) -> bool {
         let memory = &self.settings.memory;
         let room = memory.closed_record_bytes.min(memory.record_bytes);
-        self.late_asks.get(&envelope).is_some_and(|home| self.record_bytes[home.index()] > room)
+        self.late_asks
+            .get(&envelope)
+            .is_some_and(|home| home.is_none_or(|home| self.record_bytes[home.index()] > room))
     }
 
     pub fn version_of(&self, module: &str) -> u32 {
@@ -135,7 +151,10 @@ impl Oracle {
             if let (true, Op::LookUp | Op::Recall, Some(it)) =
                 (is_late, &txn.op, txn.read_write_set.request)
             {
-                self.late_asks.insert(copy, self.placement.partition_of_slot(it.slot));
+                let genesis = self.settings.genesis.time;
+                let is_inherited = self.ids.window(&txn).is_some_and(|it| it.1 < genesis.millis);
+                let home = self.placement.partition_of_slot(it.slot);
+                self.late_asks.insert(copy, (!is_inherited).then_some(home));
             }
             let binds_until = self.ids.binds_until(&txn, time);
             runs.push(Run {

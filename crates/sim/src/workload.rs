@@ -347,7 +347,7 @@ impl Workload {
         format!("{{t{}}}/{name}", self.tag()).into()
     }
 
-    fn key(&mut self) -> Blob {
+    pub fn key(&mut self) -> Blob {
         match self.dice.pick(&["coins", "a", "b", "item/0", "item/1", "item/2", "item/", ""]) {
             "" => format!("untagged-{}", self.tag()).into(),
             name => self.under(name),

@@ -20,6 +20,7 @@ use crate::{
     clients::{Attempt, Clients},
     connections::Connections,
     dice::Dice,
+    genesis::Inheritance,
     log_history::LogHistory,
     machine::{Backup, Machine},
     network::Network,
@@ -151,7 +152,7 @@ impl World {
             connections: Connections::new(&scenario),
             weights: Default::default(),
             log_history: LogHistory::new(topology, &scenario.settings.genesis),
-            oracle: Oracle::new(topology, scenario.settings.clone()),
+            oracle: Oracle::new(topology, scenario.settings.clone(), Inheritance::of(&scenario)),
             audit: Audit::default(),
             stage_log: Default::default(),
             tally: Tally::default(),
@@ -163,6 +164,7 @@ impl World {
             world.machine_mut(node).records =
                 Records::default().declared_complete(&groups_of(topology));
         }
+        world.fill_stores();
         topology.nodes().for_each(|node| world.start(node));
         world.after(0, Event::Inspect);
         world.after(0, Event::NewRequest);
@@ -177,6 +179,9 @@ impl World {
     pub fn play(mut scenario: Scenario) -> (Tally, u64) {
         if scenario.seed % 3 == 1 {
             scenario.shuffle_slots();
+        }
+        if scenario.seed % 7 < 2 {
+            scenario.begin_late();
         }
         tracing::info!("{scenario:#?}");
         let mut world = World::new(scenario);
