@@ -5,7 +5,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build quick checker test all-targets lint test-rust test-clients test-bugs test-checker test-console known-issues bugs promises chaos mixes contention hostile hostile-wide fuzz demo compare sim model-check planted
+.PHONY: build quick checker test all-targets lint test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention hostile hostile-wide fuzz demo compare sim model-check planted
 
 build:
 	@tools/setup.sh
@@ -77,6 +77,12 @@ known-issues: build
 bugs: build
 	@tools/setup.sh python openssl
 	tests/bugs/run target/release/lockstep $(BUGS) $(FLAGS)
+
+# Migrations from each earlier release, which is built from the repository's history once, and its clients against this server.
+migrations: all-targets
+	@tools/setup.sh curl go node python
+	tools/old-programs
+	PYTHONPATH=tests/end-to-end $(PYTHON) pytest tests/migration $(FLAGS)
 
 # The independent check of every promise, under random faults. `FLAGS=--help` lists its flags.
 CONFORM := target/release/examples/conform;target/go/conform;$(CURDIR)/target/python/bin/python clients/python/tests/conform.py

@@ -6,6 +6,7 @@ mod connect;
 mod exit;
 mod init;
 mod memory;
+mod migrate;
 mod modules;
 mod new;
 mod node;
@@ -55,6 +56,7 @@ enum Command {
     Init(init::Args),
     Replace(replace::Args),
     Recover(recover::Args),
+    Migrate(migrate::Args),
     Status(status::Args),
     Targets(targets::Args),
     Verify(verify::Args),
@@ -97,6 +99,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Init(args) => block_on(init::run(args)),
         Command::Replace(args) => replace::run(args),
         Command::Recover(args) => block_on(recover::run(args)),
+        Command::Migrate(args) => block_on(migrate::run(args)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Targets(args) => block_on(targets::run(args)),
         Command::Verify(args) => block_on(verify::run(args)),

@@ -105,6 +105,16 @@ impl Home {
         NodeOptions::new(name, self.dir.join(name.to_string()), protection)
     }
 
+    /// Fails with the command to run, if the node's folder is an earlier version's.
+    fn refuse_old(&self, name: NodeId) -> anyhow::Result<()> {
+        let flag = |name, path: &Option<PathBuf>| {
+            path.as_ref().map_or(String::new(), |path| format!(" --{name} {}", path.display()))
+        };
+        let insecure = if self.insecure { " --insecure" } else { "" };
+        let flags = flag("cluster", &self.cluster) + &flag("certs", &self.certs) + insecure;
+        crate::migrate::refuse_old(&self.dir, name, &flags)
+    }
+
     pub fn serve(&self, file: &ClusterFile, options: &NodeOptions) -> anyhow::Result<Exit> {
         let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
         let log = tracing_subscriber::fmt()
@@ -135,5 +145,6 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         "--trust-disk skips every check of this disk, and can lose acknowledged writes. Try \
          `lockstep recover` first. If a majority has lost its disks, add --accept-data-loss"
     );
+    home.refuse_old(name)?;
     home.serve(&home.cluster_file()?, &NodeOptions { trust_disk, ..home.options(name) })
 }

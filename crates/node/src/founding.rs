@@ -88,6 +88,12 @@ impl Record {
         }
     }
 
+    /// Writes the record of a folder that has been given its charter, and has not run yet.
+    pub fn of_founder(folder: &Path, charter: Charter, ticket: Ticket) -> Result<(), NodeError> {
+        let (path, ticket, charter) = (folder.join(FILE), Some(ticket), Some(charter));
+        Record { path, ticket, charter }.store()
+    }
+
     fn parse(&mut self, text: &str) -> Option<()> {
         let mut genesis = None;
         for line in text.lines() {

@@ -22,7 +22,8 @@ mod sequencer;
 mod transport;
 
 pub use node::{
-    NodeError, NodeOptions, Protection, check_node, claim_name, claimed_address, run_node,
+    NodeError, NodeOptions, Protection, check_node, claim_name, claimed_address, make_founder,
+    run_node,
 };
 #[cfg(fuzzing)]
 pub use transport::fuzz;

@@ -12,6 +12,7 @@ use std::{
 };
 
 use lockstep_membership::founding::Founding;
+use lockstep_membership::founding::{Charter, Ticket};
 use lockstep_model::{NodeId, store::Fault};
 use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
@@ -182,6 +183,21 @@ pub fn run_node(
         // The operator vouched for the data that was there, not for the empty store in its place.
         provenance.trust_disk = false;
     }
+}
+
+/// Makes an empty `folder` that of a founder, which needs no `lockstep init`. Returns where a replica's
+/// store must be built, if the charter's genesis is on filled stores.
+pub fn make_founder(
+    cluster: &ClusterFile,
+    name: NodeId,
+    folder: &Path,
+    charter: &Charter,
+    ticket: Ticket,
+) -> Result<PathBuf, NodeError> {
+    assert!(charter.has_founder(ticket), "{name} is not in the charter");
+    let data = Folder::open(folder, &identity(cluster, name))?.data_dir();
+    founding::Record::of_founder(folder, charter.clone(), ticket)?;
+    Ok(data)
 }
 
 /// Whether [`run_node`] could have its ports and its folder now. Changes nothing.

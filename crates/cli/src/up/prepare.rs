@@ -28,6 +28,9 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
     let unusable = || format!("cannot use {}", dir.display());
     let held = dir.exists().then(|| lock(dir)).transpose().with_context(unusable)?;
     let existing = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
+    for node in existing.iter().flat_map(|file| &file.nodes) {
+        crate::migrate::refuse_old(dir, node.name, "")?;
+    }
     let (mut file, port) = lay_out(args, existing.as_ref()).with_context(unusable)?;
 
     let last_port = usize::from(port) + 2 * file.nodes.len();

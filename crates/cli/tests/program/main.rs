@@ -10,6 +10,7 @@ mod harness;
 mod layouts;
 mod leftovers;
 mod load;
+mod migrating;
 mod mistakes;
 mod monitoring;
 mod ports;

@@ -63,6 +63,17 @@ pub fn certified_name(node: NodeId) -> ServerName<'static> {
 
 impl Identity {
     pub fn load(certs: &Certs, me: NodeId) -> Result<Identity, CertsError> {
+        let identity = Identity::load_without_root(certs, me)?;
+        // With a damaged hash, revoking the root token here would leave it in force elsewhere.
+        let stored = format!("{}\n", read(&certs.root_hash())?.trim());
+        let root_hash = sealed::unseal(stored.as_bytes()).ok_or_else(|| {
+            unusable(&certs.root_hash())("it fails its checksum: copy it again, or delete it")
+        })?;
+        Ok(Identity { root_hash: root_hash.trim().into(), ..identity })
+    }
+
+    /// For a program that acts for a node, and checks no tokens.
+    pub fn load_without_root(certs: &Certs, me: NodeId) -> Result<Identity, CertsError> {
         let (ca, own) = (certs.ca(), certs.node(me));
         let trusted = Certificate::all_in(&read(&ca)?).map_err(unusable(&ca))?;
         let mut roots = RootCertStore::empty();
@@ -79,13 +90,7 @@ impl Identity {
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())
             .map_err(|_| unusable(&own)("it holds no unencrypted private key"))?;
         let seal = Seal::from_pem(&pem).unwrap_or_else(|| Seal::from_node_key(key.secret_der()));
-        // With a damaged hash, revoking the root token here would leave it in force elsewhere.
-        let stored = format!("{}\n", read(&certs.root_hash())?.trim());
-        let root_hash = sealed::unseal(stored.as_bytes()).ok_or_else(|| {
-            unusable(&certs.root_hash())("it fails its checksum: copy it again, or delete it")
-        })?;
-        let root_hash = root_hash.trim().into();
-        Identity::new(me, roots.into(), chain, key, expiry, seal, root_hash).map_err(unusable(&own))
+        Identity::new(me, roots.into(), chain, key, expiry, seal).map_err(unusable(&own))
     }
 
     /// Fails if clients that reach `me` at `host` would refuse its certificate.
@@ -106,7 +111,6 @@ impl Identity {
         key: PrivateKeyDer<'static>,
         expiry: Expiry,
         seal: Seal,
-        root_hash: String,
     ) -> Result<Identity, tower::BoxError> {
         #[expect(deprecated, reason = "it lacks post-quantum key exchange, as the docs say")]
         let provider = Arc::new(CryptoProvider {
@@ -154,7 +158,7 @@ impl Identity {
             dialling: dialling.into(),
             expiry,
             seal,
-            root_hash,
+            root_hash: String::new(),
         })
     }
 

@@ -21,7 +21,7 @@ use std::{
 use crossbeam_channel::{Receiver, Sender};
 use lockstep_membership::copy::{Claims, TableCopy};
 
-use super::{Grant, Identity, Listed, SECRET, Seal, Table, secret, write};
+use super::{CertsError, Grant, Identity, Listed, SECRET, Seal, Table, secret, write};
 use crate::{reactor::Inbox, threads};
 
 const FILE: &str = "tokens.json";
@@ -76,6 +76,11 @@ impl Keyring {
         let weak = Arc::downgrade(&keyring);
         threads::spawn("tokens", move || store(weak, path, seal, changes));
         keyring
+    }
+
+    /// Gives the folder of a node that is not running its first copy of the table.
+    pub fn store(folder: &Path, identity: &Identity, table: &Table) -> Result<(), CertsError> {
+        write(&folder.join(FILE), SECRET, &identity.seal.close(table))
     }
 
     pub fn find(&self, token: &[u8]) -> Option<Arc<Grant>> {

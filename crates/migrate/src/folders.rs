@@ -1,0 +1,301 @@
+//! This host's nodes: which they are, whether they can be migrated, and their room for the work.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File, TryLockError},
+    io,
+    net::SocketAddr,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, bail, ensure};
+use lockstep_model::{NodeId, codec::FORMAT_VERSION};
+use lockstep_platform::{ClusterFile, NodeEntry};
+use lockstep_storage::{files, sealed};
+
+use crate::{
+    Job,
+    old::{Format, Identity, Membership, Replacement},
+    switch::{self, IDENTITY, WORK},
+};
+
+/// For the old program's checkpoints, and what a store leaves free.
+const SPARE_BYTES: u64 = 128 << 20;
+
+pub enum Survey {
+    Migrated,
+    /// Every node of the cluster has its new files, and these have yet to be switched to them.
+    Decided(Host),
+    Old(Host),
+}
+
+/// The nodes whose folders are here. Those stay locked, and are cleaned, until this is dropped.
+#[derive(Default)]
+pub struct Host {
+    pub nodes: Vec<Node>,
+    /// The latest known replacement of each name.
+    replacements: BTreeMap<String, Replacement>,
+    /// Whether another host may have switched, so that the new files must be kept.
+    pub is_in_doubt: bool,
+    /// The folders that did not exist.
+    created: Vec<PathBuf>,
+    locks: Vec<File>,
+}
+
+pub struct Node {
+    pub name: NodeId,
+    pub folder: PathBuf,
+    /// `None` if the folder is empty. The node then catches up from its group.
+    pub format: Option<Format>,
+    pub membership: Membership,
+}
+
+enum State {
+    Empty,
+    Old(Format),
+    Switching,
+    Migrated,
+}
+
+/// Whether a node's folder is of an earlier format, or is half migrated.
+pub fn is_old(folder: &Path) -> bool {
+    let identity = sealed::read(&folder.join(IDENTITY)).ok().flatten().unwrap_or_default();
+    identity == switch::FENCE || format_number(&identity).and_then(Format::of_number).is_some()
+}
+
+fn format_number(identity: &str) -> Option<u32> {
+    identity.lines().next()?.strip_prefix("format version: ")?.parse().ok()
+}
+
+pub fn identity(cluster: &ClusterFile, name: NodeId, format: Format) -> Identity {
+    Identity {
+        format,
+        cluster: cluster.id.clone(),
+        node: name.to_string(),
+        partitions: cluster.partitions,
+        lanes: cluster.lanes,
+        request_ttl_ms: cluster.settings().request_ttl.as_millis(),
+    }
+}
+
+/// Locks and examines the folders. It changes nothing that a node reads.
+pub fn survey(job: &Job, cluster: &ClusterFile) -> anyhow::Result<Survey> {
+    let mut host = Host::default();
+    host.locks.push(lock(&job.dir)?);
+    let mut found = Vec::new();
+    for name in cluster.topology().nodes() {
+        let folder = job.dir.join(name.to_string());
+        if folder.exists() {
+            host.locks.push(lock(&folder)?);
+            let state = examine(&folder, cluster, name);
+            found.push((name, state.with_context(|| format!("cannot use {}", folder.display()))?));
+        }
+    }
+    let dir = job.dir.display();
+    ensure!(!found.is_empty(), "{dir} holds no folder of any of the cluster's nodes");
+    let node = |name: NodeId, format| {
+        let folder = job.dir.join(name.to_string());
+        Node { name, folder, format, membership: Membership::default() }
+    };
+
+    let has_begun = found.iter().any(|(_, it)| matches!(it, State::Switching | State::Migrated));
+    if has_begun || job.finish {
+        host.is_in_doubt = true;
+        for (name, state) in found {
+            let node = node(name, None);
+            match state {
+                State::Migrated => remove_dir(&node.folder.join(WORK))?,
+                _ if switch::is_ready(&node.folder) => host.nodes.push(node),
+                _ if !has_begun => bail!("{name} is not ready to switch: leave out --finish"),
+                State::Empty => {}
+                State::Old(_) | State::Switching => bail!(
+                    "the cluster has been migrated without {}. Move that folder away. If {name} \
+                     runs on this host, it will catch up from its group",
+                    node.folder.display()
+                ),
+            }
+        }
+        return Ok(if host.nodes.is_empty() { Survey::Migrated } else { Survey::Decided(host) });
+    }
+
+    let mut nodes = Vec::new();
+    for (name, state) in found {
+        let mut node = node(name, if let State::Old(format) = state { Some(format) } else { None });
+        if let Some(format) = node.format {
+            node.membership = Membership::read(&node.folder, format)?;
+        }
+        host.learn(&node.membership.replacements);
+        nodes.push(node);
+    }
+    // A machine that has been replaced leaves its folder behind.
+    nodes.retain(|it| {
+        host.replacement_of(it.name).is_none_or(|latest| latest.incarnation <= it.membership.mine)
+    });
+    ensure!(!nodes.is_empty(), "every node in {dir} has been replaced by another machine");
+    if is_run_by_up(&job.dir, cluster) {
+        let is_lost = |name: &NodeId| {
+            host.replacement_of(*name).is_none() && nodes.iter().all(|it| it.name != *name)
+        };
+        let lost: Vec<_> = cluster.topology().nodes().filter(is_lost).collect();
+        nodes.extend(lost.into_iter().map(|name| node(name, None)));
+    }
+    host.is_in_doubt = nodes.len() < cluster.nodes.len()
+        && nodes.iter().any(|node| switch::is_ready(&node.folder));
+    host.nodes = nodes;
+    for folder in host.nodes.iter().map(|node| &node.folder).filter(|it| !it.exists()) {
+        files::create_dir(folder)?;
+        host.created.push(folder.clone());
+    }
+    Ok(Survey::Old(host))
+}
+
+/// `up` runs every node on one machine, so a folder that it lacks is lost and not elsewhere.
+fn is_run_by_up(dir: &Path, cluster: &ClusterFile) -> bool {
+    let is_local =
+        |it: &NodeEntry| it.api.parse().is_ok_and(|at: SocketAddr| at.ip().is_loopback());
+    dir.join("logs").is_dir() && cluster.nodes.iter().all(is_local)
+}
+
+fn lock(dir: &Path) -> anyhow::Result<File> {
+    let lock = File::open(dir).with_context(|| format!("cannot use {}", dir.display()))?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(TryLockError::WouldBlock) => {
+            bail!("{} is in use by another process: stop the cluster first", dir.display())
+        }
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}
+
+fn examine(folder: &Path, cluster: &ClusterFile, name: NodeId) -> anyhow::Result<State> {
+    ensure!(
+        fs::metadata(folder)?.uid() == rustix::process::geteuid().as_raw(),
+        "it is another user's, whose node could not use the new files. Run this command as that user"
+    );
+    let damaged = "its identity file is damaged or missing. Put that back, or empty the folder, and \
+                   the node will catch up from its group";
+    let Some(text) = sealed::read(&folder.join(IDENTITY)).context(damaged)? else {
+        ensure!(!folder.join("data").exists(), damaged);
+        let is_harmless = |path: &PathBuf| path.ends_with(WORK) || path.ends_with("lost+found");
+        ensure!(files::list(folder)?.iter().all(is_harmless), "it is not a Lockstep node's folder");
+        return Ok(State::Empty);
+    };
+    if text == switch::FENCE {
+        return Ok(State::Switching);
+    }
+    let number = format_number(&text).context(damaged)?;
+    if number == FORMAT_VERSION {
+        return Ok(State::Migrated);
+    }
+    ensure!(
+        number < FORMAT_VERSION,
+        "it has format {number}, which is newer than this program's {FORMAT_VERSION}. Use the \
+         version that wrote it"
+    );
+    let known = Format::ALL.map(|format| format.to_string()).join(", ");
+    let format = Format::of_number(number)
+        .with_context(|| format!("no release has written its format {number}, only {known}"))?;
+    let expected = identity(cluster, name, format).text();
+    if let Some((found, expected)) = text.lines().zip(expected.lines()).find(|(a, b)| a != b) {
+        bail!("it belongs to another cluster or node: it says `{found}`, and not `{expected}`");
+    }
+    let kept = switch::kept_in(format);
+    ensure!(!folder.join(&kept).exists(), "its folder {kept} is in the way: move that elsewhere");
+    Ok(State::Old(format))
+}
+
+/// The format of all the folders that are not empty.
+pub fn one_format(
+    formats: impl Iterator<Item = (NodeId, Option<Format>)>,
+) -> anyhow::Result<Format> {
+    let mut formats = formats.filter_map(|(name, format)| Some((name, format?)));
+    let (first, format) = formats.next().context("every node's folder is empty")?;
+    match formats.find(|&(_, other)| other != format) {
+        Some((name, other)) => bail!("{first} has format {format}, and {name} format {other}"),
+        None => Ok(format),
+    }
+}
+
+impl Host {
+    pub fn learn<'a>(&mut self, heard: impl IntoIterator<Item = &'a Replacement>) {
+        for news in heard {
+            let known = self.replacements.entry(news.node.name.clone()).or_insert(news.clone());
+            if news.incarnation > known.incarnation {
+                *known = news.clone();
+            }
+        }
+    }
+
+    fn replacement_of(&self, name: NodeId) -> Option<&Replacement> {
+        self.replacements.get(&name.to_string())
+    }
+
+    /// Where the node that the cluster file lists as `listed` is now.
+    pub fn locate(&self, listed: &NodeEntry) -> NodeEntry {
+        self.replacement_of(listed.name).map_or_else(
+            || listed.clone(),
+            |Replacement { node, .. }| NodeEntry {
+                name: listed.name,
+                api: node.api.clone(),
+                peer: node.peer.clone(),
+            },
+        )
+    }
+
+    /// The node's own record, with all the replacements that any node knows of.
+    pub fn membership_of(&self, node: &Node) -> Membership {
+        let replacements = self.replacements.values().cloned().collect();
+        Membership { mine: node.membership.mine, replacements }
+    }
+
+    /// Removes what an earlier attempt has left, and checks that each disk has room for this one.
+    pub fn begin(&mut self) -> anyhow::Result<()> {
+        self.is_in_doubt = false;
+        let mut needs = BTreeMap::new();
+        for Node { name, folder, format, .. } in &self.nodes {
+            remove_dir(&folder.join(WORK))?;
+            // A sequencer's logs are copied. A replica's tables are only linked, and then converted.
+            let percent = match (name, format) {
+                (NodeId::Replica(..), Some(format)) => format.growth_percent(),
+                _ => 100,
+            };
+            let need = needs.entry(fs::metadata(folder)?.dev()).or_insert((folder, SPARE_BYTES));
+            need.1 += bytes_in(&folder.join("data")) / 100 * percent;
+        }
+        for (folder, needed) in needs.into_values() {
+            let disk = rustix::fs::statvfs(folder)?;
+            let free = disk.f_bavail * disk.f_frsize;
+            ensure!(
+                free >= needed,
+                "the disk of {} has {} MB free, and the new data needs {} MB beside the old",
+                folder.display(),
+                free >> 20,
+                needed >> 20
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        if !self.is_in_doubt {
+            self.nodes.iter().for_each(|node| _ = remove_dir(&node.folder.join(WORK)));
+            self.created.iter().for_each(|folder| _ = fs::remove_dir(folder));
+        }
+    }
+}
+
+/// A file with two names counts once.
+fn bytes_in(dir: &Path) -> u64 {
+    let files = files::list(dir).into_iter().flatten().filter_map(|path| path.metadata().ok());
+    files.map(|file| (file.ino(), file.len())).collect::<BTreeMap<_, _>>().values().sum()
+}
+
+pub fn remove_dir(dir: &Path) -> anyhow::Result<()> {
+    match fs::remove_dir_all(dir) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", dir.display())),
+    }
+}

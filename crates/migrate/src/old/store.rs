@@ -1,0 +1,290 @@
+//! A replica's store, opened for reading only.
+//!
+//! Every format keeps rows by slot, the length of their tag, tag and key. A large value stands apart,
+//! under the same key with one more bit, and leaves a stub among the rows. Then come chunks of
+//! idempotency records, from format 9 on the code of modules, and the checkpoint's summary. Its *label*
+//! says what the hashes of all the others add up to.
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use lockstep_model::txn::IdempotencyRecord;
+use rocksdb::{BlockBasedOptions, Cache, DB, DBRawIterator, Options, ReadOptions};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
+
+use super::{
+    Digest, Format, Tokens,
+    catalog::{Builds, Catalog},
+    digest, digest_with, folder,
+    records::{Record, RecordAges},
+    take, tokens,
+};
+
+const LARGE: u8 = 0x40;
+const RECORDS: u8 = 0x80;
+const BUILDS: u8 = 0x81;
+const STUB: &[u8] = b"\xff\0large";
+const SLOTS: u64 = 16_384;
+const CACHE_BYTES: usize = 8 << 20;
+const READ_AHEAD_BYTES: usize = 1 << 20;
+
+pub struct OldStore {
+    db: DB,
+    format: Format,
+    hash_key: Option<[u8; 32]>,
+}
+
+/// A checkpoint in which every transaction has finished, so that it is exactly the state at an epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Drained {
+    pub epoch: u64,
+    pub time_ms: u64,
+    /// The state hash. It covers every write that there has been.
+    pub hash: u128,
+    /// Given by the partition of a secure cluster that holds the table, or else by partition 0.
+    pub tokens: Option<Tokens>,
+    ages: Option<RecordAges>,
+}
+
+struct Checkpoint {
+    drained: Drained,
+    stored_hash: u128,
+    catalog: Catalog,
+    builds: Builds,
+}
+
+/// What is left of a store once its rows have been read.
+pub struct Rest<'a> {
+    store: &'a OldStore,
+    checkpoint: Checkpoint,
+    /// The hashes of what has been read.
+    sum: u128,
+}
+
+impl OldStore {
+    /// `folder` is the node's.
+    pub fn open(folder: &Path, format: Format) -> anyhow::Result<OldStore> {
+        let (mut options, mut table) = (Options::default(), BlockBasedOptions::default());
+        table.set_block_cache(&Cache::new_lru_cache(CACHE_BYTES));
+        table.set_cache_index_and_filter_blocks(true);
+        options.set_block_based_table_factory(&table);
+        options.set_max_file_opening_threads(1);
+        let db = DB::open_for_read_only(&options, folder.join("data"), false)?;
+        let hash_key = (format == Format::V13).then(|| folder::hash_key(folder)).transpose()?;
+        Ok(OldStore { db, format, hash_key })
+    }
+
+    /// `None` if the checkpoint has unfinished work, or deposits that are on their way.
+    pub fn drained(&self, is_partition_0: bool) -> anyhow::Result<Option<Drained>> {
+        let Some(checkpoint) = self.checkpoint()? else { return Ok(None) };
+        let table = match (self.format, checkpoint.catalog.tokens()) {
+            (Format::V5, _) => self.tokens_row()?,
+            (_, Some(digest)) if is_partition_0 => Some(self.build(&checkpoint, digest)?),
+            _ => None,
+        };
+        let tokens = table.map(|table| Tokens::read(&table, self.format)).transpose()?;
+        Ok(Some(Drained { tokens, ..checkpoint.drained }))
+    }
+
+    /// Visits the rows in their stored order, each with the percentage of the store that lies before it.
+    pub fn read_rows(
+        &self,
+        mut visit: impl FnMut(&[u8], &[u8], u64) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Rest<'_>> {
+        let checkpoint = self.checkpoint()?.context("its checkpoint has unfinished work")?;
+        let (mut rows, mut large) = (self.range(&[], &[LARGE]), self.range(&[LARGE], &[RECORDS]));
+        let mut sum = 0_u128;
+        while let Some((stored_key, stored)) = rows.item() {
+            let (slot, key) = split(stored_key).context("a row has a malformed key")?;
+            let mut value = self.checked(stored_key, stored)?;
+            let is_large = value == STUB;
+            if is_large {
+                large.status()?;
+                let large_key = [&[stored_key[0] | LARGE], &stored_key[1..]].concat();
+                let found = large.item().filter(|(found, _)| *found == large_key);
+                value = self.checked(&large_key, found.context("a large value is missing")?.1)?;
+            }
+            sum = sum.wrapping_add(self.hash_of_row(key, value));
+            if key != tokens::ROW {
+                visit(key, value, 100 * u64::from(slot) / SLOTS)?;
+            }
+            if is_large {
+                large.next();
+            }
+            rows.next();
+        }
+        rows.status().and(large.status())?;
+        ensure!(!large.valid(), "a large value has no row");
+        Ok(Rest { store: self, checkpoint, sum })
+    }
+
+    fn checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
+        let Some((stored_hash, summary)) = self.summary()? else { return Ok(None) };
+        let (bytes, is_13) = (&mut &summary[..], self.format == Format::V13);
+        let (epoch, _order): (u64, Digest) = take(bytes)?;
+        let _branch = is_13.then(|| take::<(u64, u64)>(bytes)).transpose()?;
+        let (time_ms, complete, hash): (u64, u64, u128) = take(bytes)?;
+        let (carried_sums, is_in_spell): (i64, bool) =
+            if is_13 { take(bytes)? } else { (0, false) };
+        let open_epochs: usize = take(bytes)?;
+        if complete != epoch || carried_sums != 0 || is_in_spell || open_epochs != 0 {
+            return Ok(None);
+        }
+        let _retired_records: u128 = take(bytes)?;
+        let ages = is_13.then(|| take(bytes)).transpose()?;
+        let (catalog, builds) = Catalog::take(bytes, self.format)?;
+        let tasks: usize = take(bytes)?;
+        let drained = Drained { epoch, time_ms, hash, tokens: None, ages };
+        Ok((tasks == 0).then_some(Checkpoint { drained, stored_hash, catalog, builds }))
+    }
+
+    /// The label's hash, and the summary. `None` if there is none, or a state transfer is under way.
+    fn summary(&self) -> anyhow::Result<Option<(u128, Vec<u8>)>> {
+        let fragments = if self.format >= Format::V9 { BUILDS + 1 } else { BUILDS };
+        let Some(label) = self.db.get([fragments + 1])?.filter(|label| !label.is_empty()) else {
+            return Ok(None);
+        };
+        let label = &mut &label[..];
+        let _watermark: (u64, Vec<u64>) = take(label)?;
+        let (stored_hash, _quartiles, fingerprint): (u128, [u64; 3], u64) = take(label)?;
+        let mut summary = take::<&[u8]>(label)?.to_vec();
+        self.scan(&[fragments], &[fragments, 0xff], |_, fragment| {
+            summary.extend_from_slice(fragment);
+            Ok(())
+        })?;
+        ensure!(xxh3_64(&summary) == fingerprint, "its summary does not match its label");
+        Ok(Some((stored_hash, summary)))
+    }
+
+    fn build(&self, checkpoint: &Checkpoint, wanted: Digest) -> anyhow::Result<Vec<u8>> {
+        let code = match self.format {
+            Format::V5 | Format::V6 => checkpoint.builds.get(&wanted).cloned(),
+            _ => self.db.get([&[BUILDS], &wanted[..]].concat())?,
+        };
+        code.filter(|code| digest(&[code]) == wanted).context("a module's code is missing")
+    }
+
+    /// Format 5's table of tokens. Its key is its own tag.
+    fn tokens_row(&self) -> anyhow::Result<Option<Vec<u8>>> {
+        let head = [(xxh3_64(tokens::ROW) % SLOTS) as u16, tokens::ROW.len() as u16];
+        let mut key =
+            [head.map(u16::to_be_bytes).as_flattened(), tokens::ROW, tokens::ROW].concat();
+        let value = self.db.get(&key)?;
+        key[0] |= LARGE;
+        Ok(if value.as_deref() == Some(STUB) { self.db.get(&key)? } else { value })
+    }
+
+    /// Format 13 ends each row and each chunk of records with a checksum.
+    fn checked<'a>(&self, stored_key: &[u8], stored: &'a [u8]) -> anyhow::Result<&'a [u8]> {
+        if self.format < Format::V13 {
+            return Ok(stored);
+        }
+        let is_sound = |(value, checksum): &(&[u8], &[u8; 4])| {
+            (xxh3_64(stored_key).rotate_left(32) ^ xxh3_64(value)) as u32
+                == u32::from_le_bytes(**checksum)
+        };
+        Ok(stored.split_last_chunk().filter(is_sound).context("a row fails its checksum")?.0)
+    }
+
+    fn hash_of_row(&self, key: &[u8], value: &[u8]) -> u128 {
+        self.keyed(&[b"r", &(key.len() as u32).to_le_bytes(), key, value]).unwrap_or_else(|| {
+            let parts = [xxh3_128(key), xxh3_128(value)].map(u128::to_le_bytes);
+            xxh3_128_with_seed(parts.as_flattened(), 1)
+        })
+    }
+
+    fn keyed(&self, parts: &[&[u8]]) -> Option<u128> {
+        let hasher = blake3::Hasher::new_keyed(self.hash_key.as_ref()?);
+        Some(u128::from_le_bytes(digest_with(hasher, parts)))
+    }
+
+    fn range(&self, from: &[u8], to: &[u8]) -> DBRawIterator<'_> {
+        let mut options = ReadOptions::default();
+        options.set_iterate_upper_bound(to);
+        options.set_readahead_size(READ_AHEAD_BYTES);
+        options.fill_cache(false);
+        let mut rows = self.db.raw_iterator_opt(options);
+        rows.seek(from);
+        rows
+    }
+
+    fn scan(
+        &self,
+        from: &[u8],
+        to: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut rows = self.range(from, to);
+        while let Some((key, value)) = rows.item() {
+            visit(key, value)?;
+            rows.next();
+        }
+        Ok(rows.status()?)
+    }
+}
+
+/// The slot, and the user's key.
+fn split(stored_key: &[u8]) -> Option<(u16, &[u8])> {
+    let (&[high, low, length @ ..], rest) = stored_key.split_first_chunk::<4>()?;
+    Some((u16::from_be_bytes([high, low]), rest.get(usize::from(u16::from_be_bytes(length))..)?))
+}
+
+impl Rest<'_> {
+    /// Visits the records that still count, and checks that the store adds up to its label.
+    ///
+    /// Replicas drop records at different times. So all three judge by the `newest` of their
+    /// checkpoints: what counts there has been dropped by none.
+    pub fn read_records(
+        &self,
+        newest: &Drained,
+        mut visit: impl FnMut(IdempotencyRecord) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let (store, mut sum) = (self.store, self.sum);
+        store.scan(&[RECORDS], &[BUILDS], |key, stored| {
+            let expiry = key[1..].first_chunk().context("some records have a malformed key")?;
+            let mut chunk = store.checked(key, stored)?;
+            while !chunk.is_empty() {
+                let encoded: &[u8] = take(&mut chunk)?;
+                let hash = store.keyed(&[b"i", encoded]).unwrap_or_else(|| xxh3_128(encoded));
+                sum = sum.wrapping_add(hash);
+                let record = Record::decode(encoded, store.format)?;
+                if record.is_live(u64::from_be_bytes(*expiry), newest.ages.as_ref(), newest.time_ms)
+                {
+                    visit(record.into_live())?;
+                }
+            }
+            Ok(())
+        })?;
+        if store.format >= Format::V9 {
+            store.scan(&[BUILDS], &[BUILDS + 1], |key, code| {
+                sum = sum.wrapping_add(match store.format {
+                    Format::V9 => store.hash_of_row(key, &digest(&[code])),
+                    _ => u128::from_le_bytes(digest(&[key, &digest(&[code])])),
+                });
+                Ok(())
+            })?;
+        }
+        ensure!(sum == self.checkpoint.stored_hash, "its rows do not add up to its state hash");
+        Ok(())
+    }
+
+    /// The catalog for a history that begins at `epoch`, and a way to read the code of its builds.
+    pub fn catalog(
+        &self,
+        epoch: u64,
+        tokens: Option<&Tokens>,
+    ) -> anyhow::Result<(
+        lockstep_model::catalog::Catalog,
+        impl Fn(lockstep_model::Digest) -> anyhow::Result<Bytes>,
+    )> {
+        let mut catalog = self.checkpoint.catalog.clone();
+        let table = tokens.map(|it| (catalog.set_tokens(it, epoch), it.encoded.clone()));
+        let read = move |lockstep_model::Digest(wanted)| match &table {
+            Some((digest, table)) if *digest == wanted => Ok(table.clone().into()),
+            _ => Ok(self.store.build(&self.checkpoint, wanted)?.into()),
+        };
+        Ok((catalog.into_live(epoch)?, read))
+    }
+}
