@@ -50,3 +50,21 @@ A loss now needs an operator's word, and either a snapshot from the sequencer's 
 
 Each demands a loss without its safeguard: the record, the majority, the abstention and the order. The older searches now run against a registrar that confirms everything and remembers nothing,
 so they show that no earlier promise has come to depend on registrars. The simulator's operator used to discard an original until every peer had heard of its copy. It now keeps it, unless a registrar was restored meanwhile.
+
+## A history that went back
+
+No node can tell that every disk was rolled back. A client can, so answers carry a mark of the founding, the newest epoch and that epoch's branch (`model/history.rs`).
+
+| Question | Option | Verdict |
+|---|---|---|
+| What does a mark name? | the answer's position | a result can reach a sequencer before its epoch does, so the branch would be a guess |
+| | **the sequencer's newest epoch** | always true, and needs no look at the answers |
+| Where does it travel? | in each request and answer | 52 bytes twice for each trade |
+| | **once in each message of answers, and in a header of the call** | a pipeline presents it once. Go and Python make a call for each request, so they send it each time |
+| A mark is beyond the newest epoch | always say retry | a cluster restored from last night would say so for hours, with no alert |
+| | call it lost if the sequencer is in touch | a sequencer that wakes from a pause believes that for a moment, and a false verdict stops a client for good |
+| | **wait 20 ms, then have a read ordered** | exact: whatever the client saw was committed before that read |
+| Across a new founding | accept any mark up to the genesis | passes a client of an earlier restore, or of another cluster |
+| | **the genesis names its parent, and the last epoch kept** | a migration keeps all. Format 13 gave no marks, so its clients present none |
+
+The simulator has no part in this, since it fails on any lost history. `tests/end-to-end/test_history.py` rolls back a whole cluster under each client.

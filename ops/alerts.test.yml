@@ -276,3 +276,17 @@ tests:
         exp_alerts:
           - exp_labels: {partition: "1", severity: ticket, runbook: busy-host}
             exp_annotations: {summary: 'Partition 1 hosts a contended set and is 90% busy. `lockstep status` names the set.'}
+
+  - name: one client with a lost history is enough
+    interval: 30s
+    input_series:
+      - {series: 'lockstep_history_changed_total{node="seq-0-0"}', values: 0x4 1x10}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: LockstepHistoryChanged
+        exp_alerts: []
+      - eval_time: 3m
+        alertname: LockstepHistoryChanged
+        exp_alerts:
+          - exp_labels: {node: seq-0-0, severity: page, runbook: history-changed}
+            exp_annotations: {summary: 'A client of seq-0-0 saw a history that the cluster no longer has.'}

@@ -56,6 +56,12 @@ groups:
         annotations:
           summary: '{{ $labels.node }} saw replicas differ.'
 
+      - alert: LockstepHistoryChanged
+        expr: increase(lockstep_history_changed_total[10m]) > 0
+        labels: {severity: page, runbook: history-changed}
+        annotations:
+          summary: 'A client of {{ $labels.node }} saw a history that the cluster no longer has.'
+
       - alert: LockstepDiskFilling
         expr: lockstep_disk_free_bytes / lockstep_disk_size_bytes < 0.1
         for: 1m

@@ -47,6 +47,9 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 	if !utf8.ValidString(request.GetCall().GetProcedure()) || !utf8.ValidString(request.GetDeploy().GetName()) {
 		return verdict(pb.Status_STATUS_REFUSED, "invalid", "the name of the procedure or module is not UTF-8", false)
 	}
+	if refusal := rs.refusalOfHistory(); refusal != nil {
+		return refusal
+	}
 	timeout := timeoutDefault
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = time.Until(deadline)
@@ -121,7 +124,7 @@ func copyFor(request *pb.Request, answerBy time.Time) *pb.Request {
 
 func send(ctx context.Context, rs *routes, r *route, request *pb.Request, replies chan<- reply) {
 	sent := time.Now()
-	answer, err := r.stub.Execute(ctx, request)
+	answer, err := r.stub.Execute(rs.withHistory(ctx), request)
 	rs.settle(r, answer, time.Since(sent))
 	if err != nil {
 		answer = answerFor(err)

@@ -17,6 +17,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
 
 	"lockstep/internal/pb"
 )
@@ -57,6 +58,10 @@ type routes struct {
 	replacements uint64
 	// A moving average of the time from sending a copy to its outcome.
 	usualWait time.Duration
+	// The greatest history mark among the answers. Each call presents it.
+	history string
+	// Once a sequencer has refused that mark, the answer to every further request.
+	historyChanged *pb.Answer
 }
 
 func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
@@ -194,10 +199,29 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 			}
 		}
 	}
+	if answer.GetHistory() > rs.history {
+		rs.history = answer.History
+	}
+	if answer.GetReason().GetCode() == "history_changed" {
+		rs.historyChanged = answer
+	}
 	if isOutcome(answer) {
 		// One straggler must not make the client slow to notice the next.
 		rs.usualWait += (clamp(wait, 0, 2*rs.quietAfterLocked()) - rs.usualWait) / 16
 	}
+}
+
+// withHistory lets the sequencer refuse the call if the cluster has lost what this client has seen.
+func (rs *routes) withHistory(ctx context.Context) context.Context {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return metadata.AppendToOutgoingContext(ctx, "lockstep-history", rs.history)
+}
+
+func (rs *routes) refusalOfHistory() *pb.Answer {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return rs.historyChanged
 }
 
 func (rs *routes) quietAfter() time.Duration {

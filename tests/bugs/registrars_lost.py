@@ -1,7 +1,7 @@
 """Two zones lose their disks, so most registrars have lost their records too.
 
-The sequencers must not take an operator's word on the strength of one registrar. They must say so, and
-the runbook's last resort must then bring the cluster back.
+The sequencers must not take an operator's word on the strength of one registrar. They must say so,
+and the runbook's last resort must then bring the cluster back.
 """
 
 import shutil

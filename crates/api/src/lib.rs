@@ -11,6 +11,9 @@ pub const BAD_TOKEN: &str = "the token is unknown or revoked";
 /// With this metadata, an administrator's `Execute` may draw on the room outside the tokens' pool.
 pub const URGENT_HEADER: &str = "lockstep-urgent";
 
+/// The header in which a caller presents the greatest `history` of its answers. HTTP replies have it too.
+pub const HISTORY_HEADER: &str = "lockstep-history";
+
 /// The proto files as an encoded `FileDescriptorSet`, for reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 

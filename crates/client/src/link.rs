@@ -2,7 +2,10 @@
 //!
 //! Its events arrive in order, so after [`Event::Closed`] nothing sent earlier is ever answered.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use bytes::BufMut;
 use lockstep_api::{self as api, lockstep_client::LockstepClient};
@@ -31,12 +34,17 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// An encoded `api::Requests`.
 pub(crate) type Frame = Vec<u8>;
 
+/// The greatest history mark among a client's answers. Each new pipeline presents it.
+pub(crate) type Mark = Arc<Mutex<String>>;
+
 pub(crate) enum Event {
     Opened(mpsc::Sender<Frame>),
     Answers(Vec<api::Answer>),
     Closed(String),
     /// The sequencer refuses the token. [`Event::Closed`] follows.
     Denied(String),
+    /// The cluster has lost the history that this client saw. The link ends.
+    HistoryChanged(String),
     Status {
         serving: bool,
         leader: bool,
@@ -50,6 +58,7 @@ pub(crate) async fn run(
     route: usize,
     nodes: Arc<Nodes>,
     index: usize,
+    mark: Mark,
     events: mpsc::Sender<(usize, Event)>,
 ) {
     // Sending fails only once the multiplexer is gone, and this task goes with it.
@@ -59,12 +68,15 @@ pub(crate) async fn run(
         let connected = nodes.endpoint(index).connect().await;
         let why = match connected.map(|channel| nodes.credentials.sign(channel)) {
             Ok(channel) => tokio::select! {
-                ended = pipe(channel.clone(), route, &events) => match ended {
+                ended = pipe(channel.clone(), &mark, route, &events) => match ended {
                     Ok(()) => "the sequencer closed the stream".into(),
                     Err(status) if status.code() == tonic::Code::Unauthenticated => {
                         report(Event::Denied(explain(&status))).await;
                         pause = DENIED_PAUSE;
                         explain(&status)
+                    }
+                    Err(status) if status.code() == tonic::Code::FailedPrecondition => {
+                        return report(Event::HistoryChanged(status.message().into())).await;
                     }
                     Err(status) => explain(&status),
                 },
@@ -79,6 +91,7 @@ pub(crate) async fn run(
 
 async fn pipe(
     channel: Signed,
+    mark: &Mark,
     route: usize,
     events: &mpsc::Sender<(usize, Event)>,
 ) -> tonic::Result<()> {
@@ -86,14 +99,25 @@ async fn pipe(
         tonic::client::Grpc::new(channel).max_decoding_message_size(api::MAX_MESSAGE_BYTES);
     grpc.ready().await.map_err(|error| tonic::Status::from_error(error.into()))?;
     let (frames, outbox) = mpsc::channel(QUEUED_FRAMES);
-    let request = tonic::Request::new(ReceiverStream::new(outbox));
+    let mut request = tonic::Request::new(ReceiverStream::new(outbox));
+    if let Ok(mark) = mark.lock().unwrap().parse() {
+        request.metadata_mut().insert(api::HISTORY_HEADER, mark);
+    }
     let path = PathAndQuery::from_static("/lockstep.v1.Lockstep/Pipeline");
     let mut stream = grpc.streaming(request, path, FrameCodec).await?.into_inner();
     let _ = events.send((route, Event::Opened(frames))).await;
-    while let Some(api::Answers { answers }) = stream.message().await? {
+    while let Some(api::Answers { answers, history }) = stream.message().await? {
+        keep_greater(mark, history);
         let _ = events.send((route, Event::Answers(answers))).await;
     }
     Ok(())
+}
+
+fn keep_greater(mark: &Mark, heard: String) {
+    let mut mark = mark.lock().unwrap();
+    if heard > *mark {
+        *mark = heard;
+    }
 }
 
 async fn watch(

@@ -61,6 +61,8 @@ struct Multiplexer {
     topology: Topology,
     /// The routes that have refused the token since they were last open, and their words.
     denials: BTreeMap<usize, String>,
+    /// Once a sequencer has refused this client's history, the refusal of every further request.
+    history_changed: Option<api::Reason>,
     pending: HashMap<u64, Pending>,
     agenda: BinaryHeap<Reverse<(Instant, u64)>>,
     next_sequence: u64,
@@ -85,10 +87,16 @@ pub(crate) async fn run(
     room: Arc<Semaphore>,
 ) {
     let (reports, mut events) = mpsc::channel(256);
-    let (mut routes, mut links) = (Vec::new(), JoinSet::new());
+    let (mut routes, mut links, mark) = (Vec::new(), JoinSet::new(), link::Mark::default());
     for (index, node) in nodes.cluster.nodes.iter().enumerate() {
         if let Some(Group::Lane(lane)) = node.group {
-            links.spawn(link::run(routes.len(), nodes.clone(), index, reports.clone()));
+            links.spawn(link::run(
+                routes.len(),
+                nodes.clone(),
+                index,
+                mark.clone(),
+                reports.clone(),
+            ));
             routes.push(Route::new(node.name.clone(), lane, node.zone));
         }
     }
@@ -138,6 +146,7 @@ impl Multiplexer {
         Multiplexer {
             routes,
             denials: BTreeMap::new(),
+            history_changed: None,
             pending: HashMap::default(),
             agenda: BinaryHeap::new(),
             next_sequence: 0,
@@ -200,6 +209,7 @@ impl Multiplexer {
 
     /// Sends a copy, or backs off if there is nowhere to send it.
     fn send(&mut self, sequence: u64, route: Option<usize>) {
+        let route = route.filter(|_| self.history_changed.is_none());
         let Some(route) = route else { return self.find_no_route(sequence) };
         let pending = self.pending.get_mut(&sequence).expect("only pending requests are sent");
         let timeout_ms = (pending.deadline - self.now).as_millis().clamp(1, SERVER_TIMEOUT_MAX_MS);
@@ -216,7 +226,10 @@ impl Multiplexer {
     }
 
     fn find_no_route(&mut self, sequence: u64) {
-        let Some(refused) = self.denial() else { return self.back_off(sequence) };
+        let changed = self.history_changed.clone().map(Answer::Refused);
+        let Some(refused) = changed.or_else(|| self.denial()) else {
+            return self.back_off(sequence);
+        };
         self.pending.get_mut(&sequence).expect("only pending requests are sent").learn(refused);
         self.conclude(sequence);
     }
@@ -252,6 +265,9 @@ impl Multiplexer {
                 self.routes[route].reset(Some(stream));
             }
             Event::Denied(why) => _ = self.denials.insert(route, why),
+            Event::HistoryChanged(why) => {
+                self.history_changed = Some(reason("history_changed", why, false))
+            }
             Event::Status { serving, leader, log_time_ms, asked } => {
                 if serving {
                     self.time.hear(log_time_ms, asked);

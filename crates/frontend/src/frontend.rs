@@ -29,6 +29,7 @@ use crate::{
     Batch, Client, Command, Commands, HashQuery, Report,
     budget::{LARGE_BYTES, PoolAccount, Reservation},
     convert, deploy, guard,
+    history::History,
     leader_hint::LeaderHint,
     log_clock::LogClock,
     mailbox::{Mailbox, Ticket},
@@ -91,6 +92,7 @@ pub struct Frontend {
     pub(crate) commands: Arc<Commands>,
     pub leader_hint: Arc<LeaderHint>,
     pub log_clock: Arc<LogClock>,
+    pub history: Arc<History>,
     copy_lifetime: Duration,
     /// The node keeps it up to date. `None` until it has read its folder.
     pub standing: watch::Sender<Option<Standing>>,
@@ -125,6 +127,7 @@ impl Frontend {
             commands,
             leader_hint: Arc::default(),
             log_clock: Arc::default(),
+            history: Arc::default(),
             standing: watch::Sender::new(None),
             cluster_file: String::new(),
             tenants: Tenancies::new(api_bytes(me, &memory)),
@@ -351,6 +354,7 @@ impl Frontend {
             time::timeout(QUERY_TIMEOUT, ask).await.ok().flatten().unwrap_or_else(silent);
         report.sizes.extend(self.memory_sizes());
         report.sizes.extend(self.cluster.settings.link_delay_us.map(|us| ("link_delay_us", us)));
+        report.counts.push(("history_changed", self.history.refusals.load(Relaxed)));
         report.counts.push(("api_refusals", self.tenants.refusals.load(Relaxed)));
         let warning = self.expiry.and_then(|expiry| expiry.warning(SystemTime::now()));
         report.sizes.push(("certificate_expiring", warning.is_some().into()));

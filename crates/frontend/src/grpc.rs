@@ -56,6 +56,9 @@ async fn call(
     match method.as_str() {
         "Execute" => execute(frontend, client, request).await,
         "Pipeline" => {
+            if let Err(denial) = frontend.check_history(request.headers()).await {
+                return Status::from(denial).into_http();
+            }
             let Some(room) = request.extensions().get::<StreamRoom>().cloned() else {
                 return Status::internal("the call has not reserved for a stream").into_http();
             };
@@ -99,6 +102,10 @@ async fn call(
 }
 
 async fn execute(frontend: &Arc<Frontend>, client: &Client, request: Request) -> Response {
+    if let Err(denial) = frontend.check_history(request.headers()).await {
+        // With no mark, which the caller would take in place of its own.
+        return reply(client, &denial.into_answer());
+    }
     let (answer, _reservation) = match receive(client, request).await {
         Ok(encoded) => frontend.execute_body(encoded, wire::request, client).await,
         Err(Unreceived::NoRoom(sequence)) => {
@@ -108,7 +115,10 @@ async fn execute(frontend: &Arc<Frontend>, client: &Client, request: Request) ->
         Err(Unreceived::Failed(status)) => return status.into_http(),
     };
     let (leader_zone, log_time_ms) = (frontend.leader_hint.get(), frontend.log_clock.millis());
-    reply(client, &api::Answer { leader_zone, log_time_ms, ..answer })
+    reply(
+        client,
+        &api::Answer { leader_zone, log_time_ms, history: frontend.history.mark(), ..answer },
+    )
 }
 
 pub async fn unary<Reply, Work>(mut request: Request, handle: impl Fn(Bytes) -> Work) -> Response

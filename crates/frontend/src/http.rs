@@ -11,7 +11,7 @@ use axum::{
         header::{CONTENT_TYPE, RETRY_AFTER},
         request::Parts,
     },
-    middleware::map_response_with_state,
+    middleware::{Next, from_fn_with_state, map_response_with_state},
     response::{IntoResponse, Response},
     routing::{get, post, put},
 };
@@ -44,6 +44,7 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
         .route("/v1/procedures/{name}/disable", post(disable))
         .route("/v1/procedures/{name}/enable", post(enable))
         .route("/v1/requests/{*id}", get(look_up))
+        .route_layer(from_fn_with_state(frontend.clone(), follow_history))
         .route("/v1/cluster", get(cluster))
         .route("/v1/status", get(status))
         .route("/v1/hash", get(hash))
@@ -63,6 +64,20 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
 /// In a header, so that all the answers to one id have the same body.
 async fn tell_log_time(State(frontend): Shared, mut response: Response) -> Response {
     response.headers_mut().insert("lockstep-log-time-ms", frontend.log_clock.millis().into());
+    response
+}
+
+/// For the routes that run a transaction.
+async fn follow_history(State(frontend): Shared, request: Request, next: Next) -> Response {
+    if let Err(denial) = frontend.check_history(request.headers()).await {
+        return denial.into_response();
+    }
+    let mut response = next.run(request).await;
+    let mark = frontend.history.mark();
+    if !mark.is_empty() {
+        let mark = mark.try_into().expect("a mark is plain text");
+        response.headers_mut().insert(api::HISTORY_HEADER, mark);
+    }
     response
 }
 

@@ -27,6 +27,7 @@ pub mod fuzz;
 mod grpc;
 mod guard;
 mod headers;
+mod history;
 mod http;
 mod http2;
 mod inlet;
@@ -61,6 +62,7 @@ use std::sync::Arc;
 
 pub use command::{Batch, Command, HashQuery, Report, Traffic};
 pub use frontend::Frontend;
+pub use history::History;
 pub use json::{answer as answer_json, data as data_json, tokens as tokens_json};
 pub use leader_hint::LeaderHint;
 use lockstep_sequencer::Caller;

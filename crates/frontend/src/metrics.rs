@@ -71,7 +71,8 @@ const COUNTS: [Count; 5] = [
     ("peer_messages_dropped", "peer_messages_dropped", "Messages to nodes that were down or slow"),
     ("peer_connections_refused", "peer_connections_refused", "Callers that were no known node"),
 ];
-const SEQUENCER_COUNTS: [Count; 3] = [
+const SEQUENCER_COUNTS: [Count; 4] = [
+    ("history_changed", "history_changed", "Calls from clients that saw a history which is gone"),
     ("handovers", "handed_over", "Times that it gave a lead to a quicker member"),
     ("elections_won", "elected", "Times that it became leader of its lane or of the epoch log"),
     ("result_mismatches", "copies_differed", "Requests for which two replicas' outcomes differed"),

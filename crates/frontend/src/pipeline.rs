@@ -265,7 +265,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Stream for Pipeline<In
         if !answers.is_empty() {
             let news = (self.frontend.leader_hint.get(), self.frontend.log_clock.millis());
             answers.iter_mut().for_each(|answer| (answer.leader_zone, answer.log_time_ms) = news);
-            Poll::Ready(Some(Ok(api::Answers { answers })))
+            Poll::Ready(Some(Ok(api::Answers { answers, history: self.frontend.history.mark() })))
         } else if self.input.is_none()
             && self.in_flight == 0
             && self.deploys.is_empty()

@@ -37,7 +37,7 @@ const MAX_CHECK_TIME: Duration = Duration::from_secs(60);
 /// Far more than any token takes, and little enough to decode without counting.
 const MAX_BYTES: usize = 64 << 10;
 /// The node itself.
-const NODE: Caller =
+pub const NODE: Caller =
     Caller { tenant: Tenant::ROOT, weight: Weight(NonZeroU8::MIN), is_admin: true };
 
 pub fn routes(frontend: Arc<Frontend>) -> Router {

@@ -54,6 +54,12 @@ impl fmt::Display for Founding {
     }
 }
 
+impl From<Founding> for u64 {
+    fn from(founding: Founding) -> u64 {
+        founding.0
+    }
+}
+
 impl FromStr for Founding {
     type Err = ParseIntError;
 

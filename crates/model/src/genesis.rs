@@ -26,7 +26,16 @@ pub struct Genesis {
     pub wall_ms: u64,
     /// `None` stands for that of a new cluster.
     pub config: Option<Arc<Config>>,
+    /// The history that this one continues, so that its running clients may go on.
+    pub parent: Option<Parent>,
     pub secret: Secret,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parent {
+    pub founding: u64,
+    /// The last of its epochs that is kept. A migration keeps all, and a restore may not.
+    pub through: Epoch,
 }
 
 /// Random, and known only to a history's nodes and admins. No two histories have the same.

@@ -18,7 +18,7 @@ use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
 
 use crate::{founding, registrar::RegistrarDriver, replica, sequencer, transport::Transport};
-use lockstep_frontend::{Commands, Frontend, LeaderHint, LogClock, Server};
+use lockstep_frontend::{Commands, Frontend, History, LeaderHint, LogClock, Server};
 use lockstep_platform::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
     membership::{Membership, MembershipError, Replacements},
@@ -109,6 +109,7 @@ pub struct Node {
     pub commands: Arc<Commands>,
     pub leader_hint: Arc<LeaderHint>,
     pub log_clock: Arc<LogClock>,
+    pub history: Arc<History>,
 }
 
 /// Runs a node on the calling thread, until SIGINT or SIGTERM or until it fails. It logs through
@@ -158,11 +159,22 @@ pub fn run_node(
     let publish = |news| drop(standing.send_replace(Some(news)));
     publish(record.standing(cluster.founding));
     let (leader_hint, log_clock) = (frontend.leader_hint.clone(), frontend.log_clock.clone());
+    let history = frontend.history.clone();
     let server = Server::start(api, started, frontend)?;
     server.stop_on_signals()?;
 
-    let mut node =
-        Node { name, cluster, known, folder, reactor, transport, commands, leader_hint, log_clock };
+    let mut node = Node {
+        name,
+        cluster,
+        known,
+        folder,
+        reactor,
+        transport,
+        commands,
+        leader_hint,
+        log_clock,
+        history,
+    };
     let Some(founding) = founding::join(&mut node, record, cluster_path, provenance, publish)?
     else {
         tracing::info!("{name} stops, as it was asked to");

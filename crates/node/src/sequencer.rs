@@ -2,7 +2,7 @@
 
 use lockstep_api::node_evidence::Role;
 use lockstep_membership::founding::Founding;
-use lockstep_model::codec;
+use lockstep_model::{codec, history::Lineage};
 use lockstep_sequencer::{Boot, Effects, Provenance, Sequencer, Status};
 use lockstep_storage::LogStore;
 
@@ -17,8 +17,18 @@ use crate::{
 use lockstep_frontend::{Command, Report, Vitals, Waiters};
 
 pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Result<(), NodeError> {
-    let Node { name, cluster, known, folder, reactor, transport, commands, leader_hint, log_clock } =
-        node;
+    let Node {
+        name,
+        cluster,
+        known,
+        folder,
+        reactor,
+        transport,
+        commands,
+        leader_hint,
+        log_clock,
+        history,
+    } = node;
     let (store, lane_log, epoch_log) = LogStore::open(&folder.data_dir())?;
     let ward_logs = store.ward_logs();
     let synced = reactor.inbox();
@@ -49,6 +59,9 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
     let placement = &genesis.first_config(cluster.topology()).placement;
     assert_eq!(*placement, cluster.topology().into(), "the frontend routes as in a new cluster");
     let settings = cluster.settings_of(*name).founded_on(genesis);
+    let parent = settings.genesis.parent;
+    let mut history =
+        history.publisher(Lineage { founding: founding.into(), parent, branches: Vec::new() });
     let mut core = Sequencer::new(*name, cluster.topology(), settings, boot, deadline);
     let mut waiters = Waiters::default();
     let mut effects = Effects::default();
@@ -103,6 +116,8 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
         }
         leader_hint.set(core.lane_leader().filter(|leader| leader != name).map(|it| it.zone()));
         log_clock.set(core.log_time(), core.is_in_touch(now));
+        let (head, branches) = core.history();
+        history.publish(head, branches);
         waiters.answer(effects.answers.drain(..), |wait, answer| vitals.answered(wait, answer));
         transport.send(now, effects.messages.drain(..));
         vitals.tick(now, reactor, || core.status(now).counters);

@@ -18,7 +18,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Settings, Time, Topology, Zone,
-    log::{Batch, EpochRecord},
+    log::{Batch, Branch, EpochRecord},
     message::{
         DepositRoom, HealthIssue, Message, Order, Reclaims, Relayed, RoomForDeposits, Standing,
         StatusBroadcast, Up,
@@ -289,6 +289,11 @@ impl Sequencer {
     /// The time of the newest epoch known. Whatever is sent from now on runs no earlier.
     pub fn log_time(&self) -> LogTime {
         self.chain.head().time
+    }
+
+    /// The newest epoch known, and its branches.
+    pub fn history(&self) -> (Epoch, &[Branch]) {
+        (self.chain.head().epoch, &self.chain.head().branches)
     }
 
     /// Whether epochs are arriving as they are cut, so that [`Sequencer::log_time`] is the present.

@@ -33,6 +33,8 @@ async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.A
     if request.ByteSize() > MAX_MESSAGE_BYTES // 2:
         message = "the request is too large: split it up"
         return verdict(pb.STATUS_REFUSED, "invalid", message, retryable=False)
+    if routes.history_changed:
+        return routes.history_changed
     timeout_s = min(timeout_s, TIMEOUT_MAX_S)
     deadline = monotonic() + timeout_s
     try:

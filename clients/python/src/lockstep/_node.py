@@ -93,8 +93,9 @@ class Node:
         state = self._channel and self._channel.get_state(try_to_connect=True)
         return state == grpc.ChannelConnectivity.READY
 
-    async def execute(self, request: pb.Request) -> pb.Answer:
-        return await self._execute(request, metadata=self._metadata)
+    async def execute(self, request: pb.Request, history: str) -> pb.Answer:
+        metadata = (*self._metadata, ("lockstep-history", history))
+        return await self._execute(request, metadata=metadata)
 
     async def describe(self, timeout_s: float) -> pb.Cluster:
         if not self._channel:

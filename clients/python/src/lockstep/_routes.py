@@ -61,6 +61,10 @@ class Routes:
         self._replacements = 0
         # A moving average of the time from sending a copy to its outcome.
         self._usual_wait_s = 0.0
+        # The greatest history mark among the answers. Each call presents it.
+        self._history = ""
+        # Once a sequencer has refused that mark, the answer to every further request.
+        self.history_changed: pb.Answer | None = None
         self.room = asyncio.Semaphore(MAX_IN_FLIGHT)
         self.time = RecentTime(cluster.request_ttl_s)
         self.open = True
@@ -134,7 +138,7 @@ class Routes:
     async def _ask(self, route: Route, copy: pb.Request) -> pb.Answer:
         sent = now()
         try:
-            answer = await route.node.execute(copy)
+            answer = await route.node.execute(copy, self._history)
         except grpc.aio.AioRpcError as error:
             return answer_for(error)
         except (asyncio.CancelledError, grpc.aio.UsageError):
@@ -143,6 +147,9 @@ class Routes:
                 raise
             return verdict(pb.STATUS_UNKNOWN, "disconnected", "the connection was closed")
         route.silent_since, route.quiet = monotonic(), False
+        self._history = max(self._history, answer.history)
+        if answer.reason.code == "history_changed":
+            self.history_changed = answer
         # Only a sequencer that has just had the request ordered is sure to know the present time.
         if answer.HasField("position") or is_expired(answer):
             self.time.hear(answer.log_time_ms, sent)

@@ -267,7 +267,7 @@ impl lockstep_server::Lockstep for OneMap {
         let answers = frames.into_inner().map(move |frame| {
             let mut state = state.lock().unwrap();
             let answers = frame?.requests.into_iter().map(|request| state.answer(request));
-            Ok(api::Answers { answers: answers.collect::<Result<_>>()? })
+            Ok(api::Answers { answers: answers.collect::<Result<_>>()?, ..Default::default() })
         });
         Ok(Response::new(answers.boxed()))
     }

@@ -227,7 +227,10 @@ impl Node {
                 ..Default::default()
             }
         };
-        Some(Ok(api::Answers { answers: requests.into_iter().map(answer).collect() }))
+        Some(Ok(api::Answers {
+            answers: requests.into_iter().map(answer).collect(),
+            ..Default::default()
+        }))
     }
 }
 

@@ -1,0 +1,188 @@
+//! Gives callers the [mark](lockstep_model::history) of the newest epoch, and checks the one that a
+//! call presents.
+//!
+//! A mark beyond the newest epoch has two explanations, which no clock can tell apart: this sequencer
+//! lags, or the history has gone back. So the sequencer first waits a moment, and then has a read
+//! ordered. Whatever a caller has seen was committed before that read, so a mark that is still
+//! ahead of it is lost.
+//!
+//! Only the call that presents a lost mark is refused. Otherwise any token could stop the cluster.
+
+use std::{
+    sync::{
+        RwLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use axum::http::{HeaderMap, StatusCode};
+use lockstep_api::HISTORY_HEADER;
+use lockstep_model::{
+    Epoch,
+    history::{Lineage, Mark, NoMark, Verdict},
+    log::Branch,
+    txn::{Draft, Op},
+};
+use lockstep_sequencer::{Answer, Wait};
+use tokio::{sync::Mutex, time};
+use tonic::Code;
+
+use crate::{Frontend, guard::Denial, tokens::NODE};
+
+/// A sequencer that is in touch trails the others by a hop or two.
+const LAG_POLLS: u32 = 20;
+const LAG_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const ORDERING_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct History {
+    /// `None` on a replica, and until the core runs.
+    lineage: RwLock<Option<Lineage>>,
+    /// The newest epoch. It passes a branch only while `lineage` is locked for writing.
+    head: AtomicU64,
+    /// When the last such read was sent, and its epoch. Callers that wait together share one.
+    ordered: Mutex<Option<(Instant, Option<Epoch>)>>,
+    /// The calls that were refused as `history_changed`.
+    pub(crate) refusals: AtomicU64,
+}
+
+/// The core's end. It publishes before it hands out a turn's answers.
+pub struct HistoryPublisher<'a> {
+    history: &'a History,
+    lineage: Lineage,
+    head: Epoch,
+}
+
+impl History {
+    /// Begins at the genesis, whatever an earlier core had reached.
+    pub fn publisher(&self, lineage: Lineage) -> HistoryPublisher<'_> {
+        self.replace(&lineage, Epoch(0));
+        HistoryPublisher { history: self, lineage, head: Epoch(0) }
+    }
+
+    fn replace(&self, lineage: &Lineage, head: Epoch) {
+        let mut shared = self.lineage.write().unwrap();
+        *shared = Some(lineage.clone());
+        self.head.store(head.0, Relaxed);
+    }
+
+    fn read<T>(&self, read: impl FnOnce(&Lineage, Epoch) -> T) -> Option<T> {
+        let lineage = self.lineage.read().unwrap();
+        Some(read(lineage.as_ref()?, Epoch(self.head.load(Relaxed))))
+    }
+
+    /// Empty if no epoch is known.
+    pub(crate) fn mark(&self) -> String {
+        self.read(Lineage::mark).flatten().map(|mark| mark.to_string()).unwrap_or_default()
+    }
+
+    fn judge(&self, mark: Mark) -> Verdict {
+        self.read(|lineage, head| lineage.judge(mark, head)).unwrap_or(Verdict::Ahead)
+    }
+}
+
+impl HistoryPublisher<'_> {
+    pub fn publish(&mut self, head: Epoch, branches: &[Branch]) {
+        // A store in every turn would take the cache line from the threads that read it.
+        if std::mem::replace(&mut self.head, head) == head {
+            return;
+        }
+        if self.lineage.branches == branches {
+            self.history.head.store(head.0, Relaxed);
+        } else {
+            self.lineage.branches = branches.to_vec();
+            self.history.replace(&self.lineage, head);
+        }
+    }
+}
+
+/// The mark that a call presents, if any.
+fn presented(headers: &HeaderMap) -> Result<Option<Mark>, Denial> {
+    let invalid = |why: &dyn std::fmt::Display| {
+        Denial::invalid(StatusCode::BAD_REQUEST, format!("the header `{HISTORY_HEADER}`: {why}"))
+    };
+    let mut values = headers.get_all(HISTORY_HEADER).into_iter();
+    match (values.next().filter(|value| !value.is_empty()), values.next()) {
+        (_, Some(_)) => Err(invalid(&"send only one, the greatest")),
+        (None, None) => Ok(None),
+        (Some(value), None) => {
+            let mark = value.to_str().map_or(Err(NoMark), str::parse);
+            mark.map(Some).map_err(|error| invalid(&error))
+        }
+    }
+}
+
+impl Frontend {
+    /// Lets a call go on, unless it presents a mark that this sequencer's history does not have.
+    pub(crate) async fn check_history(&self, headers: &HeaderMap) -> Result<(), Denial> {
+        // A replica refuses the transaction itself, and names a sequencer.
+        let Some(mark) = presented(headers)?.filter(|_| self.is_sequencer()) else { return Ok(()) };
+        let verdict = match self.history.judge(mark) {
+            Verdict::Ahead => Box::pin(self.judge_mark_ahead(mark)).await,
+            verdict => verdict,
+        };
+        match verdict {
+            Verdict::Fits => Ok(()),
+            Verdict::Ahead => Err(Denial {
+                http: StatusCode::SERVICE_UNAVAILABLE,
+                grpc: Code::Unavailable,
+                code: "not_serving",
+                message: "this sequencer has not reached the epoch that this client has seen: try \
+                          again, or try another sequencer"
+                    .into(),
+            }),
+            Verdict::Changed => {
+                self.history.refusals.fetch_add(1, Relaxed);
+                Err(Denial {
+                    http: StatusCode::PRECONDITION_FAILED,
+                    grpc: Code::FailedPrecondition,
+                    code: "history_changed",
+                    message: format!(
+                        "the cluster no longer has the history that this client saw, up to epoch {}: \
+                         it was restored or rebuilt, and acknowledged writes may be gone. Check your \
+                         recent writes with a new client",
+                        mark.epoch
+                    ),
+                })
+            }
+        }
+    }
+
+    async fn judge_mark_ahead(&self, mark: Mark) -> Verdict {
+        let called = Instant::now();
+        if self.log_clock.present_millis(called).is_none() {
+            return Verdict::Ahead;
+        }
+        for _ in 0..LAG_POLLS {
+            time::sleep(LAG_POLL_INTERVAL).await;
+            match self.history.judge(mark) {
+                Verdict::Ahead => {}
+                verdict => return verdict,
+            }
+        }
+        match time::timeout(ORDERING_TIMEOUT, self.epoch_ordered_after(called)).await {
+            Ok(Some(epoch)) if epoch < mark.epoch => Verdict::Changed,
+            _ => self.history.judge(mark),
+        }
+    }
+
+    /// The epoch of a transaction that was sent after `called`.
+    async fn epoch_ordered_after(&self, called: Instant) -> Option<Epoch> {
+        let mut ordered = self.history.ordered.lock().await;
+        if ordered.is_none_or(|(sent, _)| sent <= called) {
+            let draft = Draft { id: None, accesses: Vec::new(), op: Op::ListModules };
+            let txn = draft.seal(0).expect("it is within every limit");
+            let (sent, read) = (
+                Instant::now(),
+                self.submission(&txn, Wait::Saved, ORDERING_TIMEOUT, NODE).routine(),
+            );
+            let epoch = match self.submit_one(read, None).await {
+                Answer::Saved(position) | Answer::Decided(position, _) => Some(position.epoch),
+                _ => None,
+            };
+            *ordered = Some((sent, epoch));
+        }
+        ordered.and_then(|(_, epoch)| epoch)
+    }
+}
