@@ -79,11 +79,15 @@ def get(address: str, path: str, mark: str | None = None) -> tuple[int, str, str
         return reply.status, reply.read().decode(), reply.headers[HEADER]
 
 
+def sequencer(cluster: Cluster) -> str:
+    return str(cluster.nodes["seq-0-0"]["address"])
+
+
 def read(cluster: Cluster, mark: str | None = None) -> tuple[int, str | None, str | None]:
     """The status, the reason's code and the mark of the first read that is not asked to retry."""
     deadline = time.monotonic() + TIMEOUT_S
     while True:
-        status, body, new_mark = get(cluster.endpoint, "/v1/keys/%7Bann%7D/coins", mark)
+        status, body, new_mark = get(sequencer(cluster), "/v1/keys/%7Bann%7D/coins", mark)
         reason = json.loads(body).get("reason", {})
         if not reason.get("retryable") or time.monotonic() > deadline:
             return status, reason.get("code"), new_mark
@@ -119,7 +123,7 @@ def test_only_the_call_that_presents_a_lost_mark_is_refused(cluster: Cluster) ->
     assert read(cluster, kept[:-16] + "0" * 16)[:2] == (412, "history_changed")
     assert read(cluster, kept[1:])[:2] == (400, "invalid")
     assert read(cluster)[:2] == (200, None)
-    assert "\nlockstep_history_changed_total 3.0\n" in get(cluster.endpoint, "/metrics")[1]
+    assert "\nlockstep_history_changed_total 3.0\n" in get(sequencer(cluster), "/metrics")[1]
 
 
 def test_a_sequencer_that_lags_asks_for_a_retry(cluster: Cluster) -> None:
@@ -127,8 +131,8 @@ def test_a_sequencer_that_lags_asks_for_a_retry(cluster: Cluster) -> None:
     cut_power(cluster)
     cluster.killed.remove("seq-0-0")
     cluster.spawn("node", "--name", "seq-0-0")
-    eventually(lambda: is_ok(cluster.endpoint, "/healthz"))
-    status, body, _ = get(cluster.endpoint, "/v1/keys/a", mark)
+    eventually(lambda: is_ok(sequencer(cluster), "/healthz"))
+    status, body, _ = get(sequencer(cluster), "/v1/keys/a", mark)
     assert (status, json.loads(body)["reason"]["code"]) == (503, "not_serving")
     start_all(cluster)
     assert read(cluster, mark)[:2] == (200, None)
