@@ -15,6 +15,7 @@ use lockstep_client::{Client, Error, api};
 use lockstep_membership::founding::{
     Charter, Founding, Holding, Judgement, Mixed, Standing, judge,
 };
+use lockstep_membership::layout::Site;
 use lockstep_model::{Genesis, NodeId, codec};
 use lockstep_platform::ClusterFile;
 use serde_json::json;
@@ -260,7 +261,22 @@ pub async fn nodes_of_one_founding(client: &Client) -> anyhow::Result<Vec<NodeId
     if let Judgement::Mixed(mixed) = judge(&standings) {
         bail!("{}", describe(&mixed));
     }
+    one_site(&client.standings(NODE_TIMEOUT).await?)?;
     Ok(standings.into_keys().collect())
+}
+
+/// The site of these nodes, if any has one. Fails if a copy of the cluster is among them.
+pub fn one_site(standings: &[api::Standing]) -> anyhow::Result<Option<Site>> {
+    let mut sites =
+        standings.iter().filter_map(|it| Some((&it.node, codec::decode::<Site>(&it.site).ok()?)));
+    let Some((first, site)) = sites.next() else { return Ok(None) };
+    if let Some((other, _)) = sites.find(|(_, it)| !it.is_same(&site)) {
+        bail!(
+            "{first} and {other} belong to different copies of this cluster, whose data cannot be \
+             mixed. Nothing was changed. Stop the one that does not belong here"
+        );
+    }
+    Ok(Some(site))
 }
 
 fn describe(Mixed(members): &Mixed) -> String {

@@ -5,15 +5,19 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use lockstep_client::{Client, NodeReport, api::NodeStatus};
+use anyhow::{Context, bail, ensure};
+use lockstep_client::{
+    Client, NodeReport,
+    api::{NodeStatus, Standing},
+};
+use lockstep_membership::layout::Site;
 use lockstep_model::{NodeId, Topology, Zone};
 use lockstep_node::{NodeError, NodeOptions, claim_name, claimed_address};
 use lockstep_platform::{ClusterFile, NodeEntry};
 
 use crate::{
     exit::Exit,
-    init::{check_pin, nodes_of_one_founding},
+    init::{check_pin, nodes_of_one_founding, one_site},
     node::Home,
     output::note,
 };
@@ -25,7 +29,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Run a dead machine's node on this machine instead
 #[derive(clap::Args)]
 #[command(after_help = "\
-Run it on the new machine, with the cluster running. The node catches up from its peers before it
+Run it on the new machine, with the cluster running. It is also how to move one node, with its folder
+or without. The node catches up from its peers before it
 serves or votes. Every node and client learns the new address, so no cluster file needs editing, and
 if the old machine comes back, its node stops. To restart the new one, use the same command or
 `lockstep node`. The folder need not be empty, but a log that it holds from an earlier time is not
@@ -70,15 +75,15 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let node = NodeEntry::at(name, &host, port).map_err(anyhow::Error::msg)?;
 
     // A folder that was itself replaced while it was down does not know that.
-    let is_restart = match claimed_address(&options)? {
+    let is_restart = match claimed_address(&file, &options)? {
         Some((claimed, number)) if claimed == node => {
             crate::block_on(count_replacements(&file, name))? <= number
         }
         _ => false,
     };
     if !is_restart {
-        let earlier = crate::block_on(await_replaceable(&file, name, accept_data_loss))?;
-        claim_name(&file, &options, node, earlier)?;
+        let predecessor = crate::block_on(await_replaceable(&file, name, accept_data_loss))?;
+        claim_name(&file, &options, node, predecessor)?;
     }
     home.serve(&file, &options)
 }
@@ -98,13 +103,13 @@ async fn count_replacements(file: &ClusterFile, name: NodeId) -> anyhow::Result<
     Ok(nodes.iter().find(|node| node.name == name.to_string()).map_or(0, |node| node.replacements))
 }
 
-/// Waits until the node may be replaced, and returns how often it has been replaced before. Fails
-/// as soon as the node answers, which saves a healthy node from a slip of the hand.
+/// Waits until the node may be replaced, and returns its site and how often it has been replaced
+/// before. Fails as soon as the node answers, which saves a healthy node from a slip of the hand.
 async fn await_replaceable(
     file: &ClusterFile,
     name: NodeId,
     accept_data_loss: bool,
-) -> anyhow::Result<u32> {
+) -> anyhow::Result<(Site, u32)> {
     let client = connect(file).await?;
     check_pin(&client, file).await?;
     let (mut explained, mut alone_since) = (None, None);
@@ -125,7 +130,7 @@ async fn await_replaceable(
         let risk = risk(client.topology(), name, status_of)
             .or_else(|| lone_sibling_risk(name, status_of, &mut alone_since));
         let Some(risk) = risk.filter(|_| !accept_data_loss) else {
-            return Ok(node.replacements);
+            return Ok((site_to_join(&client, file, name).await?, node.replacements));
         };
         if explained.replace(risk.clone()).as_ref() != Some(&risk) {
             note(format_args!(
@@ -137,6 +142,22 @@ async fn await_replaceable(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// The site of the nodes that answer. Fails if they may be copies, since the new machine could then
+/// carry its claim to the original cluster.
+async fn site_to_join(client: &Client, file: &ClusterFile, name: NodeId) -> anyhow::Result<Site> {
+    let mut standings = client.standings(TIMEOUT).await?;
+    standings.retain(|it| it.pin.parse().ok() == file.founding);
+    for Standing { node, rejected_by, .. } in &standings {
+        if let Some(peer) = rejected_by.iter().find(|&peer| *peer != name.to_string()) {
+            bail!(
+                "{peer} refuses {node}, so one of them may run on a copy of a folder. Nothing was \
+                 changed. `lockstep status` says more. Stop the one that does not belong here"
+            );
+        }
+    }
+    one_site(&standings)?.context("no node that answers has the cluster's data")
 }
 
 /// `None` unless that very node answered: another may have taken over its address.

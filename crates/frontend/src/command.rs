@@ -10,6 +10,7 @@ use lockstep_api as api;
 use lockstep_executor::{Hashes, NoHash};
 use lockstep_membership::founding::Charter;
 use lockstep_model::{Blob, Epoch, NodeId, message_kind::SentByKind};
+use lockstep_platform::membership::Rejection;
 use lockstep_sequencer::{Answer, ContendedSet, Refusal, Submission, recovery::Voucher};
 use tokio::sync::oneshot;
 
@@ -82,6 +83,8 @@ pub struct Traffic {
     pub backlog_bytes: u64,
     /// A node of another founding that is connected now.
     pub foreigner: Option<NodeId>,
+    /// A peer that does not take this node for the holder of its name.
+    pub rejection: Option<(NodeId, Rejection)>,
 }
 
 /// Submissions from one caller.
@@ -157,6 +160,7 @@ impl Report {
         self.notes.extend(traffic.foreigner.map(|peer| {
             format!("it ignores {peer}, which belongs to another founding of this cluster")
         }));
+        self.notes.extend(traffic.rejection.map(|(peer, rejection)| rejection.explain(peer)));
         self.sent_by_kind = traffic.sent_by_kind;
         self.sizes.push(("peer_backlog_bytes", traffic.backlog_bytes));
         self

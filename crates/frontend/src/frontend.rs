@@ -534,10 +534,15 @@ impl Frontend {
     }
 
     fn locate(&self, listed: &NodeEntry) -> api::Node {
-        match self.replacements.of(listed.name) {
+        let mut located = match self.replacements.of(listed.name) {
             Some(latest) => node(&latest.node, latest.incarnation.number),
             None => node(listed, 0),
+        };
+        // This node may be a copy, and its clients must not write to the original's cluster.
+        if self.replacements.is_rejected_by(listed.name) {
+            located.address = "0.0.0.0:0".into();
         }
+        located
     }
 }
 

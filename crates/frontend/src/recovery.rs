@@ -99,6 +99,8 @@ fn standing(frontend: &Frontend) -> Result<api::Standing, Status> {
         charter,
         pin,
         cluster_file: frontend.cluster_file.clone(),
+        site: frontend.replacements.site().map(|it| codec::encode(&it)).unwrap_or_default(),
+        rejected_by: frontend.replacements.rejections().keys().map(ToString::to_string).collect(),
     })
 }
 

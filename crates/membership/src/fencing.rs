@@ -41,7 +41,7 @@ pub trait Named: Clone {
 }
 
 /// The news that `node` has taken over its name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Replacement<Node> {
     pub incarnation: Incarnation,
     pub node: Node,
@@ -76,6 +76,7 @@ pub enum Then<Node> {
 }
 
 /// What one process knows of replacements.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fence<Node> {
     me: NodeId,
     mine: Incarnation,
@@ -89,6 +90,28 @@ impl<Node: Named> Fence<Node> {
     pub fn restore(me: NodeId, Record { mine, replacements }: Record<Node>) -> Fence<Node> {
         let latest = replacements.into_iter().map(|it| (it.node.name(), it)).collect();
         Fence { me, mine, latest, moved: BTreeMap::new() }
+    }
+
+    pub fn name(&self) -> NodeId {
+        self.me
+    }
+
+    /// What the machine must keep on its disk.
+    pub fn record(&self) -> Record<Node> {
+        Record { mine: self.mine, replacements: self.replacements() }
+    }
+
+    pub fn replacement_of(&self, name: NodeId) -> Option<&Replacement<Node>> {
+        self.latest.get(&name)
+    }
+
+    /// Gives the known replacements new addresses, because the whole cluster has moved.
+    pub fn relocate(&mut self, address_of: impl Fn(NodeId) -> Option<Node>) {
+        for (&name, latest) in &mut self.latest {
+            if let Some(node) = address_of(name) {
+                latest.node = node;
+            }
+        }
     }
 
     /// This machine's incarnation of its name, which it states on every connection.
@@ -110,7 +133,7 @@ impl<Node: Named> Fence<Node> {
         self.learn(vec![Replacement { incarnation: self.mine, node }]);
     }
 
-    /// Takes in a peer's news, even a replaced peer's. [`Fence::take_duty`] must follow.
+    /// Takes in a peer's news. [`Fence::take_duty`] must follow.
     pub fn learn(&mut self, heard: Vec<Replacement<Node>>) {
         for replacement in heard {
             let name = replacement.node.name();
@@ -142,7 +165,7 @@ impl<Node: Named> Fence<Node> {
             Some(successor) => Then::Stop { successor: successor.clone() },
             None => Then::Announce { news: self.replacements(), moved },
         };
-        Some(Duty { store: Record { mine: self.mine, replacements: self.replacements() }, then })
+        Some(Duty { store: self.record(), then })
     }
 
     /// The latest known incarnation of a name, to whose address messages must go.

@@ -41,6 +41,8 @@ use std::{collections::BTreeMap, fmt, num::ParseIntError, str::FromStr};
 use lockstep_model::{Digest, Genesis, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::layout::Site;
+
 /// Random. It stands for one folder, from when it was found empty until it has a charter.
 pub type Ticket = u64;
 
@@ -105,6 +107,7 @@ pub struct Standing {
 pub struct Offer {
     pub from: NodeId,
     pub charter: Charter,
+    pub site: Site,
 }
 
 /// A node on an empty folder, whose cluster file pins a founding.
@@ -230,7 +233,7 @@ mod tests {
     #[test]
     fn an_empty_folder_joins_only_the_pinned_founding_as_a_founder_or_through_its_group() {
         let takes = |from, secret, ticket, trust_disk| {
-            let offer = Offer { from: node(from), charter: charter(secret) };
+            let offer = Offer { from: node(from), charter: charter(secret), site: Site::default() };
             let pin = charter(1).founding();
             Applicant { name: node("rep-0-0"), ticket, pin, trust_disk }.takes(&offer)
         };

@@ -16,6 +16,7 @@ use lockstep_frontend::{Command, Report, Vitals};
 use lockstep_membership::founding::{
     Applicant, Charter, Founding, Holding, Offer, Standing, Ticket,
 };
+use lockstep_membership::layout::Site;
 use lockstep_model::{
     NodeId, PartitionId, Zone, codec,
     store::{LogId, LogWrite, Vote},
@@ -147,7 +148,11 @@ pub fn join(
         let trust_disk = provenance.trust_disk;
         let applicant = Applicant { name: node.name, ticket, pin: founding, trust_disk };
         let refused = || publish(record.standing(pin));
-        let Some(charter) = await_charter(node, &applicant, refused)? else { return Ok(None) };
+        let Some((charter, site)) = await_charter(node, &applicant, refused)? else {
+            return Ok(None);
+        };
+        // First, since a folder that has a charter and no site is at the founding's site.
+        node.transport.settle(site)?;
         record.charter = Some(charter);
         record.store()?;
         publish(record.standing(pin));
@@ -173,6 +178,7 @@ pub fn join(
         let how = if is_founder { "is a founder" } else { "has lost its data, and must catch up" };
         tracing::info!("{} joins founding {}: it {how}", node.name, charter.founding());
     }
+    node.transport.settle(Site::default())?;
     node.transport.join(node.reactor.now(), charter);
     // A sequencer needs no such wait, since consensus knows an empty log for a lost one.
     let has_lost_store = is_replica && Folder::has_no_store(&data).map_err(disk_fault(&data))?;
@@ -227,7 +233,7 @@ fn await_charter(
     node: &mut Node,
     applicant: &Applicant,
     refused: impl Fn(),
-) -> Result<Option<Charter>, NodeError> {
+) -> Result<Option<(Charter, Site)>, NodeError> {
     let (name, topology) = (node.name, node.cluster.topology());
     // Its group can admit it. The others can only tell it why it waits, or admit a founder.
     let other_group = match name {
@@ -243,14 +249,14 @@ fn await_charter(
     wait(node, |transport, turn| {
         match turn.proposed {
             Some(it) if it.founding() == applicant.pin && it.has_founder(applicant.ticket) => {
-                return Break(it);
+                return Break((it, Site::default()));
             }
             Some(_) => refused(),
             None => {}
         }
         let offers = transport.offers();
         if let Some(offer) = offers.iter().find(|it| applicant.takes(it)) {
-            return Break(offer.charter.clone());
+            return Break((offer.charter.clone(), offer.site));
         }
         let called = near.iter().filter(|&&peer| turn.is_time_to_call && peer != name);
         called.for_each(|&peer| transport.call_on(peer));

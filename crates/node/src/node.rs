@@ -11,8 +11,10 @@ use std::{
     time::{Instant, SystemTime},
 };
 
-use lockstep_membership::founding::Founding;
-use lockstep_membership::founding::{Charter, Ticket};
+use lockstep_membership::{
+    founding::{Charter, Founding, Ticket},
+    layout::Site,
+};
 use lockstep_model::{NodeId, store::Fault};
 use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
@@ -131,7 +133,7 @@ pub fn run_node(
     let cluster = Arc::new(cluster.clone());
     let reactor = Reactor::new()?;
     let commands = Commands::new(reactor.inbox());
-    let membership = Membership::load(&options.folder, name)?;
+    let membership = membership(&cluster, options)?;
     let known = membership.known.clone();
     let mut provenance = Provenance {
         incarnation: membership.fence.mine(),
@@ -236,21 +238,25 @@ fn protect(
     Ok(None)
 }
 
-/// Makes the folder the home of its node, at the addresses in `node`, in place of a machine that has
-/// had `earlier` predecessors. The cluster hears of it once [`run_node`] is called. Any log in the
+/// Makes the folder the home of its node, at the addresses in `node`, in place of a machine at
+/// `site` that has had `earlier` predecessors. The cluster hears of it once [`run_node`] is called. Any log in the
 /// folder is an earlier incarnation's from then on, and is not trusted.
 pub fn claim_name(
     cluster: &ClusterFile,
     options: &NodeOptions,
     node: NodeEntry,
-    earlier: u32,
+    (site, earlier): (Site, u32),
 ) -> Result<(), NodeError> {
     // A claim stops the old machine for good, so it is made only by a node that can start.
     let ports = listen(&node)?;
     protect(options, ports.each_ref())?;
     check_host(options, &node)?;
     let _lock = Folder::open(&options.folder, &identity(cluster, options.name))?;
-    Ok(Membership::load(&options.folder, options.name)?.claim(node, earlier)?)
+    Ok(Membership::load(&options.folder, options.name)?.claim(
+        node,
+        (site, earlier),
+        &cluster.nodes,
+    )?)
 }
 
 /// No cluster file names a replacement's host, so a certificate can easily lack it.
@@ -260,13 +266,28 @@ fn check_host(options: &NodeOptions, node: &NodeEntry) -> Result<(), NodeError> 
 }
 
 /// The addresses that the folder was given by [`claim_name`], and which replacement of its node
-/// that was, counting from one. `None` if the folder knows of a later claim.
-pub fn claimed_address(options: &NodeOptions) -> Result<Option<(NodeEntry, u32)>, NodeError> {
-    let membership = Membership::load(&options.folder, options.name)?;
+/// that was, counting from one. A move of the whole cluster changes the addresses. `None` if the folder
+/// knows of a later claim, or cannot run with this cluster file without a new one.
+pub fn claimed_address(
+    cluster: &ClusterFile,
+    options: &NodeOptions,
+) -> Result<Option<(NodeEntry, u32)>, NodeError> {
+    let mut membership = Membership::load(&options.folder, options.name)?;
+    if membership.follow(&cluster.nodes).is_err() {
+        return Ok(None);
+    }
     let latest = membership.known.of(options.name);
     Ok(latest
         .filter(|latest| latest.incarnation == membership.fence.mine())
         .map(|latest| (latest.node, latest.incarnation.number)))
+}
+
+/// What the folder knows of machines, if it may run with this cluster file. Changes nothing.
+fn membership(cluster: &ClusterFile, options: &NodeOptions) -> Result<Membership, NodeError> {
+    let mut membership = Membership::load(&options.folder, options.name)?;
+    membership.check_mine()?;
+    membership.follow(&cluster.nodes)?;
+    Ok(membership)
 }
 
 /// Looks at the folder first: if the node is running already, that gives the clearer error.
@@ -277,8 +298,7 @@ fn claim_ports(
     let name = options.name;
     let listed = cluster.node(name).ok_or(NodeError::UnknownNode(name))?;
     Folder::check(&options.folder, &identity(cluster, name))?;
-    let membership = Membership::load(&options.folder, name)?;
-    membership.check_mine()?;
+    let membership = membership(cluster, options)?;
     listen(&membership.known.locate(listed))
 }
 

@@ -292,7 +292,7 @@ mod tests {
                 .unwrap()
                 .unwrap();
         rollback_guard.keep(PROMISED).unwrap();
-        membership.claim(nodes[1].clone(), 0).unwrap();
+        membership.claim(nodes[1].clone(), Default::default(), &nodes).unwrap();
         rollback_guard.keep(PROMISED).unwrap();
 
         assert_eq!(reopen(dir.path(), &nodes[0], membership.known), PROMISED);

@@ -34,8 +34,10 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
     let synced = reactor.inbox();
     let log = LogWriter::start(store, synced.clone());
     let entry = cluster.node(*name).expect("it is running");
-    let opened =
-        RollbackGuard::open(SHARED_MEMORY.as_ref(), (&cluster.id, founding), entry, known.clone());
+    // A copy of the cluster on the same machine must not overwrite the original's note.
+    let moved = known.site().filter(|site| site.moves > 0);
+    let id = moved.map_or(cluster.id.clone(), |site| format!("{}-{site}", cluster.id));
+    let opened = RollbackGuard::open(SHARED_MEMORY.as_ref(), (&id, founding), entry, known.clone());
     // An enrolment with all peers voids a note too, but one on an operator's word may miss a peer.
     let (mut rollback_guard, takes_word) = match opened {
         Ok(rollback_guard) => (rollback_guard, true),

@@ -5,6 +5,8 @@
 //! a disk: [`Membership`] keeps their record in the node's folder, and makes news durable before
 //! the node may act on it. It also publishes the addresses, as [`Replacements`], to the other
 //! threads.
+//!
+//! The same file keeps the folder's [`Layout`], since a move of the whole cluster changes both.
 
 use std::{
     collections::BTreeMap,
@@ -13,10 +15,15 @@ use std::{
     sync::{Arc, RwLock},
 };
 
-use lockstep_membership::fencing::{self, Duty, Fence, Named, Record, Then};
+use lockstep_membership::{
+    dial_back::{self, DialBack, Verdict},
+    fencing::{self, Duty, Fence, Named, Record, Then},
+    layout::{Layout, Located, PartlyMoved, Site},
+};
 pub use lockstep_model::Incarnation;
 use lockstep_model::{NodeId, store::Fault};
 use lockstep_storage::{files::disk_fault, sealed};
+use serde::{Deserialize, Serialize};
 
 use crate::NodeEntry;
 
@@ -27,6 +34,19 @@ pub enum MembershipError {
          If that one is gone, take its place with `lockstep replace`"
     )]
     Replaced { name: NodeId, by: String },
+    #[error(
+        "this folder last ran as {name} at {was_at}. The cluster file gives it a new address, but \
+         keeps {} at {}, so the folder may be a copy beside its original. To move or copy the whole \
+         cluster, give every node a new address. To move this node alone, run `lockstep replace \
+         {name} --host HOST` here. Otherwise restore its address",
+        stays.name, stays.peer
+    )]
+    PartlyMoved { name: NodeId, was_at: String, stays: NodeEntry },
+    #[error(
+        "this folder has run in a copy of the cluster, or has missed a move of the whole cluster, so \
+         its data cannot be used here: use an empty folder"
+    )]
+    OtherSite,
     #[error("cannot read {path}: {cause}; empty the folder, and the node will catch up")]
     Unreadable { path: PathBuf, cause: io::Error },
     #[error(transparent)]
@@ -35,6 +55,7 @@ pub enum MembershipError {
 
 const FILE: &str = "membership";
 
+pub type Greeting = dial_back::Greeting<NodeEntry>;
 pub type Replacement = fencing::Replacement<NodeEntry>;
 
 impl Named for NodeEntry {
@@ -43,17 +64,57 @@ impl Named for NodeEntry {
     }
 }
 
-/// The latest known replacement of each name. Clones see each other's changes.
+impl Located for NodeEntry {
+    fn peer_address(&self) -> &str {
+        &self.peer
+    }
+
+    fn api_address(&self) -> &str {
+        &self.api
+    }
+}
+
+/// Why a peer does not take this node for the holder of its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    NotAtItsAddress,
+    OtherSite,
+}
+
+impl Rejection {
+    pub fn explain(self, peer: NodeId) -> String {
+        match self {
+            Rejection::NotAtItsAddress => format!(
+                "{peer} refuses it, because it is not what answers when {peer} dials its name. Its \
+                 folder may be a copy, or its peer port may be closed to {peer}"
+            ),
+            Rejection::OtherSite => format!(
+                "it ignores {peer}, because one of the two folders has run in a copy of the \
+                 cluster, or has missed a move of the whole cluster"
+            ),
+        }
+    }
+}
+
+/// Where the node knows its peers to be, for all of its threads. Clones see each other's changes.
 #[derive(Clone, Default)]
-pub struct Replacements(Arc<RwLock<BTreeMap<NodeId, Replacement>>>);
+pub struct Replacements(Arc<RwLock<Published>>);
+
+#[derive(Default)]
+struct Published {
+    latest: BTreeMap<NodeId, Replacement>,
+    site: Option<Site>,
+    rejections: BTreeMap<NodeId, Rejection>,
+}
 
 impl Replacements {
+    /// The latest known replacement of the name.
     pub fn of(&self, name: NodeId) -> Option<Replacement> {
-        self.0.read().unwrap().get(&name).cloned()
+        self.0.read().unwrap().latest.get(&name).cloned()
     }
 
     pub fn all(&self) -> Vec<Replacement> {
-        self.0.read().unwrap().values().cloned().collect()
+        self.0.read().unwrap().latest.values().cloned().collect()
     }
 
     /// Where the node that the cluster file lists as `listed` is now.
@@ -61,18 +122,47 @@ impl Replacements {
         self.of(listed.name).map_or_else(|| listed.clone(), |latest| latest.node)
     }
 
-    fn publish(&self, fence: &Fence<NodeEntry>) {
-        let by_name = fence.replacements().into_iter().map(|latest| (latest.node.name, latest));
-        *self.0.write().unwrap() = by_name.collect();
+    /// `None` until the folder has joined a cluster or claimed a name.
+    pub fn site(&self) -> Option<Site> {
+        self.0.read().unwrap().site
+    }
+
+    /// The peers that reject this node. They may be another cluster's, so no client is sent there.
+    pub fn rejections(&self) -> BTreeMap<NodeId, Rejection> {
+        self.0.read().unwrap().rejections.clone()
+    }
+
+    pub fn is_rejected_by(&self, peer: NodeId) -> bool {
+        self.0.read().unwrap().rejections.contains_key(&peer)
+    }
+
+    pub fn set_rejection(&self, peer: NodeId, rejection: Option<Rejection>) {
+        let rejections = &mut self.0.write().unwrap().rejections;
+        match rejection {
+            Some(rejection) => rejections.insert(peer, rejection),
+            None => rejections.remove(&peer),
+        };
     }
 }
 
-/// What one node knows of replacements, and keeps in its folder.
+/// What one node knows of its peers' machines, and keeps in its folder.
 pub struct Membership {
     /// After [`Fence::learn`], call [`Membership::store_news`] before sending or writing anything.
     pub fence: Fence<NodeEntry>,
     pub known: Replacements,
+    /// `None` until the folder has joined a cluster or claimed a name.
+    place: Option<(Layout, DialBack)>,
+    /// What the file holds, so that an ordinary start need not write it.
+    stored_layout: Option<Layout>,
+    process: u64,
     path: PathBuf,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Stored {
+    #[serde(flatten)]
+    record: Record<NodeEntry>,
+    layout: Option<Layout>,
 }
 
 /// News that is now durable.
@@ -87,27 +177,109 @@ impl Membership {
     pub fn load(folder: &Path, me: NodeId) -> Result<Membership, MembershipError> {
         let path = folder.join(FILE);
         let parse = |text: String| toml::from_str(&text).map_err(io::Error::other);
-        let record = sealed::read(&path)
-            .and_then(|text| text.map_or(Ok(Record::default()), parse))
+        let Stored { record, layout } = sealed::read(&path)
+            .and_then(|text| text.map_or(Ok(Stored::default()), parse))
             .map_err(|cause| MembershipError::Unreadable { path: path.clone(), cause })?;
-        let (fence, known) = (Fence::restore(me, record), Replacements::default());
-        known.publish(&fence);
-        Ok(Membership { fence, known, path })
+        let mut membership = Membership {
+            fence: Fence::restore(me, record),
+            known: Replacements::default(),
+            place: None,
+            stored_layout: layout.clone(),
+            process: crate::entropy(),
+            path,
+        };
+        membership.set_layout(layout);
+        Ok(membership)
     }
 
-    /// Makes this folder the holder of its name at new addresses, after `earlier` replacements.
-    pub fn claim(&mut self, node: NodeEntry, earlier: u32) -> Result<(), MembershipError> {
+    /// Takes in the cluster file with which the folder starts. Stores nothing yet, since the node may
+    /// be unable to listen at a new address.
+    pub fn follow(&mut self, file: &[NodeEntry]) -> Result<(), MembershipError> {
+        let (name, mut layout) = (self.fence.name(), self.layout().cloned());
+        if let Some(layout) = &mut layout {
+            layout.follow(&mut self.fence, file).map_err(|PartlyMoved { was_at, stays }| {
+                MembershipError::PartlyMoved { name, was_at, stays }
+            })?;
+        }
+        self.set_layout(layout);
+        Ok(())
+    }
+
+    /// Makes the layout durable, as it must be before the node greets anyone. A folder that has none
+    /// yet joins `site`.
+    pub fn settle(&mut self, site: Site, file: &[NodeEntry]) -> Result<(), MembershipError> {
+        if self.place.is_none() {
+            self.set_layout(Some(Layout::new(site, &self.fence, file)));
+        }
+        if self.layout() == self.stored_layout.as_ref() { Ok(()) } else { self.store() }
+    }
+
+    /// Makes this folder the holder of its name in the cluster at `site`, at new addresses, after
+    /// `earlier` replacements.
+    pub fn claim(
+        &mut self,
+        node: NodeEntry,
+        (site, earlier): (Site, u32),
+        file: &[NodeEntry],
+    ) -> Result<(), MembershipError> {
+        let is_elsewhere = |it: &Membership| it.known.site().is_some_and(|own| !own.is_same(&site));
+        if is_elsewhere(self) && (self.follow(file).is_err() || is_elsewhere(self)) {
+            return Err(MembershipError::OtherSite);
+        }
         self.fence.claim(node, earlier, crate::entropy() as u32);
+        let layout = self.layout().cloned();
+        let mut layout = layout.unwrap_or_else(|| Layout::new(site, &self.fence, file));
+        layout.stay(&self.fence, file);
+        self.set_layout(Some(layout));
         self.store_news().map(drop)
+    }
+
+    /// `None` until the folder has joined a cluster or claimed a name.
+    pub fn greeting(&self) -> Option<Greeting> {
+        Some(Greeting::new(&self.fence, self.layout()?.site, self.process))
+    }
+
+    /// See [`DialBack::greeted`].
+    pub fn greeted(&mut self, peer: &Greeting, was_dialled: bool) {
+        if let Some((_, dial_back)) = &mut self.place {
+            dial_back.greeted(&mut self.fence, peer, was_dialled);
+        }
+    }
+
+    pub fn judge(&self, peer: &Greeting) -> Option<Verdict> {
+        Some(self.place.as_ref()?.1.judge(&self.fence, peer))
+    }
+
+    fn layout(&self) -> Option<&Layout> {
+        self.place.as_ref().map(|(layout, _)| layout)
+    }
+
+    fn set_layout(&mut self, layout: Option<Layout>) {
+        self.place = layout.map(|layout| (layout.clone(), DialBack::new(layout.site)));
+        self.publish();
+    }
+
+    fn publish(&self) {
+        let mut published = self.known.0.write().unwrap();
+        let replacements = self.fence.replacements().into_iter();
+        published.latest = replacements.map(|latest| (latest.node.name, latest)).collect();
+        published.site = self.layout().map(|layout| layout.site);
+    }
+
+    fn store(&mut self) -> Result<(), MembershipError> {
+        let stored = Stored { record: self.fence.record(), layout: self.layout().cloned() };
+        sealed::write(&self.path, &toml::to_string(&stored).expect("it is plain TOML"))
+            .map_err(disk_fault(&self.path))?;
+        self.stored_layout = stored.layout;
+        Ok(())
     }
 
     /// Makes what was learnt durable, and fails if this node must stop. It waits for the disk, but
     /// only once for each machine replaced.
     pub fn store_news(&mut self) -> Result<Option<Announcement>, MembershipError> {
-        let Some(Duty { store, then }) = self.fence.take_duty() else { return Ok(None) };
-        self.known.publish(&self.fence);
-        sealed::write(&self.path, &toml::to_string(&store).expect("it is plain TOML"))
-            .map_err(disk_fault(&self.path))?;
+        let Some(Duty { then, .. }) = self.fence.take_duty() else { return Ok(None) };
+        self.publish();
+        self.store()?;
         match then {
             Then::Stop { successor } => Err(replaced_by(&successor)),
             Then::Announce { news, moved } => Ok(Some(Announcement { news, moved })),
@@ -136,7 +308,8 @@ mod tests {
         let name = "seq-0-1".parse().unwrap();
         let mut membership = Membership::load(folder, name).unwrap();
         membership.fence.claim(NodeEntry { name, api: "b:1".into(), peer: "b:2".into() }, 2, 77);
-        membership.store_news().unwrap();
+        let listed = NodeEntry { name, api: "a:1".into(), peer: "a:2".into() };
+        membership.settle(Site::default(), &[listed]).unwrap();
         (name, fs::read(folder.join(FILE)).unwrap())
     }
 
@@ -159,6 +332,8 @@ mod tests {
         let pinned = "[mine]\nnumber = 3\nlot = 77\n\n[[replacements]]\n\n\
             [replacements.incarnation]\nnumber = 3\nlot = 77\n\n\
             [replacements.node]\nname = \"seq-0-1\"\napi = \"b:1\"\npeer = \"b:2\"\n\
+            \n[layout]\nown = [\"a:2\", \"b:2\"]\n\n[layout.site]\nmoves = 0\nlandmarks = [0, 0, 0]\n\n\
+            [layout.listed]\nseq-0-1 = \"a:2\"\n\
             checksum: 1e051d87\n";
         assert_eq!((FORMAT_VERSION, str::from_utf8(&stored).unwrap()), (14, pinned));
     }

@@ -9,6 +9,7 @@
 mod audit;
 mod clients;
 mod connections;
+pub mod copies;
 mod cost;
 mod dice;
 mod driver;

@@ -36,6 +36,10 @@ pub enum Seen {
     /// The same, in the simulation of fencing alone.
     FencingIgnored,
     FencingStopped,
+    /// In the simulation of copies: by which rule one was kept out.
+    CopyDidNotStart,
+    CopyWasElsewhere,
+    CopyWasUnconfirmed,
     TokensAdopted,
     RequestLayUnread,
 

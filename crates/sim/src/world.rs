@@ -195,6 +195,7 @@ impl World {
         }
         let Scenario { seed, topology, .. } = world.scenario;
         crate::fencing::play(seed, topology, &mut world.tally);
+        crate::copies::play(seed, &mut world.tally);
         crate::gossip::play(&world.scenario, &mut world.tally);
         (world.tally(), world.digest.digest())
     }

@@ -57,8 +57,9 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
             crate::certs::note_changed_secrets(&issued);
         }
     }
+    let listed = file.clone();
     for node in &mut file.nodes {
-        if let Some((moved, _)) = claimed_address(&options(node.name))? {
+        if let Some((moved, _)) = claimed_address(&listed, &options(node.name))? {
             *node = moved;
         }
     }

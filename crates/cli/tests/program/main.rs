@@ -3,6 +3,8 @@
 mod budgets;
 mod certificates;
 mod control;
+#[cfg(target_os = "linux")]
+mod copies;
 mod delay;
 mod disks;
 mod founding;

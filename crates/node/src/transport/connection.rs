@@ -8,7 +8,10 @@ use std::{
     time::Duration,
 };
 
-use lockstep_membership::founding::{Charter, Founding};
+use lockstep_membership::{
+    dial_back::Verdict,
+    founding::{Charter, Founding},
+};
 use lockstep_model::{NodeId, Time, codec, message::Message};
 use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
@@ -20,7 +23,7 @@ use super::{
     hello::{self, Hello},
     tls::Tls,
 };
-use lockstep_platform::membership::{Incarnation, Membership, Replacement};
+use lockstep_platform::membership::{Greeting, Membership, Rejection, Replacement};
 
 /// Unacknowledged data ends a connection after this long. Left alone, TCP would back off for
 /// minutes, and a healed network would stay silent.
@@ -41,6 +44,24 @@ pub enum Item {
     Replacements(Vec<Replacement>),
     /// For a peer whose folder is empty.
     Charter(Charter),
+    /// For a caller that is not the process at its name's address.
+    NotAtYourAddress,
+}
+
+/// How far the other side is known to be the process at its name's address.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Check {
+    /// It has not said hello, or is no node of this cluster's.
+    Needless,
+    /// It is not read until the connection `probe` has ended, or some dial has found it.
+    Pending {
+        probe: Option<usize>,
+    },
+    /// It is told all news. A node that this side has dialled passes from the start.
+    Passed,
+    Failed {
+        until: Time,
+    },
 }
 
 /// Whether the two ends of a connection share a history. If not, no message is heard, but the
@@ -87,8 +108,15 @@ pub struct Connection {
     pub remote: SocketAddr,
     /// Who was dialled, or who said hello.
     pub peer: Option<NodeId>,
-    /// Which machine of that name said hello.
-    incarnation: Option<Incarnation>,
+    /// Which process of that name said hello.
+    pub greeting: Option<Greeting>,
+    pub check: Check,
+    /// What came with the hello of a caller whose check is pending.
+    held: Vec<Item>,
+    /// What the other side has just shown that it makes of this node.
+    pub opinion: Option<Result<(), Rejection>>,
+    /// Whether the connection ends after the two hellos.
+    pub is_probe: bool,
     pub kinship: Kinship,
     /// The other side's charter, kept while this node has none.
     pub offered: Option<Charter>,
@@ -109,14 +137,23 @@ impl Connection {
     pub fn dial(
         remote: SocketAddr,
         peer: NodeId,
+        is_probe: bool,
         me: &Hello,
         membership: &Membership,
         now: Time,
     ) -> io::Result<Connection> {
         let fresh = Connection::accept(TcpStream::connect(remote)?, remote, now)?;
-        let mut connection =
-            Connection { peer: Some(peer), dialled: true, stage: Stage::Dialling, ..fresh };
+        let mut connection = Connection {
+            peer: Some(peer),
+            dialled: true,
+            is_probe,
+            stage: Stage::Dialling,
+            ..fresh
+        };
         connection.say_hello(peer, me, membership);
+        if !is_probe {
+            connection.admit(membership);
+        }
         Ok(connection)
     }
 
@@ -131,7 +168,11 @@ impl Connection {
             tls: None,
             remote,
             peer: None,
-            incarnation: None,
+            greeting: None,
+            check: Check::Needless,
+            held: Vec::new(),
+            opinion: None,
+            is_probe: false,
             kinship: Kinship::Unknown,
             offered: None,
             dialled: false,
@@ -147,34 +188,41 @@ impl Connection {
     }
 
     fn say_hello(&mut self, to: NodeId, me: &Hello, membership: &Membership) {
-        self.outbox.push(&me.addressed_to(to));
+        self.outbox.push(&me.addressed_to(to, membership.greeting(), self.is_probe));
         self.outbox.close_frame();
+    }
+
+    /// Opens the connection for messages. The news goes ahead of them.
+    pub fn admit(&mut self, membership: &Membership) {
+        self.check = Check::Passed;
         self.outbox.push(&Item::Replacements(membership.fence.replacements()));
     }
 
-    /// Whether the other side has lost its name to another machine. It is told so and not heard.
-    pub fn is_superseded(&self, membership: &Membership) -> bool {
-        self.peer
-            .zip(self.incarnation)
-            .is_some_and(|(peer, its)| membership.fence.ignores(peer, its))
+    /// `None` unless both sides have the same charter.
+    pub fn verdict(&self, membership: &Membership) -> Option<Verdict> {
+        membership.judge(self.greeting.as_ref().filter(|_| self.kinship == Kinship::SameFounding)?)
     }
 
     /// Whether the other side's messages are delivered.
     pub fn is_heard(&self, membership: &Membership) -> bool {
-        self.kinship == Kinship::SameFounding && !self.is_superseded(membership)
+        self.check == Check::Passed && self.verdict(membership) == Some(Verdict::Hear)
     }
 
-    /// Whether messages may be queued: this side has said hello.
-    pub fn is_open(&self) -> bool {
-        self.peer.is_some()
+    pub fn is_greeted(&self) -> bool {
+        self.stage == Stage::Greeted
     }
 
-    /// When to give up, if it has still not said hello.
+    fn is_pending(&self) -> bool {
+        matches!(self.check, Check::Pending { .. })
+    }
+
+    /// When to give up, if it is still of no use.
     pub fn deadline(&self) -> Option<Time> {
-        match self.stage {
-            Stage::Dialling => Some(self.opened_at + DIAL_TIMEOUT),
-            Stage::AwaitingHello => Some(self.opened_at + HELLO_TIMEOUT),
-            Stage::Greeted => None,
+        match (self.stage, self.check) {
+            (Stage::Dialling, _) => Some(self.opened_at + DIAL_TIMEOUT),
+            (_, Check::Failed { until }) => Some(until),
+            (Stage::Greeted, _) if !self.is_probe && !self.is_pending() => None,
+            _ => Some(self.opened_at + HELLO_TIMEOUT),
         }
     }
 
@@ -221,7 +269,16 @@ impl Connection {
     ) -> Result<bool, Ended> {
         let (scratch, plain) =
             if self.tls.is_some() { Tls::split(scratch) } else { (scratch, &mut [][..]) };
+        if self.is_greeted() && self.heard_at.is_none() && !self.is_pending() {
+            self.heard_at = Some(now);
+            for item in std::mem::take(&mut self.held) {
+                self.take(item, self.is_heard(membership), membership, deliver);
+            }
+        }
         for _ in 0..READS_PER_TURN {
+            if self.is_pending() {
+                return Ok(false);
+            }
             let count = match self.stream.read(scratch) {
                 Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
@@ -256,7 +313,7 @@ impl Connection {
             let Some(payload) = frame::take(bytes, hello::MAX_BYTES).map_err(stranger)? else {
                 return Ok(());
             };
-            let Hello { from, incarnation, founding, has_charter, .. } =
+            let Hello { from, founding, has_charter, greeting, is_probe, .. } =
                 me.check(payload).map_err(Ended::Refused)?;
             if self.tls.as_ref().is_some_and(|tls| !tls.is_of(from)) {
                 return Err(Ended::Refused(format!("it is not {from}, by its certificate")));
@@ -265,39 +322,74 @@ impl Connection {
                 return Err(Ended::Refused(format!("{from} answered at another node's address")));
             }
             if !self.dialled {
+                self.is_probe = is_probe;
                 self.say_hello(from, me, membership);
             }
-            self.incarnation = Some(incarnation);
             self.kinship = match (me.founding, founding) {
                 (Some(mine), Some(its)) if mine != its => Kinship::OtherFounding(its),
                 (Some(_), Some(_)) if me.has_charter && has_charter => Kinship::SameFounding,
                 (Some(_), Some(_)) if me.has_charter => Kinship::PeerIsEmpty,
                 _ => Kinship::Unknown,
             };
-            self.stage = Stage::Greeted;
+            (self.stage, self.greeting) = (Stage::Greeted, greeting);
+            self.weigh_greeting(membership);
         }
-        self.heard_at = Some(now);
-        let from = self.peer.expect("it has said hello");
+        if !self.is_pending() {
+            self.heard_at = Some(now);
+        }
         let mut is_heard = self.is_heard(membership);
         while let Some(mut payload) = frame::take(bytes, frame::MAX_PAYLOAD_BYTES)? {
             while !payload.is_empty() {
-                match codec::take(&mut payload)
-                    .map_err(|error| Ended::Refused(error.to_string()))?
-                {
-                    Item::Message(message) if is_heard => deliver(from, message),
-                    Item::Message(_) => {}
-                    Item::Replacements(heard) => match self.kinship {
-                        // An empty folder knows of no claim but its own, by `lockstep replace`.
-                        Kinship::SameFounding | Kinship::PeerIsEmpty => {
-                            membership.fence.learn(heard);
-                            is_heard = self.is_heard(membership);
-                        }
-                        Kinship::Unknown | Kinship::OtherFounding(_) => {}
-                    },
-                    Item::Charter(charter) => self.offered = Some(charter),
-                }
+                let item =
+                    codec::take(&mut payload).map_err(|it| Ended::Refused(it.to_string()))?;
+                is_heard = self.take(item, is_heard, membership, deliver);
             }
         }
         Ok(())
+    }
+
+    fn weigh_greeting(&mut self, membership: &mut Membership) {
+        if self.is_probe && !self.dialled {
+            // The prober learns who is here, and nothing else happens.
+            self.kinship = Kinship::Unknown;
+        }
+        match (self.kinship, &self.greeting) {
+            (Kinship::SameFounding, Some(greeting)) => membership.greeted(greeting, self.dialled),
+            // An empty folder greets only if it has claimed its name, by `lockstep replace`.
+            (Kinship::PeerIsEmpty, Some(greeting)) => membership.greeted(greeting, false),
+            _ => {}
+        }
+        match self.verdict(membership).filter(|_| !self.dialled) {
+            Some(Verdict::Hear | Verdict::Replaced) => self.admit(membership),
+            Some(Verdict::Unconfirmed) => self.check = Check::Pending { probe: None },
+            Some(Verdict::OtherSite) | None => {}
+        }
+    }
+
+    /// Acts on one item, and returns whether the other side is still heard.
+    fn take(
+        &mut self,
+        item: Item,
+        is_heard: bool,
+        membership: &mut Membership,
+        deliver: &mut impl FnMut(NodeId, Message),
+    ) -> bool {
+        match item {
+            Item::Message(message) if is_heard => {
+                deliver(self.peer.expect("it has said hello"), message)
+            }
+            Item::Replacements(news) if is_heard => {
+                self.opinion = Some(Ok(()));
+                membership.fence.learn(news);
+                return self.is_heard(membership);
+            }
+            Item::NotAtYourAddress if is_heard => {
+                self.opinion = Some(Err(Rejection::NotAtItsAddress))
+            }
+            Item::Charter(charter) => self.offered = Some(charter),
+            item if self.is_pending() => self.held.push(item),
+            _ => {}
+        }
+        is_heard
     }
 }

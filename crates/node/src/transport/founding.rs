@@ -5,7 +5,10 @@
 
 use std::io;
 
-use lockstep_membership::founding::{Charter, Founding, Offer};
+use lockstep_membership::{
+    founding::{Charter, Founding, Offer},
+    layout::Site,
+};
 use lockstep_model::{NodeId, Time};
 
 use super::{
@@ -13,6 +16,7 @@ use super::{
     connection::{Connection, Kinship},
     peer_entry,
 };
+use crate::NodeError;
 
 impl Transport {
     /// From now on asks the nodes of this founding for its charter.
@@ -21,7 +25,12 @@ impl Transport {
         self.greet_anew(now);
     }
 
-    /// From now on hears the nodes that have this charter.
+    /// Stores where the folder runs. A folder that has not run yet joins `site`.
+    pub fn settle(&mut self, site: Site) -> Result<(), NodeError> {
+        Ok(self.membership.settle(site, &self.cluster.nodes)?)
+    }
+
+    /// From now on hears the nodes that have this charter. [`Transport::settle`] must come first.
     pub fn join(&mut self, now: Time, charter: Charter) {
         (self.hello.founding, self.hello.has_charter) = (Some(charter.founding()), true);
         self.charter = Some(charter);
@@ -43,9 +52,13 @@ impl Transport {
     /// The charters of the connected peers, while this node has none.
     pub fn offers(&self) -> Vec<Offer> {
         let offer = |(_, it): (_, &Connection)| {
-            Some(Offer { from: it.peer?, charter: it.offered.clone()? })
+            let site = it.greeting.as_ref()?.site;
+            Some(Offer { from: it.peer?, charter: it.offered.clone()?, site })
         };
-        self.connections.iter().filter_map(offer).collect()
+        // A folder that has claimed its name did so at one site.
+        let fits =
+            |it: &Offer| self.membership.known.site().is_none_or(|own| own.is_same(&it.site));
+        self.connections.iter().filter_map(offer).filter(fits).collect()
     }
 
     /// Dials the peer if there is no connection to it, so that the two greet each other.
@@ -65,7 +78,7 @@ impl Transport {
     /// Acts on what has just been read from a connection.
     pub(super) fn compare_foundings(&mut self, now: Time, key: usize, was_greeted: bool) {
         let Some(connection) = self.connections.get_mut(key) else { return };
-        let Some(from) = connection.peer else { return };
+        let Some(from) = connection.peer.filter(|_| !connection.is_probe) else { return };
         match (connection.kinship, &self.charter) {
             (Kinship::PeerIsEmpty, Some(charter)) if !was_greeted => {
                 connection.outbox.push(&Item::Charter(charter.clone()));

@@ -12,7 +12,10 @@ use super::{
     frame::{Outbox, Partial},
     hello::Hello,
 };
-use lockstep_platform::{ClusterFile, membership::Membership};
+use lockstep_platform::{
+    ClusterFile,
+    membership::{Greeting, Membership},
+};
 
 static CLUSTER: LazyLock<ClusterFile> = LazyLock::new(|| {
     let cluster = ClusterFile::local(Topology { partitions: 2, lanes: 1 }, 7000).unwrap();
@@ -26,7 +29,7 @@ static SOCKET: LazyLock<net::TcpStream> = LazyLock::new(|| {
 });
 
 fn hello_of(node: NodeId) -> Hello {
-    let mut hello = Hello::new(&CLUSTER, node, Default::default());
+    let mut hello = Hello::new(&CLUSTER, node);
     hello.founding = Some(Charter { genesis: Default::default(), founders: Vec::new() }.founding());
     hello.has_charter = true;
     hello
@@ -49,8 +52,9 @@ impl serde::Serialize for Verbatim<'_> {
 pub fn peer(greets: bool, payloads: &[&[u8]], noise: &[u8], fragment_bytes: usize) -> usize {
     let (me, caller) = (CLUSTER.nodes[0].name, CLUSTER.nodes[1].name);
     let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
+    let greeting = Greeting { name: caller, process: 1, site: Default::default(), claim: None };
     if greets {
-        outbox.push(&hello_of(caller).addressed_to(me));
+        outbox.push(&hello_of(caller).addressed_to(me, Some(greeting.clone()), false));
     }
     for payload in payloads {
         outbox.close_frame();
@@ -61,6 +65,9 @@ pub fn peer(greets: bool, payloads: &[&[u8]], noise: &[u8], fragment_bytes: usiz
 
     let (hello, now) = (hello_of(me), Time::default());
     let mut membership = Membership::load(Path::new("/nonexistent"), me).unwrap();
+    // It has no folder, so it settles only in memory.
+    _ = membership.settle(Default::default(), &CLUSTER.nodes);
+    membership.greeted(&greeting, true);
     let (stream, remote) = (SOCKET.try_clone().unwrap(), ([127, 0, 0, 1], 1).into());
     let mut connection = Connection::accept(TcpStream::from_std(stream), remote, now).unwrap();
     let (mut partial, mut delivered) = (Partial::default(), 0);

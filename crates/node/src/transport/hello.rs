@@ -8,9 +8,9 @@ use lockstep_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use lockstep_platform::{ClusterFile, membership::Incarnation};
+use lockstep_platform::{ClusterFile, membership::Greeting};
 
-pub const MAX_BYTES: usize = 256;
+pub const MAX_BYTES: usize = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
@@ -20,32 +20,36 @@ pub struct Hello {
     topology: Topology,
     request_ttl_s: u64,
     pub from: NodeId,
-    pub incarnation: Incarnation,
     to: NodeId,
     /// What the sender's cluster file pins.
     pub founding: Option<Founding>,
     /// False while the sender's folder is empty.
     pub has_charter: bool,
+    /// `None` until the sender's folder has joined a cluster or claimed a name.
+    pub greeting: Option<Greeting>,
+    /// Whether the dialler only wants to know who is at this address.
+    pub is_probe: bool,
 }
 
 impl Hello {
     /// What `me` would say to itself.
-    pub fn new(cluster: &ClusterFile, me: NodeId, incarnation: Incarnation) -> Hello {
+    pub fn new(cluster: &ClusterFile, me: NodeId) -> Hello {
         Hello {
             version: FORMAT_VERSION,
             cluster: cluster.id.clone(),
             topology: cluster.topology(),
             request_ttl_s: cluster.settings().request_ttl.as_secs(),
             from: me,
-            incarnation,
             to: me,
             founding: None,
             has_charter: false,
+            greeting: None,
+            is_probe: false,
         }
     }
 
-    pub fn addressed_to(&self, to: NodeId) -> Hello {
-        Hello { to, ..self.clone() }
+    pub fn addressed_to(&self, to: NodeId, greeting: Option<Greeting>, is_probe: bool) -> Hello {
+        Hello { to, greeting, is_probe, ..self.clone() }
     }
 
     /// The hello in `payload`, or why this node will not talk to its sender.
@@ -63,7 +67,10 @@ impl Hello {
             Err(format!("the cluster file of {from} has other partitions, lanes or request_ttl_s"))
         } else if to != self.from {
             Err(format!("{from} expects {to} at this address: compare the cluster files"))
-        } else if from == to || !topology.contains(from) {
+        } else if from == to
+            || !topology.contains(from)
+            || hello.greeting.iter().any(|it| it.name != from)
+        {
             Err(format!("it claims to be {from}"))
         } else {
             Ok(hello)

@@ -12,6 +12,7 @@
 
 mod connection;
 mod delay;
+mod dial_back;
 mod founding;
 mod frame;
 #[cfg(any(test, fuzzing))]
@@ -99,7 +100,7 @@ impl Transport {
         reactor.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Transport {
             me,
-            hello: Hello::new(&cluster, me, membership.fence.mine()),
+            hello: Hello::new(&cluster, me),
             max_backlog_bytes: cluster.settings_of(me).memory.peer_bytes,
             delay: cluster.settings.link_delay().map(|one_way| Delay::new(one_way, reactor)),
             release_at: NEVER,
@@ -130,7 +131,8 @@ impl Transport {
 
     pub fn traffic(&self) -> Traffic {
         let (backlog_bytes, foreigner) = (self.backlog_bytes() as u64, self.foreigner());
-        Traffic { backlog_bytes, foreigner, ..self.traffic }
+        let rejection = self.membership.known.rejections().pop_first();
+        Traffic { backlog_bytes, foreigner, rejection, ..self.traffic }
     }
 
     fn backlog_bytes(&self) -> usize {
@@ -262,6 +264,7 @@ impl Transport {
         }
         self.spread_news(now)?;
         self.compare_foundings(now, key, was_greeted);
+        self.check_callers(now, key, was_greeted);
         let Some(connection) = self.connections.get(key) else { return Ok(()) };
         let is_heard = connection.is_heard(&self.membership);
         if (!is_heard || connection.tls.is_some()) && connection.has_unsent() {
@@ -353,7 +356,7 @@ impl Transport {
         let remote =
             peer_entry(&mut self.peers, &self.cluster, &self.membership, to).address.current(now);
         let dialled = remote.map(|remote| {
-            self.register(Connection::dial(remote, to, &self.hello, &self.membership, now)?)
+            self.register(Connection::dial(remote, to, false, &self.hello, &self.membership, now)?)
         });
         let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, to);
         match dialled {
@@ -372,7 +375,10 @@ impl Transport {
     }
 
     fn close(&mut self, now: Time, key: usize, ended: Ended) {
-        let Connection { peer, remote, heard_at, .. } = self.connections.remove(key);
+        let Connection { peer, remote, heard_at, is_probe, .. } = self.connections.remove(key);
+        if is_probe {
+            self.probe_ended(now, key);
+        }
         match (ended, peer) {
             (Ended::Refused(reason), _) => {
                 self.traffic.connections_refused += 1;
@@ -383,11 +389,16 @@ impl Transport {
             }
             (Ended::Lost(_), _) => {}
         }
-        let Some(peer) = peer.and_then(|peer| self.peers.get_mut(&peer)) else { return };
+        let Some(name) = peer else { return };
+        let Some(peer) = self.peers.get_mut(&name) else { return };
         peer.accepted.take_if(|accepted| *accepted == key);
         if peer.active == Some(key) {
             peer.active = peer.accepted;
             peer.back_off(now);
+            // Only another call can show that the peer has changed its mind.
+            if self.membership.known.is_rejected_by(name) {
+                self.call_on(name);
+            }
         }
     }
 
@@ -399,6 +410,9 @@ impl Transport {
         let keys = self.connections.iter().filter(|(_, connection)| overdue(connection));
         for key in keys.map(|(key, _)| key).collect::<Vec<_>>() {
             self.close(now, key, io::Error::from(io::ErrorKind::TimedOut).into());
+        }
+        for key in self.connections.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+            self.probe(now, key);
         }
         if self.peers.values().any(|peer| peer.wants_dial() && peer.backoff == MAX_BACKOFF) {
             self.ask_around(now);

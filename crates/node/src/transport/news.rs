@@ -13,7 +13,7 @@ use std::{collections::HashSet, io, time::Duration};
 use lockstep_model::Time;
 use lockstep_platform::membership::Announcement;
 
-use super::{Item, Transport, peer_entry};
+use super::{Item, Transport, connection::Check, peer_entry};
 use crate::NodeError;
 
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
@@ -53,9 +53,12 @@ impl Transport {
             tracing::info!("{} is now the machine at {}", node.name, node.peer);
             // Its connections stay open, so that the old machine hears too, but carry nothing more.
             self.peers.remove(&node.name);
+            self.note_opinion(now, node.name, None);
         }
         let (news, mut clogged) = (Item::Replacements(news), Vec::new());
-        for (key, connection) in self.connections.iter_mut().filter(|(_, it)| it.is_open()) {
+        for (key, connection) in
+            self.connections.iter_mut().filter(|(_, it)| it.check == Check::Passed)
+        {
             match connection.outbox.push(&news) {
                 true => self.to_write.push(key),
                 false => clogged.push(key),

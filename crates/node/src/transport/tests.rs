@@ -35,6 +35,7 @@ impl End {
         let membership = Membership::load(folder.path(), name).unwrap();
         let mut transport =
             Transport::new(cluster.clone().into(), name, membership, listener, &reactor).unwrap();
+        transport.settle(Default::default()).unwrap();
         transport
             .join(reactor.now(), Charter { genesis: Default::default(), founders: Vec::new() });
         End { reactor, transport, heard: Vec::new(), folder }
@@ -45,7 +46,8 @@ impl End {
         let (listener, folder) = (address::listen_anywhere(), TempDir::new().unwrap());
         let mut node = cluster.nodes[index].clone();
         node.peer = listener.local_addr().unwrap().to_string();
-        Membership::load(folder.path(), node.name).unwrap().claim(node, 0).unwrap();
+        let mut membership = Membership::load(folder.path(), node.name).unwrap();
+        membership.claim(node, Default::default(), &cluster.nodes).unwrap();
         End::in_folder(cluster, index, listener, folder)
     }
 
@@ -145,7 +147,7 @@ fn two_nodes_that_dial_at_once_lose_nothing_and_settle_on_one_connection() {
         a.say(b.transport.me, note(1, 10));
         b.say(a.transport.me, note(2, 10));
         turn_until(&mut a, &mut b, |a, b| a.heard.len() == round && b.heard.len() == round);
-        assert_eq!(a.transport.connections.len(), 2);
+        assert_eq!(a.transport.connections.iter().filter(|(_, it)| !it.is_probe).count(), 2);
         if dialled(&a, &b) != dialled(&b, &a) {
             break;
         }
@@ -276,16 +278,13 @@ fn whoever_hears_from_someone_who_met_the_replacement_is_deaf_to_the_old_machine
     witness.say(distant.transport.me, note(2, 10));
     turn_until(&mut witness, &mut distant, |_, distant| distant.heard.len() == 2);
 
-    let mut out_of_reach = cluster.clone();
-    for index in [0, 2] {
-        out_of_reach.nodes[index].peer = "127.0.0.1:1".into();
-    }
-    let mut new = End::replacing(&out_of_reach, 0);
+    let mut new = End::replacing(&cluster, 0);
     new.say(witness.transport.me, note(3, 10));
     turn_until(&mut new, &mut witness, |_, witness| witness.heard.len() == 1);
     witness.say(distant.transport.me, note(4, 10));
     turn_until(&mut witness, &mut distant, |_, distant| distant.heard.len() == 3);
 
+    assert!(!new.transport.peers.contains_key(&distant.transport.me), "the two have met");
     assert_turned_away(&mut old, &mut distant);
     distant.say(new.transport.me, note(5, 10));
     turn_until(&mut distant, &mut new, |_, new| new.heard == [note(5, 10)]);
@@ -316,6 +315,54 @@ fn of_two_machines_that_claim_a_name_at_once_the_lesser_stops() {
     greater.say(peer.transport.me, note(1, 10));
     turn_until(greater, &mut peer, |_, peer| peer.heard.len() == 1);
     assert_turned_away(lesser, &mut peer);
+}
+
+/// The copy has the original's cluster file and certificate, but runs elsewhere.
+#[test]
+fn a_copy_is_neither_heard_nor_told_anything_and_does_not_disturb_its_original() {
+    let (cluster, [first, second]) = cluster();
+    let (certs, _folder) = certs(&cluster);
+    let mut original = End::new(&cluster, 0, first).certified(&certs, 0);
+    let mut copy = End::new(&cluster, 0, address::listen_anywhere()).certified(&certs, 0);
+    let mut peer = End::new(&cluster, 1, second).certified(&certs, 1);
+    let (name, peers_name) = (original.transport.me, peer.transport.me);
+    let mut sent = 0;
+    turn_until(&mut original, &mut peer, |original, peer| {
+        copy.say(peers_name, note(0, 10));
+        copy.turn();
+        original.say(peers_name, note(1, 10));
+        peer.say(name, note(2, 10));
+        sent += 1;
+        peer.transport.traffic.connections_refused >= 2
+    });
+    turn_until(&mut original, &mut peer, |a, b| (a.heard.len(), b.heard.len()) == (sent, sent));
+    assert!(peer.heard.iter().all(|it| *it == note(1, 10)) && copy.heard.is_empty());
+    assert!(copy.transport.traffic().rejection.is_some());
+    assert!(original.transport.traffic().rejection.is_none());
+
+    // Nor is the copy heard while the original is down.
+    drop(original);
+    let refused = peer.transport.traffic.connections_refused;
+    turn_until(&mut copy, &mut peer, |copy, peer| {
+        copy.say(peers_name, note(0, 10));
+        peer.transport.traffic.connections_refused > refused
+    });
+    assert_eq!(peer.heard.len(), sent);
+}
+
+#[test]
+fn a_node_that_was_refused_while_its_port_was_closed_is_taken_back() {
+    let (cluster, [first, second]) = cluster();
+    let address = first.local_addr().unwrap().to_string();
+    drop(first);
+    let mut a = End::new(&cluster, 0, address::listen_anywhere());
+    let mut b = End::new(&cluster, 1, second);
+    a.say(b.transport.me, note(1, 10));
+    turn_until(&mut a, &mut b, |a, _| a.transport.traffic().rejection.is_some());
+
+    a.transport.listener = TcpListener::from_std(address::listen(&address).unwrap());
+    a.reactor.registry().register(&mut a.transport.listener, LISTENER, Interest::READABLE).unwrap();
+    turn_until(&mut a, &mut b, |a, _| a.transport.traffic().rejection.is_none());
 }
 
 #[test]

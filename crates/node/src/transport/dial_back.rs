@@ -1,0 +1,133 @@
+//! Checks that a caller is the process at its name's address.
+//!
+//! `lockstep_membership::dial_back` has the rule. An unconfirmed caller's connection is not read
+//! meanwhile, so it loses nothing. The check is a connection of its own, a *probe*, which ends after
+//! the two hellos. An ordinary dial would make the peer give up the connection that it is using.
+
+use std::{io, time::Duration};
+
+use lockstep_membership::dial_back::Verdict;
+use lockstep_model::{NodeId, Time};
+use lockstep_platform::membership::Rejection;
+
+use super::{
+    Transport,
+    connection::{Check, Connection, Item},
+    peer_entry,
+};
+
+/// A probe waits this long at a time for a host name to be looked up.
+const LOOK_UP_PAUSE: Duration = Duration::from_millis(2);
+/// A refused caller's connection stays open this long, so that it does not call again at once.
+const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
+
+impl Transport {
+    /// Acts on what has just been read from a connection.
+    pub(super) fn check_callers(&mut self, now: Time, key: usize, was_greeted: bool) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        let Some(peer) = connection.peer.filter(|_| connection.is_greeted()) else { return };
+        let (dialled, is_probe, remote) =
+            (connection.dialled, connection.is_probe, connection.remote);
+        if let Some(opinion) = connection.opinion.take() {
+            self.note_opinion(now, peer, opinion.err());
+        }
+        if was_greeted {
+            return;
+        }
+        if self.connections[key].verdict(&self.membership) == Some(Verdict::OtherSite) {
+            self.traffic.connections_refused += 1;
+            if dialled {
+                self.note_opinion(now, peer, Some(Rejection::OtherSite));
+            }
+            self.complain(
+                now,
+                format_args!(
+                    "refused the peer at {remote}: it is {peer} of a copy of this cluster, or of the \
+                     cluster that this one was copied or moved from"
+                ),
+            );
+        }
+        if dialled {
+            self.review(now, peer);
+        }
+        if dialled && is_probe {
+            self.close(now, key, io::Error::other("the probe has its answer").into());
+        }
+        self.probe(now, key);
+    }
+
+    /// Dials back, if this is a caller that waits for that.
+    pub(super) fn probe(&mut self, now: Time, key: usize) {
+        let Some(Connection { peer: Some(name), check: Check::Pending { probe: None }, .. }) =
+            self.connections.get(key)
+        else {
+            return;
+        };
+        let name = *name;
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, name);
+        let Some(remote) = peer.address.current(now) else {
+            self.chores_at = self.chores_at.min(now + LOOK_UP_PAUSE);
+            return;
+        };
+        let dialled = Connection::dial(remote, name, true, &self.hello, &self.membership, now);
+        match dialled.and_then(|connection| self.register(connection)) {
+            Ok(probe) => self.connections[key].check = Check::Pending { probe: Some(probe) },
+            Err(_) => self.refuse(now, key),
+        }
+    }
+
+    /// Refuses the caller for which this probe was made, unless it has been confirmed.
+    pub(super) fn probe_ended(&mut self, now: Time, probe: usize) {
+        let pending = Check::Pending { probe: Some(probe) };
+        if let Some((key, _)) = self.connections.iter().find(|(_, it)| it.check == pending) {
+            self.refuse(now, key);
+        }
+    }
+
+    /// Judges every connection with `name` again, since a process has answered at its address.
+    fn review(&mut self, now: Time, name: NodeId) {
+        let open = self.connections.iter().filter(|(_, it)| it.peer == Some(name) && !it.is_probe);
+        for key in open.map(|(key, _)| key).collect::<Vec<_>>() {
+            let connection = &mut self.connections[key];
+            match (connection.check, connection.verdict(&self.membership)) {
+                (Check::Pending { .. }, Some(Verdict::Hear | Verdict::Replaced)) => {
+                    connection.admit(&self.membership);
+                    self.to_read.push(key);
+                }
+                (Check::Passed, Some(Verdict::Unconfirmed))
+                | (Check::Failed { .. }, Some(Verdict::Hear)) => {
+                    self.close(now, key, io::Error::other("its address has changed hands").into());
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn refuse(&mut self, now: Time, key: usize) {
+        let connection = &mut self.connections[key];
+        let (name, remote) = (connection.peer.expect("it has said hello"), connection.remote);
+        connection.check = Check::Failed { until: now + REFUSAL_PAUSE };
+        connection.outbox.push(&Item::NotAtYourAddress);
+        self.to_write.push(key);
+        self.to_read.push(key);
+        self.chores_at = self.chores_at.min(now + REFUSAL_PAUSE);
+        self.traffic.connections_refused += 1;
+        let listed = self.cluster.node(name).expect("a node of this cluster");
+        let address = self.membership.known.locate(listed).peer;
+        self.complain(
+            now,
+            format_args!(
+                "refused the peer at {remote}: it says that it is {name}, but it is not what answers \
+                 at {address}. It may run on a copy of that node's folder"
+            ),
+        );
+    }
+
+    /// Records whether `peer` takes this node for the holder of its name.
+    pub(super) fn note_opinion(&mut self, now: Time, peer: NodeId, rejection: Option<Rejection>) {
+        self.membership.known.set_rejection(peer, rejection);
+        if let Some(rejection) = rejection {
+            self.complain(now, format_args!("{}", rejection.explain(peer)));
+        }
+    }
+}
