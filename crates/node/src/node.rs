@@ -124,7 +124,7 @@ pub fn run_node(
     let (name, started) = (options.name, Instant::now());
     let [api, peers] = claim_ports(cluster, options)?;
     let tls = protect(options, [&api, &peers])?;
-    if let Some((claimed, _)) = claimed_address(options)? {
+    if let Some((claimed, _)) = claimed_address(cluster, options)? {
         check_host(options, &claimed)?;
     }
     let folder = Folder::open(&options.folder, &identity(cluster, name))?;

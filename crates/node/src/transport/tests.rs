@@ -384,11 +384,18 @@ fn a_peer_of_another_founding_is_not_heard_and_both_know_why() {
 fn a_change_to_what_surrounds_the_messages_comes_with_a_new_version() {
     let name = "seq-0-0".parse().unwrap();
     let node = lockstep_platform::NodeEntry { name, api: String::new(), peer: String::new() };
-    let news =
-        vec![lockstep_platform::membership::Replacement { incarnation: Default::default(), node }];
+    let claim =
+        lockstep_platform::membership::Replacement { incarnation: Default::default(), node };
+    let (news, site) = (vec![claim.clone()], Default::default());
+    let greeting =
+        lockstep_platform::membership::Greeting { name, process: 0, site, claim: Some(claim) };
+    let mut hello = Hello::new(&cluster::<0>().0, name).addressed_to(name, Some(greeting), false);
+    hello.founding = "0".parse().ok();
     lockstep_model::assert_formats!(
         (14, "36ace97f2f3cf303"),
-        [NodeId, Hello],
+        [NodeId],
+        hello,
+        Item::NotAtYourAddress,
         Item::Replacements(news)
     );
 }
