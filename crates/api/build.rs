@@ -5,7 +5,12 @@ use prost::Message;
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=../../proto");
     let files = protox::compile(
-        ["lockstep/v1/lockstep.proto", "lockstep/v1/tokens.proto", "lockstep/v1/recovery.proto"],
+        [
+            "lockstep/v1/lockstep.proto",
+            "lockstep/v1/tokens.proto",
+            "lockstep/v1/recovery.proto",
+            "lockstep/v1/backup.proto",
+        ],
         ["../../proto"],
     )?;
     fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), files.encode_to_vec())?;

@@ -40,8 +40,9 @@ enum Action {
     Create {
         /// Whose it is
         name: String,
-        /// An admin may do anything, and an application only what --allow and --read say
-        #[arg(long, value_parser = ["admin", "application", "read-only"])]
+        /// An admin may do anything, and an application only what --allow and --read say. A backup may
+        /// read, also change logs and snapshots
+        #[arg(long, value_parser = ["admin", "application", "read-only", "backup"])]
         role: String,
         /// A procedure that the application may call, or MODULE.* for all of a module's
         #[arg(long, value_name = "MODULE.PROCEDURE", value_delimiter = ',')]

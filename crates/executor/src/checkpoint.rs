@@ -14,7 +14,7 @@
 //! The summary describes the catalog's modules, but does not hold their code. Each build is a row
 //! under its digest, which is written once and deleted when no roll-back can restore it.
 //!
-//! Invariants: rows, records, builds, slots' sums and summary are stored in one atomic commit. Checkpoints are
+//! Invariants: rows, records, builds, slots' sums, pending entries and summary are stored in one atomic commit. Checkpoints are
 //! stored one at a time, in the order in which they were taken, and each one's watermark includes
 //! the watermark of the one before.
 
@@ -33,6 +33,7 @@ use lockstep_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    changes::{PendingEntries, Recording},
     exchange::{Holding, SentLog},
     schedule::{ArgumentChanges, Scheduler, Sums, Task},
     state::{
@@ -60,6 +61,7 @@ pub struct Summary {
     pub holdings: Vec<(LoanId, Holding)>,
     pub sent_log: SentLog,
     pub record_shares: RecordShares,
+    pub recording: Recording,
 }
 first_variant!(Summary);
 
@@ -96,6 +98,7 @@ pub struct Checkpoint {
     records: Vec<Change>,
     builds: Vec<BuildChange>,
     slot_sums: Vec<Change>,
+    entries: PendingEntries,
     /// What all the slots' sums add up to.
     rows_hash: StateHash,
     record_quartiles: [LogTime; 3],
@@ -168,6 +171,7 @@ impl Checkpoint {
     pub fn take(scheduler: &mut Scheduler, record_shares: RecordShares) -> Checkpoint {
         let arguments = scheduler.take_argument_changes();
         let builds = scheduler.state_mut().catalog.take_build_changes();
+        let entries = scheduler.recorder_mut().take_pending();
         let summary = scheduler.summary(record_shares);
         (scheduler.exchange_mut().inbox.used_bytes, scheduler.slice_bytes) = (0, 0);
         scheduler.renew_ration();
@@ -177,7 +181,7 @@ impl Checkpoint {
         let purge_before = oldest.map_or(summary.receipts_since, |it| it.receipts_since);
         let receipts = state.records.receipts.take_changes(checkpoint_number, purge_before);
         let rest = Checkpoint::first(summary, &mut state.records, &mut state.cache.slot_sums);
-        Checkpoint { checkpoint_number, arguments, write_buffer, receipts, builds, ..rest }
+        Checkpoint { checkpoint_number, arguments, write_buffer, receipts, builds, entries, ..rest }
     }
 
     /// One without rows, receipts or builds, which a new store has been given already.
@@ -191,6 +195,7 @@ impl Checkpoint {
             records: records.take_changes(),
             builds: Vec::new(),
             slot_sums: slot_sums.take_changes(),
+            entries: PendingEntries::default(),
             rows_hash: slot_sums.total(),
             record_quartiles: records.quartiles(),
         }
@@ -217,12 +222,14 @@ impl Checkpoint {
             mut records,
             builds,
             slot_sums,
+            entries,
             rows_hash,
             record_quartiles,
             ..
         } = self;
         summary.check_slot_sums(rows_hash)?;
         write_buffer.check()?;
+        let entries = entries.writes(store)?;
         let receipts = receipts.writes(store, &mut summary.records.receipts, hash_key)?;
         for (key, chunk) in &mut records {
             *chunk = chunk.take().map(|chunk| checksum::add(key, &chunk));
@@ -251,7 +258,13 @@ impl Checkpoint {
         let summary_rows = fragments.chain([(layout::SUMMARY, Some(&label[..]))]);
         let builds = builds.iter().map(|(key, code)| (&key[..], code.as_deref()));
         let rows = write_buffer.sorted().chain(writes_of(&receipts)).chain(writes_of(&records));
-        let writes = rows.chain(builds).chain(writes_of(&slot_sums)).chain(summary_rows);
+        let entries = entries.iter().map(|(key, part)| (&key[..], *part));
+        let writes =
+            rows.chain(builds).chain(writes_of(&slot_sums)).chain(entries).chain(summary_rows);
+        // No replay will make the logged entries again. If they are lost all the same, they leave a gap.
+        if let Err(fault) = store.change_log().sync() {
+            tracing::error!("the change log cannot be synced: {fault}");
+        }
         store.commit(&mut writes.inspect(|(key, _)| on_key(key)))?;
         Ok((summary.watermark(), label, summary.records.receipts))
     }
@@ -266,9 +279,9 @@ pub fn stored_watermark(store: &dyn View) -> Result<Option<Watermark>, Fault> {
     }
 }
 
-/// Reads the stored checkpoint, except its rows. `None` if a state transfer left it unfinished.
-pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<Restored>, Fault> {
-    let mut summary = match store.get(layout::SUMMARY)? {
+/// The stored checkpoint's summary. `None` if a state transfer left it unfinished.
+pub fn stored_summary(store: &dyn View) -> Result<Option<Summary>, Fault> {
+    let summary = match store.get(layout::SUMMARY)? {
         Some(bytes) if *bytes == *TRANSFER_IN_PROGRESS => return Ok(None),
         Some(bytes) => Label::decode(&bytes)?.read_summary(store)?,
         None => {
@@ -281,6 +294,12 @@ pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<Restored>
             Summary::default()
         }
     };
+    Ok(Some(summary))
+}
+
+/// The same, with all else that a replica holds in memory.
+pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<Restored>, Fault> {
+    let Some(mut summary) = stored_summary(store)? else { return Ok(None) };
     summary.catalog.restore_code(|digest| read_build(store, digest))?;
     let records = Records::restore(store, settings, summary.records.clone(), summary.time)?;
     let slot_sums = SlotSums::read(store)?;
@@ -297,6 +316,7 @@ pub mod tests {
 
     use lockstep_model::{
         Epoch, Position,
+        change_log::{ChangeLog, MemoryChangeLog},
         store::{Direction, Visit, Write},
         txn::Op,
     };
@@ -305,7 +325,7 @@ pub mod tests {
     use crate::repair::scrub;
 
     #[derive(Default)]
-    pub struct Disk(Mutex<BTreeMap<Blob, Blob>>);
+    pub struct Disk(Mutex<BTreeMap<Blob, Blob>>, MemoryChangeLog);
 
     impl View for Disk {
         fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
@@ -337,6 +357,10 @@ pub mod tests {
 
         fn room(&self) -> Result<u64, Fault> {
             Ok(u64::MAX)
+        }
+
+        fn change_log(&self) -> &dyn ChangeLog {
+            &self.1
         }
 
         fn snapshot(self: Arc<Self>) -> Arc<dyn View> {

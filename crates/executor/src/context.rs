@@ -15,6 +15,7 @@ use lockstep_model::{
 use crate::{
     Effects,
     job::{Job, Work},
+    query::{Answer, QueryId},
     repair::Siblings,
     state::RecordShares,
 };
@@ -47,6 +48,10 @@ impl Context {
     pub fn start(&mut self, work: Work) {
         self.running_jobs += 1;
         self.effects.jobs.push(Job(work, self.settings.hash_key));
+    }
+
+    pub fn answer(&mut self, id: QueryId, answer: Answer) {
+        self.effects.answers.push((id, answer));
     }
 
     pub fn wake_by(&mut self, time: Time) {

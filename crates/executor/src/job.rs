@@ -5,19 +5,24 @@
 //! and the result comes back as a [`Done`]. A job owns all its inputs and shares nothing with the
 //! replica but the store, so jobs may finish in any order.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, Digest, HashKey, NodeId, Settings, StateHash,
+    Blob, Change, Digest, HashKey, NodeId, Position, Settings, StateHash,
+    change_log::{Block, Holdings},
     message::{Message, Rows, Watermark},
     store::{Fault, StateStore, View, writes_of},
     txn::Op,
 };
 
 use crate::{
+    bulk,
+    changes::{Reading, Writing, Written},
     checkpoint::{self, Checkpoint, Restored},
+    query::{QueryId, SnapshotPage, SnapshotPart},
     repair::{self, DigestScan, Donation, KeyRun, Place, Retrieval, Shelving},
+    running,
     schedule::{LoadTicket, StoredArguments, TaskId},
     state::{
         CheckpointNumber, LoadGroup, Loaded,
@@ -45,6 +50,8 @@ pub enum Urgency {
     Scan,
     /// Long: a checkpoint, or part of a state transfer. It should yield the processor to execution.
     Background,
+    /// On the change log, or on a snapshot. A reader may be waiting, so it must not queue behind a checkpoint.
+    Changes,
 }
 
 impl Urgency {
@@ -56,6 +63,8 @@ impl Urgency {
             Urgency::Load | Urgency::Bulk => 32,
             Urgency::Scan => 8,
             Urgency::Background => 4,
+            // One writes, and each sibling may have one.
+            Urgency::Changes => 3 + running::MAX_RUNNING_READS + running::MAX_RUNNING_PAGES,
         }
     }
 }
@@ -92,11 +101,26 @@ pub(crate) enum Work {
     Inspect(Bytes, Arc<dyn View>),
     /// A scrub of the store itself, while no other job runs.
     Recheck,
+    WriteChanges(Box<Writing>),
+    ReadChanges(Reader, Reading),
+    ReadSnapshot {
+        id: QueryId,
+        view: Arc<dyn View>,
+        part: SnapshotPart,
+        max_bytes: usize,
+    },
+}
+
+/// For whom the change log is read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reader {
+    Caller(QueryId),
+    Sibling(NodeId),
 }
 
 pub(crate) enum Product {
-    /// With the [overdraft](StateStore::overdraft).
-    Restored(Option<Box<Restored>>, (Measurement, u64)),
+    /// With the [overdraft](StateStore::overdraft), and what the change log holds.
+    Restored(Option<Box<Restored>>, (Measurement, u64), Holdings),
     Loaded(Vec<Loaded>, LoadTicket),
     ArgumentsLoaded(TaskId, Op),
     BuildLoaded(Digest, Bytes),
@@ -121,6 +145,9 @@ pub(crate) enum Product {
     Scrubbed,
     Inspected,
     Rechecked,
+    ChangesWritten(Written),
+    ChangesRead(Reader, Range<Position>, Result<Vec<Block>, Fault>),
+    SnapshotRead(QueryId, Option<SnapshotPage>),
 }
 
 pub(crate) struct Measurement {
@@ -141,6 +168,9 @@ impl Job {
         match &self.0 {
             Work::Load(_, ticket) => ticket.urgency,
             Work::LoadArguments(..) | Work::LoadBuild(_) | Work::Restore(_) => Urgency::Load,
+            Work::WriteChanges(_) | Work::ReadChanges(..) | Work::ReadSnapshot { .. } => {
+                Urgency::Changes
+            }
             _ => Urgency::Background,
         }
     }
@@ -149,10 +179,15 @@ impl Job {
         let store: &Arc<dyn StateStore> = &(Arc::new(Witnessed(store.clone())) as _);
         let hash_key = &self.1;
         Ok(Done(match self.0 {
-            Work::Restore(settings) => Product::Restored(
-                checkpoint::restore(&**store, &settings)?.map(Box::new),
-                (Measurement::of(&**store)?, store.overdraft()?),
-            ),
+            Work::Restore(settings) => {
+                let (restored, log) =
+                    (checkpoint::restore(&**store, &settings)?, store.change_log());
+                if let Some(restored) = &restored {
+                    log.truncate(restored.summary.recording.logged)?;
+                }
+                let room = (Measurement::of(&**store)?, store.overdraft()?);
+                Product::Restored(restored.map(Box::new), room, log.holdings())
+            }
             Work::Load(groups, ticket) => {
                 let load = |view: &dyn View| -> Result<Vec<Loaded>, Fault> {
                     groups.iter().flat_map(|group| group.clone().run(view)).collect()
@@ -210,6 +245,14 @@ impl Job {
             }
             Work::Recheck => {
                 repair::scrub_stored(&**store, hash_key).map(|()| Product::Rechecked)?
+            }
+            Work::WriteChanges(writing) => Product::ChangesWritten(writing.run(store)?),
+            Work::ReadChanges(reader, reading) => {
+                let found = reading.run(store.change_log());
+                Product::ChangesRead(reader, reading.range, found)
+            }
+            Work::ReadSnapshot { id, view, part, max_bytes } => {
+                Product::SnapshotRead(id, bulk::read_page(&*view, part, max_bytes)?)
             }
         }))
     }

@@ -13,6 +13,7 @@
 //! - `exchange`: loans, by which a transaction uses the rows of several partitions.
 //! - `state` and `checkpoint`: the rows in memory, and how they become durable.
 //! - `repair`: what happens to a replica that is wrong or too far behind.
+//! - `changes`: the record of what transactions did. `query` has what readers may ask of it.
 //! - `bulk`: whole stores in and out, for migration, backup and restore.
 //!
 //! Nothing here does I/O. A driver calls any of [`Replica::receive`] and [`Replica::finished`],
@@ -21,6 +22,7 @@
 //! [`Fault`](lockstep_model::store::Fault) instead, on which the driver acts.
 
 mod bulk;
+mod changes;
 mod checkpoint;
 mod context;
 mod exchange;
@@ -28,6 +30,7 @@ mod job;
 mod mirrors;
 #[cfg(test)]
 mod no_procedures;
+pub mod query;
 mod recon;
 mod repair;
 mod replica;
@@ -51,6 +54,7 @@ pub use state::{checksum, unless_cache_changes, witness::Witnessed};
 pub struct Effects {
     pub messages: Vec<(NodeId, Message)>,
     pub jobs: Vec<Job>,
+    pub answers: Vec<(query::QueryId, query::Answer)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -84,6 +88,11 @@ pub struct Status {
     pub inbox_bytes: u64,
     /// Slices, loans and returns kept for a sibling that is behind, in memory and on disk.
     pub archive_bytes: u64,
+    pub change_log_bytes: u64,
+    /// Entries that wait for an earlier epoch to be complete, or for the disk.
+    pub pending_entry_bytes: u64,
+    /// The first part of the change log that it lacks.
+    pub change_gap: Option<std::ops::Range<lockstep_model::Position>>,
     /// Unfinished tasks.
     pub task_bytes: u64,
     /// For an operator: why the replica is not serving, how far a state transfer has got, and

@@ -27,6 +27,7 @@ use crate::{
     Effects, Status,
     context::Context,
     job::{Done, Product, Work},
+    query::{Query, QueryId, Unanswered},
     repair::{DonorSearch, Offer, Siblings, StateTransfer},
     running::Running,
     schedule::{Hashes, NoHash},
@@ -115,7 +116,8 @@ impl Replica {
             (_, Message::Sibling(Sibling::RecordShare(bytes))) => {
                 context.record_shares.set(from.zone(), bytes);
             }
-            (phase, Message::Sibling(Sibling::Progress { done, archived_after })) => {
+            (phase, Message::Sibling(Sibling::Progress { done, archived_after, is_serving })) => {
+                context.sibling_reports.hear_serving(from, is_serving, now);
                 context.sibling_reports.hear(from, done, archived_after, now);
                 if let Phase::Running(running) = phase {
                     running.trim_archive(context);
@@ -137,6 +139,15 @@ impl Replica {
         }
     }
 
+    /// The answer is among the effects of a later poll.
+    pub fn query(&mut self, now: Time, id: QueryId, query: Query) {
+        self.context.now = now;
+        match &mut self.phase {
+            Phase::Running(running) => running.query(id, query, &mut self.context),
+            _ => self.context.answer(id, Err(Unanswered::NotServing)),
+        }
+    }
+
     pub fn finished(&mut self, now: Time, Done(product): Done) {
         let context = &mut self.context;
         context.now = now;
@@ -146,13 +157,14 @@ impl Replica {
             assert_eq!(context.running_jobs, 0, "no job of an earlier phase outlasts a restore");
         }
         match (&mut self.phase, product) {
-            (_, Product::Restored(Some(restored), room)) => {
+            (_, Product::Restored(Some(restored), room, holdings)) => {
                 let summary = &restored.summary;
                 tracing::info!(epoch = %summary.admitted.epoch, "restored the checkpoint");
                 context.record_shares.recall(summary.record_shares);
-                self.phase = Phase::Running(Box::new(Running::new(*restored, room, context)));
+                self.phase =
+                    Phase::Running(Box::new(Running::new(*restored, room, holdings, context)));
             }
-            (_, Product::Restored(None, _)) => self.phase = Phase::Stateless,
+            (_, Product::Restored(None, ..)) => self.phase = Phase::Stateless,
             (Phase::Transferring(transfer), Product::Patched { stream, replaced, digest_scan }) => {
                 transfer.patched(stream, replaced, digest_scan, context);
             }
@@ -208,6 +220,7 @@ impl Replica {
         self.report_record_share();
         effects.messages.append(&mut self.context.effects.messages);
         effects.jobs.append(&mut self.context.effects.jobs);
+        effects.answers.append(&mut self.context.effects.answers);
         Ok(self.context.wake)
     }
 
@@ -307,6 +320,12 @@ impl Replica {
                 status.inbox_bytes = running.scheduler.exchange().inbox.bytes() as u64;
                 status.archive_bytes = running.archive.bytes() as u64;
                 status.task_bytes = running.scheduler.task_bytes() as u64;
+                let (change_log, recorder) = (&running.change_log, running.scheduler.recorder());
+                status.change_log_bytes = change_log.holdings.bytes;
+                status.pending_entry_bytes =
+                    recorder.unstored_bytes() as u64 + recorder.recording.stored_bytes();
+                status.change_gap = change_log.first_gap(recorder);
+                status.notes.extend(change_log.notes(recorder));
                 status.notes.extend(impediment.into_iter().chain(running.audit.notes()));
             }
         }
@@ -389,8 +408,13 @@ impl Replica {
             Phase::Transferring(transfer) => (transfer.watermark().clone(), None),
             Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => Default::default(),
         };
+        let is_serving = !self.draining
+            && matches!(&self.phase, Phase::Running(running) if running.impediment(context.now).is_none());
         for sibling in context.siblings() {
-            context.send(sibling, Sibling::Progress { done: done.clone(), archived_after });
+            context.send(
+                sibling,
+                Sibling::Progress { done: done.clone(), archived_after, is_serving },
+            );
         }
     }
 

@@ -15,6 +15,7 @@ use lockstep_model::{
     Allowance, Blob, Change, Epoch, Event, ExecResult, Halt, LaneId, LogTime, NodeId, Output,
     PartitionId, Runtime, Settings, Time, Topology, Workspace, Zone,
     catalog::Module,
+    change_log::{ChangeLog, MemoryChangeLog},
     codec::{self, Raw},
     log::{BatchId, Section, Stamp},
     message::{Addressed, Down, Message, Relayed, RowSets, Slices, Up},
@@ -536,7 +537,7 @@ impl Runtime for NoProcedures {
 }
 
 #[derive(Default)]
-struct Disk(Mutex<BTreeMap<Blob, Blob>>);
+struct Disk(Mutex<BTreeMap<Blob, Blob>>, MemoryChangeLog);
 
 impl View for Disk {
     fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
@@ -570,7 +571,11 @@ impl StateStore for Disk {
         Ok(u64::MAX)
     }
 
+    fn change_log(&self) -> &dyn ChangeLog {
+        &self.1
+    }
+
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
-        Arc::new(Disk(Mutex::new(self.0.lock().unwrap().clone())))
+        Arc::new(Disk(Mutex::new(self.0.lock().unwrap().clone()), Default::default()))
     }
 }

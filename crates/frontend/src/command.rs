@@ -7,7 +7,7 @@ use std::{
 };
 
 use lockstep_api as api;
-use lockstep_executor::{Hashes, NoHash};
+use lockstep_executor::{Hashes, NoHash, query};
 use lockstep_membership::founding::Charter;
 use lockstep_model::{Blob, Epoch, NodeId, message_kind::SentByKind};
 use lockstep_platform::membership::Rejection;
@@ -37,6 +37,8 @@ pub enum Command {
     Report(oneshot::Sender<Report>),
     /// Only of a replica.
     Hash(HashQuery, oneshot::Sender<Result<(Epoch, Hashes), NoHash>>),
+    /// Only of a replica.
+    Backup(query::Query, oneshot::Sender<query::Answer>),
     /// For `lockstep recover`. A replica has no evidence until it has read its checkpoint.
     Evidence(oneshot::Sender<Option<api::node_evidence::Role>>),
     /// The reply says whether the node took the voucher.
@@ -64,6 +66,7 @@ impl Command {
         match self {
             Command::Report(reply) => reply.is_closed(),
             Command::Hash(_, reply) => reply.is_closed(),
+            Command::Backup(_, reply) => reply.is_closed(),
             Command::Evidence(reply) => reply.is_closed(),
             Command::Vouch(_, reply) => reply.is_closed(),
             Command::Submit(_) | Command::Found(_) | Command::Drain | Command::Stop => false,

@@ -45,6 +45,7 @@ enum Need {
     Encryption,
     AnyToken,
     Reader,
+    Backup,
     Admin,
 }
 
@@ -63,6 +64,7 @@ fn need(path: &str) -> Need {
         ("v1", Some("tokens")) | ("lockstep.v1.Tokens", _) => Need::Admin,
         // Even `GetStanding`, because the key of the state hash is derived from the charter.
         ("lockstep.v1.Recovery", _) => Need::Admin,
+        ("lockstep.v1.Backup", _) => Need::Backup,
         _ => Need::Reader,
     }
 }
@@ -148,6 +150,9 @@ pub fn authorize(frontend: &Frontend, grant: &Grant, call: &Parts) -> Result<(),
     match need(call.uri.path()) {
         Need::Reader if !grant.rights.may_read() => {
             return Err(denial("forbidden", grant.may_not("read")));
+        }
+        Need::Backup if !matches!(grant.rights.role, Role::Admin | Role::Backup) => {
+            return Err(denial("forbidden", grant.may_not("read change logs or snapshots")));
         }
         Need::Admin if grant.rights.role != Role::Admin => {
             return Err(denial("forbidden", grant.may_not("manage tokens or the cluster")));

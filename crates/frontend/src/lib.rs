@@ -10,6 +10,7 @@
 #[cfg(test)]
 mod abuse_tests;
 mod backlog;
+mod backup;
 mod body;
 mod budget;
 mod call;

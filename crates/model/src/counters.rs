@@ -182,6 +182,19 @@ pub enum Event {
     HashesAgreed,
     /// A sibling's state hash is not this replica's. Never expected.
     HashesDiffered,
+
+    // A replica's change log and snapshots.
+    /// A checkpoint stored entries that were not in the change log yet.
+    EntriesStored,
+    /// So many were pending that they were dropped, which leaves a gap.
+    EntriesDropped,
+    ChangesTrimmed,
+    /// A block came from a sibling.
+    ChangeGapFilled,
+    ChangeBlocksRead,
+    SnapshotOpened,
+    /// The replica's tasks did not finish within the pause.
+    SnapshotGivenUp,
 }
 
 #[derive(Clone, Debug, Default)]

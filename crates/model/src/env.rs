@@ -66,6 +66,11 @@ impl Surroundings {
         self.env.wall_ms
     }
 
+    /// The seed, if the transaction has rolled.
+    pub fn used_seed(&self) -> Option<Digest> {
+        (self.rolls > 0).then(|| self.env.seed_of(self.request))
+    }
+
     /// The next 64 random bits. They tell nothing of the others.
     pub fn roll(&mut self) -> u64 {
         let seed = self.env.seed_of(self.request);

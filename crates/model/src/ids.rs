@@ -87,6 +87,11 @@ impl Epoch {
         Epoch(self.0 + 1)
     }
 
+    /// Its first position.
+    pub fn start(self) -> Position {
+        Position { epoch: self, index: 0 }
+    }
+
     /// The epoch `count` earlier, or epoch 0.
     pub fn back(self, count: u64) -> Epoch {
         Epoch(self.0.saturating_sub(count))
@@ -100,6 +105,11 @@ impl Epoch {
 pub struct Position {
     pub epoch: Epoch,
     pub index: u32,
+}
+
+impl Position {
+    /// After every transaction.
+    pub const MAX: Position = Position { epoch: Epoch(u64::MAX), index: 0 };
 }
 
 impl fmt::Display for Position {

@@ -8,6 +8,7 @@ mod allowance;
 pub mod blob;
 mod by_epoch;
 pub mod catalog;
+pub mod change_log;
 pub mod clock;
 pub mod codec;
 mod config;

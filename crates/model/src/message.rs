@@ -777,6 +777,7 @@ pub enum Sibling {
     Progress {
         done: Watermark,
         archived_after: Option<Epoch>,
+        is_serving: bool,
     },
     WantSlices {
         after: Epoch,
@@ -784,6 +785,14 @@ pub enum Sibling {
     Slices(Vec<Slices>),
     /// The sender's share of memory for idempotency records, in bytes.
     RecordShare(usize),
+    /// Asks for a gap in the sender's change log.
+    WantChanges(std::ops::Range<crate::Position>),
+    /// The first blocks that the sender has within that range, which may be none. It has trimmed all before `first`.
+    Changes {
+        asked: std::ops::Range<crate::Position>,
+        blocks: Vec<crate::change_log::Block>,
+        first: crate::Position,
+    },
 }
 
 /// The reply to [`Sibling::WantRows`], for its range up to `until`.

@@ -34,6 +34,10 @@ pub struct Settings {
     /// How far a partition's slowest replica may fall behind the others' checkpoints and still
     /// catch up by replay. It is less once the memory is [needed](crate::Reclaim).
     pub replay_epochs: u64,
+    /// While recording is on, a replica's change log keeps entries for this long, unless they pass that size,
+    /// or a quarter of the disk's room.
+    pub change_log_retention: Duration,
+    pub change_log_bytes: u64,
     /// Rows sent in one message of a state transfer.
     pub fetch_chunk_bytes: usize,
     /// Records that expire together are stored in fragments of this size. A row set of over four times
@@ -60,6 +64,8 @@ impl Default for Settings {
             disks_never_restored: false,
             checkpoint_interval: Duration::from_secs(10),
             replay_epochs: 4000,
+            change_log_retention: Duration::from_secs(24 * 3600),
+            change_log_bytes: 32 << 30,
             fetch_chunk_bytes: 4 << 20,
             fragment_bytes: 4 << 20,
             memory: Memory::of(Memory::REPLICA_DEFAULT_BYTES),

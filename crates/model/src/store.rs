@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Change, Digest, Incarnation, codec};
+use crate::{Blob, Change, Digest, Incarnation, change_log::ChangeLog, codec};
 
 /// A failure of this node alone. It stops or repairs the node, and never becomes an abort.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -106,6 +106,9 @@ pub trait StateStore: View {
 
     /// A view that later commits leave unchanged, for long scans.
     fn snapshot(self: Arc<Self>) -> Arc<dyn View>;
+
+    /// It lies beside the rows, and is lost or set aside with them.
+    fn change_log(&self) -> &dyn ChangeLog;
 
     /// Writes the parts end to end, apart from the rows, so that no commit waits for them. It fails if
     /// less than `spare_bytes` of [room](StateStore::room) would be left, which does no harm.

@@ -358,6 +358,12 @@ impl Workspace {
         self.rows_under(b"")
     }
 
+    /// The same without a list, before the transaction has run.
+    #[inline]
+    pub fn given_rows(&self) -> impl Iterator<Item = Row> {
+        self.cells.iter().filter_map(Cell::row)
+    }
+
     /// The keys that a scan may have to pass, absent ones included.
     pub fn key_count(&self) -> usize {
         self.cells.len() + self.absent_keys + self.created.len()

@@ -30,6 +30,8 @@ pub const SCANS: Kind = Kind { name: "scan", max_threads: Urgency::Scan.max_jobs
 pub const BACKGROUND: Kind =
     Kind { name: "background", max_threads: Urgency::Background.max_jobs(), niceness: 10 };
 pub const REGISTRAR: Kind = Kind { name: "registrar", max_threads: 1, niceness: 0 };
+pub const CHANGES: Kind =
+    Kind { name: "changes", max_threads: Urgency::Changes.max_jobs(), niceness: 10 };
 
 /// Dropping it abandons the queue and waits for the running jobs, which releases the store.
 pub struct Pool<Job, Done> {

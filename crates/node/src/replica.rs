@@ -1,9 +1,9 @@
 //! The event loop of a replica.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use lockstep_api::node_evidence::Role;
-use lockstep_executor::{Effects, Hashes, Job, NoHash, Replica, Status, Urgency};
+use lockstep_executor::{Effects, Hashes, Job, NoHash, Replica, Status, Urgency, query::QueryId};
 use lockstep_model::{
     Epoch,
     message::{Consensus, Message},
@@ -60,6 +60,7 @@ fn run_core(
     let mut loads = Pool::new(jobs::LOADS, run.clone(), finished.clone());
     let mut bulk = Pool::new(jobs::BULK, run.clone(), finished.clone());
     let mut scans = Pool::new(jobs::SCANS, run.clone(), finished.clone());
+    let mut changes = Pool::new(jobs::CHANGES, run.clone(), finished.clone());
     let mut background = Pool::new(jobs::BACKGROUND, run, finished.clone());
 
     let sandbox = Box::new(Sandbox::with_cache(settings.memory.module_bytes));
@@ -69,6 +70,7 @@ fn run_core(
     let mut effects = Effects::default();
     let mut vitals = Vitals::new(folder.data_dir(), reactor);
     let mut doubted = Doubted::find(folder)?;
+    let (mut queries, mut askers) = (0, BTreeMap::new());
     let mut drain = Drain::of_replica();
     loop {
         let now = transport.receive(reactor, deadline, |now, from, message| {
@@ -107,6 +109,13 @@ fn run_core(
                     });
                     _ = reply.send(scrubbed.and(masked));
                 }
+                Command::Backup(query, reply) => {
+                    queries += 1;
+                    core.query(now, QueryId(queries), query);
+                    askers.insert(QueryId(queries), reply);
+                    // The core never answers what it was asked before it gave up its state.
+                    askers.retain(|_, reply| !reply.is_closed());
+                }
                 Command::Evidence(reply) => {
                     _ = reply
                         .send(core.status(now).received.map(|epoch| Role::ReplicaEpoch(epoch.0)));
@@ -125,11 +134,15 @@ fn run_core(
             registrar.poll(now, &mut effects.messages, &mut deadline);
         }
         transport.send(now, effects.messages.drain(..));
+        for (id, answer) in effects.answers.drain(..) {
+            _ = askers.remove(&id).map(|reply| reply.send(answer));
+        }
         let mut take =
             |urgency| effects.jobs.extract_if(.., |it| it.urgency() == urgency).collect();
         loads.run(take(Urgency::Load));
         bulk.run(take(Urgency::Bulk));
         scans.run(take(Urgency::Scan));
+        changes.run(take(Urgency::Changes));
         background.run(take(Urgency::Background));
         core.turn_took(reactor.now() - now);
         vitals.tick(now, reactor, || core.status(now).counters);
@@ -159,6 +172,9 @@ fn report(status: Status) -> Report {
             ("record_quota_percent", status.record_quota_percent),
             ("sent_log_bytes", status.sent_log_bytes),
             ("archive_bytes", status.archive_bytes),
+            ("change_log_bytes", status.change_log_bytes),
+            ("change_log_has_gap", status.change_gap.is_some().into()),
+            ("pending_entry_bytes", status.pending_entry_bytes),
             ("restartable", status.restartable.into()),
             ("hash_disputes", status.hash_disputes),
         ],

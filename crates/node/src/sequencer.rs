@@ -90,7 +90,9 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
                     let report = report(core.status(now)).with_traffic(transport.traffic());
                     _ = reply.send(vitals.add_to(report, reactor));
                 }
-                Command::Hash(..) => unreachable!("only replicas are asked for a hash"),
+                Command::Hash(..) | Command::Backup(..) => {
+                    unreachable!("only replicas are asked for their state")
+                }
                 Command::Evidence(reply) => {
                     _ = reply.send(Some(Role::Sequencer(codec::encode(&core.evidence()))));
                 }

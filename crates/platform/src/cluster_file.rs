@@ -48,6 +48,9 @@ pub struct Overrides {
     pub request_ttl_s: Option<u64>,
     /// For how long the receipts of chosen ids are kept. By default that is for ever.
     pub receipt_retention_s: Option<u64>,
+    /// While recording is on: for how long a replica keeps its change log, and how much of it at most.
+    pub change_log_retention_s: Option<u64>,
+    pub change_log_mb: Option<u64>,
     /// See [`Settings::disks_never_restored`].
     pub disks_never_restored: Option<bool>,
     /// For experiments: an artificial one-way delay on every link between two nodes.
@@ -267,6 +270,13 @@ impl ClusterFile {
                 default.checkpoint_interval,
             ),
             request_ttl: seconds(overrides.request_ttl_s, default.request_ttl),
+            change_log_retention: seconds(
+                overrides.change_log_retention_s,
+                default.change_log_retention,
+            ),
+            change_log_bytes: overrides
+                .change_log_mb
+                .map_or(default.change_log_bytes, |mb| mb << 20),
             receipt_retention: overrides.receipt_retention_s.map(Duration::from_secs),
             disks_never_restored: overrides
                 .disks_never_restored
@@ -289,6 +299,8 @@ impl ClusterFile {
         within("`checkpoint_interval_s`", overrides.checkpoint_interval_s, 1..=3600)?;
         within("`request_ttl_s`", overrides.request_ttl_s, 1..=7 * 86_400)?;
         let retentions = self.settings().request_ttl.as_secs()..=100 * 365 * 86_400;
+        within("`change_log_retention_s`", overrides.change_log_retention_s, 1..=90 * 86_400)?;
+        within("`change_log_mb`", overrides.change_log_mb, 1..=1 << 20)?;
         within("`receipt_retention_s`", overrides.receipt_retention_s, retentions)?;
 
         let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());

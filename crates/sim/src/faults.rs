@@ -46,6 +46,8 @@ impl World {
         let process = self.machine(node).process.as_ref();
         self.tally.seen[Seen::TurnLost] += u64::from(process.is_some_and(|it| it.turn.is_some()));
 
+        let (disk, dice) = (self.machine(node).state_disk.clone(), &mut self.backups.dice);
+        disk.change_log.lose(|is_synced| !is_synced && dice.percent(50));
         let unsynced = self.machine(node).log_disk.unsynced();
         let kept = self.dice.between(0, unsynced as u64) as usize;
         self.tally.seen[Seen::TornTail] += u64::from(kept < unsynced);

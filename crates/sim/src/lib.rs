@@ -7,6 +7,7 @@
 //! `docs/simulation.md` has the whole picture.
 
 mod audit;
+mod backups;
 mod clients;
 mod connections;
 pub mod copies;

@@ -15,7 +15,11 @@ use lockstep_model::{
 };
 
 use crate::{
-    genesis::Inheritance, id_rules::IdRules, log_history::Contents, procedures::Procedures,
+    backups::{Effect, Past},
+    genesis::Inheritance,
+    id_rules::IdRules,
+    log_history::Contents,
+    procedures::Procedures,
 };
 
 pub struct Oracle {
@@ -29,6 +33,8 @@ pub struct Oracle {
     /// `None` if the window ended before the genesis, so that no replica has ever had the record.
     late_asks: HashMap<(NodeId, u64, u64, u32), Option<PartitionId>>,
     catalog: Catalog,
+    /// Kept only for a world with backups.
+    pub past: Option<Past>,
     current: Vec<StateHash>,
     /// By epoch from the genesis on, then by partition.
     hashes: Vec<Vec<StateHash>>,
@@ -71,6 +77,7 @@ impl Oracle {
             record_bytes: vec![0; topology.partitions.into()],
             late_asks: HashMap::default(),
             catalog,
+            past: None,
             rows_hashes: vec![current_rows.clone()],
             hashes: vec![current.clone()],
             current,
@@ -106,6 +113,18 @@ impl Oracle {
             .is_some_and(|home| home.is_none_or(|home| self.record_bytes[home.index()] > room))
     }
 
+    pub fn rows(&self) -> &BTreeMap<Blob, Blob> {
+        &self.rows
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn placement(&self) -> &Placement {
+        &self.placement
+    }
+
     pub fn version_of(&self, module: &str) -> u32 {
         let end = Position { epoch: Epoch(u64::MAX), index: 0 };
         self.catalog.find(module.as_bytes(), end).map_or(0, |module| module.info.version)
@@ -137,6 +156,12 @@ impl Oracle {
                     let mut added = StateHash::default();
                     let exec_result = self.catalog.change(op, position, &mut added);
                     self.current.iter_mut().for_each(|hash| *hash += added);
+                    if let Some(past) = self.past.as_mut().filter(|_| added != StateHash::default())
+                    {
+                        let effect =
+                            Effect::begin(&txn, (record.wall_ms, time), &Workspace::default());
+                        past.effects.insert(position, effect);
+                    }
                     (exec_result, added != StateHash::default())
                 }
                 _ => {
@@ -196,13 +221,21 @@ impl Oracle {
         workspace.set_allowance(txn.read_write_set.allowance);
         workspace.check_partitions(&txn.read_write_set, &self.placement);
         let request = txn.read_write_set.request;
+        let effect =
+            self.past.is_some().then(|| Effect::begin(txn, (env.wall_ms, epoch.time), &workspace));
 
         let (exec_result, record) =
             evaluate(txn, env, expired, prior, &mut workspace, &self.catalog, &mut Procedures);
 
+        if let (Some(past), Some(effect), Some(record)) = (&mut self.past, effect, &record) {
+            past.effects.insert(env.position, effect.end(record, &mut workspace));
+        }
         let mut took_effect = false;
         for (key, value) in workspace.take_changes_to(&self.rows) {
             took_effect = true;
+            if let Some(past) = &mut self.past {
+                past.undo.push((epoch.epoch, (key.clone(), self.rows.get(&key).cloned())));
+            }
             let (home, mut change) =
                 (self.placement.partition_of(&key).index(), StateHash::default());
             if let Some(old) = self.rows.remove(&key) {

@@ -45,6 +45,9 @@ pub struct Scenario {
     pub incident_gap_us: Micros,
     /// Whether the run ends with a fault of a minority, during which service is demanded.
     pub owes_service: bool,
+    /// Whether readers follow the change logs and copy snapshots, and whether the history begins with recording on.
+    pub has_backups: bool,
+    pub records_from_start: bool,
 
     pub tags: u64,
     /// How many tokens the requests come with. With none, the cluster is open.
@@ -105,6 +108,15 @@ impl Scenario {
             settings.memory.closed_record_bytes = id_dice.pick(&[0, 1 << 10, 16 << 10, 1 << 30]);
             settings.memory.receipt_filter_bytes = id_dice.pick(&[64, 64, 1 << 10, 1 << 20]);
         }
+        let backup_dice = &mut Dice::new(seed.rotate_left(48));
+        let has_backups = backup_dice.percent(40);
+        match backup_dice.between(0, 5) {
+            0 => settings.change_log_bytes = backup_dice.spread(1 << 10, 64 << 10),
+            1 => {
+                settings.change_log_retention = Duration::from_millis(backup_dice.spread(200, 5000))
+            }
+            _ => {}
+        }
         // A stale load matters only if loads of one tag overlap, and written rows are soon evicted.
         let stale_loads = !owes_service && dice.percent(15);
         kinds[Kind::Ballast] = 0;
@@ -126,6 +138,8 @@ impl Scenario {
             roomy_lane: None,
             stale_loads,
             owes_service,
+            has_backups,
+            records_from_start: has_backups && backup_dice.percent(80),
             costs: Costs::draw(dice),
             distance_us: 0,
             link_us: dice.spread(100, 4 * MS),
@@ -194,6 +208,8 @@ impl Scenario {
             roomy_zone: None,
             roomy_lane: None,
             owes_service: false,
+            has_backups: false,
+            records_from_start: false,
             costs: Costs::REALISTIC,
             link_us: MS,
             distance_us: 0,
@@ -247,6 +263,8 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
         disks_never_restored: false,
         checkpoint_interval,
         replay_epochs,
+        change_log_retention: Settings::default().change_log_retention,
+        change_log_bytes: Settings::default().change_log_bytes,
         fetch_chunk_bytes,
         fragment_bytes: fetch_chunk_bytes,
         memory: Memory {

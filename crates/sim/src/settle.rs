@@ -67,6 +67,7 @@ impl World {
             })
         });
         self.demand_serving();
+        self.demand_backups();
         self.demand("every sequencer has made good what it lost", |world| {
             topology.sequencers().all(|node| world.is_whole(node))
         });

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use lockstep_executor::{Witnessed, checksum};
 use lockstep_model::{
     Blob, Change,
+    change_log::{ChangeLog, MemoryChangeLog},
     store::{Direction, Fault, Scratch, StateStore, View, Visit, Write},
 };
 
@@ -27,6 +28,7 @@ pub struct StateDisk {
     state: Mutex<State>,
     /// The bytes read and written, through the disk or any of its snapshots.
     pub moved_bytes: Arc<Meter>,
+    pub change_log: MemoryChangeLog,
 }
 
 #[derive(Default)]
@@ -43,6 +45,8 @@ pub struct State {
     pub awaits_compaction: bool,
     /// Whether scratch files read back as zeros.
     pub loses_scratch: bool,
+    /// Whether anything has happened that may leave a gap in the change log.
+    pub may_lack_changes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,8 +73,8 @@ fn is_row_or_record(key: &[u8]) -> bool {
 
 impl StateDisk {
     pub fn holding(rows: Rows) -> Arc<StateDisk> {
-        let state = Mutex::new(State { rows, ..State::default() });
-        Arc::new(StateDisk { state, moved_bytes: Arc::default() })
+        let state = Mutex::new(State { rows, may_lack_changes: true, ..State::default() });
+        Arc::new(StateDisk { state, ..StateDisk::default() })
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {
@@ -195,6 +199,10 @@ impl StateStore for StateDisk {
         Ok(self.state().overdraft.unwrap_or(u64::MAX))
     }
 
+    fn change_log(&self) -> &dyn ChangeLog {
+        &self.change_log
+    }
+
     fn scratch(&self, parts: &[Bytes], spare_bytes: usize) -> Result<Arc<dyn Scratch>, Fault> {
         if spare_bytes as u64 > self.room()?.min(MAX_SCRATCH_ROOM_BYTES)
             || self.state().defect.is_some()
@@ -214,7 +222,7 @@ impl StateStore for StateDisk {
         let state = self.state();
         let (rows, defect) = (state.rows.clone(), state.defect);
         let state = Mutex::new(State { rows, defect, ..State::default() });
-        Arc::new(StateDisk { state, moved_bytes: self.moved_bytes.clone() })
+        Arc::new(StateDisk { state, moved_bytes: self.moved_bytes.clone(), ..StateDisk::default() })
     }
 }
 

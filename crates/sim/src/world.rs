@@ -8,7 +8,7 @@ use std::{cmp::Ordering, collections::BinaryHeap};
 use lockstep_consensus::registrar::{Records, groups_of};
 use lockstep_executor::{Done, Job};
 use lockstep_model::{
-    Epoch, NodeId, Placement, Zone,
+    Config, Epoch, NodeId, Placement, Zone,
     message::{Message, Watermark},
     store::Fault,
 };
@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::{
     Micros, Scenario, Tally,
     audit::Audit,
+    backups::Backups,
     clients::{Attempt, Clients},
     connections::Connections,
     dice::Dice,
@@ -59,6 +60,7 @@ pub struct World {
     pub(crate) log_history: LogHistory,
     pub(crate) oracle: Oracle,
     pub(crate) audit: Audit,
+    pub(crate) backups: Backups,
     pub(crate) stage_log: crate::stages::StageLog,
     pub(crate) tally: Tally,
     pub(crate) digest: Xxh3Default,
@@ -131,7 +133,12 @@ struct Scheduled {
 
 impl World {
     /// Starts every node, and the scenario's load and faults.
-    pub fn new(scenario: Scenario) -> World {
+    pub fn new(mut scenario: Scenario) -> World {
+        if scenario.records_from_start {
+            let genesis = &mut scenario.settings.genesis;
+            let first = Config::clone(&genesis.first_config(scenario.topology));
+            genesis.config = Some(Config { recording: true, ..first }.into());
+        }
         let mut dice = Dice::new(!scenario.seed);
         let topology = scenario.topology;
         let machines: Vec<_> = topology.nodes().map(Machine::new).collect();
@@ -154,6 +161,7 @@ impl World {
             log_history: LogHistory::new(topology, &scenario.settings.genesis),
             oracle: Oracle::new(topology, scenario.settings.clone(), Inheritance::of(&scenario)),
             audit: Audit::default(),
+            backups: Backups::new(&scenario),
             stage_log: Default::default(),
             tally: Tally::default(),
             digest: Xxh3Default::new(),
@@ -165,6 +173,7 @@ impl World {
                 Records::default().declared_complete(&groups_of(topology));
         }
         world.fill_stores();
+        world.oracle.past = world.scenario.has_backups.then(Default::default);
         topology.nodes().for_each(|node| world.start(node));
         world.after(0, Event::Inspect);
         world.after(0, Event::NewRequest);

@@ -4,6 +4,7 @@
 //! [`LogStore`]. Nothing here knows what the bytes mean. A damaged file gives an error or a state
 //! that was once true, never wrong data and never a panic.
 
+mod change_log;
 pub mod files;
 mod folder;
 mod kept;
@@ -15,6 +16,7 @@ pub mod sealed;
 mod space;
 mod state;
 
+pub use change_log::ChangeFiles;
 pub use folder::{Folder, FolderError, Identity};
 pub use log::LogStore;
 pub use state::RocksStore;

@@ -23,6 +23,7 @@ use std::{
 use bytes::Bytes;
 use lockstep_model::{
     Blob,
+    change_log::ChangeLog,
     store::{Direction, Fault, Scratch, StateStore, View, Visit, Write},
 };
 use rocksdb::{
@@ -32,6 +33,7 @@ use rocksdb::{
 };
 
 use crate::{
+    ChangeFiles,
     files::{self, disk_fault},
     kept, manifest,
     pace::Pace,
@@ -56,6 +58,7 @@ pub struct RocksStore {
     db: DB,
     options: Options,
     pace: Pace,
+    change_log: ChangeFiles,
     commits: AtomicU64,
     /// Held from an ingestion until the tail is saved, so that no tail lists a table whose ingestion failed.
     /// It says whether one has.
@@ -85,8 +88,16 @@ impl RocksStore {
             .try_for_each(fs::remove_file)
             .map_err(disk_fault(dir))?;
         let (commits, committing) = (AtomicU64::new(0), Mutex::new(false));
-        let store =
-            RocksStore { db, options, pace, commits, committing, counted: Mutex::default() };
+        let change_log = ChangeFiles::open(&dir.join("changes"))?;
+        let store = RocksStore {
+            db,
+            options,
+            pace,
+            change_log,
+            commits,
+            committing,
+            counted: Mutex::default(),
+        };
         store.save_tail()?;
         Ok(store)
     }
@@ -269,6 +280,10 @@ impl StateStore for RocksStore {
 
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
         Arc::new(Frozen::new(self, |store| store.db.snapshot()))
+    }
+
+    fn change_log(&self) -> &dyn ChangeLog {
+        &self.change_log
     }
 
     fn scratch(&self, parts: &[Bytes], spare_bytes: usize) -> Result<Arc<dyn Scratch>, Fault> {

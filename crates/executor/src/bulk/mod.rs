@@ -5,14 +5,17 @@
 //!
 //! - `builder` makes a store that a replica can open.
 //! - `reader` reads a slot of a stored checkpoint, page by page.
+//! - `pages` makes the pages of a snapshot from that, for the API.
 //!
-//! Both keep rows in the order of [`row_order`], so what one gives the other takes.
+//! All keep rows in the order of [`row_order`], so what one gives the other takes.
 
 mod builder;
+mod pages;
 mod reader;
 
 pub use builder::{Beginning, BuildError, Built, StoreBuilder};
 use lockstep_model::{Slot, tag_of};
+pub use pages::read_page;
 pub use reader::{SlotRows, read_receipts, read_slot};
 
 /// Sorts keys by slot, and within a slot keeps each tag's keys together.

@@ -89,7 +89,8 @@ pub fn weight_of(key: &[u8], value: &[u8], hash_key: &HashKey) -> StateHash {
             receipt.and_then(|it| hash_of_receipt(key, it, hash_key)).unwrap_or_default()
         }
         None if key.starts_with(layout::BUILDS) => weight_of_build(key, Digest::of(&[value])),
-        // The label vouches for the summary, and the summary for the slots' sums.
+        // The label vouches for the summary, and the summary for the slots' sums. Pending entries are no
+        // part of the state.
         None if key >= layout::SLOT_SUMS => StateHash::default(),
         None => {
             let chunk = checksum::check(key, value).ok();

@@ -10,6 +10,8 @@ pub struct Siblings {
     progress: BTreeMap<NodeId, (Watermark, Time)>,
     /// The last epoch that each one's archive may lack inputs for, and when it last had an archive.
     archives: BTreeMap<NodeId, (Epoch, Time)>,
+    /// When each last said that it serves, unless it has said otherwise since.
+    serving: BTreeMap<NodeId, Time>,
 }
 
 impl Siblings {
@@ -25,6 +27,17 @@ impl Siblings {
             let (dropped, heard) = self.archives.entry(from).or_default();
             (*dropped, *heard) = (after.max(*dropped), now);
         }
+    }
+
+    pub fn hear_serving(&mut self, from: NodeId, is_serving: bool, now: Time) {
+        match is_serving {
+            true => self.serving.insert(from, now),
+            false => self.serving.remove(&from),
+        };
+    }
+
+    pub fn has_one_serving(&self, now: Time, tuning: &ExecutorTuning) -> bool {
+        self.serving.values().any(|&at| now - at < 2 * tuning.hash_interval)
     }
 
     /// Notes that a sibling's archive lacks an input of this epoch, whatever it says later.

@@ -92,6 +92,13 @@ impl Running {
             Message::Sibling(Sibling::Slices(feeds)) => {
                 self.receive_archived_slices(feeds, context)
             }
+            Message::Sibling(Sibling::WantChanges(range)) => {
+                self.give_changes(from, range, context)
+            }
+            Message::Sibling(Sibling::Changes { asked, blocks, first }) => {
+                self.change_log.hear_trimmed(from, first, self.scheduler.recorder_mut(), context);
+                self.change_log.receive(from, asked, blocks, context)
+            }
             Message::Sibling(Sibling::Remind { ticket, request, attempt }) => {
                 self.donor.remind((from, ticket, request), attempt, context);
             }

@@ -8,17 +8,21 @@
 //! This file is the turn, and the jobs that the turn starts. `messages` takes in what arrives
 //! between turns, `health` judges what the replica is fit for, `disk_room` what its disk can take,
 //! and `trailing` is for when it or a sibling is too far behind for the dispatchers and lenders.
+//! `readers` and `snapshots` serve backups.
 
 mod disk_room;
 mod health;
 mod messages;
 mod pace;
+mod readers;
+mod snapshots;
 mod trailing;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use lockstep_model::{
     Epoch, Event, NodeId, PartitionId, Pull, Time, Zone,
+    change_log::Holdings,
     message::{Leg, Message, Payer, ReconQuery, Relayed, RowSetRun, RowSets, Up, Watermark},
     slice::LoanId,
     store::Fault,
@@ -26,9 +30,14 @@ use lockstep_model::{
 
 use disk_room::DiskRoom;
 use pace::PaceMeter;
+pub use readers::MAX_RUNNING_READS;
+use readers::Readers;
+pub use snapshots::MAX_RUNNING_PAGES;
+use snapshots::Snapshots;
 use trailing::ArchivedSlices;
 
 use crate::{
+    changes::Keeper,
     checkpoint::{Checkpoint, Restored},
     context::Context,
     exchange::{Ask, Route},
@@ -51,6 +60,9 @@ pub struct Running {
     archived_slices: ArchivedSlices,
     scrub: Scrub,
     pub inspection: Inspection,
+    pub change_log: Keeper,
+    readers: Readers,
+    snapshots: Snapshots,
     /// That of the stored checkpoint.
     pub watermark: Watermark,
     disk_room: DiskRoom,
@@ -88,6 +100,7 @@ impl Running {
     pub fn new(
         restored: Restored,
         (measurement, disk_overdraft): (Measurement, u64),
+        holdings: Holdings,
         context: &mut Context,
     ) -> Running {
         let summary = &restored.summary;
@@ -103,7 +116,7 @@ impl Running {
                 restored,
                 &context.settings,
                 &context.tuning,
-                &context.first_config,
+                (context.partition, &context.first_config),
                 context.random.u64(..),
                 now,
             ),
@@ -113,6 +126,9 @@ impl Running {
             donor: Donor::default(),
             scrub: Scrub::Unneeded,
             inspection: Inspection::default(),
+            change_log: Keeper::new(holdings, now),
+            readers: Readers::default(),
+            snapshots: Snapshots::default(),
             watermark,
             disk_room: DiskRoom::new(measurement, now),
             disk_overdraft,
@@ -180,6 +196,7 @@ impl Running {
                 self.scheduler.state_mut().cache.checkpointed(checkpoint_number);
                 self.scheduler.state_mut().records.receipts.checkpointed(receipts);
                 self.scheduler.arguments_stored();
+                self.scheduler.recorder_mut().checkpointed();
                 self.scheduler.state_mut().catalog.checkpointed();
                 (self.watermark, self.checkpointing) = (watermark, false);
                 self.disk_room = DiskRoom::new(measurement, context.now);
@@ -192,6 +209,7 @@ impl Running {
                     if self.inspection.begin(self.watermark.through, context.now) {
                         context.start(Work::Inspect(summary.clone(), view.clone()));
                     }
+                    self.lease_snapshot(&view, context);
                     self.donor.offer((summary, view), &self.watermark, context);
                 }
             }
@@ -208,6 +226,13 @@ impl Running {
             Product::Donated(to, rows) => self.donor.scanned(to, rows, context),
             Product::Shelved(places) => self.archive.stored(places, context),
             Product::Retrieved(replies) => self.archive.retrieved(replies, context),
+            Product::ChangesWritten(written) => {
+                self.change_log.written(written, self.scheduler.recorder_mut(), context)
+            }
+            Product::ChangesRead(reader, range, found) => {
+                self.changes_read(reader, range, found, context)
+            }
+            Product::SnapshotRead(id, page) => self.snapshots.page_read(id, page, context),
             Product::Restored(..) | Product::Patched { .. } | Product::Rechecked => {
                 unreachable!("not started while running")
             }
@@ -219,6 +244,7 @@ impl Running {
     pub fn poll(&mut self, winding_down: bool, context: &mut Context) -> Result<(), Fault> {
         // Admission does not heed one full disk beside two with room, so that replica holds itself back.
         self.scheduler.storable_bytes = self.disk_room.bytes.saturating_add(self.disk_overdraft);
+        self.tend_snapshots(context);
         if self.is_checked() {
             self.execute(context)?;
         }
@@ -250,6 +276,8 @@ impl Running {
 
         if !winding_down {
             self.start_loads(context);
+            self.tend_changes(context);
+            self.snapshots.start_jobs(context);
             self.start_checkpoint(context);
             self.start_measurement(context);
             self.archive.start_jobs(context);
@@ -291,7 +319,9 @@ impl Running {
                 break;
             } else if left > 0 {
                 admitted += self.scheduler.admit_locals(tuning.max_admitted_per_turn, turn);
-            } else if let Some(feed) = self.subscription.pop() {
+            } else if !self.snapshots.is_pausing()
+                && let Some(feed) = self.subscription.pop()
+            {
                 if !self.scheduler.can_follow(&feed) {
                     let after = feed.after;
                     return Err(Fault::Fork(format!(
@@ -304,7 +334,8 @@ impl Running {
                 break;
             }
         }
-        let has_more = self.has_unadmitted();
+        let has_more = self.scheduler.locals_left() > 0
+            || (self.has_unadmitted() && !self.snapshots.is_pausing());
         let max = match replaying || self.scheduler.unfinished() > tuning.long_queue_tasks {
             // A replica that is behind must not admit faster than it finishes. A task costs two or
             // three times as much once the queues outgrow the processor's cache.
@@ -511,7 +542,10 @@ impl Running {
     }
 
     fn start_checkpoint(&mut self, context: &mut Context) {
-        if self.checkpointing || self.disk_room.is_measuring {
+        // During a pause, an ordinary checkpoint would be in the way of the settled one.
+        let is_settled = self.is_settled();
+        let is_settling = self.snapshots.is_pausing() && !is_settled && self.scheduler.has_room();
+        if self.checkpointing || self.disk_room.is_measuring || is_settling {
             return;
         }
         let is_asked = self.owes_retainer_a_checkpoint(context);
@@ -528,6 +562,7 @@ impl Running {
             self.scheduler.exchange().inbox.used_bytes,
             self.scheduler.slice_bytes,
             self.scheduler.state().records.unstored_bytes(),
+            self.scheduler.recorder().unstored_bytes(),
         ];
         // Siblings write the same, and would otherwise all get there at the same moment.
         let staggered =
@@ -539,6 +574,7 @@ impl Running {
         let wants_scrub = self.scrub == Scrub::Wanted || self.inspection.is_wanted();
         if std::mem::take(&mut self.checkpoint_wanted)
             || is_asked
+            || is_settled
             || context.now >= self.next_checkpoint
             || cache.write_buffer_bytes() > staggered(max_bytes)
             || copied_bytes
@@ -554,13 +590,22 @@ impl Running {
             self.next_checkpoint = context.now + settings.checkpoint_interval;
             self.checkpointing = true;
             self.disk_room.bytes = self.disk_room_left();
+            let has_entries = self.scheduler.recorder().unstored_bytes() > 0;
+            context.counters.add(Event::EntriesStored, usize::from(has_entries));
+            if is_settled {
+                self.snapshots.taken(context);
+            }
             let checkpoint = Box::new(Checkpoint::take(&mut self.scheduler, context.record_shares));
             context.counters.add(Event::ArgumentsStored, checkpoint.stored_arguments());
             // The room that this has made lets more tasks in.
-            if checkpoint.stored_arguments() > 0 || self.scheduler.has_ready() {
+            if checkpoint.stored_arguments() > 0
+                || is_settled
+                || has_entries
+                || self.scheduler.has_ready()
+            {
                 context.wake_by(context.now);
             }
-            let offer = self.donor.checkpointing() || wants_scrub;
+            let offer = self.donor.checkpointing() || wants_scrub || is_settled;
             let lists_keys = self.donor.needs_keys();
             context.start(Work::Checkpoint { checkpoint, offer, lists_keys });
         }

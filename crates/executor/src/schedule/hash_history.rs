@@ -157,6 +157,16 @@ impl HashHistory {
         after.checked_sub(1).and_then(|at| self.history[at].1).ok_or(NoHash::Forgotten)
     }
 
+    /// The hashes that have come to be known after `epoch`. Each holds from its epoch until the next one's.
+    pub fn since(&self, epoch: Epoch) -> impl Iterator<Item = (Epoch, Option<Hashes>)> {
+        let after = self.history.partition_point(|&(from, _)| from <= epoch);
+        let forgotten = after == 0 && self.history[0].0 > epoch.next();
+        forgotten
+            .then_some((epoch.next(), None))
+            .into_iter()
+            .chain(self.history.range(after..).copied())
+    }
+
     pub fn admit(&mut self, epoch: Epoch, time: LogTime, tasks: u32) {
         let newest = self.sums.tallies.last_key_value().map_or(self.sums.complete, |last| *last.0);
         assert!(epoch > newest, "epoch {epoch} is admitted after epoch {newest}");

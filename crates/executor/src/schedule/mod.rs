@@ -41,7 +41,8 @@ pub use loads::LoadTicket;
 use loads::Loads;
 use locks::{Blocked, Claims, Kind, Locks};
 use lockstep_model::{
-    Config, Counters, Epoch, Event, LogTime, Memory, Runtime, Seed, Settings, StateHash, Time,
+    Config, Counters, Epoch, Event, LogTime, Memory, PartitionId, Runtime, Seed, Settings,
+    StateHash, Time,
     log::Stamp,
     message::{Resent, Slices, Watermark},
     slice::{Inherited, LoanId},
@@ -58,6 +59,7 @@ pub use task::Task;
 use task::{Duty, Locals};
 
 use crate::{
+    changes::Recorder,
     checkpoint::{Restored, Summary},
     exchange::{Addition, Exchange, Route, Wanted},
     state::{Cache, RecordShares, State},
@@ -139,7 +141,7 @@ impl Scheduler {
         Restored { summary, records, slot_sums }: Restored,
         settings: &Settings,
         tuning: &Tuning,
-        first_config: &Arc<Config>,
+        (partition, first_config): (PartitionId, &Arc<Config>),
         seed: u64,
         now: Time,
     ) -> Scheduler {
@@ -151,8 +153,16 @@ impl Scheduler {
         };
         let exchange = Exchange::restore(summary.holdings, summary.sent_log, settings, tuning);
         let config = summary.config.unwrap_or_else(|| first_config.clone());
+        let next = summary.admitted.epoch.next();
+        let recorder = Recorder::new(summary.recording, partition == PartitionId(0), &config, next);
         let mut scheduler = Scheduler {
-            performer: Performer::new(state, exchange, config, Seed::Secret(settings.hash_key)),
+            performer: Performer::new(
+                state,
+                exchange,
+                config,
+                recorder,
+                Seed::Secret(settings.hash_key),
+            ),
             hash_history: HashHistory::new(summary.sums),
             admitted: summary.admitted,
             time: summary.time,
@@ -206,6 +216,7 @@ impl Scheduler {
             receipts_since: self.receipts_since,
             records: state.records.totals(),
             record_shares,
+            recording: self.recorder().recording,
             catalog: state.catalog.without_code(),
             tasks: queued
                 .into_iter()
@@ -238,6 +249,18 @@ impl Scheduler {
 
     pub fn state_mut(&mut self) -> &mut State {
         &mut self.performer.state
+    }
+
+    pub fn recorder(&self) -> &Recorder {
+        &self.performer.recorder
+    }
+
+    pub fn recorder_mut(&mut self) -> &mut Recorder {
+        &mut self.performer.recorder
+    }
+
+    pub fn time(&self) -> LogTime {
+        self.time
     }
 
     pub fn exchange(&self) -> &Exchange {
@@ -296,7 +319,9 @@ impl Scheduler {
     /// memory or for the disk, since a small call can write megabytes.
     pub fn has_room(&self) -> bool {
         let State { cache, records, .. } = &self.performer.state;
-        let written = cache.write_buffer_bytes() + records.receipts.unstored_bytes();
+        let written = cache.write_buffer_bytes()
+            + records.receipts.unstored_bytes()
+            + self.recorder().unstored_bytes();
         written <= self.tuning.write_buffer_overrun_factor * self.memory.checkpoint_bytes
             && written as u64 <= self.storable_bytes
     }
@@ -350,6 +375,7 @@ impl Scheduler {
             if let Some(config) = &slice.config {
                 assert_eq!(config.version, self.config().version + 1, "no change is missed");
                 self.performer.config = config.clone();
+                self.performer.recorder.configure(slice.epoch, config);
             }
             self.locals = Locals::of(slice);
             self.slice_bytes += slice.bytes();
@@ -426,7 +452,13 @@ impl Scheduler {
             // Resets the slab's free list, so that the next tasks lie side by side in memory.
             self.tasks.clear();
         }
+        let complete = self.hash_history.complete();
         self.hash_history.settle(self.admitted.epoch, &self.tuning);
+        if self.recorder().recording.end.epoch > complete.next() {
+            for (epoch, hashes) in self.hash_history.since(complete) {
+                self.performer.recorder.completed(epoch, hashes.map(|it| it.rows));
+            }
+        }
     }
 
     pub fn receive_row_sets(&mut self, row_sets: &[u8], unasked_at: Option<Time>) {
@@ -764,7 +796,7 @@ mod tests {
         let (tuning, now) = (Tuning::derive(&settings).unwrap(), Time::default());
         let restored =
             Restored { summary: Summary::default(), records, slot_sums: Default::default() };
-        Scheduler::restore(restored, &settings, &tuning, &config, 1, now)
+        Scheduler::restore(restored, &settings, &tuning, (PartitionId(0), &config), 1, now)
     }
 
     fn in_turn(act: impl FnOnce(&mut Turn)) {

@@ -26,6 +26,7 @@ use super::{
     task::{Duty, Run, Task},
 };
 use crate::{
+    changes::Recorder,
     exchange::{Addition, Exchange, ROW_SET_OVERHEAD_BYTES},
     state::{LoadGroup, State},
 };
@@ -101,13 +102,20 @@ pub struct Performer {
     pub deposits: Amounts,
     /// That of the last slice admitted.
     pub config: Arc<Config>,
+    pub recorder: Recorder,
     seed: Seed,
     workspace: Workspace,
     encoded: Vec<u8>,
 }
 
 impl Performer {
-    pub fn new(state: State, exchange: Exchange, config: Arc<Config>, seed: Seed) -> Performer {
+    pub fn new(
+        state: State,
+        exchange: Exchange,
+        config: Arc<Config>,
+        recorder: Recorder,
+        seed: Seed,
+    ) -> Performer {
         let (outgoing, total_work, stopwatch, deposits, workspace, encoded) = Default::default();
         Performer {
             state,
@@ -118,6 +126,7 @@ impl Performer {
             stopwatch,
             deposits,
             config,
+            recorder,
             seed,
             workspace,
             encoded,
@@ -178,7 +187,7 @@ impl Performer {
         counters: &mut Counters,
     ) -> Result<StateHash, Need> {
         let Run { envelope, borrowing, txn, stored_arguments } = run;
-        let Performer { state, exchange, workspace, outgoing, .. } = self;
+        let Performer { state, exchange, workspace, outgoing, recorder, .. } = self;
         let inbox = &mut exchange.inbox;
         let position = Position { epoch: task.epoch, index: envelope.index };
         let loan = |index: usize| task.row_set(borrowing.loans[index].loan);
@@ -186,6 +195,9 @@ impl Performer {
         // Every partition runs a change to the catalog on its own copy, so no rows are involved.
         if txn.op.changes_catalog() {
             let exec_result = state.catalog.change(&txn.op, position, &mut change);
+            if change != StateHash::default() {
+                recorder.changed_catalog(position, task.wall_ms, &txn.op);
+            }
             self.report(task, envelope, Allowance::MIN, &exec_result);
             return Ok(change);
         }
@@ -238,6 +250,7 @@ impl Performer {
             (None, _) => None,
         };
         let env = Env { position, wall_ms: task.wall_ms, seed: self.seed };
+        recorder.before_run(task.epoch, txn, workspace);
         let (exec_result, record) = match barred {
             Some(exec_result) => (exec_result, None),
             None => evaluate(txn, env, envelope.expired, prior, workspace, &state.catalog, runtime),
@@ -263,6 +276,9 @@ impl Performer {
         }
 
         // From here on the task finishes, whether the transaction commits or aborts.
+        if let Some(record) = record.as_ref().filter(|_| recorder.records(task.epoch)) {
+            recorder.ran((txn, record, &exec_result), task.time, workspace, &state.catalog);
+        }
         let inbox = &mut exchange.inbox;
         let mut passed = 0;
         for (key, value) in workspace.changes() {

@@ -1,11 +1,11 @@
 //! The keys of the state store. Rows come first, by slot and then by tag, so that one tag's rows
-//! are neighbours. Large values, receipts, idempotency records, the code of modules, the slots' sums and the
+//! are neighbours. Large values, receipts, idempotency records, the code of modules, the slots' sums, pending entries and the
 //! checkpoint's summary follow, and last come the witnesses of all these.
 //!
 //! A large value stands apart, and leaves a stub among the rows. Otherwise every read of a cold
 //! wallet would drag its neighbours' bulk through memory, once for each file that it looks in.
 
-use lockstep_model::{Blob, Digest, LogTime, Position, Slot, tag_of};
+use lockstep_model::{Blob, Digest, Epoch, LogTime, Position, Slot, tag_of};
 
 /// Set in the first byte of a row's key, it gives the key of the row's large value.
 pub const LARGE: u8 = 0x40;
@@ -16,11 +16,13 @@ pub const RECORDS: &[u8] = &[0x81];
 /// The code of modules, by digest.
 pub const BUILDS: &[u8] = &[0x82];
 pub const SLOT_SUMS: &[u8] = &[0x83];
+/// The entries that are not in the change log yet, by position.
+pub const ENTRIES: &[u8] = &[0x84];
 /// The fragments of a summary, after its first.
-pub const FRAGMENTS: &[u8] = &[0x84];
+pub const FRAGMENTS: &[u8] = &[0x85];
 /// The arguments of stuck transactions. They count as fragments, and follow all the others.
-pub const ARGUMENTS: &[u8] = &[0x84, 0xff];
-pub const SUMMARY: &[u8] = &[0x85];
+pub const ARGUMENTS: &[u8] = &[0x85, 0xff];
+pub const SUMMARY: &[u8] = &[0x86];
 /// Comes before any of the other keys, to give the key of its [witness](super::witness).
 pub const WITNESSES: &[u8] = &[0xf0];
 pub const STUB: &[u8] = b"\xff\0large";
@@ -100,6 +102,19 @@ pub fn fragment_key(index: usize) -> Blob {
 pub fn argument_key(Position { epoch, index }: Position, part: usize) -> Blob {
     let numbers = [epoch.0, index.into(), part as u64].map(u64::to_be_bytes);
     [ARGUMENTS, numbers.as_flattened()].concat().into()
+}
+
+pub fn entry_key(Position { epoch, index }: Position, part: u16) -> Blob {
+    [ENTRIES, &epoch.0.to_be_bytes(), &index.to_be_bytes(), &part.to_be_bytes()].concat().into()
+}
+
+/// Nonsense gives position 0. A damaged key fails its witness, so that is never used.
+pub fn entry_position(stored: &[u8]) -> Position {
+    let position = stored[ENTRIES.len()..].split_first_chunk().and_then(|(&epoch, rest)| {
+        let index = u32::from_be_bytes(*rest.first_chunk()?);
+        Some(Position { epoch: Epoch(u64::from_be_bytes(epoch)), index })
+    });
+    position.unwrap_or_default()
 }
 
 pub fn chunk_expiry(stored: &[u8]) -> Option<LogTime> {

@@ -39,7 +39,7 @@ impl SlotSums {
     /// The sums of the checkpoint in `store`.
     pub fn read(store: &dyn View) -> Result<SlotSums, Fault> {
         let mut all = SlotSums::default();
-        Checked(store).scan(layout::SLOT_SUMS, layout::FRAGMENTS, &mut |key, page| {
+        Checked(store).scan(layout::SLOT_SUMS, layout::ENTRIES, &mut |key, page| {
             let first = usize::from(key[layout::SLOT_SUMS.len()]) * PAGE_SLOTS;
             for [place, sum @ ..] in page.as_chunks::<STORED_BYTES>().0 {
                 all.sums[first + usize::from(*place)] = StateHash(u128::from_le_bytes(*sum));

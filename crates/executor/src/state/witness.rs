@@ -20,6 +20,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lockstep_model::{
     Blob, Digest, StateHash,
+    change_log::ChangeLog,
     store::{Direction, Fault, Scratch, StateStore, View, Visit, Write},
 };
 
@@ -113,6 +114,10 @@ impl StateStore for Witnessed<dyn StateStore> {
 
     fn overdraft(&self) -> Result<u64, Fault> {
         self.0.overdraft()
+    }
+
+    fn change_log(&self) -> &dyn ChangeLog {
+        self.0.change_log()
     }
 
     fn scratch(&self, parts: &[Bytes], spare_bytes: usize) -> Result<Arc<dyn Scratch>, Fault> {

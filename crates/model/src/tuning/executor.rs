@@ -131,6 +131,25 @@ pub struct ExecutorTuning {
     /// The pace of a state transfer, since the donor is executing too. At the usual rate, 10 GB
     /// take two and a half minutes. It rises with each round that has had to follow a whole copy.
     pub transfer_bytes_per_second: f64,
+
+    // The change log, and snapshots.
+    /// A block's entries, before compression.
+    pub change_block_bytes: usize,
+    /// Entries are appended this often while a reader waits for them, and otherwise once they fill a block,
+    /// or after the longer time. Larger blocks compress better.
+    pub min_append_interval: Duration,
+    pub max_append_interval: Duration,
+    /// How long a reader's query waits for new entries.
+    pub max_read_wait: Duration,
+    /// A page of a snapshot before compression, and about that of a page of changes.
+    pub page_bytes: usize,
+    /// A replica admits nothing for this long at most, to settle a snapshot, and then rests.
+    pub max_snapshot_pause: Duration,
+    pub min_snapshot_rest: Duration,
+    /// How long a query for a snapshot waits for that rest, and for a checkpoint that is being stored.
+    pub max_snapshot_wait: Duration,
+    /// A snapshot pins disk space, so it is dropped once nobody has read it for this long.
+    pub snapshot_lease: Duration,
 }
 
 impl ExecutorTuning {
@@ -191,6 +210,16 @@ impl ExecutorTuning {
             archivist_timeout: 20 * report_interval,
             donor_session_timeout: 150 * report_interval,
             transfer_bytes_per_second: 64e6,
+
+            change_block_bytes: base.limit(256 << 10, 512),
+            min_append_interval: 4 * epoch_interval,
+            max_append_interval: 10 * report_interval,
+            max_read_wait: 10 * report_interval,
+            page_bytes: base.limit(2 << 20, 1024),
+            max_snapshot_pause: 16 * round_trip + 4 * epoch_interval,
+            min_snapshot_rest: 10 * report_interval,
+            max_snapshot_wait: 50 * report_interval,
+            snapshot_lease: 300 * report_interval,
         }
     }
 }

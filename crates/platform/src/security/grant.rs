@@ -18,6 +18,8 @@ pub enum Role {
     Admin,
     Application,
     ReadOnly,
+    /// May also read change logs and snapshots, which hold all data and the table of tokens.
+    Backup,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,13 +44,14 @@ pub struct Grant {
 }
 
 impl Role {
-    const ALL: [Role; 3] = [Role::Admin, Role::Application, Role::ReadOnly];
+    const ALL: [Role; 4] = [Role::Admin, Role::Application, Role::ReadOnly, Role::Backup];
 
     pub fn name(self) -> &'static str {
         match self {
             Role::Admin => "admin",
             Role::Application => "application",
             Role::ReadOnly => "read-only",
+            Role::Backup => "backup",
         }
     }
 }
@@ -58,7 +61,8 @@ impl Rights {
 
     pub fn new(role: &str, procedures: Vec<String>, read: bool) -> Result<Rights, String> {
         let role = Role::ALL.into_iter().find(|known| known.name() == role);
-        let role = role.ok_or("the role must be `admin`, `application` or `read-only`")?;
+        let role =
+            role.ok_or("the role must be `admin`, `application`, `read-only` or `backup`")?;
         if role != Role::Application && (read || !procedures.is_empty()) {
             return Err("only an application's token names procedures, or adds reading".into());
         }

@@ -1,0 +1,200 @@
+//! Looks after the change log: appends the complete epochs, trims the oldest, and fills gaps.
+//!
+//! A state transfer leaves a gap, and so do a new disk and a damaged file. The keeper goes through its gaps in
+//! order and asks one sibling for each, a page at a time. After a rest it does the same with the other sibling.
+//! A gap that neither can fill stays, and readers are told of it.
+
+use std::ops::Range;
+
+use lockstep_model::{
+    Epoch, Event, LogTime, NodeId, Position, Time,
+    change_log::{Block, Holdings, Keep},
+    message::Sibling,
+    store::Fault,
+};
+
+use super::{
+    Recorder, Writing, Written,
+    jobs::{Append, BLOCKS_PER_JOB},
+};
+use crate::{context::Context, job::Work};
+
+/// The log takes at most this part of the room that rows could otherwise have.
+const ROOM_DIVISOR: u64 = 4;
+
+pub struct Keeper {
+    pub holdings: Holdings,
+    is_writing: bool,
+    wrote_at: Time,
+    /// Why the last job could not write.
+    failure: Option<Fault>,
+    /// Whether a reader has found less than `holdings` says.
+    pub is_in_doubt: bool,
+    filling: Filling,
+}
+
+#[derive(Default)]
+struct Filling {
+    /// Which sibling is asked in this pass, and from where it goes on.
+    sibling: usize,
+    from: Position,
+    asked: Option<Range<Position>>,
+    /// When the request times out, or the rest ends.
+    due: Time,
+    arrived: Vec<Block>,
+    /// By sibling: before where it has trimmed its log.
+    trimmed: [Position; 2],
+}
+
+/// What the keeper must know of the replica.
+pub struct Situation {
+    pub complete: Epoch,
+    pub admitted: Epoch,
+    pub time: LogTime,
+    pub disk_room: u64,
+    /// Whether a reader waits for the log to grow.
+    pub is_awaited: bool,
+}
+
+impl Keeper {
+    pub fn new(holdings: Holdings, now: Time) -> Keeper {
+        let (is_writing, failure, is_in_doubt, filling) = Default::default();
+        Keeper { holdings, is_writing, wrote_at: now, failure, is_in_doubt, filling }
+    }
+
+    pub fn first_gap(&self, recorder: &Recorder) -> Option<Range<Position>> {
+        self.holdings.first_gap(recorder.recording.first..recorder.recording.logged)
+    }
+
+    pub fn notes(&self, recorder: &Recorder) -> impl Iterator<Item = String> {
+        let gap = self.first_gap(recorder).map(|Range { start, end }| {
+            format!("its change log lacks the positions from {start} up to {end}")
+        });
+        gap.into_iter().chain(self.failure.iter().map(|it| format!("its change log: {it}")))
+    }
+
+    pub fn poll(&mut self, recorder: &mut Recorder, situation: Situation, context: &mut Context) {
+        let Situation { complete, admitted, time, disk_room, is_awaited } = situation;
+        let (settings, tuning) = (&context.settings, context.tuning.executor);
+        let job_bytes = BLOCKS_PER_JOB * tuning.change_block_bytes;
+        let share = disk_room.saturating_add(self.holdings.bytes) / ROOM_DIVISOR;
+        let max_bytes = settings.change_log_bytes.min(share.max(job_bytes as u64));
+        if recorder.recording.stored_bytes() > max_bytes {
+            tracing::error!("too many entries are pending: the change log will have a gap");
+            context.counters.count(Event::EntriesDropped);
+            recorder.logged(admitted.next().start().min(recorder.recording.end), 0);
+        }
+
+        let recording = recorder.recording;
+        let end = complete.next().min(recording.end.epoch);
+        let can_append = end.start() > recording.logged;
+        let pending_bytes = recorder.unstored_bytes() as u64 + recording.stored_bytes();
+        let is_urgent = self.is_in_doubt
+            || !self.filling.arrived.is_empty()
+            || (can_append && pending_bytes >= tuning.change_block_bytes as u64);
+        let due = match () {
+            () if self.failure.is_some() => self.wrote_at + tuning.max_append_interval,
+            () if is_urgent => self.wrote_at,
+            () if can_append && is_awaited => self.wrote_at + tuning.min_append_interval,
+            () => self.wrote_at + tuning.max_append_interval,
+        };
+        let has_work = can_append || is_urgent || self.holdings.bytes > 0;
+        if has_work && !self.is_writing && context.now >= due {
+            let append = can_append.then(|| {
+                let (runs, end) = recorder.share_before(end, job_bytes);
+                let (range, reads_store) =
+                    (recording.logged..end.start(), recording.has_stored_entries());
+                Append { range, runs, reads_store, time, block_bytes: tuning.change_block_bytes }
+            });
+            let mut fill = std::mem::take(&mut self.filling.arrived);
+            // The log may have changed since they were asked for.
+            fill.retain(|&Block { from, to, .. }| {
+                self.holdings.first_gap(from.max(recording.first)..to) == Some(from..to)
+            });
+            let retention_ms = settings.change_log_retention.as_millis() as u64;
+            let since = LogTime { millis: time.millis.saturating_sub(retention_ms) };
+            let keep = Keep { from: recording.first, since, max_bytes };
+            context.counters.add(Event::ChangeGapFilled, fill.len());
+            context.start(Work::WriteChanges(Box::new(Writing { fill, append, keep })));
+            (self.is_writing, self.is_in_doubt, self.wrote_at) = (true, false, context.now);
+        } else if has_work && !self.is_writing {
+            context.wake_by(due);
+        }
+        self.ask_for_gaps(recorder, context);
+    }
+
+    pub fn written(&mut self, written: Written, recorder: &mut Recorder, context: &mut Context) {
+        let Written { logged, stored_bytes, trimmed, holdings, failure } = written;
+        if let Some(fault) = failure.as_ref().filter(|_| self.failure.is_none()) {
+            tracing::error!("the change log cannot be written: {fault}");
+        }
+        context.counters.add(Event::ChangesTrimmed, usize::from(trimmed.is_some()));
+        recorder.logged(logged, stored_bytes);
+        recorder.recording.first = recorder.recording.first.max(trimmed.unwrap_or_default());
+        (self.holdings, self.failure, self.is_writing) = (holdings, failure, false);
+    }
+
+    fn ask_for_gaps(&mut self, recorder: &Recorder, context: &mut Context) {
+        if self.first_gap(recorder).is_none() || !self.filling.arrived.is_empty() {
+            return;
+        }
+        let (filling, recording) = (&mut self.filling, &recorder.recording);
+        if context.now >= filling.due {
+            let gap = self.holdings.first_gap(filling.from.max(recording.first)..recording.logged);
+            let has_timed_out = filling.asked.take().is_some();
+            match gap.filter(|_| !has_timed_out) {
+                Some(gap) => {
+                    context.send(
+                        context.siblings()[filling.sibling],
+                        Sibling::WantChanges(gap.clone()),
+                    );
+                    filling.asked = Some(gap);
+                }
+                None => {
+                    (filling.sibling, filling.from) = (1 - filling.sibling, Position::default())
+                }
+            }
+            filling.due = context.now + context.tuning.executor.max_append_interval;
+        }
+        context.wake_by(filling.due);
+    }
+
+    /// Notes where a sibling's log begins. What all three lack at the start of the log is trimmed, and no gap.
+    pub fn hear_trimmed(
+        &mut self,
+        from: NodeId,
+        first: Position,
+        recorder: &mut Recorder,
+        context: &Context,
+    ) {
+        let trimmed = &mut self.filling.trimmed;
+        trimmed[usize::from(from == context.siblings()[1])] = first;
+        let by_both = trimmed[0].min(trimmed[1]);
+        if let Some(gap) =
+            self.first_gap(recorder).filter(|it| it.start == recorder.recording.first)
+        {
+            recorder.recording.first = by_both.clamp(gap.start, gap.end);
+        }
+    }
+
+    /// Takes the first blocks that a sibling has within the range that it was `asked` for, which may be none.
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        asked: Range<Position>,
+        blocks: Vec<Block>,
+        context: &Context,
+    ) {
+        let filling = &mut self.filling;
+        let is_awaited =
+            from == context.siblings()[filling.sibling] && filling.asked == Some(asked.clone());
+        if is_awaited {
+            (filling.asked, filling.due) = (None, context.now);
+            filling.from = blocks.last().map_or(asked.end, |last| last.to);
+        }
+        // On a slow link the reply may come after its timeout, and is then still of use.
+        if filling.arrived.is_empty() {
+            filling.arrived = blocks;
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! What a backup may ask a replica: for its change log, and for snapshots.
+//!
+//! The driver hands a [`Query`] to [`Replica::query`](crate::Replica::query), and finds the answer among the
+//! effects of a later poll. A replica that gives up its state meanwhile never answers, so callers need a timeout.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use lockstep_model::{Digest, Epoch, Position, Slot, change_log::Block, log::Branch};
+
+/// Chosen by the driver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct QueryId(pub u64);
+
+/// Names an open snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lease(pub u64);
+
+#[derive(Clone, Debug)]
+pub enum Query {
+    /// The first entries of a range. If there are none yet, the answer waits a while.
+    Changes(Range<Position>),
+    OpenSnapshot,
+    ReadSnapshot(Lease, SnapshotPart),
+    CloseSnapshot(Lease),
+}
+
+#[derive(Clone, Debug)]
+pub enum SnapshotPart {
+    Head,
+    /// With the cursor of the page before, or an empty one.
+    Slots(Range<Slot>, Bytes),
+    Build(Digest),
+}
+
+#[derive(Debug)]
+pub enum Reply {
+    Changes(ChangePage),
+    /// It is exactly the state after `epoch`, and is dropped once it has not been read for `lifetime`.
+    Snapshot {
+        lease: Lease,
+        epoch: Epoch,
+        branch: Branch,
+        lifetime: Duration,
+    },
+    SnapshotPage(SnapshotPage),
+    Closed,
+}
+
+#[derive(Debug)]
+pub struct ChangePage {
+    /// Consecutive, from exactly the position that was asked for.
+    pub blocks: Vec<Block>,
+    /// What the log covers, but for any gaps.
+    pub held: Range<Position>,
+    pub is_recording: bool,
+    pub branch: Branch,
+}
+
+#[derive(Debug)]
+pub struct SnapshotPage {
+    /// [Compressed](lockstep_portable::compress).
+    pub data: Bytes,
+    /// Empty in the last page.
+    pub cursor: Bytes,
+}
+
+/// Why a query has no answer here.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unanswered {
+    #[error("the replica is not serving: ask a sibling")]
+    NotServing,
+    #[error("the replica has too many readers: ask a sibling, or try again later")]
+    Busy,
+    #[error("recording was off at that position, or has been switched off and on since")]
+    NotRecorded,
+    #[error("those changes have been trimmed: this replica's log begins at {0}")]
+    Trimmed(Position),
+    #[error("this replica's change log lacks the positions from {} up to {}: ask a sibling", .0.start, .0.end)]
+    Gap(Range<Position>),
+    #[error("the change log cannot be read: {0}")]
+    Unreadable(String),
+    #[error("a snapshot would pause the partition's only serving replica: try again later")]
+    NoSibling,
+    #[error("the replica's transactions wait for another partition: try again later")]
+    Unsettled,
+    #[error("there is no such snapshot, or its lease has ended: open another")]
+    NoSnapshot,
+    #[error("the snapshot has no such part, or the cursor is not one that it gave")]
+    NoSuchPart,
+}
+
+pub type Answer = Result<Reply, Unanswered>;

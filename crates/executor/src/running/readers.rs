@@ -1,0 +1,157 @@
+//! Answers those who read the change log: callers of the API, and siblings that fill their gaps.
+//!
+//! The replica keeps nothing for a reader between two queries. So a slow reader costs nothing, and holds nothing back.
+
+use std::ops::Range;
+
+use lockstep_model::{
+    Event, NodeId, Position, Time, change_log::Block, message::Sibling, store::Fault,
+};
+
+use super::Running;
+use crate::{
+    changes::{Reading, Situation},
+    context::Context,
+    job::{Reader, Work},
+    query::{ChangePage, Query, QueryId, Reply, Unanswered},
+};
+
+pub const MAX_RUNNING_READS: usize = 3;
+const MAX_WAITING_READS: usize = 256;
+
+#[derive(Default)]
+pub struct Readers {
+    /// For entries that are not in the log yet, or for a job. Each waits until its time at most.
+    waiting: Vec<(QueryId, Range<Position>, Time)>,
+    running: Vec<Reader>,
+}
+
+impl Running {
+    pub fn query(&mut self, id: QueryId, query: Query, context: &mut Context) {
+        let deadline = context.now + context.tuning.executor.max_read_wait;
+        match query {
+            _ if !self.may_give_data(context.now) => {
+                context.answer(id, Err(Unanswered::NotServing))
+            }
+            Query::Changes(_) if self.readers.waiting.len() >= MAX_WAITING_READS => {
+                context.answer(id, Err(Unanswered::Busy))
+            }
+            Query::Changes(range) => self.readers.waiting.push((id, range, deadline)),
+            Query::OpenSnapshot => self.snapshots.open(id, context),
+            Query::ReadSnapshot(lease, part) => self.snapshots.read(id, lease, part, context),
+            Query::CloseSnapshot(lease) => self.snapshots.close(id, lease, context),
+        }
+    }
+
+    /// A replica that is behind may, since its past is true.
+    fn may_give_data(&self, now: Time) -> bool {
+        self.is_checked() && !self.audit.is_mute(now)
+    }
+
+    /// Answers the readers that it can, and looks after the log.
+    pub(super) fn tend_changes(&mut self, context: &mut Context) {
+        let mut waiting = std::mem::take(&mut self.readers.waiting);
+        waiting.retain(|(id, range, deadline)| !self.serve(*id, range, *deadline, context));
+        let situation = Situation {
+            complete: self.scheduler.hash_history.complete(),
+            admitted: self.admitted(),
+            time: self.scheduler.time(),
+            disk_room: self.disk_room.bytes,
+            is_awaited: !waiting.is_empty(),
+        };
+        self.readers.waiting = waiting;
+        self.change_log.poll(self.scheduler.recorder_mut(), situation, context);
+    }
+
+    /// Whether the query has been answered, or given to a job.
+    fn serve(
+        &mut self,
+        id: QueryId,
+        range: &Range<Position>,
+        deadline: Time,
+        context: &mut Context,
+    ) -> bool {
+        let (recording, from) = (self.scheduler.recorder().recording, range.start);
+        let logged = from..range.end.min(recording.logged);
+        let gap = self.change_log.holdings.first_gap(from..recording.logged);
+        // A later epoch may switch recording on.
+        let is_off = from >= recording.end && from.epoch <= self.admitted();
+        let answer = match gap.filter(|gap| gap.start == from) {
+            _ if range.is_empty() => Ok(self.page_of(Vec::new())),
+            _ if from < recording.start || is_off => Err(Unanswered::NotRecorded),
+            _ if from < recording.first => Err(Unanswered::Trimmed(recording.first)),
+            Some(gap) => Err(Unanswered::Gap(gap)),
+            None if !logged.is_empty() && self.readers.running.len() < MAX_RUNNING_READS => {
+                self.start_read(Reader::Caller(id), logged, context);
+                return true;
+            }
+            None if context.now < deadline => {
+                context.wake_by(deadline);
+                return false;
+            }
+            None if !logged.is_empty() => Err(Unanswered::Busy),
+            // Its siblings may have more.
+            None if self.impediment(context.now).is_some() => Err(Unanswered::NotServing),
+            None => Ok(self.page_of(Vec::new())),
+        };
+        context.answer(id, answer);
+        true
+    }
+
+    fn page_of(&self, blocks: Vec<Block>) -> Reply {
+        let recording = &self.scheduler.recorder().recording;
+        let (held, is_recording) = (recording.first..recording.logged, recording.is_on());
+        Reply::Changes(ChangePage { blocks, held, is_recording, branch: self.branch() })
+    }
+
+    fn start_read(&mut self, reader: Reader, range: Range<Position>, context: &mut Context) {
+        self.readers.running.push(reader);
+        let max_bytes = context.tuning.executor.page_bytes / 4;
+        context.start(Work::ReadChanges(reader, Reading { range, max_bytes }));
+    }
+
+    /// A sibling that gets no reply asks again.
+    pub(super) fn give_changes(
+        &mut self,
+        to: NodeId,
+        range: Range<Position>,
+        context: &mut Context,
+    ) {
+        let is_busy = self.readers.running.contains(&Reader::Sibling(to));
+        if self.may_give_data(context.now) && !is_busy && !range.is_empty() {
+            self.start_read(Reader::Sibling(to), range, context);
+        }
+    }
+
+    pub(super) fn changes_read(
+        &mut self,
+        reader: Reader,
+        range: Range<Position>,
+        found: Result<Vec<Block>, Fault>,
+        context: &mut Context,
+    ) {
+        self.readers.running.retain(|it| *it != reader);
+        let start = found.iter().flatten().next().map_or(range.end, |first| first.from);
+        // The job has come across damage, or the blocks have just been trimmed.
+        let is_missing = found.is_ok() && start > range.start;
+        let expected = self.change_log.holdings.first_gap(range.start..start);
+        self.change_log.is_in_doubt |= is_missing && expected != Some(range.start..start);
+        match (reader, found) {
+            (Reader::Sibling(to), Ok(blocks)) => {
+                let first = self.scheduler.recorder().recording.first;
+                context.send(to, Sibling::Changes { asked: range, blocks, first });
+            }
+            (Reader::Sibling(_), Err(_)) => {}
+            (Reader::Caller(id), Ok(_)) if is_missing => {
+                context.answer(id, Err(Unanswered::Gap(range.start..start)))
+            }
+            (Reader::Caller(id), Ok(blocks)) => {
+                context.counters.add(Event::ChangeBlocksRead, blocks.len());
+                context.answer(id, Ok(self.page_of(blocks)));
+            }
+            (Reader::Caller(id), Err(fault)) => {
+                context.answer(id, Err(Unanswered::Unreadable(fault.to_string())))
+            }
+        }
+    }
+}

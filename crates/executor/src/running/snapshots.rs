@@ -1,0 +1,153 @@
+//! Snapshots: checkpoints that are exactly the state after one epoch, kept under a lease.
+//!
+//! An ordinary checkpoint catches some epochs part done, and so cannot be the base of a backup: a deposit must not
+//! be applied twice. For a *settled* checkpoint the replica admits no more slices, finishes the tasks that it
+//! has, takes the checkpoint, and goes on. Its tasks wait only for earlier epochs, so that takes about one trip of a
+//! loan. If it takes long, some partition is down, and the replica gives up.
+//!
+//! A sibling answers the partition's callers meanwhile, so one must be serving. The replica rests after each pause,
+//! so that no reader can keep it behind.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use lockstep_model::{Event, Time, store::View};
+
+use super::Running;
+use crate::{
+    context::Context,
+    job::Work,
+    query::{Lease, QueryId, Reply, SnapshotPage, SnapshotPart, Unanswered},
+};
+
+/// Each keeps the rows that have been overwritten since on the disk.
+const MAX_LEASES: usize = 8;
+pub const MAX_RUNNING_PAGES: usize = 2;
+const MAX_QUEUED_PAGES: usize = 32;
+
+#[derive(Default)]
+pub struct Snapshots {
+    /// The queries for a new one, each with the time by which its pause must have begun.
+    wanted: Vec<(QueryId, Time)>,
+    /// While set, no slice is admitted. It holds the time at which the replica gives up.
+    pause: Option<Time>,
+    rest_until: Time,
+    /// The queries that get the checkpoint which is being stored.
+    storing: Vec<QueryId>,
+    /// Each with its end.
+    leases: BTreeMap<Lease, (Arc<dyn View>, Time)>,
+    queued_pages: VecDeque<(QueryId, Arc<dyn View>, SnapshotPart)>,
+    running_pages: usize,
+}
+
+impl Snapshots {
+    pub fn is_pausing(&self) -> bool {
+        self.pause.is_some()
+    }
+
+    pub fn open(&mut self, id: QueryId, context: &mut Context) {
+        match self.leases.len() + self.storing.len() + self.wanted.len() < MAX_LEASES {
+            true => self.wanted.push((id, context.now + context.tuning.executor.max_snapshot_wait)),
+            false => context.answer(id, Err(Unanswered::Busy)),
+        }
+    }
+
+    pub fn read(&mut self, id: QueryId, lease: Lease, part: SnapshotPart, context: &mut Context) {
+        match self.leases.get_mut(&lease) {
+            None => context.answer(id, Err(Unanswered::NoSnapshot)),
+            _ if self.queued_pages.len() >= MAX_QUEUED_PAGES => {
+                context.answer(id, Err(Unanswered::Busy))
+            }
+            Some((view, end)) => {
+                *end = context.now + context.tuning.executor.snapshot_lease;
+                self.queued_pages.push_back((id, view.clone(), part));
+            }
+        }
+    }
+
+    pub fn close(&mut self, id: QueryId, lease: Lease, context: &mut Context) {
+        self.leases.remove(&lease);
+        context.answer(id, Ok(Reply::Closed));
+    }
+
+    pub fn page_read(&mut self, id: QueryId, page: Option<SnapshotPage>, context: &mut Context) {
+        self.running_pages -= 1;
+        context.answer(id, page.map(Reply::SnapshotPage).ok_or(Unanswered::NoSuchPart));
+    }
+
+    pub fn start_jobs(&mut self, context: &mut Context) {
+        while self.running_pages < MAX_RUNNING_PAGES
+            && let Some((id, view, part)) = self.queued_pages.pop_front()
+        {
+            self.running_pages += 1;
+            let max_bytes = context.tuning.executor.page_bytes;
+            context.start(Work::ReadSnapshot { id, view, part, max_bytes });
+        }
+    }
+
+    /// Ends the pause, since the checkpoint that is being taken is settled.
+    pub fn taken(&mut self, context: &Context) {
+        self.storing = self.end_pause(context).collect();
+    }
+
+    fn end_pause(&mut self, context: &Context) -> impl Iterator<Item = QueryId> + use<> {
+        if self.pause.take().is_some() {
+            self.rest_until = context.now + context.tuning.executor.min_snapshot_rest;
+        }
+        std::mem::take(&mut self.wanted).into_iter().map(|(id, _)| id)
+    }
+
+    fn refuse(&mut self, reason: Unanswered, context: &mut Context) {
+        self.end_pause(context).for_each(|id| context.answer(id, Err(reason.clone())));
+    }
+}
+
+impl Running {
+    /// Whether the replica has paused, and its state is now exactly that after the last epoch admitted.
+    pub(super) fn is_settled(&self) -> bool {
+        self.snapshots.is_pausing() && self.scheduler.hash_history.hash_at(self.admitted()).is_ok()
+    }
+
+    /// Begins a pause or gives one up, and ends the leases that have run out.
+    pub(super) fn tend_snapshots(&mut self, context: &mut Context) {
+        let now = context.now;
+        self.snapshots.leases.retain(|_, (_, end)| now < *end);
+        let Some(&(_, deadline)) = self.snapshots.wanted.first() else { return };
+        let can_pause = !self.checkpointing && now >= self.snapshots.rest_until;
+        match self.snapshots.pause {
+            Some(end) if now < end => context.wake_by(end),
+            Some(_) => {
+                context.counters.count(Event::SnapshotGivenUp);
+                self.snapshots.refuse(Unanswered::Unsettled, context);
+            }
+            None if self.impediment(now).is_some() => {
+                self.snapshots.refuse(Unanswered::NotServing, context)
+            }
+            None if !context.sibling_reports.has_one_serving(now, &context.tuning.executor) => {
+                self.snapshots.refuse(Unanswered::NoSibling, context)
+            }
+            None if can_pause => {
+                let end = now + context.tuning.executor.max_snapshot_pause;
+                self.snapshots.pause = Some(end);
+                context.wake_by(end);
+            }
+            None if now >= deadline => self.snapshots.refuse(Unanswered::Busy, context),
+            None if self.checkpointing => context.wake_by(deadline),
+            None => context.wake_by(self.snapshots.rest_until),
+        }
+    }
+
+    /// Gives the checkpoint that has just been stored to those who wait for it, if any do.
+    pub(super) fn lease_snapshot(&mut self, view: &Arc<dyn View>, context: &mut Context) {
+        let (epoch, branch) = (self.watermark.through, self.branch());
+        let lifetime = context.tuning.executor.snapshot_lease;
+        for id in std::mem::take(&mut self.snapshots.storing) {
+            let lease = Lease(context.random.u64(..));
+            self.snapshots.leases.insert(lease, (view.clone(), context.now + lifetime));
+            context.counters.count(Event::SnapshotOpened);
+            context.answer(id, Ok(Reply::Snapshot { lease, epoch, branch, lifetime }));
+        }
+    }
+}

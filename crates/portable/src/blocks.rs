@@ -1,0 +1,65 @@
+//! Blocks of entries. Entries are sorted, packed and cut without being decoded.
+
+use std::ops::Range;
+
+use lockstep_model::{Epoch, LogTime, Position, change_log::Block};
+use prost::encoding::decode_varint;
+
+use crate::{Entries, Entry, Malformed, compress, decompress, unpack};
+
+/// The entries of a block's data.
+pub fn entries(data: &[u8]) -> Result<Vec<Entry>, Malformed> {
+    Ok(unpack::<Entries>(data)?.entries)
+}
+
+/// Divides what [`write`](crate::write) has appended into its entries, each with its position.
+///
+/// # Panics
+/// If the bytes are anything else.
+pub fn split(mut run: &[u8]) -> impl Iterator<Item = (Position, &[u8])> {
+    // Each number follows a tag of one byte.
+    let number = |bytes: &mut &[u8]| {
+        *bytes = &bytes[1..];
+        decode_varint(bytes).expect("a replica wrote these entries")
+    };
+    std::iter::from_fn(move || {
+        let mut rest = Some(run).filter(|it| !it.is_empty())?;
+        let length = number(&mut rest) as usize;
+        let entry = run.split_off(..run.len() - rest.len() + length)?;
+        let (epoch, index) = (Epoch(number(&mut rest)), number(&mut rest) as u32);
+        Some((Position { epoch, index }, entry))
+    })
+}
+
+/// Packs all the entries of `range`, which ascend, into blocks that cover it. A block holds more than
+/// `max_bytes` of entries only if it has just one.
+pub fn pack(
+    entries: &[(Position, &[u8])],
+    range: Range<Position>,
+    time: LogTime,
+    max_bytes: usize,
+) -> Vec<Block> {
+    let (mut blocks, mut from, mut run) = (Vec::new(), range.start, Vec::new());
+    for &(position, entry) in entries {
+        if !run.is_empty() && run.len() + entry.len() > max_bytes {
+            blocks.push(Block { from, to: position, time, data: compress(&run) });
+            from = position;
+            run.clear();
+        }
+        run.extend_from_slice(entry);
+    }
+    blocks.push(Block { from, to: range.end, time, data: compress(&run) });
+    blocks
+}
+
+/// The part of a block that lies within `range`, which it must overlap.
+pub fn cut(block: Block, range: &Range<Position>) -> Result<Block, Malformed> {
+    let (from, to) = (block.from.max(range.start), block.to.min(range.end));
+    if (from, to) == (block.from, block.to) {
+        return Ok(block);
+    }
+    let run = decompress(&block.data)?;
+    let within = split(&run).filter(|(position, _)| range.contains(position));
+    let data = compress(&Vec::from_iter(within.map(|(_, entry)| entry)).concat());
+    Ok(Block { from, to, data, ..block })
+}

@@ -1,0 +1,58 @@
+//! The formats in which data leaves a cluster: the entries of change logs, and the pages of snapshots.
+//!
+//! Backups outlive releases, so these are Protocol Buffers, generated from `proto/lockstep/portable`, and
+//! not the server's own encoding. They are stored and sent [compressed](compress), with a checksum. A replica
+//! writes its change log in this format, so serving it or backing it up converts nothing.
+//!
+//! - [`write`] encodes entries, on the thread that executes transactions.
+//! - [`blocks`] packs entries into the blocks of a change log, and unpacks them.
+//! - `convert` gives the model's types back, for whoever restores or reruns an entry.
+
+pub mod blocks;
+mod convert;
+pub mod write;
+
+use bytes::Bytes;
+pub use convert::{hash_bytes, hash_from};
+use prost::Message;
+
+#[allow(clippy::large_enum_variant, reason = "nearly every entry is a transaction")]
+mod generated {
+    include!(concat!(env!("OUT_DIR"), "/lockstep.portable.v1.rs"));
+}
+pub use generated::*;
+
+/// Higher levels save a few percent of a trade's entry, for twice the time.
+const COMPRESSION_LEVEL: i32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the data is damaged, or was written by a later release: {0}")]
+pub struct Malformed(String);
+
+impl Malformed {
+    fn of(cause: impl ToString) -> Malformed {
+        Malformed(cause.to_string())
+    }
+}
+
+/// Makes one Zstandard frame.
+pub fn compress(bytes: &[u8]) -> Bytes {
+    let frame = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).and_then(|mut compressor| {
+        compressor.include_checksum(true)?;
+        compressor.compress(bytes)
+    });
+    frame.expect("any bytes compress").into_boxed_slice().into()
+}
+
+pub fn decompress(frame: &[u8]) -> Result<Bytes, Malformed> {
+    zstd::decode_all(frame).map(Bytes::from).map_err(Malformed::of)
+}
+
+/// Encodes and compresses.
+pub fn pack(message: &impl Message) -> Bytes {
+    compress(&message.encode_to_vec())
+}
+
+pub fn unpack<M: Message + Default>(frame: &[u8]) -> Result<M, Malformed> {
+    M::decode(decompress(frame)?).map_err(Malformed::of)
+}

@@ -1,0 +1,280 @@
+//! Readers that follow the change logs and copy snapshots while faults go on, as a backup does.
+//!
+//! They ask any replica, whatever state it is in. A refusal is always allowed, but whatever a replica gives must be
+//! what the serial run did: `past` remembers that, and `checks` compares. At the end the readers must get through.
+
+mod checks;
+mod past;
+
+use std::{collections::BTreeMap, ops::Range};
+
+use bytes::Bytes;
+use lockstep_executor::query::{Answer, Lease, Query, QueryId, Reply, SnapshotPart, Unanswered};
+use lockstep_model::{Epoch, Event as Counted, NodeId, PartitionId, Position, Slot, Zone};
+use lockstep_portable::{SlotPage, SnapshotHead, unpack};
+pub use past::{Effect, Past};
+
+use crate::{
+    MS, Micros, SECOND, Scenario, Seen,
+    dice::Dice,
+    machine::Input,
+    world::{World, group_of},
+};
+
+const TIMEOUT_US: Micros = 2 * SECOND;
+
+pub struct Backups {
+    pub dice: Dice,
+    readers: Vec<Reader>,
+    queries: u64,
+    /// The partition in whose log each transaction has been found.
+    hosts: BTreeMap<Position, PartitionId>,
+    /// By partition: the ranges of its log that have been read.
+    read: Vec<Vec<Range<Position>>>,
+}
+
+struct Reader {
+    partition: PartitionId,
+    zone: Zone,
+    /// Its query, and when it gives up on that or asks the next.
+    asked: Option<QueryId>,
+    due: Micros,
+    task: Task,
+}
+
+enum Task {
+    /// Without a cursor, it asks what the log holds. One that `strays` often starts again somewhere in that.
+    Follow { cursor: Option<Position>, strays: bool },
+    /// With the epoch of the last snapshot that it has checked.
+    Copy(Option<Box<Copying>>, Option<Epoch>),
+}
+
+struct Copying {
+    lease: Lease,
+    epoch: Epoch,
+    head: Option<SnapshotHead>,
+    /// The ranges of slots that are left, last first.
+    ranges: Vec<Range<Slot>>,
+    cursor: Bytes,
+    builds_read: usize,
+    found: SlotPage,
+}
+
+impl Backups {
+    pub fn new(scenario: &Scenario) -> Backups {
+        let partitions = scenario.topology.all_partitions().filter(|_| scenario.has_backups);
+        let readers = partitions.flat_map(|partition| {
+            let [follower, stray] =
+                [false, true].map(|strays| Task::Follow { cursor: None, strays });
+            let reader = |task| Reader { partition, zone: Zone(0), asked: None, due: 0, task };
+            [follower, stray, Task::Copy(None, None)].map(reader)
+        });
+        Backups {
+            dice: Dice::new(scenario.seed.rotate_left(17)),
+            readers: readers.collect(),
+            queries: 0,
+            hosts: BTreeMap::new(),
+            read: vec![Vec::new(); scenario.topology.partitions.into()],
+        }
+    }
+}
+
+impl World {
+    pub(crate) fn prompt_readers(&mut self) {
+        for at in 0..self.backups.readers.len() {
+            let Backups { dice, readers, .. } = &mut self.backups;
+            let reader = &mut readers[at];
+            if self.now >= reader.due {
+                let is_tied =
+                    matches!(reader.task, Task::Copy(Some(_), _)) && reader.asked.is_none();
+                if let (Task::Copy(copying, _), false) = (&mut reader.task, is_tied) {
+                    *copying = None;
+                }
+                reader.zone = if is_tied { reader.zone } else { dice.pick(&Zone::ALL) };
+                self.ask_replica(at);
+            }
+        }
+    }
+
+    fn ask_replica(&mut self, at: usize) {
+        let Backups { dice, readers, queries, .. } = &mut self.backups;
+        let reader = &mut readers[at];
+        let query = match &reader.task {
+            Task::Follow { cursor: None, .. } => Query::Changes(Position::MAX..Position::MAX),
+            Task::Follow { cursor: Some(from), .. } => {
+                let near = Position { epoch: Epoch(from.epoch.0 + dice.between(1, 9)), index: 1 };
+                Query::Changes(*from..dice.pick(&[near, Position::MAX, Position::MAX]))
+            }
+            Task::Copy(None, _) => Query::OpenSnapshot,
+            Task::Copy(Some(copying), _) => copying.next_query(),
+        };
+        *queries += 1;
+        let (id, node) = (QueryId(*queries), NodeId::Replica(reader.partition, reader.zone));
+        (reader.asked, reader.due) = (Some(id), self.now + TIMEOUT_US);
+        match self.machine(node).process {
+            Some(_) => self.give(node, Input::Query(id, query)),
+            None => self.backups.readers[at].due = self.now,
+        }
+    }
+
+    pub(crate) fn query_answered(&mut self, node: NodeId, id: QueryId, answer: Answer) {
+        let Some(at) = self.backups.readers.iter().position(|it| it.asked == Some(id)) else {
+            return;
+        };
+        let (mut reader, now) = (self.backups.readers.remove(at), self.now);
+        let goes_on = match &mut reader.task {
+            Task::Follow { cursor, strays } => self.follow(node, (cursor, *strays), answer),
+            Task::Copy(copying, checked) => self.copy(reader.partition, (copying, checked), answer),
+        };
+        let rest_us = match reader.task {
+            Task::Follow { strays: false, .. } => 0,
+            _ => self.backups.dice.spread(10 * MS, SECOND),
+        };
+        self.backups.readers.insert(at, Reader { asked: None, due: now + rest_us, ..reader });
+        if goes_on {
+            self.ask_replica(at);
+        }
+    }
+
+    /// Says whether to ask the same replica again at once.
+    fn follow(
+        &mut self,
+        node: NodeId,
+        (cursor, strays): (&mut Option<Position>, bool),
+        answer: Answer,
+    ) -> bool {
+        let dice = &mut self.backups.dice;
+        let goes_on = dice.percent(if strays { 60 } else { 90 });
+        match (answer, *cursor) {
+            (Ok(Reply::Changes(page)), Some(from)) => {
+                *cursor =
+                    Some(self.check_page(node, from, &page.blocks)).filter(|_| goes_on || !strays);
+                return goes_on && !page.blocks.is_empty();
+            }
+            (Ok(Reply::Changes(page)), None) if strays => {
+                let epoch = Epoch(dice.between(page.held.start.epoch.0, page.held.end.epoch.0));
+                *cursor = Some(Position { epoch, index: dice.between(0, 2) as u32 });
+            }
+            (Ok(Reply::Changes(page)), None) => {
+                *cursor = page.is_recording.then_some(page.held.start)
+            }
+            (Ok(reply), _) => panic!("{node} answers a query for changes with {reply:?}"),
+            (Err(Unanswered::NotRecorded), _) => *cursor = None,
+            (Err(Unanswered::Trimmed(first)), _) => *cursor = Some(first),
+            (Err(Unanswered::Gap(gap)), from) => {
+                assert_eq!(Some(gap.start), from, "{node} reports a gap somewhere else");
+                self.tally.saw(Seen::ChangeGapReported);
+                *cursor = Some(if dice.percent(20) { gap.end } else { gap.start });
+            }
+            (Err(_), _) => {}
+        }
+        false
+    }
+
+    fn copy(
+        &mut self,
+        partition: PartitionId,
+        (slot, checked): (&mut Option<Box<Copying>>, &mut Option<Epoch>),
+        answer: Answer,
+    ) -> bool {
+        match (answer, slot.take()) {
+            (Ok(Reply::Snapshot { lease, epoch, .. }), None) => {
+                let middle = Slot(self.backups.dice.between(0, Slot::COUNT.into()) as u16);
+                let ranges = vec![middle..Slot(Slot::COUNT), Slot(0)..middle];
+                let (head, cursor, builds_read, found) = Default::default();
+                *slot =
+                    Some(Copying { lease, epoch, head, ranges, cursor, builds_read, found }.into());
+            }
+            (Ok(Reply::SnapshotPage(page)), Some(mut copying)) => {
+                copying.take(&page.data, page.cursor);
+                *slot = Some(copying);
+            }
+            (Ok(Reply::Closed), Some(copying)) => {
+                let Copying { epoch, head, found, .. } = *copying;
+                self.check_snapshot(partition, epoch, &head.expect("it is read first"), &found);
+                *checked = Some(epoch);
+            }
+            (Err(Unanswered::NoSuchPart), _) => panic!("a snapshot refuses its own cursor"),
+            (Err(_), _) => {}
+            (Ok(reply), _) => panic!("{reply:?} answers another query"),
+        }
+        // A reader that dawdles must still get the same state.
+        slot.is_some() && self.backups.dice.percent(95)
+    }
+
+    /// Only a lost disk, a state transfer, trimming or a backlog can make a gap. A crash cannot.
+    pub(crate) fn check_change_gap(&self, node: NodeId) {
+        let machine = self.machine(node);
+        let Some(status) = machine.replica_status(self.now) else { return };
+        let causes = [Counted::TransferStarted, Counted::EntriesDropped, Counted::ChangesTrimmed];
+        let mut disk = machine.state_disk.state();
+        disk.may_lack_changes |= causes.iter().any(|&it| status.counters.get(it) > 0);
+        assert!(disk.may_lack_changes || status.change_gap.is_none(), "{node} has lost changes");
+    }
+
+    /// The readers must catch up, and have found every transaction wherever they could read all logs.
+    pub(crate) fn demand_backups(&mut self) {
+        if !self.scenario.has_backups {
+            return;
+        }
+        let head = self.head();
+        self.demand("every partition has given its changes and a snapshot", |world| {
+            world.backups.readers.iter().all(|reader| match reader.task {
+                Task::Follow { cursor, strays } => {
+                    strays || !world.is_recording() || cursor.is_some_and(|it| it.epoch > head)
+                }
+                Task::Copy(_, checked) => checked >= Some(head),
+            })
+        });
+        self.demand("no replica lacks changes that a sibling has", |world| {
+            world.scenario.topology.replicas().all(|node| !world.could_fill_gap(node))
+        });
+        self.check_nothing_is_missing();
+    }
+
+    fn is_recording(&self) -> bool {
+        self.scenario.records_from_start
+    }
+
+    fn could_fill_gap(&self, node: NodeId) -> bool {
+        use lockstep_model::change_log::ChangeLog;
+        let Some(gap) = self.replica_status(node).and_then(|it| it.change_gap) else {
+            return false;
+        };
+        let held =
+            group_of(node).map(|it| self.machine(it).state_disk.change_log.holdings().ranges);
+        held.concat().iter().any(|range| range.start < gap.end && gap.start < range.end)
+    }
+}
+
+impl Copying {
+    fn next_query(&self) -> Query {
+        let part = match (&self.head, self.ranges.last()) {
+            (None, _) => SnapshotPart::Head,
+            (_, Some(slots)) => SnapshotPart::Slots(slots.clone(), self.cursor.clone()),
+            (Some(head), None) => match head.builds.get(self.builds_read) {
+                Some(digest) => SnapshotPart::Build(checks::digest(digest)),
+                None => return Query::CloseSnapshot(self.lease),
+            },
+        };
+        Query::ReadSnapshot(self.lease, part)
+    }
+
+    /// Takes the page that answers [`Copying::next_query`].
+    fn take(&mut self, data: &[u8], cursor: Bytes) {
+        let Some(head) = &self.head else {
+            return self.head = Some(unpack(data).expect("a head"));
+        };
+        if self.ranges.is_empty() {
+            checks::check_build(&head.builds[self.builds_read], data);
+            self.builds_read += 1;
+            return;
+        }
+        let SlotPage { rows, receipts, records } = unpack(data).expect("a page");
+        self.found.rows.extend(rows);
+        self.found.receipts.extend(receipts);
+        self.found.records.extend(records);
+        self.ranges.pop_if(|_| cursor.is_empty());
+        self.cursor = cursor;
+    }
+}
