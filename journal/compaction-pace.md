@@ -16,3 +16,15 @@ The rate doubles for every 4 s in which a compaction runs, whatever slows it, an
 **Other waits on the wall clock.** RocksDB's remaining timed waits are in its timer for statistics and its own log, its recovery from errors, its paced deletion and `WaitForCompact`. No commit waits for any of them, and closing the store wakes them.
 Lockstep's own waits, and tokio's, use the monotonic clock. Certificates depend on the time of day by nature, and start a day early.
 `crates/storage/tests/clock.rs` makes every wait for a time of day endless, and then commits and closes.
+
+**Cost.** `disks DIR state 500` commits as fast as it can, on a store of 1 GB. One run each, on four shared cores of a busy machine:
+
+| | Rate limiter | Filter |
+|---|---|---|
+| whole run | 179 s | 141 s |
+| slowest commit | 2 s | 0.4 s |
+| CPU for a get, and for a scan | 28 and 81 µs | 17 and 30 µs |
+| written | 10.4 GB | 14.4 GB |
+| CPU for a written row | 5.5 µs | 7.1 µs |
+
+Compaction that keeps up merges fewer tables at a time, so it writes more, and reads find fewer tables. The effect on the log's fsync was not measured.

@@ -26,4 +26,6 @@ and the rule that ended an unread stream is gone. The frames of one turn, 64 KiB
 **Connections.** In an open cluster, settled connections took no place from the pool of descriptors, so they filled the accept loop's limit, and nothing more was accepted. They now do, and the pool leaves room for strangers and one more.
 A further connection stays a stranger: health checks work, other calls get `overloaded`, and the log says why. Strangers' part fell from a half to a quarter, so that 1,024 descriptors allow 383 settled connections and not 255.
 
+**Cost.** None that shows. At 30,000 trades a second on a busy machine, the sequencers took 28.1 and 25.4 µs a trade with hyper, and 28.6 and 25.1 µs without, in alternate runs.
+
 **A wrong guess.** The test of small frames first failed with the very error that it looks for. Its client had not acknowledged the node's settings, so the window was still 64 KiB, and frames on the reset stream used up the budget.
