@@ -188,6 +188,9 @@ def test_the_old_version_runs_again_on_what_was_kept(format: int) -> None:
     with running(*SMALL, "--secure", program=old_program(format)) as cluster:
         known = fill(cluster, format)
         stop(cluster)
+        for name in ("rep-0-0", "seq-0-0"):
+            data = cluster.folder / name / "data"
+            data.symlink_to(data.rename(cluster.folder.with_name(f"volume of {name}")))
         ended(migrating(cluster.folder, format))
         start(cluster)
         stop(cluster)
@@ -196,6 +199,10 @@ def test_the_old_version_runs_again_on_what_was_kept(format: int) -> None:
         script = script.replace("format-13", f"format-{format}")
         subprocess.check_call(["bash", "-ec", script], cwd=cluster.folder)
         start(cluster, old_program(format))
+        check(cluster, known)
+        stop(cluster)
+        ended(migrating(cluster.folder, format))
+        start(cluster)
         check(cluster, known)
 
 

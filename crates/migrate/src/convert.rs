@@ -6,6 +6,7 @@
 
 use std::{
     collections::BTreeMap,
+    fs,
     path::PathBuf,
     sync::{
         Arc,
@@ -23,7 +24,7 @@ use lockstep_platform::{
     ClusterFile,
     security::{Identity, Keyring, Table, Versioned},
 };
-use lockstep_storage::RocksStore;
+use lockstep_storage::{RocksStore, files};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -144,7 +145,11 @@ fn write_small_files(
             Table::decode(tokens.encoded.as_bytes()).context("cannot convert the tokens")?;
         Keyring::store(&folder, &Identity::load_without_root(certs, node.name)?, &table)?;
     }
-    Ok(data)
+    let Some(work) = node.work_in_data() else { return Ok(data) };
+    fs::remove_dir(data)?;
+    files::create_dir(&work.join("new"))?;
+    files::sync_dir(&folder)?;
+    Ok(work.join("new"))
 }
 
 impl Conversion {

@@ -1,7 +1,7 @@
 //! This host's nodes: which they are, whether they can be migrated, and their room for the work.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File, TryLockError},
     io,
     net::SocketAddr,
@@ -13,13 +13,18 @@ use anyhow::{Context, bail, ensure};
 use lockstep_model::{NodeId, codec::FORMAT_VERSION};
 use lockstep_platform::{ClusterFile, NodeEntry};
 use lockstep_storage::{files, sealed};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statvfs, statx};
 
 use crate::{
     Job,
     old::{Format, Identity, Membership, Replacement},
-    switch::{self, IDENTITY, WORK},
+    switch,
 };
 
+pub const IDENTITY: &str = "identity";
+pub const DATA: &str = "data";
+/// In a node's folder, and in its `data` if that is on a volume of its own.
+pub const WORK: &str = "migration";
 /// For the old program's checkpoints, and what a store leaves free.
 const SPARE_BYTES: u64 = 128 << 20;
 
@@ -49,6 +54,23 @@ pub struct Node {
     /// `None` if the folder is empty. The node then catches up from its group.
     pub format: Option<Format>,
     pub membership: Membership,
+}
+
+impl Node {
+    /// Where stores are copied and built, if `data` is a link or a mount point. Files can be linked and
+    /// renamed only within one volume.
+    pub fn work_in_data(&self) -> Option<PathBuf> {
+        let data = self.folder.join(DATA);
+        let is_mount_point = statx(CWD, &data, AtFlags::empty(), StatxFlags::empty())
+            .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
+        (data.is_symlink() || is_mount_point).then(|| data.join(WORK))
+    }
+
+    fn remove_work(&self) -> anyhow::Result<()> {
+        // The mark that the node is ready goes first.
+        remove_dir(&self.folder.join(WORK))?;
+        remove_dir(&self.folder.join(DATA).join(WORK))
+    }
 }
 
 enum State {
@@ -105,7 +127,7 @@ pub fn survey(job: &Job, cluster: &ClusterFile) -> anyhow::Result<Survey> {
         for (name, state) in found {
             let node = node(name, None);
             match state {
-                State::Migrated => remove_dir(&node.folder.join(WORK))?,
+                State::Migrated => node.remove_work()?,
                 _ if switch::is_ready(&node.folder) => host.nodes.push(node),
                 _ if !has_begun => bail!("{name} is not ready to switch: leave out --finish"),
                 State::Empty => {}
@@ -173,12 +195,17 @@ fn examine(folder: &Path, cluster: &ClusterFile, name: NodeId) -> anyhow::Result
         fs::metadata(folder)?.uid() == rustix::process::geteuid().as_raw(),
         "it is another user's, whose node could not use the new files. Run this command as that user"
     );
+    let data = folder.join(DATA);
+    ensure!(
+        data.exists() || !data.is_symlink(),
+        "its `data` is a link to nothing: mount its volume"
+    );
     let damaged = "its identity file is damaged or missing. Put that back, or empty the folder, and \
                    the node will catch up from its group";
     let Some(text) = sealed::read(&folder.join(IDENTITY)).context(damaged)? else {
-        ensure!(!folder.join("data").exists(), damaged);
-        let is_harmless = |path: &PathBuf| path.ends_with(WORK) || path.ends_with("lost+found");
-        ensure!(files::list(folder)?.iter().all(is_harmless), "it is not a Lockstep node's folder");
+        ensure!(store_files(folder)?.is_empty(), damaged);
+        let is_foreign = |name: &String| name != DATA && is_of_store(name);
+        ensure!(!names_in(folder)?.iter().any(is_foreign), "it is not a Lockstep node's folder");
         return Ok(State::Empty);
     };
     if text == switch::FENCE {
@@ -201,7 +228,8 @@ fn examine(folder: &Path, cluster: &ClusterFile, name: NodeId) -> anyhow::Result
         bail!("it belongs to another cluster or node: it says `{found}`, and not `{expected}`");
     }
     let kept = switch::kept_in(format);
-    ensure!(!folder.join(&kept).exists(), "its folder {kept} is in the way: move that elsewhere");
+    let is_taken = folder.join(&kept).exists() || data.join(&kept).exists();
+    ensure!(!is_taken, "its folder {kept} is in the way: move that elsewhere");
     Ok(State::Old(format))
 }
 
@@ -253,18 +281,19 @@ impl Host {
     pub fn begin(&mut self) -> anyhow::Result<()> {
         self.is_in_doubt = false;
         let mut needs = BTreeMap::new();
-        for Node { name, folder, format, .. } in &self.nodes {
-            remove_dir(&folder.join(WORK))?;
+        for node @ Node { name, folder, format, .. } in &self.nodes {
+            node.remove_work()?;
             // A sequencer's logs are copied. A replica's tables are only linked, and then converted.
             let percent = match (name, format) {
                 (NodeId::Replica(..), Some(format)) => format.growth_percent(),
                 _ => 100,
             };
-            let need = needs.entry(fs::metadata(folder)?.dev()).or_insert((folder, SPARE_BYTES));
-            need.1 += bytes_in(&folder.join("data")) / 100 * percent;
+            let volume = Some(folder.join(DATA)).filter(|it| it.exists()).unwrap_or(folder.clone());
+            let need = needs.entry(fs::metadata(&volume)?.dev()).or_insert((volume, SPARE_BYTES));
+            need.1 += store_bytes(folder)? / 100 * percent;
         }
         for (folder, needed) in needs.into_values() {
-            let disk = rustix::fs::statvfs(folder)?;
+            let disk = statvfs(&folder)?;
             let free = disk.f_bavail * disk.f_frsize;
             ensure!(
                 free >= needed,
@@ -281,16 +310,34 @@ impl Host {
 impl Drop for Host {
     fn drop(&mut self) {
         if !self.is_in_doubt {
-            self.nodes.iter().for_each(|node| _ = remove_dir(&node.folder.join(WORK)));
+            self.nodes.iter().for_each(|node| _ = node.remove_work());
             self.created.iter().for_each(|folder| _ = fs::remove_dir(folder));
         }
     }
 }
 
+/// Whether a name in `data` is one of the store's.
+pub fn is_of_store(name: &str) -> bool {
+    name != WORK && name != "lost+found" && !name.starts_with("format-")
+}
+
+/// Sorted.
+pub fn names_in(dir: &Path) -> io::Result<Vec<String>> {
+    let names = fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into()));
+    names.collect::<io::Result<BTreeSet<String>>>().map(Vec::from_iter)
+}
+
+/// The files of the store in a node's folder.
+pub fn store_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let data = folder.join(DATA);
+    let names = if data.exists() { names_in(&data)? } else { Vec::new() };
+    Ok(names.iter().filter(|name| is_of_store(name)).map(|name| data.join(name)).collect())
+}
+
 /// A file with two names counts once.
-fn bytes_in(dir: &Path) -> u64 {
-    let files = files::list(dir).into_iter().flatten().filter_map(|path| path.metadata().ok());
-    files.map(|file| (file.ino(), file.len())).collect::<BTreeMap<_, _>>().values().sum()
+fn store_bytes(folder: &Path) -> io::Result<u64> {
+    let files = store_files(folder)?.into_iter().filter_map(|path| path.metadata().ok());
+    Ok(files.map(|file| (file.ino(), file.len())).collect::<BTreeMap<_, _>>().values().sum())
 }
 
 pub fn remove_dir(dir: &Path) -> anyhow::Result<()> {

@@ -6,13 +6,16 @@
 //! NODE/migration/old/     collects the old files, and then becomes NODE/format-N
 //! ```
 //!
+//! If `NODE/data` is a link or a mount point, it stays. The stores are then exchanged inside it first, in
+//! the same way.
+//!
 //! It takes several renames, each of them durable before the next. So the first replaces the
 //! `identity` file by a *fence*, which every version refuses, and the last puts the new one there.
 //!
 //! Invariant: the folder alone tells which rename is next.
 
 use std::{
-    fs,
+    fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -25,12 +28,10 @@ use lockstep_storage::{files, sealed};
 
 use crate::{
     Job, Outcome,
-    folders::{Host, remove_dir},
+    folders::{DATA, Host, IDENTITY, WORK, is_of_store, names_in, remove_dir, store_files},
     old::{self, Format},
 };
 
-pub const IDENTITY: &str = "identity";
-pub const WORK: &str = "migration";
 pub const FENCE: &str = "format version: being changed by `lockstep migrate`\n";
 
 struct Ready {
@@ -52,6 +53,9 @@ pub fn kept_in(format: Format) -> String {
 pub fn make_ready(folder: &Path, format: Format, founding: Founding) -> anyhow::Result<()> {
     let (work, identity) = (folder.join(WORK), folder.join(IDENTITY));
     files::create_dir(&work.join("old"))?;
+    if folder.join(DATA).join(WORK).exists() {
+        files::create_dir(&folder.join(DATA).join(WORK).join("old"))?;
+    }
     if identity.exists() {
         let kept = work.join("old").join(IDENTITY);
         files::replace(&kept, "new", files::USUAL_MODE, &fs::read(identity)?)?;
@@ -72,8 +76,7 @@ fn read_ready(folder: &Path) -> Option<Ready> {
 }
 
 fn old_data(folder: &Path) -> String {
-    let mut paths = files::list(&folder.join("data")).unwrap_or_default();
-    paths.sort();
+    let paths = store_files(folder).unwrap_or_default();
     let files = paths.iter().filter_map(|path| path.metadata().ok());
     let marks: Vec<_> = files.map(|file| (file.len(), file.mtime(), file.mtime_nsec())).collect();
     Digest::of(&[&codec::encode(&marks)]).to_string()
@@ -129,24 +132,47 @@ fn update_host_files(job: &Job, format: Format, founding: Founding) {
 
 /// Makes one rename in a fenced folder, and returns whether more are to come.
 fn move_next(folder: &Path, format: Format) -> anyhow::Result<bool> {
-    let (old, new) = (folder.join(WORK).join("old"), new_folder(folder));
-    let name = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-    let (from, to) = if old.exists() {
-        let is_old = |it: &String| old::NODE_FILES.contains(&&**it) || it.starts_with("doubted-");
-        match files::list(folder)?.iter().map(|path| name(path)).find(is_old) {
-            Some(name) => (folder.join(&name), old.join(name)),
-            None => (old, folder.join(kept_in(format))),
+    let data = folder.join(DATA);
+    if data.join(WORK).exists() {
+        match next_move(&data, format, is_of_store)? {
+            Some((from, to)) => rename(&from, &to)?,
+            None => remove_dir(&data.join(WORK))?,
         }
-    } else {
-        let next = files::list(&new)?.iter().map(|path| name(path)).find(|it| it != IDENTITY);
-        let next = next.unwrap_or(IDENTITY.into());
-        (new.join(&next), folder.join(next))
-    };
-    fs::rename(&from, &to).with_context(|| format!("cannot move {}", from.display()))?;
-    for path in [&to, &from] {
-        files::sync_dir(path.parent().expect("it is in a folder"))?;
+        return Ok(true);
     }
+    let is_old = |name: &str| match name {
+        DATA => new_folder(folder).join(DATA).exists(),
+        _ => old::NODE_FILES.contains(&name) || name.starts_with("doubted-"),
+    };
+    let (from, to) = next_move(folder, format, is_old)?.context("the new identity is missing")?;
+    rename(&from, &to)?;
     Ok(!to.ends_with(IDENTITY))
+}
+
+/// The old files go first, then the folder that has collected them, and then the new files come.
+fn next_move(
+    dir: &Path,
+    format: Format,
+    is_old: impl Fn(&str) -> bool,
+) -> io::Result<Option<(PathBuf, PathBuf)>> {
+    let (old, new) = (dir.join(WORK).join("old"), new_folder(dir));
+    Ok(if old.exists() {
+        match names_in(dir)?.into_iter().find(|name| is_old(name)) {
+            Some(name) => Some((dir.join(&name), old.join(name))),
+            None => Some((old, dir.join(kept_in(format)))),
+        }
+    } else if new.exists() {
+        let next = names_in(&new)?.into_iter().min_by_key(|name| name == IDENTITY);
+        next.map(|name| (new.join(&name), dir.join(name)))
+    } else {
+        None
+    })
+}
+
+fn rename(from: &Path, to: &Path) -> anyhow::Result<()> {
+    fs::rename(from, to).with_context(|| format!("cannot move {}", from.display()))?;
+    let parents = [to, from].map(|path| path.parent().expect("it is in a folder"));
+    Ok(parents.into_iter().try_for_each(files::sync_dir)?)
 }
 
 #[cfg(test)]

@@ -29,6 +29,8 @@ const DOUBTED: &str = "doubted-";
 const DISCARDED: &str = "discarded";
 /// In `data`, while its files are being set aside one by one.
 const MOVING: &str = "doubted.partial";
+/// In `data`, if that is a link or a mount point: the store of an earlier format.
+const KEPT_BY_MIGRATION: &[u8] = b"format-";
 /// The root of a fresh file system has this, and is as good as empty.
 const LOST_AND_FOUND: &str = "lost+found";
 /// A disk that spoils this many stores in a row is beyond healing.
@@ -310,7 +312,9 @@ fn doubted_number(path: &Path) -> Option<u32> {
 
 fn store_files(data: &Path) -> io::Result<Vec<PathBuf>> {
     let is_apart = |path: &PathBuf| {
+        let name = path.file_name().unwrap_or_default();
         doubted_number(path).is_some()
+            || name.as_encoded_bytes().starts_with(KEPT_BY_MIGRATION)
             || [MOVING, DISCARDED, LOST_AND_FOUND].iter().any(|name| path.ends_with(name))
     };
     Ok(files::list(data)?.into_iter().filter(|path| !is_apart(path)).collect())

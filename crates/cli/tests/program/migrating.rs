@@ -147,6 +147,24 @@ fn a_migration_that_ends_between_two_switches_is_completed_by_the_next() {
 }
 
 #[test]
+fn data_on_another_volume_stays_there() {
+    let (site, volume) = (unpack(13), tempfile::tempdir_in("/dev/shm").unwrap());
+    for name in ["rep-0-0", "seq-0-0"] {
+        let (data, moved) = (site.path(&format!("shop/{name}/data")), volume.path().join(name));
+        files::create_dir(&data).unwrap();
+        assert!(Command::new("mv").args([&data, &moved]).status().unwrap().success());
+        std::os::unix::fs::symlink(moved, data).unwrap();
+    }
+    let old = contents(&volume.path().join("rep-0-0")).into_values();
+    migrate_golden(&site, |_| {}).unwrap();
+    assert!(site.path("shop/rep-0-0/data").is_symlink());
+    assert!(contents(&volume.path().join("rep-0-0/format-13")).into_values().eq(old));
+    let new = ["CURRENT", "migration"].map(|it| volume.path().join("rep-0-0").join(it).exists());
+    assert_eq!(new, [true, false]);
+    assert_opens_whole(site, 13);
+}
+
+#[test]
 fn a_replica_that_loses_its_folder_before_the_first_start_does_not_begin_empty() {
     let site = unpack(13);
     migrate_golden(&site, |_| {}).unwrap();

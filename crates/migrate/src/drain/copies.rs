@@ -19,9 +19,8 @@ use lockstep_storage::files;
 
 use crate::{
     Job,
-    folders::{self, Host, Node},
+    folders::{self, DATA, Host, Node, WORK, store_files},
     old::{self, Addresses, Format},
-    switch::WORK,
 };
 
 pub struct Copies {
@@ -64,9 +63,7 @@ pub fn make(
         files::create_dir(&node.folder.join(WORK))?;
         DirBuilder::new().recursive(true).mode(0o700).create(&copy)?;
         identity(node.name).write(&copy)?;
-        for name in old::NODE_FILES.into_iter().filter(|name| node.folder.join(name).exists()) {
-            copy_tree(&node.folder.join(name), &copy.join(name))?;
-        }
+        copy_files(node, &copy)?;
         let mut membership = host.membership_of(node);
         for replacement in &mut membership.replacements {
             let moved = listed.iter().find(|it| it.name == replacement.node.name);
@@ -110,18 +107,25 @@ fn addresses(cluster: &ClusterFile, host: &Host) -> anyhow::Result<BTreeMap<Node
     Ok(all)
 }
 
-fn copy_tree(from: &Path, to: &Path) -> anyhow::Result<()> {
-    let name = from.file_name().unwrap_or_default().to_string_lossy();
-    let copied = if from.is_dir() {
-        fs::create_dir(to)?;
-        let copy = |path: &PathBuf| copy_tree(path, &to.join(path.file_name().unwrap_or_default()));
-        return files::list(from)?.iter().try_for_each(copy);
-    } else if name.ends_with(".sst") || name.ends_with(".sst.kept") {
-        fs::hard_link(from, to)
-    } else {
-        fs::copy(from, to).map(drop)
-    };
-    copied.with_context(|| format!("cannot copy {} to {}", from.display(), to.display()))
+fn copy_files(node: &Node, copy: &Path) -> anyhow::Result<()> {
+    let data = copy.join(DATA);
+    match node.work_in_data() {
+        Some(work) => {
+            files::create_dir(&work.join("copy"))?;
+            symlink(path::absolute(work.join("copy"))?, &data)?;
+        }
+        None => fs::create_dir(&data)?,
+    }
+    let small = old::NODE_FILES.map(|name| (node.folder.join(name), copy));
+    let of_store = store_files(&node.folder)?.into_iter().map(|path| (path, &*data));
+    for (from, dir) in small.into_iter().chain(of_store).filter(|(from, _)| from.is_file()) {
+        let name = from.file_name().unwrap_or_default().to_string_lossy();
+        let (to, is_table) = (dir.join(&*name), name.trim_end_matches(".kept").ends_with(".sst"));
+        let copied =
+            if is_table { fs::hard_link(&from, to) } else { fs::copy(&from, to).map(drop) };
+        copied.with_context(|| format!("cannot copy {}", from.display()))?;
+    }
+    Ok(())
 }
 
 impl Drop for Copies {

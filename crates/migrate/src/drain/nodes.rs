@@ -2,6 +2,8 @@
 
 use std::{
     fs::{self, File},
+    io,
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     time::Duration,
@@ -11,7 +13,9 @@ use anyhow::{Context, bail, ensure};
 use lockstep_api::{self as api, lockstep_client::LockstepClient, request::Operation};
 use lockstep_model::NodeId;
 use lockstep_platform::security::certified_name;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{
+    Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal,
+};
 use tonic::{
     metadata::AsciiMetadataValue,
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
@@ -51,10 +55,11 @@ impl<'a> OldNodes<'a> {
         let mut running = Vec::new();
         for node in &host.nodes {
             let (mut command, log) = (Command::new(program), File::create(log_of(node))?);
-            command.args(["node", "--die-with-parent", "--name", &node.name.to_string()]);
+            command.args(["node", "--name", &node.name.to_string()]);
             command.arg("--dir").arg(dir_of(node)).arg("--cluster").arg(&copies.cluster_file);
             command.args(job.insecure.then_some("--insecure"));
             command.env_remove("RUST_LOG").env_remove("LOCKSTEP_LOG_FORMAT");
+            die_with_parent(&mut command);
             command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
 
             let scheme = if copies.certs.is_some() { "https" } else { "http" };
@@ -198,6 +203,18 @@ impl Drop for OldNode<'_> {
         _ = self.process.kill();
         _ = self.process.wait();
     }
+}
+
+/// A node can ask for this itself, but would miss the death of its parent until it has.
+#[expect(unsafe_code, reason = "there is no safe way to act between fork and exec")]
+fn die_with_parent(command: &mut Command) {
+    let parent = Some(getpid());
+    let before_exec = move || {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        if getppid() == parent { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+    };
+    // SAFETY: it only makes two system calls, and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(before_exec) };
 }
 
 fn log_of(node: &Node) -> PathBuf {

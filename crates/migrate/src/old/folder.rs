@@ -3,6 +3,7 @@
 use std::{fs, io, path::Path};
 
 use anyhow::{Context, bail};
+use lockstep_storage::files;
 use serde::{Deserialize, Serialize};
 
 use super::{Format, seal, unseal};
@@ -83,7 +84,8 @@ impl Membership {
             return Ok(());
         }
         let text = seal(&toml::to_string(self).expect("it is plain TOML"));
-        fs::write(folder.join(Membership::file_name(format)), text)
+        let path = folder.join(Membership::file_name(format));
+        files::replace(&path, "new", files::USUAL_MODE, text.as_bytes())
     }
 }
 
