@@ -36,7 +36,7 @@ fn up_with_ids_kept_for_2_s(site: &Site, flags: &str) -> Running {
     assert!(site.up(&format!("up --dir first {flags}")).stop(Signal::INT));
     let cluster = fs::read_to_string(site.path("first/cluster.toml")).unwrap();
     fs::create_dir(site.path("shop")).unwrap();
-    let cluster = cluster.replace("[settings]", "[settings]\nrequest_ttl_s = 2");
+    let cluster = cluster.replace("[settings]", "[settings]\nrequest_ttl_s = 2\nreceipt_retention_s = 2");
     let cluster = cluster.replace("founding =", "# founding =");
     fs::write(site.path("shop/cluster.toml"), cluster).unwrap();
     site.up("up --dir shop --port PORT")
@@ -61,7 +61,7 @@ fn a_copy_that_waits_at_a_paused_sequencer_does_not_run_once_its_id_is_forgotten
         held
     };
     let held: Vec<TcpStream> = (0..20).map(hedge).collect();
-    // A record outlasts `request_ttl_s` by the 20 s for which a copy may run.
+    // A receipt outlasts its retention by the 20 s for which a copy may run.
     thread::sleep(Duration::from_secs(25));
     kill_process(pid, Signal::CONT).unwrap();
     // A client gives up on `overloaded`, where another sequencer would have served it.
@@ -125,7 +125,6 @@ fn a_copy_behind_slow_requests_on_its_connection_does_not_run_once_its_id_is_for
     for zone in 0..3 {
         site.signal(&format!("rep-{}-{zone}", partition_of(&stuck)), Signal::KILL);
     }
-    // A record from before the outage, or from its first moments, would be kept until it is over.
     for zone in (0..3).cycle().take(9) {
         let node = site.node(&format!("seq-0-{zone}"));
         let read = || answer(send(&node, &format!("GET /v1/keys/{stuck}?timeout_ms=400"), ""));
