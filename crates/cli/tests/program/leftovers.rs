@@ -36,7 +36,8 @@ fn up_with_ids_kept_for_2_s(site: &Site, flags: &str) -> Running {
     assert!(site.up(&format!("up --dir first {flags}")).stop(Signal::INT));
     let cluster = fs::read_to_string(site.path("first/cluster.toml")).unwrap();
     fs::create_dir(site.path("shop")).unwrap();
-    let cluster = cluster.replace("[settings]", "[settings]\nrequest_ttl_s = 2\nreceipt_retention_s = 2");
+    let cluster =
+        cluster.replace("[settings]", "[settings]\nrequest_ttl_s = 2\nreceipt_retention_s = 2");
     let cluster = cluster.replace("founding =", "# founding =");
     fs::write(site.path("shop/cluster.toml"), cluster).unwrap();
     site.up("up --dir shop --port PORT")

@@ -69,7 +69,7 @@ fn split(hash: u64) -> (usize, u32) {
 
 /// The table takes its bucket from the low bits and its tag from the high ones.
 #[inline]
-fn spread(short: u32) -> u64 {
+pub fn spread(short: u32) -> u64 {
     u64::from(short) << 32 | u64::from(short)
 }
 

@@ -71,9 +71,15 @@ pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
 /// Like [`encode`], but with no allocation for a short value.
 #[inline]
 pub fn encode_blob<T: Serialize + ?Sized>(value: &T) -> Blob {
-    match postcard::to_slice(value, &mut [0; 32]) {
-        Ok(short) => Blob::from(&*short),
-        Err(_) => Blob::from(&*encode(value)),
+    with_encoded(value, |encoded| Blob::from(encoded))
+}
+
+/// Lends `read` the encoding of a value, which takes no allocation if it is short.
+#[inline]
+pub fn with_encoded<T: Serialize + ?Sized, R>(value: &T, read: impl FnOnce(&[u8]) -> R) -> R {
+    match postcard::to_slice(value, &mut [0; 64]) {
+        Ok(short) => read(short),
+        Err(_) => read(&encode(value)),
     }
 }
 

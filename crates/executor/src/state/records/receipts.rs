@@ -13,6 +13,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use hashbrown::HashTable;
 use lockstep_model::{
     Blob, Change, Digest, HashKey, HashMap, LogTime, Position, Slot, StateHash, Tenant, codec,
     store::{Fault, View},
@@ -24,13 +25,14 @@ use super::filter::Filter;
 use crate::state::{
     CheckpointNumber, Load,
     checksum::{self, Checked},
+    index::spread,
     layout,
 };
 
 /// What a receipt takes in the store besides its value: its key, its witness and the tables' own bytes.
 const STORED_OVERHEAD_BYTES: u64 = 64;
-/// What it takes in memory besides its outcome, at the table's average load.
-const UNSTORED_OVERHEAD_BYTES: usize = 160;
+/// What it takes in memory besides its outcome.
+const UNSTORED_OVERHEAD_BYTES: usize = size_of::<Write>() + 16;
 /// One job reads this much for a filter, which the executor's thread takes in within a millisecond.
 const SCAN_BYTES: usize = 1 << 20;
 /// A checkpoint looks for old receipts among this many times what it adds, and [`SCAN_BYTES`] more. So
@@ -64,7 +66,7 @@ pub struct Receipts {
     totals: ReceiptTotals,
     unstored: Generation,
     /// Those of recent checkpoints, oldest first.
-    storing: VecDeque<(CheckpointNumber, Generation)>,
+    storing: VecDeque<(CheckpointNumber, Arc<Generation>)>,
     /// What the disk holds for the ids that are locked.
     loaded: HashMap<ReceiptKey, Option<Receipt>>,
     loaded_bytes: usize,
@@ -72,17 +74,18 @@ pub struct Receipts {
     hash_key: HashKey,
 }
 
-/// The writes between two checkpoints.
+/// The writes between two checkpoints, in their order. As the entries of a hash map they would cost a cache miss
+/// each, and take a page fault in a new map.
 #[derive(Default)]
 struct Generation {
-    writes: Arc<HashMap<ReceiptKey, Write>>,
+    writes: Vec<Write>,
+    /// The place of each key's last write.
+    last: HashTable<(u32, u32)>,
     bytes: usize,
-    /// The hash of the receipts that a later write has replaced before they were stored.
-    replaced: StateHash,
 }
 
-#[derive(Clone)]
 struct Write {
+    key: ReceiptKey,
     receipt: Option<Receipt>,
     /// Whether the store may have a receipt under the same key.
     may_replace: bool,
@@ -91,7 +94,7 @@ struct Write {
 /// The part of a checkpoint that concerns receipts.
 #[derive(Default)]
 pub struct ReceiptChanges {
-    generation: Generation,
+    generation: Arc<Generation>,
     /// No task can need an older receipt any more.
     purge_before: LogTime,
 }
@@ -128,11 +131,46 @@ impl Receipt {
     }
 
     pub fn hash(&self, key: ReceiptKey, hash_key: &HashKey) -> StateHash {
-        hash_key.of_record(&codec::encode_blob(&self.clone().record(key)))
+        let Receipt { tenant, fingerprint, position, outcome, .. } = self;
+        // The same bytes as its record's.
+        let record = (key.1, tenant, key.0, fingerprint, position, outcome);
+        codec::with_encoded(&record, |encoded| hash_key.of_record(encoded))
+    }
+
+    /// With its checksum.
+    fn stored(&self, stored_key: &[u8]) -> Blob {
+        codec::with_encoded(self, |encoded| checksum::add(stored_key, encoded))
     }
 
     fn decode(value: &[u8]) -> Result<Receipt, Fault> {
         codec::decode(value).map_err(|error| Fault::Corrupt(format!("a receipt: {error}")))
+    }
+}
+
+impl Generation {
+    fn with_room(writes: usize) -> Generation {
+        Generation {
+            writes: Vec::with_capacity(writes),
+            last: HashTable::with_capacity(writes),
+            bytes: 0,
+        }
+    }
+
+    fn get(&self, key: ReceiptKey) -> Option<&Write> {
+        let short = key.1.short() as u32;
+        let write = |at: u32| &self.writes[at as usize];
+        let found = self.last.find(spread(short), |&(of, at)| of == short && write(at).key == key);
+        found.map(|&(_, at)| write(at))
+    }
+
+    #[inline]
+    fn push(&mut self, write: Write) {
+        let (short, place) = (write.key.1.short() as u32, self.writes.len() as u32);
+        let is_it =
+            |&(of, at): &(u32, u32)| of == short && self.writes[at as usize].key == write.key;
+        self.last.entry(spread(short), is_it, |it| spread(it.0)).insert((short, place));
+        self.bytes += bytes_in_memory(&write.receipt);
+        self.writes.push(write);
     }
 }
 
@@ -171,9 +209,9 @@ impl Receipts {
     }
 
     fn written(&self, key: ReceiptKey) -> Option<&Option<Receipt>> {
-        let storing = self.storing.iter().rev().map(|(_, generation)| generation);
+        let storing = self.storing.iter().rev().map(|(_, generation)| &**generation);
         let mut newest_first = [&self.unstored].into_iter().chain(storing);
-        newest_first.find_map(|it| it.writes.get(&key)).map(|write| &write.receipt)
+        newest_first.find_map(|it| it.get(key)).map(|write| &write.receipt)
     }
 
     /// Adds a receipt, and returns its hash. `may_replace` says whether its key can have had another.
@@ -182,23 +220,18 @@ impl Receipts {
         let (hash, may_replace) =
             (receipt.hash(key, &self.hash_key), may_replace && self.may_have(key.1));
         self.filter.insert(key.1);
-        self.write(key, Write { receipt: Some(receipt), may_replace });
+        self.write(Write { key, receipt: Some(receipt), may_replace });
         hash
     }
 
     pub fn remove(&mut self, key: ReceiptKey) {
-        self.write(key, Write { receipt: None, may_replace: true });
+        self.write(Write { key, receipt: None, may_replace: true });
     }
 
     #[inline]
-    fn write(&mut self, key: ReceiptKey, write: Write) {
-        self.forget_loaded(key);
-        self.unstored.bytes += bytes_in_memory(&write.receipt);
-        let writes = Arc::get_mut(&mut self.unstored.writes);
-        let replaced = writes.expect("no checkpoint has it yet").insert(key, write);
-        if let Some(receipt) = replaced.and_then(|old| old.receipt) {
-            self.unstored.replaced += receipt.hash(key, &self.hash_key);
-        }
+    fn write(&mut self, write: Write) {
+        self.forget_loaded(write.key);
+        self.unstored.push(write);
     }
 
     /// Takes in what a load has found for an id that is locked.
@@ -224,12 +257,9 @@ impl Receipts {
         purge_before: LogTime,
     ) -> ReceiptChanges {
         // With room for as many again, the table need not grow in the middle of a turn.
-        let writes =
-            HashMap::with_capacity_and_hasher(self.unstored.writes.len(), Default::default());
-        let next = Generation { writes: writes.into(), ..Generation::default() };
-        let generation = std::mem::replace(&mut self.unstored, next);
-        self.storing
-            .push_back((number, Generation { writes: generation.writes.clone(), ..generation }));
+        let next = Generation::with_room(self.unstored.writes.len() / 8 * 9);
+        let generation = Arc::new(std::mem::replace(&mut self.unstored, next));
+        self.storing.push_back((number, generation.clone()));
         ReceiptChanges { generation, purge_before }
     }
 
@@ -244,10 +274,9 @@ impl Receipts {
 
     /// The key from which a job should [scan](scan_ids) for the filter now, if any.
     pub fn take_scan(&mut self) -> Option<Blob> {
-        let in_memory = self.storing.iter().map(|(_, it)| it).chain([&self.unstored]);
+        let in_memory = self.storing.iter().map(|(_, it)| &**it).chain([&self.unstored]);
         let count: usize = in_memory.clone().map(|it| it.writes.len()).sum();
-        #[allow(clippy::disallowed_methods, reason = "a filter is the same in any order")]
-        let ids = in_memory.flat_map(|it| it.writes.keys().map(|key| key.1));
+        let ids = in_memory.flat_map(|it| it.writes.iter().map(|write| write.key.1));
         self.filter.take_cursor(self.totals.count as usize + count, ids)
     }
 
@@ -269,20 +298,27 @@ impl ReceiptChanges {
         totals: &mut ReceiptTotals,
         hash_key: &HashKey,
     ) -> Result<Vec<Change>, Fault> {
-        let Generation { writes: new, replaced, .. } = self.generation;
-        totals.retired += replaced;
-        #[allow(clippy::disallowed_methods, reason = "they are sorted at once")]
-        let mut sorted = Vec::from_iter(new.iter());
-        sorted.sort_unstable_by_key(|(key, _)| (key.0, u128::from_be_bytes(key.1.0)));
+        let new = &self.generation;
+        // Numbers sort several times faster than writes. Of one key, the last write comes last.
+        let number =
+            |(write, at): (&Write, u32)| (write.key.0, u128::from_be_bytes(write.key.1.0), at);
+        let mut order = Vec::from_iter(new.writes.iter().zip(0..).map(number));
+        order.sort_unstable();
 
-        let (mut writes, bytes_before) = (Vec::with_capacity(sorted.len()), totals.bytes);
-        for (&key, Write { receipt, may_replace }) in sorted {
+        let (mut writes, bytes_before) = (Vec::with_capacity(order.len()), totals.bytes);
+        for of_key in order.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
+            let mut of_key = of_key.iter().map(|&(.., at)| &new.writes[at as usize]);
+            let &Write { key, ref receipt, may_replace } =
+                of_key.next_back().expect("no chunk is empty");
+            of_key
+                .flat_map(|it| &it.receipt)
+                .for_each(|it| totals.retired += it.hash(key, hash_key));
             let stored_key = key.stored();
-            if *may_replace && let Some(old) = Checked(store).get(&stored_key)? {
+            if may_replace && let Some(old) = Checked(store).get(&stored_key)? {
                 totals.retire(key, &Receipt::decode(&old)?, hash_key);
             }
-            let value = receipt.as_ref().inspect(|it| totals.add(it)).map(codec::encode_blob);
-            let value = value.map(|value| checksum::add(&stored_key, &value));
+            receipt.iter().for_each(|it| totals.add(it));
+            let value = receipt.as_ref().map(|it| it.stored(&stored_key));
             writes.push((stored_key, value));
         }
 
@@ -291,7 +327,7 @@ impl ReceiptChanges {
             let max_bytes =
                 SCAN_BYTES + PURGE_FACTOR * totals.bytes.saturating_sub(bytes_before) as usize;
             let next = scan(store, (&from, layout::RECORDS), max_bytes, |key, receipt| {
-                if receipt.made < self.purge_before && !new.contains_key(&key) {
+                if receipt.made < self.purge_before && new.get(key).is_none() {
                     totals.retire(key, &receipt, hash_key);
                     writes.push((key.stored(), None));
                 }
