@@ -5,6 +5,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 | | |
 |---|---|
 | [ordering](ordering.md) | lanes and an epoch log; log time; where a request id lives |
+| [the configuration](configuration.md) | one numbered value in the epoch log; restating it; formats that can gain variants |
+| [time and rolls](time-and-rolls.md) | a majority of wall clocks, and seeds from request ids |
 | [procedure runtime](procedure-runtime.md) | a WebAssembly sandbox with nothing to restore |
 | [storage](storage.md) | checkpoints by ingestion, and why the log is our own |
 | [absent keys](absent-keys.md) | why a scan pays only for the rows that exist |

@@ -10,6 +10,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             "lockstep/v1/tokens.proto",
             "lockstep/v1/recovery.proto",
             "lockstep/v1/backup.proto",
+            "lockstep/v1/config.proto",
         ],
         ["../../proto"],
     )?;

@@ -20,6 +20,15 @@ export declare function deposit(key: Bytes, amount: i64): void;
 @external("lockstep", "scan")
 export declare function scan(prefix: Bytes): Rows;
 
+@external("lockstep", "now")
+export declare function now(): i64;
+
+@external("lockstep", "random")
+export declare function random(): i64;
+
+@external("lockstep", "random_below")
+export declare function random_below(bound: i64): i64;
+
 @external("lockstep", "reject")
 export declare function reject(message: Bytes): void;
 

@@ -175,6 +175,37 @@ export namespace db {
   }
 }
 
+/**
+ * Milliseconds since 1970 in UTC, like `Date.now()`. It stands still during a call, and never goes back
+ * from one transaction to the next.
+ */
+@inline
+export function now(): i64 {
+  return abi.now();
+}
+
+/**
+ * Random numbers that no caller can predict. An abort undoes the payment for a roll, so make every check
+ * before you roll. These are quicker than `Math.random()`, and one tells nothing of the next.
+ */
+export namespace random {
+  /** From 0 to `bound - 1`, each as likely as the others. Traps unless `bound` is positive. */
+  @inline export function below(bound: i64): i64 {
+    return abi.random_below(bound);
+  }
+
+  /** From `min` to `max`, both included, each as likely as the others. */
+  @inline export function between(min: i64, max: i64): i64 {
+    assert(min <= max, "the minimum is above the maximum");
+    return min + abi.random_below(max - min + 1);
+  }
+
+  /** 64 random bits. */
+  @inline export function bits(): i64 {
+    return abi.random();
+  }
+}
+
 /** Aborts the transaction with the code `rejected`. */
 export function reject(message: Bytes): void {
   abi.reject(message);

@@ -2,6 +2,7 @@
 
 mod bench;
 mod certs;
+mod config;
 mod connect;
 mod exit;
 mod init;
@@ -52,6 +53,7 @@ enum Command {
     Plan(plan::Args),
     Certs(certs::Args),
     Token(token::Args),
+    Config(config::Args),
     Node(node::Args),
     Init(init::Args),
     Replace(replace::Args),
@@ -95,6 +97,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Plan(args) => plan::run(args),
         Command::Certs(args) => certs::run(args),
         Command::Token(args) => block_on(token::run(args)),
+        Command::Config(args) => block_on(config::run(args)),
         Command::Node(args) => node::run(args),
         Command::Init(args) => block_on(init::run(args)),
         Command::Replace(args) => replace::run(args),

@@ -4,12 +4,15 @@
 //! reconnaissance, and so finds the keys. The second declares exactly those, as a caller would, so
 //! its outcome and its fuel are the ones that a cluster with these rows gives.
 
-use std::{collections::BTreeMap, ffi::OsString, fs, os::unix::ffi::OsStrExt, path::PathBuf};
+use std::{
+    collections::BTreeMap, ffi::OsString, fs, os::unix::ffi::OsStrExt, path::PathBuf,
+    time::UNIX_EPOCH,
+};
 
 use anyhow::{Context, bail, ensure};
 use lockstep_frontend::data_json;
 use lockstep_model::{
-    Abort, Blob, Halt, Runtime, Workspace,
+    Abort, Blob, Digest, Env, Halt, Runtime, Seed, Surroundings, Workspace,
     catalog::Module,
     txn::{Access, AccessKind, Draft, Op},
 };
@@ -43,6 +46,12 @@ pub struct Args {
     /// A row that exists beforehand. The key ends at the first =
     #[arg(long, value_name = "KEY=VALUE", value_parser = row)]
     set: Vec<(Blob, Blob)>,
+    /// The time that it sees, in milliseconds since 1970 [default: this machine's clock]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(..=i64::MAX as u64))]
+    now: Option<u64>,
+    /// Gives the same random numbers each time. No seed gives those of a cluster [default: a new one]
+    #[arg(long, value_name = "NUMBER")]
+    seed: Option<u64>,
     /// Print one JSON object, for scripts
     #[arg(long)]
     json: bool,
@@ -61,7 +70,9 @@ struct Trial {
     fuel: u64,
 }
 
-pub fn run(Args { module: file, procedure, args, set, json }: Args) -> anyhow::Result<Exit> {
+pub fn run(
+    Args { module: file, procedure, args, set, now, seed, json }: Args,
+) -> anyhow::Result<Exit> {
     let code = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
     lockstep_procedure::validate(&code).with_context(|| file.display().to_string())?;
     let module = Module::standalone(file.file_stem().unwrap_or_default().as_bytes(), &code);
@@ -73,7 +84,12 @@ pub fn run(Args { module: file, procedure, args, set, json }: Args) -> anyhow::R
         ensure!(rows.insert(key.clone(), value).is_none(), "--set gives `{key}` twice");
     }
 
-    let trial = Trial::run(&module, &procedure.into(), &args, &rows)?;
+    let wall_ms =
+        now.unwrap_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+    let seed = Digest::of(&[&seed.unwrap_or_else(lockstep_platform::entropy).to_le_bytes()]);
+    let env = Env { wall_ms, seed: Seed::Known(seed), ..Env::default() };
+
+    let trial = Trial::run(&module, &procedure.into(), &args, &rows, env)?;
     if json {
         say(trial.json());
     } else {
@@ -88,17 +104,20 @@ impl Trial {
         procedure: &Blob,
         args: &[Blob],
         rows: &BTreeMap<Blob, Blob>,
+        env: Env,
     ) -> anyhow::Result<Trial> {
         let (mut sandbox, mut open) = (Sandbox::new(), Workspace::recon());
         for (key, value) in rows {
             open.give_row(key.clone(), value.clone());
         }
+        open.surroundings = Surroundings::new(env, None);
         _ = sandbox.call(module, procedure, args, &mut open);
         let touched = open.take_touched();
         let draft = Draft { id: None, accesses: touched.clone(), op: Op::Read };
         draft.seal(0).context("it touches more than a call can declare")?;
 
         let mut declared = Workspace::default();
+        declared.surroundings = Surroundings::new(env, None);
         for access in &touched {
             if access.prefix {
                 let under = rows.iter().filter(|(key, _)| access.covers(key));

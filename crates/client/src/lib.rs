@@ -20,6 +20,7 @@
 //! Every request gets exactly one [`Answer`], by its deadline.
 
 mod answer;
+mod config;
 mod credentials;
 mod hashes;
 mod ids;

@@ -77,7 +77,7 @@ impl Client {
     }
 }
 
-fn failure(status: Status) -> Error {
+pub(crate) fn failure(status: Status) -> Error {
     let unknown = || Answer::Unknown(reason("no_answer", explain(&status), true));
     refusal(&status).unwrap_or_else(|| Error::NotCommitted(unknown().into()))
 }

@@ -12,8 +12,8 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Epoch, PartitionId, Placement, Position, Row, Runtime, Size, Time, Workspace,
-    message::ReconQuery, txn::Access,
+    Allowance, Env, Epoch, PartitionId, Placement, Position, Row, Runtime, Size, Surroundings,
+    Time, Workspace, message::ReconQuery, txn::Access,
 };
 
 use crate::state::{LoadGroup, State};
@@ -104,6 +104,9 @@ pub fn advance(
 
         let mut view = Workspace::recon();
         view.set_allowance(recon_query.allowance);
+        // The true seed would let a caller learn a roll from the keys that it leads to.
+        let env = Env { wall_ms: recon_query.wall_ms, ..Env::default() };
+        view.surroundings = Surroundings::new(env, None);
         for (key, value) in recon_query.known.iter().flat_map(|(_, rows)| rows) {
             view.give_row(key.clone(), value.clone());
         }
@@ -184,6 +187,7 @@ mod tests {
             procedure: "p".into(),
             allowance,
             args,
+            wall_ms: 0,
             known,
             touched,
             ran_out: false,
@@ -214,6 +218,7 @@ mod tests {
             module,
             procedure,
             args,
+            wall_ms: 0,
             known,
             touched,
             ran_out,

@@ -17,7 +17,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Counters, Epoch, Event, NodeId, Runtime, Settings, Time, Topology, Zone,
+    Config, Counters, Epoch, Event, NodeId, Runtime, Settings, Time, Topology, Zone,
     message::{Message, Relayed, Sibling, Up, Watermark},
     store::Fault,
     tuning::Tuning,
@@ -251,6 +251,12 @@ impl Replica {
             Phase::Running(running) => running.hash_at(epoch, self.context.now),
             _ => Err(NoHash::NotServing),
         }
+    }
+
+    /// The last epoch admitted, and its configuration.
+    pub fn config(&self) -> Option<(Epoch, &std::sync::Arc<Config>)> {
+        let Phase::Running(running) = &self.phase else { return None };
+        Some((running.scheduler.admitted().epoch, running.scheduler.config()))
     }
 
     /// The newest epoch that has a hash, and that hash.

@@ -9,9 +9,11 @@ use std::{
 use lockstep_api as api;
 use lockstep_executor::{Hashes, NoHash, query};
 use lockstep_membership::founding::Charter;
-use lockstep_model::{Blob, Epoch, NodeId, message_kind::SentByKind};
+use lockstep_model::{Blob, Config, Epoch, NodeId, message_kind::SentByKind};
 use lockstep_platform::membership::Rejection;
-use lockstep_sequencer::{Answer, ContendedSet, Refusal, Submission, recovery::Voucher};
+use lockstep_sequencer::{
+    Answer, ConfigAnswer, ContendedSet, Refusal, Submission, recovery::Voucher,
+};
 use tokio::sync::oneshot;
 
 use crate::vitals::Totals;
@@ -43,6 +45,10 @@ pub enum Command {
     Evidence(oneshot::Sender<Option<api::node_evidence::Role>>),
     /// The reply says whether the node took the voucher.
     Vouch(Voucher, oneshot::Sender<bool>),
+    /// Only of a sequencer, which has no answer while no epochs arrive.
+    Config(oneshot::Sender<Option<Arc<Config>>>),
+    /// Only of a sequencer.
+    Configure(Config, oneshot::Sender<ConfigAnswer>),
     /// For `lockstep init`. A node that waits to be founded answers by publishing its standing.
     Found(Charter),
     /// Stop once that costs the clients nothing.
@@ -67,6 +73,8 @@ impl Command {
             Command::Report(reply) => reply.is_closed(),
             Command::Hash(_, reply) => reply.is_closed(),
             Command::Backup(_, reply) => reply.is_closed(),
+            Command::Config(reply) => reply.is_closed(),
+            Command::Configure(_, reply) => reply.is_closed(),
             Command::Evidence(reply) => reply.is_closed(),
             Command::Vouch(_, reply) => reply.is_closed(),
             Command::Submit(_) | Command::Found(_) | Command::Drain | Command::Stop => false,

@@ -61,7 +61,9 @@ fn need(path: &str) -> Need {
         | ("lockstep.v1.Lockstep", Some("Execute" | "Pipeline" | "Describe" | "GetStatus")) => {
             Need::AnyToken
         }
-        ("v1", Some("tokens")) | ("lockstep.v1.Tokens", _) => Need::Admin,
+        ("v1", Some("tokens")) | ("lockstep.v1.Tokens" | "lockstep.v1.Configuration", _) => {
+            Need::Admin
+        }
         // Even `GetStanding`, because the key of the state hash is derived from the charter.
         ("lockstep.v1.Recovery", _) => Need::Admin,
         ("lockstep.v1.Backup", _) => Need::Backup,

@@ -15,6 +15,7 @@ mod body;
 mod budget;
 mod call;
 mod command;
+mod config;
 mod connection;
 mod console;
 mod convert;

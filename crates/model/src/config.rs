@@ -24,7 +24,7 @@ const REGISTRARS_PER_ZONE: u16 = 3;
 pub struct Config {
     /// 0 when a history begins, and one more with each change.
     pub version: u32,
-    /// The format that the cluster stores, sends and behaves by. A node that does not speak it stops.
+    /// The format that the cluster stores, sends and behaves by.
     pub format: u32,
     pub placement: Placement,
     /// The replicas that record the sequencers' starts, so that no sequencer votes on a former folder.

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Allowance, Blob, Change, Digest, Epoch, Fingerprints, LaneId, LogTime, NodeId, PartitionId,
-    Reclaim, Row, StateHash, Tenant, Weight, Zone,
+    Allowance, Blob, Change, ConfigChange, Digest, Epoch, Fingerprints, LaneId, LogTime, NodeId,
+    PartitionId, Reclaim, Row, StateHash, Tenant, Weight, Zone,
     codec::{self, Raw},
     log::{Batch, BatchId, Branch, Cut, Part, SealedRecord, Stamp},
     slice::{LoanId, Slice},
@@ -272,6 +272,8 @@ pub enum Order {
     Fence {
         nonce: u64,
     },
+    /// To the epoch leader, which drops it unless it may follow the configuration in force.
+    Configure(ConfigChange),
     /// Consecutive committed epochs. `oldest` says that the sender has none before the first.
     Epochs {
         records: Vec<SealedRecord>,
@@ -341,6 +343,8 @@ pub struct WantParts {
 pub struct StatusBroadcast {
     pub standing: Standing,
     pub head: Epoch,
+    /// The sender's wall clock, for [`EpochRecord::wall_ms`](crate::log::EpochRecord::wall_ms).
+    pub wall_ms: u64,
     /// The sequencers whose status broadcasts do not reach the sender.
     pub cut_off: Vec<NodeId>,
     /// By lane: the partitions that it feeds do not need the log up to here. The sender passes on
@@ -704,6 +708,8 @@ pub struct ReconQuery {
     pub module: Blob,
     pub procedure: Blob,
     pub args: Vec<Blob>,
+    /// A guess at the time that the call will see. Its rolls are not the call's.
+    pub wall_ms: u64,
     /// What has been read so far.
     pub known: Vec<(Access, Vec<Row>)>,
     /// What the latest run touched. The trip is over when all of it is known.

@@ -52,7 +52,9 @@ impl Message {
             Message::Order(Order::Parts { .. }) => Kind::Parts,
             Message::Order(Order::Cut { .. } | Order::SyncedEntry { .. })
             | Message::Order(Order::Held { .. } | Order::WantHeld(_)) => Kind::Cut,
-            Message::Order(Order::Epochs { .. } | Order::SyncedEpochs { .. }) => Kind::Epochs,
+            Message::Order(
+                Order::Epochs { .. } | Order::SyncedEpochs { .. } | Order::Configure(_),
+            ) => Kind::Epochs,
             Message::Order(Order::Committed { .. } | Order::Late { .. })
             | Message::Order(Order::Ping { .. } | Order::Pong { .. }) => Kind::Timing,
             Message::Order(Order::WantParts(_) | Order::WantEpochs { .. })

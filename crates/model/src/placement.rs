@@ -69,6 +69,10 @@ impl Placement {
         self.topology
     }
 
+    pub fn owners(&self) -> &[PartitionId] {
+        &self.owners
+    }
+
     #[inline]
     pub fn partition_of_slot(&self, slot: Slot) -> PartitionId {
         self.owners[usize::from(slot.0 % self.owners.len() as u16)]

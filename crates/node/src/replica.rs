@@ -116,6 +116,9 @@ fn run_core(
                     // The core never answers what it was asked before it gave up its state.
                     askers.retain(|_, reply| !reply.is_closed());
                 }
+                Command::Config(_) | Command::Configure(..) => {
+                    unreachable!("only sequencers are asked")
+                }
                 Command::Evidence(reply) => {
                     _ = reply
                         .send(core.status(now).received.map(|epoch| Role::ReplicaEpoch(epoch.0)));

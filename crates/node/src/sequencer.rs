@@ -1,5 +1,7 @@
 //! The event loop of a sequencer.
 
+use std::{collections::BTreeMap, time::UNIX_EPOCH};
+
 use lockstep_api::node_evidence::Role;
 use lockstep_membership::founding::Founding;
 use lockstep_model::{codec, history::Lineage};
@@ -66,6 +68,7 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
         history.publisher(Lineage { founding: founding.into(), parent, branches: Vec::new() });
     let mut core = Sequencer::new(*name, cluster.topology(), settings, boot, deadline);
     let mut waiters = Waiters::default();
+    let mut configuring = BTreeMap::new();
     let mut effects = Effects::default();
     let mut vitals = Vitals::new(folder.data_dir(), reactor);
     let mut doubted = Doubted::find(folder)?;
@@ -93,6 +96,10 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
                 Command::Hash(..) | Command::Backup(..) => {
                     unreachable!("only replicas are asked for their state")
                 }
+                Command::Config(reply) => _ = reply.send(core.config(now).cloned()),
+                Command::Configure(config, reply) => {
+                    _ = configuring.insert(core.configure(now, config), reply)
+                }
                 Command::Evidence(reply) => {
                     _ = reply.send(Some(Role::Sequencer(codec::encode(&core.evidence()))));
                 }
@@ -107,6 +114,7 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
                 Command::Stop => return Ok(()),
             }
         }
+        core.set_wall_clock(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
         deadline = core.poll(now, &mut effects)?;
         written += effects.writes.len() as u64;
         // The note counts a resumption before the disk does, so that no two folders get the same.
@@ -123,6 +131,9 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
         let (head, branches) = core.history();
         history.publish(head, branches);
         waiters.answer(effects.answers.drain(..), |wait, answer| vitals.answered(wait, answer));
+        for (nonce, answer) in effects.config_answers.drain(..) {
+            _ = configuring.remove(&nonce).expect("it was asked for").send(answer);
+        }
         transport.send(now, effects.messages.drain(..));
         vitals.tick(now, reactor, || core.status(now).counters);
         // A log that was vouched for may serve without having caught up with anyone.

@@ -19,6 +19,7 @@ pub const WRITES_MEMORY: &str = "memory_write";
 const HOST_CALL_FUEL: usize = 50;
 /// For finding a row, on top of one for each byte of its key.
 const ROW_FUEL: usize = 250;
+const ROLL_FUEL: usize = 100;
 pub const COPIED_BYTES_PER_FUEL: usize = 8;
 
 /// What the host keeps beside an instance.
@@ -49,6 +50,9 @@ pub fn linker(engine: &Engine) -> Linker<Host> {
         add(key: Handle, amount: i64);
         deposit(key: Handle, amount: i64);
         scan(prefix: Handle);
+        now();
+        random();
+        random_below(bound: i64);
         reject(message: Handle);
         overflow();
         length(string: Handle);
@@ -65,7 +69,14 @@ pub fn linker(engine: &Engine) -> Linker<Host> {
         memory_read(address: u32, bytes: u32);
         memory_write(string: Handle, address: u32);
     }
-    link! { "env": abort(message: u32, file: u32, line: u32, column: u32); }
+    link! { "env":
+        abort(message: u32, file: u32, line: u32, column: u32);
+        seed();
+    }
+    let date_now = |mut caller: Caller<Host>| {
+        metered(&mut caller, |mut guest| guest.now().map(|ms| ms as f64))
+    };
+    linker.func_wrap("env", "Date.now", date_now).expect("names are distinct");
     linker
 }
 
@@ -159,6 +170,40 @@ impl Guest<'_> {
 #[inline]
 fn row_key<'a>(key: &'a Blob, fuel: &mut Fuel) -> Result<&'a [u8]> {
     fuel.pay(ROW_FUEL + key.len()).map(|()| &key[..])
+}
+
+// Time and random numbers.
+impl Guest<'_> {
+    fn now(&mut self) -> Result<i64> {
+        Ok(self.call.workspace.surroundings.wall_ms().try_into().unwrap_or(i64::MAX))
+    }
+
+    fn random(&mut self) -> Result<i64> {
+        self.call.fuel.pay(ROLL_FUEL)?;
+        Ok(self.call.workspace.surroundings.roll() as i64)
+    }
+
+    /// It costs the same however many rolls it discards, so that no abort depends on those.
+    fn random_below(&mut self, bound: i64) -> Result<i64> {
+        if bound <= 0 {
+            return Err(Stop::trap(format_args!("it asked for a random number below {bound}")));
+        }
+        self.call.fuel.pay(ROLL_FUEL)?;
+        // Past the last whole multiple of the bound, the small remainders would be likelier.
+        let (bound, surroundings) = (bound as u64, &mut self.call.workspace.surroundings);
+        let fair = u64::MAX - u64::MAX % bound;
+        loop {
+            let roll = surroundings.roll();
+            if roll < fair {
+                return Ok((roll % bound) as i64);
+            }
+        }
+    }
+
+    /// What AssemblyScript's `Math.random` starts from. It uses only the bits, which are never a NaN's.
+    fn seed(&mut self) -> Result<f64> {
+        Ok(f64::from_bits(self.random()? as u64 & !(1 << 62)))
+    }
 }
 
 // Aborts.

@@ -34,6 +34,8 @@ pub struct Context {
     /// The median of all sequencers' round trips.
     pub measured_round_trip: Duration,
     pub now: Time,
+    /// This machine's wall clock, which may be wrong by any amount.
+    pub wall_ms: u64,
     /// Tells this life of the process from its others.
     pub boot: u64,
     pub provenance: Provenance,
@@ -82,6 +84,7 @@ impl Context {
             measured_round_trip: Duration::ZERO,
             settings,
             now,
+            wall_ms: 0,
             boot: random.u64(1..),
             provenance: Provenance::default(),
             random,

@@ -43,6 +43,7 @@ mod stand_in;
 mod ward_log;
 
 pub use contention::ContendedSet;
+pub use epochs::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer};
 pub use gateway::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
 pub use lockstep_consensus::Provenance;
 use std::time::Duration;
@@ -74,6 +75,8 @@ pub struct Effects {
     /// To be made durable in this order, and reported through [`Sequencer::synced`].
     pub writes: Vec<LogWrite>,
     pub answers: Vec<(SubmissionId, Answer)>,
+    /// Each with the nonce that [`Sequencer::configure`] returned.
+    pub config_answers: Vec<(u64, ConfigAnswer)>,
     /// Where the sampled requests among `answers` waited.
     pub stage_times: Vec<(SubmissionId, StageTimes)>,
 }

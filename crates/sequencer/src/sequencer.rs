@@ -14,10 +14,10 @@
 //!
 //! Invariant: every submission gets exactly one answer, and is pending in the gateway until then.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lockstep_model::{
-    Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Settings, Time, Topology, Zone,
+    Config, Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Settings, Time, Topology, Zone,
     log::{Batch, Branch, EpochRecord},
     message::{
         DepositRoom, HealthIssue, Message, Order, Reclaims, Relayed, RoomForDeposits, Standing,
@@ -32,7 +32,7 @@ use crate::{
     context::Context,
     deputy::Deputy,
     dispatch::{Dispatcher, Router},
-    epochs::{Chain, EpochMember},
+    epochs::{Chain, ConfigChanges, EpochMember},
     gateway::{Gates, Gateway, LaneView, Leader, Outlook, Submission, SubmissionId},
     lane::Lane,
     path::{Speed, Urgency},
@@ -41,6 +41,8 @@ use crate::{
     stand_in::{self, StandIn},
 };
 
+const MIN_NOTED_CLOCK_ERROR_S: u64 = 5;
+
 pub struct Sequencer {
     context: Context,
     gateway: Gateway,
@@ -48,6 +50,7 @@ pub struct Sequencer {
     lane: Lane,
     epoch_member: Option<EpochMember>,
     chain: Chain,
+    config_changes: ConfigChanges,
     assembler: Assembler,
     dispatcher: Dispatcher,
     /// One for each ward.
@@ -95,6 +98,7 @@ impl Sequencer {
             lane,
             epoch_member,
             chain: Chain::new(&context),
+            config_changes: ConfigChanges::default(),
             assembler: Assembler::new(context.lane, &context),
             dispatcher: Dispatcher::new(context.lane, &context),
             deputies,
@@ -133,6 +137,22 @@ impl Sequencer {
             self.chain.head().time,
             &mut self.context,
         );
+    }
+
+    /// The driver calls this before each poll, with the milliseconds since 1970 in UTC.
+    pub fn set_wall_clock(&mut self, wall_ms: u64) {
+        self.context.wall_ms = wall_ms;
+    }
+
+    /// The configuration in force, if epochs are arriving.
+    pub fn config(&self, now: Time) -> Option<&Arc<Config>> {
+        self.chain.config_of(self.chain.head()).filter(|_| self.chain.is_in_touch(now))
+    }
+
+    /// Proposes the next version of the configuration. Returns the nonce under which the answer will come.
+    pub fn configure(&mut self, now: Time, config: Config) -> u64 {
+        self.context.now = now;
+        self.config_changes.propose(config, &self.chain, &mut self.context)
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {
@@ -269,6 +289,7 @@ impl Sequencer {
         effects.messages.append(&mut self.context.effects.messages);
         effects.writes.append(&mut self.context.effects.writes);
         effects.answers.append(&mut self.context.effects.answers);
+        effects.config_answers.append(&mut self.context.effects.config_answers);
         effects.stage_times.append(&mut self.context.effects.stage_times);
         Ok(self.context.wake)
     }
@@ -376,10 +397,21 @@ impl Sequencer {
                 .flatten()
                 .chain(self.stand_ins.iter().map(StandIn::note))
                 .chain(self.gateway.throttle_queue.notes())
+                .chain(self.clock_note(now))
                 .chain(slowness::note(&self.speed, &self.context, now))
                 .collect(),
             counters: self.context.counters.clone(),
         }
+    }
+
+    /// One wrong clock does no harm, but an operator should set it right before another goes wrong.
+    fn clock_note(&self, now: Time) -> Option<String> {
+        let (own_ms, logged_ms) = (self.context.wall_ms, self.chain.head().wall_ms);
+        let seconds = own_ms.abs_diff(logged_ms) / 1000;
+        let side = if own_ms > logged_ms { "ahead of" } else { "behind" };
+        let is_current = self.chain.is_in_touch(now) && !self.context.must_spare_epochs();
+        (is_current && seconds >= MIN_NOTED_CLOCK_ERROR_S)
+            .then(|| format!("its clock is {seconds} s {side} the time that procedures see"))
     }
 
     fn receive_order(&mut self, from: NodeId, from_lane: LaneId, message: Order) {
@@ -423,7 +455,10 @@ impl Sequencer {
                 epoch_member.hear_fence((from_lane, from.zone()), nonce)
             }
             (Order::Cut { .. } | Order::SyncedEntry { .. }, None) => {}
-            (Order::Held { .. } | Order::Fence { .. }, None) => {}
+            (Order::Configure(change), Some(epoch_member)) => {
+                epoch_member.hear_config_change(change)
+            }
+            (Order::Held { .. } | Order::Fence { .. } | Order::Configure(_), None) => {}
             (Order::SyncedEpochs { term, leader, records }, _) => {
                 let records = self.chain.learn(from, term, records);
                 context.counters.add(Event::EpochLearnt, records.len());
@@ -471,6 +506,9 @@ impl Sequencer {
             }
             (Order::StatusBroadcast(broadcast), _) => {
                 self.chain.hear_of(from, broadcast.head, context);
+                if let Some(epoch_member) = &mut self.epoch_member {
+                    epoch_member.wall_clocks.hear(from, broadcast.wall_ms, context.now);
+                }
                 context.routes.hear_standing(
                     from_lane,
                     from.zone(),
@@ -520,6 +558,7 @@ impl Sequencer {
         }
         let Sequencer { context, chain, assembler, dispatcher, lane, .. } = self;
         lane.poll(chain, context);
+        self.config_changes.poll(chain, context);
         for deputy in &mut self.deputies {
             deputy.store(chain, context);
             deputy.report_held(lane, chain, context);
@@ -805,6 +844,7 @@ impl Sequencer {
         let broadcast = StatusBroadcast {
             standing: self.standing,
             head: self.chain.head().epoch,
+            wall_ms: self.context.wall_ms,
             cut_off: self.context.detours.cut_off(&self.context),
             releasable: self.releasable.clone(),
             health_issues: self.health_issues.clone(),

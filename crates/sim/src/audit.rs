@@ -246,13 +246,15 @@ fn count(run: &Run, tally: &mut Tally) {
             tally.seen[Seen::ReceiptAnswered] += u64::from(is_chosen);
         }
         ExecResult::Decided(_, Err(abort)) => match abort.code {
+            AbortCode::Rejected => assert_ne!(abort.message, crate::procedures::TIME_WENT_BACK),
             AbortCode::TooLarge => tally.saw(Seen::TooLarge),
             AbortCode::OutOfFuel => tally.saw(Seen::OutOfFuel),
             AbortCode::VersionUnavailable => tally.saw(Seen::RollBackUnavailable),
             AbortCode::ProcedureDisabled => tally.saw(Seen::CallDisabled),
             _ => {}
         },
-        ExecResult::Decided(..) if run.took_effect => match run.txn.op {
+        ExecResult::Decided(..) if run.took_effect => match &run.txn.op {
+            Op::Call { procedure, .. } if **procedure == *b"gamble" => tally.saw(Seen::Rolled),
             Op::Deploy { .. } => tally.saw(Seen::ModuleDeployed),
             Op::Revise { revision: Revision::RollBack { .. }, .. } => {
                 tally.saw(Seen::ModuleRolledBack)

@@ -40,7 +40,11 @@ impl Dice {
     /// Weights that leave out about `absent_percent` of the choices. Seeds that lack some kinds of
     /// event reach states that an even mix of all kinds keeps interrupting.
     pub fn weights<T: EnumArray<u64>>(&mut self, absent_percent: u64) -> EnumMap<T, u64> {
-        EnumMap::from_fn(|_| if self.percent(absent_percent) { 0 } else { self.spread(1, 15) })
+        EnumMap::from_fn(|_| self.weight(absent_percent))
+    }
+
+    pub fn weight(&mut self, absent_percent: u64) -> u64 {
+        if self.percent(absent_percent) { 0 } else { self.spread(1, 15) }
     }
 
     /// `None` if every weight is 0.

@@ -9,6 +9,7 @@
 mod audit;
 mod backups;
 mod clients;
+mod configuring;
 mod connections;
 pub mod copies;
 mod cost;
@@ -39,6 +40,7 @@ mod state_disk;
 mod sweep;
 mod tally;
 mod traffic;
+mod wall_clock;
 mod watch;
 mod workload;
 mod world;

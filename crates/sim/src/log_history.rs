@@ -3,10 +3,13 @@
 //! Every write is only a candidate. An epoch becomes history when any node acts as if it were
 //! committed, and from then on no node may tell a different one.
 
-use std::collections::{BTreeMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
 
 use lockstep_model::{
-    Digest, Epoch, Genesis, HashMap, LaneId, NodeId, Topology,
+    Config, Digest, Epoch, Genesis, HashMap, LaneId, NodeId, Topology,
     log::{Batch, Cut, EpochRecord, LaneEntry, SealedRecord, Stamp},
     store::{Entry, EntryId},
 };
@@ -21,6 +24,10 @@ pub struct LogHistory {
     history: Vec<Digest>,
     head: SealedRecord,
     batches: HashSet<(NodeId, u64, u64)>,
+    /// By the epoch in which each began, with the last epoch that held its value.
+    configs: BTreeMap<Epoch, (Arc<Config>, Epoch)>,
+    /// By nonce: the epoch of each change that was made, and `None` for one that was refused.
+    changes: BTreeMap<u64, Option<Epoch>>,
 }
 
 /// What an epoch holds that decides outcomes.
@@ -38,6 +45,8 @@ impl LogHistory {
             history: vec![Digest::default()],
             head: EpochRecord::genesis(topology, genesis).seal(),
             batches: HashSet::new(),
+            configs: [(genesis.epoch, (genesis.first_config(topology), genesis.epoch))].into(),
+            changes: BTreeMap::new(),
         }
     }
 
@@ -55,6 +64,41 @@ impl LogHistory {
         // The genesis was never written.
         let record = self.candidates.get(&(epoch, self.hash_of(epoch)));
         record.map_or(0, |(record, _)| record.cuts[lane.index()].entry.index)
+    }
+
+    pub fn config_at(&self, epoch: Epoch) -> &Config {
+        let mut begun = self.configs.range(..=epoch.max(self.genesis));
+        &begun.next_back().expect("the genesis has one").1.0
+    }
+
+    pub fn epoch_of_change(&self, nonce: u64) -> Option<Epoch> {
+        self.changes.get(&nonce).copied().flatten()
+    }
+
+    pub fn forbid_change(&mut self, nonce: u64) {
+        self.changes.insert(nonce, None);
+    }
+
+    /// Each change must be valid, and trimming must lose no configuration that the log still names.
+    fn follow_config(&mut self, record: &EpochRecord) {
+        let epoch = record.epoch;
+        if let Some(change) = &record.config_change {
+            self.config_at(epoch).check_change(&change.config).expect("the leader checks changes");
+            let earlier = self.changes.insert(change.nonce, Some(epoch));
+            assert_eq!(
+                earlier, None,
+                "epoch {epoch} has a change that was refused, or made before"
+            );
+            self.configs.insert(epoch, (change.config.clone(), epoch));
+        }
+        assert_eq!(record.config_version, self.config_at(epoch).version);
+        let mut trimmed = self.configs.range_mut(..=record.truncation_point.max(self.genesis));
+        let (_, (oldest, stated_in)) = trimmed.next_back().expect("the genesis has one");
+        if let Some(restated) = &record.restated_config {
+            assert_eq!(restated, oldest, "epoch {epoch} restates another configuration");
+            *stated_in = epoch;
+        }
+        assert!(*stated_in >= record.truncation_point, "epoch {epoch} trims a configuration away");
     }
 
     pub fn lane_written(&mut self, lane: LaneId, entry: &Entry, id: EntryId, previous: EntryId) {
@@ -97,6 +141,7 @@ impl LogHistory {
     }
 
     fn append(&mut self, record: SealedRecord) -> (SealedRecord, Contents) {
+        self.follow_config(&record);
         let (epoch, head) = (record.epoch, &self.head);
         let step_ms = record.time.millis.checked_sub(head.time.millis);
         assert!(matches!(step_ms, Some(..=1000)), "log time goes back or leaps in epoch {epoch}");

@@ -12,6 +12,8 @@ use crate::cost::Meter;
 /// What a trade of the marketplace uses in the real sandbox. Every call is charged this much.
 const CALL_FUEL: u64 = 3600;
 
+pub const TIME_WENT_BACK: &str = "the time went back";
+
 pub struct Procedures;
 
 /// A replica's procedures, which also count what they use so that the driver can charge for it.
@@ -63,6 +65,7 @@ impl Runtime for Procedures {
             (b"survey", [summary, sources @ ..]) => survey(rows, summary, sources)?,
             (b"probe", [prefix, count]) => probe(rows, prefix, number(count))?,
             (b"fill", [prefix, count, bytes]) => fill(rows, prefix, number(count), number(bytes))?,
+            (b"gamble", [wallet, prizes, tags]) => gamble(rows, wallet, prizes, number(tags))?,
             (b"spin", [key, fuel]) => spin(rows, key, number(fuel))?,
             _ => return Err(Halt::abort(AbortCode::UnknownProcedure, procedure.to_string())),
         };
@@ -192,6 +195,21 @@ fn fill(rows: &mut Workspace, prefix: &[u8], count: u64, bytes: u64) -> Result<u
         rows.set(&join(prefix, 100_000 + row), Some(value.clone()))?;
     }
     Ok(count)
+}
+
+/// Stores the time, and writes a key that a roll chooses, on any partition. Reconnaissance rolls
+/// otherwise, so the call gets there only if all its runs in the order roll the same.
+fn gamble(rows: &mut Workspace, clock: &[u8], prizes: &[u8], tags: u64) -> Result<u64, Halt> {
+    let now = rows.surroundings.wall_ms() as i64;
+    let before = rows.get_number(clock)?.unwrap_or(0);
+    rows.set(clock, Some(now.max(before).to_string().into()))?;
+    let [tag, prize] = [tags, 1 << 20].map(|bound| rows.surroundings.roll() % bound);
+    let key = [format!("{{t{tag}}}").as_bytes(), &join(prizes, prize % 50)].concat();
+    rows.set(&key, Some(prize.to_string().into()))?;
+    match now >= before {
+        true => Ok(prize),
+        false => Err(Halt::abort(AbortCode::Rejected, TIME_WENT_BACK)),
+    }
 }
 
 /// Writes, and then burns fuel, so that a run that passes its allowance has something to undo.

@@ -77,7 +77,10 @@ impl Scenario {
             lanes: dice.pick(&[1, 1, 1, 1, 2, 2, 2, 3, 3, 4]),
             partitions: dice.pick(&[1, 2, 2, 2, 3, 3, 3, 4, 5]),
         };
-        let mut kinds: EnumMap<Kind, u64> = dice.weights(25);
+        // A further draw would change the scenario of every seed that a test names.
+        let gambles = [0, 2, 8][(seed / 3 % 3) as usize];
+        let mut kinds =
+            EnumMap::from_fn(|kind| if kind == Kind::Gamble { gambles } else { dice.weight(25) });
         kinds[Kind::Update] += 1;
         kinds[Kind::Deploy] = kinds[Kind::Deploy].min(2);
         kinds[Kind::Hoard] = dice.percent(25).into();
@@ -228,7 +231,8 @@ impl Scenario {
             kinds: EnumMap::from_fn(|kind| {
                 let is_large = matches!(kind, Kind::Hoard | Kind::Bulk | Kind::Spin | Kind::Wide);
                 let is_on_fees = matches!(kind, Kind::Pay | Kind::Deposit | Kind::Sweep);
-                let is_special = matches!(kind, Kind::Gaps | Kind::Walk | Kind::Ballast);
+                let is_special =
+                    matches!(kind, Kind::Gaps | Kind::Walk | Kind::Ballast | Kind::Gamble);
                 u64::from(!is_large && !is_on_fees && !is_special)
             }),
             request_gap_us: 5 * MS,

@@ -42,6 +42,7 @@ pub enum Seen {
     CopyWasUnconfirmed,
     TokensAdopted,
     RequestLayUnread,
+    WallClockStepped,
 
     AnswerChecked,
     ExecResultChecked,
@@ -75,6 +76,12 @@ pub enum Seen {
     ModuleRolledBack,
     RollBackUnavailable,
     CallDisabled,
+    /// A call has found a key that its roll chose, and committed.
+    Rolled,
+    ConfigChanged,
+    ConfigRefused,
+    /// A record has restated a configuration that a newer one had replaced.
+    OldConfigRestated,
 }
 
 #[derive(Clone, Debug, Default)]

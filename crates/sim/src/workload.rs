@@ -52,6 +52,8 @@ pub enum Kind {
     /// A large row at the start of a tag. The tag's first load stops there, so each key and prefix
     /// needs a load of its own, and two loads can hold the same row.
     Ballast,
+    /// A call that uses the time, and discovers a key that a roll chooses.
+    Gamble,
 }
 
 pub const MODULE: &str = "shop";
@@ -205,6 +207,15 @@ impl Workload {
             Kind::Walk => {
                 let steps = self.dice.spread(1, 40).to_string().into();
                 call("walk", vec![self.tags.to_string().into(), steps], vec![], true)
+            }
+            Kind::Gamble => {
+                let clock = format!("{{t{}}}!clock", self.tag()).into();
+                call(
+                    "gamble",
+                    vec![clock, "/prize/".into(), self.tags.to_string().into()],
+                    vec![],
+                    true,
+                )
             }
             Kind::Ballast => {
                 let key = format!("{{t{}}}!ballast", self.tag()).into();

@@ -40,6 +40,8 @@ pub struct World {
     agenda: BinaryHeap<Scheduled>,
     scheduled: u64,
     pub(crate) healed: bool,
+    /// By zone: how far its machines' wall clocks are ahead.
+    pub(crate) wall_errors_ms: [i64; Zone::ALL.len()],
     /// Whether a replica may have lent a rotten row, so that its loan differs from its siblings'.
     pub(crate) has_lent_rot: bool,
     /// The fingerprint of every other loan, and with `false` of every return.
@@ -101,6 +103,8 @@ pub(crate) enum Event {
         knowing: Option<Vec<NodeId>>,
     },
     Meddle(NodeId),
+    Reconfigure,
+    StepWallClocks(Zone),
     /// The end of [`Incident::Unread`](crate::Incident::Unread).
     ResumeReading,
     Incident,
@@ -148,6 +152,7 @@ impl World {
             agenda: BinaryHeap::new(),
             scheduled: 0,
             healed: false,
+            wall_errors_ms: Default::default(),
             has_lent_rot: false,
             row_sets: Default::default(),
             watermarks: vec![Watermark::default(); topology.partitions.into()],
@@ -194,6 +199,13 @@ impl World {
         }
         tracing::info!("{scenario:#?}");
         let mut world = World::new(scenario);
+        if world.dice.percent(70) {
+            world.reconfigure();
+        }
+        if world.dice.percent(70) {
+            let zone = world.dice.pick(&Zone::ALL);
+            world.step_wall_clocks(zone);
+        }
         match world.scenario.seed % 50 {
             17 => world.run_with_full_disks(world.scenario.storm_us),
             _ => world.run_for(world.scenario.storm_us),
@@ -261,6 +273,8 @@ impl World {
             }
             Event::BringBack(node) => self.bring_back(node),
             Event::Return { node, knowing } => self.return_name(node, knowing),
+            Event::Reconfigure => self.reconfigure(),
+            Event::StepWallClocks(zone) => self.step_wall_clocks(zone),
             Event::Meddle(_) if self.healed => {}
             Event::Meddle(node) => self.meddle(node),
             Event::ResumeReading => self.resume_reading(),

@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use lockstep_model::codec::FORMAT_VERSION;
+use lockstep_model::codec::{FORMAT_VERSION, FORMATS};
 
 use crate::{files, sealed};
 
@@ -35,6 +35,8 @@ const KEPT_BY_MIGRATION: &[u8] = b"format-";
 const LOST_AND_FOUND: &str = "lost+found";
 /// A disk that spoils this many stores in a row is beyond healing.
 const MAX_DOUBTED: usize = 8;
+/// Its value is the format of the folder's data, or a range such as `14-15` while that holds several.
+const FORMAT_FIELD: &str = "format version";
 const MAX_ROTTED_BYTES: usize = 3;
 
 /// Everything that stored data depends on, and so can never change under it.
@@ -262,7 +264,7 @@ impl Identity {
         let node = ("belongs to another node", "start that node on it, or use an empty folder");
         let shape = ("was made with other settings", "restore the cluster file's old value");
         [
-            ("format version", FORMAT_VERSION.to_string(), version),
+            (FORMAT_FIELD, FORMAT_VERSION.to_string(), version),
             ("cluster", self.cluster.escape_debug().to_string(), cluster),
             ("node", self.node.clone(), node),
             ("number of partitions", self.partitions.to_string(), shape),
@@ -289,7 +291,12 @@ impl Identity {
         let mut lines = sealed::unseal(stored).ok_or_else(damaged)?.lines();
         for Field { name: field, value: expected, problem, advice } in self.fields() {
             let (_, found) = lines.next().and_then(|l| l.split_once(": ")).ok_or_else(damaged)?;
-            if found != expected {
+            let is_spoken = |format: &str| format.parse().is_ok_and(|it| FORMATS.contains(&it));
+            let fits = match field {
+                FORMAT_FIELD => found.splitn(2, '-').all(is_spoken),
+                _ => found == expected,
+            };
+            if !fits {
                 let (path, found) = (path.into(), found.into());
                 return Err(FolderError::Mismatch {
                     path,

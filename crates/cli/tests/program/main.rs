@@ -2,6 +2,7 @@
 
 mod budgets;
 mod certificates;
+mod config;
 mod control;
 #[cfg(target_os = "linux")]
 mod copies;

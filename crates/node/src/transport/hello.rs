@@ -4,7 +4,7 @@
 use lockstep_membership::founding::Founding;
 use lockstep_model::{
     NodeId, Topology,
-    codec::{self, FORMAT_VERSION},
+    codec::{self, FORMATS},
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,9 @@ pub const MAX_BYTES: usize = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
-    /// First, so that any version can read it.
-    version: u32,
+    /// The newest and the oldest format that the sender speaks. They come first, so that any version can
+    /// read them. A later one may add fields only at the end, which this one ignores.
+    formats: (u32, u32),
     cluster: String,
     topology: Topology,
     request_ttl_s: u64,
@@ -35,7 +36,7 @@ impl Hello {
     /// What `me` would say to itself.
     pub fn new(cluster: &ClusterFile, me: NodeId) -> Hello {
         Hello {
-            version: FORMAT_VERSION,
+            formats: (*FORMATS.end(), *FORMATS.start()),
             cluster: cluster.id.clone(),
             topology: cluster.topology(),
             request_ttl_s: cluster.settings().request_ttl.as_secs(),
@@ -55,9 +56,10 @@ impl Hello {
     /// The hello in `payload`, or why this node will not talk to its sender.
     pub fn check(&self, payload: &[u8]) -> Result<Hello, String> {
         let stranger = |_| "it is not a Lockstep node".to_string();
-        let version: u32 = codec::decode(payload).map_err(stranger)?;
-        if version != self.version {
-            return Err(format!("it has format version {version}, and this node {}", self.version));
+        let (newest, oldest): (u32, u32) = codec::decode(payload).map_err(stranger)?;
+        let (own_newest, own_oldest) = self.formats;
+        if newest < own_oldest || oldest > own_newest {
+            return Err(format!("it has format version {newest}, and this node {own_newest}"));
         }
         let hello: Hello = codec::decode(payload).map_err(stranger)?;
         let Hello { ref cluster, topology, request_ttl_s, from, to, .. } = hello;
@@ -76,4 +78,30 @@ impl Hello {
             Ok(hello)
         }
     }
+}
+
+#[test]
+fn a_later_build_is_accepted_as_long_as_it_speaks_one_of_this_builds_formats() {
+    let topology = Topology { partitions: 1, lanes: 1 };
+    let [me, peer] = [0, 1].map(|index| topology.nodes().nth(index).unwrap());
+    let hello = |from, to, formats| Hello {
+        formats,
+        cluster: "c".into(),
+        topology,
+        request_ttl_s: 1,
+        from,
+        greeting: None,
+        is_probe: false,
+        to,
+        founding: None,
+        has_charter: false,
+    };
+    let accepts = |formats| {
+        let with_new_field = codec::encode(&(hello(peer, me, formats), "new"));
+        hello(me, me, (21, 20)).check(&with_new_field).is_ok()
+    };
+    assert_eq!(
+        [(19, 18), (20, 19), (21, 20), (22, 21), (23, 22)].map(accepts),
+        [false, true, true, true, false]
+    );
 }

@@ -5,4 +5,5 @@ mod determinism;
 mod format;
 mod hostile;
 mod marketplace;
+mod surroundings;
 mod world;

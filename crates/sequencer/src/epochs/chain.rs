@@ -12,7 +12,7 @@ use std::{
 
 use lockstep_consensus::Learner;
 use lockstep_model::{
-    Config, Digest, Epoch, Event, LaneId, NodeId, Pull, Time,
+    Config, ConfigChange, Digest, Epoch, Event, LaneId, NodeId, Pull, Time,
     log::{Branch, EpochRecord, SealedRecord, Stamp},
     message::Order,
 };
@@ -90,6 +90,13 @@ impl Chain {
     /// The configuration that is in force in a record's epoch.
     pub fn config_of(&self, record: &EpochRecord) -> Option<&Arc<Config>> {
         self.configs.get(&record.config_version).map(|(config, _)| config)
+    }
+
+    /// The change that began a version, and its epoch, unless that has been trimmed or is yet to come.
+    pub fn change_to(&self, version: u32) -> Option<(Epoch, &ConfigChange)> {
+        let at = self.records.partition_point(|(record, _)| record.config_version < version);
+        let (record, _) = self.records.get(at).filter(|(it, _)| it.config_version == version)?;
+        Some((record.epoch, record.config_change.as_ref()?))
     }
 
     /// Whether the log would still hold the value of a record's configuration, once trimmed up to it.

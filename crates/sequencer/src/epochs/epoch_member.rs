@@ -15,19 +15,20 @@
 //!
 //! Invariants: an epoch is announced only once it is committed. From one epoch to the next, log
 //! time, the cuts and the truncation point never move back (see [`EpochRecord::follows`]). The
-//! truncation point never passes what some lane still needs.
+//! truncation point never passes what some lane still needs. The records from the truncation point on
+//! hold the value of every configuration that they name.
 
 use std::time::Duration;
 
 use lockstep_consensus::{Group, Learner, generation_of};
 use lockstep_model::{
-    Epoch, Event, LaneId, NodeId, PartitionId, Time, Zone,
+    ConfigChange, Epoch, Event, LaneId, NodeId, PartitionId, Time, Zone,
     log::{Cut, EpochRecord, SealedRecord},
     message::Order,
     store::{EntryId, LogId, StoredLog},
 };
 
-use super::Chain;
+use super::{Chain, wall_clocks::WallClocks};
 use crate::{
     context::Context,
     path::{Pacer, Urgency},
@@ -45,6 +46,9 @@ pub struct EpochMember {
     /// The last entry that the lanes' leaders were told is synced.
     reported: EntryId,
     fences: Vec<((LaneId, Zone), u64)>,
+    /// For the next record.
+    config_change: Option<ConfigChange>,
+    pub wall_clocks: WallClocks,
     leader_state: Option<LeaderState>,
     /// The truncation point that the log has been trimmed to.
     trimmed: Epoch,
@@ -69,6 +73,8 @@ impl EpochMember {
     pub fn new(stored: StoredLog, context: &Context) -> Option<EpochMember> {
         let (members, lanes) = (context.topology.epoch_members(), context.topology.lanes.into());
         members.contains(&context.me).then(|| EpochMember {
+            config_change: None,
+            wall_clocks: WallClocks::new(&members, context.now),
             group: Group::new(LogId::Epochs, members, 0, stored, context),
             committed: vec![Cut::default(); lanes],
             held: vec![EntryId::default(); lanes],
@@ -164,6 +170,12 @@ impl EpochMember {
         }
     }
 
+    pub fn hear_config_change(&mut self, change: ConfigChange) {
+        if self.group.is_leader() {
+            self.config_change.get_or_insert(change);
+        }
+    }
+
     /// No partition needs the log up to the epoch `releasable`.
     pub fn poll(&mut self, chain: &Chain, releasable: Epoch, context: &mut Context) {
         self.group.poll(context);
@@ -172,6 +184,7 @@ impl EpochMember {
         if !self.group.is_leader() {
             self.leader_state = None;
             self.fences.clear();
+            self.config_change = None;
             return;
         }
         let mut leader_state = match self.leader_state.take() {
@@ -235,7 +248,13 @@ impl EpochMember {
             let (cut, old) = (self.cuts[lane].entry, last.cuts[lane].entry);
             generation_of(cut.term) == last.generations[lane] && cut.index > old.index
         };
-        let has_news = (0..self.cuts.len()).any(moves) || !self.fences.is_empty();
+        // The chain lacks a version that is not committed yet, so changes are made one at a time.
+        let in_force = chain.config_of(last);
+        self.config_change
+            .take_if(|change| in_force.is_none_or(|it| it.check_change(&change.config).is_err()));
+        let has_news = (0..self.cuts.len()).any(moves)
+            || !self.fences.is_empty()
+            || self.config_change.is_some();
         let idle_at = leader_state.cut_at + context.settings.idle_epoch_interval();
         let due = if has_news { self.pacer.due(now, &context.tuning.path) } else { idle_at };
         // A new leader cuts its first epoch whatever the backlog, most of which it has inherited.
@@ -260,14 +279,16 @@ impl EpochMember {
         // Log time advances by what has elapsed here, so leaders' clocks need not agree. It counts
         // whole milliseconds, and the remainder stays in `clock` for the next epoch.
         let elapsed = Duration::from_millis((now - leader_state.clock).as_millis() as u64);
-        let time = last.time + elapsed.min(tuning.max_time_step);
+        let step = elapsed.min(tuning.max_time_step);
+        let Some(wall_ms) = self.wall_clocks.agreed_ms(last, step, context) else { return };
+        let time = last.time + step;
         let mut record = EpochRecord {
             epoch: last.epoch.next(),
             time,
             receipts_since: context.settings.receipt_horizon(time).max(last.receipts_since),
-            wall_ms: last.wall_ms,
-            config_version: last.config_version,
-            config_change: None,
+            wall_ms,
+            config_version: last.config_version + u32::from(self.config_change.is_some()),
+            config_change: self.config_change.take(),
             restated_config: trimmed_to
                 .filter(|it| !chain.states_config_from(it))
                 .and_then(|it| chain.config_of(it).cloned()),

@@ -4,9 +4,15 @@
 //! to which nobody needs the logs any more. It holds no transactions, so one Raft group is enough
 //! for a cluster of any size. A few sequencers are members of that group (`epoch_member`), and its
 //! leader cuts the epochs. Every sequencer, member or not, follows the committed epochs (`chain`).
+//!
+//! An epoch also gives procedures their time (`wall_clocks`), and names the cluster's configuration, which
+//! any sequencer can ask the leader to change (`config_changes`).
 
 mod chain;
+mod config_changes;
 mod epoch_member;
+mod wall_clocks;
 
 pub use chain::Chain;
+pub use config_changes::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer, ConfigChanges};
 pub use epoch_member::EpochMember;

@@ -116,6 +116,7 @@ impl Recon {
                     module,
                     procedure,
                     args,
+                    wall_ms: context.wall_ms,
                     known,
                     touched,
                     ran_out,

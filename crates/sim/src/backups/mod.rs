@@ -233,7 +233,7 @@ impl World {
     }
 
     fn is_recording(&self) -> bool {
-        self.scenario.records_from_start
+        self.config().recording
     }
 
     fn could_fill_gap(&self, node: NodeId) -> bool {

@@ -11,7 +11,7 @@ use std::{
     path::Path,
 };
 
-use lockstep_model::{codec::FORMAT_VERSION, store::Fault};
+use lockstep_model::{codec::FORMATS, store::Fault};
 
 use super::{
     contents::Contents,
@@ -49,7 +49,7 @@ pub fn recover(dir: &Path) -> Result<(Salt, Contents, File, EndFile), Fault> {
             }
             return Err(corrupt("it holds no records"));
         };
-        if opening.format_version != FORMAT_VERSION {
+        if !FORMATS.contains(&opening.format_version) {
             return Err(corrupt("it was written by another version"));
         }
         if contents.segments.back().is_some_and(|before| before.bytes != opening.previous_bytes) {

@@ -1,0 +1,59 @@
+//! `lockstep config`: shows or changes the configuration that the cluster keeps in its log.
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use lockstep_client::api;
+use serde_json::json;
+
+use crate::{
+    connect::Connection,
+    exit::Exit,
+    output::{note, say, table},
+};
+
+/// Show or change the configuration that the cluster keeps in its log
+#[derive(clap::Args)]
+#[command(after_help = "\
+A change takes effect at one epoch, on every node, and needs no restart.
+
+Examples:
+  lockstep config
+  lockstep config --recording on")]
+pub struct Args {
+    /// Whether replicas keep a change log
+    #[arg(long, value_parser = PossibleValuesParser::new(["on", "off"]).map(|it| it == "on"))]
+    recording: Option<bool>,
+    /// Make the change only while this version is in force
+    #[arg(long, value_name = "VERSION", requires = "recording")]
+    if_version: Option<u32>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(Args { recording, if_version, connection }: Args) -> anyhow::Result<Exit> {
+    let client = connection.open().await?;
+    let (config, since) = if recording.is_some() {
+        let changed = client.change_config(api::ConfigChange { if_version, recording }).await?;
+        (changed.config.unwrap_or_default(), Some(changed.epoch))
+    } else {
+        (client.config().await?, None)
+    };
+    let api::Config { version, format, slot_owners, partition_lanes, registrars, recording } =
+        config;
+    if connection.json {
+        say(json!({
+            "version": version, "format": format, "slot_owners": slot_owners,
+            "partition_lanes": partition_lanes, "registrars": registrars, "recording": recording,
+            "since_epoch": since,
+        }));
+    } else {
+        table([
+            format!("version\t{version}"),
+            format!("format\t{format}"),
+            format!("partitions\t{}", partition_lanes.len()),
+            format!("registrars\t{}", registrars.join(" ")),
+            format!("recording\t{}", if recording { "on" } else { "off" }),
+        ]);
+        since.inspect(|epoch| note(format_args!("in force since epoch {epoch}")));
+    }
+    Ok(Exit::Done)
+}

@@ -1,0 +1,57 @@
+//! Reading and changing the cluster's configuration, which only an admin may.
+
+use std::time::Duration;
+
+use futures::future::select_ok;
+use lockstep_api::{self as api, configuration_client::ConfigurationClient, node::Group};
+use tonic::{Code, Status};
+
+use crate::{
+    Answer, Client, Error,
+    answer::reason,
+    credentials::Signed,
+    nodes::{explain, within},
+    tokens::{failure, refusal},
+};
+
+const GET_TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer than the sequencer tries for.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Client {
+    /// The configuration in force at a sequencer that is hearing new epochs.
+    pub async fn config(&self) -> Result<api::Config, Error> {
+        Ok(self.first_with_config().await?.1)
+    }
+
+    /// Returns once the change is committed. It is refused with the code `conflict` if its
+    /// `if_version` is not in force.
+    pub async fn change_config(
+        &self,
+        change: api::ConfigChange,
+    ) -> Result<api::ChangedConfig, Error> {
+        let (mut sequencer, _) = self.first_with_config().await?;
+        within(CHANGE_TIMEOUT, sequencer.change(change)).await.map_err(|status| {
+            match status.code() {
+                Code::Aborted => Error::NotCommitted(
+                    Answer::Refused(reason("conflict", status.message(), false)).into(),
+                ),
+                _ => failure(status),
+            }
+        })
+    }
+
+    async fn first_with_config(&self) -> Result<(ConfigurationClient<Signed>, api::Config), Error> {
+        let nodes = self.nodes.channels().into_iter();
+        let sequencers = nodes.filter(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
+        let ask = async |(_, channel): (_, Signed)| {
+            let mut sequencer = ConfigurationClient::new(channel);
+            let config = within(GET_TIMEOUT, sequencer.get(api::GetConfigRequest {})).await?;
+            Ok((sequencer, config))
+        };
+        let asked = select_ok(sequencers.map(|sequencer| Box::pin(ask(sequencer)))).await;
+        asked.map(|(first, _)| first).map_err(|status: Status| {
+            refusal(&status).unwrap_or_else(|| Error::Unreachable(explain(&status)))
+        })
+    }
+}
