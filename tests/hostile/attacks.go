@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math/rand"
 	"strconv"
@@ -162,7 +163,7 @@ var attacks = map[string]func(*attacker){
 			return operation{Procedure: "hostile.release", ReadPrefixes: nested(p), Writes: []string{a.own(p+i, "k")}}
 		}))
 	},
-	// The largest idempotency records, which a partition must keep for ten minutes.
+	// The largest idempotency records, which a partition must keep.
 	"records": func(a *attacker) {
 		a.flood(application, 1024, a.withIDs(func(p int) operation { return call("result", "65536").reading(a.own(p, "k")) }))
 	},
@@ -498,6 +499,7 @@ func (a *attacker) variants(count int, build func(partition, variant int) operat
 }
 
 // withIDs gives each request a new id of nearly the largest size, in the request's own partition.
+// Half are dated, and leave records in memory. The others leave receipts.
 func (a *attacker) withIDs(build func(partition int) operation) source {
 	var requests []request
 	for p := 0; p < a.Partitions; p++ {
@@ -505,11 +507,28 @@ func (a *attacker) withIDs(build func(partition int) operation) source {
 		r.id = a.own(p, strings.Repeat("i", 220))
 		requests = append(requests, r)
 	}
+	date := a.logTimeMs()
 	return func(random *rand.Rand) request {
 		r := requests[random.Intn(len(requests))]
-		r.id += strconv.FormatUint(random.Uint64(), 36)
+		if random.Intn(2) == 0 {
+			r.id = fmt.Sprintf("%s@t%012x%024x", r.id[:len(r.id)-32], date, random.Uint64())
+			r.id += fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(r.id)))
+		} else {
+			r.id += strconv.FormatUint(random.Uint64(), 36)
+		}
 		return r
 	}
+}
+
+// logTimeMs asks until a sequencer tells the time, or the turn ends.
+func (a *attacker) logTimeMs() (known uint64) {
+	for clients := a.connect(application, http1); known == 0 && a.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if response, err := clients[rand.Intn(len(clients))].do(a.ctx, "GET", "/readyz", "", nil); err == nil {
+			known, _ = strconv.ParseUint(response.Header.Get("Lockstep-Log-Time-Ms"), 10, 64)
+			response.Body.Close()
+		}
+	}
+	return known
 }
 
 // largestCalls has 16,384 arguments of 8 MB in all. Half of the calls cross partitions.
