@@ -1,5 +1,7 @@
 # R7. A copy that was held on its way ran again
 
+*Superseded by [dated ids](../ids-in-the-clients.md). The clients no longer ask the time or date their copies.*
+
 **How it showed.** A payment was sent directly, and through a proxy that stalled for longer than the id's life. Both copies paid (`held_repeat.py`).
 
 **Cause.** A copy's deadline counted from its arrival at the sequencer's machine. Nothing said when it was sent.
