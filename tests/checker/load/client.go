@@ -74,7 +74,7 @@ func (l *Load) attempt(sequencer int, op operation) Answer {
 	if record.GRPC = l.attempts.Add(1)%2 == 0; record.GRPC {
 		record.Answer = l.pipelines[sequencer].execute(op.request)
 	} else {
-		record.HTTPStatus, record.Answer = execute(node.Address, op.request)
+		record.HTTPStatus, record.Answer = l.execute(node.Address, op.request)
 	}
 	record.AnsweredNs = l.recorder.NowNs()
 	unpad(&record.Answer)

@@ -24,7 +24,7 @@ type Node struct {
 	Address   string `json:"address"`
 }
 
-func exchange(method, address, path string, body []byte, timeout time.Duration) (int, []byte, error) {
+func exchange(method, address, path string, body []byte, timeout time.Duration, hear func(http.Header)) (int, []byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+address+path, bytes.NewReader(body))
@@ -38,14 +38,14 @@ func exchange(method, address, path string, body []byte, timeout time.Duration) 
 		return 0, nil, err
 	}
 	defer response.Body.Close()
-	hearLogTime(response.Header)
+	hear(response.Header)
 	text, err := io.ReadAll(response.Body)
 	return response.StatusCode, text, err
 }
 
 // Get reads one of the routes that are outside the order, such as /v1/status.
 func Get(address, path string, into any) error {
-	status, text, err := exchange(http.MethodGet, address, path, nil, 3*time.Second)
+	status, text, err := exchange(http.MethodGet, address, path, nil, 3*time.Second, func(http.Header) {})
 	if err != nil {
 		return err
 	}
@@ -74,9 +74,9 @@ func route(request Request) (method, path string, body []byte) {
 	}
 }
 
-func execute(address string, request Request) (int, Answer) {
+func (l *Load) execute(address string, request Request) (int, Answer) {
 	method, path, body := route(request)
-	status, text, err := exchange(method, address, path, body, clientTimeout(request))
+	status, text, err := exchange(method, address, path, body, clientTimeout(request), l.hearLogTime)
 	if err != nil {
 		return 0, unanswered(err)
 	}

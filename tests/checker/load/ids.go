@@ -8,16 +8,12 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync/atomic"
 )
 
-// logTimeMs is the newest that any HTTP answer has given.
-var logTimeMs atomic.Uint64
-
-func hearLogTime(header http.Header) {
+func (l *Load) hearLogTime(header http.Header) {
 	heard, _ := strconv.ParseUint(header.Get("Lockstep-Log-Time-Ms"), 10, 64)
-	for known := logTimeMs.Load(); known < heard && !logTimeMs.CompareAndSwap(known, heard); {
-		known = logTimeMs.Load()
+	for known := l.logTimeMs.Load(); known < heard && !l.logTimeMs.CompareAndSwap(known, heard); {
+		known = l.logTimeMs.Load()
 	}
 }
 
@@ -28,7 +24,7 @@ func (c *client) newID(key string) string {
 	if !c.chance(25) {
 		id = key[:strings.Index(key, "}")+1] + id
 	}
-	if date := logTimeMs.Load(); c.chance(50) && date > 0 {
+	if date := c.load.logTimeMs.Load(); c.chance(50) && date > 0 {
 		id += fmt.Sprintf("@t%012x%024x", date, c.Uint64())
 		id += fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(id)))
 	}

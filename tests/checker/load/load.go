@@ -33,6 +33,7 @@ type Load struct {
 	attempts         atomic.Int64
 	counter, clients atomic.Int64
 	newestEpoch      atomic.Uint64
+	logTimeMs        atomic.Uint64 // the newest that an HTTP answer has given
 	stopping, gaveUp atomic.Bool
 	running          sync.WaitGroup
 
@@ -95,7 +96,7 @@ func (l *Load) describe(endpoints []string) (err error) {
 
 func (l *Load) deploy(marketplace []byte) error {
 	node := l.sequencers[int(l.unique())%len(l.sequencers)]
-	status, text, err := exchange(http.MethodPut, node.Address, "/v1/modules/marketplace", marketplace, 12*time.Second)
+	status, text, err := exchange(http.MethodPut, node.Address, "/v1/modules/marketplace", marketplace, 12*time.Second, l.hearLogTime)
 	if err == nil && status != http.StatusOK {
 		return errors.New(string(text))
 	}
