@@ -33,6 +33,9 @@ Nothing for a trade: a running group sends the registrars nothing. A restart bes
 a start that only one of them had stored would be unknown to the other two zones, which must be able to serve. Lanes of a larger cluster do not wait, since the epoch log fences them, and
 the epoch log of five waits only if two members are missing.
 
+With one zone dead and 1,500 trades a second, the other two sequencers were killed and restarted about 20 times. From the start of the process to its vote took a median of 114 ms (78 to 215), against 79 ms (54 to 131)
+on `a27f4ec4`. That is one run each, on a crowded machine. No trade failed in either.
+
 If two zones are lost for good, most registrars are too. Letting all reachable registrars stand in for a majority would have spared the operator a step, and would have let two unmounted volumes erase the evidence.
 So the replicas need `--trust-disk` then, like the sequencers (`registrars_lost.py`).
 
@@ -50,6 +53,7 @@ A loss now needs an operator's word, and either a snapshot from the sequencer's 
 
 Each demands a loss without its safeguard: the record, the majority, the abstention and the order. The older searches now run against a registrar that confirms everything and remembers nothing,
 so they show that no earlier promise has come to depend on registrars. The simulator's operator used to discard an original until every peer had heard of its copy. It now keeps it, unless a registrar was restored meanwhile.
+Three tests of `recover` and `replace` needed an old disk that nobody can detect, and got it by copying a folder before a restart. They now put back the registrars' files too.
 
 ## A history that went back
 
