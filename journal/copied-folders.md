@@ -11,7 +11,7 @@ cluster file, and production heard them under their originals' names. In six run
 |---|---|
 | the caller says where it runs, and the peer compares that with its own file | the first plan. It misses a copy whose host names resolve differently, since that one says the right thing. It also refuses honest clusters whose files differ, as behind our own test proxies |
 | compare the caller's source address | fails behind address translation, and on loopback |
-| a hash of all addresses in the handshake | one mistyped address during a move would exile a folder for good |
+| a hash of all present addresses in the handshake | a file that is brought up to date one host at a time would split the cluster |
 | tie a folder to its machine's id | volumes move between machines at one address all the time, and cloned machines share the id |
 | **dial back:** hear only the process that answers at the name's address | chosen. It compares no addresses, so a node may later listen on one and advertise another |
 | let one node move by editing every cluster file | while the edit rolls out, one peer hears the original and the other the copy, and both are majorities. Making that safe is what `replace` does already |
@@ -30,7 +30,9 @@ The model check in `sim/src/copies.rs` drops each rule in turn, and finds a stor
 With all three, 62,856 states of depth 3 pass. Each simulator seed also plays one story of 120 steps. The model's first failure was its own: it let a replaced machine listen at its successor's address. The three runs
 without a rule then "failed" for that same reason, so the test now checks which property broke.
 
-A site is a count of moves and three hashes, of which two must match. The count alone would equate a moved cluster with a drill from a backup that predates the move. An exact match would not forgive a typing mistake.
+A site is a count of moves and a hash of the new addresses. The count alone would equate a moved cluster with a drill from a backup that predates the move. An exact match of one hash would not forgive a typing mistake.
+The first version therefore had a hash for each sequencer of lane 0, of which two had to match. The check at depth 4 broke that: replace a host, copy, move the original, and start the replacement's copy with the moved
+file and only its own address changed. A node that had missed the replacement then took the copy's claim. Now the hash covers every address, and a folder also keeps the hashes of its file's next two versions.
 
 ## Details that mattered
 

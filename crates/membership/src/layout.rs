@@ -25,7 +25,7 @@ use std::{
     fmt,
 };
 
-use lockstep_model::{Digest, NodeId};
+use lockstep_model::{Digest, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::fencing::{Fence, Named};
@@ -43,23 +43,36 @@ pub trait Located: Named {
 pub struct Site {
     /// How often the whole cluster has moved.
     pub moves: u32,
-    /// Hashes of where the last move took the three sequencers of lane 0.
-    pub landmarks: [u32; 3],
+    /// Hashes of the addresses in the cluster file of the last move, and in that file's next two
+    /// versions. So a mistyped address can be corrected after some nodes have started.
+    pub files: [u32; 3],
 }
 
 impl Site {
-    /// One landmark may differ, so that a mistyped address can be corrected during a move.
     pub fn is_same(&self, other: &Site) -> bool {
-        let shared = self.landmarks.iter().zip(other.landmarks).filter(|(a, b)| *a == b);
-        self.moves == other.moves && shared.count() >= 2
+        self.moves == other.moves && self.files.iter().any(|file| other.files.contains(file))
+    }
+
+    fn add_file(&mut self, hash: u32) {
+        let [first, later @ ..] = &mut self.files;
+        if self.moves > 0
+            && !later.contains(&hash)
+            && let Some(unused) = later.iter_mut().find(|it| *it == first)
+        {
+            *unused = hash;
+        }
     }
 }
 
 impl fmt::Display for Site {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let [a, b, c] = self.landmarks;
-        write!(f, "{}.{:08x}", self.moves, a ^ b ^ c)
+        write!(f, "{}.{:08x}", self.moves, self.files[0])
     }
+}
+
+fn hash_of<Node: Located>(file: &[Node]) -> u32 {
+    let by_name: BTreeMap<_, _> = file.iter().map(|it| (it.name(), it.api_address())).collect();
+    Digest::of(&[&codec::encode(&by_name)]).short() as u32
 }
 
 /// Where a folder last ran. It is stored together with the folder's [`Fence`].
@@ -95,8 +108,13 @@ impl Layout {
         file: &[Node],
     ) -> Result<(), PartlyMoved<Node>> {
         let entry = |name| file.iter().find(|node| node.name() == name);
+        let own = entry(fence.name()).map(Located::peer_address);
         // A file may go on listing an address that a replacement has left.
-        if entry(fence.name()).is_none_or(|own| self.own.contains(own.peer_address())) {
+        if own.is_none_or(|own| self.own.contains(own)) {
+            // Only a file that has this node where it is can be this site's.
+            if own == self.address(fence, fence.name()) {
+                self.site.add_file(hash_of(file));
+            }
             self.stay(fence, file);
             return Ok(());
         }
@@ -106,17 +124,12 @@ impl Layout {
             let was_at = self.address(fence, fence.name()).unwrap_or_default().into();
             return Err(PartlyMoved { was_at, stays: stays.clone() });
         }
-        let mut landmarks = [0; 3];
-        for node in file {
-            if let NodeId::Sequencer(lane, zone) = node.name()
-                && lane.0 == 0
-            {
-                landmarks[zone.index()] =
-                    Digest::of(&[node.api_address().as_bytes()]).short() as u32;
-            }
-        }
         fence.relocate(|name| entry(name).cloned());
-        *self = Layout::new(Site { moves: self.site.moves + 1, landmarks }, fence, file);
+        *self = Layout::new(
+            Site { moves: self.site.moves + 1, files: [hash_of(file); 3] },
+            fence,
+            file,
+        );
         Ok(())
     }
 
@@ -208,13 +221,13 @@ mod tests {
         let [first, .., third] = [0, 1, 2].map(|zone| start(zone, &["x y z", "x y z"]).unwrap());
         assert_eq!((first, third.1), (third, "z"));
         let (back, _) = start(0, &["x y z", "a b d"]).unwrap();
-        let (elsewhere, _) = start(0, &["u v z"]).unwrap();
+        let (elsewhere, _) = start(0, &["u y z"]).unwrap();
         assert!([Site::default(), back, elsewhere].iter().all(|other| !first.0.is_same(other)));
     }
 
     #[test]
-    fn one_mistyped_address_can_be_corrected_during_a_move() {
-        let (early, _) = start(0, &["x typo z", "x y z"]).unwrap();
+    fn mistyped_addresses_can_be_corrected_during_a_move() {
+        let (early, _) = start(0, &["x typo oops", "x y oops", "x y z", "x y later"]).unwrap();
         assert!(early.is_same(&start(1, &["x y z"]).unwrap().0));
     }
 

@@ -332,9 +332,9 @@ mod tests {
         let pinned = "[mine]\nnumber = 3\nlot = 77\n\n[[replacements]]\n\n\
             [replacements.incarnation]\nnumber = 3\nlot = 77\n\n\
             [replacements.node]\nname = \"seq-0-1\"\napi = \"b:1\"\npeer = \"b:2\"\n\
-            \n[layout]\nown = [\"a:2\", \"b:2\"]\n\n[layout.site]\nmoves = 0\nlandmarks = [0, 0, 0]\n\n\
+            \n[layout]\nown = [\"a:2\", \"b:2\"]\n\n[layout.site]\nmoves = 0\nfiles = [0, 0, 0]\n\n\
             [layout.listed]\nseq-0-1 = \"a:2\"\n\
-            checksum: f6d8bd89\n";
+            checksum: e1aa3baf\n";
         assert_eq!((FORMAT_VERSION, str::from_utf8(&stored).unwrap()), (14, pinned));
     }
 }

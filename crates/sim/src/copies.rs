@@ -10,7 +10,7 @@
 //! Each seed [plays](play) one long story. [`explore`] is a model check: it tries every short one.
 //!
 //! Two mistakes are left out, because the rules do not cover them. `docs/guarantees.md` states both.
-//! A name is replaced among the copies only once they have moved to addresses of their own. And an
+//! A name is replaced among the copies only once they have moved. And an
 //! original's file is made to list a copy only while the original cluster has never moved.
 
 use std::{
@@ -140,6 +140,7 @@ struct Model {
     present: Vec<Host>,
     holders: [usize; 3],
     site: Site,
+    moves_when_copied: u32,
 }
 
 type Broken = &'static str;
@@ -148,7 +149,15 @@ impl Model {
     fn new(rules: Rules) -> Model {
         let present: Vec<_> = (0..3).map(|zone| host(zone, "original")).collect();
         let (machines, dial_backs, site) = Default::default();
-        let mut model = Model { rules, machines, dial_backs, present, holders: [0, 1, 2], site };
+        let mut model = Model {
+            rules,
+            machines,
+            dial_backs,
+            present,
+            holders: [0, 1, 2],
+            site,
+            moves_when_copied: 0,
+        };
         for zone in 0..3 {
             let fence = Fence::restore(name(zone), Default::default());
             model.add(zone, false, model.present.clone(), fence, site);
@@ -179,16 +188,10 @@ impl Model {
         (0..self.machines.len()).filter(|&it| self.machines[it].is_copy == is_copy).collect()
     }
 
-    /// The site of a copy that runs among addresses of the copies' own.
+    /// The site of a running copy that has moved since it was made.
     fn moved_copy(&self) -> Option<Site> {
-        let own = (0..3).map(|zone| host(zone, "copy"));
-        let file: Vec<_> = own.collect();
-        let fence = Fence::<Host>::restore(name(0), Default::default());
-        let mut reference = Layout::new(Site::default(), &fence, &self.present);
-        reference.follow(&mut fence.clone(), &file).ok()?;
-        let sites =
-            self.machines.iter().filter(|it| it.endpoint.is_some()).map(|it| it.layout.site);
-        sites.into_iter().find(|site| site.landmarks == reference.site.landmarks)
+        let running = self.machines.iter().filter(|it| it.is_copy && it.endpoint.is_some());
+        running.map(|it| it.layout.site).find(|site| site.moves > self.moves_when_copied)
     }
 
     /// What the operator can do next.
@@ -240,6 +243,7 @@ impl Model {
         };
         match event {
             Event::Copy { shadows_names } => {
+                self.moves_when_copied = self.site.moves;
                 for holder in self.holders {
                     let mut copy = Machine {
                         is_copy: true,
