@@ -40,6 +40,9 @@ keeps the readings. A leader whose monotonic clock jumps by over a second waits 
 The key is that of the state hash, with another prefix, and callers see state hashes only masked. Nothing is hashed until a procedure rolls, so checkout pays for copying about 100 bytes. Each roll is a
 hash of the seed and a counter, so a roll that is shown tells nothing of one that is hidden. `Math.random` cannot promise that: it is AssemblyScript's xorshift, and the host only seeds it.
 
+**Missed at first.** With `receipt_retention_s`, a chosen id can run again, and a caller could have replayed a winning one for ever. The seed of a chosen id now includes the horizon of receipts, which must have moved
+before the id can run again. It never moves without a retention.
+
 Reconnaissance uses a fixed seed that is not the call's. A key that depends on a roll therefore costs one stale run.
 
 **No seed stops a caller from aborting on a bad roll**, for example by declaring only the key of the best prize. Keeping the payment of an aborted call would break atomicity. So the guide pays and stores the roll in one call, and

@@ -5,8 +5,11 @@
 //! request's id and fingerprint. So a caller cannot compute them, and a request that passes through the
 //! log several times, to find its keys or to get a larger allowance, rolls the same each time. A request
 //! without an id changes nothing, and has its position hashed instead.
+//!
+//! Invariant: no two runs that take effect have the same seed. A chosen id can run again once its receipt
+//! has been dropped, and its caller would know the roll. So the horizon of receipts is hashed too.
 
-use crate::{Digest, HashKey, Position, txn::Request};
+use crate::{Digest, HashKey, LogTime, Position, txn::Request};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Env {
@@ -19,8 +22,12 @@ pub struct Env {
 /// Where a transaction's random numbers come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Seed {
-    /// From this secret. Nothing is hashed unless the transaction rolls.
-    Secret(HashKey),
+    /// From the secret. Nothing is hashed unless the transaction rolls.
+    Secret {
+        key: HashKey,
+        /// That of the [epoch](crate::log::EpochRecord::receipts_since).
+        receipts_since: LogTime,
+    },
     /// What [`Env::seed_of`] gave for an earlier run, or any value for a run that does not count.
     Known(Digest),
 }
@@ -50,8 +57,16 @@ impl Env {
         let Position { epoch, index } = self.position;
         match (self.seed, request) {
             (Seed::Known(seed), _) => seed,
-            (Seed::Secret(key), Some(request)) => key.seed(&request.id.0, &request.fingerprint),
-            (Seed::Secret(key), None) => key.seed(&epoch.0.to_le_bytes(), &index.to_le_bytes()),
+            (Seed::Secret { key, receipts_since }, Some(request)) => {
+                let horizon_ms = if request.kind.is_chosen() { receipts_since.millis } else { 0 };
+                key.seed(
+                    &request.id.0,
+                    [request.fingerprint, horizon_ms.to_le_bytes()].as_flattened(),
+                )
+            }
+            (Seed::Secret { key, .. }, None) => {
+                key.seed(&epoch.0.to_le_bytes(), &index.to_le_bytes())
+            }
         }
     }
 }

@@ -165,7 +165,10 @@ impl Oracle {
                     (exec_result, added != StateHash::default())
                 }
                 _ => {
-                    let seed = Seed::Secret(self.settings.hash_key);
+                    let seed = Seed::Secret {
+                        key: self.settings.hash_key,
+                        receipts_since: record.receipts_since,
+                    };
                     let env = Env { position, wall_ms: record.wall_ms, seed };
                     self.run(&txn, env, record, time > *deadline)
                 }

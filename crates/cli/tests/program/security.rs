@@ -135,6 +135,8 @@ async fn each_role_can_do_its_own_job_and_no_more() {
         ("enable second.view", [0, 4, 4, 4]),
         ("status", [0, 0, 0, 0]),
         ("verify", [0, 4, 0, 0]),
+        ("config", [0, 4, 4, 4]),
+        ("config --recording off", [0, 4, 4, 4]),
         ("token list", [0, 4, 4, 4]),
         ("token create another --role admin", [0, 4, 4, 4]),
         ("token set-weight another 9", [0, 4, 4, 4]),

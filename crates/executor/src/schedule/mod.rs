@@ -41,8 +41,8 @@ pub use loads::LoadTicket;
 use loads::Loads;
 use locks::{Blocked, Claims, Kind, Locks};
 use lockstep_model::{
-    Config, Counters, Epoch, Event, LogTime, Memory, PartitionId, Runtime, Seed, Settings,
-    StateHash, Time,
+    Config, Counters, Epoch, Event, LogTime, Memory, PartitionId, Runtime, Settings, StateHash,
+    Time,
     log::Stamp,
     message::{Resent, Slices, Watermark},
     slice::{Inherited, LoanId},
@@ -156,13 +156,7 @@ impl Scheduler {
         let next = summary.admitted.epoch.next();
         let recorder = Recorder::new(summary.recording, partition == PartitionId(0), &config, next);
         let mut scheduler = Scheduler {
-            performer: Performer::new(
-                state,
-                exchange,
-                config,
-                recorder,
-                Seed::Secret(settings.hash_key),
-            ),
+            performer: Performer::new(state, exchange, config, recorder, settings.hash_key),
             hash_history: HashHistory::new(summary.sums),
             admitted: summary.admitted,
             time: summary.time,

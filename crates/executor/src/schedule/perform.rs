@@ -10,7 +10,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use lockstep_model::{
-    Allowance, Blob, Config, Counters, Env, Epoch, Event, ExecResult, NodeId, PartitionId,
+    Allowance, Blob, Config, Counters, Env, Epoch, Event, ExecResult, HashKey, NodeId, PartitionId,
     Position, Runtime, Seed, StateHash, Workspace,
     codec::{self, Raw},
     evaluate,
@@ -103,7 +103,7 @@ pub struct Performer {
     /// That of the last slice admitted.
     pub config: Arc<Config>,
     pub recorder: Recorder,
-    seed: Seed,
+    hash_key: HashKey,
     workspace: Workspace,
     encoded: Vec<u8>,
 }
@@ -114,7 +114,7 @@ impl Performer {
         exchange: Exchange,
         config: Arc<Config>,
         recorder: Recorder,
-        seed: Seed,
+        hash_key: HashKey,
     ) -> Performer {
         let (outgoing, total_work, stopwatch, deposits, workspace, encoded) = Default::default();
         Performer {
@@ -127,7 +127,7 @@ impl Performer {
             deposits,
             config,
             recorder,
-            seed,
+            hash_key,
             workspace,
             encoded,
         }
@@ -249,7 +249,8 @@ impl Performer {
             }
             (None, _) => None,
         };
-        let env = Env { position, wall_ms: task.wall_ms, seed: self.seed };
+        let seed = Seed::Secret { key: self.hash_key, receipts_since: task.receipts_since };
+        let env = Env { position, wall_ms: task.wall_ms, seed };
         recorder.before_run(task.epoch, txn, workspace);
         let (exec_result, record) = match barred {
             Some(exec_result) => (exec_result, None),

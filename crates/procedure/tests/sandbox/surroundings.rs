@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lockstep_model::{
-    AbortCode, Env, Epoch, HashKey, Position, Runtime, Seed, Surroundings, Workspace,
+    AbortCode, Env, Epoch, HashKey, LogTime, Position, Runtime, Seed, Surroundings, Workspace,
     txn::{Draft, Op, Request},
 };
 
@@ -30,7 +30,7 @@ fn env(secret: &[u8], epoch: u64) -> Env {
     Env {
         position,
         wall_ms: 1_800_000_000_000 + epoch,
-        seed: Seed::Secret(HashKey::derive(secret)),
+        seed: Seed::Secret { key: HashKey::derive(secret), receipts_since: LogTime::default() },
     }
 }
 
@@ -64,6 +64,16 @@ fn a_roll_depends_on_the_secret_and_the_request_and_not_on_where_that_runs() {
         run(&mut printing("(drop (call $random)) (call $random)"), first, asked),
     ]);
     assert_eq!(others.len(), 7);
+}
+
+#[test]
+fn a_winning_id_rolls_anew_once_its_receipt_may_have_been_dropped() {
+    let (world, asked) = (&mut printing("(call $random)"), request("lucky", "x"));
+    let [first, later] = [0, 1000].map(|millis| {
+        let seed = Seed::Secret { key: HashKey::derive(b""), receipts_since: LogTime { millis } };
+        run(world, Env { seed, ..Env::default() }, asked)
+    });
+    assert_ne!(first, later);
 }
 
 /// A plain remainder of 64 bits would fall in the first two thirds of this bound three times in four.
