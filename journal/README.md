@@ -9,6 +9,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [time and rolls](time-and-rolls.md) | a majority of wall clocks, and seeds from request ids |
 | [procedure runtime](procedure-runtime.md) | a WebAssembly sandbox with nothing to restore |
 | [storage](storage.md) | checkpoints by ingestion, and why the log is our own |
+| [bulk stores and hashes by slot](bulk-stores.md) | a builder that writes each byte once; sums for each slot; who may see the rows hash |
+| [change log and snapshots](change-log.md) | entries at the host, pending entries in the checkpoint, and a pause for an exact state |
 | [absent keys](absent-keys.md) | why a scan pays only for the rows that exist |
 | [reconnaissance](reconnaissance.md) | reconnaissance queries, and validating keys and not values |
 | [driver](driver.md) | sockets, timers and the API's cost |

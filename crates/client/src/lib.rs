@@ -20,6 +20,7 @@
 //! Every request gets exactly one [`Answer`], by its deadline.
 
 mod answer;
+mod backup;
 mod config;
 mod credentials;
 mod hashes;
@@ -40,6 +41,7 @@ use std::{
 };
 
 pub use answer::{Answer, Committed};
+pub use backup::{BackupError, ChangeCursor, ChangeReader, Snapshot};
 use bytes::Bytes;
 pub use credentials::Credentials;
 pub use hashes::{Comparison, ReplicaHash};

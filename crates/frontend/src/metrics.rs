@@ -35,6 +35,9 @@ const SIZES: &[(&str, &str)] = &[
     ("throttled_requests", "Requests held back by admission, which are refused if that lasts"),
     ("cache_bytes", "Rows held in memory"),
     ("record_bytes", "Request ids remembered"),
+    ("change_log_bytes", "What the change log takes on disk"),
+    ("change_log_has_gap", "Whether the change log lacks a part, which only a sibling can supply"),
+    ("pending_entry_bytes", "Entries that are not in the change log yet"),
     ("receipts", "Receipts of chosen ids on disk"),
     ("receipt_bytes", "What the receipts of chosen ids take on disk"),
     (

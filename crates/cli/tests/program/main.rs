@@ -1,5 +1,6 @@
 //! The program as a user meets it: real processes, sockets and folders.
 
+mod backups;
 mod budgets;
 mod certificates;
 mod config;

@@ -67,7 +67,8 @@ impl World {
             }
             Kind::Config(encoded) => {
                 let config: Config = codec::decode(&encoded.value).expect("a configuration");
-                return assert!(config.recording && partition == PartitionId(0));
+                assert_eq!(config, *self.log_history.config_at(position.epoch));
+                return assert_eq!(partition, PartitionId(0));
             }
             Kind::EpochEnd(end) => {
                 let hash = end.rows_hash.as_deref().map(|it| hash_from(it).expect("a hash"));

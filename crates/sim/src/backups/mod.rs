@@ -10,7 +10,9 @@ use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use lockstep_executor::query::{Answer, Lease, Query, QueryId, Reply, SnapshotPart, Unanswered};
-use lockstep_model::{Epoch, Event as Counted, NodeId, PartitionId, Position, Slot, Zone};
+use lockstep_model::{
+    Epoch, Event as Counted, NodeId, PartitionId, Position, Slot, Zone, change_log::ChangeLog,
+};
 use lockstep_portable::{SlotPage, SnapshotHead, unpack};
 pub use past::{Effect, Past};
 
@@ -159,7 +161,14 @@ impl World {
                 *cursor = page.is_recording.then_some(page.held.start)
             }
             (Ok(reply), _) => panic!("{node} answers a query for changes with {reply:?}"),
-            (Err(Unanswered::NotRecorded), _) => *cursor = None,
+            (Err(Unanswered::NotRecorded), from) => {
+                let since = from.expect("it has asked for entries").epoch;
+                let is_on = |epoch| self.log_history.config_at(Epoch(epoch)).recording;
+                let is_past = since > self.scenario.settings.genesis.epoch;
+                let was_on = is_past && (since.0..=self.head().0.max(since.0)).all(is_on);
+                assert!(!was_on, "{node} denies that epoch {since} was recorded");
+                *cursor = None;
+            }
             (Err(Unanswered::Trimmed(first)), _) => *cursor = Some(first),
             (Err(Unanswered::Gap(gap)), from) => {
                 assert_eq!(Some(gap.start), from, "{node} reports a gap somewhere else");
@@ -221,7 +230,7 @@ impl World {
         self.demand("every partition has given its changes and a snapshot", |world| {
             world.backups.readers.iter().all(|reader| match reader.task {
                 Task::Follow { cursor, strays } => {
-                    strays || !world.is_recording() || cursor.is_some_and(|it| it.epoch > head)
+                    strays || !world.config().recording || cursor.is_some_and(|it| it.epoch > head)
                 }
                 Task::Copy(_, checked) => checked >= Some(head),
             })
@@ -232,12 +241,7 @@ impl World {
         self.check_nothing_is_missing();
     }
 
-    fn is_recording(&self) -> bool {
-        self.config().recording
-    }
-
     fn could_fill_gap(&self, node: NodeId) -> bool {
-        use lockstep_model::change_log::ChangeLog;
         let Some(gap) = self.replica_status(node).and_then(|it| it.change_gap) else {
             return false;
         };

@@ -1,0 +1,245 @@
+//! Reading a partition's change log and its snapshots, from whichever replica can give them.
+//!
+//! The token needs the role `backup` or `admin`. Pages come as the replica has stored them, so a backup can keep
+//! them unopened. The crate `lockstep-portable` opens them.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use lockstep_api::{self as api, backup_client::BackupClient, snapshot_request::Part};
+use lockstep_model::{Digest, Epoch, NodeId, PartitionId, Position, Slot, Zone};
+use tonic::{Code, Status};
+
+use crate::{
+    Client,
+    credentials::Signed,
+    nodes::{explain, within},
+};
+
+/// A replica itself waits for a second if it has no new entries.
+const CHANGES_TIMEOUT: Duration = Duration::from_secs(5);
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(30);
+const NEWS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Each holds what the replicas said.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BackupError {
+    /// Try again after a pause.
+    #[error("no replica can answer now: {0}")]
+    Unavailable(String),
+    /// Recording was off, or every replica has trimmed the entries or has a gap. Start again from a snapshot.
+    #[error("the changes from that position are gone: {0}")]
+    Gone(String),
+    #[error("the cluster has been founded anew, or has lost changes that this reader was given")]
+    HistoryChanged,
+    /// Open another.
+    #[error("the snapshot is lost: {0}")]
+    SnapshotLost(String),
+    /// The token may not, or the request is invalid.
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// Where a reader of one partition's change log has got to. Store it with what was made of the entries.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ChangeCursor {
+    /// The first position that has not been read.
+    pub next: Position,
+    /// Whose history the earlier positions are of, if that is known.
+    pub origin: Option<api::Origin>,
+}
+
+pub struct ChangeReader {
+    client: Client,
+    partition: PartitionId,
+    pub cursor: ChangeCursor,
+    /// The replica that is asked first.
+    pub zone: Zone,
+}
+
+/// Exactly the state of one partition after an epoch. The replica drops it after half a minute without a read.
+pub struct Snapshot {
+    stub: BackupClient<Signed>,
+    opened: api::Snapshot,
+}
+
+impl Client {
+    pub fn changes(&self, partition: PartitionId, cursor: ChangeCursor) -> ChangeReader {
+        ChangeReader { client: self.clone(), partition, cursor, zone: Zone(0) }
+    }
+
+    /// It pauses one replica for about one trip of a loan, and the first that is asked is that of `zone`.
+    pub async fn snapshot(
+        &self,
+        partition: PartitionId,
+        zone: Zone,
+    ) -> Result<Snapshot, BackupError> {
+        let mut failures = Vec::new();
+        for replica in replicas(partition, zone) {
+            let mut stub = self.backup_stub(replica)?;
+            match within(SNAPSHOT_TIMEOUT, stub.open_snapshot(api::OpenSnapshotRequest {})).await {
+                Ok(opened) => return Ok(Snapshot { stub, opened }),
+                Err(status) => failures.push((replica, unless_refused(status)?)),
+            }
+        }
+        Err(self.all_failed(failures).await)
+    }
+
+    fn backup_stub(&self, replica: NodeId) -> Result<BackupClient<Signed>, BackupError> {
+        let name = replica.to_string();
+        let found = self.nodes.channels().into_iter().find(|(node, _)| node.name == name);
+        let (_, channel) =
+            found.ok_or_else(|| BackupError::Refused(format!("there is no {name}")))?;
+        Ok(BackupClient::new(channel).max_decoding_message_size(api::MAX_MESSAGE_BYTES))
+    }
+
+    async fn all_failed(&self, failures: Vec<(NodeId, Status)>) -> BackupError {
+        let reasons = failures.iter().map(|(node, status)| format!("{node}: {}", explain(status)));
+        let reasons = Vec::from_iter(reasons).join("; ");
+        let is_final =
+            |code| matches!(code, Code::FailedPrecondition | Code::OutOfRange | Code::DataLoss);
+        // Replicas agree on where recording was off, so one's word is enough.
+        let mut codes = failures.iter().map(|(_, status)| status.code());
+        if codes.clone().all(is_final) || codes.any(|code| code == Code::FailedPrecondition) {
+            return BackupError::Gone(reasons);
+        }
+        // A replica may have moved to another machine.
+        self.statuses(NEWS_TIMEOUT).await;
+        BackupError::Unavailable(reasons)
+    }
+}
+
+fn replicas(partition: PartitionId, first: Zone) -> [NodeId; 3] {
+    [0, 1, 2].map(|steps| NodeId::Replica(partition, first.plus(steps)))
+}
+
+/// A sibling would refuse the same.
+fn unless_refused(status: Status) -> Result<Status, BackupError> {
+    match status.code() {
+        Code::Unauthenticated | Code::PermissionDenied | Code::InvalidArgument => {
+            Err(BackupError::Refused(status.message().into()))
+        }
+        _ => Ok(status),
+    }
+}
+
+impl ChangeReader {
+    /// Gives the blocks from the cursor on, and moves the cursor past them. It may give none, after a second.
+    /// If it fails or is cancelled, the cursor stays.
+    pub async fn next(&mut self) -> Result<Vec<api::ChangeBlock>, BackupError> {
+        let Position { epoch: Epoch(epoch), index } = self.cursor.next;
+        let request =
+            api::ChangesRequest { from: Some(api::LogPosition { epoch, index }), to: None };
+        let mut failures = Vec::new();
+        for replica in replicas(self.partition, self.zone) {
+            let mut stub = self.client.backup_stub(replica)?;
+            match within(CHANGES_TIMEOUT, stub.read_changes(request)).await {
+                Ok(page) if self.cursor.advance(&page)? => {
+                    // A log grows even while the cluster is idle, so this one may be stuck.
+                    self.zone = replica.zone().plus(page.blocks.is_empty().into());
+                    return Ok(page.blocks);
+                }
+                Ok(_) => failures.push((replica, Status::unavailable("it is behind a recovery"))),
+                Err(status) => failures.push((replica, unless_refused(status)?)),
+            }
+        }
+        Err(self.client.all_failed(failures).await)
+    }
+}
+
+impl ChangeCursor {
+    /// Moves past a page, unless that is from a replica which has yet to reach the cursor's branch.
+    fn advance(&mut self, page: &api::ChangePage) -> Result<bool, BackupError> {
+        if let (Some(known), Some(given)) = (&self.origin, &page.origin) {
+            let has_branched =
+                (given.branch_epoch, given.branch_lot) != (known.branch_epoch, known.branch_lot);
+            if given.founding != known.founding {
+                return Err(BackupError::HistoryChanged);
+            } else if given.branch_epoch < known.branch_epoch {
+                return Ok(false);
+            } else if has_branched && self.next > Epoch(given.branch_epoch).start() {
+                return Err(BackupError::HistoryChanged);
+            }
+        }
+        self.origin.clone_from(&page.origin);
+        if let Some(api::LogPosition { epoch, index }) = page.blocks.last().and_then(|it| it.to) {
+            self.next = Position { epoch: Epoch(epoch), index };
+        }
+        Ok(true)
+    }
+}
+
+impl Snapshot {
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.opened.epoch)
+    }
+
+    /// Where the changes after it begin.
+    pub fn cursor(&self) -> ChangeCursor {
+        ChangeCursor { next: self.epoch().next().start(), origin: self.opened.origin.clone() }
+    }
+
+    /// A `SnapshotHead`.
+    pub async fn head(&self) -> Result<Bytes, BackupError> {
+        Ok(self.read(None).await?.data)
+    }
+
+    /// A `SlotPage`. Begin with an empty cursor, and go on with each page's until that is empty.
+    pub async fn slots(
+        &self,
+        slots: Range<Slot>,
+        cursor: Bytes,
+    ) -> Result<api::SnapshotPage, BackupError> {
+        let (from, to) = (slots.start.0.into(), slots.end.0.into());
+        self.read(Some(Part::Slots(api::SlotRange { from, to, cursor }))).await
+    }
+
+    /// The code of one of the head's builds.
+    pub async fn build(&self, digest: Digest) -> Result<Bytes, BackupError> {
+        Ok(self.read(Some(Part::Build(Bytes::copy_from_slice(&digest.0)))).await?.data)
+    }
+
+    /// Frees the replica's disk sooner than the lease would.
+    pub async fn close(&self) {
+        let request = api::CloseSnapshotRequest { lease: self.opened.lease };
+        _ = within(CHANGES_TIMEOUT, self.stub.clone().close_snapshot(request)).await;
+    }
+
+    async fn read(&self, part: Option<Part>) -> Result<api::SnapshotPage, BackupError> {
+        let (request, mut stub) =
+            (api::SnapshotRequest { lease: self.opened.lease, part }, self.stub.clone());
+        within(SNAPSHOT_TIMEOUT, stub.read_snapshot(request)).await.or_else(|status| {
+            let status = unless_refused(status)?;
+            Err(match status.code() {
+                Code::NotFound => BackupError::SnapshotLost(explain(&status)),
+                _ => BackupError::Unavailable(explain(&status)),
+            })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_goes_on_through_a_recovery_only_if_it_has_read_nothing_from_after_the_branch() {
+        let origin = |founding: &str, branch_epoch, branch_lot| {
+            Some(api::Origin { founding: founding.into(), partition: 0, branch_epoch, branch_lot })
+        };
+        let advance = |origin_of_page| {
+            let mut cursor = ChangeCursor { next: Epoch(50).start(), origin: origin("a", 10, 1) };
+            let to = Some(api::LogPosition { epoch: 60, index: 0 });
+            let blocks = vec![api::ChangeBlock { to, ..Default::default() }];
+            let page = api::ChangePage { origin: origin_of_page, blocks, ..Default::default() };
+            (cursor.advance(&page), cursor.next.epoch.0)
+        };
+        for same_so_far in [origin("a", 10, 1), origin("a", 50, 2)] {
+            assert_eq!(advance(same_so_far), (Ok(true), 60));
+        }
+        assert_eq!(advance(origin("a", 0, 0)), (Ok(false), 50));
+        for other in [origin("b", 10, 1), origin("a", 10, 2), origin("a", 49, 2)] {
+            assert_eq!(advance(other), (Err(BackupError::HistoryChanged), 50));
+        }
+    }
+}

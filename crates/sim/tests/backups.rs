@@ -1,0 +1,133 @@
+//! The change log and snapshots through the faults that they must outlast. The world's readers compare all that
+//! they are given with the serial run, so each story only has to say that nothing may be missing.
+
+use lockstep_model::{Event, NodeId, PartitionId, Topology, Zone};
+use lockstep_sim::{Backup, Kind, MS, SECOND, Scenario, Seen, World};
+
+const PARTITIONS: u16 = 3;
+
+fn replica(partition: u16, zone: u8) -> NodeId {
+    NodeId::Replica(PartitionId(partition), Zone(zone))
+}
+
+fn recording(edit: impl FnOnce(&mut Scenario)) -> World {
+    let mut scenario = Scenario::calm(1, Topology { lanes: 1, partitions: PARTITIONS });
+    (scenario.has_backups, scenario.records_from_start) = (true, true);
+    for kind in [Kind::Pay, Kind::Deposit, Kind::Sweep] {
+        scenario.kinds[kind] = 1;
+    }
+    edit(&mut scenario);
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
+    world
+}
+
+fn has_gap(world: &World, node: NodeId) -> bool {
+    world.replica_status(node).unwrap().change_gap.is_some()
+}
+
+fn assert_whole(mut world: World) -> World {
+    let head = world.head();
+    world.settle();
+    assert_eq!(world.unread_transactions(head), 0);
+    assert!(world.tally().seen[Seen::EntryChecked] > 100);
+    assert!(!(0..PARTITIONS).any(|it| (0..3).any(|zone| has_gap(&world, replica(it, zone)))));
+    world
+}
+
+#[test]
+fn power_cuts_of_all_replicas_lose_no_entry() {
+    let mut world = recording(|_| {});
+    for round in 0..8 {
+        (0..PARTITIONS)
+            .for_each(|it| (0..3).for_each(|zone| world.crash(replica(it, zone), 50 * MS)));
+        world.run_for(SECOND + round * 37 * MS);
+    }
+    assert!(assert_whole(world).tally().counters.get(Event::RestoredMidEpoch) > 0);
+}
+
+#[test]
+fn entries_behind_a_dead_partition_wait_on_disk_and_outlast_restarts_and_a_state_transfer() {
+    let mut world = recording(|it| it.settings.limit_divisor = 16);
+    // The others' tasks that it has been lent rows for stay open.
+    (0..3).for_each(|zone| world.pause(replica(0, zone), 12 * SECOND));
+    world.run_for(4 * SECOND);
+    (0..3).for_each(|zone| world.crash(replica(1, zone), 50 * MS));
+    world.run_for(2 * SECOND);
+    world.restore(replica(2, 0), Backup::default(), MS);
+    world.run_for(4 * SECOND);
+    for node in [replica(1, 0), replica(2, 0)] {
+        let status = world.replica_status(node).unwrap();
+        assert!(status.pending_entry_bytes > 10_000, "{status:?}");
+    }
+    let tally = assert_whole(world).tally();
+    assert!(tally.counters.get(Event::TransferFinished) > 0);
+    assert!(tally.counters.get(Event::SnapshotGivenUp) > 0);
+}
+
+#[test]
+fn the_whole_log_outlasts_the_loss_of_each_disk_in_turn() {
+    let mut world = recording(|_| {});
+    for zone in 0..3 {
+        let node = replica(0, zone);
+        world.run_for(2 * SECOND);
+        world.restore(node, Backup::default(), MS);
+        world.demand("the new disk has it all", |world| {
+            world.is_whole(node) && !has_gap(world, node)
+        });
+    }
+    assert!(assert_whole(world).tally().counters.get(Event::ChangeGapFilled) > 0);
+}
+
+#[test]
+fn a_log_is_trimmed_by_size_or_by_age_and_a_new_disk_does_not_take_that_for_a_gap() {
+    // The log grows by about 45,000 bytes a second, and a block can span a second.
+    for (limit_bytes, retention_s, max_bytes) in [(40_000, 100, 40_000), (1 << 30, 1, 100_000)] {
+        let node = replica(0, 0);
+        let mut world = recording(|it| {
+            it.settings.change_log_bytes = limit_bytes;
+            it.settings.change_log_retention = std::time::Duration::from_secs(retention_s);
+        });
+        world.run_for(10 * SECOND);
+        let bytes = world.replica_status(node).unwrap().change_log_bytes;
+        assert!((1..=max_bytes).contains(&bytes), "{bytes}");
+        world.restore(node, Backup::default(), MS);
+        world.demand("it lacks nothing", |world| world.is_whole(node) && !has_gap(world, node));
+        assert!(world.tally().counters.get(Event::ChangesTrimmed) > 0);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_backlog_too_large_for_the_log_becomes_a_gap_that_readers_are_told_of() {
+    let mut world = recording(|it| it.settings.change_log_bytes = 20_000);
+    (0..3).for_each(|zone| world.pause(replica(0, zone), 15 * SECOND));
+    world.run_for(14 * SECOND);
+    assert!(world.replica_status(replica(1, 0)).unwrap().pending_entry_bytes < 40_000);
+    assert!(world.tally().counters.get(Event::EntriesDropped) > 0);
+    assert!(world.tally().seen[Seen::ChangeGapReported] > 0);
+    world.settle();
+}
+
+#[test]
+fn the_last_serving_replica_of_a_partition_pauses_for_no_snapshot() {
+    let mut world = recording(|it| it.topology.partitions = 1);
+    [1, 2].into_iter().for_each(|zone| world.crash(replica(0, zone), 20 * SECOND));
+    world.run_for(2 * SECOND);
+    let opened = |world: &World| world.tally().counters.get(Event::SnapshotOpened);
+    let before = opened(&world);
+    world.run_for(10 * SECOND);
+    assert_eq!(opened(&world), before);
+    world.settle();
+    assert!(opened(&world) > before);
+}
+
+#[test]
+fn with_recording_off_nothing_is_recorded_and_snapshots_still_work() {
+    let mut world = recording(|it| it.records_from_start = false);
+    world.settle();
+    let (status, tally) = (world.replica_status(replica(0, 0)).unwrap(), world.tally());
+    assert_eq!((status.change_log_bytes, tally.counters.get(Event::EntriesStored)), (0, 0));
+    assert!(tally.seen[Seen::SnapshotChecked] > 0);
+}
