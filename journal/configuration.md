@@ -27,6 +27,8 @@ version that had been replaced by then.
 It is a list of owners that repeats: slot S belongs to `owners[S % length]`. With 16,384 entries it can say anything. A new cluster's has one entry for each partition, so it keeps the old
 placement, encodes in a few bytes, and stays in the first-level cache. A look-up is the same division as before, and one load. A flat table would save the division and take 32 KB of cache.
 
+Alone in a loop with 200 partitions, both the remainder and the look-up take 1.20 ns (AMD EPYC, best of 300 runs of 100,000). Whole trades were not compared, since the machine was busy.
+
 A third of the simulator's seeds begin with an uneven map, which would find a core that still divides. The frontend and the clients still assume a new cluster's map, so a real node
 refuses a genesis with any other, and no change may move a slot.
 

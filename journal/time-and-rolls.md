@@ -28,6 +28,18 @@ keeps the readings. A leader whose monotonic clock jumps by over a second waits 
 
 **What is left.** If most clocks go forward together, time follows, and stands still after they are set right. Nothing can set it back.
 
+**On real processes**, with three members and one's clock shifted by a preloaded `clock_gettime`, five calls each:
+
+| One clock | Another member | `now()` minus the moment at which `lockstep call` started | The command took |
+|---|---|---|---|
+| right | running | 38 to 53 ms | 58 to 72 ms |
+| a year ahead | running | 24 to 43 ms | 35 to 56 ms |
+| a year ahead | paused | 49 to 143 ms | 97 to 245 ms |
+| a year behind | running | 23 to 36 ms | 39 to 47 ms |
+| a year behind | paused | −73 to −46 ms | 27 to 60 ms |
+
+In the last case the log lost about 100 ms as the member went silent, and the one right clock could not make that up alone.
+
 ## Random numbers
 
 | Seed | Why not |

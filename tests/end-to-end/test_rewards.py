@@ -42,7 +42,8 @@ def cluster() -> Iterator[Cluster]:
         project = cluster.folder.parent / "rewards"
         cluster.run("new", str(project))
         (project / "index.ts").write_text(source + PROBES)
-        subprocess.check_call("npm install -s && npm run -s build", shell=True, cwd=project)
+        build = "npm install -s --no-audit --prefer-offline && npm run -s build"
+        subprocess.check_call(build, shell=True, cwd=project)
         cluster.run("deploy", str(project / "rewards.wasm"))
         yield cluster
 
