@@ -27,7 +27,7 @@ The model check in `sim/src/copies.rs` drops each rule in turn, and finds a stor
 | the refusal to start when only some addresses change | an original's file is made to list a copy, whose own file lists the originals |
 | sites, which a whole move changes | `replace` runs among the copies with a file that lists an original. A claim must be believed before it can be dialled back, so it would stop the original's node |
 
-With all three, 62,856 states of depth 3 pass. Each simulator seed also plays one story of 120 steps. The model's first failure was its own: it let a replaced machine listen at its successor's address. The three runs
+With all three, 62,856 states of depth 3 pass in seconds, and 3,134,046 of depth 4 in nine minutes. Each simulator seed also plays one story of 120 steps. The model's first failure was its own: it let a replaced machine listen at its successor's address. The three runs
 without a rule then "failed" for that same reason, so the test now checks which property broke.
 
 A site is a count of moves and a hash of the new addresses. The count alone would equate a moved cluster with a drill from a backup that predates the move. An exact match of one hash would not forgive a typing mistake.
@@ -41,7 +41,7 @@ file and only its own address changed. A node that had missed the replacement th
 - **Clients.** A copy's `Describe` listed the remembered replacement, so its clients wrote to production directly. A node now hides the address of each peer that rejects it. Failing `Describe` altogether would let one wrong file keep all new clients out.
 - **Notes in shared memory** have the site in their name once a cluster has moved. Otherwise a drill on the same machine voids production's notes.
 
-**Cost.** Peer ports must be open in both directions. Moving one node by editing the cluster files, which was never documented, now needs `replace`.
+**Cost.** A secure cluster of 129 nodes on four busy cores was ready in 8.5 s, against 6.9 s before, in one run each. Peer ports must be open in both directions. Moving one node by editing the cluster files, which was never documented, now needs `replace`.
 
 ## The forced restore that hung
 
