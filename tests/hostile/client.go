@@ -265,7 +265,10 @@ func (c *client) pipeline(produce func(context.Context, *bufio.Writer), consume 
 	d := decoder{in: bufio.NewReaderSize(response.Body, 64<<10)}
 	for d.err == nil {
 		header := []byte{d.byte(), d.byte(), d.byte(), d.byte(), d.byte()}
-		d.message(uint64(binary.BigEndian.Uint32(header[1:])), func(_, n uint64) {
+		d.message(uint64(binary.BigEndian.Uint32(header[1:])), func(field, n uint64) {
+			if field != 1 {
+				return
+			}
 			if a := d.answer(n); d.err == nil {
 				consume(a)
 			}
