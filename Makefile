@@ -26,6 +26,7 @@ TEST_PARTS := test-rust test-clients test-bugs test-checker test-console lint
 test:
 	@tools/setup.sh rustfmt clippy chromium curl go go1.24 node openssl prometheus python
 	@$(MAKE) --no-print-directory all-targets
+	sync --file-system target # or the nodes' first syncs wait for the compiler's gigabytes
 	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $$(( ($$(nproc) + 4) / 5 )) $(TEST_PARTS)
 
 # The tests' libraries turn on more features of shared crates. So `build` would compile the workspace
