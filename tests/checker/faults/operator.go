@@ -42,7 +42,24 @@ func (r *run) recoverCluster(through *Node) {
 func (r *run) recoverIfPrescribed(epochLog []*Node, wiped *Node) {
 	if r.rebooting && len(filter(epochLog, func(node *Node) bool { return node == wiped })) > 0 {
 		r.awaitAnswers(r.Nodes)
+		r.startRegistrars(epochLog, wiped)
 		r.recoverCluster(wiped)
+	}
+}
+
+// startRegistrars is for an epoch log of three, whose two intact members are a bare majority. With one
+// or two partitions every replica is a registrar, and `recover` must refuse until most of them run.
+// Only so many are started.
+func (r *run) startRegistrars(epochLog []*Node, through *Node) {
+	var dead []*Node
+	for _, partition := range r.Partitions {
+		dead = append(dead, filter(partition, func(node *Node) bool { return !node.Alive() })...)
+	}
+	lacking := len(dead) - (3*len(r.Partitions)-1)/2
+	if len(epochLog) == 3 && len(r.Partitions) <= 2 && lacking > 0 {
+		r.demandRefusal(through, "most of the registrars must run", acceptDataLoss)
+		r.start(dead[:lacking]...)
+		r.awaitAnswers(r.Nodes)
 	}
 }
 
