@@ -89,14 +89,15 @@ def test_writes_that_wait_for_a_dead_partition_and_deposits_into_it_are_kept(
 
 
 @pytest.mark.parametrize("format", [13, 5])
-def test_replaced_machines_and_a_lost_folder_are_no_obstacle(format: int) -> None:
+def test_replaced_machines_and_lost_folders_are_no_obstacle(format: int) -> None:
     with running(*SMALL, program=old_program(format)) as cluster:
         known = fill(cluster, format)
         cluster.replace("seq-0-0")
         cluster.replace("rep-1-2")
         with under_load(cluster, format) as load:
             stop(cluster, kill=True)
-        shutil.rmtree(cluster.folder / "rep-0-1")
+        for name in ("rep-0-1", "seq-0-2"):
+            shutil.rmtree(cluster.folder / name)
         ended(migrating(cluster.folder, format))
         start(cluster)
         check(cluster, known)

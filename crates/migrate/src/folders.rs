@@ -16,7 +16,7 @@ use lockstep_storage::{files, sealed};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statvfs, statx};
 
 use crate::{
-    Job,
+    Job, drain,
     old::{Format, Identity, Membership, Replacement},
     switch,
 };
@@ -66,7 +66,8 @@ impl Node {
         (data.is_symlink() || is_mount_point).then(|| data.join(WORK))
     }
 
-    fn remove_work(&self) -> anyhow::Result<()> {
+    pub fn remove_work(&self) -> anyhow::Result<()> {
+        drain::remove_note(self);
         // The mark that the node is ready goes first.
         remove_dir(&self.folder.join(WORK))?;
         remove_dir(&self.folder.join(DATA).join(WORK))
@@ -273,7 +274,8 @@ impl Host {
 
     /// The node's own record, with all the replacements that any node knows of.
     pub fn membership_of(&self, node: &Node) -> Membership {
-        let replacements = self.replacements.values().cloned().collect();
+        let mut replacements: Vec<_> = self.replacements.values().cloned().collect();
+        replacements.sort_by_key(|it| it.node.name.parse::<NodeId>().ok());
         Membership { mine: node.membership.mine, replacements }
     }
 

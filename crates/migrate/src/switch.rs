@@ -22,7 +22,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use lockstep_membership::founding::Founding;
-use lockstep_model::{Digest, codec};
+use lockstep_model::{Digest, codec, text};
 use lockstep_platform::ClusterFile;
 use lockstep_storage::{files, sealed};
 
@@ -108,7 +108,7 @@ pub fn switch_all(job: &Job, mut host: Host) -> anyhow::Result<Outcome> {
     update_host_files(job, format, founding);
     for node in &host.nodes {
         while move_next(&node.folder, format).context(unfinished)? {}
-        remove_dir(&node.folder.join(WORK))?;
+        node.remove_work()?;
         (job.report)(&format!("{} is switched", node.name));
     }
     Ok(Outcome::Migrated { nodes: host.nodes.len(), founding, kept_in: kept_in(format) })
@@ -121,7 +121,7 @@ fn update_host_files(job: &Job, format: Format, founding: Founding) {
         (job.report)(&format!("{error}. Put this at its top, in place of any such line: {line}"));
     }
     let Some(path) = job.certs.as_ref().map(|certs| certs.0.join("root.hash")) else { return };
-    let stored = fs::read_to_string(&path).unwrap_or_default();
+    let stored = fs::read(&path).and_then(|saved| text::decode(&saved)).unwrap_or_default();
     let Some(text) = old::root_hash_for_new_version(&stored) else { return };
     let write = |path: &Path, text: &str| files::replace(path, "tmp", 0o644, text.as_bytes());
     let kept = path.with_added_extension(kept_in(format));

@@ -19,12 +19,13 @@ use lockstep_storage::files;
 
 use crate::{
     Job,
-    folders::{self, DATA, Host, Node, WORK, store_files},
-    old::{self, Addresses, Format},
+    folders::{self, DATA, Host, IDENTITY, Node, WORK, store_files},
+    old::{self, Addresses, Format, NoteOwner},
 };
 
+const ID_PREFIX: &str = "migrating-";
+
 pub struct Copies {
-    cluster_id: String,
     pub cluster_file: PathBuf,
     /// With the root token.
     pub certs: Option<(Certs, String)>,
@@ -47,7 +48,8 @@ pub fn make(
     format: Format,
     lot: u64,
 ) -> anyhow::Result<Copies> {
-    let (cluster_id, addresses) = (format!("migrating-{lot:016x}"), addresses(cluster, host)?);
+    let (shared, first) = (dir_of(&host.nodes[0]), host.nodes[0].name);
+    let (cluster_id, addresses) = (format!("{ID_PREFIX}{lot:016x}"), addresses(cluster, host)?);
     let identity = |name| old::Identity {
         cluster: cluster_id.clone(),
         ..folders::identity(cluster, name, format)
@@ -70,8 +72,18 @@ pub fn make(
             replacement.node = moved.context("a replaced node is not in the cluster file")?.clone();
         }
         membership.write(&copy, format)?;
+        let real = host.locate(cluster.node(node.name).expect("it is listed"));
+        let owner = |cluster, peer, replacements| NoteOwner {
+            cluster,
+            name: node.name.to_string(),
+            peer,
+            replacements,
+        };
+        old::copy_note(
+            &owner(&cluster.id, &real.peer, &node.membership.replacements),
+            &owner(&cluster_id, &addresses[&node.name].peer, &membership.replacements),
+        );
     }
-    let (shared, first) = (dir_of(&host.nodes[0]), host.nodes[0].name);
     let cluster_file = shared.join(ClusterFile::NAME);
     old::write_cluster_file(&cluster_file, &identity(first), &cluster.settings, listed)?;
     let certs = job.certs.as_ref().map(|real| {
@@ -83,7 +95,7 @@ pub fn make(
         }
         anyhow::Ok((Certs(own.clone()), old::new_root_token(&own, format)?))
     });
-    Ok(Copies { cluster_id, cluster_file, certs: certs.transpose()?, addresses })
+    Ok(Copies { cluster_file, certs: certs.transpose()?, addresses })
 }
 
 /// This host's nodes serve clients on a loopback address that is drawn at random, where no outgoing
@@ -128,11 +140,11 @@ fn copy_files(node: &Node, copy: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-impl Drop for Copies {
-    /// Each old sequencer leaves a note in shared memory.
-    fn drop(&mut self) {
-        for name in self.addresses.keys() {
-            _ = fs::remove_file(format!("/dev/shm/lockstep-{}-{name}", self.cluster_id));
-        }
+/// Removes the note that the node's copy has in shared memory, if there is a copy.
+pub fn remove_note(node: &Node) {
+    let identity = fs::read_to_string(copy_of(node).join(IDENTITY)).unwrap_or_default();
+    let cluster = identity.lines().find_map(|line| line.strip_prefix("cluster: "));
+    if let Some(cluster) = cluster.filter(|id| id.starts_with(ID_PREFIX)) {
+        _ = fs::remove_file(old::note_path(cluster, &node.name.to_string()));
     }
 }

@@ -13,7 +13,7 @@ mod nodes;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, bail};
-pub use copies::copy_of;
+pub use copies::{copy_of, remove_note};
 use lockstep_model::{NodeId, PartitionId};
 use lockstep_platform::ClusterFile;
 use nodes::OldNodes;

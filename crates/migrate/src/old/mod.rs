@@ -6,6 +6,7 @@
 
 mod catalog;
 mod folder;
+mod note;
 mod records;
 mod store;
 mod tokens;
@@ -14,6 +15,7 @@ use std::fmt;
 
 use anyhow::Context;
 pub use folder::{Addresses, Identity, Membership, NODE_FILES, Replacement, write_cluster_file};
+pub use note::{NoteOwner, copy_note, note_path};
 use serde::{Deserialize, Serialize};
 pub use store::{Drained, OldStore};
 pub use tokens::{Tokens, new_root_token, root_hash_for_new_version};

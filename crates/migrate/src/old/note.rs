@@ -1,0 +1,50 @@
+//! An old sequencer's note of what it has promised, which it keeps in shared memory. With it, the
+//! sequencer can tell that its disk is current even if a peer has lost its own.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+use super::{Replacement, digest, take};
+
+const SHARED_MEMORY: &str = "/dev/shm";
+
+/// A note counts only for a node that is the same in all of these.
+pub struct NoteOwner<'a> {
+    pub cluster: &'a str,
+    pub name: String,
+    pub peer: &'a str,
+    /// In the order of the cluster's nodes.
+    pub replacements: &'a [Replacement],
+}
+
+pub fn note_path(cluster: &str, name: &str) -> PathBuf {
+    Path::new(SHARED_MEMORY).join(format!("lockstep-{}-{name}", cluster.replace('/', "_")))
+}
+
+/// Gives a copy of a sequencer the original's note, if that counts. Going without is always safe.
+pub fn copy_note(original: &NoteOwner, copy: &NoteOwner) -> Option<()> {
+    let path = note_path(original.cluster, &original.name);
+    let file = path.symlink_metadata().ok()?;
+    let is_own = file.is_file() && file.uid() == rustix::process::geteuid().as_raw();
+    let void_mark = format!("{}.void-", path.file_name()?.to_str()?);
+    let mut neighbours = fs::read_dir(SHARED_MEMORY).ok()?.flatten();
+    if !is_own || neighbours.any(|it| it.file_name().to_string_lossy().starts_with(&void_mark)) {
+        return None;
+    }
+    let stored = fs::read(path).ok()?;
+    // A checksum ends it, and the end of a longer note may follow.
+    let is_end = |&at: &usize| stored[at..].starts_with(&digest(&[&stored[..at]]));
+    let mut promises = &stored[..(0..stored.len()).find(is_end)?];
+    let (writer, replacements): (&str, Vec<Replacement>) = take(&mut promises).ok()?;
+    let boot =
+        writer.strip_suffix(original.peer).filter(|_| replacements == original.replacements)?;
+
+    let head = postcard::to_stdvec(&(format!("{boot}{}", copy.peer), copy.replacements)).ok()?;
+    let path = note_path(copy.cluster, &copy.name);
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path).ok()?;
+    file.write_all(&[&head, promises, &digest(&[&head, promises])].concat()).ok()
+}
