@@ -21,6 +21,7 @@ SMALL = ["--partitions", "2", "--lanes", "1"]
 
 def migrating(folder: Path, format: int, *flags: str) -> "subprocess.Popen[str]":
     command = [str(LOCKSTEP), "migrate", "--dir", str(folder), "--old", str(old_program(format))]
+    command += [] if "--timeout" in flags else ["--timeout", str(TIMEOUT_S // 2)]
     pipe = subprocess.PIPE
     return subprocess.Popen([*command, *flags], stdout=pipe, stderr=pipe, text=True)
 

@@ -72,7 +72,8 @@ pub fn make(
             replacement.node = moved.context("a replaced node is not in the cluster file")?.clone();
         }
         membership.write(&copy, format)?;
-        let real = host.locate(cluster.node(node.name).expect("it is listed"));
+        // A note has the address in the cluster file, even after a replacement.
+        let real = cluster.node(node.name).expect("it is listed");
         let owner = |cluster, peer, replacements| NoteOwner {
             cluster,
             name: node.name.to_string(),
