@@ -32,7 +32,7 @@ versions, and the operator tells it with `--finish`. A log at the chair would cl
 The plan was to drop the ids of formats 9, 6 and 5. But their fingerprints and outcomes turned out to have format 13's encoding, so they are carried for two lines of code.
 
 **Genesis.** A late start looks to the logs like a truncation point, so no new path was needed for an empty replica: its slices are gone, and it fetches a sibling's state. Of the uses of `Epoch(0)`,
-most mean "has nothing" and stay. Nine meant "the start".
+most mean "has nothing" and stay. Those that meant "the start" now read the genesis.
 
 ## Measured
 
@@ -42,7 +42,6 @@ One partition, three replicas converted side by side on four cores of a shared m
 |---|---|---|---|---|---|
 | 1.95M of 1,000 bytes | 2.0 GB | 136 s | 34 s | 27 s | 467 MB |
 | 2.4M of 100 bytes | 0.35 GB | 22 s | 9 s | 7 s | 549 MB |
-| 10,003, from the benchmark | | 1.3 s in all | | | |
 
 So converting 10 GB should take about 170 s with rows of 1 KB, and 250 s with rows of 100 bytes. That is extrapolated. Memory does not grow with the rows, and the smallest budget of one replica is 512 MB.
 Half of the CPU time is BLAKE3: each row is hashed for the old state hash, for the new one and for its witness, and the last two again to verify. One thread for each store was enough, so reading has none of its own.

@@ -147,6 +147,19 @@ fn a_migration_that_ends_between_two_switches_is_completed_by_the_next() {
 }
 
 #[test]
+fn a_host_that_was_ready_switches_on_the_operators_word_unless_its_old_data_has_changed() {
+    let site = unpack(13);
+    let die = |line: &str| assert!(!line.starts_with("switching"));
+    assert!(std::thread::scope(|it| it.spawn(|| migrate_golden(&site, die)).join()).is_err());
+    let (finish, later) = (format!("{MIGRATE} --finish"), site.path("shop/rep-1-2/data/later"));
+    fs::write(&later, "a write").unwrap();
+    site.expect_error(&finish, "rep-1-2 has been used since it was converted");
+    fs::remove_file(later).unwrap();
+    assert!(site.expect(0, &finish).out.starts_with("Migrated 9 nodes"));
+    assert_opens_whole(site, 13);
+}
+
+#[test]
 fn data_on_another_volume_stays_there() {
     let (site, volume) = (unpack(13), tempfile::tempdir_in("/dev/shm").unwrap());
     for name in ["rep-0-0", "seq-0-0"] {
