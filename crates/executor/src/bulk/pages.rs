@@ -129,7 +129,7 @@ fn receipts(
         let made = receipt.made;
         page.receipts.push(IdRecord::of(&receipt.record(key), made));
     })?;
-    Ok(Some(next.map_or(Cursor::Records(Blob::default()), Cursor::Receipts)))
+    Ok(Some(next.map_or(Cursor::Records(Blob::default()), |key| Cursor::Receipts(key.stored()))))
 }
 
 /// Records are stored by the end of their window, so every range of slots looks through them all. Those that

@@ -3,14 +3,15 @@
 //! Nearly every chosen id is new, and to look for it in the store would cost more than its transaction.
 //! So a Bloom filter in memory holds the ids of all receipts. It is not stored. After a start, and
 //! whenever it has filled, a new one is built from a scan of the store, in pieces and in the background.
-//! Until the first is complete, every id is looked for on disk. A filter that has reached its share of
+//! The first one serves each slot once the scan has passed it. Until then, the slot's ids are looked for on disk.
+//! A filter that has reached its share of
 //! memory errs more often as receipts are added, which costs reads and changes no outcome.
 //!
-//! Invariant: a complete filter holds the id of every receipt, whether stored yet or not.
+//! Invariant: the filter that serves a slot holds the ids of all its receipts, whether stored yet or not.
 
-use lockstep_model::{Blob, Digest};
+use lockstep_model::{Blob, Digest, Slot};
 
-use super::receipts::ReceiptScan;
+use super::receipts::{ReceiptKey, ReceiptScan};
 use crate::state::layout;
 
 /// With this many, a full filter errs about once in 1,000 times.
@@ -27,6 +28,8 @@ struct Build {
     bloom: Bloom,
     /// Where the scan goes on. `None` while a job scans.
     cursor: Option<Blob>,
+    /// The scan has passed all earlier slots.
+    slot: Slot,
 }
 
 /// A split block Bloom filter: an id sets one bit in each word of one cache line.
@@ -43,8 +46,9 @@ impl Filter {
     }
 
     #[inline]
-    pub fn may_contain(&self, id: Digest) -> bool {
-        self.complete.as_ref().is_none_or(|bloom| bloom.contains(id))
+    pub fn may_contain(&self, ReceiptKey(slot, id): ReceiptKey) -> bool {
+        let partial = || self.next.as_ref().filter(|build| slot < build.slot).map(|it| &it.bloom);
+        self.complete.as_ref().or_else(partial).is_none_or(|bloom| bloom.contains(id))
     }
 
     #[inline]
@@ -62,7 +66,7 @@ impl Filter {
         if self.next.is_none() && self.complete.as_ref().is_none_or(|bloom| bloom.room == 0) {
             let mut bloom = Bloom::new(receipts, self.max_bytes);
             unstored.for_each(|id| bloom.insert(id));
-            self.next = Some(Build { bloom, cursor: Some(layout::RECEIPTS.into()) });
+            self.next = Some(Build { bloom, cursor: Some(layout::RECEIPTS.into()), slot: Slot(0) });
         }
         self.next.as_mut()?.cursor.take()
     }
@@ -70,7 +74,8 @@ impl Filter {
     pub fn scanned(&mut self, ReceiptScan { ids, next }: ReceiptScan) {
         let build = self.next.as_mut().expect("a filter is being built");
         ids.into_iter().for_each(|id| build.bloom.insert(id));
-        build.cursor = next;
+        build.slot = next.map_or(build.slot, |key| key.0);
+        build.cursor = next.map(ReceiptKey::stored);
         if build.cursor.is_none() {
             self.complete = self.next.take().map(|build| build.bloom);
         }
@@ -114,17 +119,22 @@ mod tests {
     }
 
     #[test]
-    fn after_a_start_it_rules_out_no_id_until_it_has_seen_every_receipt() {
+    fn after_a_start_it_rules_out_no_id_until_it_has_seen_its_slot() {
+        let more = ReceiptKey(Slot(5), Digest::default());
         let mut filter = Filter::new(20_000, 1 << 20);
         assert!(filter.take_cursor(20_000, ids(0..100)).is_some());
         assert_eq!(filter.take_cursor(20_000, ids(0..0)), None, "one job scans at a time");
-        filter.scanned(ReceiptScan { ids: ids(100..10_000).collect(), next: Some("more".into()) });
-        assert!(ids(50_000..50_100).all(|id| filter.may_contain(id)));
+        filter.scanned(ReceiptScan { ids: ids(100..10_000).collect(), next: Some(more) });
+        assert!(ids(50_000..50_100).all(|id| filter.may_contain(ReceiptKey(Slot(5), id))));
+        assert!(!ids(50_000..50_100).any(|id| filter.may_contain(ReceiptKey(Slot(4), id))));
 
         ids(20_000..21_000).for_each(|id| filter.insert(id));
-        assert_eq!(filter.take_cursor(21_000, ids(0..0)), Some("more".into()));
+        assert_eq!(filter.take_cursor(21_000, ids(0..0)), Some(more.stored()));
         filter.scanned(ReceiptScan { ids: ids(10_000..20_000).collect(), next: None });
-        assert!(ids(0..21_000).all(|id| filter.may_contain(id)));
-        assert!(ids(50_000..150_000).filter(|&id| filter.may_contain(id)).count() < 100);
+        assert!(ids(0..21_000).all(|id| filter.may_contain(ReceiptKey(Slot(9), id))));
+        assert!(
+            ids(50_000..150_000).filter(|&id| filter.may_contain(ReceiptKey(Slot(9), id))).count()
+                < 100
+        );
     }
 }

@@ -138,7 +138,7 @@ impl Records {
     pub fn warm(&self, requests: impl Iterator<Item = Request>) {
         let warm = |it: &Request| {
             self.buckets.warm(it.slot, it.id)
-                | (it.kind.is_chosen() && self.receipts.may_have(it.id))
+                | (it.kind.is_chosen() && self.receipts.may_have(ReceiptKey(it.slot, it.id)))
         };
         std::hint::black_box(requests.filter(warm).count());
     }

@@ -102,7 +102,7 @@ pub struct ReceiptChanges {
 /// The ids of some consecutive receipts, and the key after them unless they are the last.
 pub struct ReceiptScan {
     pub ids: Vec<Digest>,
-    pub next: Option<Blob>,
+    pub next: Option<ReceiptKey>,
 }
 
 impl ReceiptKey {
@@ -195,13 +195,13 @@ impl Receipts {
     }
 
     #[inline]
-    pub fn may_have(&self, id: Digest) -> bool {
-        self.filter.may_contain(id)
+    pub fn may_have(&self, key: ReceiptKey) -> bool {
+        self.filter.may_contain(key)
     }
 
     #[inline]
     pub fn get(&self, key: ReceiptKey) -> Result<Option<&Receipt>, Load> {
-        if !self.may_have(key.1) {
+        if !self.may_have(key) {
             return Ok(None);
         }
         let known = self.written(key).or_else(|| self.loaded.get(&key));
@@ -218,7 +218,7 @@ impl Receipts {
     #[inline]
     pub fn insert(&mut self, key: ReceiptKey, receipt: Receipt, may_replace: bool) -> StateHash {
         let (hash, may_replace) =
-            (receipt.hash(key, &self.hash_key), may_replace && self.may_have(key.1));
+            (receipt.hash(key, &self.hash_key), may_replace && self.may_have(key));
         self.filter.insert(key.1);
         self.write(Write { key, receipt: Some(receipt), may_replace });
         hash
@@ -332,7 +332,7 @@ impl ReceiptChanges {
                     writes.push((key.stored(), None));
                 }
             })?;
-            totals.purge_cursor = next.unwrap_or_default();
+            totals.purge_cursor = next.map(ReceiptKey::stored).unwrap_or_default();
             writes.sort_by(|a, b| a.0.cmp(&b.0));
         }
         Ok(writes)
@@ -362,15 +362,15 @@ pub fn scan(
     (from, to): (&[u8], &[u8]),
     max_bytes: usize,
     mut visit: impl FnMut(ReceiptKey, Receipt),
-) -> Result<Option<Blob>, Fault> {
+) -> Result<Option<ReceiptKey>, Fault> {
     let (mut bytes, mut next, mut failure) = (0, None, None);
     Checked(store).scan(from, to, &mut |stored_key, value| {
+        let key = ReceiptKey::of_stored(stored_key).expect("its checksum covers the key");
         if bytes >= max_bytes {
-            next = Some(Blob::from(stored_key));
+            next = Some(key);
             return false;
         }
         bytes += value.len() + STORED_OVERHEAD_BYTES as usize;
-        let key = ReceiptKey::of_stored(stored_key).expect("its checksum covers the key");
         failure = Receipt::decode(value).map(|receipt| visit(key, receipt)).err();
         failure.is_none()
     })?;
