@@ -39,9 +39,7 @@ mod schedule;
 mod state;
 mod subscription;
 
-pub use bulk::{
-    Beginning, BuildError, Built, SlotRows, StoreBuilder, read_receipts, read_slot, row_order,
-};
+pub use bulk::{Beginning, BuildError, Built, SlotRows, StoreBuilder, read_slot, row_order};
 pub use checkpoint::stored_watermark;
 pub use job::{Done, Job, Urgency};
 use lockstep_model::{Counters, Epoch, NodeId, message::Message};

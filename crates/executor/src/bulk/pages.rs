@@ -19,7 +19,7 @@ use crate::{
     state::{
         SlotSums,
         checksum::Checked,
-        layout,
+        layout, read_whole,
         receipts::{self, ReceiptKey},
     },
 };
@@ -141,7 +141,7 @@ fn records(
     max_bytes: usize,
     page: &mut SlotPage,
 ) -> Result<Option<Cursor>, Fault> {
-    let (mut bytes, mut next) = (0, None);
+    let (mut bytes, mut next, mut found) = (0, None, Vec::new());
     Checked(view).scan(&from.max(layout::RECORDS.into()), layout::BUILDS, &mut |key, chunk| {
         if bytes >= max_bytes {
             next = Some(Cursor::Records(key.into()));
@@ -153,10 +153,19 @@ fn records(
             let record: IdempotencyRecord = codec::decode(encoded).expect("it passed its checksum");
             let has_slot = record.slot != IdempotencyRecord::NO_SLOT;
             if slots.contains(if has_slot { &record.slot } else { &Slot(0) }) {
-                page.records.push(IdRecord::of(&record, until));
+                // A stub stands for up to this much.
+                bytes += if record.outcome.is_empty() {
+                    lockstep_model::limits::RECORDED_BYTES
+                } else {
+                    0
+                };
+                found.push((record, until));
             }
         }
         true
     })?;
+    for (record, until) in found {
+        page.records.push(IdRecord::of(&read_whole(view, record)?, until));
+    }
     Ok(next)
 }

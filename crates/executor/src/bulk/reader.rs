@@ -1,16 +1,11 @@
-//! Reads the rows and the receipts of one slot from a stored checkpoint.
+//! Reads the rows of one slot from a stored checkpoint.
 
 use lockstep_model::{
-    Blob, Digest, LogTime, Row, Slot,
+    Blob, Row, Slot,
     store::{Fault, View},
-    txn::IdempotencyRecord,
 };
 
-use crate::state::{
-    checksum::Checked,
-    layout,
-    receipts::{self, ReceiptKey},
-};
+use crate::state::{checksum::Checked, layout};
 
 /// What a row counts for beyond its bytes, so that a page of tiny rows stays small in memory.
 const ROW_OVERHEAD_BYTES: usize = 32;
@@ -73,23 +68,4 @@ pub fn read_slot(
         Some((key, _)) => Err(Fault::Corrupt(format!("the value of {key} is missing"))),
         None => Ok(SlotRows { is_last: is_last && rows.len() == count, rows }),
     }
-}
-
-/// Reads about `max_bytes` of the slot's receipts after the id `after`, ascending by id, each with the log time
-/// at which it was made. The last page is empty. Some may be past their retention. `view` is as for [`read_slot`].
-pub fn read_receipts(
-    view: &dyn View,
-    slot: Slot,
-    after: Option<Digest>,
-    max_bytes: usize,
-) -> Result<Vec<(IdempotencyRecord, LogTime)>, Fault> {
-    let first = |slot| ReceiptKey(slot, Digest::default()).stored();
-    let from =
-        after.map_or(first(slot), |id| [&ReceiptKey(slot, id).stored()[..], &[0]].concat().into());
-    let mut found = Vec::new();
-    receipts::scan(view, (&from, &first(Slot(slot.0 + 1))), max_bytes.max(1), |key, receipt| {
-        let made = receipt.made;
-        found.push((receipt.record(key), made))
-    })?;
-    Ok(found)
 }

@@ -36,7 +36,7 @@ use lockstep_model::{
     slice::{Portion, RowSet},
     txn::Access,
 };
-pub use records::{AsOf, RecordShares, RecordTotals, Records, hash_of_chunk, receipts};
+pub use records::{AsOf, RecordShares, RecordTotals, Records, hash_of_chunk, read_whole, receipts};
 pub use slot_sums::SlotSums;
 pub use write_buffer::WriteBuffer;
 

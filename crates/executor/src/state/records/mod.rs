@@ -298,6 +298,19 @@ impl Records {
     }
 }
 
+/// Puts a spilled outcome back into a record from one of the snapshot's chunks.
+pub fn read_whole(
+    snapshot: &dyn View,
+    record: IdempotencyRecord,
+) -> Result<IdempotencyRecord, Fault> {
+    if !record.outcome.is_empty() {
+        return Ok(record);
+    }
+    let lost = || Fault::Corrupt(format!("the outcome of request {} is missing", record.id));
+    let whole = Checked(snapshot).get(&spill_key(&record).stored())?.ok_or_else(lost)?;
+    Ok(Receipt::decode(&whole)?.record(ReceiptKey(record.slot, record.id)))
+}
+
 fn spill_key(record: &IdempotencyRecord) -> ReceiptKey {
     ReceiptKey(Slot(record.slot.0 | SPILLED), record.id)
 }

@@ -142,7 +142,7 @@ impl Receipt {
         codec::with_encoded(self, |encoded| checksum::add(stored_key, encoded))
     }
 
-    fn decode(value: &[u8]) -> Result<Receipt, Fault> {
+    pub fn decode(value: &[u8]) -> Result<Receipt, Fault> {
         codec::decode(value).map_err(|error| Fault::Corrupt(format!("a receipt: {error}")))
     }
 }

@@ -126,6 +126,8 @@ fn a_spilled_outcome_leaves_the_disk_with_its_stub() {
         records.receipts.totals().count
     };
     assert_eq!(store(&mut records, 1), 8);
+    let last = request(9, IdKind::Dated(LogTime::default()));
+    assert_eq!(read_whole(&disk, record(last, &Blob::default())), Ok(record(last, &outcome)));
     assert!(records.close(at(600).time + Duration::from_millis(1)));
     records.evict(Vec::new());
     assert_eq!((store(&mut records, 2), records.totals().unstored_hash()), (0, hash));
