@@ -22,7 +22,7 @@ mod generated {
 }
 pub use generated::*;
 
-/// Higher levels save a few percent of a trade's entry, for twice the time.
+/// Higher levels save only a few percent of a trade's entry: see `journal/change-log.md`.
 const COMPRESSION_LEVEL: i32 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
