@@ -4,6 +4,7 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use serde::Serialize;
 
+use crate::market::{Inventory, MAX_ITEMS};
 use crate::shares::Share;
 
 const REALISM: &str = "Realistic traffic";
@@ -46,7 +47,13 @@ pub struct Args {
     /// Copies in each drop. By default it does not run out.
     #[arg(long, default_value_t = 1_000_000_000_000, value_parser = clap::value_parser!(i64).range(1..))]
     pub drop_stock: i64,
-    /// Bytes of filler for each player that is created.
+    /// Items for each player that is created. The trades move them.
+    #[arg(long, value_name = "N", default_value_t = Inventory::USUAL.items, value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_ITEMS)))]
+    pub items: u16,
+    /// Random bytes in each of those items [default: the word `sword`].
+    #[arg(long, value_name = "BYTES", conflicts_with = "filler_bytes", value_parser = clap::value_parser!(u32).range(1..=256_000))]
+    pub item_bytes: Option<u32>,
+    /// Bytes of filler, which no trade touches, for each player that is created.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=4 << 20))]
     pub filler_bytes: u32,
     /// Give each write an id of the kind that a caller chooses, which leaves a receipt, and not a dated one.
@@ -104,7 +111,7 @@ pub struct Args {
     /// Replace all members of the crowds this often. Their first second is the class `new_crowd`.
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..=86_400), help_heading = REALISM)]
     pub crowd_replaced_every: Option<u32>,
-    /// Each trade of a crowd also declares a read prefix that covers four of its buyer's items.
+    /// Each trade of a crowd also declares a read prefix that covers the items that its buyer was created with.
     #[arg(long, help_heading = REALISM)]
     pub crowd_prefix: bool,
     /// Scans a second of one crowd member's inventory.
@@ -160,6 +167,10 @@ pub struct Args {
 }
 
 impl Args {
+    pub(crate) fn inventory(&self) -> Inventory {
+        Inventory { items: self.items, item_bytes: self.item_bytes }
+    }
+
     pub(crate) fn my_share(&self) -> Share {
         self.share.unwrap_or(Share::WHOLE)
     }

@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use lockstep_client::{Call, api::Row};
+use lockstep_client::{Call, Update, api::Row};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    Args,
     check::Problems,
     ledger::{Account, Ledger, SetSum},
-    market::{self, Player, coins_key, decimal, item_key, join, parse},
+    market::{self, Inventory, Player, Seeded, coins_key, decimal, item_key, join, parse},
     population::Population,
     report::progress,
     retrying::{Retrying, Wanted},
@@ -22,6 +23,8 @@ use crate::{
 /// Larger batches would count as huge. Those are admitted one at a time as soon as there is other
 /// traffic, and a share that has finished loading and waits for the rest is such traffic.
 const BATCH_PLAYERS: usize = 50;
+const BATCH_ROWS: usize = 250;
+const BATCH_ITEM_BYTES: usize = 128 << 10;
 /// Filler takes three fuel a byte, and a batch's rows must have some left.
 const BATCH_FILLER_BYTES: usize = 2 << 20;
 const BATCHES_PER_PARTITION: usize = 32;
@@ -46,20 +49,21 @@ impl Totals {
 pub struct Census {
     pub totals: Totals,
     pub problems: Problems,
-    /// One bit for each seeded item seen, and the hash of each other one.
-    seeded_seen: Vec<u64>,
+    /// One bit for each seeded item seen, by index and then by player.
+    seeded_seen: Vec<Vec<u64>>,
+    /// The hash of each other item seen.
     others_seen: HashSet<u128>,
 }
 
 impl Census {
     pub fn count_item(&mut self, name: &[u8], data: &[u8]) {
         self.totals.items.add(SetSum::of_pair(name, data));
-        let first_sighting = match market::seeded_number(name) {
-            Some(number) => {
-                let (word, bit) = (number as usize / 64, 1 << (number % 64));
-                self.seeded_seen.resize(self.seeded_seen.len().max(word + 1), 0);
-                let seen = self.seeded_seen[word];
-                self.seeded_seen[word] |= bit;
+        let first_sighting = match Seeded::named(name) {
+            Some(Seeded { player, index }) => {
+                let (word, bit) = (player as usize / 64, 1 << (player % 64));
+                let word = grown_to(grown_to(&mut self.seeded_seen, index.into()), word);
+                let seen = *word;
+                *word |= bit;
                 seen & bit == 0
             }
             None => self.others_seen.insert(xxhash_rust::xxh3::xxh3_128(name)),
@@ -72,17 +76,16 @@ impl Census {
     fn count_owned(&mut self, account: &mut Account, name: &[u8], data: &[u8]) {
         self.count_item(name, data);
         account.items.add(SetSum::of(name));
-        account.free.extend(market::seeded_number(name));
+        account.free.extend(Seeded::named(name));
     }
 
-    /// Counts a player just as `seed` makes it.
-    pub fn count_seeded(&mut self, player: Player) -> Account {
+    /// Counts a player just as it is created.
+    pub fn count_seeded(&mut self, player: Player, inventory: Inventory) -> Account {
         let mut account = Account::default();
         account.coins = market::START_COINS;
         self.totals.coins += i128::from(account.coins);
-        for index in 0..market::START_ITEMS {
-            let name = market::seeded_name(player * market::START_ITEMS + index);
-            self.count_owned(&mut account, &name, market::START_DATA);
+        for (item, data) in inventory.of(player) {
+            self.count_owned(&mut account, &item.name(), &data);
         }
         account
     }
@@ -129,6 +132,16 @@ impl Census {
     }
 }
 
+fn grown_to<T: Default>(list: &mut Vec<T>, index: usize) -> &mut T {
+    list.resize_with(list.len().max(index + 1), T::default);
+    &mut list[index]
+}
+
+fn batch_players(inventory: Inventory) -> usize {
+    let by_rows = BATCH_ROWS / (usize::from(inventory.items) + 1);
+    by_rows.min(BATCH_ITEM_BYTES / inventory.bytes()).clamp(1, BATCH_PLAYERS)
+}
+
 /// Runs `work` on batches of players, each of one partition, keeping all partitions busy.
 fn in_batches<'a, F: Future + 'a>(
     populations: [&'a Population; 2],
@@ -152,9 +165,22 @@ async fn read(cluster: Retrying<'_>, players: &[Player]) -> Result<Vec<Row>> {
     cluster.read(wanted.collect()).await.context("cannot read the players")
 }
 
-async fn seed(cluster: Retrying<'_>, players: &[Player], filler_bytes: u32) -> Result<()> {
+/// Creates players whose items have data of their own, which the marketplace's `seed` cannot make.
+async fn put(cluster: Retrying<'_>, players: &[Player], inventory: Inventory) -> Result<()> {
+    let mut update = Update::new();
+    for &player in players {
+        let name = decimal(player);
+        update = update.put(coins_key(&name), decimal(market::START_COINS));
+        for (item, data) in inventory.of(player) {
+            update = update.put(item_key(&name, &item.name()), data);
+        }
+    }
+    cluster.commit(update).await.map(drop).context("cannot create the players")
+}
+
+async fn seed(cluster: Retrying<'_>, players: &[Player], args: &Args) -> Result<()> {
     let call = Call::new("marketplace.seed").number(market::START_COINS);
-    let call = call.number(market::START_ITEMS).number(filler_bytes);
+    let call = call.number(args.items).number(args.filler_bytes);
     let call = players.iter().fold(call, |call, &player| {
         call.number(player).write_prefix(join(&[b"{", &decimal(player), b"}/"]))
     });
@@ -171,25 +197,32 @@ pub async fn open(
     cluster: Retrying<'_>,
     populations: [&Population; 2],
     ledger: &Ledger,
-    filler_bytes: u32,
+    args: &Args,
 ) -> Result<Census> {
-    let seed_size = (BATCH_FILLER_BYTES / (filler_bytes as usize + 1)).max(1);
-    let mut batches = in_batches(populations, BATCH_PLAYERS, |players| async move {
-        let rows = read(cluster, players).await?;
-        let present = players_in(&rows);
-        let absent: Vec<_> = players.iter().copied().filter(|p| !present.contains(p)).collect();
-        for players in absent.chunks(seed_size) {
-            seed(cluster, players, filler_bytes).await?;
-        }
-        anyhow::Ok((players.len(), rows, absent))
-    });
+    let inventory = args.inventory();
+    let seed_size = (BATCH_FILLER_BYTES / (args.filler_bytes as usize + 1)).max(1);
+    let mut batches =
+        in_batches(populations, batch_players(args.inventory()), |players| async move {
+            let rows = read(cluster, players).await?;
+            let present = players_in(&rows);
+            let absent: Vec<_> = players.iter().copied().filter(|p| !present.contains(p)).collect();
+            for players in absent.chunks(seed_size) {
+                match inventory.item_bytes {
+                    Some(_) => put(cluster, players, inventory).await?,
+                    None => seed(cluster, players, args).await?,
+                }
+            }
+            anyhow::Ok((players.len(), rows, absent))
+        });
     let (mut census, bar) =
         (Census::default(), progress("loading", ledger.player_count() + ledger.crowd().len()));
     while let Some((count, rows, absent)) = batches.try_next().await? {
         for (player, account) in census.count_rows(&rows) {
             *ledger.account(player) = account;
         }
-        absent.into_iter().for_each(|player| *ledger.account(player) = census.count_seeded(player));
+        for player in absent {
+            *ledger.account(player) = census.count_seeded(player, inventory);
+        }
         bar.inc(count as u64);
     }
     Ok(census)
@@ -205,10 +238,12 @@ pub async fn close(
     cluster: Retrying<'_>,
     populations: [&Population; 2],
     ledger: &Ledger,
+    args: &Args,
 ) -> Result<Census> {
-    let mut batches = in_batches(populations, BATCH_PLAYERS, |players| async move {
-        anyhow::Ok((players, read(cluster, players).await?))
-    });
+    let mut batches =
+        in_batches(populations, batch_players(args.inventory()), |players| async move {
+            anyhow::Ok((players, read(cluster, players).await?))
+        });
     let (mut census, bar) =
         (Census::default(), progress("checking", ledger.player_count() + ledger.crowd().len()));
     while let Some((players, rows)) = batches.try_next().await? {

@@ -171,6 +171,7 @@ mod tests {
     use lockstep_client::{Answer, Committed, api::Reason};
 
     use super::*;
+    use crate::market::{Inventory, Seeded};
     use crate::{
         ledger::Ledger,
         market::{Deal, Item, Known, Op},
@@ -194,13 +195,13 @@ mod tests {
         )
     }
 
-    fn trade(item: u32, price: i64) -> Op {
-        let deal = Deal { seller: 0, buyer: 1, item: Some(Item::Seeded(item)), price };
+    fn trade(item: u16, price: i64) -> Op {
+        let deal = Deal { seller: 0, buyer: 1, item: Some(seeded(item)), price };
         Op::Trade { deal, fee: true }
     }
 
     fn story() -> Story {
-        let list = |item| Op::List { seller: 1, listing: 0, item: Item::Seeded(item), price: 5 };
+        let list = |item| Op::List { seller: 1, listing: 0, item: seeded(item), price: 5 };
         let acks = vec![
             (trade(0, 30), committed("")),
             (Op::Claim { buyer: 0, drop: 0 }, committed("2")),
@@ -224,11 +225,18 @@ mod tests {
         Story { acks, rows }
     }
 
+    /// One of the first players' four items each, by its number.
+    fn seeded(number: u16) -> Item {
+        Item::Seeded(Seeded { player: u32::from(number / 4), index: number % 4 })
+    }
+
     fn problems(story: Story) -> String {
         let ledger = Ledger::new(Names::new("t", 0), 2, Share::WHOLE, 1);
         let (mut before, mut after) = (Census::default(), Census::default());
         let mut books = Books::default();
-        (0..2).for_each(|player| *ledger.account(player) = before.count_seeded(player));
+        (0..2).for_each(|player| {
+            *ledger.account(player) = before.count_seeded(player, Inventory::USUAL)
+        });
         for (serial, (op, answer)) in story.acks.iter().enumerate() {
             ledger.settle(op, serial as u64, answer, &mut books);
         }
@@ -275,7 +283,9 @@ mod tests {
     #[test]
     fn a_read_may_differ_from_the_acks_only_by_what_was_in_flight() {
         let ledger = Ledger::new(Names::new("t", 0), 2, Share::WHOLE, 1);
-        (0..2).for_each(|player| *ledger.account(player) = Census::default().count_seeded(player));
+        (0..2).for_each(|player| {
+            *ledger.account(player) = Census::default().count_seeded(player, Inventory::USUAL)
+        });
         // One operation on player 1 is in flight when the reads are sent, and another follows them.
         ledger.account(1).hold();
         let (calm, busy) = (ledger.known(0), ledger.known(1));

@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
     check::Problems,
-    market::{self, Deal, Item, Known, Names, Op, Player, parse, words},
+    market::{self, Deal, Item, Known, Names, Op, Player, Seeded, parse, words},
     shares::Share,
 };
 
@@ -52,7 +52,7 @@ pub struct Account {
     /// The names of all that the player owns.
     pub items: SetSum,
     /// The seeded items among them that no operation in flight is using.
-    pub free: SmallVec<[u32; 4]>,
+    pub free: SmallVec<[Seeded; 4]>,
     holds: u32,
     /// Counts holds taken.
     version: u32,
@@ -338,7 +338,7 @@ impl Ledger {
     }
 
     fn leave_escrow(&self, name: &[u8], to: Player, coins: i64, books: &mut Books) -> Option<()> {
-        let item = Item::Seeded(market::seeded_number(name)?);
+        let item = Item::Seeded(Seeded::named(name)?);
         books.escrow.remove(SetSum::of(name));
         let mut owner = self.release(to, coins);
         owner.items.add(SetSum::of(name));
@@ -357,7 +357,7 @@ impl Ledger {
     /// Makes an item available to the next operation.
     fn shelve(&self, mut account: MutexGuard<Account>, owner: Player, item: Option<Item>) {
         match item {
-            Some(Item::Seeded(number)) => account.free.push(number),
+            Some(Item::Seeded(item)) => account.free.push(item),
             Some(Item::Large(number)) => {
                 drop(account);
                 self.large().push((owner, number));

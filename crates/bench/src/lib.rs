@@ -43,6 +43,8 @@ pub use shares::Share;
 use tally::Tally;
 use traffic::Class;
 
+/// A player is created by one transaction.
+const MAX_INVENTORY_BYTES: usize = 4 << 20;
 const REQUESTS_PER_THREAD: f64 = 100_000.0;
 /// Lets the generators' clients connect and find the lanes' leaders.
 const LEAD_TIME: Duration = Duration::from_millis(300);
@@ -59,6 +61,10 @@ pub async fn run(client: &Client, args: Args, json: bool) -> Result<bool> {
 pub async fn measure(client: &Client, args: Args) -> Result<Report> {
     let share = args.my_share();
     ensure!(args.players >= 2 * share.count, "each share needs two players; raise --players");
+    ensure!(
+        args.inventory().bytes() <= MAX_INVENTORY_BYTES,
+        "a player's items may take {MAX_INVENTORY_BYTES} bytes together; lower --items or --item-bytes"
+    );
     let members = crowd::members(&args)?;
     let fresh_name = || std::iter::repeat_with(fastrand::alphanumeric).take(8).collect();
     let names = Names::new(&args.run.clone().unwrap_or_else(fresh_name), share.index);
@@ -79,14 +85,13 @@ pub async fn measure(client: &Client, args: Args) -> Result<Report> {
 
     run.deploy().await?;
     let Run { population, crowd, ledger, args, .. } = &*run;
-    let before =
-        census::open(run.cluster(), [population, crowd], ledger, args.filler_bytes).await?;
+    let before = census::open(run.cluster(), [population, crowd], ledger, args).await?;
     let mut books = run.furnish().await?;
     share.meet(run.cluster(), &format!("{}:start", ledger.names.run), &()).await?;
     let mut results = run.trade(&mut books).await?;
 
     let closing = async {
-        let after = census::close(run.cluster(), [population, crowd], ledger).await?;
+        let after = census::close(run.cluster(), [population, crowd], ledger, args).await?;
         crowd::clear(run.cluster(), crowd, ledger).await?;
         anyhow::Ok((
             after,

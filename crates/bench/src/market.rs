@@ -6,11 +6,12 @@ use std::collections::HashSet;
 use lockstep_client::{Call, Request};
 use lockstep_model::Topology;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub const MODULE: &[u8] = include_bytes!("../../../examples/marketplace/marketplace.wasm");
 
 pub const START_COINS: i64 = 1_000_000_000;
-pub const START_ITEMS: u32 = 4;
+pub const MAX_ITEMS: u16 = 1000;
 pub const START_DATA: &[u8] = b"sword";
 pub const MAX_PRICE: i64 = 100;
 /// More than any player has.
@@ -22,10 +23,24 @@ pub const FEE: i64 = 1;
 pub type Player = u32;
 pub type Text = SmallVec<[u8; 64]>;
 
+/// The items that a new player gets.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Inventory {
+    pub items: u16,
+    /// Each has this many random bytes, or else [`START_DATA`].
+    pub item_bytes: Option<u32>,
+}
+
+/// An item that a player was created with, named `PLAYER-INDEX`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Seeded {
+    pub player: Player,
+    pub index: u16,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Item {
-    /// `P-K`, made by `seed`, and numbered `P * START_ITEMS + K`.
-    Seeded(u32),
+    Seeded(Seeded),
     /// Made by this run.
     Large(u32),
     /// Made by this run, for its [crowd](crate::crowd).
@@ -94,15 +109,38 @@ fn drop_key(name: &[u8]) -> Text {
     join(&[b"{drop:", name, b"}"])
 }
 
-pub fn seeded_name(number: u32) -> Text {
-    join(&[&decimal(number / START_ITEMS), b"-", &decimal(number % START_ITEMS)])
+impl Seeded {
+    pub fn name(self) -> Text {
+        join(&[&decimal(self.player), b"-", &decimal(self.index)])
+    }
+
+    pub fn named(name: &[u8]) -> Option<Seeded> {
+        let (player, index) = str::from_utf8(name).ok()?.split_once('-')?;
+        let item = Seeded { player: player.parse().ok()?, index: index.parse().ok()? };
+        (item.index < MAX_ITEMS && *item.name() == *name).then_some(item)
+    }
 }
 
-pub fn seeded_number(name: &[u8]) -> Option<u32> {
-    let (player, [b'-', digit @ b'0'..=b'9']) = name.split_last_chunk()? else { return None };
-    let canonical = matches!(player, [b'1'..=b'9', ..] | [b'0']);
-    let index = Some(u32::from(digit - b'0')).filter(|&index| canonical && index < START_ITEMS)?;
-    parse::<u32>(player)?.checked_mul(START_ITEMS)?.checked_add(index)
+impl Inventory {
+    pub const USUAL: Inventory = Inventory { items: 4, item_bytes: None };
+
+    /// About what the items' data take together.
+    pub fn bytes(self) -> usize {
+        usize::from(self.items) * self.item_bytes.map_or(START_DATA.len(), |it| it as usize)
+    }
+
+    /// A new player's items with their data, which is the same at every call.
+    pub fn of(self, player: Player) -> impl Iterator<Item = (Seeded, Text)> {
+        let mut rng = fastrand::Rng::with_seed(xxh3_64(&player.to_le_bytes()));
+        (0..self.items).map(move |index| {
+            let data = self.item_bytes.map_or(START_DATA.into(), |bytes| {
+                let mut data = Text::from_elem(0, bytes as usize);
+                rng.fill(&mut data);
+                data
+            });
+            (Seeded { player, index }, data)
+        })
+    }
 }
 
 /// The names of what a run makes, so that it never meets what another run left behind.
@@ -170,7 +208,7 @@ impl Names {
 
     pub fn item(&self, item: Item) -> Text {
         match item {
-            Item::Seeded(number) => seeded_name(number),
+            Item::Seeded(item) => item.name(),
             Item::Large(number) => join(&[b"L", &self.unique(number.into())]),
             Item::Crowd(number) => join(&[b"C", &self.unique(number.into())]),
         }
@@ -286,12 +324,13 @@ mod tests {
     }
 
     #[test]
-    fn only_names_that_seed_could_have_made_have_a_number() {
-        for number in [0, 3, 4, 159_999_999] {
-            assert_eq!(seeded_number(&seeded_name(number)), Some(number));
+    fn only_names_that_a_new_player_could_have_got_are_seeded() {
+        for (player, index) in [(0, 0), (7, 11), (39_999_999, MAX_ITEMS - 1)] {
+            let item = Seeded { player, index };
+            assert_eq!(Seeded::named(&item.name()), Some(item));
         }
-        for name in ["axe", "-1", "07-1", "+7-1", "7-4", "7-11", "4000000000-0", "7.a-1"] {
-            assert_eq!(seeded_number(name.as_bytes()), None, "{name}");
+        for name in ["axe", "-1", "07-1", "+7-1", "7-04", "7-1000", "5000000000-0", "7.a-1"] {
+            assert_eq!(Seeded::named(name.as_bytes()), None, "{name}");
         }
     }
 }

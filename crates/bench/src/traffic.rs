@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Args, crowd,
     ledger::{Books, Ledger},
-    market::{self, Deal, Item, Known, Op, Player},
+    market::{self, Deal, Inventory, Item, Known, Op, Player},
     population::{Population, draw, running_total},
 };
 
@@ -270,9 +270,13 @@ impl Drawer<'_> {
 
     fn take_item(&mut self, seller: Player) -> Option<Item> {
         let mut account = self.ledger.account(seller);
-        let number = account.free.pop()?;
+        let newest = account.free.len().checked_sub(1)?;
+        // The newest item is the likeliest to be in the servers' caches, which would flatter a large inventory.
+        let is_usual = self.args.inventory() == Inventory::USUAL;
+        let item =
+            account.free.swap_remove(if is_usual { newest } else { self.rng.usize(..=newest) });
         account.hold();
-        Some(Item::Seeded(number))
+        Some(Item::Seeded(item))
     }
 
     fn hold_other_than(&mut self, player: Player) -> Player {
@@ -408,7 +412,8 @@ mod tests {
         let population = Population::new(topology, 0..args.players, Share::WHOLE, args.zipf);
         let ledger = Ledger::new(Names::new("t", 0), args.players, Share::WHOLE, 1);
         let mut census = census::Census::default();
-        (0..args.players).for_each(|p| *ledger.account(p) = census.count_seeded(p));
+        (0..args.players)
+            .for_each(|p| *ledger.account(p) = census.count_seeded(p, args.inventory()));
         let rng = Rng::with_seed(1);
         let mut drawer = Drawer { args: &args, population: &population, ledger: &ledger, rng };
 

@@ -44,6 +44,33 @@ async fn every_kind_of_traffic_passes_and_so_does_a_later_run_with_other_players
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn inventories_of_any_shape_are_created_traded_and_checked_also_by_a_later_run() {
+    let database = OneMap::start(Fault::None).await;
+    let shapes = ["--items 200 --item-bytes 250", "--items 12", "--items 8 --item-bytes 6000"];
+    for (players, shape) in [20, 40, 60].into_iter().zip(shapes) {
+        let flags = format!("--players {players} --rate 500 --list-rate 50 --buy-rate 50 {shape}");
+        let report = bench(&database, &flags).await;
+        assert_eq!(report["checked"], true, "{}", report["check"]);
+        assert_eq!(count(&report, "trade", "aborted"), 0);
+        if players == 20 {
+            // A listed item is in escrow.
+            let items = database.items();
+            assert!((3900..=4000).contains(&items.len()), "{}", items.len());
+            assert!(items.iter().all(|(_, data)| data.len() == 250));
+            let has_moved = |key: &str| {
+                let (owner, name) = key[1..].split_once("}/i/").unwrap();
+                !name.starts_with(&format!("{owner}-"))
+            };
+            // Trading only each player's newest item would move a few hundred.
+            let moved = items.iter().filter(|(key, _)| has_moved(key)).count() as u64;
+            assert!(moved > count(&report, "trade", "committed") * 2 / 3, "{moved}");
+        }
+    }
+    let large = database.items().iter().filter(|(_, data)| data.len() == 6000).count();
+    assert!((100..=160).contains(&large), "{large}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_crowd_returning_buyers_and_several_drops_pass_when_shared_and_when_repeated() {
     let database = OneMap::start(Fault::None).await;
     for (run, players) in [("a", 1001), ("b", 1010)] {

@@ -105,6 +105,15 @@ impl OneMap {
         self.state.lock().unwrap().id_kinds
     }
 
+    /// The keys and data of the items that players hold.
+    pub fn items(&self) -> Vec<(String, Blob)> {
+        let rows = &self.state.lock().unwrap().rows;
+        let rows = rows
+            .iter()
+            .map(|(key, data)| (String::from_utf8_lossy(key).into_owned(), data.clone()));
+        rows.filter(|(key, _)| key.contains("}/i/")).collect()
+    }
+
     pub async fn client(&self) -> Client {
         Client::connect(&self.address).await.unwrap()
     }
