@@ -68,4 +68,4 @@ Leases and reads are in the core, and not in the frontend. So the simulator cove
 
 ## Tests
 
-Readers run in two of five simulated seeds, and compare every entry and snapshot with the oracle. They found no bug in the first 700 seeds. That says little by itself, so `tools/planted-bugs changes:` plants six.
+Readers run in two of five simulated seeds, and compare every entry and snapshot with the oracle. They found no bug in the first 700 seeds. That says little by itself, so `tools/planted-bugs changes:` plants six, and all are caught.
