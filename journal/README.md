@@ -7,6 +7,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [ordering](ordering.md) | lanes and an epoch log; log time; where a request id lives |
 | [the configuration](configuration.md) | one numbered value in the epoch log; restating it; formats that can gain variants |
 | [time and rolls](time-and-rolls.md) | a majority of wall clocks, and seeds from request ids |
+| [request ids](request-ids.md) | dated ids and receipts, in place of records that age |
 | [procedure runtime](procedure-runtime.md) | a WebAssembly sandbox with nothing to restore |
 | [storage](storage.md) | checkpoints by ingestion, and why the log is our own |
 | [bulk stores and hashes by slot](bulk-stores.md) | a builder that writes each byte once; sums for each slot; who may see the rows hash |
@@ -73,8 +74,8 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [L9. Three narrow ways to a second history, or to a stale vote](bugs/l9-narrow-second-histories.md)
 - [L10. A copy that was vouched for left its original free to vote](bugs/l10-vouched-copy.md)
 - [L11. `init` began a second history when every volume failed to mount](bugs/l11-init-without-volumes.md)
-- [R1. A payment ran twice after a long outage](bugs/r1-outage-outlasts-id.md)
-- [R1. A repeat that was shed for an id's whole life ran again](bugs/r1-shed-repeat.md)
+- [R1. A payment ran twice after a long outage](bugs/r1-outage-outlasts-id.md), superseded by [request ids](request-ids.md)
+- [R1. A repeat that was shed for an id's whole life ran again](bugs/r1-shed-repeat.md), superseded by [request ids](request-ids.md)
 - [R2. A replica with a changed row answered wrongly for ever, and `verify` passed](bugs/r2-changed-row.md)
 - [R3. A call with `discover` aborted for rows that it never touched](bugs/r3-phantom-keys.md)
 - [R4. Commands reported success for a change that they never sent](bugs/r4-saved-listing.md)
@@ -100,11 +101,11 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H13. Nothing asked for a checkpoint when a log filled](bugs/h13-nobody-asked-for-checkpoints.md)
 - [H14. One read of 200 partitions held up checkout](bugs/h14-wide-read.md)
 - [H15. All three replicas outgrew the disk that the documents ask for](bugs/h15-disk-amplification.md)
-- [H16. While a partition was down, honest callers on the others were refused](bugs/h16-records-doubled.md)
+- [H16. While a partition was down, honest callers on the others were refused](bugs/h16-records-doubled.md), superseded by [request ids](request-ids.md)
 - [H17. Ids did not expire on a lane that had one sequencer left](bugs/h17-ids-without-a-leader.md)
 - [H18. An empty node waited if every other node had moved](bugs/h18-all-peers-moved.md)
 - [H19. Overwrites outrun compaction](bugs/h19-starved-compaction.md)
-- [H20. A flood of refused repeats can keep a token's records until its quota is full](bugs/h20-bursts-keep-records.md)
+- [H20. A flood of refused repeats can keep a token's records until its quota is full](bugs/h20-bursts-keep-records.md), superseded by [request ids](request-ids.md)
 - [H21. No token could be revoked beside a very large backlog](bugs/h21-no-room-to-revoke.md)
 - [H22. Founding a large secure cluster on few cores could stall](bugs/h22-founders-all-called.md)
 - [V1. Any one token shut out all others, and could not be revoked](bugs/v1-header-overdraft.md)
@@ -113,7 +114,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [V4. One replica switched off its siblings' quota of records](bugs/v4-sibling-hides-quota.md)
 - [V5. Reads from disk were charged to nobody](bugs/v5-unpaid-loads.md)
 - [V6. Work was done before it was paid for](bugs/v6-unpaid-work.md)
-- [V7. A burst of large records passed a partition's share](bugs/v7-burst-of-records.md)
+- [V7. A burst of large records passed a partition's share](bugs/v7-burst-of-records.md), superseded by [request ids](request-ids.md)
 - [V7. Quotas that could be passed](bugs/v7-quotas-passed.md)
 - [V8. Untrimmed epochs had no share of memory](bugs/v8-untrimmed-epochs.md)
 - [V9. A token that may not read can learn other players' keys](bugs/v9-keys-in-status.md)
