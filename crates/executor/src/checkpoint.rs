@@ -180,7 +180,7 @@ impl Checkpoint {
         let oldest = summary.tasks.iter().find(|task| !task.is_sum());
         let purge_before = oldest.map_or(summary.receipts_since, |it| it.receipts_since);
         let receipts = state.records.receipts.take_changes(checkpoint_number, purge_before);
-        let rest = Checkpoint::first(summary, &mut state.records, &mut state.cache.slot_sums);
+        let rest = Checkpoint::first(summary, &mut state.records, state.cache.hashes.slot_sums());
         Checkpoint { checkpoint_number, arguments, write_buffer, receipts, builds, entries, ..rest }
     }
 
@@ -311,7 +311,7 @@ pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<Restored>
 pub mod tests {
     use std::{
         collections::BTreeMap,
-        sync::{Arc, Mutex},
+        sync::{Arc, RwLock},
     };
 
     use lockstep_model::{
@@ -325,11 +325,11 @@ pub mod tests {
     use crate::repair::scrub;
 
     #[derive(Default)]
-    pub struct Disk(Mutex<BTreeMap<Blob, Blob>>, MemoryChangeLog);
+    pub struct Disk(RwLock<BTreeMap<Blob, Blob>>, MemoryChangeLog);
 
     impl View for Disk {
         fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
-            Ok(self.0.lock().unwrap().get(key).cloned())
+            Ok(self.0.read().unwrap().get(key).cloned())
         }
 
         fn scan_in(
@@ -339,13 +339,13 @@ pub mod tests {
             to: &[u8],
             visit: &mut Visit,
         ) -> Result<(), Fault> {
-            self.0.lock().unwrap().scan_in(direction, from, to, visit)
+            self.0.read().unwrap().scan_in(direction, from, to, visit)
         }
     }
 
     impl StateStore for Disk {
         fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
-            let mut rows = self.0.lock().unwrap();
+            let mut rows = self.0.write().unwrap();
             for (key, value) in writes {
                 match value {
                     Some(value) => rows.insert(key.into(), value.into()),

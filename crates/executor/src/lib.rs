@@ -48,6 +48,11 @@ pub use replica::Replica;
 pub use schedule::{Hashes, NoHash};
 pub use state::{checksum, unless_cache_changes, witness::Witnessed};
 
+/// The stored form of a small tag, for tests that damage one.
+pub mod pack {
+    pub use crate::state::pack::{push, rows};
+}
+
 #[derive(Default)]
 pub struct Effects {
     pub messages: Vec<(NodeId, Message)>,

@@ -141,6 +141,10 @@ pub enum Event {
     BuildLoaded,
     Evicted,
     Shed,
+    /// A tag outgrew its pack, and is now stored row by row.
+    Unpacked,
+    /// A tag that was stored row by row became small enough for a pack.
+    Repacked,
     RecordsExpired,
     RowSetsWanted,
     /// A reply has carried row sets or a fragment, and not only offers.

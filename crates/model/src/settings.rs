@@ -43,6 +43,8 @@ pub struct Settings {
     /// Records that expire together are stored in fragments of this size. A row set of over four times
     /// as much is not sent whole.
     pub fragment_bytes: usize,
+    /// A tag whose rows fit in this is stored as one entry, which every write to the tag stores again.
+    pub pack_bytes: usize,
     pub memory: Memory,
     /// The same on all replicas, for the life of the cluster.
     pub hash_key: HashKey,
@@ -68,6 +70,7 @@ impl Default for Settings {
             change_log_bytes: 32 << 30,
             fetch_chunk_bytes: 4 << 20,
             fragment_bytes: 4 << 20,
+            pack_bytes: 512,
             memory: Memory::of(Memory::REPLICA_DEFAULT_BYTES),
             hash_key: HashKey::default(),
             genesis: Genesis::default(),

@@ -111,6 +111,7 @@ impl Scenario {
             settings.memory.closed_record_bytes = id_dice.pick(&[0, 1 << 10, 16 << 10, 1 << 30]);
             settings.memory.receipt_filter_bytes = id_dice.pick(&[64, 64, 1 << 10, 1 << 20]);
         }
+        settings.pack_bytes = Dice::new(seed.rotate_left(40)).pick(&[0, 48, 96, 192, 512, 512]);
         let backup_dice = &mut Dice::new(seed.rotate_left(48));
         let has_backups = backup_dice.percent(40);
         match backup_dice.between(0, 5) {
@@ -271,6 +272,7 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
         change_log_bytes: Settings::default().change_log_bytes,
         fetch_chunk_bytes,
         fragment_bytes: fetch_chunk_bytes,
+        pack_bytes: Settings::default().pack_bytes,
         memory: Memory {
             cache_bytes,
             record_bytes,

@@ -7,11 +7,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use lockstep_executor::{Witnessed, checksum};
+use lockstep_executor::{Witnessed, checksum, pack};
 use lockstep_model::{
     Blob, Change,
     change_log::{ChangeLog, MemoryChangeLog},
     store::{Direction, Fault, Scratch, StateStore, View, Visit, Write},
+    tag_of,
 };
 
 use crate::{cost::Meter, dice::Dice};
@@ -85,11 +86,26 @@ impl StateDisk {
     /// gets a fitting checksum and witness, as if it had changed before those were computed.
     pub fn rot(&self, key: &[u8]) -> bool {
         let rows = self.state().rows.clone();
-        let Some((key, stored)) = rows.iter().find(|(stored, _)| stored.ends_with(key)) else {
+        let rotten = |value: &[u8]| Vec::from_iter(value.iter().map(|byte| byte ^ 0x10));
+        let rot = |stored_key: &[u8], stored: &[u8]| {
+            let value = &stored[..stored.len().checked_sub(checksum::BYTES)?];
+            if stored_key.ends_with(key) {
+                return Some(rotten(value));
+            }
+            stored_key.ends_with(tag_of(key)).then_some(())?;
+            pack::rows(value).find(|row| row.0 == key)?;
+            let mut pack = Vec::new();
+            for (other, value) in pack::rows(value) {
+                let value = if other == key { rotten(value) } else { value.to_vec() };
+                pack::push(&mut pack, other, &value);
+            }
+            Some(pack)
+        };
+        let Some((key, value)) = rows.iter().find_map(|(key, it)| Some((key, rot(key, it)?)))
+        else {
             return false;
         };
-        let value = stored[..stored.len() - checksum::BYTES].iter().map(|byte| byte ^ 0x10);
-        let stored = checksum::add(key, &value.collect::<Vec<u8>>());
+        let stored = checksum::add(key, &value);
         let copy = StateDisk::holding(rows.clone());
         let mut write = [(&key[..], Some(&stored[..]))].into_iter();
         Witnessed::<dyn StateStore>(copy.clone()).commit(&mut write).expect("the copy is sound");

@@ -23,7 +23,7 @@ use crate::{
     checkpoint::{self, Checkpoint, Summary},
     schedule::{Hashes, Sums},
     state::{
-        RecordTotals, Records, SlotSums, checksum, layout,
+        RecordTotals, Records, SlotSums, checksum, layout, pack,
         receipts::{Receipt, ReceiptKey, ReceiptTotals},
         witness::{Witnessed, digest_of},
     },
@@ -73,6 +73,11 @@ pub struct StoreBuilder {
     /// The stored keys of the last row, and of the one that is being added.
     last_key: Vec<u8>,
     key: Vec<u8>,
+    /// The rows of the last row's tag, for as long as they fit in `pack_bytes`.
+    pack: Option<Vec<u8>>,
+    pack_bytes: usize,
+    /// The stored key of that tag's pack.
+    tag: Vec<u8>,
     count: u64,
     slot_sums: SlotSums,
     records: Records,
@@ -114,6 +119,9 @@ impl StoreBuilder {
             receipt_totals: ReceiptTotals::default(),
             last_key: Vec::new(),
             key: Vec::new(),
+            pack: None,
+            pack_bytes: settings.pack_bytes,
+            tag: Vec::new(),
             count: 0,
             slot_sums: SlotSums::default(),
             records: Records::new(settings, RecordTotals::default()),
@@ -129,19 +137,49 @@ impl StoreBuilder {
         }
         self.key.clear();
         layout::push_row_key(&mut self.key, key);
-        if self.key <= self.last_key {
+        // The empty key is no row's, and comes before all.
+        if self.key <= self.last_key || key.is_empty() {
             return Err(BuildError::OutOfOrder(key.into()));
         }
         std::mem::swap(&mut self.key, &mut self.last_key);
-        let (store, stored_key) = (&*self.store, &self.last_key);
-        if layout::is_large(value) {
-            self.rows.push(stored_key, layout::STUB, store)?;
-            self.large_values.push(&layout::large_key(stored_key), value, store)?;
-        } else {
-            self.rows.push(stored_key, value, store)?;
+        if self.last_key[..self.last_key.len() - key.len()] != self.tag {
+            self.end_tag()?;
+            self.tag.extend_from_slice(&self.last_key[..self.last_key.len() - key.len()]);
+            self.pack = Some(Vec::new());
+        }
+        let fits = |pack: &[u8]| {
+            pack::row_bytes(key, value).is_some_and(|it| pack.len() + it <= self.pack_bytes)
+        };
+        match &mut self.pack {
+            Some(pack) if fits(pack) => pack::push(pack, key, value),
+            pack => {
+                let earlier = pack.take().unwrap_or_default();
+                pack::rows(&earlier).try_for_each(|(key, value)| self.loose_row(key, value))?;
+                self.loose_row(key, value)?;
+            }
         }
         self.slot_sums.add(Slot::of_key(key), self.hash_key.of_row(key, value));
         self.count += 1;
+        Ok(())
+    }
+
+    fn loose_row(&mut self, key: &[u8], value: &[u8]) -> Result<(), Fault> {
+        let (store, stored_key) = (&*self.store, &mut self.key);
+        stored_key.clone_from(&self.tag);
+        stored_key.extend_from_slice(key);
+        if layout::is_large(value) {
+            self.rows.push(stored_key, layout::STUB, store)?;
+            self.large_values.push(&layout::large_key(stored_key), value, store)
+        } else {
+            self.rows.push(stored_key, value, store)
+        }
+    }
+
+    fn end_tag(&mut self) -> Result<(), Fault> {
+        if let Some(pack) = self.pack.take() {
+            self.rows.push(&self.tag, &pack, &*self.store)?;
+        }
+        self.tag.clear();
         Ok(())
     }
 
@@ -177,6 +215,7 @@ impl StoreBuilder {
         Beginning { stamp, time, mut catalog }: Beginning,
         mut code_of: impl FnMut(Digest) -> Result<Bytes, Fault>,
     ) -> Result<Built, BuildError> {
+        self.end_tag()?;
         for Range { entries, witnesses } in
             [&mut self.rows, &mut self.large_values, &mut self.receipts]
         {

@@ -3,9 +3,10 @@
 use lockstep_model::{
     Blob, Row, Slot,
     store::{Fault, View},
+    tag_of,
 };
 
-use crate::state::{checksum::Checked, layout};
+use crate::state::{checksum::Checked, layout, pack};
 
 /// What a row counts for beyond its bytes, so that a page of tiny rows stays small in memory.
 const ROW_OVERHEAD_BYTES: usize = 32;
@@ -28,22 +29,35 @@ pub fn read_slot(
 ) -> Result<SlotRows, Fault> {
     let (view, start) = (Checked(view), slot.0.to_be_bytes().to_vec());
     let end = layout::after_prefix(&start);
-    let from = after.map(|key| [&layout::row_key(key)[..], &[0]].concat());
-    let from = from.unwrap_or_default().clamp(start, end.clone());
+    let (mut from, mut begun_pack) = (Vec::new(), None);
+    if let Some(after) = after {
+        layout::push_tag(&mut from, tag_of(after));
+        match view.get(&from)? {
+            Some(_) => begun_pack = Some((from.clone(), after)),
+            None => from.extend(after.iter().chain(&[0])),
+        }
+    }
+    let from = from.clamp(start, end.clone());
 
     let (mut rows, mut stubs) = (Vec::<Row>::new(), Vec::new());
     let (mut bytes, mut is_last) = (0, true);
-    view.scan(&from, &end, &mut |stored, value| {
+    let mut take = |key: &[u8], value: &[u8], is_stub: bool| {
         is_last = bytes <= max_bytes;
         if is_last {
-            let key = layout::user_key(stored).expect("it is among the rows");
-            let is_stub = value == layout::STUB;
             stubs.extend(is_stub.then_some(rows.len()));
             bytes += key.len() + if is_stub { layout::MAX_INLINE_BYTES } else { value.len() };
             bytes += ROW_OVERHEAD_BYTES;
             rows.push((key.into(), value.into()));
         }
         is_last
+    };
+    view.scan(&from, &end, &mut |stored, value| {
+        let key = layout::user_key(stored).expect("it is among the rows");
+        if !key.is_empty() {
+            return take(key, value, value == layout::STUB);
+        }
+        let after = begun_pack.as_ref().filter(|it| it.0 == stored).map(|it| it.1);
+        pack::rows(value).all(|(key, value)| Some(key) <= after || take(key, value, false))
     })?;
     if stubs.is_empty() {
         return Ok(SlotRows { rows, is_last });

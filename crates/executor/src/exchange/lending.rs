@@ -171,7 +171,7 @@ impl Exchange {
             if summed.contains(&*key) {
                 amounts.push((key, amount_of(value)));
             } else {
-                state.cache.write(&key, value.as_ref(), &mut change);
+                state.cache.write(&key, value.as_deref());
             }
         }
         if let Some((request, record)) = lend.request.zip(record) {

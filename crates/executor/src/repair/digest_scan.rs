@@ -18,7 +18,7 @@ use lockstep_model::{
 use super::changed_keys::ChangedKeys;
 use crate::{
     checkpoint::weight_of_build,
-    state::{checksum, hash_of_chunk, layout, receipts::hash_of_receipt, witness::digest_of},
+    state::{checksum, hash_of_chunk, layout, pack, receipts::hash_of_receipt, witness::digest_of},
 };
 
 /// A scan reads this many times what one message may carry, since most of it is not sent.
@@ -77,6 +77,9 @@ pub fn weight_of(key: &[u8], value: &[u8], hash_key: &HashKey) -> StateHash {
     match layout::user_key(key) {
         Some(user_key) => {
             let Ok(value) = checksum::check(key, value) else { return StateHash::default() };
+            if user_key.is_empty() {
+                return pack::rows(value).map(|(key, value)| hash_key.of_row(key, value)).sum();
+            }
             // A large value cancels its stub, so that neither can go missing unnoticed.
             let mut weight = hash_key.of_row(user_key, value);
             if key[0] & layout::LARGE != 0 {

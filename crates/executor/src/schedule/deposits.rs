@@ -32,8 +32,7 @@
 //! - Replicas may merge differently, so nothing that they send depends on it.
 
 use lockstep_model::{
-    Allowance, Amount, Blob, Counters, Epoch, Event, LogTime, Size, StateHash, Tenant, Time,
-    deposit,
+    Allowance, Amount, Blob, Counters, Epoch, Event, LogTime, Size, Tenant, Time, deposit,
     slice::{LoanId, Pooling, Slice},
     tag_of,
     txn::Access,
@@ -122,11 +121,9 @@ impl Scheduler {
         self.performer.deposits = amounts;
     }
 
-    /// Deposits the amounts of a task that has finished without being queued. Gives the change to the
-    /// state hash of those that need not wait.
-    pub(super) fn deposit_on_admission(&mut self, ran: &Task, turn: &mut Turn) -> StateHash {
-        let (mut amounts, mut change) =
-            (std::mem::take(&mut self.performer.deposits), StateHash::default());
+    /// Deposits the amounts of a task that has finished without being queued.
+    pub(super) fn deposit_on_admission(&mut self, ran: &Task, turn: &mut Turn) {
+        let mut amounts = std::mem::take(&mut self.performer.deposits);
         for (key, amount) in amounts.drain(..) {
             let cache = &mut self.performer.state.cache;
             if self.locks.is_free((Kind::Tag, tag_of(&key)), Mode::IntendExclusive)
@@ -135,7 +132,7 @@ impl Scheduler {
                 && !old.is_some_and(layout::is_large)
             {
                 let value = deposit(old, amount);
-                cache.write(&key, Some(&value), &mut change);
+                cache.write(&key, Some(&value));
             } else {
                 let id = self.last_sum(key, (ran.epoch, ran.time), turn.now, turn.counters);
                 self.sum(id).tenant = ran.payer().tenant;
@@ -144,7 +141,6 @@ impl Scheduler {
             }
         }
         self.performer.deposits = amounts;
-        change
     }
 
     /// Queues a sum that a checkpoint holds, and that the hash history has counted.
@@ -156,11 +152,10 @@ impl Scheduler {
         self.wake_sum(id);
     }
 
-    /// Adds a sum to its key and gives the change to the state hash, or says what it needs.
-    pub(super) fn apply_sum(&mut self, id: TaskId) -> Result<StateHash, Need> {
+    /// Adds a sum to its key, or says what it needs.
+    pub(super) fn apply_sum(&mut self, id: TaskId) -> Result<(), Need> {
         let Sum { access: Access { key, .. }, amount, has_ration, .. } = self.sum(id).clone();
-        let mut change = StateHash::default();
-        let Some(amount) = amount else { return Ok(change) };
+        let Some(amount) = amount else { return Ok(()) };
         let cache = &mut self.performer.state.cache;
         // A waiting sum keeps its row in the cache. If that is overfull, waiting would only add more.
         let is_overfull = cache.excess_bytes() > self.memory.load_bytes;
@@ -181,7 +176,7 @@ impl Scheduler {
                 return Err(LoadGroup { loads: vec![load], allowance: Allowance::FULL }.into());
             }
         };
-        cache.write(&key, Some(&value), &mut change);
+        cache.write(&key, Some(&value));
         let long_bytes = if layout::is_large(&value) { value.len() } else { 0 };
         if long_bytes > 0 {
             self.performer
@@ -191,7 +186,7 @@ impl Scheduler {
         if claims || has_ration {
             self.spend_ration(long_bytes);
         }
-        Ok(change)
+        Ok(())
     }
 
     /// The sum that takes an amount of this epoch: the last in the key's queue if the amount may join

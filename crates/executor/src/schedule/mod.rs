@@ -146,8 +146,7 @@ impl Scheduler {
         now: Time,
     ) -> Scheduler {
         let state = State {
-            cache: Cache::new(settings.memory.cache_bytes, seed)
-                .with_hashes(settings.hash_key, slot_sums),
+            cache: Cache::of_store(settings, slot_sums, seed),
             records,
             catalog: summary.catalog,
         };
@@ -414,7 +413,7 @@ impl Scheduler {
             assert_eq!(*ungranted, 0, "a task runs only while it holds all its locks");
             self.performer.stopwatch.attempting(task, *granted);
             let attempt = match task.is_sum() {
-                true => self.apply_sum(id),
+                true => self.apply_sum(id).map(|()| StateHash::default()),
                 false => self.performer.attempt(task, sent, turn.runtime, turn.counters),
             };
             self.performer.has_long_turn = false;
@@ -545,7 +544,7 @@ impl Scheduler {
                 if let Some(Ok(done)) = attempt {
                     (change, finished) = (change + done, finished + 1);
                     if !self.performer.deposits.is_empty() {
-                        change += self.deposit_on_admission(&task, turn);
+                        self.deposit_on_admission(&task, turn);
                     }
                     continue;
                 }
@@ -679,10 +678,11 @@ impl Scheduler {
         ahead.receipts_since == task.receipts_since && task.own_request().is_some_and(lasts)
     }
 
-    /// Adds the change to the rows hash to that of the state hash, for the tasks that have just finished.
+    /// The changes of the tasks that have just finished, given all but those of their rows.
     #[inline]
     fn both_changes(&mut self, state: StateHash) -> Hashes {
-        Hashes { state, rows: self.performer.state.cache.take_rows_change() }
+        let rows = self.performer.state.cache.hashes.take_change();
+        Hashes { state: state + rows, rows }
     }
 
     #[inline]

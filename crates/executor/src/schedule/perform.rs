@@ -133,7 +133,7 @@ impl Performer {
         }
     }
 
-    /// Finishes the task and gives its change to the state hash, or changes no state and says what
+    /// Finishes the task and gives its change to the state hash, but for its rows', or changes no state and says what
     /// it needs. `sent` remembers between attempts that a loan has gone out.
     #[inline]
     pub fn attempt(
@@ -285,7 +285,7 @@ impl Performer {
         for (key, value) in workspace.changes() {
             match run.source_of(key, &mut passed) {
                 Some(source) => inbox.get(loan(source)).expect(HERE).write(key, value),
-                None => state.cache.write(key, value, &mut change),
+                None => state.cache.write(key, value.map(|it| &it[..])),
             }
         }
         for used in borrowing.loans.iter().filter(|used| used.is_collection()) {

@@ -24,7 +24,7 @@ const FIRST_NODES_BYTES: usize = 11 * (KEY_BYTES + RANGE_BYTES) / 2;
 
 #[derive(Default)]
 pub struct Coverage {
-    /// Whether every row of the tag is cached. A typical tag is whole, and has no `parts`.
+    /// Whether every row of the tag is cached.
     is_whole: bool,
     parts: Option<Box<Parts>>,
 }

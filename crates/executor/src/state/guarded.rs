@@ -2,7 +2,7 @@
 //!
 //! A flipped bit in a cached value would be a wrong answer. One in a key would hide its row, or send a
 //! search the wrong way and hide others. So a key is checked whenever it is compared, and a value
-//! whenever it is used.
+//! whenever it is used. A [pack](super::pack) has one checksum for all of that.
 //!
 //! A comparison cannot return an error, so a mismatch unwinds to [`unless_cache_changes`]. The store is
 //! not in doubt, and a new replica replays from it.
@@ -13,22 +13,27 @@ use std::{borrow::Borrow, cmp::Ordering, ops::Deref, panic};
 
 use lockstep_model::{Blob, message::fingerprint};
 
-use super::packed::PackedRow;
+use super::flat::FlatRow;
 
-type Checksum = [u8; 4];
+pub type Checksum = [u8; 4];
 const CHECKSUMS_BYTES: usize = 2 * size_of::<Checksum>();
 
 #[inline]
-fn checksum(bytes: &[u8]) -> Checksum {
+pub fn checksum(bytes: &[u8]) -> Checksum {
     (fingerprint(bytes) as u32).to_le_bytes()
 }
 
 #[inline]
-fn check(bytes: &[u8], expected: Checksum) {
+pub fn check(bytes: &[u8], expected: Checksum) {
     if checksum(bytes) != expected {
-        // Unlike a panic, this calls no hook that would end the process.
-        panic::resume_unwind(Box::new(Changed));
+        changed();
     }
+}
+
+/// Unlike a panic, this calls no hook that would end the process.
+#[cold]
+pub fn changed() -> ! {
+    panic::resume_unwind(Box::new(Changed))
 }
 
 struct Changed;
@@ -42,18 +47,18 @@ pub fn unless_cache_changes<T>(run: impl FnOnce() -> T) -> Option<T> {
     }
 }
 
-/// A [`PackedRow`] behind two checksums: one of its header and key, and one of its value. They are
+/// A [`FlatRow`] behind two checksums: one of its header and key, and one of its value. They are
 /// apart so that a search does not pay for the large values that it passes.
 #[derive(Clone, Copy)]
 pub struct GuardedRow<'a> {
-    row: PackedRow<'a>,
+    row: FlatRow<'a>,
     value_checksum: Checksum,
 }
 
 /// What the row's header and key take.
 #[inline]
-fn head_bytes(row: PackedRow) -> usize {
-    PackedRow { value: None, ..row }.bytes()
+fn head_bytes(row: FlatRow) -> usize {
+    FlatRow { value: None, ..row }.bytes()
 }
 
 impl<'a> GuardedRow<'a> {
@@ -61,9 +66,9 @@ impl<'a> GuardedRow<'a> {
     #[inline]
     pub fn read(bytes: &'a [u8]) -> Option<GuardedRow<'a>> {
         let (&head_checksum, rest) = bytes.split_first_chunk()?;
-        let (&value_checksum, packed) = rest.split_first_chunk()?;
-        let row = PackedRow::read(packed)?;
-        check(&packed[..head_bytes(row)], head_checksum);
+        let (&value_checksum, flat) = rest.split_first_chunk()?;
+        let row = FlatRow::read(flat)?;
+        check(&flat[..head_bytes(row)], head_checksum);
         Some(GuardedRow { row, value_checksum })
     }
 
@@ -76,15 +81,15 @@ impl<'a> GuardedRow<'a> {
 
     /// Fills `bytes`, which is exactly long enough.
     #[inline]
-    pub fn write(row: PackedRow, bytes: &mut [u8]) {
-        let (checksums, packed) = bytes.split_at_mut(CHECKSUMS_BYTES);
-        row.write(packed);
-        let parts = [&packed[..head_bytes(row)], row.value.unwrap_or_default()];
+    pub fn write(row: FlatRow, bytes: &mut [u8]) {
+        let (checksums, flat) = bytes.split_at_mut(CHECKSUMS_BYTES);
+        row.write(flat);
+        let parts = [&flat[..head_bytes(row)], row.value.unwrap_or_default()];
         checksums.copy_from_slice(parts.map(checksum).as_flattened());
     }
 
     #[inline]
-    pub fn bytes_for(row: PackedRow) -> usize {
+    pub fn bytes_for(row: FlatRow) -> usize {
         CHECKSUMS_BYTES + row.bytes()
     }
 
@@ -100,7 +105,7 @@ impl<'a> GuardedRow<'a> {
 
     /// The whole row, with its value checked too.
     #[inline]
-    pub fn open(self) -> PackedRow<'a> {
+    pub fn open(self) -> FlatRow<'a> {
         check(self.row.value.unwrap_or_default(), self.value_checksum);
         self.row
     }

@@ -2,6 +2,8 @@
 //! are neighbours. Large values, receipts, idempotency records, the code of modules, the slots' sums, pending entries and the
 //! checkpoint's summary follow, and last come the witnesses of all these.
 //!
+//! A small tag has one entry for all its rows, its [pack](super::pack), under an empty key.
+//!
 //! A large value stands apart, and leaves a stub among the rows. Otherwise every read of a cold
 //! wallet would drag its neighbours' bulk through memory, once for each file that it looks in.
 
@@ -39,13 +41,13 @@ pub fn is_large(value: &[u8]) -> bool {
 
 /// A row's stored key is this, then its tag, then its key.
 #[inline]
-pub fn tag_head(tag: &[u8]) -> [u8; 4] {
-    (u32::from(Slot::of_tag(tag).0) << 16 | tag.len() as u32).to_be_bytes()
+pub fn tag_head(slot: Slot, tag: &[u8]) -> [u8; 4] {
+    (u32::from(slot.0) << 16 | tag.len() as u32).to_be_bytes()
 }
 
-/// Appends what the stored keys of all rows with this tag start with.
+/// Appends what the stored keys of all rows with this tag start with. That is also the key of its pack.
 pub fn push_tag(out: &mut Vec<u8>, tag: &[u8]) {
-    out.extend_from_slice(&tag_head(tag));
+    out.extend_from_slice(&tag_head(Slot::of_tag(tag), tag));
     out.extend_from_slice(tag);
 }
 
@@ -53,12 +55,6 @@ pub fn push_tag(out: &mut Vec<u8>, tag: &[u8]) {
 pub fn push_row_key(out: &mut Vec<u8>, key: &[u8]) {
     push_tag(out, tag_of(key));
     out.extend_from_slice(key);
-}
-
-pub fn row_key(key: &[u8]) -> Vec<u8> {
-    let mut stored = Vec::new();
-    push_row_key(&mut stored, key);
-    stored
 }
 
 /// The place among the large values that matches a place among the rows.
@@ -72,7 +68,7 @@ pub fn slot_of(stored: &[u8]) -> Slot {
     Slot(u16::from_be_bytes([stored[0] & !LARGE, stored[1]]))
 }
 
-/// The user's key within a stored key, if that is a row's.
+/// The user's key within a stored key, if that is a row's. It is empty for a pack.
 pub fn user_key(stored: &[u8]) -> Option<&[u8]> {
     let (&[high, _, length @ ..], rest) = stored.split_first_chunk::<4>()?;
     (high < RECEIPTS[0]).then(|| rest.get(usize::from(u16::from_be_bytes(length))..))?

@@ -4,6 +4,8 @@
 //! loads run as one [`LoadGroup`], which stops reading once it has more than the transaction's
 //! allowance. By then the transaction is known to be too large, and the rest is not needed.
 
+use std::hash::{Hash, Hasher};
+
 use lockstep_model::{
     Allowance, Blob, Row, Size, limits,
     store::{Fault, View},
@@ -12,14 +14,15 @@ use lockstep_model::{
 
 use super::{checksum::Checked, layout, receipts::ReceiptKey};
 
-/// A tag's first load reads this much. That is all of a typical tag, after which the cache also
-/// knows which keys do *not* exist, and a new key costs no read.
+/// A tag's first load reads this much at most.
 const TAG_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Load {
-    /// The first rows of a tag.
-    Tag(Blob),
+    /// A tag's first load, which shows its form. If there is a pack, it gives one row with an empty key, whose
+    /// value is that pack. Otherwise it gives the wanted row, or if that does not exist, the tag's first rows.
+    /// It gives no large value.
+    Tag(Wanted),
     Key(Blob),
     /// Rows with a prefix, from some key on.
     Prefix {
@@ -28,6 +31,28 @@ pub enum Load {
     },
     /// It gives one row if there is a receipt, whose value is that receipt, encoded.
     Receipt(ReceiptKey),
+}
+
+/// The key or prefix for which a tag is first loaded. Any of the tag's will do, so they are all equal.
+#[derive(Clone, Debug, Eq)]
+pub struct Wanted(Blob);
+
+impl<T: Into<Blob>> From<T> for Wanted {
+    fn from(key: T) -> Wanted {
+        Wanted(key.into())
+    }
+}
+
+impl PartialEq for Wanted {
+    fn eq(&self, other: &Wanted) -> bool {
+        tag_of(&self.0) == tag_of(&other.0)
+    }
+}
+
+impl Hash for Wanted {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        tag_of(&self.0).hash(state);
+    }
 }
 
 /// Loads that run in order, and share one allowance.
@@ -41,15 +66,32 @@ pub struct LoadGroup {
 pub struct Loaded {
     pub load: Load,
     pub rows: Vec<Row>,
-    /// The first key that was left unread for lack of room.
+    /// The first key that was left unread for lack of room. It is empty if a tag's first load made no scan.
     pub stopped_at: Option<Blob>,
+}
+
+impl Loaded {
+    /// The pack of its tag, if it shows that the tag is packed.
+    pub fn pack(&self) -> Option<&[u8]> {
+        match (&self.load, &self.rows[..], &self.stopped_at) {
+            (Load::Tag(_), [], None) => Some(&[]),
+            (Load::Tag(_), [(key, pack)], None) if key.is_empty() => Some(pack),
+            _ => None,
+        }
+    }
+
+    /// A key or a prefix for which no row was found may be in a pack.
+    pub fn shows_loose_tag(&self) -> bool {
+        self.pack().is_none() && (matches!(self.load, Load::Tag(_)) || !self.rows.is_empty())
+    }
 }
 
 impl Load {
     pub fn tag(&self) -> &[u8] {
         match self {
-            Load::Tag(tag) => tag,
-            Load::Key(key) | Load::Prefix { prefix: key, .. } => tag_of(key),
+            Load::Tag(Wanted(key)) | Load::Key(key) | Load::Prefix { prefix: key, .. } => {
+                tag_of(key)
+            }
             Load::Receipt(_) => &[],
         }
     }
@@ -69,6 +111,12 @@ impl Load {
         match &self {
             Load::Receipt(key) => {
                 rows.extend(store.get(&key.stored())?.map(|value| (Blob::default(), value)));
+            }
+            // A read of one key skips most files by their filters, and a scan has to look in them all.
+            Load::Tag(_) if let Some(pack) = store.get(&tag)? => rows.push((Blob::default(), pack)),
+            Load::Tag(Wanted(key)) if let Some(value) = store.get(&stored(key))? => {
+                rows.extend((*value != *layout::STUB).then(|| (key.clone(), value)));
+                stopped_at = Some(Blob::default());
             }
             Load::Tag(_) => {
                 let mut room = TAG_BYTES;

@@ -11,12 +11,15 @@
 mod cache;
 pub mod checksum;
 mod coverage;
+mod flat;
 mod guarded;
 mod index;
 pub mod layout;
 mod load;
-mod packed;
+mod loose;
+pub mod pack;
 mod records;
+mod row_hashes;
 mod rows;
 mod slot_sums;
 pub mod witness;
@@ -37,6 +40,7 @@ use lockstep_model::{
     txn::Access,
 };
 pub use records::{AsOf, RecordShares, RecordTotals, Records, hash_of_chunk, read_whole, receipts};
+pub use row_hashes::RowHashes;
 pub use slot_sums::SlotSums;
 pub use write_buffer::WriteBuffer;
 
@@ -202,7 +206,7 @@ fn outermost<'a>(accesses: impl Iterator<Item = &'a Access>) -> impl Iterator<It
 #[cfg(test)]
 mod tests {
     use lockstep_model::{
-        Settings, StateHash,
+        Settings,
         slice::{Lend, LoanNumber},
     };
 
@@ -242,7 +246,7 @@ mod tests {
             (&padded, vec![scan("{a}/", small)], vec![], true),
         ] {
             let mut state = warm(std::iter::empty());
-            state.cache.write(&key, Some(value), &mut StateHash::default());
+            state.cache.write(&key, Some(value));
             let portions = [vec![portion(Access::deposit(key.clone()), large)], readers].concat();
             let (row_set, bills) = state.gather_portions(&portions).unwrap();
             assert_eq!(

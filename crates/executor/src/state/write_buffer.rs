@@ -12,7 +12,7 @@ use lockstep_model::{
     store::{Fault, Write},
 };
 
-use super::{checksum, layout, packed::PackedRow};
+use super::{CheckpointNumber, checksum, flat::FlatRow, layout};
 
 /// A longer run of rows is not moved to make room. One tag's writes all go to one pile, and moving
 /// tens of megabytes would stall the replica.
@@ -26,7 +26,7 @@ pub struct WriteBuffer {
     deleted: Wrapping<u64>,
 }
 
-/// Runs of packed rows, oldest first.
+/// Runs of flat rows, oldest first.
 #[derive(Clone, Default)]
 struct Pile {
     full: Vec<Vec<u8>>,
@@ -72,22 +72,34 @@ impl WriteBuffer {
         self.bytes
     }
 
-    /// `was_large` is whether the value that this replaces stands apart. Gives the row's slot.
+    /// Writes a row of a loose tag. `was_large` is whether the value that this replaces stands apart.
     #[inline]
-    pub fn push(&mut self, tag: &[u8], row: PackedRow, was_large: bool) -> Slot {
-        let mut head = layout::tag_head(tag);
-        let large = row.value.filter(|value| layout::is_large(value));
-        let value = large.map(|_| layout::STUB).or(row.value);
-        self.append(head, tag, PackedRow { value, ..row });
+    pub fn push(
+        &mut self,
+        slot: Slot,
+        tag: &[u8],
+        key: &[u8],
+        value: Option<&[u8]>,
+        was_large: bool,
+    ) {
+        let mut head = layout::tag_head(slot, tag);
+        let large = value.filter(|value| layout::is_large(value));
+        self.append(head, tag, key, large.map(|_| layout::STUB).or(value));
         if large.is_some() || was_large {
             head[0] |= layout::LARGE;
-            self.append(head, tag, PackedRow { value: large, ..row });
+            self.append(head, tag, key, large);
         }
-        layout::slot_of(&head)
+    }
+
+    /// Stores a tag's [pack](super::pack), or deletes it if it is empty.
+    #[inline]
+    pub fn push_pack(&mut self, slot: Slot, tag: &[u8], pack: &[u8]) {
+        self.append(layout::tag_head(slot, tag), tag, &[], (!pack.is_empty()).then_some(pack));
     }
 
     #[inline]
-    fn append(&mut self, head: [u8; 4], tag: &[u8], row: PackedRow) {
+    fn append(&mut self, head: [u8; 4], tag: &[u8], key: &[u8], value: Option<&[u8]>) {
+        let row = FlatRow { key, value, checkpoint_number: CheckpointNumber::default() };
         let pile = &mut self.piles[usize::from(head[0])];
         let bytes = head.len() + tag.len() + row.bytes() + row.value.map_or(0, |_| checksum::BYTES);
         if pile.open.spare_capacity_mut().len() < bytes {
@@ -111,9 +123,9 @@ impl WriteBuffer {
 
     /// A row whose key has changed here would be stored elsewhere, and leave its old value in force.
     pub fn check(&self) -> Result<(), Fault> {
-        let rows = self.piles.iter().flat_map(Pile::runs).flat_map(|run| PackedRow::read_all(run));
+        let rows = self.piles.iter().flat_map(Pile::runs).flat_map(|run| FlatRow::read_all(run));
         let mut deleted = Wrapping(0);
-        for PackedRow { key, value, .. } in rows {
+        for FlatRow { key, value, .. } in rows {
             match value {
                 Some(value) => _ = checksum::check(key, value)?,
                 None => deleted += fingerprint(key),
@@ -134,7 +146,7 @@ impl WriteBuffer {
 /// Numbers sort several times faster than strings. So the writes are sorted by a number that holds
 /// the start of the key and then their age, and only those that start alike are compared in full.
 fn sorted(pile: &Pile) -> Vec<Write<'_>> {
-    let rows = pile.runs().flat_map(|run| PackedRow::read_all(run));
+    let rows = pile.runs().flat_map(|run| FlatRow::read_all(run));
     let writes: Vec<Write> = rows.map(|row| (row.key, row.value)).collect();
     let numbered = writes.iter().zip(0u32..).map(|((key, _), at)| start_of(key) | u128::from(!at));
     let mut order: Vec<u128> = numbered.collect();
@@ -165,15 +177,13 @@ fn start_of(key: &[u8]) -> u128 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::state::CheckpointNumber;
 
     #[test]
     fn a_key_that_changes_before_its_checkpoint_is_noticed() {
         let mut buffer = WriteBuffer::new();
-        let checkpoint_number = CheckpointNumber(1);
-        buffer.push(b"k", PackedRow { key: b"key", value: Some(b"v"), checkpoint_number }, false);
+        buffer.push(Slot(0), b"k", b"key", Some(b"v"), false);
         assert_eq!(buffer.check(), Ok(()));
-        let run = &mut buffer.piles[usize::from(layout::tag_head(b"k")[0])].open;
+        let run = &mut buffer.piles[0].open;
         let key_end = run.len() - checksum::BYTES - 1;
         run[key_end - 1] ^= 1;
         assert!(buffer.check().is_err());
@@ -182,10 +192,9 @@ mod tests {
     #[test]
     fn so_is_the_key_of_a_deletion() {
         let mut buffer = WriteBuffer::new();
-        let checkpoint_number = CheckpointNumber(1);
-        buffer.push(b"k", PackedRow { key: b"key", value: None, checkpoint_number }, false);
+        buffer.push(Slot(0), b"k", b"key", None, false);
         assert_eq!(buffer.check(), Ok(()));
-        *buffer.piles[usize::from(layout::tag_head(b"k")[0])].open.last_mut().unwrap() ^= 1;
+        *buffer.piles[0].open.last_mut().unwrap() ^= 1;
         assert!(buffer.check().is_err());
     }
 }

@@ -10,7 +10,7 @@ use super::CheckpointNumber;
 const HEADER_BYTES: usize = 8;
 
 #[derive(Clone, Copy)]
-pub struct PackedRow<'a> {
+pub struct FlatRow<'a> {
     pub key: &'a [u8],
     /// `None` for a deletion, which only the write buffer holds.
     pub value: Option<&'a [u8]>,
@@ -18,21 +18,21 @@ pub struct PackedRow<'a> {
     pub checkpoint_number: CheckpointNumber,
 }
 
-impl<'a> PackedRow<'a> {
+impl<'a> FlatRow<'a> {
     /// The row at the start of `bytes`, unless there are none.
     #[inline]
-    pub fn read(bytes: &'a [u8]) -> Option<PackedRow<'a>> {
+    pub fn read(bytes: &'a [u8]) -> Option<FlatRow<'a>> {
         let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
         let header = u64::from_le_bytes(*header);
         let (key, rest) = rest.split_at(header as usize & 0xfff);
         let value = (header as u32 as usize >> 12).checked_sub(1).map(|length| &rest[..length]);
-        Some(PackedRow { key, value, checkpoint_number: CheckpointNumber((header >> 32) as u32) })
+        Some(FlatRow { key, value, checkpoint_number: CheckpointNumber((header >> 32) as u32) })
     }
 
     #[inline]
-    pub fn read_all(mut bytes: &'a [u8]) -> impl Iterator<Item = PackedRow<'a>> {
+    pub fn read_all(mut bytes: &'a [u8]) -> impl Iterator<Item = FlatRow<'a>> {
         std::iter::from_fn(move || {
-            PackedRow::read(bytes).inspect(|row| bytes = &bytes[row.bytes()..])
+            FlatRow::read(bytes).inspect(|row| bytes = &bytes[row.bytes()..])
         })
     }
 

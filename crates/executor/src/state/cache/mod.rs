@@ -1,0 +1,518 @@
+//! A write-back cache of rows, grouped by tag.
+//!
+//! The executor never waits for a disk: a miss says what to [`Load`], and the transaction steps
+//! aside. A write changes the cache and joins a write buffer, which the next checkpoint takes
+//! whole. A small tag is one [`Pack`], and any other is [`Loose`]. A write may change a tag's form, and the
+//! same checkpoint then deletes the old form and stores the new.
+//!
+//! Loads and checkpoints run side by side, so a slow load may return a value that has since been
+//! overwritten. A load therefore never replaces a cached row, and each written row carries the
+//! number of the checkpoint that will store it.
+//!
+//! An allocator keeps small blocks of one size together, and one that is in use holds the memory
+//! around it. So for each byte that the cache allocates, it moves two older ones to new memory.
+//!
+//! Invariants: a cached row is at least as new as the stored one, and a row leaves the cache only
+//! when no load, running or yet to start, can bring back an older value. A tag that has changed its form
+//! stays whole in the cache for as long as a load can find the old form.
+
+use std::{collections::BTreeMap, hash::BuildHasher, hint::black_box};
+
+use lockstep_model::{Blob, Counters, Event, HashKey, Settings, Slot, blob, tag_of};
+use slab::Slab;
+use smallvec::SmallVec;
+
+use super::{
+    Load, Loaded, RowHashes, SlotSums, WriteBuffer,
+    flat::FlatRow,
+    guarded::GuardedKey,
+    index::Index,
+    layout,
+    loose::Loose,
+    pack::{self, Pack},
+};
+
+/// In one turn, give or take a chapter of rows.
+const MAX_RELOCATED_BYTES: isize = 1 << 20;
+
+/// Counts checkpoints since this process restored one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CheckpointNumber(pub(super) u32);
+
+/// What waiting transactions need of a tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pin {
+    Nothing,
+    SomeKeys,
+    /// Some name a prefix, and so may need any row. The count changes whenever one of them finishes.
+    Prefixes {
+        finished: u32,
+    },
+}
+
+pub struct Cache {
+    groups: Slab<Group>,
+    index: Index<u32>,
+    hasher: foldhash::fast::FixedState,
+    bytes: usize,
+    limit: usize,
+    /// See [`Settings::pack_bytes`].
+    pack_bytes: usize,
+    /// The part of the limit that eviction keeps free for others.
+    pub ceded_bytes: usize,
+    /// A tag's keys tend to be used one after another.
+    last_used: usize,
+    /// Where eviction looks next.
+    hand: usize,
+    relocation: Relocation,
+    /// The checkpoint that will store what is written now.
+    current: CheckpointNumber,
+    durable: CheckpointNumber,
+    /// Running loads, counted by the checkpoint number that was durable when they started.
+    loads: BTreeMap<CheckpointNumber, usize>,
+    write_buffer: WriteBuffer,
+    /// The packed tag that was written last, and its slot. The pack joins the write buffer only once another
+    /// is written, so a transaction copies it once however many of its rows it writes.
+    open_pack: Option<(usize, Slot)>,
+    /// How many tags have changed their form since that was last counted.
+    unpacked: usize,
+    repacked: usize,
+    /// The size of the values that the buffered writes replace or delete.
+    replaced_bytes: usize,
+    pub hashes: RowHashes,
+}
+
+/// How far the cache has come in moving its contents to new memory.
+#[derive(Default)]
+struct Relocation {
+    owed_bytes: isize,
+    group: usize,
+    /// The group's rows come first, and then its coverage.
+    chapter: usize,
+    last_covered: Option<Blob>,
+}
+
+impl Relocation {
+    /// At one byte for each, a writer could stay ahead of the moving, and no round would end.
+    #[inline]
+    fn note_allocated(&mut self, bytes: usize) {
+        self.owed_bytes += 2 * bytes as isize;
+    }
+}
+
+struct Group {
+    tag: GuardedKey,
+    contents: Contents,
+    /// The newest among the rows.
+    checkpoint_number: CheckpointNumber,
+    /// Used since eviction last passed.
+    recent: bool,
+}
+
+enum Contents {
+    Packed(Pack),
+    Loose(Box<Loose>),
+}
+
+const _: () = assert!(size_of::<Group>() <= 64, "a group is the size of a cache line at most");
+
+impl Cache {
+    pub fn new(limit: usize, seed: u64) -> Cache {
+        Cache {
+            groups: Slab::new(),
+            index: Index::new(),
+            hasher: foldhash::fast::FixedState::with_seed(seed),
+            bytes: 0,
+            limit,
+            pack_bytes: 0,
+            ceded_bytes: 0,
+            last_used: 0,
+            hand: 0,
+            relocation: Relocation::default(),
+            current: CheckpointNumber(1),
+            durable: CheckpointNumber(0),
+            loads: BTreeMap::new(),
+            write_buffer: WriteBuffer::new(),
+            open_pack: None,
+            unpacked: 0,
+            repacked: 0,
+            replaced_bytes: 0,
+            hashes: RowHashes::new(HashKey::default(), SlotSums::default()),
+        }
+    }
+
+    /// For a store whose slots have these sums.
+    pub fn of_store(settings: &Settings, slot_sums: SlotSums, seed: u64) -> Cache {
+        let Settings { hash_key, pack_bytes, memory, .. } = *settings;
+        let hashes = RowHashes::new(hash_key, slot_sums);
+        Cache { pack_bytes, hashes, ..Cache::new(memory.cache_bytes, seed) }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// How far it is over its limit, with rows that are locked or not yet stored.
+    pub fn excess_bytes(&self) -> usize {
+        self.bytes.saturating_sub(self.limit)
+    }
+
+    pub fn write_buffer_bytes(&self) -> usize {
+        let open = self.open_pack.map_or(0, |(at, _)| self.groups[at].bytes());
+        self.write_buffer.bytes() + open
+    }
+
+    pub fn replaced_bytes(&self) -> usize {
+        self.replaced_bytes
+    }
+
+    /// Has the memory of these tags fetched, all at once. One by one, each trade would wait for a
+    /// chain of cache misses; in separate passes over many tags, the processor overlaps them.
+    pub fn warm<'a>(&self, tags: impl Iterator<Item = &'a [u8]>) {
+        let hashes: SmallVec<[u64; 128]> = tags.map(|tag| self.hasher.hash_one(tag)).collect();
+        let places: SmallVec<[u32; 128]> =
+            hashes.iter().filter_map(|&hash| self.index.find(hash, |_| true)).collect();
+        let groups = || places.iter().map(|&at| &self.groups[at as usize]);
+        black_box(groups().fold(0, |sum, group| sum ^ group.tag.len() ^ usize::from(group.recent)));
+        black_box(groups().fold(0, |sum, group| match &group.contents {
+            Contents::Packed(pack) => sum ^ pack.touch_memory(),
+            Contents::Loose(loose) => sum ^ loose.rows.touch_memory(),
+        }));
+    }
+
+    #[inline]
+    pub fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Load> {
+        match self.contents_of(key)? {
+            Contents::Packed(pack) => Ok(pack.get(key)),
+            Contents::Loose(loose) => loose.get(key),
+        }
+    }
+
+    /// Fails as [`Cache::get`] would, but is quicker.
+    #[inline]
+    pub fn need(&mut self, key: &[u8]) -> Result<(), Load> {
+        match self.contents_of(key)? {
+            Contents::Packed(_) => Ok(()),
+            Contents::Loose(loose) => loose.need(key),
+        }
+    }
+
+    /// Fails if any row with this prefix is cold.
+    pub fn need_prefix(&mut self, prefix: &Blob) -> Result<(), Load> {
+        self.scan_from(prefix, &layout::after_prefix(prefix), |_, _| true)
+    }
+
+    /// Visits the rows with a prefix, in order, until `visit` returns false.
+    pub fn scan(
+        &mut self,
+        prefix: &Blob,
+        visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), Load> {
+        self.scan_from(prefix, prefix, visit)
+    }
+
+    /// The same, without the rows before `start`.
+    pub fn scan_from(
+        &mut self,
+        prefix: &Blob,
+        start: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), Load> {
+        match self.contents_of(prefix)? {
+            Contents::Packed(pack) => {
+                let rows = pack::rows(pack.bytes()).skip_while(|(key, _)| *key < start);
+                rows.take_while(|(key, _)| key.starts_with(prefix)).all(|row| visit(row.0, row.1));
+                Ok(())
+            }
+            Contents::Loose(loose) => loose.scan_from(prefix, start, visit),
+        }
+    }
+
+    /// Changes a key that is in the cache. [`RowHashes::take_change`] gives what that does to the hashes.
+    #[inline]
+    pub fn write(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let tag = tag_of(key);
+        let at = self.touch(tag).expect("a key is gathered before it is written");
+        let slot = match self.open_pack {
+            Some((open, slot)) if open == at => slot,
+            _ => Slot::of_tag(tag),
+        };
+        self.groups[at].checkpoint_number = self.current;
+        if !self.write_packed(at, slot, key, value) {
+            self.write_loose(at, slot, key, value);
+        }
+    }
+
+    /// Changes nothing, and returns false, if the tag is loose or must become so.
+    #[inline]
+    fn write_packed(&mut self, at: usize, slot: Slot, key: &[u8], value: Option<&[u8]>) -> bool {
+        let Contents::Packed(pack) = &mut self.groups[at].contents else { return false };
+        let (place, old) = pack.locate(key);
+        if !pack.can_set(&place, key, value, self.pack_bytes) {
+            return false;
+        }
+        self.hashes.replace(slot, key, old, value);
+        let (old_length, before) = (pack.len(), pack.memory_bytes());
+        pack.set(place, key, value);
+        let after = pack.memory_bytes();
+        if after != before {
+            self.bytes = self.bytes + after - before;
+            self.relocation.note_allocated(after);
+        }
+        if self.open_pack.is_none_or(|(open, _)| open != at) {
+            self.close_pack();
+            self.open_pack = Some((at, slot));
+            self.replaced_bytes += old_length;
+        }
+        true
+    }
+
+    #[inline]
+    fn close_pack(&mut self) {
+        let Some((at, slot)) = self.open_pack.take() else { return };
+        let Group { tag, contents: Contents::Packed(pack), .. } = &self.groups[at] else {
+            unreachable!("a pack is closed before it is unpacked")
+        };
+        self.write_buffer.push_pack(slot, tag, pack.bytes());
+    }
+
+    #[inline(never)]
+    fn write_loose(&mut self, at: usize, slot: Slot, key: &[u8], value: Option<&[u8]>) {
+        let (tag, shed_above) = (tag_of(key), self.shed_above());
+        let row = FlatRow { key, value, checkpoint_number: self.current };
+        let (contents, buffer) = (&mut self.groups[at].contents, &mut self.write_buffer);
+        let before = contents.bytes();
+        if let Contents::Packed(pack) = contents {
+            let (pack, was_open) =
+                (pack.bytes(), self.open_pack.take_if(|it| it.0 == at).is_some());
+            if was_open || !pack.is_empty() {
+                buffer.push_pack(slot, tag, &[]);
+                self.unpacked += 1;
+            }
+            for (key, value) in pack::rows(pack) {
+                buffer.push(slot, tag, key, Some(value), false);
+            }
+            self.replaced_bytes += if was_open { 0 } else { pack.len() };
+            *contents = Contents::Loose(Loose::unpacked(pack, self.current).into());
+        }
+        let Contents::Loose(loose) = contents else { unreachable!("it has been unpacked") };
+        let place = loose.rows.locate(key);
+        let old = loose.rows.at(&place).and_then(|old| old.value);
+        self.hashes.replace(slot, key, old, value);
+        self.replaced_bytes += old.map_or(0, <[u8]>::len);
+        buffer.push(slot, tag, key, value, old.is_some_and(layout::is_large));
+        let page_bytes = loose.set(place, row, shed_above);
+        // Half, so that a tag near the limit does not change its form with every write.
+        if let Some(pack) = loose.packed(self.pack_bytes / 2) {
+            for (key, value) in pack::rows(&pack) {
+                buffer.push(slot, tag, key, None, layout::is_large(value));
+            }
+            if !pack.is_empty() {
+                buffer.push_pack(slot, tag, &pack);
+                self.repacked += 1;
+            }
+            *contents = Contents::Packed(Pack::new(&pack));
+        }
+        let after = contents.bytes();
+        self.bytes = self.bytes + after - before;
+        self.relocation.note_allocated(page_bytes.max(after.saturating_sub(before)));
+    }
+
+    /// Notes that loads are starting. Each must come back through [`Cache::fill`] or [`Cache::end_load`].
+    pub fn start_loads(&mut self, count: usize) -> CheckpointNumber {
+        *self.loads.entry(self.durable).or_default() += count;
+        self.durable
+    }
+
+    pub fn end_load(&mut self, started: CheckpointNumber) {
+        let running = self.loads.get_mut(&started).expect("the load was started");
+        *running -= 1;
+        if *running == 0 {
+            self.loads.remove(&started);
+        }
+    }
+
+    pub fn fill(&mut self, loaded: Loaded, started: CheckpointNumber) {
+        self.end_load(started);
+        let tag = loaded.load.tag();
+        let at = match (self.find(tag), loaded.pack()) {
+            (Some(at), _) => at,
+            (None, Some(pack)) => self.create(tag, Contents::Packed(Pack::new(pack))),
+            (None, None) if loaded.shows_loose_tag() => {
+                self.create(tag, Contents::Loose(Box::default()))
+            }
+            // Since the load was asked for, its tag may have been packed and evicted.
+            (None, None) => return,
+        };
+        if let Contents::Loose(loose) = &mut self.groups[at].contents {
+            let before = loose.bytes();
+            loose.fill(loaded);
+            self.bytes = self.bytes + loose.bytes() - before;
+            self.relocation.note_allocated(loose.bytes().saturating_sub(before));
+        }
+    }
+
+    /// Takes the writes since the last checkpoint, for the next.
+    pub fn take_write_buffer(&mut self) -> (WriteBuffer, CheckpointNumber) {
+        self.close_pack();
+        let taken = self.current;
+        assert_eq!(taken.0, self.durable.0 + 1, "one checkpoint is stored at a time");
+        self.current = CheckpointNumber(taken.0 + 1);
+        self.replaced_bytes = 0;
+        (self.write_buffer.take(), taken)
+    }
+
+    pub fn checkpointed(&mut self, checkpoint_number: CheckpointNumber) {
+        // Eviction trusts this number to say which writes are on disk.
+        assert_eq!(checkpoint_number.0, self.durable.0 + 1, "checkpoints are stored in order");
+        assert!(checkpoint_number < self.current, "a checkpoint is taken before it is stored");
+        self.durable = checkpoint_number;
+    }
+
+    /// Evicts tags that have not been used lately, down to the limit. It looks at `max_steps`
+    /// tags at most.
+    pub fn evict(
+        &mut self,
+        pin_of: impl Fn(&Blob) -> Pin,
+        is_locked: impl Fn(&[u8]) -> bool,
+        max_steps: usize,
+        counters: &mut Counters,
+    ) {
+        counters.add(Event::Unpacked, std::mem::take(&mut self.unpacked));
+        counters.add(Event::Repacked, std::mem::take(&mut self.repacked));
+        let (settled, shed_above) = (self.settled(), self.shed_above());
+        for _ in 0..self.groups.capacity().min(max_steps) {
+            if self.bytes + self.ceded_bytes <= self.limit {
+                return;
+            }
+            self.hand = (self.hand + 1) % self.groups.capacity();
+            let Some(group) = self.groups.get_mut(self.hand) else { continue };
+            // The clock algorithm: a tag that was used since the hand last passed is spared once.
+            let (recent, pin) = (std::mem::take(&mut group.recent), pin_of(&group.tag));
+            if !recent && pin == Pin::Nothing && group.checkpoint_number <= settled {
+                let group = self.groups.remove(self.hand);
+                self.index.remove(self.hasher.hash_one(&group.tag[..]), self.hand as u32);
+                self.bytes -= group.bytes();
+                assert!(self.bytes == 0 || !self.groups.is_empty(), "an empty cache has no bytes");
+                counters.count(Event::Evicted);
+            } else if let Contents::Loose(loose) = &mut group.contents
+                && loose.outgrows(shed_above)
+                && loose.forgot <= settled
+                && loose.takes_turn_to_shed(pin, self.limit)
+            {
+                // A tag that is always in use must not grow without bound.
+                self.bytes -= loose.bytes();
+                loose.shed(|key, stored_by| stored_by > settled || is_locked(key));
+                self.bytes += loose.bytes();
+                counters.count(Event::Shed);
+            }
+        }
+    }
+
+    /// Moves the bytes that are owed to new memory, a part at a time. Nothing else changes.
+    pub fn relocate(&mut self, max_steps: usize) {
+        let Relocation { owed_bytes, group: at, chapter, last_covered } = &mut self.relocation;
+        *owed_bytes = (*owed_bytes).min(self.bytes as isize);
+        let until_bytes = (*owed_bytes - MAX_RELOCATED_BYTES).max(0);
+        for _ in 0..max_steps {
+            if *owed_bytes <= until_bytes {
+                return;
+            }
+            if let Some(group) = self.groups.get_mut(*at) {
+                match &mut group.contents {
+                    Contents::Packed(pack) => {
+                        pack.relocate();
+                        *owed_bytes -= pack.memory_bytes() as isize;
+                    }
+                    Contents::Loose(loose) => {
+                        if let Some(bytes) = loose.rows.relocate(*chapter) {
+                            *owed_bytes -= bytes as isize;
+                            *chapter += 1;
+                            continue;
+                        }
+                        let next = loose.covered.relocate_next(last_covered.as_ref());
+                        if let Some((key, bytes)) = next {
+                            *owed_bytes -= bytes as isize;
+                            *last_covered = Some(key);
+                            continue;
+                        }
+                        let moved = Box::new(std::mem::take(&mut **loose));
+                        *loose = moved;
+                        *owed_bytes -= size_of::<Loose>() as isize;
+                    }
+                }
+                group.tag = group.tag.relocated();
+                *owed_bytes -= (group.bytes() - group.contents.bytes()) as isize;
+            }
+            (*at, *chapter, *last_covered) = ((*at + 1) % self.groups.capacity(), 0, None);
+        }
+    }
+
+    fn shed_above(&self) -> usize {
+        self.limit / 8
+    }
+
+    /// Every load that is running or yet to start sees the writes of this checkpoint number.
+    #[inline]
+    pub fn settled(&self) -> CheckpointNumber {
+        self.loads.first_key_value().map_or(self.durable, |(&oldest, _)| oldest)
+    }
+
+    #[inline]
+    fn find(&self, tag: &[u8]) -> Option<usize> {
+        let found = self
+            .index
+            .find(self.hasher.hash_one(tag), |at| blob::equal(&self.groups[at as usize].tag, tag));
+        found.map(|at| at as usize)
+    }
+
+    #[inline]
+    fn touch(&mut self, tag: &[u8]) -> Option<usize> {
+        if self.groups.get(self.last_used).is_none_or(|group| !blob::equal(&group.tag, tag)) {
+            self.last_used = self.find(tag)?;
+        }
+        self.groups[self.last_used].recent = true;
+        Some(self.last_used)
+    }
+
+    /// Those of the tag of a key or a prefix.
+    #[inline]
+    fn contents_of(&mut self, key: &[u8]) -> Result<&Contents, Load> {
+        let at = self.touch(tag_of(key)).ok_or_else(|| Load::Tag(key.into()))?;
+        Ok(&self.groups[at].contents)
+    }
+
+    fn create(&mut self, tag: &[u8], contents: Contents) -> usize {
+        let at = self.groups.insert(Group {
+            tag: Blob::from(tag).into(),
+            contents,
+            checkpoint_number: CheckpointNumber(0),
+            recent: true,
+        });
+        self.index.insert(self.hasher.hash_one(tag), at as u32);
+        self.bytes += self.groups[at].bytes();
+        self.relocation.note_allocated(self.groups[at].bytes());
+        at
+    }
+}
+
+impl Group {
+    fn bytes(&self) -> usize {
+        size_of::<Group>() + self.tag.heap_bytes() + self.contents.bytes()
+    }
+}
+
+impl Contents {
+    #[inline]
+    fn bytes(&self) -> usize {
+        match self {
+            Contents::Packed(pack) => pack.memory_bytes(),
+            Contents::Loose(loose) => loose.bytes(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod against_a_map;
+#[cfg(test)]
+mod tests;
