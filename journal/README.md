@@ -10,6 +10,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [request ids](request-ids.md) | dated ids and receipts, in place of records that age |
 | [procedure runtime](procedure-runtime.md) | a WebAssembly sandbox with nothing to restore |
 | [storage](storage.md) | checkpoints by ingestion, and why the log is our own |
+| [packs](packs.md) | a small tag as one record; how the first read finds a tag's form; hashing rows in batches |
 | [bulk stores and hashes by slot](bulk-stores.md) | a builder that writes each byte once; sums for each slot; who may see the rows hash |
 | [change log and snapshots](change-log.md) | entries at the host, pending entries in the checkpoint, and a pause for an exact state |
 | [absent keys](absent-keys.md) | why a scan pays only for the rows that exist |
