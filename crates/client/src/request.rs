@@ -173,22 +173,27 @@ impl Request {
         self.body.len() + self.id.len()
     }
 
-    /// Appends one copy to an encoded `api::Requests`.
+    /// Appends one copy to an encoded `api::Requests`. It leaves out default values, since a sequencer
+    /// checks a request that has them more slowly.
     pub(crate) fn append_to(&self, frame: &mut Vec<u8>, sequence: u64, timeout_ms: u32) {
         let delimited = |length: usize| 1 + prost::length_delimiter_len(length) + length;
-        let length = encoding::uint64::encoded_len(1, &sequence)
-            + delimited(self.id.len())
-            + encoding::bool::encoded_len(3, &self.saved_only)
-            + encoding::uint32::encoded_len(4, &timeout_ms)
-            + encoding::bool::encoded_len(14, &self.id_is_random)
+        let numbers = [
+            (1, sequence),
+            (3, self.saved_only.into()),
+            (4, timeout_ms.into()),
+            (14, self.id_is_random.into()),
+        ];
+        let numbers = numbers.iter().filter(|(_, number)| *number != 0);
+        let lengths = numbers.clone().map(|(field, it)| encoding::uint64::encoded_len(*field, it));
+        let length = lengths.sum::<usize>()
+            + if self.id.is_empty() { 0 } else { delimited(self.id.len()) }
             + self.sent_after_ms.map_or(0, |date| encoding::uint64::encoded_len(15, &date))
             + delimited(self.body.len());
         open(frame, 1, length);
-        encoding::uint64::encode(1, &sequence, frame);
-        append(frame, 2, &self.id);
-        encoding::bool::encode(3, &self.saved_only, frame);
-        encoding::uint32::encode(4, &timeout_ms, frame);
-        encoding::bool::encode(14, &self.id_is_random, frame);
+        numbers.for_each(|(field, number)| encoding::uint64::encode(*field, number, frame));
+        if !self.id.is_empty() {
+            append(frame, 2, &self.id);
+        }
         if let Some(date) = self.sent_after_ms {
             encoding::uint64::encode(15, &date, frame);
         }

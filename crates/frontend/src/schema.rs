@@ -52,7 +52,8 @@ fn check(schema: &DescriptorProto, mut encoded: Bytes) -> Result<(), Invalid> {
             seen.push(place);
         }
         let context = DecodeContext::default();
-        match MESSAGES.get(field.type_name()).filter(|_| kind == WireType::LengthDelimited) {
+        let inner = field.type_name.as_ref().filter(|_| kind == WireType::LengthDelimited);
+        match inner.and_then(|name| MESSAGES.get(name)) {
             Some(inner) => {
                 let mut contents = Bytes::new();
                 encoding::bytes::merge(kind, &mut contents, &mut encoded, context)
