@@ -115,7 +115,7 @@ impl Lines {
         let partitions = placement.topology().all_partitions().flat_map(GateId::of_partition);
         let view = |id| {
             let pace = Pace::assumed(id);
-            let overdraft = overdraft(pace, context);
+            let overdraft = overdraft(id, pace, context);
             GateView { id, pace, measured_at: None, overdraft, waiters: 0, accounts: [].into() }
         };
         Lines {
@@ -140,7 +140,7 @@ impl Lines {
         let index = self.index(gate);
         let view = &mut self.gates[index];
         (view.pace, view.measured_at, view.overdraft) =
-            (pace, Some(context.now), overdraft(pace, context));
+            (pace, Some(context.now), overdraft(gate, pace, context));
     }
 
     /// Whether anything of this gateway's waits at the gate.
@@ -437,9 +437,12 @@ fn keeper_of(gate: GateId, placement: &Placement) -> usize {
     }
 }
 
-fn overdraft(pace: Pace, context: &Context) -> u64 {
+/// The lanes share the overdraft at a partition's gates. No other lane uses a sequencer's own gate, where
+/// it must cover what one turn takes in. Otherwise requests would wait in line when the core is busiest.
+fn overdraft(gate: GateId, pace: Pace, context: &Context) -> u64 {
+    let lanes = if gate == GateId::Sequencer { 1 } else { context.topology.lanes.into() };
     let pace = Pace { unit_ns: pace.unit_ns.max(Pace::PARTITION.unit_ns), ..pace };
-    pace.work_in(context.tuning.sequencer.admission.overdraft / context.topology.lanes.into())
+    pace.work_in(context.tuning.sequencer.admission.overdraft / lanes)
 }
 
 impl Account {
