@@ -9,7 +9,7 @@ use lockstep_model::{
     Blob, Outcome, Output, Position,
     catalog::{EarlierCode, ModuleInfo, Revision},
     codec,
-    txn::{Access, Check, Condition, Draft, Invalid, Mutation, Op, Txn},
+    txn::{Access, Check, Condition, Invalid, Mutation, Op, Sealed, Txn},
 };
 use lockstep_sequencer::Answer;
 
@@ -25,14 +25,73 @@ pub fn too_many_items() -> Invalid {
     Invalid(format!("a request can list at most {MAX_ITEMS} keys, arguments, checks and mutations"))
 }
 
-pub fn timeout(request: &api::Request) -> Duration {
-    match request.timeout_ms {
-        0 => DEFAULT_TIMEOUT,
-        millis => Duration::from_millis(millis.into()).min(MAX_TIMEOUT),
+/// The fields of a request beside its operation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Head<'a> {
+    pub sequence: u64,
+    pub id: &'a [u8],
+    pub saved_only: bool,
+    pub timeout_ms: u32,
+    pub id_is_random: bool,
+    pub sent_after_ms: Option<u64>,
+}
+
+impl Head<'_> {
+    pub fn of(request: &api::Request) -> Head<'_> {
+        let &api::Request {
+            sequence,
+            ref id,
+            saved_only,
+            timeout_ms,
+            id_is_random,
+            sent_after_ms,
+            operation: _,
+        } = request;
+        Head { sequence, id, saved_only, timeout_ms, id_is_random, sent_after_ms }
+    }
+
+    pub fn timeout(&self) -> Duration {
+        match self.timeout_ms {
+            0 => DEFAULT_TIMEOUT,
+            millis => Duration::from_millis(millis.into()).min(MAX_TIMEOUT),
+        }
+    }
+
+    fn seal(&self, accesses: Vec<Access>, op: Op) -> Result<Sealed, Invalid> {
+        Sealed::new(Some(self.id).filter(|id| !id.is_empty()), accesses, op, nonce)
+    }
+}
+
+/// A call of a procedure, with its lists in the form that a transaction keeps.
+#[derive(Default)]
+pub struct Call<'a> {
+    pub procedure: &'a str,
+    pub args: Vec<Blob>,
+    /// The order matters only within each of the request's lists.
+    pub accesses: Vec<Access>,
+    pub discover: bool,
+}
+
+impl Call<'_> {
+    #[inline]
+    pub fn seal(self, head: &Head) -> Result<Sealed, Invalid> {
+        let Call { procedure, args, mut accesses, discover } = self;
+        let (module, procedure) = split_procedure(procedure)?;
+        if head.id.is_empty() {
+            // Its record goes beside its first key, which should be one that it writes.
+            accesses.sort_by_key(|it| (it.is_deposit(), it.prefix, !it.is_write()));
+        }
+        let discover = discover || accesses.is_empty();
+        head.seal(accesses, Op::Call { module, procedure, args, discover })
     }
 }
 
 pub fn transaction(request: &api::Request) -> Result<Txn, Invalid> {
+    seal(request).map(Sealed::into_txn)
+}
+
+pub fn seal(request: &api::Request) -> Result<Sealed, Invalid> {
+    let head = Head::of(request);
     let mut accesses = Vec::new();
     let mut declare = |keys: &[Bytes], access: fn(Blob) -> Access| {
         accesses.extend(keys.iter().map(blob).map(access));
@@ -48,18 +107,13 @@ pub fn transaction(request: &api::Request) -> Result<Txn, Invalid> {
             mutations: update.mutations.iter().map(mutation).collect::<Result<_, _>>()?,
         },
         Some(Operation::Call(call)) => {
-            let (module, procedure) = split_procedure(&call.procedure)?;
             declare(&call.writes, Access::write);
             declare(&call.reads, Access::read);
             declare(&call.write_prefixes, |prefix| Access::write(prefix).as_prefix());
             declare(&call.read_prefixes, |prefix| Access::read(prefix).as_prefix());
             declare(&call.deposits, Access::deposit);
-            Op::Call {
-                module,
-                procedure,
-                args: call.args.iter().map(blob).collect(),
-                discover: call.discover || accesses.is_empty(),
-            }
+            let (procedure, args) = (&call.procedure, call.args.iter().map(blob).collect());
+            return Call { procedure, args, accesses, discover: call.discover }.seal(&head);
         }
         Some(Operation::Deploy(api::Deploy { name, code, version })) => {
             Op::Deploy { name: name.as_str().into(), version: *version, code: code.clone() }
@@ -74,8 +128,7 @@ pub fn transaction(request: &api::Request) -> Result<Txn, Invalid> {
         Some(Operation::LookUp(_)) => Op::LookUp,
         None => return Err(Invalid("the request has no operation".into())),
     };
-    let id = (!request.id.is_empty()).then(|| blob(&request.id));
-    Draft { id, accesses, op }.seal(nonce())
+    head.seal(accesses, op)
 }
 
 fn split_procedure(name: &str) -> Result<(Blob, Blob), Invalid> {

@@ -37,7 +37,7 @@ pub async fn deploy(
     unread_since: Instant,
     client: &Client,
 ) -> api::Answer {
-    let (timeout, sent_after_ms) = (convert::timeout(&request), request.sent_after_ms);
+    let (timeout, sent_after_ms) = (convert::Head::of(&request).timeout(), request.sent_after_ms);
     let deadline = Instant::now() + timeout;
     let mut op = convert::transaction(&request).expect("it passed before").op;
     if !request.id.is_empty() && *target(&mut op).1 == 0 {

@@ -12,8 +12,9 @@ use lockstep_api::{self as api, node::Group};
 use lockstep_executor::NoHash;
 use lockstep_membership::founding::Standing;
 use lockstep_model::{
-    Blob, DatedId, Epoch, LogTime, Memory, NodeId, Placement, Tenant, Zone, limits,
-    tuning::IntakeTuning, txn::Txn,
+    Blob, DatedId, Epoch, IdKind, LogTime, Memory, NodeId, Placement, Tenant, Zone, limits,
+    tuning::IntakeTuning,
+    txn::{Invalid, Sealed, Txn},
 };
 use lockstep_sequencer::{Answer, Caller, ContendedSet, Submission, Wait};
 use prost::Message;
@@ -28,12 +29,15 @@ use crate::vitals;
 use crate::{
     Batch, Client, Command, Commands, HashQuery, Report,
     budget::{LARGE_BYTES, PoolAccount, Reservation},
-    convert, deploy, guard,
+    convert::{self, Head},
+    deploy,
+    guard::{self, Denial},
     history::History,
     leader_hint::LeaderHint,
     log_clock::LogClock,
     mailbox::{Mailbox, Ticket},
     tenants::{Tenancies, Tenancy},
+    wire, wire_call,
     workers::on_helper,
 };
 use lockstep_platform::{
@@ -159,8 +163,23 @@ impl Frontend {
         ))
     }
 
-    /// Decodes and routes a body. Only what the core needs outlives the call.
-    pub(crate) fn prepare(&self, body: Bytes, decode: Decode, client: &Client) -> Routed {
+    /// Decodes and routes an encoded `Request`. Only what the core needs outlives the call.
+    #[inline]
+    pub(crate) fn prepare(&self, body: Bytes, client: &Client) -> Routed {
+        let Some((head, call)) = wire_call::read(&body) else {
+            return self.prepare_with(body, wire::request, client);
+        };
+        let objection = client.grant.rights.objection_to_call(call.procedure);
+        let route = match self.vet(&head, objection, || call.seal(&head), client) {
+            Ok(sealed) => Route::Submit(self.submission_of(&head, sealed, client)),
+            Err(refusal) => Route::Refuse(refusal),
+        };
+        let request_bytes = body.len().min(limits::TXN_BYTES);
+        Routed { sequence: head.sequence, has_id: !head.id.is_empty(), request_bytes, route }
+    }
+
+    /// Like [`Frontend::prepare`], for any encoding.
+    pub(crate) fn prepare_with(&self, body: Bytes, decode: Decode, client: &Client) -> Routed {
         // A JSON body can be far longer than the transaction that it describes.
         let request_bytes = body.len().min(limits::TXN_BYTES);
         let (sequence, has_id, route) = match decode(body) {
@@ -171,41 +190,63 @@ impl Frontend {
     }
 
     pub(crate) fn route(&self, request: &api::Request, client: &Client) -> Route {
-        if let Some(message) = self.redirection() {
-            return Route::Refuse(convert::refused("not_a_sequencer", message, false).into());
-        }
-        if let Err(denial) = guard::permit(self, &client.grant, request) {
-            return Route::Refuse(denial.into_answer().into());
-        }
-        if let Some(refusal) = self.refusal_of_date(request) {
-            return Route::Refuse(refusal.into());
-        }
-        match convert::transaction(request) {
-            Err(invalid) => Route::Refuse(convert::invalid(invalid).into()),
-            Ok(txn) if txn.op.changes_catalog() => Route::Deploy(request.clone().into()),
-            Ok(mut txn) => {
-                if !client.grant.rights.may_read() {
-                    txn.conceal_untouched_rows(&self.placement);
-                }
-                let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
-                let timeout = convert::timeout(request);
-                let submission = self
-                    .submission(&txn, wait, timeout, client.caller())
-                    .sent_after(request.sent_after_ms.map(|millis| LogTime { millis }));
-                Route::Submit(match request.id_is_random {
-                    _ if request.id.is_empty() => submission.anonymous(),
-                    true => submission.with_random_id(),
-                    false => submission,
-                })
+        let (head, objection) = (Head::of(request), client.grant.rights.objection(request));
+        match self.vet(&head, objection, || convert::seal(request), client) {
+            Ok(sealed) if sealed.txn().op.changes_catalog() => {
+                Route::Deploy(request.clone().into())
             }
+            Ok(sealed) => Route::Submit(self.submission_of(&head, sealed, client)),
+            Err(refusal) => Route::Refuse(refusal),
+        }
+    }
+
+    /// Every request passes these checks. `objection` is that of the client's rights.
+    #[inline]
+    fn vet(
+        &self,
+        head: &Head,
+        objection: Option<&str>,
+        seal: impl FnOnce() -> Result<Sealed, Invalid>,
+        client: &Client,
+    ) -> Result<Sealed, Box<api::Answer>> {
+        if let Some(message) = self.redirection() {
+            return Err(convert::refused("not_a_sequencer", message, false).into());
+        }
+        guard::permit(self, &client.grant, objection).map_err(Denial::into_answer)?;
+        let sealed = seal().map_err(convert::invalid)?;
+        match self.refusal_of_date(head, sealed.txn()) {
+            Some(refusal) => Err(refusal.into()),
+            None => Ok(sealed),
+        }
+    }
+
+    #[inline]
+    fn submission_of(&self, head: &Head, mut sealed: Sealed, client: &Client) -> Submission {
+        if !client.grant.rights.may_read() {
+            sealed.conceal_untouched_rows(&self.placement);
+        }
+        let wait = if head.saved_only { Wait::Saved } else { Wait::Outcome };
+        let submission =
+            Submission::of_sealed(sealed, &self.placement, wait, head.timeout(), client.caller())
+                .sent_after(head.sent_after_ms.map(|millis| LogTime { millis }));
+        match head.id_is_random {
+            _ if head.id.is_empty() => submission.anonymous(),
+            true => submission.with_random_id(),
+            false => submission,
         }
     }
 
     /// A date that this sequencer may yet catch up with can be retried. Any other is a mistake.
-    fn refusal_of_date(&self, request: &api::Request) -> Option<api::Answer> {
+    #[inline]
+    fn refusal_of_date(&self, head: &Head, txn: &Txn) -> Option<api::Answer> {
         let is_ahead = |&date: &u64| self.log_clock.is_far_before(date, self.copy_lifetime);
-        let id_date = DatedId::parse(&request.id).map(|id| id.date.millis);
-        let date = request.sent_after_ms.max(id_date).filter(is_ahead)?;
+        let id_date = match txn.read_write_set.request.map(|request| request.kind) {
+            Some(IdKind::Dated(date)) => Some(date.millis),
+            Some(_) => None,
+            // A change to the catalog does not keep its id.
+            None => DatedId::parse(head.id).map(|id| id.date.millis),
+        };
+        let date = head.sent_after_ms.max(id_date).filter(is_ahead)?;
         Some(if self.log_clock.is_foreign(date, Instant::now()) {
             let message = format!(
                 "the request's date, {date}, is not a log time of this cluster: \
@@ -290,15 +331,15 @@ impl Frontend {
     pub(crate) async fn execute_body(
         self: &Arc<Self>,
         body: Bytes,
-        decode: Decode,
+        prepare: fn(&Frontend, Bytes, &Client) -> Routed,
         client: &Client,
     ) -> (api::Answer, Option<Reservation>) {
         let (unread_since, received) = (client.backlog.since(), Instant::now());
         let routed = if body.len() > LARGE_BYTES {
             let (frontend, client) = (self.clone(), client.clone());
-            on_helper(move || frontend.prepare(body, decode, &client)).await
+            on_helper(move || prepare(&frontend, body, &client)).await
         } else {
-            self.prepare(body, decode, client)
+            prepare(self, body, client)
         };
         self.finish(routed, unread_since, received, client).await
     }

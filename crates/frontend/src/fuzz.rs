@@ -30,8 +30,8 @@ fn client() -> Client {
 pub fn grpc(bytes: &[u8]) -> Vec<Txn> {
     let (mut requests, mut admitted) = (Bytes::copy_from_slice(bytes), Vec::new());
     while let Ok(Some(encoded)) = wire::next_request(&mut requests) {
+        NODE.0.prepare(encoded.clone(), &client());
         let Ok(request) = wire::request(encoded) else { continue };
-        NODE.0.route(&request, &client());
         if let Ok(txn) = convert::transaction(&request) {
             assert_eq!(codec::decode::<Txn>(&codec::encode(&txn)).unwrap(), txn);
             admitted.push(txn);

@@ -107,7 +107,7 @@ async fn execute(frontend: &Arc<Frontend>, client: &Client, request: Request) ->
         return reply(client, &denial.into_answer());
     }
     let (answer, _reservation) = match receive(client, request).await {
-        Ok(encoded) => frontend.execute_body(encoded, wire::request, client).await,
+        Ok(encoded) => frontend.execute_body(encoded, Frontend::prepare, client).await,
         Err(Unreceived::NoRoom(sequence)) => {
             frontend.tenants.refusals.fetch_add(1, Relaxed);
             (api::Answer { sequence, ..Denial::no_room().into_answer() }, None)

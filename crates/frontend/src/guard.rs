@@ -181,18 +181,20 @@ pub fn authorize(frontend: &Frontend, grant: &Grant, call: &Parts) -> Result<(),
     if matches!(operation, Operation::Call(_)) && grant.rights.role == Role::Application {
         return Ok(());
     }
-    permit(frontend, grant, &api::Request { operation: Some(operation), ..Default::default() })
+    let request = api::Request { operation: Some(operation), ..Default::default() };
+    permit(frontend, grant, grant.rights.objection(&request))
 }
 
-/// Whether a transaction may go on. Its call may have been admitted long before.
-pub fn permit(frontend: &Frontend, grant: &Grant, request: &api::Request) -> Result<(), Denial> {
+/// Whether a transaction may go on, given the `objection` of the grant's rights to it. Its call may
+/// have been admitted long before.
+pub fn permit(frontend: &Frontend, grant: &Grant, objection: Option<&str>) -> Result<(), Denial> {
     if let Some(doubt) = doubt_about_tokens(frontend) {
         return Err(Denial::waiting(doubt));
     }
     if grant.is_revoked() {
         return Err(Denial::unauthenticated(BAD_TOKEN));
     }
-    match grant.rights.objection(request) {
+    match objection {
         Some(deed) => Err(denial("forbidden", grant.may_not(deed))),
         None => Ok(()),
     }

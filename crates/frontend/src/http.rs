@@ -311,13 +311,16 @@ async fn execute<T>(caller: Caller, _: Params<NoParams>, Body(body): Body) -> Re
 where
     T: DeserializeOwned + Into<api::Request>,
 {
-    let decode = |body: Bytes| {
-        json::parse::<T>(&body).map(T::into).map_err(|error| {
-            convert::invalid(Invalid(format!("cannot read the JSON body: {error}"))).into()
-        })
+    let prepare = |frontend: &Frontend, body, client: &Client| {
+        let decode = |body: Bytes| {
+            json::parse::<T>(&body).map(T::into).map_err(|error| {
+                convert::invalid(Invalid(format!("cannot read the JSON body: {error}"))).into()
+            })
+        };
+        frontend.prepare_with(body, decode, client)
     };
     let Caller { frontend, client } = caller;
-    match frontend.execute_body(body, decode, &client).await {
+    match frontend.execute_body(body, prepare, &client).await {
         (answer, Some(held)) if held.amount() > LARGE_BYTES => {
             large_reply(answer, held, client.tenancy.memory.clone()).await
         }

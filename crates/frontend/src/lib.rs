@@ -58,6 +58,7 @@ mod tests;
 mod tokens;
 mod vitals;
 mod wire;
+mod wire_call;
 mod workers;
 
 use std::sync::Arc;

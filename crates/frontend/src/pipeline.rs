@@ -151,12 +151,11 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             } else if is_large {
                 room -= needed;
                 let (frontend, client) = (self.frontend.clone(), self.client.clone());
-                let decode =
-                    move || (frontend.prepare(encoded, wire::request, &client), arrived, received);
+                let decode = move || (frontend.prepare(encoded, &client), arrived, received);
                 self.decoding.push(Box::pin(on_helper(decode)));
             } else {
                 room -= needed;
-                let routed = self.frontend.prepare(encoded, wire::request, &self.client);
+                let routed = self.frontend.prepare(encoded, &self.client);
                 submissions.extend(self.dispatch(routed, received, answers));
             }
             refusal_bytes += answers.get(answered).map_or(0, Message::encoded_len);

@@ -4,7 +4,7 @@
 //! that in memory, so decoding a whole message at once would let any client exhaust a node. Taking
 //! requests singly also means that a malformed one is refused without ending its stream.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use lockstep_api as api;
 use lockstep_model::txn::Invalid;
 use prost::{
@@ -40,10 +40,12 @@ pub fn next_request(requests: &mut Bytes) -> Result<Option<Bytes>, Status> {
     if field != REQUESTS_FIELD {
         return Err(Status::invalid_argument(schema::unknown_field("Requests", field).0));
     }
-    let mut contents = Bytes::new();
-    encoding::bytes::merge(kind, &mut contents, requests, DecodeContext::default())
-        .map_err(malformed)?;
-    Ok(Some(contents))
+    encoding::check_wire_type(WireType::LengthDelimited, kind).map_err(malformed)?;
+    let length = encoding::decode_varint(requests).map_err(malformed)?;
+    if length > requests.remaining() as u64 {
+        return Err(Status::invalid_argument("a request is longer than the message that holds it"));
+    }
+    Ok(Some(requests.split_to(length as usize)))
 }
 
 /// The request, or the answer that refuses it.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{LaneId, NodeId, PartitionId, Zone};
 
@@ -81,6 +82,21 @@ impl Placement {
     #[inline]
     pub fn partition_of(&self, key: &[u8]) -> PartitionId {
         self.partition_of_slot(Slot::of_key(key))
+    }
+
+    /// The owners of a transaction's slots, in order, or partition 0 if it has no slots.
+    #[inline]
+    pub fn partitions_of(&self, slots: impl Iterator<Item = Slot>) -> SmallVec<[PartitionId; 4]> {
+        let mut partitions = SmallVec::new();
+        for partition in slots.map(|slot| self.partition_of_slot(slot)) {
+            if let Err(at) = partitions.binary_search(&partition) {
+                partitions.insert(at, partition);
+            }
+        }
+        if partitions.is_empty() {
+            partitions.push(PartitionId(0));
+        }
+        partitions
     }
 
     /// The lane whose sequencers feed this partition's replicas.

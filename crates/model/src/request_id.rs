@@ -117,14 +117,19 @@ const HEX: &[u8; 16] = b"0123456789abcdef";
 /// Unlike `from_str_radix`, it accepts neither a sign nor upper case.
 #[inline]
 fn read_hex(digits: &[u8]) -> Option<u128> {
-    digits.iter().try_fold(0, |number, digit| {
-        let value = match digit {
-            b'0'..=b'9' => digit - b'0',
-            b'a'..=b'f' => digit - b'a' + 10,
-            _ => return None,
-        };
-        Some(number << 4 | u128::from(value))
-    })
+    // A branch on each random digit would often be mispredicted.
+    const VALUES: [u8; 256] = {
+        let (mut values, mut value) = ([u8::MAX; 256], 0);
+        while value < HEX.len() {
+            values[HEX[value] as usize] = value as u8;
+            value += 1;
+        }
+        values
+    };
+    let values = digits.iter().map(|&digit| VALUES[usize::from(digit)]);
+    let (number, all) =
+        values.fold((0, 0), |(number, all), it| (number << 4 | u128::from(it), all | it));
+    (all < 16).then_some(number)
 }
 
 #[inline]

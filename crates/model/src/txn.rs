@@ -20,6 +20,8 @@ use crate::{
 
 /// The API keeps this key for the cluster's own use. No prefix covers it, since it has no `{tag}`.
 const RESERVED_KEY: &[u8] = b"\xfflockstep/tokens";
+/// Enough for an encoded trade.
+const USUAL_BYTES: usize = 320;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Txn {
@@ -179,6 +181,15 @@ pub struct Draft {
     pub op: Op,
 }
 
+/// A new transaction, with the encoding that its fingerprint was computed from. The log holds the same
+/// bytes, so they are made only once.
+pub struct Sealed {
+    txn: Txn,
+    /// The accesses as the caller declared them, and then the operation.
+    supplied: Vec<u8>,
+    op_at: usize,
+}
+
 /// Why a draft cannot be a transaction, and what to do about it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -310,13 +321,14 @@ impl Txn {
         self.packed_id.heap_bytes()
     }
 
-    /// Appends its encoding as a request of `tenant`.
-    #[inline]
-    pub fn encode_for(&self, tenant: Tenant, out: &mut Vec<u8>) {
+    /// Its encoding as a request of `tenant`.
+    pub fn encode_for(&self, tenant: Tenant) -> Vec<u8> {
         let ReadWriteSet { allowance, tenant: _, request, accesses, everywhere } =
             &self.read_write_set;
-        codec::append(out, &(allowance, tenant, request, accesses, everywhere));
-        codec::append(out, &(&self.op, &self.discovery, &self.packed_id));
+        let mut out = Vec::with_capacity(USUAL_BYTES);
+        codec::append(&mut out, &(allowance, tenant, request, accesses, everywhere));
+        codec::append(&mut out, &(&self.op, &self.discovery, &self.packed_id));
+        out
     }
 
     /// Changes the allowance of an encoded transaction.
@@ -353,17 +365,7 @@ impl<Key: Deref<Target = [u8]>> ReadWriteSet<Key> {
     /// The partitions touched, in order. A transaction that touches nothing runs on partition 0.
     pub fn partitions(&self, placement: &Placement) -> SmallVec<[PartitionId; 4]> {
         let keys = self.accesses.iter().map(|access| Slot::of_key(&access.key));
-        let slots = keys.chain(self.request.map(|request| request.slot));
-        let mut partitions = SmallVec::new();
-        for partition in slots.map(|slot| placement.partition_of_slot(slot)) {
-            if let Err(at) = partitions.binary_search(&partition) {
-                partitions.insert(at, partition);
-            }
-        }
-        if partitions.is_empty() {
-            partitions.push(PartitionId(0));
-        }
-        partitions
+        placement.partitions_of(keys.chain(self.request.map(|request| request.slot)))
     }
 }
 
@@ -426,22 +428,35 @@ impl Op {
 }
 
 impl Draft {
+    /// See [`Sealed::new`].
+    pub fn seal(self, nonce: u128) -> Result<Txn, Invalid> {
+        Sealed::new(self.id.as_deref(), self.accesses, self.op, || nonce).map(Sealed::into_txn)
+    }
+}
+
+impl Sealed {
     /// Checks every limit and fixes the read/write set.
     ///
     /// A write without an id gets one made from `nonce`, which must be random, because sequencers
     /// retry on their own and rely on the record to make that safe.
-    pub fn seal(self, nonce: u128) -> Result<Txn, Invalid> {
-        let Draft { id, mut accesses, op } = self;
+    pub fn new(
+        id: Option<&[u8]>,
+        mut accesses: Vec<Access>,
+        op: Op,
+        nonce: impl FnOnce() -> u128,
+    ) -> Result<Sealed, Invalid> {
         op.validate(&mut accesses)?;
         accesses.iter().try_for_each(Access::validate)?;
         // A record beside a fee wallet would make the request wait for the wallet's partition.
         let first = accesses.iter().find(|access| !access.is_deposit()).or(accesses.first());
-        let first_slot = first.map(|access| Slot::of_key(&access.key));
+        let first_slot = first.filter(|_| id.is_none()).map(|access| Slot::of_key(&access.key));
         Access::normalize(&mut accesses);
         within("a transaction", accesses.len(), limits::KEYS, "keys")?;
 
-        let mut supplied = Vec::with_capacity(256);
-        codec::append(&mut supplied, &(&accesses, &op));
+        let mut supplied = Vec::with_capacity(USUAL_BYTES);
+        codec::append(&mut supplied, &accesses);
+        let op_at = supplied.len();
+        codec::append(&mut supplied, &op);
         within("a transaction", supplied.len(), limits::TXN_BYTES, "bytes")?;
         let fingerprint = Digest::of(&[&supplied]).short().to_le_bytes();
 
@@ -459,20 +474,20 @@ impl Draft {
                     accesses.clear();
                 }
                 let (slot, digest, dated) =
-                    (Slot::of_key(&id), Digest::of(&[&id]), DatedId::parse(&id));
+                    (Slot::of_key(id), Digest::of(&[id]), DatedId::parse(id));
                 let kind = dated.map_or(IdKind::Chosen, |it| IdKind::Dated(it.date));
-                packed_id = dated.map(|it| it.pack()).unwrap_or(id);
+                packed_id = dated.map_or_else(|| id.into(), |it| it.pack());
                 Some(Request { slot, id: digest, fingerprint, kind })
             }
             None if op == Op::LookUp => return Err(Invalid("give the id to look up".into())),
             None if op.discovers() || accesses.iter().any(Access::may_change) => {
-                let id = nonce.to_le_bytes();
+                let id = nonce().to_le_bytes();
                 let slot = first_slot.unwrap_or_else(|| Slot::of_tag(&id));
                 Some(Request { slot, id: Digest(id), fingerprint, kind: IdKind::Anonymous })
             }
             None => None,
         };
-        Ok(Txn {
+        let txn = Txn {
             read_write_set: ReadWriteSet {
                 request,
                 accesses,
@@ -482,7 +497,42 @@ impl Draft {
             op,
             discovery: Discovery::Declared,
             packed_id,
-        })
+        };
+        Ok(Sealed { txn, supplied, op_at })
+    }
+
+    #[inline]
+    pub fn txn(&self) -> &Txn {
+        &self.txn
+    }
+
+    pub fn into_txn(self) -> Txn {
+        self.txn
+    }
+
+    /// See [`Txn::conceal_untouched_rows`].
+    pub fn conceal_untouched_rows(&mut self, placement: &Placement) {
+        self.txn.conceal_untouched_rows(placement);
+    }
+
+    /// The transaction, and what [`Txn::encode_for`] would give.
+    #[inline]
+    pub fn encode_for(self, tenant: Tenant) -> (Txn, Vec<u8>) {
+        let Sealed { txn, supplied: mut out, op_at } = self;
+        let ReadWriteSet { allowance, tenant: _, request, accesses, everywhere } =
+            &txn.read_write_set;
+        // In these cases the accesses may no longer be the supplied ones.
+        if accesses.is_empty() || txn.discovery != Discovery::Declared {
+            let encoded = txn.encode_for(tenant);
+            return (txn, encoded);
+        }
+        out.insert(op_at, u8::from(*everywhere));
+        codec::append(&mut out, &(&txn.discovery, &txn.packed_id));
+        let head_at = out.len();
+        codec::append(&mut out, &(allowance, tenant, request));
+        let head_bytes = out.len() - head_at;
+        out.rotate_right(head_bytes);
+        (txn, out)
     }
 }
 

@@ -81,18 +81,22 @@ impl Rights {
         self.role != Role::Application || self.read
     }
 
-    /// What it is in `request` that these rights do not cover, if anything.
-    pub fn objection(&self, request: &api::Request) -> Option<&'static str> {
-        let names = |pattern: &String, procedure: &str| match pattern.strip_suffix('*') {
+    /// The [objection](Rights::objection) to a call of this procedure.
+    #[inline]
+    pub fn objection_to_call(&self, procedure: &str) -> Option<&'static str> {
+        let names = |pattern: &String| match pattern.strip_suffix('*') {
             Some(module) => procedure.starts_with(module),
             None => pattern == procedure,
         };
+        let is_allowed = self.role == Role::Admin || self.procedures.iter().any(names);
+        (!is_allowed).then_some("call this procedure")
+    }
+
+    /// What it is in `request` that these rights do not cover, if anything.
+    pub fn objection(&self, request: &api::Request) -> Option<&'static str> {
         match request.operation.as_ref()? {
             _ if self.role == Role::Admin => None,
-            Operation::Call(call) => {
-                let named = self.procedures.iter().any(|pattern| names(pattern, &call.procedure));
-                (!named).then_some("call this procedure")
-            }
+            Operation::Call(call) => self.objection_to_call(&call.procedure),
             Operation::Update(_) => Some("update keys directly"),
             Operation::Deploy(_) => Some("deploy"),
             Operation::RollBack(_) => Some("roll back"),

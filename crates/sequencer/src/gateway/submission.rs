@@ -15,7 +15,7 @@ use lockstep_model::{
     discovery::Discovery,
     message::{GateId, StuckLocks, fingerprint},
     tag_of,
-    txn::{Access, AccessKind, Mutation, Op, Outline, ReadWriteSet, Txn},
+    txn::{Access, AccessKind, Mutation, Op, Outline, ReadWriteSet, Sealed, Txn},
 };
 use smallvec::SmallVec;
 
@@ -171,9 +171,31 @@ impl Submission {
         timeout: Duration,
         caller: Caller,
     ) -> Self {
+        Submission::of(txn, txn.encode_for(caller.tenant), placement, wait, timeout, caller)
+    }
+
+    /// The same as [`Submission::new`], without encoding the transaction a second time.
+    #[inline]
+    pub fn of_sealed(
+        sealed: Sealed,
+        placement: &Placement,
+        wait: Wait,
+        timeout: Duration,
+        caller: Caller,
+    ) -> Self {
+        let (txn, encoded) = sealed.encode_for(caller.tenant);
+        Submission::of(&txn, encoded, placement, wait, timeout, caller)
+    }
+
+    fn of(
+        txn: &Txn,
+        encoded: Vec<u8>,
+        placement: &Placement,
+        wait: Wait,
+        timeout: Duration,
+        caller: Caller,
+    ) -> Self {
         let read_write_set = &txn.read_write_set;
-        let mut encoded = Vec::with_capacity(192);
-        txn.encode_for(caller.tenant, &mut encoded);
         let mut tags = SmallVec::<[TagUse; 2]>::new();
         for access in &read_write_set.accesses {
             let (fingerprint, is_deposit) = (fingerprint(tag_of(&access.key)), access.is_deposit());
@@ -191,7 +213,8 @@ impl Submission {
         let partitions = if read_write_set.everywhere {
             SmallVec::new()
         } else {
-            read_write_set.partitions(placement)
+            let slots = tags.iter().map(|used| Slot::of_fingerprint(used.fingerprint));
+            placement.partitions_of(slots.chain(read_write_set.request.map(|it| it.slot)))
         };
         let size = Size { rows: read_write_set.accesses.len(), bytes: encoded.len() };
         let min_allowance = Allowance::covering(size, 0);
