@@ -131,3 +131,15 @@ fn with_recording_off_nothing_is_recorded_and_snapshots_still_work() {
     assert_eq!((status.change_log_bytes, tally.counters.get(Event::EntriesStored)), (0, 0));
     assert!(tally.seen[Seen::SnapshotChecked] > 0);
 }
+
+#[test]
+fn entries_that_are_dropped_while_a_slow_job_appends_them_leave_no_unreported_hole() {
+    let mut world = recording(|it| {
+        (it.settings.change_log_bytes, it.stalled_jobs_percent) = (6_000, 30);
+        it.settings.checkpoint_interval = std::time::Duration::from_millis(20);
+        it.settings.limit_divisor = 256;
+    });
+    world.run_for(20 * SECOND);
+    assert!(world.tally().counters.get(Event::EntriesDropped) > 0);
+    world.settle();
+}

@@ -104,6 +104,7 @@ impl Keeper {
                 let (runs, end) = recorder.share_before(end, job_bytes);
                 let (range, reads_store) =
                     (recording.logged..end.start(), recording.has_stored_entries());
+                recorder.appending = range.clone();
                 Append { range, runs, reads_store, time, block_bytes: tuning.change_block_bytes }
             });
             let mut fill = std::mem::take(&mut self.filling.arrived);
@@ -130,6 +131,7 @@ impl Keeper {
         }
         context.counters.add(Event::ChangesTrimmed, usize::from(trimmed.is_some()));
         recorder.logged(logged, stored_bytes);
+        recorder.appending = Range::default();
         recorder.recording.first = recorder.recording.first.max(trimmed.unwrap_or_default());
         (self.holdings, self.failure, self.is_writing) = (holdings, failure, false);
     }

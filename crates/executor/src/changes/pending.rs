@@ -25,8 +25,10 @@ type Write<'a> = (Blob, Option<&'a [u8]>);
 #[derive(Default)]
 pub struct PendingEntries {
     pub(super) runs: Vec<Bytes>,
-    /// The log has the earlier entries.
+    /// The earlier entries are in the log, or have been dropped.
     pub(super) logged: Position,
+    /// A job may have yet to read these.
+    pub(super) kept: Range<Position>,
 }
 
 impl PendingEntries {
@@ -34,7 +36,9 @@ impl PendingEntries {
     pub fn writes(&self, store: &dyn View) -> Result<Vec<Write<'_>>, Fault> {
         let mut writes = Vec::new();
         store.scan(layout::ENTRIES, &layout::entry_key(self.logged, 0), &mut |key, _| {
-            writes.push((Blob::from(key), None));
+            if !self.kept.contains(&layout::entry_position(key)) {
+                writes.push((Blob::from(key), None));
+            }
             writes.len() < MAX_DELETIONS
         })?;
         let entries = self.runs.iter().flat_map(|run| blocks::split(run));

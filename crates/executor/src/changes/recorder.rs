@@ -1,6 +1,6 @@
 //! Writes an entry for each transaction that decides its request, and holds it until it is in the log.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use lockstep_model::{
@@ -32,6 +32,8 @@ pub struct Recording {
 #[derive(Default)]
 pub struct Recorder {
     pub recording: Recording,
+    /// What a job is appending to the log. The store must keep these entries, even if they are dropped meanwhile.
+    pub(super) appending: Range<Position>,
     /// Whether this partition records the changes that all partitions make.
     records_catalog: bool,
     pending: BTreeMap<Epoch, Runs>,
@@ -222,7 +224,7 @@ impl Recorder {
             self.recording.stored_through = self.recording.stored_through.max(epoch);
         }
         self.recording.stored_bytes += std::mem::take(&mut self.unstored_bytes) as u64;
-        PendingEntries { runs: all, logged: self.recording.logged }
+        PendingEntries { runs: all, logged: self.recording.logged, kept: self.appending.clone() }
     }
 
     /// Notes that the entries last taken are in the store.
