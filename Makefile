@@ -5,7 +5,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build quick checker test all-targets lint test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention hostile hostile-wide fuzz demo compare sim model-check planted
+.PHONY: build quick checker test all-targets lint test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention speed hostile hostile-wide fuzz demo compare sim model-check planted
 
 build:
 	@tools/setup.sh
@@ -22,12 +22,14 @@ checker:
 	cd tests/checker && CGO_ENABLED=0 go build -o ../../bin/checker .
 
 # Everything is installed and compiled first. The parts then run side by side, or in turn on a small machine.
-TEST_PARTS := test-rust test-clients test-bugs test-checker test-console lint
+# The bugs' scripts come after them: with all those clusters starting at once, a slow disk stalls them all.
+TEST_PARTS := test-rust test-clients test-checker test-console lint
 test:
 	@tools/setup.sh rustfmt clippy chromium curl go go1.24 node openssl prometheus python
 	@$(MAKE) --no-print-directory all-targets
 	sync --file-system target # or the nodes' first syncs wait for the compiler's gigabytes
 	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $$(( ($$(nproc) + 4) / 5 )) $(TEST_PARTS)
+	@$(MAKE) --no-print-directory test-bugs
 
 # The tests' libraries turn on more features of shared crates. So `build` would compile the workspace
 # a second time, and replace the program under the parts that are running it.
@@ -59,7 +61,7 @@ test-clients: all-targets
 # The quick reproductions of bugs that are fixed.
 test-bugs: all-targets
 	@tools/setup.sh python openssl
-	tests/bugs/run target/release/lockstep --quick --cores 1 --seconds 300
+	tests/bugs/run target/release/lockstep --quick --cores $$(( $$(nproc) > 1 ? 2 : 1 )) --seconds 300
 
 test-checker: all-targets checker
 	cd tests/checker && go test ./...
@@ -113,6 +115,10 @@ mixes: build
 # Contended loads beside ordinary trades. It judges latency, so it needs an idle machine of about 32 cores.
 contention: build
 	tests/contention/run.py $(FLAGS)
+
+# Checkout's loads and their limits. It judges latency, so it needs an idle machine of about 32 cores.
+speed: build
+	tests/speed/run.py $(FLAGS) $(if $(OTHER),--other $(OTHER))
 
 # Two tokens do their worst beside checkout. It judges latency, so it needs an idle machine of about 32 cores.
 SECONDS ?= 600

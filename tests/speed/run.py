@@ -1,0 +1,114 @@
+#!/usr/bin/env python3
+"""Runs checkout's loads, each on a new cluster, and compares the worst run with its limits."""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+# How the benchmark writes an infinite wait.
+NEVER = 1e9
+
+
+@dataclass(frozen=True)
+class Load:
+    cluster: str
+    """Flags of tools/experiment."""
+    traffic: str
+    """Flags of `lockstep bench`."""
+    limits: dict[str, float]
+    """For `cpu`, in CPU-seconds a million commits, and for a class's p99, in ms."""
+    seconds: int = 30
+
+
+EIGHT_CORES = "--partitions 2 --lanes 1 --server-cpus 0-7 --client-cpus 8-15 --up=--cache-mb=2048"
+TWELVE = "--partitions 12 --lanes 4"
+MILLION = "--players 1000000 --warmup 8"
+KESTREL = "--players 2400000 --warmup 20"
+LOADS = {
+    "even": Load(EIGHT_CORES, f"{MILLION} --rate 250000", {"trade": 25, "cpu": 25}),
+    "skewed": Load(EIGHT_CORES, f"{MILLION} --rate 250000 --zipf 0.99", {"trade": 25}),
+    "hot-key": Load(TWELVE, f"{KESTREL} --rate 0 --drop-rate 200000", {"claim": 25}),
+    "peak": Load(TWELVE, f"{KESTREL} --rate 24000", {"trade": 15, "cpu": 175}),
+    "drop": Load(
+        TWELVE,
+        f"{KESTREL} --rate 24000 --drop-rate 60000 --drop-bots 0.3",
+        {"trade": 15, "claim": 20},
+    ),
+    "whole-machine": Load(
+        "--partitions 6 --lanes 2 --up=--cache-mb=2048",
+        "--players 1200000 --warmup 20 --rate 400000",
+        {"trade": 25},
+        seconds=720,
+    ),
+}
+
+
+def measure(load: Load, program: Path, more: list[str]) -> dict[str, float]:
+    """One run's figures. It has none if the benchmark or its final check failed."""
+    with tempfile.TemporaryDirectory() as folder:
+        saved = Path(folder, "report.json")
+        traffic = [*load.traffic.split(), "--seconds", str(load.seconds), *more]
+        # A later flag replaces an earlier one of its name.
+        flags = dict(zip(traffic[::2], traffic[1::2], strict=True))
+        command = [str(ROOT / "tools/experiment"), *load.cluster.split(), "--save", str(saved)]
+        command += ["--", *(word for flag in flags.items() for word in flag)]
+        env = os.environ | {"LOCKSTEP": str(program.resolve())}
+        done = subprocess.run(command, env=env, capture_output=True, text=True)
+        if done.returncode:
+            print(done.stdout[-2000:], done.stderr[-2000:], file=sys.stderr)
+            return {}
+        report = json.loads(saved.read_text())
+    classes = {name: it for name, it in report["classes"].items() if it["sent"]}
+    figures = {name: float(it["p99_ms"]) for name, it in classes.items()}
+    sent, failed = (sum(it[field] for it in classes.values()) for field in ("sent", "failed"))
+    return figures | {"cpu": report["server_cpu_s_per_million"], "failed %": 100 * failed / sent}
+
+
+def show(figure: float) -> str:
+    return "never" if figure >= NEVER else f"{figure:.3g}"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="Other flags, each with a value, replace those of the benchmark: --rate 120000.",
+        allow_abbrev=False,
+    )
+    parser.add_argument("--program", type=Path, default=ROOT / "target/release/lockstep")
+    parser.add_argument("--other", type=Path, help="a program to run in turn with it")
+    parser.add_argument("--loads", default=",".join(LOADS), help="%(default)s")
+    parser.add_argument("--runs", type=int, default=3, help="of each load (%(default)s)")
+    options, more = parser.parse_known_args()
+    names = options.loads.split(",")
+    if unknown := set(names) - set(LOADS):
+        parser.error(f"there is no load {unknown.pop()}: choose from {', '.join(LOADS)}")
+    if len(more) % 2 or options.runs < 1:
+        parser.error("each flag needs a value, and --runs must be at least 1")
+
+    programs = {"other": options.other} if options.other else {}
+    programs["this"] = options.program
+    missed = False
+    for name in names:
+        load = LOADS[name]
+        runs: dict[str, list[dict[str, float]]] = {label: [] for label in programs}
+        for _ in range(options.runs):
+            for label, program in programs.items():
+                runs[label].append(measure(load, program, more))
+        for figure, limit in (load.limits | {"failed %": 0}).items():
+            series = {label: [it.get(figure, NEVER) for it in runs[label]] for label in programs}
+            misses = max(series["this"]) > limit
+            missed |= misses
+            cells = (f"{label} {', '.join(map(show, it))}" for label, it in series.items())
+            verdict = "MISS" if misses else "pass"
+            print(f"{name:<14}{figure:<9}{verdict} limit {limit:<4}", *cells, sep=" | ", flush=True)
+    sys.exit(int(missed))
+
+
+if __name__ == "__main__":
+    main()
