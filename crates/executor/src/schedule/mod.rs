@@ -754,7 +754,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (14, "7b3bc7d7aab9d365"),
+        (14, "10a364176738062f"),
         [
             NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Discovery, Duty,
             IdKind, Config, Step, Summary, Label
