@@ -37,21 +37,30 @@ pub async fn run(Args { recording, if_version, connection }: Args) -> anyhow::Re
     } else {
         (client.config().await?, None)
     };
-    let api::Config { version, format, slot_owners, partition_lanes, registrars, recording } =
-        config;
+    let api::Config {
+        version,
+        format,
+        slot_owners,
+        partition_lanes,
+        registrars,
+        recording,
+        recording_until_ms,
+    } = config;
     if connection.json {
         say(json!({
             "version": version, "format": format, "slot_owners": slot_owners,
             "partition_lanes": partition_lanes, "registrars": registrars, "recording": recording,
-            "since_epoch": since,
+            "recording_until_ms": recording_until_ms, "since_epoch": since,
         }));
     } else {
+        let lease =
+            if recording_until_ms.is_some() { ", until an export's lease ends" } else { "" };
         table([
             format!("version\t{version}"),
             format!("format\t{format}"),
             format!("partitions\t{}", partition_lanes.len()),
             format!("registrars\t{}", registrars.join(" ")),
-            format!("recording\t{}", if recording { "on" } else { "off" }),
+            format!("recording\t{}{lease}", if recording { "on" } else { "off" }),
         ]);
         since.inspect(|epoch| note(format_args!("in force since epoch {epoch}")));
     }

@@ -1,4 +1,4 @@
-//! Reading and changing the cluster's configuration, which only an admin may.
+//! Reading and changing the cluster's configuration. That needs an admin's token, unless a call says otherwise.
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ const GET_TIMEOUT: Duration = Duration::from_secs(3);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Client {
-    /// The configuration in force at a sequencer that is hearing new epochs.
+    /// The configuration in force at a sequencer that is hearing new epochs. The role `backup` may ask too.
     pub async fn config(&self) -> Result<api::Config, Error> {
         Ok(self.first_with_config().await?.1)
     }
@@ -39,6 +39,13 @@ impl Client {
                 _ => failure(status),
             }
         })
+    }
+
+    /// Keeps recording on for half a minute, from the epoch that it gives at the latest. The role `backup` may too.
+    pub async fn lease_recording(&self) -> Result<api::ChangedConfig, Error> {
+        let (mut sequencer, _) = self.first_with_config().await?;
+        let request = api::LeaseRecordingRequest {};
+        within(CHANGE_TIMEOUT, sequencer.lease_recording(request)).await.map_err(failure)
     }
 
     async fn first_with_config(&self) -> Result<(ConfigurationClient<Signed>, api::Config), Error> {

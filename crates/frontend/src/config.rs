@@ -3,7 +3,7 @@
 //! The core takes only whole values, by compare-and-set. So a change reads the value, edits it and
 //! proposes it, and begins again if another change came first.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -12,12 +12,14 @@ use axum::{
     routing::post,
 };
 use lockstep_api::{self as api, configuration_server::SERVICE_NAME};
-use lockstep_model::{BadChange, Config};
+use lockstep_model::{BadChange, Config, LogTime};
 use lockstep_sequencer::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer};
 use tokio::{sync::oneshot, time::timeout};
 use tonic::Status;
 
 use crate::{Command, Frontend, grpc, wire};
+
+const RECORDING_LEASE: Duration = Duration::from_secs(30);
 
 pub fn routes(frontend: Arc<Frontend>) -> Router {
     Router::new().route(&format!("/{SERVICE_NAME}/{{method}}"), post(call)).with_state(frontend)
@@ -39,11 +41,25 @@ async fn call(
         }
         "Change" => {
             let change = |encoded| async move {
-                let edit = wire::message(encoded)?;
-                let changed = timeout(CONFIG_CHANGE_TIMEOUT, change(frontend, edit)).await;
-                changed.unwrap_or_else(|_| Err(unknown()))
+                let api::ConfigChange { if_version, recording } = wire::message(encoded)?;
+                let edit = |current: &Config| match recording {
+                    Some(recording) => current.with_recording(recording),
+                    None => current.next(),
+                };
+                change(frontend, if_version, edit).await
             };
             grpc::unary(request, change).await
+        }
+        "LeaseRecording" => {
+            let lease = |encoded| async move {
+                let api::LeaseRecordingRequest {} = wire::message(encoded)?;
+                let edit = |current: &Config| {
+                    let millis = frontend.log_clock.millis() + RECORDING_LEASE.as_millis() as u64;
+                    current.with_recording_lease(LogTime { millis })
+                };
+                change(frontend, None, edit).await
+            };
+            grpc::unary(request, lease).await
         }
         _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
     }
@@ -59,15 +75,24 @@ async fn current(frontend: &Frontend) -> Result<Arc<Config>, Status> {
 
 async fn change(
     frontend: &Frontend,
-    edit: api::ConfigChange,
+    if_version: Option<u32>,
+    edit: impl Fn(&Config) -> Config,
+) -> Result<api::ChangedConfig, Status> {
+    let changed = timeout(CONFIG_CHANGE_TIMEOUT, propose(frontend, if_version, edit)).await;
+    changed.unwrap_or_else(|_| Err(unknown()))
+}
+
+async fn propose(
+    frontend: &Frontend,
+    if_version: Option<u32>,
+    edit: impl Fn(&Config) -> Config,
 ) -> Result<api::ChangedConfig, Status> {
     loop {
         let current = current(frontend).await?;
-        if edit.if_version.is_some_and(|version| version != current.version) {
+        if if_version.is_some_and(|version| version != current.version) {
             return Err(Status::aborted(BadChange::Conflict(current.version).to_string()));
         }
-        let next =
-            Config { recording: edit.recording.unwrap_or(current.recording), ..current.next() };
+        let next = edit(&current);
         let (config, (reply, answer)) = (Some(describe(&next)), oneshot::channel());
         frontend.commands.post(None, Command::Configure(next, reply));
         match answer.await.unwrap_or(ConfigAnswer::Unknown) {
@@ -85,7 +110,8 @@ fn unknown() -> Status {
     Status::deadline_exceeded("the change was not committed in time, and may be yet: repeat it")
 }
 
-fn describe(Config { version, format, placement, registrars, recording }: &Config) -> api::Config {
+fn describe(config: &Config) -> api::Config {
+    let Config { version, format, placement, registrars, recording, recording_until } = config;
     let lanes = placement.topology().all_partitions().map(|it| placement.dispatcher_of(it));
     api::Config {
         version: *version,
@@ -94,5 +120,6 @@ fn describe(Config { version, format, placement, registrars, recording }: &Confi
         partition_lanes: lanes.map(|lane| lane.0.into()).collect(),
         registrars: registrars.iter().map(ToString::to_string).collect(),
         recording: *recording,
+        recording_until_ms: recording_until.map(|end| end.millis),
     }
 }

@@ -61,6 +61,7 @@ fn need(path: &str) -> Need {
         | ("lockstep.v1.Lockstep", Some("Execute" | "Pipeline" | "Describe" | "GetStatus")) => {
             Need::AnyToken
         }
+        ("lockstep.v1.Configuration", Some("Get" | "LeaseRecording")) => Need::Backup,
         ("v1", Some("tokens")) | ("lockstep.v1.Tokens" | "lockstep.v1.Configuration", _) => {
             Need::Admin
         }
@@ -89,6 +90,7 @@ pub fn errand(call: &Parts, is_admin: bool) -> Errand {
         || path == "/lockstep.v1.Lockstep/Execute" && call.headers.contains_key(api::URGENT_HEADER);
     match path {
         _ if need(path) == Need::Admin => Errand::Administration,
+        "/lockstep.v1.Configuration/Get" if is_admin => Errand::Administration,
         "/healthz" | "/readyz" | "/metrics" | "/v1/status" | "/v1/overview" => Errand::Monitoring,
         "/lockstep.v1.Lockstep/GetStatus" => Errand::Monitoring,
         // A client asks this as it connects. Only an administrator's must go on without room.
@@ -154,7 +156,10 @@ pub fn authorize(frontend: &Frontend, grant: &Grant, call: &Parts) -> Result<(),
             return Err(denial("forbidden", grant.may_not("read")));
         }
         Need::Backup if !matches!(grant.rights.role, Role::Admin | Role::Backup) => {
-            return Err(denial("forbidden", grant.may_not("read change logs or snapshots")));
+            return Err(denial(
+                "forbidden",
+                grant.may_not("read change logs or snapshots, or the configuration"),
+            ));
         }
         Need::Admin if grant.rights.role != Role::Admin => {
             return Err(denial("forbidden", grant.may_not("manage tokens or the cluster")));

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    NodeId, PartitionId, Placement, Topology, Zone,
+    LogTime, NodeId, PartitionId, Placement, Topology, Zone,
     codec::{FORMAT_VERSION, FORMATS},
 };
 
@@ -31,6 +31,8 @@ pub struct Config {
     pub registrars: Vec<NodeId>,
     /// Whether replicas keep a change log.
     pub recording: bool,
+    /// Set while recording is on only under a lease. The epoch leader switches it off at this time.
+    pub recording_until: Option<LogTime>,
 }
 crate::first_variant!(Config);
 
@@ -67,6 +69,7 @@ impl Config {
             placement: topology.into(),
             registrars: partitions.zip(zones).map(|(id, zone)| NodeId::Replica(id, zone)).collect(),
             recording: false,
+            recording_until: None,
         }
     }
 
@@ -75,9 +78,22 @@ impl Config {
         Config { version: self.version + 1, ..self.clone() }
     }
 
+    /// The next version, which records at least until `end`. It never shortens what another has asked for.
+    pub fn with_recording_lease(&self, end: LogTime) -> Config {
+        let is_on_for_good = self.recording && self.recording_until.is_none();
+        let recording_until = self.recording_until.max(Some(end)).filter(|_| !is_on_for_good);
+        Config { recording: true, recording_until, ..self.next() }
+    }
+
+    /// The next version, which stays on or off until it is changed again.
+    pub fn with_recording(&self, recording: bool) -> Config {
+        Config { recording, recording_until: None, ..self.next() }
+    }
+
     pub fn check_change(&self, next: &Config) -> Result<(), BadChange> {
         // Without `..`, so that a new field cannot go unchecked.
-        let Config { version, format, placement, registrars, recording: _ } = next;
+        let Config { version, format, placement, registrars, recording: _, recording_until: _ } =
+            next;
         if version.checked_sub(1) != Some(self.version) {
             Err(BadChange::Conflict(self.version))
         } else if *format < self.format || !FORMATS.contains(format) {

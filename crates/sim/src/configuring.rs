@@ -3,7 +3,7 @@
 //! Changes come in pairs through different sequencers, so that they race. Every answer is compared with
 //! the log, and so is the configuration of every sequencer and replica that is inspected.
 
-use lockstep_model::{Config, NodeId};
+use lockstep_model::{Config, LogTime, NodeId};
 use lockstep_sequencer::ConfigAnswer;
 
 use crate::{
@@ -16,10 +16,19 @@ impl World {
     /// Asks a sequencer to switch recording, on top of the configuration that it knows. Nothing happens
     /// if it is down or out of touch, and the change is lost if it crashes.
     pub fn set_recording(&mut self, via: NodeId, recording: bool) {
+        self.configure(via, |current| current.with_recording(recording));
+    }
+
+    /// The same for a lease on recording, which ends at that log time.
+    pub fn lease_recording(&mut self, via: NodeId, end: LogTime) {
+        self.configure(via, |current| current.with_recording_lease(end));
+    }
+
+    fn configure(&mut self, via: NodeId, next: impl FnOnce(&Config) -> Config) {
         let Some(process) = &self.machine(via).process else { return };
         let Core::Sequencer(sequencer) = &process.core else { panic!("{via} is a replica") };
         if let Some(current) = sequencer.config(process.clock.read(self.now)) {
-            self.give(via, Input::Configure(Config { recording, ..current.next() }));
+            self.give(via, Input::Configure(next(current)));
         }
     }
 

@@ -114,3 +114,27 @@ fn a_change_reaches_a_partition_that_was_down_and_outlasts_trimming_and_a_power_
     world.demand("the next is made", |world| world.config().version == 2);
     world.settle();
 }
+
+#[test]
+fn leased_recording_lasts_until_the_latest_end_even_if_the_leader_fails() {
+    let mut world = serving(Scenario::calm(7, TOPOLOGY));
+    let leader = epoch_leader(&world);
+    let lease = |world: &mut World, via, millis| {
+        let version = world.config().version;
+        world.lease_recording(via, lockstep_model::LogTime { millis });
+        world.demand("it is made", |world| world.config().version > version);
+        world.run_for(SECOND);
+    };
+    lease(&mut world, leader, 30_000);
+    lease(&mut world, leader, 1);
+    world.crash(leader, SECOND);
+    world.run_for(5 * SECOND);
+    assert!(world.config().recording);
+    world.run_for(30 * SECOND);
+    assert_eq!((world.config().recording, world.config().recording_until), (false, None));
+
+    world.set_recording(leader, true);
+    world.run_for(SECOND);
+    lease(&mut world, leader, 1);
+    assert!(world.config().recording);
+}

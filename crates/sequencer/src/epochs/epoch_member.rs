@@ -252,6 +252,13 @@ impl EpochMember {
         let in_force = chain.config_of(last);
         self.config_change
             .take_if(|change| in_force.is_none_or(|it| it.check_change(&change.config).is_err()));
+        if let Some(config) = in_force
+            && config.recording_until.is_some_and(|end| end <= last.time)
+            && self.config_change.is_none()
+        {
+            let (nonce, config) = (context.random.u64(..), config.with_recording(false).into());
+            self.config_change = Some(ConfigChange { nonce, config });
+        }
         let has_news = (0..self.cuts.len()).any(moves)
             || !self.fences.is_empty()
             || self.config_change.is_some();
