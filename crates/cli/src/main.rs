@@ -5,6 +5,7 @@ mod certs;
 mod config;
 mod connect;
 mod exit;
+mod export;
 mod init;
 mod memory;
 mod migrate;
@@ -73,6 +74,7 @@ enum Command {
     Get(transact::Get),
     Put(transact::Put),
     Delete(transact::Delete),
+    Export(export::Args),
     Bench(bench::Args),
 }
 
@@ -117,6 +119,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Get(args) => block_on(args.run()),
         Command::Put(args) => block_on(args.run()),
         Command::Delete(args) => block_on(args.run()),
+        Command::Export(args) => block_on(export::run(args)),
         Command::Bench(args) => block_on(bench::run(args)),
     }
 }

@@ -6,7 +6,7 @@
 
 use std::{
     fmt::Display,
-    io::{self, ErrorKind, Write, stderr, stdout},
+    io::{self, ErrorKind, IsTerminal, Write, stderr, stdout},
     os::fd::AsFd,
     sync::OnceLock,
     time::Duration,
@@ -35,6 +35,11 @@ pub fn say_secret(line: impl Display) -> io::Result<()> {
     // Past the buffer of `stdout`, which would keep a line that failed and try it again.
     let line = format!("{line}\n");
     std::fs::File::from(stdout().as_fd().try_clone_to_owned()?).write_all(line.as_bytes())?;
+    sync_stdout()
+}
+
+/// Returns once a file has on disk what was written to it.
+pub fn sync_stdout() -> io::Result<()> {
     match fdatasync(stdout()) {
         // It is not a file.
         Err(Errno::INVAL | Errno::ROFS) => Ok(()),
@@ -97,6 +102,27 @@ pub fn progress(message: &'static str, length: Option<usize>) -> ProgressBar {
         .with_finish(ProgressFinish::AndClear);
     bar.enable_steady_tick(Duration::from_millis(100));
     bar
+}
+
+/// For work that may take hours, whose output is often a log. It shows `status` on a terminal all the time, and
+/// elsewhere as a line every few seconds.
+pub async fn with_progress<T>(status: impl Fn() -> String, work: impl Future<Output = T>) -> T {
+    let show = async {
+        let spinner = stderr().is_terminal().then(|| progress("", None));
+        let period = Duration::from_millis(if spinner.is_some() { 100 } else { 5000 });
+        loop {
+            match &spinner {
+                Some(spinner) => spinner.set_message(status()),
+                None => note(status()),
+            }
+            tokio::time::sleep(period).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        never = show => never,
+        done = work => done,
+    }
 }
 
 #[cfg(test)]

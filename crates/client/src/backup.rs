@@ -59,6 +59,7 @@ pub struct ChangeReader {
 
 /// Exactly the state of one partition after an epoch. The replica drops it after half a minute without a read.
 pub struct Snapshot {
+    replica: NodeId,
     stub: BackupClient<Signed>,
     opened: api::Snapshot,
 }
@@ -74,11 +75,16 @@ impl Client {
         partition: PartitionId,
         zone: Zone,
     ) -> Result<Snapshot, BackupError> {
+        self.snapshot_of_any(&replicas(partition, zone)).await
+    }
+
+    /// From the first of these replicas that can give one.
+    pub async fn snapshot_of_any(&self, replicas: &[NodeId]) -> Result<Snapshot, BackupError> {
         let mut failures = Vec::new();
-        for replica in replicas(partition, zone) {
+        for &replica in replicas {
             let mut stub = self.backup_stub(replica)?;
             match within(SNAPSHOT_TIMEOUT, stub.open_snapshot(api::OpenSnapshotRequest {})).await {
-                Ok(opened) => return Ok(Snapshot { stub, opened }),
+                Ok(opened) => return Ok(Snapshot { replica, stub, opened }),
                 Err(status) => failures.push((replica, unless_refused(status)?)),
             }
         }
@@ -170,6 +176,10 @@ impl ChangeCursor {
 }
 
 impl Snapshot {
+    pub fn replica(&self) -> NodeId {
+        self.replica
+    }
+
     pub fn epoch(&self) -> Epoch {
         Epoch(self.opened.epoch)
     }

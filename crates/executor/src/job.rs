@@ -252,7 +252,7 @@ impl Job {
                 Product::ChangesRead(reader, reading.range, found)
             }
             Work::ReadSnapshot { id, view, part, max_bytes } => {
-                Product::SnapshotRead(id, bulk::read_page(&*view, part, max_bytes)?)
+                Product::SnapshotRead(id, bulk::read_page(&*view, part, hash_key, max_bytes)?)
             }
         }))
     }

@@ -272,6 +272,30 @@ pub fn data(bytes: &[u8]) -> Value {
         .map_or_else(|_| json!({"base64": BASE64_STANDARD.encode(bytes)}), Value::from)
 }
 
+/// Parses `{"key": ..., "value": ...}`.
+pub fn parse_row(text: &[u8]) -> serde_json::Result<api::Row> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Row {
+        key: Data,
+        value: Data,
+    }
+    parse(text).map(|Row { key, value }| api::Row { key: key.0, value: value.0 })
+}
+
+/// Appends a row as an answer has it, without the cost of a [`Value`] for text.
+pub fn write_row(out: &mut Vec<u8>, key: &[u8], value: &[u8]) {
+    for (before, bytes) in [(r#"{"key":"#, key), (r#","value":"#, value)] {
+        out.extend_from_slice(before.as_bytes());
+        let written = match str::from_utf8(bytes) {
+            Ok(text) => serde_json::to_writer(&mut *out, text),
+            Err(_) => serde_json::to_writer(&mut *out, &data(bytes)),
+        };
+        written.expect("a vector takes any bytes");
+    }
+    out.push(b'}');
+}
+
 /// Leaves out what is absent or empty.
 pub fn answer(answer: &api::Answer) -> Value {
     let status = answer.status().as_str_name().trim_start_matches("STATUS_").to_lowercase();

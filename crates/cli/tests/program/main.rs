@@ -9,6 +9,7 @@ mod control;
 mod copies;
 mod delay;
 mod disks;
+mod exports;
 mod founding;
 mod harness;
 mod layouts;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Digest, Slot, StateHash,
+    Blob, Digest, HashKey, Slot, StateHash,
     codec::{self, FORMAT_VERSION},
     store::{Fault, View},
     txn::IdempotencyRecord,
@@ -38,10 +38,11 @@ enum Cursor {
 pub fn read_page(
     view: &dyn View,
     part: SnapshotPart,
+    hash_key: &HashKey,
     max_bytes: usize,
 ) -> Result<Option<SnapshotPage>, Fault> {
     let (data, cursor) = match part {
-        SnapshotPart::Head => (portable::pack(&head(view)?), None),
+        SnapshotPart::Head => (portable::pack(&head(view, hash_key)?), None),
         SnapshotPart::Build(digest) if view.get(&layout::build_key(digest))?.is_none() => {
             return Ok(None);
         }
@@ -63,7 +64,7 @@ pub fn read_page(
     Ok(Some(SnapshotPage { data, cursor: cursor.as_ref().map(codec::encode).unwrap_or_default() }))
 }
 
-fn head(view: &dyn View) -> Result<SnapshotHead, Fault> {
+fn head(view: &dyn View, hash_key: &HashKey) -> Result<SnapshotHead, Fault> {
     let (summary, sums) =
         (stored_summary(view)?.expect("it is a checkpoint"), SlotSums::read(view)?);
     let format = summary.config.as_ref().map_or(FORMAT_VERSION, |config| config.format);
@@ -78,6 +79,7 @@ fn head(view: &dyn View) -> Result<SnapshotHead, Fault> {
         catalog: Some(Encoded { format, value: codec::encode(&summary.catalog) }),
         builds: summary.catalog.stored_builds().map(|it| Bytes::copy_from_slice(&it.0)).collect(),
         receipts_since_ms: summary.receipts_since.millis,
+        hash_key: Bytes::copy_from_slice(&hash_key.for_readers()),
     })
 }
 

@@ -1,0 +1,223 @@
+//! Opens the snapshots, chooses the epoch, and collects the changes up to it.
+//!
+//! Recording is leased and never switched. So an export that is killed leaves nothing on, and none can switch it off
+//! under another.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::{StreamExt, TryStreamExt};
+use lockstep_client::{Answer, BackupError, ChangeReader, Client, Error, Snapshot};
+use lockstep_model::{Epoch, HashKey, NodeId, PartitionId, Placement, Slot, StateHash, Zone};
+use lockstep_portable::{SnapshotHead, blocks, entry::Kind, hash_from, unpack};
+use tokio::time::{Instant, sleep};
+
+use super::{Opened, RENEWAL_PERIOD};
+use crate::merge::{Changes, RowsHashes};
+
+const CHANGES_IN_MEMORY_BYTES: usize = 64 << 20;
+const LOGS_AT_ONCE: usize = 16;
+/// For how long a partition may be unable to give a snapshot, changes or a hash.
+const PATIENCE: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_millis(100);
+/// After these, the export goes on without a spare.
+const SPARE_ATTEMPTS: usize = 3;
+
+pub struct Cut {
+    pub epoch: Epoch,
+    pub rows_hash: Option<StateHash>,
+    pub changes: Changes,
+    pub sources: Vec<Source>,
+}
+
+pub struct Source {
+    pub partition: PartitionId,
+    /// Each is of another replica.
+    pub bases: Vec<Base>,
+    /// Those that are wanted and may have rows, ascending.
+    pub slots: Vec<Slot>,
+}
+
+pub struct Base {
+    pub snapshot: Arc<Snapshot>,
+    pub hash_key: HashKey,
+    pub slot_hashes: BTreeMap<Slot, StateHash>,
+}
+
+/// Of the whole cluster, or `only` of one slot.
+pub async fn take(client: &Client, only: Option<Slot>, opened: &Opened) -> Result<Cut> {
+    let deadline = Instant::now() + PATIENCE;
+    let leased = loop {
+        match client.lease_recording().await {
+            Err(error) if is_passing(&error) && Instant::now() < deadline => sleep(PAUSE).await,
+            leased => break leased?,
+        }
+    };
+    let owners = leased.config.unwrap_or_default().slot_owners.into_iter();
+    let owners = owners.map(|owner| PartitionId(owner as u16)).collect();
+    let placement = Placement::with_owners(client.topology(), owners);
+    let renew = async {
+        loop {
+            sleep(RENEWAL_PERIOD).await;
+            // If the lease does end, the logs say so.
+            while client.lease_recording().await.is_err() {
+                sleep(PAUSE).await;
+            }
+        }
+    };
+    tokio::select! {
+        cut = take_since(client, Epoch(leased.epoch), &placement, only, opened) => cut,
+        never = renew => never,
+    }
+}
+
+fn is_passing(error: &Error) -> bool {
+    !matches!(error, Error::NotCommitted(answer) if matches!(&**answer, Answer::Refused(why) if !why.retryable))
+}
+
+async fn take_since(
+    client: &Client,
+    since: Epoch,
+    placement: &Placement,
+    only: Option<Slot>,
+    opened: &Opened,
+) -> Result<Cut> {
+    let (mut sources, mut hashes) = (Vec::new(), RowsHashes::default());
+    let partitions = placement.topology().all_partitions();
+    // One after another, since each pause delays the loans of a zone.
+    for partition in
+        partitions.filter(|&it| only.is_none_or(|slot| placement.partition_of_slot(slot) == it))
+    {
+        let bases = open_bases(client, partition, since, opened).await;
+        let bases =
+            bases.with_context(|| format!("partition {} gives no snapshot", partition.0))?;
+        for base in &bases {
+            let hash = base.slot_hashes.values().copied().sum();
+            hashes.note(partition, base.snapshot.epoch(), Some(hash));
+        }
+        sources.push(Source { partition, bases, slots: Vec::new() });
+    }
+
+    let snapshots = || sources.iter().flat_map(|it| &it.bases).map(|base| &base.snapshot);
+    let oldest = snapshots().min_by_key(|it| it.epoch()).expect("there is a partition").cursor();
+    let mut epoch = snapshots().map(|it| it.epoch()).max().expect("there is a partition");
+    let partitions = placement.topology().all_partitions();
+    let mut logs = Vec::from_iter(partitions.map(|it| (it, client.changes(it, oldest.clone()))));
+    let found = Mutex::new((Changes::new(CHANGES_IN_MEMORY_BYTES), hashes));
+    let mut deadline = None;
+    let rows_hash = loop {
+        let reads = logs.iter_mut().map(|(partition, log)| follow(*partition, log, epoch, &found));
+        futures::stream::iter(reads).buffer_unordered(LOGS_AT_ONCE).try_collect::<()>().await?;
+        let rows_hash = found.lock().unwrap().1.at(epoch).filter(|_| only.is_none());
+        if rows_hash.is_some() || only.is_some() {
+            break rows_hash;
+        }
+        // A partition has no hash while a sum of deposits is carried forward.
+        let is_late = Instant::now() > *deadline.get_or_insert(Instant::now() + PATIENCE);
+        ensure!(!is_late, "no epoch has a hash on all partitions: see `lockstep status`");
+        epoch = epoch.next();
+    };
+
+    let (changes, _) = found.into_inner().unwrap();
+    for source in &mut sources {
+        let stored = source.bases.iter().flat_map(|base| base.slot_hashes.keys().copied());
+        let is_wanted = |&slot: &Slot| {
+            placement.partition_of_slot(slot) == source.partition
+                && only.is_none_or(|it| it == slot)
+        };
+        let slots: BTreeSet<_> = stored.chain(changes.slots()).filter(is_wanted).collect();
+        source.slots = slots.into_iter().collect();
+    }
+    Ok(Cut { epoch, rows_hash, changes, sources })
+}
+
+/// Gives one base, and a spare unless no other replica can give one.
+async fn open_bases(
+    client: &Client,
+    partition: PartitionId,
+    since: Epoch,
+    opened: &Opened,
+) -> Result<Vec<Base>> {
+    let mut replicas = Zone::ALL.map(|zone| NodeId::Replica(partition, zone)).to_vec();
+    replicas.rotate_left(usize::from(partition.0) % Zone::ALL.len());
+    let deadline = Instant::now() + PATIENCE;
+    let base = loop {
+        match open_base(client, &replicas, since, opened).await {
+            Err(error) if is_transient(&error) && Instant::now() < deadline => sleep(PAUSE).await,
+            base => break base?,
+        }
+        replicas.rotate_left(1);
+    };
+    replicas.retain(|&replica| replica != base.snapshot.replica());
+    for _ in 0..SPARE_ATTEMPTS {
+        if let Ok(spare) = open_base(client, &replicas, since, opened).await {
+            return Ok(vec![base, spare]);
+        }
+        replicas.rotate_left(1);
+    }
+    Ok(vec![base])
+}
+
+async fn open_base(
+    client: &Client,
+    replicas: &[NodeId],
+    since: Epoch,
+    opened: &Opened,
+) -> Result<Base> {
+    let snapshot = Arc::new(client.snapshot_of_any(replicas).await?);
+    if snapshot.epoch() < since {
+        snapshot.close().await;
+        return Err(BackupError::Unavailable(format!("{} is behind", snapshot.replica())).into());
+    }
+    opened.lock().unwrap().push(snapshot.clone());
+    let head: SnapshotHead = unpack(&snapshot.head().await?)?;
+    let key = head.hash_key[..].try_into().map_err(|_| anyhow!("the snapshot has no hash key"))?;
+    let slot_hashes = head.slot_hashes.iter();
+    let slot_hashes = slot_hashes.map(|it| Ok((Slot(it.slot.try_into()?), hash_from(&it.hash)?)));
+    let slot_hashes = slot_hashes.collect::<Result<_>>()?;
+    Ok(Base { snapshot, hash_key: HashKey::of_reader(key), slot_hashes })
+}
+
+/// Whether another replica, or the same one later, may do better.
+pub fn is_transient(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(BackupError::Unavailable(_) | BackupError::SnapshotLost(_)))
+}
+
+/// Reads one partition's log at least through the epoch `last`.
+async fn follow(
+    partition: PartitionId,
+    log: &mut ChangeReader,
+    last: Epoch,
+    found: &Mutex<(Changes, RowsHashes)>,
+) -> Result<()> {
+    let failed = || format!("cannot read the change log of partition {}", partition.0);
+    let mut deadline = Instant::now() + PATIENCE;
+    while log.cursor.next.epoch <= last {
+        let page = match log.next().await {
+            Err(BackupError::Unavailable(_)) if Instant::now() < deadline => {
+                sleep(PAUSE).await;
+                continue;
+            }
+            page => page.with_context(failed)?,
+        };
+        if !page.is_empty() {
+            deadline = Instant::now() + PATIENCE;
+        }
+        ensure!(Instant::now() < deadline, "{}: it stands still. Is a partition down?", failed());
+        let (changes, hashes) = &mut *found.lock().unwrap();
+        for block in page {
+            for entry in blocks::entries(&block.data)? {
+                changes.add(&entry)?;
+                if let Some(Kind::EpochEnd(end)) = &entry.kind {
+                    let hash = end.rows_hash.as_deref().map(hash_from).transpose()?;
+                    hashes.note(partition, Epoch(entry.epoch), hash);
+                }
+            }
+        }
+    }
+    Ok(())
+}

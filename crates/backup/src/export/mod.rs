@@ -1,0 +1,107 @@
+//! Reads the rows of a running cluster at one epoch.
+//!
+//! First comes the [`cut`]: two snapshots of each partition, and the changes that lead from them all to one epoch. Only
+//! that needs recording, and it takes seconds. Then each partition's rows are streamed through the merge.
+//!
+//! What has been printed cannot be taken back, and a snapshot that is opened later would be past the epoch. That
+//! is why each partition has a spare from the start: if a replica fails, its sibling goes on with the same slot.
+
+mod cut;
+mod stream;
+
+use std::{
+    io::{self, Write},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::join_all};
+use lockstep_client::{Client, Snapshot};
+use lockstep_model::{Epoch, Slot, StateHash, explicit_tag};
+use tokio::time::sleep;
+
+/// Each has two pages in memory, and keeps one thread busy at most.
+const PARTITIONS_AT_ONCE: usize = 8;
+/// A third of the leases, on recording and on a snapshot.
+const RENEWAL_PERIOD: Duration = Duration::from_secs(10);
+
+pub struct Export {
+    /// Only rows that begin with this are written.
+    pub prefix: Vec<u8>,
+    /// Appends a key and its value.
+    pub encode: fn(&mut Vec<u8>, &[u8], &[u8]),
+    /// It gets whole rows. It may block for any time.
+    pub out: Mutex<Box<dyn Write + Send>>,
+    pub progress: Progress,
+}
+
+#[derive(Default)]
+pub struct Progress {
+    pub rows: AtomicU64,
+    pub bytes: AtomicU64,
+    pub slots_done: AtomicU64,
+    /// 0 until the epoch has been chosen.
+    pub slots: AtomicU64,
+}
+
+pub struct Exported {
+    pub epoch: Epoch,
+    /// Of all the cluster's rows. Unset if the prefix has a whole tag, since only that slot is then read.
+    pub rows_hash: Option<StateHash>,
+}
+
+/// All that have been opened, so that they can be renewed and closed.
+type Opened = Mutex<Vec<Arc<Snapshot>>>;
+
+impl Export {
+    /// The epoch is later than all that was committed before the call. After an error, the output is incomplete.
+    pub async fn run(self: &Arc<Self>, client: &Client) -> Result<Exported> {
+        let opened = Opened::default();
+        let all = || opened.lock().unwrap().clone();
+        let renew = async {
+            loop {
+                sleep(RENEWAL_PERIOD).await;
+                // A replica that hangs must not delay the renewals of the others.
+                for snapshot in all() {
+                    tokio::spawn(
+                        async move { snapshot.slots(Slot(0)..Slot(0), Bytes::new()).await },
+                    );
+                }
+            }
+        };
+        let exported = tokio::select! {
+            exported = self.export(client, &opened) => exported,
+            never = renew => never,
+        };
+        join_all(all().iter().map(|snapshot| snapshot.close())).await;
+        exported
+    }
+
+    async fn export(self: &Arc<Self>, client: &Client, opened: &Opened) -> Result<Exported> {
+        let only = explicit_tag(&self.prefix).map(Slot::of_tag);
+        let cut = Arc::new(cut::take(client, only, opened).await?);
+        let slots = cut.sources.iter().map(|source| source.slots.len() as u64).sum::<u64>();
+        self.progress.slots.store(slots.max(1), Relaxed);
+        let streams = (0..cut.sources.len()).map(|source| stream::run(self, &cut, source));
+        let streams = futures::stream::iter(streams).buffer_unordered(PARTITIONS_AT_ONCE);
+        let hash = streams.try_collect::<Vec<_>>().await?.into_iter().sum();
+        ensure!(
+            cut.rows_hash.is_none_or(|expected| expected == hash),
+            "the rows do not add up to the cluster's hash at epoch {}: run `lockstep verify`",
+            cut.epoch
+        );
+        Ok(Exported { epoch: cut.epoch, rows_hash: cut.rows_hash })
+    }
+
+    fn write(&self, encoded: &[u8], rows: u64) -> io::Result<()> {
+        self.out.lock().unwrap().write_all(encoded)?;
+        self.progress.rows.fetch_add(rows, Relaxed);
+        self.progress.bytes.fetch_add(encoded.len() as u64, Relaxed);
+        Ok(())
+    }
+}

@@ -1,0 +1,161 @@
+//! Streams one partition's rows through the merge, and fails over to its spare snapshot.
+//!
+//! Both snapshots give the same rows in the same order once they are merged. So the spare begins the unfinished slot
+//! again, and leaves out as many rows as have been written of it.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use lockstep_model::{Slot, StateHash};
+use lockstep_portable::{Row, SlotPage, unpack};
+use tokio::{task::spawn_blocking, time::sleep};
+
+use super::{
+    Export,
+    cut::{Base, Cut, is_transient},
+};
+use crate::merge::SlotMerge;
+
+/// Failures in a row, with this pause between them. A replica that has restarted has no snapshot, so long
+/// waits would gain nothing.
+const MAX_FAILURES: usize = 20;
+const PAUSE: Duration = Duration::from_millis(250);
+
+struct Stream {
+    export: Arc<Export>,
+    cut: Arc<Cut>,
+    source: usize,
+    base: usize,
+    /// How many of the source's slots are finished, and the hash of their rows.
+    finished: usize,
+    hash: StateHash,
+    /// Of the slot after those.
+    merge: Option<SlotMerge>,
+    output: Output,
+}
+
+#[derive(Default)]
+struct Output {
+    encoded: Vec<u8>,
+    encoded_rows: u64,
+    /// Rows of the unfinished slot: from the present base, and from any.
+    merged: u64,
+    written: u64,
+}
+
+/// Gives the hash of the source's rows.
+pub async fn run(export: &Arc<Export>, cut: &Arc<Cut>, number: usize) -> Result<StateHash> {
+    let source = &cut.sources[number];
+    let mut stream = Stream {
+        export: export.clone(),
+        cut: cut.clone(),
+        source: number,
+        base: 0,
+        finished: 0,
+        hash: StateHash::default(),
+        merge: None,
+        output: Output::default(),
+    };
+    let mut failures = 0;
+    while let [first, ..] = source.slots[stream.finished..] {
+        let slots = first..Slot(source.slots[source.slots.len() - 1].0 + 1);
+        let snapshot = &source.bases[stream.base].snapshot;
+        let mut next = snapshot.slots(slots.clone(), Bytes::new()).await;
+        let error = loop {
+            let page = match next {
+                Ok(page) => page,
+                Err(error) => break anyhow::Error::from(error),
+            };
+            let is_last = page.cursor.is_empty();
+            let merging = spawn_blocking(move || stream.page(&page.data, is_last).map(|()| stream));
+            next = snapshot.slots(slots.clone(), page.cursor).await;
+            stream = merging.await??;
+            if stream.output.merged == stream.output.written {
+                failures = 0;
+            }
+            if stream.finished == source.slots.len() {
+                return Ok(stream.hash);
+            }
+        };
+        failures += 1;
+        if failures == MAX_FAILURES || !is_transient(&error) {
+            return Err(error.context(format!("cannot read partition {}", source.partition.0)));
+        }
+        (stream.merge, stream.output.merged) = (None, 0);
+        stream.base = (stream.base + 1) % source.bases.len();
+        sleep(PAUSE).await;
+    }
+    Ok(stream.hash)
+}
+
+impl Stream {
+    fn page(&mut self, data: &[u8], is_last: bool) -> Result<()> {
+        let (cut, rows) = (self.cut.clone(), unpack::<SlotPage>(data)?.rows);
+        let source = &cut.sources[self.source];
+        let (base, slots) = (&source.bases[self.base], &source.slots);
+        for Row { key, value } in &rows {
+            let slot = Slot::of_key(key);
+            while slots.get(self.finished).is_some_and(|&it| it < slot) {
+                self.finish_slot(base)?;
+            }
+            ensure!(slots.get(self.finished) == Some(&slot), "slot {} has no hash", slot.0);
+            if self.merge.is_none() {
+                self.merge = Some(self.begin_slot(base)?);
+            }
+            let Stream { merge, output, export, .. } = self;
+            let merge = merge.as_mut().expect("it has just been begun");
+            merge.row(key, value, &mut |key, value| output.row(export, key, value))?;
+        }
+        // The pages after the rows have the records of ids.
+        while (rows.is_empty() || is_last) && self.finished < slots.len() {
+            self.finish_slot(base)?;
+        }
+        self.flush()
+    }
+
+    fn begin_slot(&self, base: &Base) -> Result<SlotMerge> {
+        let slot = self.cut.sources[self.source].slots[self.finished];
+        let epochs = base.snapshot.epoch().next()..=self.cut.epoch;
+        SlotMerge::new(slot, &self.cut.changes, epochs, base.hash_key)
+    }
+
+    fn finish_slot(&mut self, base: &Base) -> Result<()> {
+        let merge = self.merge.take().map_or_else(|| self.begin_slot(base), Ok)?;
+        let base_hash = base.slot_hashes.get(&merge.slot()).copied().unwrap_or_default();
+        let Stream { output, export, .. } = self;
+        let hash = merge.finish(base_hash, &mut |key, value| output.row(export, key, value));
+        self.hash +=
+            hash.with_context(|| format!("the snapshot of {}", base.snapshot.replica()))?;
+        self.finished += 1;
+        self.export.progress.slots_done.fetch_add(1, Relaxed);
+        (self.output.merged, self.output.written) = (0, 0);
+        // Slots with changes alone could otherwise add up to any size.
+        if self.output.encoded.len() > 4 << 20 { self.flush() } else { Ok(()) }
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        let Output { encoded, encoded_rows, .. } = &mut self.output;
+        self.export
+            .write(encoded, std::mem::take(encoded_rows))
+            .context("cannot write the rows")?;
+        encoded.clear();
+        Ok(())
+    }
+}
+
+impl Output {
+    fn row(&mut self, export: &Export, key: &[u8], value: &[u8]) {
+        self.merged += 1;
+        if self.merged > self.written {
+            self.written = self.merged;
+            if key.starts_with(&export.prefix) {
+                (export.encode)(&mut self.encoded, key, value);
+                self.encoded_rows += 1;
+            }
+        }
+    }
+}
