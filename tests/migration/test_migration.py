@@ -199,13 +199,15 @@ def test_the_old_version_runs_again_on_what_was_kept(format: int) -> None:
         guide = (ROOT / "docs/upgrading.md").read_text()
         [script] = re.findall(r"## Going back.*?```sh\n(.*?)```", guide, re.DOTALL)
         script = script.replace("format-13", f"format-{format}")
-        subprocess.check_call(["bash", "-ec", script], cwd=cluster.folder)
-        start(cluster, old_program(format))
-        check(cluster, known)
-        stop(cluster)
-        ended(migrating(cluster.folder, format))
-        start(cluster)
-        check(cluster, known)
+        for _ in range(2):
+            subprocess.check_call(["bash", "-ec", script], cwd=cluster.folder)
+            start(cluster, old_program(format))
+            check(cluster, known)
+            stop(cluster)
+            ended(migrating(cluster.folder, format))
+            start(cluster)
+            check(cluster, known)
+            stop(cluster)
 
 
 @pytest.mark.parametrize("damaged", ["rep-1-0/data/*.sst", "rep-*/data/*.sst", "seq-*/data/*"])
