@@ -18,10 +18,14 @@ use std::{
 
 use anyhow::{Context, ensure};
 use lockstep_executor::{Beginning, BuildError, StoreBuilder, Witnessed, scrub_stored};
-use lockstep_membership::founding::{Charter, Ticket};
+use lockstep_membership::{
+    founding::{Charter, Ticket},
+    layout::Site,
+};
 use lockstep_model::{NodeId, Settings, StateHash, store::Fault};
 use lockstep_platform::{
     ClusterFile,
+    membership::Membership,
     security::{Identity, Keyring, Table, Versioned},
 };
 use lockstep_storage::{RocksStore, files};
@@ -140,6 +144,8 @@ fn write_small_files(
     let data =
         lockstep_node::make_founder(&plan.cluster, node.name, &folder, &plan.charter, ticket)?;
     host.membership_of(node).write(&folder, Format::V13)?;
+    // Otherwise a copy that is taken before the first start could not tell that it has moved.
+    Membership::load(&folder, node.name)?.settle(Site::default(), &plan.cluster.nodes)?;
     if let Some((certs, tokens)) = job.certs.as_ref().zip(tokens) {
         let table =
             Table::decode(tokens.encoded.as_bytes()).context("cannot convert the tokens")?;

@@ -11,7 +11,7 @@ use std::{
 };
 
 use lockstep_migrate::{Job, Outcome, migrate};
-use lockstep_platform::{Certs, ClusterFile};
+use lockstep_platform::{Certs, ClusterFile, NodeEntry};
 use lockstep_storage::{files, sealed};
 use rustix::process::Signal;
 use serde_json::Value;
@@ -114,6 +114,17 @@ fn migrates(format: u32) {
     assert!(kept.by_ref().eq(old));
     assert!(site.expect(0, MIGRATE).out.starts_with("Nothing was changed"));
     assert_opens_whole(site, format);
+}
+
+#[test]
+fn a_migrated_folder_knows_its_addresses_before_its_first_start() {
+    let site = unpack(13);
+    migrate_golden(&site, |_| {}).unwrap();
+    let path = site.path("shop/cluster.toml");
+    let mut cluster = ClusterFile::load(&path).unwrap();
+    cluster.nodes[0] = NodeEntry::at(cluster.nodes[0].name, "127.0.0.2", site.port.into()).unwrap();
+    cluster.save(&path).unwrap();
+    site.expect_error("node --dir shop --name seq-0-0", "may be a copy");
 }
 
 #[test]
