@@ -8,12 +8,12 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use lockstep_client::{
     Client, NodeReport,
-    api::{NodeStatus, Standing},
+    api::{Node, NodeStatus, Standing},
 };
 use lockstep_membership::layout::Site;
 use lockstep_model::{NodeId, Topology, Zone};
 use lockstep_node::{NodeError, NodeOptions, claim_name, claimed_address};
-use lockstep_platform::{ClusterFile, NodeEntry};
+use lockstep_platform::{ClusterFile, NodeEntry, membership::HIDDEN_ADDRESS};
 
 use crate::{
     exit::Exit,
@@ -99,8 +99,20 @@ async fn connect(file: &ClusterFile) -> anyhow::Result<Client> {
 /// answer, since a replacement must be able to restart before its peers do.
 async fn count_replacements(file: &ClusterFile, name: NodeId) -> anyhow::Result<u32> {
     let Ok(Ok(client)) = tokio::time::timeout(TIMEOUT, connect(file)).await else { return Ok(0) };
-    let nodes = &client.cluster().nodes;
-    Ok(nodes.iter().find(|node| node.name == name.to_string()).map_or(0, |node| node.replacements))
+    match client.cluster().nodes.iter().find(|node| node.name == name.to_string()) {
+        Some(node) => replacements_of(&client, node).await,
+        None => Ok(0),
+    }
+}
+
+/// `Describe` gives no count for a node whose address it hides.
+async fn replacements_of(client: &Client, node: &Node) -> anyhow::Result<u32> {
+    if node.address != HIDDEN_ADDRESS {
+        return Ok(node.replacements);
+    }
+    let standings = client.standings(TIMEOUT).await?;
+    let counts = standings.iter().map(|it| it.replacements.get(&node.name).copied().unwrap_or(0));
+    counts.max().context("no node answers")
 }
 
 /// Waits until the node may be replaced, and returns its site and how often it has been replaced
@@ -130,7 +142,8 @@ async fn await_replaceable(
         let risk = risk(client.topology(), name, status_of)
             .or_else(|| lone_sibling_risk(name, status_of, &mut alone_since));
         let Some(risk) = risk.filter(|_| !accept_data_loss) else {
-            return Ok((site_to_join(&client, file, name).await?, node.replacements));
+            let site = site_to_join(&client, file, name).await?;
+            return Ok((site, replacements_of(&client, node).await?));
         };
         if explained.replace(risk.clone()).as_ref() != Some(&risk) {
             note(format_args!(

@@ -42,7 +42,7 @@ use crate::{
 };
 use lockstep_platform::{
     ClusterFile, NodeEntry,
-    membership::Replacements,
+    membership::{HIDDEN_ADDRESS, Replacements},
     security::{Expiry, Grant, Identity, Keyring, Rights},
 };
 
@@ -467,10 +467,8 @@ impl Frontend {
         let totals = report.totals.filter(|_| matches!(self.me, NodeId::Sequencer(..)));
         api::NodeStatus {
             node: Some(self.node(self.me)),
-            replacements: self
-                .replacements
-                .all()
-                .iter()
+            replacements: (self.replacements.all().iter())
+                .filter(|latest| !self.replacements.is_hidden(latest.node.name))
                 .map(|latest| u64::from(latest.incarnation.number))
                 .sum(),
             pid: std::process::id(),
@@ -579,9 +577,10 @@ impl Frontend {
             Some(latest) => node(&latest.node, latest.incarnation.number),
             None => node(listed, 0),
         };
-        // This node may be a copy, and its clients must not write to the original's cluster.
-        if self.replacements.is_rejected_by(listed.name) {
-            located.address = "0.0.0.0:0".into();
+        // This node may be a copy, and its clients must not write to the original's cluster. They
+        // ask for the address again once the count grows.
+        if self.replacements.is_hidden(listed.name) {
+            (located.address, located.replacements) = (HIDDEN_ADDRESS.into(), 0);
         }
         located
     }

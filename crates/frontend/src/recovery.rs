@@ -101,6 +101,9 @@ fn standing(frontend: &Frontend) -> Result<api::Standing, Status> {
         cluster_file: frontend.cluster_file.clone(),
         site: frontend.replacements.site().map(|it| codec::encode(&it)).unwrap_or_default(),
         rejected_by: frontend.replacements.rejections().keys().map(ToString::to_string).collect(),
+        replacements: (frontend.replacements.all().iter())
+            .map(|latest| (latest.node.name.to_string(), latest.incarnation.number))
+            .collect(),
     })
 }
 

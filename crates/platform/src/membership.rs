@@ -54,6 +54,8 @@ pub enum MembershipError {
 }
 
 const FILE: &str = "membership";
+/// What clients are told of a node that may be another cluster's.
+pub const HIDDEN_ADDRESS: &str = "0.0.0.0:0";
 
 pub type Greeting = dial_back::Greeting<NodeEntry>;
 pub type Replacement = fencing::Replacement<NodeEntry>;
@@ -105,6 +107,16 @@ struct Published {
     latest: BTreeMap<NodeId, Replacement>,
     site: Option<Site>,
     rejections: BTreeMap<NodeId, Rejection>,
+    /// The latest incarnation of each peer that has taken this process for the holder of its name.
+    accepted_by: BTreeMap<NodeId, Incarnation>,
+}
+
+impl Published {
+    fn is_unconfirmed(&self, name: NodeId) -> bool {
+        let is_new =
+            |latest: &Replacement| self.accepted_by.get(&name) != Some(&latest.incarnation);
+        matches!(name, NodeId::Sequencer(..)) && self.latest.get(&name).is_some_and(is_new)
+    }
 }
 
 impl Replacements {
@@ -127,13 +139,32 @@ impl Replacements {
         self.0.read().unwrap().site
     }
 
-    /// The peers that reject this node. They may be another cluster's, so no client is sent there.
+    /// The peers that reject this node.
     pub fn rejections(&self) -> BTreeMap<NodeId, Rejection> {
         self.0.read().unwrap().rejections.clone()
     }
 
     pub fn is_rejected_by(&self, peer: NodeId) -> bool {
         self.0.read().unwrap().rejections.contains_key(&peer)
+    }
+
+    /// The replaced sequencers that have yet to accept this process. Their addresses are from the
+    /// folder, so if that is a copy they lead to the original's cluster.
+    pub fn unconfirmed(&self) -> Vec<NodeId> {
+        let published = self.0.read().unwrap();
+        published.latest.keys().copied().filter(|&name| published.is_unconfirmed(name)).collect()
+    }
+
+    /// Whether the node may be another cluster's, so that no client must be sent there.
+    pub fn is_hidden(&self, name: NodeId) -> bool {
+        let published = self.0.read().unwrap();
+        published.rejections.contains_key(&name) || published.is_unconfirmed(name)
+    }
+
+    pub fn set_accepted_by(&self, peer: NodeId, incarnation: Incarnation) {
+        let accepted_by = &mut self.0.write().unwrap().accepted_by;
+        let latest = accepted_by.entry(peer).or_default();
+        *latest = incarnation.max(*latest);
     }
 
     pub fn set_rejection(&self, peer: NodeId, rejection: Option<Rejection>) {
@@ -263,6 +294,7 @@ impl Membership {
         let mut published = self.known.0.write().unwrap();
         let replacements = self.fence.replacements().into_iter();
         published.latest = replacements.map(|latest| (latest.node.name, latest)).collect();
+        published.accepted_by.insert(self.fence.name(), self.fence.mine());
         published.site = self.layout().map(|layout| layout.site);
     }
 

@@ -64,10 +64,14 @@ impl Drill {
         file.save(&path).unwrap();
     }
 
+    fn address(&self, host: u8, name: &str) -> String {
+        let port = self.site.port + 2 * ALL.iter().position(|it| *it == name).unwrap() as u16;
+        format!("127.0.0.{host}:{port}")
+    }
+
     /// What a command prints, if it succeeds through that node on that host.
     fn ask(&self, host: u8, name: &str, line: &str) -> Option<String> {
-        let port = self.site.port + 2 * ALL.iter().position(|it| *it == name).unwrap() as u16;
-        let line = format!("{line} --endpoint 127.0.0.{host}:{port}");
+        let line = format!("{line} --endpoint {}", self.address(host, name));
         let output = self.site.command(&line).output().unwrap();
         output.status.success().then(|| String::from_utf8(output.stdout).unwrap().trim().into())
     }
@@ -192,4 +196,29 @@ fn one_node_moves_with_its_folder_and_then_the_whole_cluster_moves_there_and_bac
     fs::remove_dir_all(drill.site.path("shop/rep-0-0")).unwrap();
     drill.start("shop", &["rep-0-0"]);
     drill.await_report(1, "rep-0-0", "\"serving\":true");
+}
+
+#[test]
+fn a_remembered_sequencer_is_not_given_to_clients_until_it_accepts_the_node() {
+    let mut drill = Drill::new();
+    drill.nodes.clear();
+    drill.start("shop", &["seq-0-0", "seq-0-1", "rep-0-0", "rep-0-1", "rep-0-2"]);
+    assert_eq!(drill.owner(1), "bob");
+    let lists_it = |drill: &Drill, name| {
+        let status =
+            drill.site.command("status --json --endpoint").arg(drill.address(1, name)).output();
+        String::from_utf8(status.unwrap().stdout).unwrap().contains("127.0.0.2")
+    };
+    assert!(!lists_it(&drill, "seq-0-0") && !lists_it(&drill, "rep-0-0"));
+    drill.start("shop", &[REPLACED]);
+    eventually(|| lists_it(&drill, "seq-0-0") && lists_it(&drill, "rep-0-0"));
+
+    // While it is hidden, its successor must still get a higher number.
+    drill.nodes.clear();
+    fs::remove_dir_all(drill.site.path("shop").join(REPLACED)).unwrap();
+    drill.start("shop", &["seq-0-0", "seq-0-1", "rep-0-0", "rep-0-1", "rep-0-2"]);
+    assert_eq!(drill.owner(1), "bob");
+    drill.replace("shop", REPLACED, 3);
+    let record = fs::read_to_string(drill.site.path("shop/seq-0-2/membership")).unwrap();
+    assert!(record.contains("[mine]\nnumber = 2"), "{record}");
 }

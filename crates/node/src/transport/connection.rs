@@ -356,7 +356,13 @@ impl Connection {
         match (self.kinship, &self.greeting) {
             (Kinship::SameFounding, Some(greeting)) => membership.greeted(greeting, self.dialled),
             // An empty folder greets only if it has claimed its name, by `lockstep replace`.
-            (Kinship::PeerIsEmpty, Some(greeting)) => membership.greeted(greeting, false),
+            (Kinship::PeerIsEmpty, Some(greeting)) => {
+                membership.greeted(greeting, false);
+                // It hears nobody yet, but has found this process at the name's address.
+                if !self.dialled {
+                    membership.known.set_accepted_by(greeting.name, greeting.incarnation());
+                }
+            }
             _ => {}
         }
         match self.verdict(membership).filter(|_| !self.dialled) {

@@ -29,6 +29,9 @@ impl Transport {
         let (dialled, is_probe, remote) =
             (connection.dialled, connection.is_probe, connection.remote);
         if let Some(opinion) = connection.opinion.take() {
+            if let Some(greeting) = connection.greeting.as_ref().filter(|_| opinion.is_ok()) {
+                self.membership.known.set_accepted_by(peer, greeting.incarnation());
+            }
             self.note_opinion(now, peer, opinion.err());
         }
         if was_greeted {
@@ -121,6 +124,13 @@ impl Transport {
                  at {address}. It may run on a copy of that node's folder"
             ),
         );
+    }
+
+    /// Asks the replaced sequencers what they make of this node, so that clients can be sent to them.
+    pub(super) fn call_on_unconfirmed(&mut self) {
+        for name in self.membership.known.unconfirmed() {
+            self.call_on(name);
+        }
     }
 
     /// Records whether `peer` takes this node for the holder of its name.

@@ -35,6 +35,7 @@ impl Transport {
         (self.hello.founding, self.hello.has_charter) = (Some(charter.founding()), true);
         self.charter = Some(charter);
         self.greet_anew(now);
+        self.call_on_unconfirmed();
     }
 
     /// Closes every connection, since each began with a hello that no longer holds.

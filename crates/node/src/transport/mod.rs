@@ -399,6 +399,7 @@ impl Transport {
             if self.membership.known.is_rejected_by(name) {
                 self.call_on(name);
             }
+            self.call_on_unconfirmed();
         }
     }
 
@@ -421,6 +422,7 @@ impl Transport {
         for to in due.map(|(&to, _)| to).collect::<Vec<_>>() {
             self.dial(now, to);
         }
+        self.call_on_unconfirmed();
         let dials = self.peers.values().filter(|peer| peer.wants_dial()).map(|peer| peer.dial_at);
         let deadlines = self.connections.iter().filter_map(|(_, connection)| connection.deadline());
         self.chores_at = dials.chain(deadlines).fold(self.chores_at, Time::min);

@@ -67,6 +67,7 @@ impl Transport {
         for key in clogged {
             self.close(now, key, io::Error::other("it is too far behind to take news").into());
         }
+        self.call_on_unconfirmed();
         Ok(())
     }
 }
