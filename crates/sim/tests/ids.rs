@@ -754,3 +754,23 @@ fn chosen_ids_need_no_quota_of_memory_but_need_room_on_disk() {
         Answer::Refused(Refusal::DiskFull(PartitionId(0)))
     );
 }
+
+#[test]
+fn windows_end_in_their_time_on_a_lane_that_has_one_sequencer_left() {
+    let (mut world, wallets) = running_on(Topology { lanes: 3, partitions: 3 }, |_| {});
+    let usual = write_for(&mut world, LIFE + SECOND);
+    for zone in [1, 2] {
+        world.kill(NodeId::Sequencer(LaneId(0), Zone(zone)), OUTAGE);
+    }
+    write_for(&mut world, LIFE);
+    let now = world.log_time().millis;
+    let [paid, unsent] = [now, now - 1].map(|date| with_date(&wallets[..1], date));
+    let first = ask(&mut world, paid.clone(), Wait::Outcome);
+    assert!(matches!(first, Answer::Decided(_, Ok(_))), "{first:?}");
+    let during = write_for(&mut world, LIFE + 4 * SECOND);
+    assert!(during < usual * 5 / 4, "{during} after {usual}");
+    assert_eq!(ask(&mut world, paid, Wait::Outcome), first);
+    assert_eq!(ask(&mut world, unsent, Wait::Outcome), Answer::Refused(Refusal::Expired));
+    world.run_for(OUTAGE / 2);
+    world.settle();
+}
