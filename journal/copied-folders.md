@@ -52,4 +52,4 @@ With the fix, both kinds of copy restored, in one run each. The note about token
 ## What remains
 
 - Whatever answers at a node's address is that node. An operator who points production's host names or files at a copy with unchanged files has swapped a disk, and only the rules for old disks apply.
-- A copy that sees no move learns that it is one only from a rejection. Until then it can list a replacement's address to its clients, and `replace` cannot refuse to run in it.
+- A copy that sees no move learns that it is one only from a rejection. That once let its clients and its claims reach the original: see [L12](bugs/l12-unmoved-copies.md).

@@ -15,6 +15,7 @@ import time
 import urllib.parse
 import zlib
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from disk_mishaps import exited, power_cut, require, status
 from harness import Cluster, conclude, word
@@ -36,13 +37,13 @@ class Order:
 
 class Shop(Cluster):
     def start(self, *names):
-        text = open(f"{self.dir}/cluster.toml").read()
+        file = Path(self.dir, "cluster.toml")
+        text = file.read_text()
         if "[settings]" not in text:
             text += f"[settings]\nrequest_ttl_s = {WINDOW_S}\ncheckpoint_interval_s = 1\n"
             text += "memory_mb = 512\ncache_mb = 16\nelection_timeout_ms = 300\n"
             text += f"receipt_retention_s = {RETENTION_S}\n" if RETENTION_S else ""
-            with open(f"{self.dir}/cluster.toml", "w") as file:
-                file.write(text)
+            file.write_text(text)
         super().start(*names)
 
 
@@ -160,9 +161,10 @@ def break_something(dice):
 
 
 def findings(order, runs):
-    if RETENTION_S and not order.is_dated and order.answers:
+    if RETENTION_S and not order.is_dated:
         # Log time is never ahead of real time. A copy that got no outcome may run later.
-        if order.answers[-1][2] > RETENTION_S or order.answers[-1][0].startswith("un"):
+        last, _, after_s = order.answers[-1]
+        if after_s > RETENTION_S or last.startswith("un"):
             runs = None
     within = [it for it in order.answers if runs is not None or it[2] < RETENTION_S]
     words = {it[0] for it in within}

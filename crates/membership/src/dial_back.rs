@@ -16,7 +16,9 @@
 //! No address is compared, so proxies and address translation make no difference.
 //!
 //! News of replacements counts as a message, with one exception: a caller's claim to its own name
-//! is taken at once, since that says where to dial back. Nothing at all is taken from a node of
+//! is taken at once, since that says where to dial back. But the caller must have this node's address
+//! from its cluster file. An address that it only remembers may lead from a copy to the original's
+//! cluster, so such a node waits for the news from a peer. Nothing at all is taken from a node of
 //! another [`Site`].
 //!
 //! # The invariant
@@ -43,12 +45,14 @@ pub struct Greeting<Node> {
     pub site: Site,
     /// Its replacement of the name's earlier machine, if it came in as one.
     pub claim: Option<Replacement<Node>>,
+    /// Whether its cluster file lists the address that it has for the other end.
+    pub is_listed: bool,
 }
 
 impl<Node: Named> Greeting<Node> {
-    pub fn new(fence: &Fence<Node>, site: Site, process: u64) -> Greeting<Node> {
+    pub fn new(fence: &Fence<Node>, site: Site, process: u64, is_listed: bool) -> Greeting<Node> {
         let claim = fence.replacement_of(fence.name()).filter(|it| it.incarnation == fence.mine());
-        Greeting { name: fence.name(), process, site, claim: claim.cloned() }
+        Greeting { name: fence.name(), process, site, claim: claim.cloned(), is_listed }
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -91,7 +95,7 @@ impl DialBack {
     ) {
         if self.site.is_same(&peer.site) {
             let claim = peer.claim.iter().filter(|claim| claim.node.name() == peer.name);
-            fence.learn(claim.cloned().collect());
+            fence.learn(claim.filter(|_| was_dialled || peer.is_listed).cloned().collect());
             if was_dialled && !fence.ignores(peer.name, peer.incarnation()) {
                 self.answered.insert(peer.name, peer.process);
             }

@@ -146,6 +146,11 @@ impl Layout {
         self.own.extend(own);
     }
 
+    /// Whether the cluster file has the node where the folder knows it to be.
+    pub fn is_listed<Node: Located>(&self, fence: &Fence<Node>, name: NodeId) -> bool {
+        self.address(fence, name) == self.listed.get(&name.to_string()).map(String::as_str)
+    }
+
     /// Where the folder last knew a node to be.
     fn address<'a, Node: Located>(
         &'a self,

@@ -266,8 +266,10 @@ impl Membership {
     }
 
     /// `None` until the folder has joined a cluster or claimed a name.
-    pub fn greeting(&self) -> Option<Greeting> {
-        Some(Greeting::new(&self.fence, self.layout()?.site, self.process))
+    pub fn greeting(&self, to: NodeId) -> Option<Greeting> {
+        let layout = self.layout()?;
+        let is_listed = layout.is_listed(&self.fence, to);
+        Some(Greeting::new(&self.fence, layout.site, self.process, is_listed))
     }
 
     /// See [`DialBack::greeted`].

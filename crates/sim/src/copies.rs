@@ -10,7 +10,7 @@
 //! Each seed [plays](play) one long story. [`explore`] is a model check: it tries every short one.
 //!
 //! Two mistakes are left out, because the rules do not cover them. `docs/guarantees.md` states both.
-//! A name is replaced among the copies only once they have moved. And an
+//! Among copies that have not moved, no name is replaced with a file that leads to an original. And an
 //! original's file is made to list a copy only while the original cluster has never moved.
 
 use std::{
@@ -37,10 +37,12 @@ pub struct Rules {
     pub dials_back: bool,
     pub follows_moves: bool,
     pub compares_sites: bool,
+    pub doubts_claims: bool,
 }
 
 impl Rules {
-    pub const ALL: Rules = Rules { dials_back: true, follows_moves: true, compares_sites: true };
+    pub const ALL: Rules =
+        Rules { dials_back: true, follows_moves: true, compares_sites: true, doubts_claims: true };
 }
 
 /// An address says whose machine it is: `original-…` or `copy-…`.
@@ -88,6 +90,17 @@ struct Machine {
 }
 
 impl Machine {
+    fn is_shadowed(&self) -> bool {
+        self.shadowed == self.file
+    }
+
+    /// Whether it has claimed a name among copies that have not moved.
+    fn has_unmoved_claim(&self, moves: u32) -> bool {
+        let claim = self.fence.replacement_of(name(self.zone));
+        self.layout.site.moves == moves
+            && claim.is_some_and(|it| it.node.address.starts_with("copy"))
+    }
+
     /// Where a connection from here to that zone's node arrives.
     fn route(&self, zone: usize) -> Rc<str> {
         let host = self.fence.replacement_of(name(zone)).map_or(&self.file[zone], |it| &it.node);
@@ -123,6 +136,8 @@ enum Event {
         zone: usize,
         new: u8,
     },
+    /// On a copy's folder, and with the copied file, whose host names lead to the copies.
+    ReplaceShadowed(usize),
     MoveOriginals,
     Call {
         machine: usize,
@@ -204,6 +219,12 @@ impl Model {
             } else {
                 Event::Start(machine)
             });
+            if it.is_shadowed() && it.layout.site.moves == self.moves_when_copied {
+                events.push(Event::ReplaceShadowed(machine));
+            }
+            if it.is_copy && it.has_unmoved_claim(self.moves_when_copied) {
+                continue;
+            }
             if it.is_copy || (self.holders.contains(&machine) && self.site == Site::default()) {
                 let own = 1 << it.zone;
                 let files = (0..=ALL_NEW).filter(|new| (new & own != 0) == it.is_copy);
@@ -257,6 +278,9 @@ impl Model {
             }
             Event::StartCopies { new, is_present } => {
                 for copy in self.those(true) {
+                    if self.machines[copy].has_unmoved_claim(self.moves_when_copied) {
+                        continue;
+                    }
                     let rest = if is_present { &self.present } else { &self.machines[copy].file };
                     self.restart(copy, edited(rest, new), tally);
                 }
@@ -276,6 +300,15 @@ impl Model {
                 let node = host(zone, &format!("copy-new{}", self.machines.len()));
                 let site = self.moved_copy().expect("a copy has moved");
                 self.claim(node, true, edited(&self.present, new), site);
+            }
+            Event::ReplaceShadowed(machine) => {
+                let count = self.machines.len();
+                let copy = self.machine(machine);
+                copy.fence.claim(host(copy.zone, &format!("copy-claim{machine}")), count as u32, 0);
+                drop(copy.fence.take_duty());
+                copy.layout.stay(&copy.fence, &copy.file);
+                let file = copy.file.clone();
+                self.restart(machine, file, tally);
             }
             Event::MoveOriginals => {
                 let stem = format!("original-moved{}", self.site.moves);
@@ -364,7 +397,10 @@ impl Model {
 
     fn greet(&mut self, to: usize, from: usize, was_dialled: bool) -> Result<Verdict, Broken> {
         let sender = self.machines[from].clone();
-        let greeting = Greeting::new(&sender.fence, self.stated_site(&sender), from as u64);
+        let is_listed = !self.rules.doubts_claims
+            || sender.layout.is_listed(&sender.fence, name(self.machines[to].zone));
+        let greeting =
+            Greeting::new(&sender.fence, self.stated_site(&sender), from as u64, is_listed);
         let mut fence = self.machines[to].fence.clone();
         self.dial_backs[to].greeted(&mut fence, &greeting, was_dialled);
         let verdict = self.dial_backs[to].judge(&fence, &greeting);
@@ -393,22 +429,40 @@ impl Model {
         Ok(())
     }
 
+    /// Whether a holder and both others remember only each other's former replacements. Those override
+    /// any cluster file, so it takes another `lockstep replace`.
+    fn is_lost(&self, zone: usize) -> bool {
+        let fence = |zone: usize| &self.machines[self.holders[zone]].fence;
+        let is_stale = |from, to| {
+            fence(from).replacement_of(name(to)).is_some_and(|it| it.incarnation < fence(to).mine())
+        };
+        (0..3).filter(|&it| it != zone).all(|it| is_stale(zone, it) && is_stale(it, zone))
+    }
+
     /// Gives the originals their right files, with the copies still running.
-    fn heal(&mut self, tally: &mut Tally) -> Result<(), Broken> {
-        let holders = self.holders;
-        for holder in holders {
+    fn heal(&mut self, may_replace: bool, tally: &mut Tally) -> Result<(), Broken> {
+        for holder in self.holders {
             self.restart(holder, self.present.clone(), tally);
         }
-        for is_last in [false, false, true] {
-            for (caller, zone) in
-                holders.into_iter().flat_map(|it| (0..3).map(move |zone| (it, zone)))
-            {
-                if caller != holders[zone] && !self.call(caller, zone, tally)? && is_last {
-                    return Err("two originals do not hear each other");
-                }
+        self.call_around(tally)?;
+        self.call_around(tally)?;
+        let lost = Vec::from_iter((0..3).filter(|&zone| self.is_lost(zone)));
+        if may_replace && !lost.is_empty() {
+            lost.into_iter().try_for_each(|zone| self.happen(Event::Replace(zone), tally))?;
+            return self.heal(false, tally);
+        }
+        self.call_around(tally)?.then_some(()).ok_or("two originals do not hear each other")
+    }
+
+    /// Each holder calls each other. Returns whether all are heard.
+    fn call_around(&mut self, tally: &mut Tally) -> Result<bool, Broken> {
+        let mut is_whole = true;
+        for (own, caller) in self.holders.into_iter().enumerate() {
+            for zone in (0..3).filter(|&zone| zone != own) {
+                is_whole &= self.call(caller, zone, tally)?;
             }
         }
-        Ok(())
+        Ok(is_whole)
     }
 }
 
@@ -422,7 +476,8 @@ pub(crate) fn play(seed: u64, tally: &mut Tally) {
         story.push(dice.pick(&events));
         model.happen(story[story.len() - 1], tally)
     };
-    let outcome = (0..STEPS).try_for_each(|_| step(&mut model)).and_then(|()| model.heal(tally));
+    let outcome =
+        (0..STEPS).try_for_each(|_| step(&mut model)).and_then(|()| model.heal(true, tally));
     assert_eq!(outcome, Ok(()), "after {story:?}");
 }
 
@@ -437,7 +492,7 @@ pub fn explore(rules: Rules, depth: usize) -> Result<usize, String> {
             continue;
         }
         let fail = |broken, story: &[Event]| format!("{broken}, after {story:?}");
-        model.clone().heal(tally).map_err(|broken| fail(broken, &story))?;
+        model.clone().heal(true, tally).map_err(|broken| fail(broken, &story))?;
         let operators = if events < depth { model.events() } else { Vec::new() };
         for event in operators.into_iter().chain(model.calls()) {
             let (mut next, story) = (model.clone(), [&story[..], &[event]].concat());

@@ -14,6 +14,7 @@ fn without_any_one_rule_a_copy_meets_an_original() {
         Rules { dials_back: false, ..Rules::ALL },
         Rules { follows_moves: false, ..Rules::ALL },
         Rules { compares_sites: false, ..Rules::ALL },
+        Rules { doubts_claims: false, ..Rules::ALL },
     ] {
         let story = explore(rules, 3).unwrap_err();
         assert!(story.starts_with("a copy and") || story.contains("a copy's claim"), "{story}");

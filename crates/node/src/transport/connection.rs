@@ -188,7 +188,7 @@ impl Connection {
     }
 
     fn say_hello(&mut self, to: NodeId, me: &Hello, membership: &Membership) {
-        self.outbox.push(&me.addressed_to(to, membership.greeting(), self.is_probe));
+        self.outbox.push(&me.addressed_to(to, membership.greeting(to), self.is_probe));
         self.outbox.close_frame();
     }
 

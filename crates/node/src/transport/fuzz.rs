@@ -52,7 +52,13 @@ impl serde::Serialize for Verbatim<'_> {
 pub fn peer(greets: bool, payloads: &[&[u8]], noise: &[u8], fragment_bytes: usize) -> usize {
     let (me, caller) = (CLUSTER.nodes[0].name, CLUSTER.nodes[1].name);
     let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
-    let greeting = Greeting { name: caller, process: 1, site: Default::default(), claim: None };
+    let greeting = Greeting {
+        name: caller,
+        process: 1,
+        site: Default::default(),
+        claim: None,
+        is_listed: true,
+    };
     if greets {
         outbox.push(&hello_of(caller).addressed_to(me, Some(greeting.clone()), false));
     }

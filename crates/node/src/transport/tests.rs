@@ -387,8 +387,13 @@ fn a_change_to_what_surrounds_the_messages_comes_with_a_new_version() {
     let claim =
         lockstep_platform::membership::Replacement { incarnation: Default::default(), node };
     let (news, site) = (vec![claim.clone()], Default::default());
-    let greeting =
-        lockstep_platform::membership::Greeting { name, process: 0, site, claim: Some(claim) };
+    let greeting = lockstep_platform::membership::Greeting {
+        name,
+        process: 0,
+        site,
+        claim: Some(claim),
+        is_listed: true,
+    };
     let mut hello = Hello::new(&cluster::<0>().0, name).addressed_to(name, Some(greeting), false);
     hello.founding = "0".parse().ok();
     lockstep_model::assert_formats!(
