@@ -2,6 +2,8 @@
 //!
 //! - [`merge`] brings snapshots of different epochs to one, and knows nothing of where they come from.
 //! - [`export`] feeds it from live replicas.
+//! - [`import`] loads a file of rows.
 
 pub mod export;
+pub mod import;
 pub mod merge;

@@ -6,6 +6,7 @@ mod config;
 mod connect;
 mod exit;
 mod export;
+mod import;
 mod init;
 mod memory;
 mod migrate;
@@ -75,6 +76,7 @@ enum Command {
     Put(transact::Put),
     Delete(transact::Delete),
     Export(export::Args),
+    Import(import::Args),
     Bench(bench::Args),
 }
 
@@ -120,6 +122,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Put(args) => block_on(args.run()),
         Command::Delete(args) => block_on(args.run()),
         Command::Export(args) => block_on(export::run(args)),
+        Command::Import(args) => block_on(import::run(args)),
         Command::Bench(args) => block_on(bench::run(args)),
     }
 }

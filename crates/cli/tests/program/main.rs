@@ -12,6 +12,7 @@ mod disks;
 mod exports;
 mod founding;
 mod harness;
+mod imports;
 mod layouts;
 mod leftovers;
 mod load;

@@ -1,0 +1,148 @@
+//! Reads a CSV of keys and values, as spreadsheets save one. Where a file could mean two things, it is refused.
+
+use std::io::{self, Cursor, Read};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use csv::StringRecord;
+use lockstep_model::text;
+
+use super::{
+    Take,
+    lines::{Lines, MAX_ROW_BYTES},
+};
+
+const SEPARATORS: [char; 3] = [',', ';', '\t'];
+const UNCLOSED: &str = "a quote is opened and never closed";
+
+/// Gives the parser one line at a time, so that it is known where a record began and whether its quotes ended.
+struct Feed<'a> {
+    lines: Lines<'a>,
+    line: Cursor<String>,
+    /// Of the record that is being read: its first line that is not empty, and its bytes so far.
+    first_line: Option<u64>,
+    bytes: usize,
+    has_ended: bool,
+}
+
+impl Feed<'_> {
+    fn advance(&mut self) -> io::Result<()> {
+        self.has_ended = !self.lines.advance()?;
+        let mut line = text::decode(&self.lines.line)?;
+        if !self.has_ended && !line.ends_with(['\r', '\n']) {
+            line.push('\n');
+        }
+        if !line.starts_with(['\r', '\n']) {
+            self.first_line.get_or_insert(self.lines.number);
+        }
+        self.bytes += line.len();
+        self.line = Cursor::new(line);
+        if self.bytes > MAX_ROW_BYTES { Err(io::Error::other(UNCLOSED)) } else { Ok(()) }
+    }
+
+    fn place(&self) -> String {
+        format!("line {}", self.first_line.unwrap_or(self.lines.number))
+    }
+
+    /// Skips to the first line with a cell that is not empty, and judges by that.
+    fn find_separator(&mut self) -> Result<u8> {
+        loop {
+            self.first_line = None;
+            self.advance()?;
+            let line = self.line.get_ref().trim_end_matches(['\r', '\n']);
+            if let Some(&[separator]) = line.strip_prefix("sep=").map(str::as_bytes) {
+                (self.line, self.first_line) = Default::default();
+                return Ok(separator);
+            } else if !self.has_ended
+                && line.chars().all(|it| it == ' ' || SEPARATORS.contains(&it))
+            {
+                continue;
+            }
+            ensure!(!line.starts_with("{\""), "this is JSON: use --format jsonl");
+            let unquoted = String::from_iter(line.split('"').step_by(2));
+            return match Vec::from_iter(SEPARATORS.into_iter().filter(|&it| unquoted.contains(it)))
+                [..]
+            {
+                [] => Ok(b','),
+                [only] => Ok(only as u8),
+                [one, other, ..] => bail!(
+                    "{one:?} and {other:?} could each separate the columns: begin the file with \
+                     the header `key,value`, written with the right one"
+                ),
+            };
+        }
+    }
+}
+
+impl Read for Feed<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if self.line.position() == self.line.get_ref().len() as u64 {
+            self.advance()?;
+        }
+        self.line.read(into)
+    }
+}
+
+/// Says whether the file has rows and no header.
+pub fn read(lines: Lines, take: Take) -> Result<bool> {
+    let (line, first_line, bytes, has_ended) = Default::default();
+    let mut feed = Feed { lines, line, first_line, bytes, has_ended };
+    let separator = feed.find_separator().with_context(|| feed.place())?;
+    let mut builder = csv::ReaderBuilder::new();
+    let mut reader =
+        builder.delimiter(separator).has_headers(false).flexible(true).from_reader(feed);
+    let (mut record, mut columns) = (StringRecord::new(), Columns::default());
+    loop {
+        let read = reader.read_record(&mut record);
+        let feed = reader.get_mut();
+        let done = match read {
+            Ok(false) => return Ok(columns.has_rows && columns.header.is_none()),
+            // Every line has an ending, so only an open quote reads on to the end.
+            Ok(true) if feed.has_ended => Err(anyhow!(UNCLOSED)),
+            Ok(true) => columns.take(&record, take),
+            Err(error) => Err(error.into()),
+        };
+        done.with_context(|| feed.place())?;
+        (feed.first_line, feed.bytes) = (None, 0);
+    }
+}
+
+#[derive(Default)]
+struct Columns {
+    /// Where the header has the key and the value.
+    header: Option<[usize; 2]>,
+    has_rows: bool,
+}
+
+impl Columns {
+    fn take(&mut self, record: &StringRecord, take: Take) -> Result<()> {
+        if record.iter().all(|cell| cell.trim().is_empty()) {
+            return Ok(());
+        }
+        let find = |name| record.iter().position(|cell| cell.trim().eq_ignore_ascii_case(name));
+        let header = find("key").zip(find("value")).map(<[usize; 2]>::from);
+        let [key, value] = header.or(self.header).unwrap_or([0, 1]);
+        let is_extra = |(at, cell): (usize, &str)| at != key && at != value && !cell.is_empty();
+        ensure!(
+            record.len() > key.max(value) && !record.iter().enumerate().any(is_extra),
+            "it must have two columns, a key and a value, and has {}: remove any title, and put \
+             quotes around a cell that contains the separator",
+            record.len()
+        );
+        let [key, value] = [&record[key], &record[value]];
+        if header.is_none() {
+            self.has_rows = true;
+            return take(key.as_bytes(), value.as_bytes());
+        }
+        ensure!(
+            key.trim() == key && value.trim() == value,
+            "the header has spaces around its cells, and rows would keep theirs: remove them all"
+        );
+        // Files that have been joined repeat their header.
+        ensure!(
+            self.header.is_some() || !self.has_rows,
+            "the header must come first: remove the lines above it"
+        );
+        self.header = header;
+        Ok(())
+    }
+}

@@ -1,0 +1,117 @@
+//! `lockstep import`: loads a file of rows.
+
+use std::{
+    fs::File,
+    io::{self, stdin},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use anyhow::Context;
+use indicatif::HumanCount;
+use lockstep_backup::import::{self, Checked, Run};
+use serde_json::json;
+use tokio::task::spawn_blocking;
+
+use crate::{
+    connect::Connection,
+    exit::Exit,
+    output::{note, say, with_progress},
+};
+
+/// Load rows from an export, or from a CSV of keys and values
+#[derive(clap::Args)]
+#[command(after_help = "\
+Every line is checked before anything is loaded. Each row replaces any with its key, and other rows
+stay. It is not one transaction. If it is interrupted, run it again: it goes on where it stopped, and
+leaves alone the rows that it has loaded. In a secure cluster, it needs an admin's token.
+
+Examples:
+  lockstep import rows.jsonl
+  lockstep import wallets.csv
+  zstd -dc rows.jsonl.zst | lockstep import -")]
+pub struct Args {
+    /// The file, or - for standard input
+    file: PathBuf,
+    /// [default: csv if the name ends in .csv or .tsv, and otherwise jsonl]
+    #[arg(long)]
+    format: Option<Format>,
+    /// Load every row, even if an interrupted import of this file has loaded some
+    #[arg(long)]
+    restart: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    Jsonl,
+    Csv,
+}
+
+pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyhow::Result<Exit> {
+    let client = connection.open().await?;
+    let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
+    let by_name =
+        if extension == "csv" || extension == "tsv" { Format::Csv } else { Format::Jsonl };
+    let format = match format.unwrap_or(by_name) {
+        Format::Jsonl => import::Format::JsonLines(lockstep_frontend::parse_row_json),
+        Format::Csv => import::Format::Csv,
+    };
+    let failed = format!("nothing was loaded from {}", path.display());
+    let counted = Arc::new(AtomicU64::new(0));
+    let counter = counted.clone();
+    let checking = spawn_blocking(move || Checked::new(open(&path)?, format, &counter));
+    let status = || format!("checking: {} rows", HumanCount(counted.load(Relaxed)));
+    let file = with_progress(status, checking).await?.context(failed.clone())?;
+    if file.lacks_header {
+        note("there is no header `key,value`, so the first line counts as a row");
+    }
+
+    let rows = file.rows;
+    let run = Run::open(client, file, restart).await.context(failed)?;
+    if run.is_resumed {
+        note("going on with an unfinished import of these rows");
+    }
+    let status = || {
+        format!("loading: {} of {} rows", HumanCount(run.rows_done.load(Relaxed)), HumanCount(rows))
+    };
+    let loaded = with_progress(status, run.load()).await;
+    loaded.context("the import is incomplete, and running it again will finish it")?;
+    let skipped = run.rows_skipped.load(Relaxed);
+    if connection.json {
+        say(json!({"rows": rows, "loaded_earlier": skipped}));
+    } else if run.is_resumed {
+        say(format_args!(
+            "imported {} rows, {} of them earlier",
+            HumanCount(rows),
+            HumanCount(skipped)
+        ));
+    } else {
+        say(format_args!("imported {} rows", HumanCount(rows)));
+    }
+    // Only after the report, so that nobody who has not seen that can load the rows a second time.
+    run.end()
+        .await
+        .context("all rows are loaded, but the import has not been marked as finished")?;
+    Ok(Exit::Done)
+}
+
+/// The file is read twice, so what comes from a pipe is copied first.
+fn open(path: &Path) -> anyhow::Result<File> {
+    let mut source: Box<dyn io::Read> = if path == "-" {
+        Box::new(stdin())
+    } else {
+        let file = File::open(path)?;
+        if file.metadata()?.is_file() {
+            return Ok(file);
+        }
+        Box::new(file)
+    };
+    let mut copy = tempfile::tempfile().context("cannot make a file in TMPDIR")?;
+    io::copy(&mut source, &mut copy).context("cannot copy it to TMPDIR")?;
+    Ok(copy)
+}

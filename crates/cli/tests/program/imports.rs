@@ -1,0 +1,96 @@
+//! `lockstep import`, on running clusters.
+
+use std::{fmt::Write, fs, fs::File};
+
+use lockstep_client::Update;
+use lockstep_model::{PartitionId, Topology, limits};
+use rustix::process::Signal;
+
+use crate::{
+    exports::{connect, parse},
+    harness::{Site, eventually},
+};
+
+#[tokio::test]
+async fn an_export_loads_into_another_shape_with_binary_keys_and_the_largest_values() {
+    let site = Site::new();
+    let _up = site.up("up --dir old --partitions 2 --lanes 1 --port PORT");
+    let mut update = Update::new()
+        .put(b"\xff\x00{\xfe}\n", Vec::from_iter(0..=255))
+        .put("\u{feff}zoë\r\n\"", "\u{feff}\0\u{2028}")
+        .put("empty", "")
+        .put("{big}/zeros", vec![0; limits::VALUE_BYTES])
+        .put("{big}/over", vec![0xff; limits::VALUE_BYTES])
+        .deposit("{big}/over", -7);
+    for number in 0..3000 {
+        update = update.put(format!("{{p{}}}/{number}", number % 700), number.to_string());
+    }
+    connect(&site).await.execute(update).await.committed().unwrap();
+    let exported = site.expect(0, "export").out;
+    let rows = parse(&exported);
+    assert_eq!(rows.len(), 3005);
+    assert_eq!(rows[&b"\xff\x00{\xfe}\n"[..]], Vec::from_iter(0..=255));
+    assert!(rows[&b"{big}/over"[..]].len() > limits::VALUE_BYTES);
+
+    // The hash has a key for each cluster, so only this one can show that it is the same again.
+    let rows_hash = || site.json(0, "verify --timeout 120")["rows_hash"].clone();
+    let before = rows_hash();
+    let other = Site::new();
+    let _other_up = other.up("up --dir new --partitions 3 --lanes 1 --port PORT");
+    let as_windows_saves = format!("\u{feff}{}", exported.replace('\n', "\r\n"));
+    let utf16 = as_windows_saves.encode_utf16().flat_map(u16::to_le_bytes);
+    fs::write(other.path("rows.jsonl"), Vec::from_iter(utf16)).unwrap();
+    assert_eq!(other.json(0, "import rows.jsonl")["rows"], 3005);
+    let moved = other.expect(0, "export").out;
+    assert!(parse(&moved) == rows);
+
+    let wipe = rows.keys().fold(Update::new(), Update::delete);
+    connect(&site).await.execute(wipe).await.committed().unwrap();
+    assert_eq!(site.expect(0, "export").out, "");
+    fs::write(site.path("moved"), moved).unwrap();
+    let piped = site.command("import -").stdin(File::open(site.path("moved")).unwrap()).output();
+    assert!(piped.unwrap().status.success());
+    assert!(before.is_string() && rows_hash() == before);
+}
+
+#[test]
+fn a_killed_import_goes_on_without_undoing_later_writes_and_a_bad_file_loads_nothing() {
+    let site = Site::new();
+    let _up = site.up("up --dir D --partitions 2 --lanes 1 --port PORT");
+    let topology = Topology { partitions: 2, lanes: 1 };
+    let keys = Vec::from_iter((0..20_000).map(|number| format!("{{p{number}}}/coins")));
+    let mut csv = String::from("key,value\n");
+    for (number, key) in keys.iter().enumerate() {
+        // Every batch of its partition has this key, and the last must win.
+        writeln!(csv, "{key},5\n{{import}},{number}").unwrap();
+    }
+    fs::write(site.path("bad.csv"), format!("{csv}one,too,many\n")).unwrap();
+    site.expect_error("import bad.csv", "line 40002: it must have two columns");
+    fs::write(site.path("bad.jsonl"), "{\"key\":\"a\",\"value\":1}\n\n{\"key\":\"b\"}\n").unwrap();
+    site.expect_error("import bad.jsonl", "line 3: missing field `value`");
+    assert_eq!(site.expect(0, "export").out, "");
+
+    // The import cannot end while one partition stands still. Its marks have the tag `import`.
+    let goes_on = topology.partition_of(b"import");
+    let stopped = PartitionId(1 - goes_on.0);
+    let early = keys.iter().find(|key| topology.partition_of(key.as_bytes()) == goes_on).unwrap();
+    let replicas = [0, 1, 2].map(|zone| site.pid(&format!("rep-{}-{zone}", stopped.0)));
+    let signal = |it| replicas.map(|pid| rustix::process::kill_process(pid, it).unwrap());
+    fs::write(site.path("rows.csv"), csv).unwrap();
+    signal(Signal::STOP);
+    let import = site.spawn("import rows.csv");
+    eventually(|| site.command(&format!("get {early}")).output().unwrap().status.success());
+    assert!(!import.stop(Signal::KILL));
+    signal(Signal::CONT);
+    site.expect(0, &format!("put {early} spent"));
+
+    assert!(site.json(0, "import rows.csv")["loaded_earlier"].as_u64() > Some(0));
+    let mut rows = parse(&site.expect(0, "export").out);
+    assert_eq!(rows.remove(early.as_bytes()).unwrap(), b"spent");
+    assert_eq!(rows.remove(&b"{import}"[..]).unwrap(), b"19999");
+    assert!(rows.len() == keys.len() - 1 && rows.values().all(|value| value == b"5"));
+
+    // It has finished, so this is a new import.
+    assert_eq!(site.json(0, "import rows.csv")["loaded_earlier"], 0);
+    assert_eq!(site.expect(0, &format!("get {early}")).out, "5\n");
+}
