@@ -1,37 +1,68 @@
 //! What writes to rows do to the rows hash, and to the sums of their slots.
+//!
+//! Rows are hashed in [batches](HashBatch). Nothing can be read here without finishing the batch, so no caller
+//! sees a hash that lacks a write.
 
-use lockstep_model::{HashKey, Slot, StateHash};
+use lockstep_model::{HashBatch, HashKey, Slot, StateHash};
 
 use super::SlotSums;
 
 pub struct RowHashes {
-    key: HashKey,
-    slot_sums: SlotSums,
+    batch: HashBatch<Term>,
+    sums: Sums,
+}
+
+#[derive(Clone, Copy)]
+enum Term {
+    Added(Slot),
+    Removed(Slot),
+}
+
+struct Sums {
+    of_slots: SlotSums,
     /// What writes have added to the rows hash since that was last taken.
     change: StateHash,
 }
 
 impl RowHashes {
-    pub fn new(key: HashKey, slot_sums: SlotSums) -> RowHashes {
-        RowHashes { key, slot_sums, change: StateHash::default() }
+    pub fn new(key: HashKey, of_slots: SlotSums) -> RowHashes {
+        RowHashes { batch: HashBatch::new(key), sums: Sums { of_slots, change: StateHash(0) } }
     }
 
     #[inline]
     pub fn replace(&mut self, slot: Slot, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
-        let hash = |value: Option<&[u8]>| value.map(|it| self.key.of_row(key, it));
-        let mut change = hash(new).unwrap_or_default();
-        change -= hash(old).unwrap_or_default();
-        self.slot_sums.add(slot, change);
-        self.change += change;
+        for (value, term) in [(old, Term::Removed(slot)), (new, Term::Added(slot))] {
+            if let Some(value) = value {
+                self.batch.push((key, value), term, |term, hash| self.sums.add(term, hash));
+            }
+        }
     }
 
     /// What the writes since the last call add to the rows hash, and so to the state hash.
     #[inline]
     pub fn take_change(&mut self) -> StateHash {
-        std::mem::take(&mut self.change)
+        std::mem::take(&mut self.finished().change)
     }
 
     pub fn slot_sums(&mut self) -> &mut SlotSums {
-        &mut self.slot_sums
+        &mut self.finished().of_slots
+    }
+
+    #[inline]
+    fn finished(&mut self) -> &mut Sums {
+        self.batch.flush(|term, hash| self.sums.add(term, hash));
+        &mut self.sums
+    }
+}
+
+impl Sums {
+    #[inline]
+    fn add(&mut self, term: Term, hash: StateHash) {
+        let (slot, change) = match term {
+            Term::Added(slot) => (slot, hash),
+            Term::Removed(slot) => (slot, StateHash(hash.0.wrapping_neg())),
+        };
+        self.of_slots.add(slot, change);
+        self.change += change;
     }
 }

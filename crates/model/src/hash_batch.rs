@@ -1,0 +1,180 @@
+//! The hashes of sixteen short rows at once. They are exactly those of [`HashKey::of_row`].
+//!
+//! A typical row fits in one block of BLAKE3, and hashing one block is a long chain of steps that each wait
+//! for the last. A processor's vector registers can run sixteen such chains side by side. The `blake3` crate
+//! does that only for whole blocks of long inputs, so its compression function is repeated here.
+
+use crate::{HashKey, StateHash};
+
+const LANES: usize = 16;
+const BLOCK_BYTES: usize = 64;
+/// Fewer rows are hashed more quickly one by one.
+const MIN_ROWS: usize = 4;
+
+type Lanes = [u32; LANES];
+type Blocks = [[u8; BLOCK_BYTES]; LANES];
+
+/// Rows whose hashes have yet to be computed, each with a label of the caller's.
+pub struct HashBatch<Label> {
+    key: HashKey,
+    blocks: Box<Blocks>,
+    lengths: Lanes,
+    labels: Vec<Label>,
+}
+
+impl<Label> HashBatch<Label> {
+    pub fn new(key: HashKey) -> HashBatch<Label> {
+        let blocks = Box::new([[0; BLOCK_BYTES]; LANES]);
+        HashBatch { key, blocks, lengths: [0; LANES], labels: Vec::with_capacity(LANES) }
+    }
+
+    /// Each row's label and hash go to the `done` of this call, of a later one, or of [`HashBatch::flush`].
+    #[inline]
+    pub fn push(
+        &mut self,
+        (key, value): (&[u8], &[u8]),
+        label: Label,
+        mut done: impl FnMut(Label, StateHash),
+    ) {
+        let head = HashKey::row_head(key);
+        let length = head.len() + key.len() + value.len();
+        if length > BLOCK_BYTES {
+            return done(label, self.key.of_row(key, value));
+        }
+        let lane = self.labels.len();
+        let block = &mut self.blocks[lane];
+        *block = [0; BLOCK_BYTES];
+        block[..head.len()].copy_from_slice(&head);
+        block[head.len()..][..key.len()].copy_from_slice(key);
+        block[head.len() + key.len()..length].copy_from_slice(value);
+        self.lengths[lane] = length as u32;
+        self.labels.push(label);
+        if self.labels.len() == LANES {
+            self.flush(done);
+        }
+    }
+
+    #[inline(never)]
+    pub fn flush(&mut self, mut done: impl FnMut(Label, StateHash)) {
+        let HashBatch { key, blocks, lengths, labels } = self;
+        let words = (labels.len() >= MIN_ROWS).then(|| compress(key, blocks, lengths)).flatten();
+        for (lane, label) in labels.drain(..).enumerate() {
+            let hash = match &words {
+                Some(words) => StateHash(
+                    words.iter().rev().fold(0, |hash, word| hash << 32 | u128::from(word[lane])),
+                ),
+                None => key.hash(&[&blocks[lane][..lengths[lane] as usize]]),
+            };
+            done(label, hash);
+        }
+    }
+}
+
+/// The first four words of each block's hash, unless the processor has no vectors that make this worthwhile.
+#[cfg(target_arch = "x86_64")]
+#[expect(unsafe_code, reason = "there is no safe way to choose instructions at run time")]
+fn compress(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> Option<[Lanes; 4]> {
+    #[target_feature(enable = "avx512f")]
+    fn with_avx512(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> [Lanes; 4] {
+        compress_each(key, blocks, lengths)
+    }
+    #[target_feature(enable = "avx2")]
+    fn with_avx2(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> [Lanes; 4] {
+        compress_each(key, blocks, lengths)
+    }
+    if is_x86_feature_detected!("avx512f") {
+        // SAFETY: the processor has just said that it has these instructions.
+        Some(unsafe { with_avx512(key, blocks, lengths) })
+    } else if is_x86_feature_detected!("avx2") {
+        // SAFETY: likewise.
+        Some(unsafe { with_avx2(key, blocks, lengths) })
+    } else {
+        None
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn compress(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> Option<[Lanes; 4]> {
+    cfg!(target_feature = "neon").then(|| compress_each(key, blocks, lengths))
+}
+
+/// Plain code for one lane, in a loop that the compiler turns into vector instructions. It does so only if
+/// every index but the lane is a constant, which is why the rounds are macros.
+#[inline(always)]
+fn compress_each(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> [Lanes; 4] {
+    /// The first and last block of a chunk, which is the root, with a key.
+    const FLAGS: u32 = 1 | 2 | 8 | 16;
+    let k: [u32; 8] = std::array::from_fn(|at| u32::from_le_bytes(key.0.as_chunks().0[at]));
+    let (mut words, mut out) = ([[0; LANES]; 16], [[0; LANES]; 4]);
+    for (lane, block) in blocks.iter().enumerate() {
+        for (word, bytes) in words.iter_mut().zip(block.as_chunks().0) {
+            word[lane] = u32::from_le_bytes(*bytes);
+        }
+    }
+    for lane in 0..LANES {
+        #[rustfmt::skip]
+        let mut v = [
+            k[0], k[1], k[2], k[3], k[4], k[5], k[6], k[7],
+            0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a, 0, 0, lengths[lane], FLAGS,
+        ];
+        macro_rules! half {
+            ($a:literal $b:literal $c:literal $d:literal, $word:expr, $first:literal, $second:literal) => {
+                v[$a] = v[$a].wrapping_add(v[$b]).wrapping_add(words[const { $word }][lane]);
+                v[$d] = (v[$d] ^ v[$a]).rotate_right($first);
+                v[$c] = v[$c].wrapping_add(v[$d]);
+                v[$b] = (v[$b] ^ v[$c]).rotate_right($second);
+            };
+        }
+        macro_rules! mix {
+            ($round:literal: $($step:literal = $a:literal $b:literal $c:literal $d:literal),*) => {$(
+                half!($a $b $c $d, word_at($round, 2 * $step), 16, 12);
+                half!($a $b $c $d, word_at($round, 2 * $step + 1), 8, 7);
+            )*};
+        }
+        macro_rules! rounds {
+            ($($round:literal)*) => {$(
+                mix!($round: 0 = 0 4 8 12, 1 = 1 5 9 13, 2 = 2 6 10 14, 3 = 3 7 11 15);
+                mix!($round: 4 = 0 5 10 15, 5 = 1 6 11 12, 6 = 2 7 8 13, 7 = 3 4 9 14);
+            )*};
+        }
+        rounds!(0 1 2 3 4 5 6);
+        for word in 0..4 {
+            out[word][lane] = v[word] ^ v[word + 8];
+        }
+    }
+    out
+}
+
+/// Which word of the block a round uses in some place.
+const fn word_at(round: usize, place: usize) -> usize {
+    const PERMUTATION: [usize; 16] = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8];
+    if round == 0 { place } else { word_at(round - 1, PERMUTATION[place]) }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn each_row_gets_the_hash_that_it_has_alone(
+            secret in any::<[u8; 8]>(),
+            runs in vec(vec([vec(any::<u8>(), 0..40), vec(any::<u8>(), 0..40)], 0..40), 1..4),
+        ) {
+            let hash_key = HashKey::derive(&secret);
+            let mut batch = HashBatch::new(hash_key);
+            for rows in runs {
+                let mut hashes = Vec::new();
+                for (at, [key, value]) in rows.iter().enumerate() {
+                    batch.push((key, value), at, |at, hash| hashes.push((at, hash)));
+                }
+                batch.flush(|at, hash| hashes.push((at, hash)));
+                hashes.sort_by_key(|(at, _)| *at);
+                let alone = rows.iter().map(|[key, value]| hash_key.of_row(key, value));
+                prop_assert_eq!(hashes, Vec::from_iter(alone.enumerate()));
+            }
+        }
+    }
+}
