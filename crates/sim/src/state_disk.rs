@@ -93,11 +93,11 @@ impl StateDisk {
                 return Some(rotten(value));
             }
             stored_key.ends_with(tag_of(key)).then_some(())?;
-            pack::rows(value).find(|row| row.0 == key)?;
+            pack::rows(tag_of(key), value).find(|row| *row.0 == *key)?;
             let mut pack = Vec::new();
-            for (other, value) in pack::rows(value) {
-                let value = if other == key { rotten(value) } else { value.to_vec() };
-                pack::push(&mut pack, other, &value);
+            for (other, value) in pack::rows(tag_of(key), value) {
+                let value = if *other == *key { rotten(value) } else { value.to_vec() };
+                assert!(pack::push(&mut pack, &other, &value, usize::MAX));
             }
             Some(pack)
         };

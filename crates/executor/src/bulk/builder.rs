@@ -16,6 +16,7 @@ use lockstep_model::{
     codec, limits,
     log::Stamp,
     store::{Fault, StateStore, writes_of},
+    tag_of,
     txn::IdempotencyRecord,
 };
 
@@ -147,16 +148,12 @@ impl StoreBuilder {
             self.tag.extend_from_slice(&self.last_key[..self.last_key.len() - key.len()]);
             self.pack = Some(Vec::new());
         }
-        let fits = |pack: &[u8]| {
-            pack::row_bytes(key, value).is_some_and(|it| pack.len() + it <= self.pack_bytes)
-        };
-        match &mut self.pack {
-            Some(pack) if fits(pack) => pack::push(pack, key, value),
-            pack => {
-                let earlier = pack.take().unwrap_or_default();
-                pack::rows(&earlier).try_for_each(|(key, value)| self.loose_row(key, value))?;
-                self.loose_row(key, value)?;
+        if !self.pack.as_mut().is_some_and(|pack| pack::push(pack, key, value, self.pack_bytes)) {
+            let earlier = self.pack.take().unwrap_or_default();
+            for (key, value) in pack::rows(tag_of(key), &earlier) {
+                self.loose_row(&key, value)?;
             }
+            self.loose_row(key, value)?;
         }
         self.slot_sums.add(Slot::of_key(key), self.hash_key.of_row(key, value));
         self.count += 1;

@@ -57,7 +57,8 @@ pub fn read_slot(
             return take(key, value, value == layout::STUB);
         }
         let after = begun_pack.as_ref().filter(|it| it.0 == stored).map(|it| it.1);
-        pack::rows(value).all(|(key, value)| Some(key) <= after || take(key, value, false))
+        pack::rows(layout::tag_of_pack(stored), value)
+            .all(|(key, value)| Some(&key[..]) <= after || take(&key, value, false))
     })?;
     if stubs.is_empty() {
         return Ok(SlotRows { rows, is_last });

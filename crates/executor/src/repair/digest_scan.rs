@@ -78,7 +78,8 @@ pub fn weight_of(key: &[u8], value: &[u8], hash_key: &HashKey) -> StateHash {
         Some(user_key) => {
             let Ok(value) = checksum::check(key, value) else { return StateHash::default() };
             if user_key.is_empty() {
-                return pack::rows(value).map(|(key, value)| hash_key.of_row(key, value)).sum();
+                let rows = pack::rows(layout::tag_of_pack(key), value);
+                return rows.map(|(key, value)| hash_key.of_row(&key, value)).sum();
             }
             // A large value cancels its stub, so that neither can go missing unnoticed.
             let mut weight = hash_key.of_row(user_key, value);

@@ -74,6 +74,11 @@ pub fn user_key(stored: &[u8]) -> Option<&[u8]> {
     (high < RECEIPTS[0]).then(|| rest.get(usize::from(u16::from_be_bytes(length))..))?
 }
 
+/// The tag within the stored key of its pack.
+pub fn tag_of_pack(stored: &[u8]) -> &[u8] {
+    &stored[size_of::<u32>()..]
+}
+
 /// How much of the store lies before a place in it, in steps of which there are [`STEPS`].
 pub fn steps_before(place: &[u8]) -> u16 {
     let byte = |index: usize| place.get(index).copied().unwrap_or(0);

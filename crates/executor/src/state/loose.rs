@@ -26,12 +26,12 @@ pub struct Loose {
 
 impl Loose {
     /// The rows of a pack, which this checkpoint replaces with them.
-    pub fn unpacked(pack: &[u8], checkpoint_number: CheckpointNumber) -> Loose {
+    pub fn unpacked(tag: &[u8], pack: &[u8], checkpoint_number: CheckpointNumber) -> Loose {
         let mut loose = Loose { forgot: checkpoint_number, ..Loose::default() };
         loose.covered.cover_whole();
-        for (key, value) in pack::rows(pack) {
-            let row = FlatRow { key, value: Some(value), checkpoint_number };
-            loose.rows.set(loose.rows.locate(key), Some(row));
+        for (key, value) in pack::rows(tag, pack) {
+            let row = FlatRow { key: &key, value: Some(value), checkpoint_number };
+            loose.rows.set(loose.rows.locate(&key), Some(row));
         }
         loose
     }
@@ -44,8 +44,7 @@ impl Loose {
         }
         let mut pack = Vec::new();
         for FlatRow { key, value, .. } in self.rows.from(b"") {
-            let value = value.filter(|value| pack::row_bytes(key, value).is_some())?;
-            pack::push(&mut pack, key, value);
+            pack::push(&mut pack, key, value?, max_bytes).then_some(())?;
         }
         Some(pack)
     }

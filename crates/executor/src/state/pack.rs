@@ -5,15 +5,17 @@
 //! pack stands where the tag's empty key would, which no row can have. Any other tag is *loose*: each of its
 //! rows is an entry. A tag without rows counts as packed, and stores nothing.
 //!
-//! In a pack the rows ascend by key. Each is the key's length in one byte, the value's in two, the key and
-//! the value. Hashes are of single rows, so replicas need not agree on a tag's form.
+//! In a pack the rows ascend by key. Each is a header, its [`ShortKey`] and its value. The header is the key's
+//! length in one byte, and then in two the value's length and the key's [`Side`]. Hashes are of single rows
+//! with whole keys, so replicas need not agree on a tag's form.
 //!
 //! Invariants: a tag that has a stored pack has no other stored row, and is cached whole or not at all. A
 //! cached pack is checked before each use.
 
 use std::{cmp::Ordering, ops::Range};
 
-use lockstep_model::blob;
+use lockstep_model::{blob, tag_of};
+use smallvec::SmallVec;
 
 use super::{
     guarded::{Checksum, changed, check, checksum},
@@ -21,41 +23,93 @@ use super::{
 };
 
 const HEADER_BYTES: usize = 3;
+const VALUE_LENGTH_BITS: u32 = 14;
 /// Memory is taken in steps of this, so that a row can come and go without a new allocation.
 const STEP_BYTES: usize = 32;
 
-/// What a row takes in a pack, if it can be in one.
-#[inline]
-pub fn row_bytes(key: &[u8], value: &[u8]) -> Option<usize> {
-    let fits = key.len() <= u8::MAX.into() && value.len() <= layout::MAX_INLINE_BYTES;
-    fits.then_some(HEADER_BYTES + key.len() + value.len())
+/// A key as a pack holds it. Most keys begin with `{tag}`, which is then left out.
+#[derive(Clone, Copy)]
+pub struct ShortKey<'a> {
+    side: Side,
+    bytes: &'a [u8],
 }
 
-/// Adds a row that can be in a pack, and that comes after the others.
-pub fn push(pack: &mut Vec<u8>, key: &[u8], value: &[u8]) {
-    let start = pack.len();
-    pack.resize(start + row_bytes(key, value).expect("the row can be packed"), 0);
+/// How a key sorts against those that begin with `{tag}`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Side {
+    Before,
+    Among,
+    After,
+}
+
+impl<'a> ShortKey<'a> {
+    /// `tag` must be the key's.
+    #[inline]
+    pub fn of(tag: &[u8], key: &'a [u8]) -> ShortKey<'a> {
+        match key.get(tag.len() + 2..) {
+            Some(bytes) if key[0] == b'{' => ShortKey { side: Side::Among, bytes },
+            _ => {
+                let is_before = key.iter().lt([b"{", tag, b"}"].into_iter().flatten());
+                ShortKey { side: if is_before { Side::Before } else { Side::After }, bytes: key }
+            }
+        }
+    }
+
+    /// What a row with this key takes in a pack, if it can be in one.
+    #[inline]
+    pub fn row_bytes(self, value: &[u8]) -> Option<usize> {
+        let fits = self.bytes.len() <= u8::MAX.into() && value.len() <= layout::MAX_INLINE_BYTES;
+        fits.then_some(HEADER_BYTES + self.bytes.len() + value.len())
+    }
+}
+
+/// Adds a row that comes after the others, unless it cannot be in a pack of `max_bytes`.
+#[must_use]
+pub fn push(pack: &mut Vec<u8>, key: &[u8], value: &[u8], max_bytes: usize) -> bool {
+    let (start, key) = (pack.len(), ShortKey::of(tag_of(key), key));
+    let Some(bytes) = key.row_bytes(value).filter(|bytes| start + bytes <= max_bytes) else {
+        return false;
+    };
+    pack.resize(start + bytes, 0);
     write_row(&mut pack[start..], key, value);
+    true
 }
 
-/// The keys and values in a pack. Nonsense ends it early.
+/// The whole keys and the values in a tag's pack. Nonsense ends it early.
+pub fn rows<'a>(
+    tag: &[u8],
+    pack: &'a [u8],
+) -> impl Iterator<Item = (SmallVec<[u8; 64]>, &'a [u8])> {
+    short_rows(pack).map(move |(short, value)| {
+        let mut key = SmallVec::new();
+        if short.side == Side::Among {
+            [b"{", tag, b"}"].into_iter().for_each(|part| key.extend_from_slice(part));
+        }
+        key.extend_from_slice(short.bytes);
+        (key, value)
+    })
+}
+
 #[inline]
-pub fn rows(mut pack: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+fn short_rows(mut pack: &[u8]) -> impl Iterator<Item = (ShortKey<'_>, &[u8])> {
     std::iter::from_fn(move || {
-        let (&[key_bytes, value_bytes @ ..], rest) = pack.split_first_chunk::<HEADER_BYTES>()?;
-        let (key, rest) = rest.split_at_checked(key_bytes.into())?;
-        let (value, rest) = rest.split_at_checked(u16::from_le_bytes(value_bytes).into())?;
+        let (&[key_bytes, word @ ..], rest) = pack.split_first_chunk::<HEADER_BYTES>()?;
+        let word = usize::from(u16::from_le_bytes(word));
+        let side = *[Side::Before, Side::Among, Side::After].get(word >> VALUE_LENGTH_BITS)?;
+        let (bytes, rest) = rest.split_at_checked(key_bytes.into())?;
+        let (value, rest) = rest.split_at_checked(word % (1 << VALUE_LENGTH_BITS))?;
         pack = rest;
-        Some((key, value))
+        Some((ShortKey { side, bytes }, value))
     })
 }
 
 /// Fills `row`, which is exactly long enough.
 #[inline]
-fn write_row(row: &mut [u8], key: &[u8], value: &[u8]) {
+fn write_row(row: &mut [u8], ShortKey { side, bytes: key }: ShortKey, value: &[u8]) {
     let (header, rest) = row.split_at_mut(HEADER_BYTES);
+    let word = (side as u16) << VALUE_LENGTH_BITS | value.len() as u16;
     header[0] = key.len() as u8;
-    header[1..].copy_from_slice(&(value.len() as u16).to_le_bytes());
+    header[1..].copy_from_slice(&word.to_le_bytes());
     rest[..key.len()].copy_from_slice(key);
     rest[key.len()..].copy_from_slice(value);
 }
@@ -108,17 +162,18 @@ impl Pack {
     }
 
     #[inline]
-    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        rows(self.bytes()).find(|row| blob::equal(row.0, key)).map(|row| row.1)
+    pub fn get(&self, key: ShortKey) -> Option<&[u8]> {
+        let is_it = |other: ShortKey| blob::equal(other.bytes, key.bytes) && other.side == key.side;
+        short_rows(self.bytes()).find(|row| is_it(row.0)).map(|row| row.1)
     }
 
     /// Also gives the key's value.
     #[inline]
-    pub fn locate(&self, key: &[u8]) -> (Place, Option<&[u8]>) {
+    pub fn locate(&self, key: ShortKey) -> (Place, Option<&[u8]>) {
         let mut start = 0;
-        for (other, value) in rows(self.bytes()) {
-            let end = start + HEADER_BYTES + other.len() + value.len();
-            match blob::compare(other, key) {
+        for (other, value) in short_rows(self.bytes()) {
+            let end = start + HEADER_BYTES + other.bytes.len() + value.len();
+            match other.side.cmp(&key.side).then_with(|| blob::compare(other.bytes, key.bytes)) {
                 Ordering::Less => start = end,
                 Ordering::Equal => return (Place(start..end), Some(value)),
                 Ordering::Greater => break,
@@ -130,15 +185,21 @@ impl Pack {
     /// Whether [`Pack::set`] can take this write. One that does not grow the pack always can, so a
     /// pack that was stored under a higher limit stays as it is.
     #[inline]
-    pub fn can_set(&self, place: &Place, key: &[u8], value: Option<&[u8]>, limit: usize) -> bool {
-        let bytes = value.map_or(Some(0), |value| row_bytes(key, value));
+    pub fn can_set(
+        &self,
+        place: &Place,
+        key: ShortKey,
+        value: Option<&[u8]>,
+        limit: usize,
+    ) -> bool {
+        let bytes = value.map_or(Some(0), |value| key.row_bytes(value));
         bytes.is_some_and(|bytes| self.len() - place.0.len() + bytes <= limit.max(self.len()))
     }
 
     /// Puts a row in the place that has just been located, or with `None` removes the one there.
     #[inline]
-    pub fn set(&mut self, Place(old): Place, key: &[u8], value: Option<&[u8]>) {
-        let end = old.start + value.map_or(0, |value| HEADER_BYTES + key.len() + value.len());
+    pub fn set(&mut self, Place(old): Place, key: ShortKey, value: Option<&[u8]>) {
+        let end = old.start + value.map_or(0, |value| HEADER_BYTES + key.bytes.len() + value.len());
         let (old_length, length) = (self.len(), self.len() + end - old.end);
         if end != old.end {
             if length > self.memory.len() {
@@ -174,11 +235,29 @@ mod tests {
     use crate::unless_cache_changes;
 
     #[test]
+    fn keys_with_their_tag_in_any_place_keep_their_order_and_come_back_whole() {
+        let alone = ["a", "a{a}", "z{a}x", "{a}", "{a}a", "{a}{b}", "|{a}", "~{a}"];
+        let with_a_brace = ["x{{a}", "{a", "{{a}", "{{a}z", "}{{a}"];
+        let with_a_late_letter = ["{{~}", "{~", "|{{~}"];
+        for (tag, keys) in [("a", &alone[..]), ("{a", &with_a_brace), ("{~", &with_a_late_letter)] {
+            let (tag, mut pack) = (tag.as_bytes(), Pack::new(&[]));
+            for key in keys.iter().rev().map(|key| key.as_bytes()) {
+                assert_eq!(tag_of(key), tag);
+                let short = ShortKey::of(tag, key);
+                pack.set(pack.locate(short).0, short, Some(key));
+            }
+            let found = rows(tag, pack.bytes()).map(|(key, value)| [key.to_vec(), value.to_vec()]);
+            assert!(found.eq(keys.iter().map(|key| [key.as_bytes(); 2])));
+        }
+    }
+
+    #[test]
     fn whichever_bit_of_a_pack_or_of_its_length_flips_no_use_of_it_succeeds() {
         let mut bytes = Vec::new();
-        push(&mut bytes, b"{ann}/coins", b"12");
-        push(&mut bytes, b"{ann}/i/axe", b"sharp");
-        assert_eq!(Pack::new(&bytes).get(b"{ann}/i/axe"), Some(&b"sharp"[..]));
+        assert!(push(&mut bytes, b"{ann}/coins", b"12", 99));
+        assert!(push(&mut bytes, b"{ann}/i/axe", b"sharp", 99));
+        let short = |key| ShortKey::of(b"ann", key);
+        assert_eq!(Pack::new(&bytes).get(short(b"{ann}/i/axe")), Some(&b"sharp"[..]));
         for bit in 0..8 * (bytes.len() + 4) {
             let mut pack = Pack::new(&bytes);
             match bit.checked_sub(8 * bytes.len()) {
@@ -186,8 +265,8 @@ mod tests {
                 Some(bit) => pack.length ^= 1 << bit,
             }
             pack.relocate();
-            assert!(unless_cache_changes(|| _ = pack.get(b"{ann}/coins")).is_none());
-            assert!(unless_cache_changes(|| _ = pack.locate(b"{ann}/new")).is_none());
+            assert!(unless_cache_changes(|| _ = pack.get(short(b"{ann}/coins"))).is_none());
+            assert!(unless_cache_changes(|| _ = pack.locate(short(b"{ann}/new"))).is_none());
         }
     }
 }

@@ -70,7 +70,7 @@ impl Story {
         let (tag, number) = (self.random.choice(TAGS).unwrap(), self.random.u8(..2));
         match self.random.u8(..8) {
             0 => tag.into(),
-            1 => format!("x{{{tag}}}").into(),
+            1 => format!("{}{{{tag}}}", ["x", "~"][usize::from(number)]).into(),
             2 if tag == "long" => format!("{{{tag}}}/j/{number:0300}").into(),
             2..5 => format!("{{{tag}}}/i/{number}").into(),
             _ => format!("{{{tag}}}/j/{number}").into(),

@@ -29,7 +29,7 @@ use super::{
     index::Index,
     layout,
     loose::Loose,
-    pack::{self, Pack},
+    pack::{self, Pack, ShortKey},
 };
 
 /// In one turn, give or take a chapter of rows.
@@ -182,8 +182,9 @@ impl Cache {
 
     #[inline]
     pub fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Load> {
-        match self.contents_of(key)? {
-            Contents::Packed(pack) => Ok(pack.get(key)),
+        let tag = tag_of(key);
+        match self.contents_of(tag, key)? {
+            Contents::Packed(pack) => Ok(pack.get(ShortKey::of(tag, key))),
             Contents::Loose(loose) => loose.get(key),
         }
     }
@@ -191,7 +192,7 @@ impl Cache {
     /// Fails as [`Cache::get`] would, but is quicker.
     #[inline]
     pub fn need(&mut self, key: &[u8]) -> Result<(), Load> {
-        match self.contents_of(key)? {
+        match self.contents_of(tag_of(key), key)? {
             Contents::Packed(_) => Ok(()),
             Contents::Loose(loose) => loose.need(key),
         }
@@ -218,10 +219,11 @@ impl Cache {
         start: &[u8],
         mut visit: impl FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<(), Load> {
-        match self.contents_of(prefix)? {
+        let tag = tag_of(prefix);
+        match self.contents_of(tag, prefix)? {
             Contents::Packed(pack) => {
-                let rows = pack::rows(pack.bytes()).skip_while(|(key, _)| *key < start);
-                rows.take_while(|(key, _)| key.starts_with(prefix)).all(|row| visit(row.0, row.1));
+                let rows = pack::rows(tag, pack.bytes()).skip_while(|(key, _)| **key < *start);
+                rows.take_while(|(key, _)| key.starts_with(prefix)).all(|row| visit(&row.0, row.1));
                 Ok(())
             }
             Contents::Loose(loose) => loose.scan_from(prefix, start, visit),
@@ -238,22 +240,29 @@ impl Cache {
             _ => Slot::of_tag(tag),
         };
         self.groups[at].checkpoint_number = self.current;
-        if !self.write_packed(at, slot, key, value) {
+        if !self.write_packed(at, slot, (tag, key), value) {
             self.write_loose(at, slot, key, value);
         }
     }
 
     /// Changes nothing, and returns false, if the tag is loose or must become so.
     #[inline]
-    fn write_packed(&mut self, at: usize, slot: Slot, key: &[u8], value: Option<&[u8]>) -> bool {
+    fn write_packed(
+        &mut self,
+        at: usize,
+        slot: Slot,
+        (tag, key): (&[u8], &[u8]),
+        value: Option<&[u8]>,
+    ) -> bool {
         let Contents::Packed(pack) = &mut self.groups[at].contents else { return false };
-        let (place, old) = pack.locate(key);
-        if !pack.can_set(&place, key, value, self.pack_bytes) {
+        let short = ShortKey::of(tag, key);
+        let (place, old) = pack.locate(short);
+        if !pack.can_set(&place, short, value, self.pack_bytes) {
             return false;
         }
         self.hashes.replace(slot, key, old, value);
         let (old_length, before) = (pack.len(), pack.memory_bytes());
-        pack.set(place, key, value);
+        pack.set(place, short, value);
         let after = pack.memory_bytes();
         if after != before {
             self.bytes = self.bytes + after - before;
@@ -289,11 +298,11 @@ impl Cache {
                 buffer.push_pack(slot, tag, &[]);
                 self.unpacked += 1;
             }
-            for (key, value) in pack::rows(pack) {
-                buffer.push(slot, tag, key, Some(value), false);
+            for (key, value) in pack::rows(tag, pack) {
+                buffer.push(slot, tag, &key, Some(value), false);
             }
             self.replaced_bytes += if was_open { 0 } else { pack.len() };
-            *contents = Contents::Loose(Loose::unpacked(pack, self.current).into());
+            *contents = Contents::Loose(Loose::unpacked(tag, pack, self.current).into());
         }
         let Contents::Loose(loose) = contents else { unreachable!("it has been unpacked") };
         let place = loose.rows.locate(key);
@@ -304,8 +313,8 @@ impl Cache {
         let page_bytes = loose.set(place, row, shed_above);
         // Half, so that a tag near the limit does not change its form with every write.
         if let Some(pack) = loose.packed(self.pack_bytes / 2) {
-            for (key, value) in pack::rows(&pack) {
-                buffer.push(slot, tag, key, None, layout::is_large(value));
+            for (key, value) in pack::rows(tag, &pack) {
+                buffer.push(slot, tag, &key, None, layout::is_large(value));
             }
             if !pack.is_empty() {
                 buffer.push_pack(slot, tag, &pack);
@@ -475,10 +484,10 @@ impl Cache {
         Some(self.last_used)
     }
 
-    /// Those of the tag of a key or a prefix.
+    /// `key` is the key or prefix that is wanted from the tag.
     #[inline]
-    fn contents_of(&mut self, key: &[u8]) -> Result<&Contents, Load> {
-        let at = self.touch(tag_of(key)).ok_or_else(|| Load::Tag(key.into()))?;
+    fn contents_of(&mut self, tag: &[u8], key: &[u8]) -> Result<&Contents, Load> {
+        let at = self.touch(tag).ok_or_else(|| Load::Tag(key.into()))?;
         Ok(&self.groups[at].contents)
     }
 
