@@ -53,7 +53,7 @@ fn run_core(
     let genesis = transport.charter().expect("the node has joined").genesis.clone();
     let (topology, settings) = (cluster.topology(), cluster.settings_of(*name).founded_on(genesis));
     let hash_key = settings.hash_key;
-    let store = RocksStore::open_with_cache(&folder.data_dir(), settings.memory.store_bytes)?;
+    let store = RocksStore::open_within(&folder.data_dir(), &settings.memory)?;
     let store: Arc<dyn StateStore> = Arc::new(store);
     let finished = reactor.inbox();
     let run = move |job: Job| job.run(&store);

@@ -120,7 +120,7 @@ impl Cluster {
                 Core::Sequencer(Sequencer::new(name, TOPOLOGY, settings, boot, now).into())
             } else {
                 let path = folder.path().join(name.to_string());
-                let store = RocksStore::open_with_cache(&path, 1 << 20).unwrap();
+                let store = RocksStore::open(&path).unwrap();
                 let sandbox = Box::new(Sandbox::new());
                 let replica = Replica::new(name, TOPOLOGY, settings, sandbox, seed, now);
                 Core::Replica(replica.into(), Arc::new(store))

@@ -18,6 +18,11 @@ const COMPACTION_DIVISOR: u64 = 20;
 /// A compaction's inputs are [kept](crate::kept) until the next commit, and a second may begin before that.
 /// Both rewrite everything only in a tiny store, for which they take up to this much.
 const TWO_COMPACTIONS_BYTES: u64 = 64 << 20;
+/// However small the disk, this much may be dead for good.
+pub const MIN_BASE_LEVEL_BYTES: u64 = 16 << 20;
+/// The base level, the tables that wait to join it, and the output of merging the two take four times its size.
+/// That leaves half of the room to new rows, while a base level that has become too large is merged away.
+const BASE_LEVEL_DIVISOR: u64 = 8;
 const MARGIN_DIVISOR: u64 = 64;
 const MIN_MARGIN_BYTES: u64 = 16 << 20;
 const MAX_MARGIN_BYTES: u64 = 512 << 20;
@@ -63,6 +68,13 @@ impl Space {
     pub fn is_short(&self, table_bytes: u64) -> bool {
         let room = self.room_beside(self.margin(), table_bytes, table_bytes);
         room <= table_bytes.min(COMPACTION_BYTES) / 2
+    }
+
+    /// The most that the store's base level may hold, since all of it may replace rows that then lie dead.
+    /// It is a power of two, and so changes seldom.
+    pub fn max_base_level_bytes(&self, table_bytes: u64) -> u64 {
+        let room = self.room_beside(self.margin(), table_bytes, table_bytes);
+        1 << (room / BASE_LEVEL_DIVISOR).max(MIN_BASE_LEVEL_BYTES).ilog2()
     }
 
     /// How much one commit may take of the margin.
@@ -147,6 +159,16 @@ mod tests {
         };
         // Each leaves the store's size once more, and then 16 MiB of a margin of 16, or 40 of 64.
         assert_eq!([256, 4096].map(overdrawn_from), [(120, 4), (2028, 16)]);
+    }
+
+    #[test]
+    fn the_base_level_shrinks_with_the_room() {
+        let base = |(disk, tables): (u64, u64)| {
+            Space::unshared(disk << 20).max_base_level_bytes(tables << 20) >> 20
+        };
+        assert_eq!([(305, 0), (305, 130), (2500, 1000)].map(base), [16, 16, 16]);
+        let tables = [10_000, 18_500, 20_000, 25_000];
+        assert_eq!(tables.map(|tables| base((25_000, tables))), [1024, 128, 64, 16]);
     }
 
     #[test]

@@ -2,8 +2,8 @@
 //!
 //! A checkpoint arrives sorted and must be atomic and durable, which is exactly what a table file
 //! is. So each commit writes one such file and has RocksDB ingest it: there is no write-ahead log
-//! and no memtable. The executor caches rows itself, so RocksDB gets only a small cache, which also
-//! bounds its indexes and filters. `journal/storage.md` has the measurements.
+//! and no memtable. The executor caches rows itself, so RocksDB's cache is mainly for indexes and filters.
+//! `journal/storage.md` and `journal/real-size.md` have the measurements.
 //!
 //! A table is *staged* under a name of its own until it is ingested. A commit counts once the end of the
 //! [manifest] has been saved, and a start goes back to the last one that counted.
@@ -22,7 +22,7 @@ use std::{
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob,
+    Blob, Memory,
     change_log::ChangeLog,
     store::{Direction, Fault, Scratch, StateStore, View, Visit, Write},
 };
@@ -38,10 +38,12 @@ use crate::{
     kept, manifest,
     pace::Pace,
     scratch::ScratchFile,
-    space::Space,
+    space::{MIN_BASE_LEVEL_BYTES, Space},
 };
 
-const DEFAULT_CACHE_BYTES: usize = 32 << 20;
+/// This many checkpoints are merged at once, and the base level holds as many if the disk has room. A smaller
+/// base level would be rewritten for every checkpoint, and would need more levels below it.
+const MERGED_CHECKPOINTS: u64 = 4;
 /// Every read may have to look in every unmerged file, so at this many a commit waits for
 /// compaction. RocksDB applies its own limit only to writes that go through a memtable.
 const UNMERGED_FILES: u64 = 32;
@@ -58,6 +60,9 @@ pub struct RocksStore {
     db: DB,
     options: Options,
     pace: Pace,
+    /// The size that the base level has on a roomy disk, and the size that it has now.
+    full_base_level_bytes: u64,
+    base_level_bytes: Mutex<u64>,
     change_log: ChangeFiles,
     commits: AtomicU64,
     /// Held from an ingestion until the tail is saved, so that no tail lists a table whose ingestion failed.
@@ -68,17 +73,27 @@ pub struct RocksStore {
 }
 
 impl RocksStore {
-    /// Opens the store in `dir`, or creates an empty one.
+    /// Opens the store in `dir`, or creates an empty one, with the smallest memory budget.
     pub fn open(dir: &Path) -> Result<RocksStore, Fault> {
-        RocksStore::open_with_cache(dir, DEFAULT_CACHE_BYTES)
+        RocksStore::open_within(dir, &Memory::of(Memory::MIN_BUDGET_BYTES))
     }
 
-    /// Like [`RocksStore::open`], with `cache_bytes` for blocks, indexes and filters together.
-    pub fn open_with_cache(dir: &Path, cache_bytes: usize) -> Result<RocksStore, Fault> {
+    /// Like [`RocksStore::open`], for a replica with these shares of memory.
+    pub fn open_within(dir: &Path, memory: &Memory) -> Result<RocksStore, Fault> {
         files::create_dir(dir).map_err(disk_fault(dir))?;
         manifest::mend(dir)?;
         manifest::check(dir)?;
-        let (mut options, pace) = (options(cache_bytes)?, Pace::new());
+        let (mut options, pace) = (options(memory.store_bytes)?, Pace::new());
+        let full_base_level_bytes =
+            (MERGED_CHECKPOINTS * memory.checkpoint_bytes as u64).max(MIN_BASE_LEVEL_BYTES);
+        // A start with the smallest would begin compactions that a roomy disk has no need of.
+        let table_bytes = files_of_kind(dir, "sst")?
+            .iter()
+            .filter_map(|it| Some(it.metadata().ok()?.len()))
+            .sum();
+        let space = Space::of(dir).map_err(disk_fault(dir))?;
+        let base_level_bytes = space.max_base_level_bytes(table_bytes).min(full_base_level_bytes);
+        options.set_max_bytes_for_level_base(base_level_bytes);
         options.set_compaction_filter_factory(pace.clone());
         // Tables with no manifest are a damaged store, not a new one.
         options.create_if_missing(files_of_kind(dir, "sst")?.is_empty());
@@ -93,6 +108,8 @@ impl RocksStore {
             db,
             options,
             pace,
+            full_base_level_bytes,
+            base_level_bytes: Mutex::new(base_level_bytes),
             change_log,
             commits,
             committing,
@@ -168,8 +185,22 @@ impl RocksStore {
         self.release_inputs()
     }
 
+    /// Gives the base level the size that the room allows. If that is less, compaction removes dead rows.
+    fn fit_base_level(&self, space: &Space) -> Result<(), Fault> {
+        let table_bytes = self.number(properties::LIVE_SST_FILES_SIZE)?;
+        let bytes = space.max_base_level_bytes(table_bytes).min(self.full_base_level_bytes);
+        let mut current = self.base_level_bytes.lock().expect("no thread has panicked");
+        if std::mem::replace(&mut *current, bytes) != bytes {
+            self.db
+                .set_options(&[("max_bytes_for_level_base", &bytes.to_string())])
+                .map_err(fault)?;
+        }
+        Ok(())
+    }
+
     /// One compaction follows another, and the room is reckoned for the outputs of only one.
     fn tend_compaction_in(&self, space: &Space) -> Result<bool, Fault> {
+        self.fit_base_level(space)?;
         if !space.is_short(self.number(properties::LIVE_SST_FILES_SIZE)?) {
             return Ok(false);
         }
@@ -379,9 +410,7 @@ fn options(cache_bytes: usize) -> Result<Options, Fault> {
     // store at once. In levels they are about a tenth of the store, and each step rewrites a few files.
     options.set_compaction_style(DBCompactionStyle::Level);
     options.set_level_compaction_dynamic_level_bytes(true);
-    options.set_level_zero_file_num_compaction_trigger(4);
-    // However small the store, this much may be dead for good.
-    options.set_max_bytes_for_level_base(16 << 20);
+    options.set_level_zero_file_num_compaction_trigger(MERGED_CHECKPOINTS as i32);
     options.set_target_file_size_base(16 << 20);
     options.set_target_file_size_multiplier(2);
     options.set_compression_type(DBCompressionType::None);
@@ -538,6 +567,24 @@ mod tests {
             !kept::deleted(dir.path()).unwrap().is_empty()
         };
         assert_eq!([1 << 30, 1 << 20].map(holds_inputs_on), [true, false]);
+    }
+
+    #[test]
+    fn checkpoints_wait_to_be_merged_together_until_the_disk_runs_short() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = RocksStore::open(dir.path()).unwrap();
+        let table_mib_on = |disk_bytes| {
+            store.tend_compaction_in(&Space::unshared(disk_bytes)).unwrap();
+            store.db.wait_for_compact(&WaitForCompactOptions::default()).unwrap();
+            store.number(properties::LIVE_SST_FILES_SIZE).unwrap() >> 20
+        };
+        let rows =
+            Vec::from_iter((0..9).map(|key| (vec![key].into(), Some(vec![0; 1 << 20].into()))));
+        for commits in 1..=3 {
+            store.commit(&mut writes_of(&rows)).unwrap();
+            assert_eq!(table_mib_on(1 << 40), 9 * commits);
+        }
+        assert_eq!(table_mib_on(200 << 20), 9);
     }
 
     #[test]
