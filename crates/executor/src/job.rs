@@ -227,7 +227,7 @@ impl Job {
                 let weighed = if weighs { &writes[..] } else { &[] };
                 let replaced = repair::weight_replaced(weighed, &**store, hash_key)?;
                 if !writes.is_empty() {
-                    store.commit(&mut writes_of(&writes))?;
+                    store.commit_ranges(&[&Vec::from_iter(writes_of(&writes))])?;
                 }
                 let digest_scan = digest_scan
                     .map(|digest_scan| digest_scan.run(&*store.clone().snapshot(), hash_key))

@@ -90,6 +90,12 @@ pub trait StateStore: View {
     /// The keys are strictly ascending.
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault>;
 
+    /// One commit of writes that lie in a few narrow ranges of keys, given in ascending order. A store that
+    /// has nothing in those ranges need never write them again, whatever lies between them.
+    fn commit_ranges(&self, ranges: &[&[Write]]) -> Result<(), Fault> {
+        self.commit(&mut ranges.iter().copied().flatten().copied())
+    }
+
     /// How many more bytes of rows fit on the disk, beside what the store needs to go on working.
     fn room(&self) -> Result<u64, Fault>;
 

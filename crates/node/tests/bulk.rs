@@ -1,6 +1,10 @@
 //! A built store gives back its rows slot by slot, on the real disk.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Instant,
+};
 
 use lockstep_executor::{
     Beginning, BuildError, Built, StoreBuilder, Witnessed, read_slot, row_order, scrub_stored,
@@ -10,7 +14,7 @@ use lockstep_model::{
     Blob, Epoch, HashKey, Position, Row, Settings, Slot, StateHash,
     catalog::Catalog,
     log::Stamp,
-    store::{Fault, StateStore},
+    store::{Fault, StateStore, View},
     txn::Op,
 };
 use lockstep_storage::RocksStore;
@@ -83,6 +87,27 @@ fn a_built_store_passes_a_scrub_and_gives_back_its_rows_in_pages_of_any_size() {
         }
         assert!(read == rows, "with pages of {max_bytes} bytes");
     }
+}
+
+/// The chunks come from four places in turn, as those of a state transfer do.
+#[test]
+fn chunks_of_rows_and_their_witnesses_are_written_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Witnessed(open(&dir));
+    let tables = || {
+        let files = std::fs::read_dir(dir.path()).unwrap().map(|it| it.unwrap().path());
+        BTreeSet::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "sst")))
+    };
+    let mut written = BTreeSet::new();
+    // More than may wait to be merged, so some would have to be rewritten if they overlapped.
+    for chunk in 0..40 {
+        let keys = Vec::from_iter((0..10).map(|row| [chunk % 4, chunk, row]));
+        let writes = Vec::from_iter(keys.iter().map(|key| (&key[..], Some(&b"value"[..]))));
+        store.commit_ranges(&[&writes]).unwrap();
+        written.extend(tables());
+    }
+    assert_eq!((written.len(), tables()), (2 * 40, written));
+    assert_eq!(store.get(&[3, 39, 9]), Ok(Some("value".into())));
 }
 
 #[test]

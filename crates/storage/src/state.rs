@@ -125,6 +125,43 @@ impl RocksStore {
         self.db.path().join(format!("table-{number}.{STAGED}"))
     }
 
+    fn stage<'a>(&self, writes: impl Iterator<Item = Write<'a>>) -> Result<PathBuf, Fault> {
+        let path = self.staged_path();
+        let mut table = SstFileWriter::create(&self.options);
+        table.open(&path).map_err(fault)?;
+        for (key, value) in writes {
+            let written = match value {
+                Some(value) => table.put(key, value),
+                None => table.delete(key),
+            };
+            if let Err(error) = written {
+                assert_ne!(
+                    error.kind(),
+                    ErrorKind::InvalidArgument,
+                    "at key {}: {error}",
+                    Blob::from(key)
+                );
+                return Err(fault(error));
+            }
+        }
+        table.finish().map_err(fault)?;
+        read_back(&path).map_err(disk_fault(&path))?;
+        Ok(path)
+    }
+
+    /// Adds all of the staged tables, or none.
+    fn ingest(&self, tables: Vec<PathBuf>) -> Result<(), Fault> {
+        self.wait_for_compaction()?;
+        let mut ingestion = IngestExternalFileOptions::default();
+        ingestion.set_move_files(true);
+        let mut has_failed = self.committing.lock().expect("no thread has panicked");
+        let ingested = self.db.ingest_external_file_opts(&ingestion, tables);
+        *has_failed |= ingested.is_err();
+        ingested.map_err(fault)?;
+        *self.counted() = None;
+        self.save_tail()
+    }
+
     fn save_tail(&self) -> Result<(), Fault> {
         self.db.disable_file_deletions().map_err(fault)?;
         let saved = manifest::save_tail(self.db.path()).map_err(disk_fault(self.db.path()));
@@ -264,36 +301,18 @@ impl StateStore for RocksStore {
             return Ok(());
         }
         self.wait_for_room(|| self.space())?;
-        let path = self.staged_path();
-        let mut table = SstFileWriter::create(&self.options);
-        table.open(&path).map_err(fault)?;
-        for (key, value) in writes {
-            let written = match value {
-                Some(value) => table.put(key, value),
-                None => table.delete(key),
-            };
-            if let Err(error) = written {
-                assert_ne!(
-                    error.kind(),
-                    ErrorKind::InvalidArgument,
-                    "at key {}: {error}",
-                    Blob::from(key)
-                );
-                return Err(fault(error));
-            }
-        }
-        table.finish().map_err(fault)?;
-        read_back(&path).map_err(disk_fault(&path))?;
+        self.ingest(vec![self.stage(writes)?])
+    }
 
-        self.wait_for_compaction()?;
-        let mut ingestion = IngestExternalFileOptions::default();
-        ingestion.set_move_files(true);
-        let mut has_failed = self.committing.lock().expect("no thread has panicked");
-        let ingested = self.db.ingest_external_file_opts(&ingestion, vec![path]);
-        *has_failed |= ingested.is_err();
-        ingested.map_err(fault)?;
-        *self.counted() = None;
-        self.save_tail()
+    /// Each range gets a table, which goes straight to the last level unless it overlaps another.
+    fn commit_ranges(&self, ranges: &[&[Write]]) -> Result<(), Fault> {
+        let ranges = Vec::from_iter(ranges.iter().filter(|range| !range.is_empty()));
+        if ranges.is_empty() {
+            return Ok(());
+        }
+        self.wait_for_room(|| self.space())?;
+        let tables = ranges.iter().map(|range| self.stage(range.iter().copied()));
+        self.ingest(tables.collect::<Result<_, _>>()?)
     }
 
     fn room(&self) -> Result<u64, Fault> {

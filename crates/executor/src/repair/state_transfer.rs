@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, Event, NodeId, Pull, StateHash, Time,
+    Blob, Change, Event, NodeId, Pull, Settings, StateHash, Time,
     message::{Rows, Sibling, Watermark, fingerprint},
 };
 
@@ -36,6 +36,9 @@ use crate::{
 pub const STREAMS: usize = 9;
 /// Four of them are of rows, one of receipts, and the others of idempotency records.
 const ROW_BOUNDS: [&[u8]; 6] = [b"", &[0x20], &[0x40], &[0x60], layout::RECEIPTS, layout::RECORDS];
+
+/// New rows from this many replies are committed together, since each commit leaves files that may last for good.
+const REPLIES_PER_COMMIT: usize = 4;
 
 /// Asks both siblings for a checkpoint, until one makes an offer.
 pub struct DonorSearch {
@@ -108,6 +111,9 @@ struct Stream {
     end: Blob,
     /// When the round last refreshed any of it.
     refreshed_at: Time,
+    /// The last rows that were copied, while they are too few for a table. Only a stream that goes on copying has any.
+    unstored: Vec<Change>,
+    unstored_bytes: usize,
     step: Step,
 }
 
@@ -168,6 +174,8 @@ impl DonorSearch {
                 copied: bounds[stream].clone(),
                 end: bounds[stream + 1].clone(),
                 refreshed_at: context.now,
+                unstored: Vec::new(),
+                unstored_bytes: 0,
                 step: Step::AtDisk,
             }),
             stage: Stage::Marking,
@@ -374,6 +382,7 @@ impl StateTransfer {
             stream.refreshed_at = context.now;
             return self.patch(index, writes, true, true, context);
         };
+        let is_new_range = digest_scan.rows.is_empty();
         for (own, kept) in digest_scan.rows.into_iter().zip(kept).filter(|(own, _)| own.key < until)
         {
             if kept {
@@ -391,7 +400,19 @@ impl StateTransfer {
         let Round { began, may_end_early, .. } = self.round;
         let has_copied_enough = context.now - stream.refreshed_at >= stream.refreshed_at - began;
         let stops = has_many_changes && may_end_early && has_copied_enough;
-        self.patch(index, writes, false, !stops || self.is_on_last_range(), context);
+        stream.unstored_bytes += bytes + writes.len() * size_of::<Change>();
+        stream.unstored.append(&mut writes);
+        let goes_on = !stops || self.is_on_last_range();
+        // No checkpoint is taken during a transfer, so the streams have its memory.
+        let Settings { fetch_chunk_bytes, memory, .. } = &context.settings;
+        let max_bytes =
+            (REPLIES_PER_COMMIT * fetch_chunk_bytes).min(2 * memory.checkpoint_bytes / STREAMS);
+        let stream = &mut self.streams[index];
+        let has_more = goes_on && stream.copied < stream.end;
+        if !(is_new_range && has_more && stream.unstored_bytes < max_bytes) {
+            (writes, stream.unstored_bytes) = (std::mem::take(&mut stream.unstored), 0);
+        }
+        self.patch(index, writes, false, goes_on, context);
     }
 
     /// Each newer checkpoint has new records at the end of the last range. Rounds that ended early

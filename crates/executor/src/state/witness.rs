@@ -86,22 +86,43 @@ impl<S: View + ?Sized> View for Witnessed<S> {
     }
 }
 
-impl StateStore for Witnessed<dyn StateStore> {
-    fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
-        let writes = Vec::from_iter(writes);
-        // End to end, since a checkpoint may have a million.
+/// The keys and digests of the witnesses of some writes. They lie end to end, since a checkpoint may have a million.
+struct Witnesses<'a> {
+    writes: &'a [Write<'a>],
+    packed: Vec<u8>,
+}
+
+impl<'a> Witnesses<'a> {
+    fn of(writes: &'a [Write<'a>]) -> Witnesses<'a> {
         let mut packed = Vec::new();
-        for (key, value) in &writes {
+        for (key, value) in writes {
             packed.extend_from_slice(layout::WITNESSES);
             packed.extend_from_slice(key);
             packed.extend(value.iter().flat_map(|value| digest_of(key, value).0));
         }
-        let mut rest = &packed[..];
-        let mut take = |bytes| rest.split_off(..bytes).expect("it was just packed");
-        let witnesses = writes.iter().map(|(key, value)| {
+        Witnesses { writes, packed }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = Write<'_>> {
+        let mut rest = &self.packed[..];
+        let mut take = move |bytes| rest.split_off(..bytes).expect("it was packed");
+        self.writes.iter().map(move |(key, value)| {
             (take(layout::WITNESSES.len() + key.len()), value.map(|_| take(size_of::<Digest>())))
-        });
-        self.0.commit(&mut writes.iter().copied().chain(witnesses))
+        })
+    }
+}
+
+impl StateStore for Witnessed<dyn StateStore> {
+    fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
+        let writes = Vec::from_iter(writes);
+        self.0.commit(&mut writes.iter().copied().chain(Witnesses::of(&writes).iter()))
+    }
+
+    fn commit_ranges(&self, ranges: &[&[Write]]) -> Result<(), Fault> {
+        let witnesses = Vec::from_iter(ranges.iter().map(|range| Witnesses::of(range)));
+        let witnesses = Vec::from_iter(witnesses.iter().map(|it| Vec::from_iter(it.iter())));
+        let all = ranges.iter().copied().chain(witnesses.iter().map(Vec::as_slice));
+        self.0.commit_ranges(&Vec::from_iter(all))
     }
 
     fn room(&self) -> Result<u64, Fault> {
