@@ -53,12 +53,14 @@ fn run_core(
     let genesis = transport.charter().expect("the node has joined").genesis.clone();
     let (topology, settings) = (cluster.topology(), cluster.settings_of(*name).founded_on(genesis));
     let hash_key = settings.hash_key;
-    let store = RocksStore::open_within(&folder.data_dir(), &settings.memory)?;
-    let store: Arc<dyn StateStore> = Arc::new(store);
+    let rocks = Arc::new(RocksStore::open_within(&folder.data_dir(), &settings.memory)?);
+    let store: Arc<dyn StateStore> = rocks.clone();
     let finished = reactor.inbox();
     let run = move |job: Job| job.run(&store);
     let mut loads = Pool::new(jobs::LOADS, run.clone(), finished.clone());
-    let mut bulk = Pool::new(jobs::BULK, run.clone(), finished.clone());
+    let run_bulk = run.clone();
+    let run_bulk = move |job| rocks.yield_to_compaction(|| run_bulk(job));
+    let mut bulk = Pool::new(jobs::BULK, run_bulk, finished.clone());
     let mut scans = Pool::new(jobs::SCANS, run.clone(), finished.clone());
     let mut changes = Pool::new(jobs::CHANGES, run.clone(), finished.clone());
     let mut background = Pool::new(jobs::BACKGROUND, run, finished.clone());

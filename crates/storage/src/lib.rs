@@ -11,6 +11,7 @@ mod kept;
 mod log;
 mod manifest;
 mod pace;
+mod read_limit;
 mod scratch;
 pub mod sealed;
 mod space;

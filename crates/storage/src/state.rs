@@ -37,6 +37,7 @@ use crate::{
     files::{self, disk_fault},
     kept, manifest,
     pace::Pace,
+    read_limit::ReadLimit,
     scratch::ScratchFile,
     space::{MIN_BASE_LEVEL_BYTES, Space},
 };
@@ -60,6 +61,7 @@ pub struct RocksStore {
     db: DB,
     options: Options,
     pace: Pace,
+    read_limit: ReadLimit,
     /// The size that the base level has on a roomy disk, and the size that it has now.
     full_base_level_bytes: u64,
     base_level_bytes: Mutex<u64>,
@@ -108,6 +110,7 @@ impl RocksStore {
             db,
             options,
             pace,
+            read_limit: ReadLimit::new(),
             full_base_level_bytes,
             base_level_bytes: Mutex::new(base_level_bytes),
             change_log,
@@ -117,6 +120,17 @@ impl RocksStore {
         };
         store.save_tail()?;
         Ok(store)
+    }
+
+    /// Runs one of a great many reads. They are [slowed down](crate::read_limit) while compaction is behind.
+    pub fn yield_to_compaction<T>(
+        &self,
+        read: impl FnOnce() -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
+        match self.number(&properties::num_files_at_level(0))? >= 2 * MERGED_CHECKPOINTS {
+            true => self.read_limit.run(read),
+            false => read(),
+        }
     }
 
     /// A new name, whose file the next start removes.
@@ -502,6 +516,7 @@ mod tests {
     use rocksdb::WaitForCompactOptions;
 
     use super::*;
+    use crate::read_limit::thread_cpu;
 
     #[test]
     fn items_that_change_hands_leave_few_dead_rows_on_disk() {
@@ -604,6 +619,28 @@ mod tests {
             assert_eq!(table_mib_on(1 << 40), 9 * commits);
         }
         assert_eq!(table_mib_on(200 << 20), 9);
+    }
+
+    #[test]
+    fn reads_share_a_third_of_a_core_while_compaction_is_behind() {
+        const READ: Duration = Duration::from_millis(2);
+        let dir = tempfile::tempdir().unwrap();
+        let store = RocksStore::open(dir.path()).unwrap();
+        store.db.set_options(&[("disable_auto_compactions", "true")]).unwrap();
+        (0..10).for_each(|key| put(&store, &key.to_string()));
+        let read = || {
+            let end = thread_cpu() + READ;
+            while thread_cpu() < end {}
+            Ok(())
+        };
+        let began = std::time::Instant::now();
+        thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| (0..25).for_each(|_| store.yield_to_compaction(read).unwrap()));
+            }
+        });
+        // Nobody waits for each thread's last read.
+        assert!(began.elapsed() >= 3 * (100 - 4) * READ);
     }
 
     #[test]
