@@ -67,7 +67,8 @@ pub struct Memory {
     pub archive_disk_bytes: usize,
     /// A replica's compiled modules.
     pub module_bytes: usize,
-    /// The blocks, indexes and filters that a replica's store keeps in memory.
+    /// The blocks, indexes and filters that a replica's store keeps in memory. By default it holds
+    /// the indexes and filters of 10 GB of small rows.
     pub store_bytes: usize,
     /// All that callers make a replica's API hold. Replicas only answer questions about themselves.
     pub replica_api_bytes: usize,
@@ -110,7 +111,7 @@ impl Memory {
             archive_bytes: part,
             archive_disk_bytes: 32 * part,
             module_bytes: 2 * part,
-            store_bytes: part / 2,
+            store_bytes: 4 * part,
             replica_api_bytes: 4 * part,
             log_bytes: 8 * part,
             epoch_bytes: 2 * part,
