@@ -300,6 +300,32 @@ fn a_donor_on_a_slow_link_sends_each_row_once() {
     assert_eq!(count(&world, VICTIM, Event::TransferAbandoned), 0);
 }
 
+#[test]
+fn a_long_fetch_waits_out_a_donor_whose_disk_stalls_and_gives_up_on_one_that_stays_stalled() {
+    for (stall_us, abandoned) in [(6 * SECOND, 0), (60 * SECOND, 1)] {
+        let mut scenario = scenario(SMALL);
+        (scenario.settings.fetch_chunk_bytes, scenario.settings.replay_epochs) = (64, 100);
+        let mut world = running(scenario);
+        let tag = key(&world, 1, "cold");
+        store(&mut world, (0..300).map(|row| put(format!("{tag}{row}"), row, 50)), MS);
+        world.run_for(30 * SECOND);
+        world.restore(VICTIM, Backup::default(), MS);
+        world.slow_down(VICTIM, Slowness::Links(50 * MS), 25 * SECOND);
+        world.run_for(20 * SECOND);
+        let events = [Event::TransferStarted, Event::TransferFinished];
+        assert_eq!(events.map(|it| count(&world, VICTIM, it)), [1, 0]);
+
+        let siblings = SMALL
+            .replicas()
+            .filter(|it| matches!(it, NodeId::Replica(PartitionId(1), _)) && *it != VICTIM);
+        siblings.for_each(|it| world.hang_checkpoints(it, stall_us));
+        world.run_for(20 * SECOND);
+        assert_eq!(count(&world, VICTIM, Event::TransferAbandoned).min(1), abandoned);
+        world.run_for(stall_us);
+        world.demand("it serves", |world| is_serving(world, VICTIM));
+    }
+}
+
 /// While it stays there, no watermark can move if one of its siblings dies.
 #[test]
 fn a_replica_that_is_full_of_tasks_does_not_stay_behind_its_partitions_watermark() {

@@ -56,6 +56,7 @@ pub struct Offer {
 
 pub struct StateTransfer {
     pub donor: NodeId,
+    began: Time,
     round: Round,
     /// Of the rows that have been copied.
     hash: StateHash,
@@ -166,6 +167,7 @@ impl DonorSearch {
             .collect();
         Some(StateTransfer {
             donor,
+            began: context.now,
             round: Round::new(0, summary, label, context.now),
             hash: StateHash::default(),
             streams: std::array::from_fn(|stream| Stream {
@@ -493,7 +495,12 @@ impl StateTransfer {
 
     fn is_donor_silent(&self, context: &Context) -> bool {
         let (now, tuning) = (context.now, &context.tuning.pull);
-        let is_late = |asked: Time| now > asked.max(self.heard) + tuning.donor_timeout;
+        // With another donor both stores must be compared from their start, so a long transfer is worth a longer wait.
+        let patience = match self.stage {
+            Stage::AwaitingNewer(..) if self.is_all_copied() => Duration::ZERO,
+            _ => ((self.heard - self.began) / 4).min(tuning.donor_search_lifetime),
+        };
+        let is_late = |asked: Time| now > asked.max(self.heard) + tuning.donor_timeout + patience;
         match self.stage {
             Stage::AwaitingNewer(_, since) => {
                 is_late(since) || now > since + tuning.donor_search_lifetime

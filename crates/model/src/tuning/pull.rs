@@ -25,7 +25,8 @@ pub struct PullTuning {
     pub archived_slices: PullTimers,
     /// The requests of a state transfer. A reply takes a disk scan and can be megabytes long.
     pub state: PullTimers,
-    /// A state transfer is abandoned when the donor has sent no reply for this long.
+    /// A state transfer is abandoned when the donor has sent no reply for this long, and for a quarter of the
+    /// time that the transfer has taken.
     pub donor_timeout: Duration,
     /// A recipient that waits for its own disk keeps its donor's snapshot, until that disk has finished
     /// nothing for this long.
