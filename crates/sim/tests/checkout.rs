@@ -795,14 +795,15 @@ fn a_trade_waits_out_another_tokens_long_lock_and_is_not_refused() {
 #[test]
 fn a_crowd_behind_a_long_lock_is_still_refused_whether_it_wants_one_key_or_many() {
     let one_key: fn(usize) -> String = |_| "{victim}".into();
-    for (key, most_left) in [(one_key, 32), (|number| format!("{{archive{number}}}"), 256)] {
+    let many_keys = |number| format!("{{archive{number}}}");
+    for (key, most_left, code) in [(one_key, 32, "hot_key"), (many_keys, 256, "overloaded")] {
         let (mut world, mut claims) = (quiet(TOPOLOGY, |_| {}), Class::default());
         lock_a_player_for_long(&mut world);
         (0..1000).for_each(|number| claims.send(&mut world, GAME, VIA, spin(&key(number), 1)));
         world.run_for(500 * MS);
         claims.collect(&world);
         assert!(claims.open.len() <= most_left, "{} still wait", claims.open.len());
-        assert!(claims.refused.iter().all(|it| matches!(it.0, Refusal::HotKey { .. })));
+        assert!(claims.refused.iter().all(|it| it.0.code() == code));
     }
 }
 

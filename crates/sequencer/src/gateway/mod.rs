@@ -477,8 +477,13 @@ impl Gateway {
             }
             Some(reason) if has_outwaited || outlook.log_time > Some(request.deadline) => {
                 request.stage = Stage::Throttled(reason, since);
-                let answer = request.last_answer(&self.admission, context.now);
+                let mut answer = request.last_answer(&self.admission, context.now);
                 if has_outwaited {
+                    if matches!(answer, Answer::Refused(Refusal::HotKey { .. }))
+                        && self.throttle_queue.is_for_cold_key(queue)
+                    {
+                        answer = Answer::Refused(Refusal::Overloaded);
+                    }
                     context.counters.count(Event::ThrottledTooLong);
                     self.throttle_queue
                         .note_outwaited(Queue { throttle_reason: reason, ..queue }, context.now);

@@ -69,6 +69,14 @@ impl ThrottleQueue {
             && self.waiters[&queue.payer] <= MAX_SPARSE_WAITERS
     }
 
+    /// Whether its requests wait for a locked key that few of them want. Many keys may be locked
+    /// because a disk is slow, and none of those is hot.
+    pub fn is_for_cold_key(&self, queue: Queue) -> bool {
+        matches!(queue.throttle_reason, ThrottleReason::Stuck { is_outage: false, .. })
+            && !queue.payer.heavy
+            && self.queues[&queue].len() < OUTWAITED_ROOM
+    }
+
     pub fn note_outwaited(&mut self, queue: Queue, now: Time) {
         self.outwaited.insert(queue, now);
     }
