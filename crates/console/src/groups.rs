@@ -79,7 +79,6 @@ impl Member {
         let status = report.status.as_ref().ok();
         let leads =
             |s: &NodeStatus| if kind == Kind::Lane { s.lane_leader } else { s.epoch_leader };
-        let load = status.and_then(|status| status.load.as_ref());
         Member {
             name: report.node.name.clone(),
             state: match status {
@@ -91,9 +90,15 @@ impl Member {
             },
             leader: status.is_some_and(leads),
             lag_epochs: status.map_or(0, |status| status.lag_epochs),
-            busy_percent: load.map_or(0, |load| (load.busy_share * 100.0).round() as u8),
+            busy_percent: status.map_or(0, busy_percent),
         }
     }
+}
+
+/// Of its event loop or of its cores, whichever is fuller. Reads and compaction can fill the cores beside an idle loop.
+fn busy_percent(status: &NodeStatus) -> u8 {
+    let of_loop = status.load.as_ref().map_or(0, |load| (load.busy_share * 100.0).round() as u8);
+    of_loop.max(counter(status, "cpu_percent").min(100) as u8)
 }
 
 pub fn counter(status: &NodeStatus, name: &str) -> u64 {

@@ -34,6 +34,13 @@ pub fn limit(reports: &[NodeReport], hot_keys: &[HotKey]) -> String {
     };
     let (name, percent, sync_ms) = (&node.name, load.busy_share * 100.0, disk.log_sync_ms);
     if load.busy_share < SATURATED {
+        let using = reports.iter().filter_map(|report| {
+            let status = report.status.as_ref().ok().filter(|status| status.serving)?;
+            Some((counter(status, "cpu_percent").min(100), &report.node.name))
+        });
+        if let Some((percent, name)) = using.max().filter(|it| it.0 as f64 >= SATURATED * 100.0) {
+            return format!("the machine of {name}: its threads use {percent}% of its cores");
+        }
         let throttled: f64 = loads().filter_map(|(_, load)| load.per_second.get("throttled")).sum();
         return match sync_ms >= SLOW_SYNC_MS {
             true => format!("the disk of {}: a log sync takes {sync_ms:.0} ms", slow.name),

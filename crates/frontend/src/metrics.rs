@@ -28,6 +28,10 @@ const SIZES: &[(&str, &str)] = &[
     ("cache_limit_bytes", "The share of the memory budget for rows"),
     ("record_limit_bytes", "The share of the memory budget for request ids"),
     ("sent_log_limit_bytes", "The share of the memory budget for loans and returns"),
+    (
+        "cpu_percent",
+        "How much of the cores that the node may use its threads took in the last second",
+    ),
     ("disk_free_bytes", "Space left on the file system of the node's folder"),
     ("disk_size_bytes", "The size of the file system of the node's folder"),
     ("log_bytes", "The lane's log that is not trimmed yet"),

@@ -40,6 +40,8 @@ pub struct Vitals {
     /// The time spent waiting for a core when the window began, and its share of the last one.
     starved: Duration,
     starved_percent: u64,
+    /// How many cores the process may use.
+    cores: f64,
     /// Free, and in all.
     disk_bytes: Option<(u64, u64)>,
 }
@@ -62,7 +64,8 @@ impl Vitals {
             cpu_seconds: cpu_seconds(),
         };
         let (load, starved) = (api::Load::default(), starved());
-        Vitals { folder, totals, start, load, starved, starved_percent: 0, disk_bytes: None }
+        let cores = std::thread::available_parallelism().map_or(1, usize::from) as f64;
+        Vitals { folder, totals, start, load, starved, starved_percent: 0, cores, disk_bytes: None }
     }
 
     pub fn synced(&mut self, took: Duration) {
@@ -123,6 +126,7 @@ impl Vitals {
 
     pub fn add_to(&self, mut report: Report, reactor: &Reactor) -> Report {
         report.sizes.push(("starved_percent", self.starved_percent));
+        report.sizes.push(("cpu_percent", (self.load.cpu_cores / self.cores * 100.0) as u64));
         if let Some((free, all)) = self.disk_bytes {
             report.sizes.extend([("disk_free_bytes", free), ("disk_size_bytes", all)]);
         }

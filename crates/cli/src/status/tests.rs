@@ -120,6 +120,9 @@ fn the_limit_is_traced_to_admission_a_disk_a_partition_a_key_or_a_crowded_machin
     fleet.load("seq-3-1").log_sync_ms = 31.0;
     fleet.shows(&["the disk of seq-3-1: a log sync takes 31 ms"]);
 
+    fleet.node("rep-5-1").counters.insert("cpu_percent".into(), 99);
+    fleet.shows(&["the machine of rep-5-1: its threads use 99% of its cores"]);
+
     let partition = FLEET.partition_of(b"swords");
     let replica = format!("rep-{partition}-0");
     let per_second = [("executed".into(), 62_000.0)].into();
