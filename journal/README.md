@@ -17,6 +17,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [reconnaissance](reconnaissance.md) | reconnaissance queries, and validating keys and not values |
 | [driver](driver.md) | sockets, timers and the API's cost |
 | [compaction's pace](compaction-pace.md) | a filter that sleeps by the monotonic clock, in place of RocksDB's rate limiter |
+| [data of real size](real-size.md) | the base level, state transfers that write once, reads that yield to compaction, and the store's cache |
 | [serving HTTP/2](http2.md) | h2 without hyper, so that small frames can be held back; the libraries' other defaults |
 | [honour or refuse](honour-or-refuse.md) | headers, bodies and protobuf fields that were dropped; secrets and lost output |
 | [certificates and files](certificates-and-files.md) | renewals, outside CAs and changing the CA; byte order marks; `data` on another volume |

@@ -14,6 +14,8 @@ does not grow with the store, and no step holds the compaction thread for minute
 | the same, with RocksDB's incremental steps | 2.6 |
 | **levelled** | **2.2**. A store this small is still rewritten in one step. Larger stores were not measured |
 
+The base level is now [larger where the disk has room](../real-size.md).
+
 **Test.** `items_that_change_hands_leave_few_dead_rows_on_disk` fails with the old options at its tenth commit.
 
 **Cost.** With `examples/disks.rs` and items of 100 B, a stored row takes 2.06 µs of CPU and not 1.45, and the store writes 2.3 GB and not 1.2. [Earlier measurements](../storage.md) suggest
