@@ -210,9 +210,8 @@ impl Group {
         let now = env.now();
         let index = self.raft.members.iter().position(|&it| it == successor).expect("a member");
         // A follower that is sent each entry as it is proposed has them all before it hears of this.
-        let progress = self.raft.node.raft.prs().get(index as u64 + 1);
-        let keeps_up = progress.is_some_and(|it| it.next_idx > self.log().last().index)
-            && now - self.heard_at[index] < self.timer.timeout(now) / 2;
+        let keeps_up =
+            self.has_sent_all_to(index) && now - self.heard_at[index] < self.timer.timeout(now) / 2;
         let hands_over = self.is_leader() && keeps_up && self.timer.has_served_tenure(now);
         if hands_over {
             tracing::info!(log = ?self.raft.id, term = self.term(), "handing over to {successor}");
@@ -252,6 +251,27 @@ impl Group {
         message.set_entries(entries.into_iter().map(entry).collect());
         self.raft.node.step(message).expect("a leader takes any proposal");
         self.advance(env);
+        if self.append_serves_as_heartbeat(env.now()) {
+            self.next_heartbeat = env.now() + self.timer.heartbeat_interval();
+        }
+    }
+
+    /// Whether a heartbeat could tell neither side anything new: every follower has been sent the last
+    /// entry and has lately answered, and the leader has no cause to resign or to become idle.
+    fn append_serves_as_heartbeat(&self, now: Time) -> bool {
+        let keeps_up = |index: usize| {
+            self.has_sent_all_to(index)
+                && now - self.heard_at[index] < self.timer.heartbeat_interval()
+        };
+        (0..self.heard_at.len()).filter(|&index| index != self.member_index).all(keeps_up)
+            && !self.timer.idle
+            && now - self.busy_at < self.tuning.idle_after
+            && self.disk_stall(now).is_none()
+    }
+
+    fn has_sent_all_to(&self, member_index: usize) -> bool {
+        let progress = self.raft.node.raft.prs().get(member_index as u64 + 1);
+        progress.is_some_and(|it| it.next_idx > self.log().last().index)
     }
 
     /// Drops entries up to `index`, as far as they are known to be committed.
