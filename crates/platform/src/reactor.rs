@@ -2,8 +2,9 @@
 //! to an [`Inbox`], or a deadline has come.
 //!
 //! `epoll` counts its timeout in whole milliseconds, a fifth of an epoch, so deadlines use a timer
-//! descriptor. Most deadlines are timeouts that only ever move away, so the timer is set again only
-//! for an earlier one: an early wake-up now and then is cheaper than a system call every turn.
+//! descriptor. Most deadlines are timeouts that only ever move away. A system call in every turn would
+//! be wasted on those, and a needless wake-up costs far more than one call. So the timer is moved back
+//! only once it would end the wait before half of it has passed.
 
 use std::{
     io, mem,
@@ -71,8 +72,8 @@ impl Reactor {
     /// Returns the time and the ready sockets, at the latest at `deadline`.
     pub fn wait(&mut self, deadline: Time) -> io::Result<(Time, &Events)> {
         let now = self.now();
-        if now < deadline && (deadline < self.timer_due || self.timer_due <= now) {
-            let sleep = (deadline - now).min(MAX_SLEEP);
+        let sleep = (deadline - now).min(MAX_SLEEP);
+        if now < deadline && (deadline < self.timer_due || self.timer_due <= now + sleep / 2) {
             let it_value = Timespec::try_from(sleep).expect("an hour fits");
             let once = Itimerspec { it_interval: Timespec::default(), it_value };
             timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
@@ -148,5 +149,14 @@ mod tests {
             let deadline = reactor.now() + Duration::from_micros(2500);
             assert!(reactor.wait(deadline).unwrap().0 >= deadline);
         }
+    }
+
+    #[test]
+    fn a_near_deadline_that_was_given_up_ends_no_wait() {
+        let mut reactor = Reactor::new().unwrap();
+        reactor.inbox().post(());
+        reactor.wait(reactor.now() + Duration::from_millis(20)).unwrap();
+        let deadline = reactor.now() + Duration::from_millis(100);
+        assert!(reactor.wait(deadline).unwrap().0 >= deadline);
     }
 }
