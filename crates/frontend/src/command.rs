@@ -67,6 +67,12 @@ impl Command {
         self.submissions().max(bytes / BYTES_PER_WEIGHT).max(1)
     }
 
+    /// Whether the core would do nothing for it before its lane's next tick, as a rule.
+    pub(crate) fn can_wait_for_tick(&self) -> bool {
+        let Command::Submit(batch) = self else { return false };
+        !batch.submissions.iter().any(|(_, submission)| submission.discovers())
+    }
+
     /// Whether it is a query for whose answer nobody waits any more.
     pub(crate) fn is_abandoned(&self) -> bool {
         match self {

@@ -11,6 +11,9 @@
 //! Nothing else is refused here, so an administrator's command cannot find the queue full. Memory is
 //! bounded all the same: every batch holds a reservation of its tenant's, and a tenant has only one
 //! query waiting at a time.
+//!
+//! A wake-up costs the core more than many requests do. So a few requests may be queued without one,
+//! while the core is about to wake for the batch that they would join.
 
 use std::{
     collections::VecDeque,
@@ -29,6 +32,8 @@ const WEIGHT_PER_TURN: usize = 1024;
 /// As much as a flow may have waiting at a gate.
 pub(crate) const MAX_WAIT: Duration = Duration::from_millis(100);
 const MAX_TURNS: u64 = 16;
+/// The weight that may wait without waking the core. Taking it in delays the batch that it joins.
+const MAX_UNANNOUNCED_WEIGHT: usize = 32;
 /// The overdue requests for one key may have this fraction of their tenant's turn, and those of one
 /// kind their [`quota`] of it. So the requests that only travel with a flood are not refused with it.
 const KEY_DIVISOR: usize = 16;
@@ -39,6 +44,16 @@ pub struct Commands {
     /// The tenant that is served first in the next turn is at the front. No queue is empty.
     queues: Mutex<VecDeque<Queue>>,
     alarm: Arc<Inbox<()>>,
+    news: Mutex<News>,
+}
+
+/// What has been posted since the core last took commands.
+#[derive(Default)]
+struct News {
+    /// A command that cannot wait counts as [`usize::MAX`].
+    weight: usize,
+    max_unannounced_weight: usize,
+    is_announced: bool,
 }
 
 struct Queue {
@@ -59,13 +74,13 @@ struct Spared {
 impl Commands {
     /// `alarm` wakes the core's thread.
     pub fn new(alarm: Arc<Inbox<()>>) -> Arc<Commands> {
-        Arc::new(Commands { queues: Mutex::default(), alarm })
+        Arc::new(Commands { queues: Mutex::default(), alarm, news: Mutex::default() })
     }
 
     /// `tenant` is `None` for the node's own commands.
     pub fn post(&self, tenant: Option<Tenant>, command: Command) {
+        let weight = if command.can_wait_for_tick() { command.weight() } else { usize::MAX };
         let mut queues = self.queues.lock().unwrap();
-        let was_idle = queues.is_empty();
         match queues.iter_mut().find(|queue| queue.tenant == tenant) {
             Some(Queue { commands, .. }) => {
                 if !matches!(command, Command::Submit(_) | Command::Drain | Command::Stop) {
@@ -76,13 +91,30 @@ impl Commands {
             None => queues.push_back(Queue { tenant, turns: 0, commands: [command].into() }),
         }
         drop(queues);
-        if was_idle {
+        self.announce(|news| news.weight = news.weight.saturating_add(weight));
+    }
+
+    /// The core says before each wait whether it will wake in time for the next batch anyway.
+    pub fn let_requests_wait(&self, may_wait: bool) {
+        let max_weight = if may_wait { MAX_UNANNOUNCED_WEIGHT } else { 0 };
+        self.announce(|news| news.max_unannounced_weight = max_weight);
+    }
+
+    /// Changes the news, and wakes the core if it must now hear of them.
+    fn announce(&self, change: impl FnOnce(&mut News)) {
+        let mut news = self.news.lock().unwrap();
+        change(&mut news);
+        let is_due = !news.is_announced && news.weight > news.max_unannounced_weight;
+        news.is_announced |= is_due;
+        drop(news);
+        if is_due {
             self.alarm.wake();
         }
     }
 
     /// The commands for one turn of the core. If any are left, the core's next wait ends at once.
     pub fn take_turn(&self) -> Vec<Command> {
+        self.announce(|news| (news.weight, news.is_announced) = (0, false));
         let mut queues = self.queues.lock().unwrap();
         let (mut taken, mut weight, now) = (Vec::new(), 0, Instant::now());
         let part = WEIGHT_PER_TURN.div_ceil(queues.len().max(1));
@@ -99,13 +131,14 @@ impl Commands {
         let has_more = !queues.is_empty();
         drop(queues);
         if has_more {
-            self.alarm.wake();
+            self.announce(|news| news.weight = usize::MAX);
         }
         taken
     }
 
     #[cfg(any(test, fuzzing))]
     pub fn take(&self) -> Vec<Command> {
+        self.announce(|news| (news.weight, news.is_announced) = (0, false));
         let mut queues = self.queues.lock().unwrap();
         queues.drain(..).flat_map(|queue| queue.commands).collect()
     }
@@ -210,6 +243,28 @@ mod tests {
             }
         }
         (turns, refused)
+    }
+
+    #[test]
+    fn only_a_few_requests_wait_without_waking_the_core_and_only_while_it_allows_that() {
+        let mut reactor = Reactor::new().unwrap();
+        let commands = Commands::new(reactor.inbox());
+        let mut is_woken = || !reactor.wait(Time::default()).unwrap().1.is_empty();
+        let post = |count: usize| {
+            let batch = old_batch((0..count).map(|number| ("trade", format!("player{number}"))));
+            commands.post(Some(Tenant(2)), Command::Submit(batch));
+        };
+        let causes: [&dyn Fn(); 3] = [&|| post(1), &|| commands.let_requests_wait(false), &|| {
+            commands.post(None, Command::Stop)
+        }];
+        for cause in causes {
+            commands.let_requests_wait(true);
+            post(MAX_UNANNOUNCED_WEIGHT);
+            assert!(!is_woken());
+            cause();
+            assert!(is_woken());
+            assert!(!commands.take_turn().is_empty());
+        }
     }
 
     #[test]

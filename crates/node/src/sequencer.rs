@@ -135,6 +135,7 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
             _ = configuring.remove(&nonce).expect("it was asked for").send(answer);
         }
         transport.send(now, effects.messages.drain(..));
+        commands.let_requests_wait(core.awaits_tick());
         vitals.tick(now, reactor, || core.status(now).counters);
         // A log that was vouched for may serve without having caught up with anyone.
         let serving = || !provenance.trust_disk && core.status(now).serving;

@@ -150,6 +150,15 @@ impl Context {
         self.now >= deadline
     }
 
+    /// Whether the time for a chore has come. A busy sequencer does it in a turn that it takes anyway, so
+    /// this asks to be woken only a tick later.
+    pub fn is_chore_due(&mut self, time: Time) -> bool {
+        if self.now < time {
+            self.wake_by(time + self.tuning.path.budget_period);
+        }
+        self.now >= time
+    }
+
     /// Tells a partition's replicas that one of them may be wrong. If this is lost, the next
     /// difference tells them again.
     pub fn suspect(&mut self, partition: PartitionId) {

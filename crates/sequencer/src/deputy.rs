@@ -123,6 +123,11 @@ impl Deputy {
         }
     }
 
+    /// Whether an epoch is unlikely to wait for this member's word, unless it leads.
+    pub fn is_spare(&self, context: &Context) -> bool {
+        self.wanted.is_none() && context.topology.deputies_of(self.ward).count() > 1
+    }
+
     /// The last index of the ward that epochs are known to cover.
     fn covered(&self, chain: &Chain) -> u64 {
         chain.head().cuts[self.ward.index()].entry.index

@@ -35,7 +35,7 @@ use crate::{
     epochs::{Chain, ConfigChanges, EpochMember},
     gateway::{Gates, Gateway, LaneView, Leader, Outlook, Submission, SubmissionId},
     lane::Lane,
-    path::{Speed, Urgency},
+    path::{Duty, Speed, Syncs, Urgency},
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
     slowness,
     stand_in::{self, StandIn},
@@ -58,6 +58,7 @@ pub struct Sequencer {
     stand_ins: Vec<StandIn>,
     router: Router,
     speed: Speed,
+    syncs: Syncs,
     /// Epochs whose slices are on their way. Looking for contention in them waits for the next poll,
     /// so that it does not delay those.
     unobserved: Vec<(LogTime, Vec<Batch>)>,
@@ -105,6 +106,7 @@ impl Sequencer {
             stand_ins: Vec::new(),
             router: Router::default(),
             speed: Speed::new(now),
+            syncs: Syncs::default(),
             unobserved: Vec::new(),
             unanswered: 0,
             next_broadcast: now,
@@ -265,6 +267,7 @@ impl Sequencer {
         for (time, batches) in std::mem::take(&mut self.unobserved) {
             let is_recent = !self.is_replaying();
             self.gateway.observe(time, &batches, is_recent, &mut self.context);
+            self.router.has_contention = self.gateway.contention.is_marked(&self.context);
         }
         loop {
             while let Some(message) = self.context.loopback.pop_front() {
@@ -287,11 +290,33 @@ impl Sequencer {
         self.unanswered = unanswered.expect("a submission is answered only once");
         assert!(self.unanswered <= self.gateway.pending(), "a submission is dropped unanswered");
         effects.messages.append(&mut self.context.effects.messages);
-        effects.writes.append(&mut self.context.effects.writes);
+        self.release_writes(effects);
         effects.answers.append(&mut self.context.effects.answers);
         effects.config_answers.append(&mut self.context.effects.config_answers);
         effects.stage_times.append(&mut self.context.effects.stage_times);
         Ok(self.context.wake)
+    }
+
+    /// Hands the writes to the driver, unless they wait to share a sync.
+    fn release_writes(&mut self, effects: &mut Effects) {
+        let context = &mut self.context;
+        let duty = match self.lane.group.leader() {
+            Some(leader) if leader == context.me => {
+                Duty::Leader { sync_time: self.speed.usual_sync_time() }
+            }
+            Some(_) if self.deputies.iter().all(|it| it.is_spare(context)) => Duty::Follower,
+            _ => Duty::Urgent,
+        };
+        let writes = &mut context.effects.writes;
+        match self.syncs.hold(writes, duty, context.now, &context.tuning.path) {
+            Some(until) => context.wake_by(until),
+            None => {
+                // The wait says nothing of the disk's speed.
+                let released = context.unsynced.iter_mut().rev().take(writes.len());
+                released.for_each(|(_, began)| *began = context.now);
+                effects.writes.append(writes);
+            }
+        }
     }
 
     /// A bound on what the effects so far promise. A driver that can keep it where no restore of a
@@ -300,6 +325,12 @@ impl Sequencer {
         let epochs =
             self.epoch_member.as_ref().and_then(|epoch_member| epoch_member.group.promised());
         Promises { lane: self.lane.group.promised(), epochs }
+    }
+
+    /// Whether the driver may keep a few requests until the time that the last poll gave. They would
+    /// only join a batch that leaves no sooner. One that discovers its keys should not wait.
+    pub fn awaits_tick(&self) -> bool {
+        self.gateway.awaits_tick(&self.context)
     }
 
     /// The leader of this sequencer's lane, as far as it knows.
@@ -473,8 +504,7 @@ impl Sequencer {
                 }
             }
             (Order::Ping { sent_us, found }, _) => {
-                self.speed.hear_ping(from.zone(), found, context.now);
-                context.send(from, Order::Pong { sent_us });
+                self.speed.hear_ping(from.zone(), sent_us, found, context.now)
             }
             (Order::Pong { sent_us }, _) => self.speed.hear_pong(from.zone(), sent_us, context.now),
             (Order::Epochs { records, oldest, from_leader }, _) => {

@@ -153,6 +153,12 @@ impl Contention {
         &self.sets
     }
 
+    /// Whether some set is written in every tick. Chance makes quieter ones under an even load too.
+    pub fn is_marked(&self, context: &Context) -> bool {
+        let tick = context.tuning.path.tick;
+        self.sets.iter().any(|set| (tick * set.writes_per_second).as_secs() > 0)
+    }
+
     /// Takes in an epoch. Sets are formed only at recent ones, so that a replay stays cheap.
     pub fn observe(
         &mut self,

@@ -7,9 +7,9 @@
 //! loans are all here. A loan that waits for a lock holds the others up only briefly, and follows
 //! in a frame of its own.
 //!
-//! Nobody waits for a return unless its keys are wanted again, so on a busy sequencer returns ride
-//! in the next tick's frames. The exceptions are loans with several users, and those of the
-//! early round.
+//! Nobody waits for a return unless its keys are wanted again, so returns ride in the next tick's
+//! frames if the sequencer is busy, or if loans flow steadily and no keys are contended. The exceptions
+//! are loans with several users, and those of the early round.
 //!
 //! While a route is being changed, a row set comes from several replicas. The first copy is passed
 //! on, and the others are compared with it.
@@ -17,7 +17,7 @@
 use std::{cmp::Ordering, collections::BTreeMap};
 
 use lockstep_model::{
-    ByEpoch, Epoch, Event, HashMap, LaneId, NodeId, PartitionId, Recent,
+    ByEpoch, Epoch, Event, HashMap, LaneId, NodeId, PartitionId, Recent, Time,
     codec::{self, Raw},
     message::{Leg, Message, RowSetRun, RowSets, fingerprint},
     slice::{LoanId, LoanNumber, RowSet},
@@ -28,6 +28,10 @@ use crate::{assemble::LoanCounts, context::Context, path::Urgency};
 
 /// A phase that is still open after this many later ones has lost a loan, and is forgotten.
 const MAX_OPEN_PHASES: usize = 64;
+/// Loans flow steadily once there have been more than this many a tick, which one caller would not cause.
+const STEADY_LOANS_PER_TICK: u32 = 2;
+/// The surplus that this takes, in ticks' worth. Twice as much is remembered.
+const STEADY_TICKS: u32 = 4;
 
 #[derive(Default)]
 pub struct Router {
@@ -37,6 +41,10 @@ pub struct Router {
     planned: Epoch,
     seen: ByEpoch<HashMap<LoanNumber, Seen>>,
     recent: Recent<(LaneId, RowSets)>,
+    /// A leaky bucket of the loans that pass here, which is empty at this time.
+    loans_drain_at: Time,
+    /// Whether the gateway knows of a set that is contended in every tick.
+    pub has_contention: bool,
 }
 
 /// For one destination, by epoch: how many loans have yet to come. Early ones make it negative.
@@ -99,6 +107,10 @@ impl Router {
     /// Takes note of the loans that an epoch's slices will cause.
     pub fn plan(&mut self, epoch: Epoch, counts: &LoanCounts, context: &mut Context) {
         self.planned = epoch;
+        let (now, tick) = (context.now, context.tuning.path.budget_period);
+        let loans: u32 = counts.to_lanes.values().chain(counts.to_hosts.values()).sum();
+        let filled = self.loans_drain_at.max(now) + tick * loans / STEADY_LOANS_PER_TICK;
+        self.loans_drain_at = filled.min(now + tick * 2 * STEADY_TICKS);
         for (&lane, &loans) in &counts.to_lanes {
             self.to_lanes.entry(lane).or_default().add(epoch, loans.into());
         }
@@ -133,7 +145,7 @@ impl Router {
             } else {
                 // They are on a detour.
                 for to in context.routes.subscribers(lane, context.now) {
-                    hold(to, row_sets.clone(), Some(Progress::Late), context);
+                    self.hold(to, row_sets.clone(), Some(Progress::Late), context);
                 }
             }
         }
@@ -164,7 +176,7 @@ impl Router {
         let progress = progress.map(|progress| progress.max(Progress::Open));
         let detour = context.detours.to_lane(lane, context);
         for to in context.routes.subscribers(lane, context.now).chain(detour) {
-            hold(to, row_sets.clone(), progress, context);
+            self.hold(to, row_sets.clone(), progress, context);
         }
         let bytes = row_sets.bytes();
         self.recent.push((lane, row_sets), bytes, context.now, context.tuning.path.resend);
@@ -206,24 +218,36 @@ impl Router {
             };
             let row_sets = RowSets { leg, runs: vec![RowSetRun { to, encoded }] };
             for replica in dispatcher.subscribers(to) {
-                hold(replica, row_sets.clone(), progress, context);
+                self.hold(replica, row_sets.clone(), progress, context);
             }
         }
     }
-}
 
-/// `progress` is `None` if the row sets belong to no phase.
-fn hold(to: NodeId, row_sets: RowSets, progress: Option<Progress>, context: &mut Context) {
-    let (now, tuning) = (context.now, &context.tuning.path);
-    let urgency = match progress {
-        None if context.frames.is_busy(now, tuning) => Urgency::Rides,
-        None | Some(Progress::Late | Progress::Complete) => Urgency::By(now),
-        Some(Progress::Early) => Urgency::By(now + tuning.quiet_after),
-        Some(Progress::Open) => Urgency::By(now + tuning.wait_for_phase),
-    };
-    context.hold(to, row_sets, urgency);
-    if progress == Some(Progress::Complete) {
-        context.frames.complete(to);
+    fn returns_may_ride(&self, context: &Context) -> bool {
+        let (now, tuning) = (context.now, &context.tuning.path);
+        let is_steady = self.loans_drain_at > now + tuning.budget_period * STEADY_TICKS;
+        (is_steady && !self.has_contention) || context.frames.is_busy(now, tuning)
+    }
+
+    /// `progress` is `None` if the row sets belong to no phase.
+    fn hold(
+        &self,
+        to: NodeId,
+        row_sets: RowSets,
+        progress: Option<Progress>,
+        context: &mut Context,
+    ) {
+        let (now, tuning) = (context.now, &context.tuning.path);
+        let urgency = match progress {
+            None if self.returns_may_ride(context) => Urgency::Rides,
+            None | Some(Progress::Late | Progress::Complete) => Urgency::By(now),
+            Some(Progress::Early) => Urgency::By(now + tuning.quiet_after),
+            Some(Progress::Open) => Urgency::By(now + tuning.wait_for_phase),
+        };
+        context.hold(to, row_sets, urgency);
+        if progress == Some(Progress::Complete) {
+            context.frames.complete(to);
+        }
     }
 }
 

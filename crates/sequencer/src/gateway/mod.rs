@@ -326,7 +326,8 @@ impl Gateway {
     pub fn is_due(&self, context: &mut Context) -> bool {
         let batch = self.has_waiting() && context.is_due(self.next_round(context));
         batch
-            || (!self.requests.is_empty() && context.is_due(self.next_sweep.min(self.next_expiry)))
+            || (!self.requests.is_empty()
+                && (context.is_chore_due(self.next_sweep) || context.is_due(self.next_expiry)))
     }
 
     pub fn poll(&mut self, outlook: &Outlook, context: &mut Context) {
@@ -371,6 +372,12 @@ impl Gateway {
             last => last.map_or(context.now, |last| last + tuning.sequencer.gateway.batch_interval),
         };
         round.max(self.successor_due.unwrap_or(round))
+    }
+
+    /// Whether a batch leaves on the coming tick, and nothing that is submitted now could leave sooner.
+    pub fn awaits_tick(&self, context: &Context) -> bool {
+        let is_soon = self.next_round(context) <= context.now + context.tuning.path.budget_period;
+        self.leads && !self.ready.is_empty() && is_soon
     }
 
     fn has_waiting(&self) -> bool {

@@ -365,6 +365,10 @@ impl Submission {
         codec::decode(&self.encoded).expect("encoded here")
     }
 
+    pub fn discovers(&self) -> bool {
+        self.discovers
+    }
+
     /// Whether its place in the order is worth telling. A call that discovers its keys may go stale,
     /// a chosen id may turn out to be another request's, and a read or a look-up is nothing without
     /// its result.

@@ -22,6 +22,7 @@
 //!
 //! - `tick` keeps the lanes in step, and decides when an epoch is cut.
 //! - `frames` holds messages back so that they share frames.
+//! - `syncs` holds writes back so that they share syncs.
 //! - `routes` sorts the sequencers into three *pipelines*, each with one member of every lane.
 //! - `detours` takes row sets and results round a cut between two sequencers.
 //! - `speed` finds the slow machines, which then neither lead nor share a pipeline with the leaders.
@@ -33,12 +34,14 @@ mod detours;
 mod frames;
 mod routes;
 mod speed;
+mod syncs;
 mod tick;
 
 pub use detours::Detours;
 pub use frames::{Frames, Urgency};
 pub use routes::Routes;
 pub use speed::Speed;
+pub use syncs::{Duty, Syncs};
 pub use tick::{Pacer, Tick};
 
 #[cfg(test)]
