@@ -6,12 +6,14 @@
 
 use std::{
     mem,
-    sync::Arc,
+    sync::{
+        Arc,
+        mpsc::{self, Sender},
+    },
     thread::JoinHandle,
     time::{Duration, Instant},
 };
 
-use crossbeam_channel::Sender;
 use lockstep_model::store::{Fault, LogWrite};
 use lockstep_storage::LogStore;
 
@@ -31,7 +33,8 @@ pub struct Synced {
 
 impl LogWriter {
     pub fn start(mut store: LogStore, synced: Arc<Inbox<Result<Synced, Fault>>>) -> LogWriter {
-        let (sender, queue) = crossbeam_channel::unbounded::<Vec<LogWrite>>();
+        // Unlike crossbeam's, this channel does not spin and yield before each sleep.
+        let (sender, queue) = mpsc::channel::<Vec<LogWrite>>();
         let thread = threads::spawn("log", move || {
             for mut group in &queue {
                 let mut bytes = entry_bytes(&group);
