@@ -1,13 +1,85 @@
 //! Byte strings for keys, values and arguments.
+//!
+//! A trade makes some thirty strings, and compares or copies them a hundred times. Nearly all are
+//! short. So a short string is four machine words, padded with zeros, and is made, copied and compared
+//! a word at a time. The libraries for this copy byte ranges, which takes a call of `memcpy`.
 
-use std::{borrow::Borrow, cmp::Ordering, fmt, hash, ops::Deref};
+use std::{borrow::Borrow, cmp::Ordering, fmt, hash, num::NonZeroU64, ops::Deref, sync::Arc};
 
-use hipstr::HipByt;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-/// An immutable byte string that is cheap to clone. Up to 23 bytes need no allocation.
-#[derive(Clone, Default, Eq)]
-pub struct Blob(HipByt<'static>);
+const MAX_SHORT_BYTES: usize = 31;
+
+/// An immutable byte string that is cheap to clone. Up to 31 bytes need no allocation.
+pub struct Blob(Repr);
+
+enum Repr {
+    Short(Short),
+    /// Only for more than [`MAX_SHORT_BYTES`].
+    Long(Long),
+}
+
+/// In memory: the bytes, then zeros, and last the length with its top bit set.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(C)]
+struct Short {
+    words: [u64; 3],
+    last: NonZeroU64,
+}
+
+#[derive(Clone)]
+enum Long {
+    Copied(Arc<[u8]>),
+    Taken(Arc<Vec<u8>>),
+}
+
+const _: () = assert!(size_of::<Short>() == 32 && size_of::<Blob>() == 32);
+
+impl Short {
+    /// Reads pieces that overlap, so that it needs no loop.
+    #[inline(always)]
+    fn new(bytes: &[u8]) -> Short {
+        let length = bytes.len();
+        let word = |at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().expect("8 bytes"));
+        let tail = || word(length - 8) >> 8 >> (8 * (7 - length % 8));
+        let [a, b, c, d] = match length {
+            0 => [0; 4],
+            1..4 => {
+                let byte = |at: usize| u64::from(bytes[at]) << (8 * at);
+                [byte(0) | byte(length / 2) | byte(length - 1), 0, 0, 0]
+            }
+            4..8 => {
+                let (first, last) = ends(bytes).expect("4 bytes");
+                let [first, last] = [first, last].map(|it| u64::from(u32::from_le_bytes(it)));
+                [first | last << (8 * (length - 4)), 0, 0, 0]
+            }
+            8..16 => [word(0), tail(), 0, 0],
+            16..24 => [word(0), word(8), tail(), 0],
+            _ => [word(0), word(8), word(16), tail()],
+        };
+        let last = NonZeroU64::new((d | (0x80 | length as u64) << 56).to_le());
+        Short { words: [a.to_le(), b.to_le(), c.to_le()], last: last.expect("a bit is set") }
+    }
+
+    #[inline(always)]
+    #[expect(unsafe_code, reason = "the standard library cannot show words as bytes")]
+    fn padded(&self) -> &[u8; 32] {
+        // SAFETY: `Short` is four plain words without padding, and any byte is a valid `u8`.
+        unsafe { &*std::ptr::from_ref(self).cast() }
+    }
+
+    #[inline(always)]
+    fn len(&self) -> usize {
+        (u64::from_le(self.last.get()) >> 56) as usize & MAX_SHORT_BYTES
+    }
+
+    /// These are ordered as the strings are.
+    #[inline(always)]
+    fn rank(&self) -> (u64, u64, u64, u64) {
+        let ([a, b, c], d) = (self.words, self.last.get());
+        (u64::from_be(a), u64::from_be(b), u64::from_be(c), u64::from_be(d))
+    }
+}
 
 /// A key and its value.
 pub type Row = (Blob, Blob);
@@ -20,7 +92,8 @@ impl Blob {
         match self.len() {
             // Too short to overflow.
             1..=18 if self[0].is_ascii_digit() => self.iter().try_fold(0, |number, &byte| {
-                byte.is_ascii_digit().then(|| number * 10 + i64::from(byte - b'0'))
+                let digit = byte.wrapping_sub(b'0');
+                (digit < 10).then(|| i64::wrapping_mul(number, 10).wrapping_add(digit.into()))
             }),
             ..=20 => str::from_utf8(self).ok()?.parse().ok(),
             _ => None,
@@ -28,8 +101,18 @@ impl Blob {
     }
 
     /// The bytes that this blob holds outside itself.
+    #[inline]
     pub fn heap_bytes(&self) -> usize {
-        if self.0.is_inline() { 0 } else { self.len() + 48 }
+        if let Repr::Short(_) = self.0 { 0 } else { self.len() + 48 }
+    }
+
+    /// The same as `out.extend_from_slice(self)`, and quicker for a short string.
+    #[inline(always)]
+    pub fn append_to(&self, out: &mut Vec<u8>) {
+        let Repr::Short(short) = &self.0 else { return out.extend_from_slice(self) };
+        let end = out.len() + short.len();
+        out.extend_from_slice(short.padded());
+        out.truncate(end);
     }
 }
 
@@ -60,7 +143,8 @@ pub fn equal(a: &[u8], b: &[u8]) -> bool {
         ..4 => a.iter().eq(b),
         4..8 => ends::<4>(a) == ends(b),
         8..=16 => ends::<8>(a) == ends(b),
-        _ => compare(a, b).is_eq(),
+        17..=32 => ends::<16>(a) == ends(b),
+        _ => a == b,
     }
 }
 
@@ -70,10 +154,30 @@ fn ends<const N: usize>(bytes: &[u8]) -> Option<([u8; N], [u8; N])> {
     Some((*bytes.first_chunk()?, *bytes.last_chunk()?))
 }
 
+impl Default for Blob {
+    #[inline]
+    fn default() -> Blob {
+        Blob(Repr::Short(Short::new(&[])))
+    }
+}
+
+impl Clone for Blob {
+    #[inline(always)]
+    fn clone(&self) -> Blob {
+        Blob(match &self.0 {
+            Repr::Short(short) => Repr::Short(*short),
+            Repr::Long(long) => Repr::Long(long.clone()),
+        })
+    }
+}
+
 impl Ord for Blob {
     #[inline]
     fn cmp(&self, other: &Blob) -> Ordering {
-        compare(self, other)
+        match (&self.0, &other.0) {
+            (Repr::Short(a), Repr::Short(b)) => a.rank().cmp(&b.rank()),
+            _ => self[..].cmp(other),
+        }
     }
 }
 
@@ -87,19 +191,29 @@ impl PartialOrd for Blob {
 impl PartialEq for Blob {
     #[inline]
     fn eq(&self, other: &Blob) -> bool {
-        equal(self, other)
+        match (&self.0, &other.0) {
+            (Repr::Short(a), Repr::Short(b)) => a == b,
+            _ => self[..] == other[..],
+        }
     }
 }
 
+impl Eq for Blob {}
+
 impl Deref for Blob {
     type Target = [u8];
-    #[inline]
+    #[inline(always)]
     fn deref(&self) -> &[u8] {
-        self.0.as_slice()
+        match &self.0 {
+            Repr::Short(short) => &short.padded()[..short.len()],
+            Repr::Long(Long::Copied(bytes)) => bytes,
+            Repr::Long(Long::Taken(bytes)) => bytes,
+        }
     }
 }
 
 impl Borrow<[u8]> for Blob {
+    #[inline]
     fn borrow(&self) -> &[u8] {
         self
     }
@@ -115,17 +229,24 @@ impl hash::Hash for Blob {
 impl From<&[u8]> for Blob {
     #[inline]
     fn from(bytes: &[u8]) -> Self {
-        Blob(bytes.into())
+        Blob(match bytes.len() {
+            ..=MAX_SHORT_BYTES => Repr::Short(Short::new(bytes)),
+            _ => Repr::Long(Long::Copied(bytes.into())),
+        })
     }
 }
 
 impl From<Vec<u8>> for Blob {
     fn from(bytes: Vec<u8>) -> Self {
-        Blob(bytes.into())
+        match bytes.len() {
+            ..=MAX_SHORT_BYTES => bytes[..].into(),
+            _ => Blob(Repr::Long(Long::Taken(Arc::new(bytes)))),
+        }
     }
 }
 
 impl From<&str> for Blob {
+    #[inline]
     fn from(text: &str) -> Self {
         text.as_bytes().into()
     }
@@ -185,11 +306,22 @@ mod tests {
     proptest! {
         #[test]
         fn the_order_is_that_of_slices(
-            common in vec(any::<u8>(), 0..30),
+            common in vec(any::<u8>(), 0..40),
             ends in [vec(0..2u8, 0..10), vec(0..2u8, 0..10)],
         ) {
             let [a, b] = ends.map(|end| [&common[..], &end].concat());
             prop_assert_eq!((compare(&a, &b), equal(&a, &b)), (a.cmp(&b), a == b));
+            let (copied, taken) = (Blob::from(&a[..]), Blob::from(b.clone()));
+            prop_assert_eq!((copied.cmp(&taken), copied == taken), (a.cmp(&b), a == b));
+        }
+
+        #[test]
+        fn a_string_of_any_length_keeps_its_bytes(bytes in vec(any::<u8>(), 40)) {
+            for length in 0..=bytes.len() {
+                let (blob, mut out) = (Blob::from(&bytes[..length]), vec![7]);
+                blob.clone().append_to(&mut out);
+                prop_assert_eq!((&blob[..], &out[1..]), (&bytes[..length], &bytes[..length]));
+            }
         }
 
         #[test]

@@ -18,8 +18,32 @@ pub fn tag_of(key: &[u8]) -> &[u8] {
 #[inline]
 pub fn explicit_tag(key: &[u8]) -> Option<&[u8]> {
     let rest = &key[key.iter().position(|&byte| byte == b'{')? + 1..];
-    let tag = &rest[..rest.iter().position(|&byte| byte == b'}')?];
+    let tag = &rest[..closing_brace(rest)?];
     (!tag.is_empty()).then_some(tag)
+}
+
+/// The place of the first `}`. It looks at eight bytes at once, since most tags end within those.
+#[inline(always)]
+fn closing_brace(bytes: &[u8]) -> Option<usize> {
+    const ONES: u64 = u64::from_le_bytes([1; 8]);
+    let (words, rest) = bytes.as_chunks();
+    for (at, &word) in words.iter().enumerate() {
+        let differences = u64::from_le_bytes(word) ^ (ONES * b'}' as u64);
+        // The lowest bit that is set belongs to the first byte that is zero.
+        let zeros = differences.wrapping_sub(ONES) & !differences & (ONES << 7);
+        if zeros != 0 {
+            return Some(8 * at + zeros.trailing_zeros() as usize / 8);
+        }
+    }
+    rest.iter().position(|&byte| byte == b'}').map(|at| 8 * words.len() + at)
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn the_first_closing_brace_is_found(key in "[a|~é]{0,20}[}|~]{0,3}[a}]{0,9}") {
+        proptest::prop_assert_eq!(closing_brace(key.as_bytes()), key.find('}'));
+    }
 }
 
 /// One of a fixed number of buckets of tags.
