@@ -82,11 +82,14 @@ struct Cell {
 
 impl Workspace {
     /// Empties the workspace for the next transaction, keeping its buffers.
+    #[inline]
     pub fn reset(&mut self, allowance: Allowance) {
         self.discard_changes();
         self.readable.0.clear();
         self.writable.0.clear();
-        self.writable_keys.clear();
+        if !self.writable_keys.is_empty() {
+            self.writable_keys.clear();
+        }
         self.absent_keys = 0;
         self.allowance = allowance;
         (self.read, self.written, self.returned_bytes, self.fuel, self.overhead_fuel) =
@@ -187,31 +190,32 @@ impl Workspace {
     /// Declares one key and gives its value. Returns whether the key is new here.
     #[inline]
     pub fn declare_key(&mut self, access: &Access, value: Option<Blob>) -> bool {
+        let key = &access.key;
         if access.is_deposit() {
-            self.deposits.push((access.key.clone(), None));
+            self.deposits.push((key.clone(), None));
             return true;
         }
-        let at = match self.cells.last() {
-            Some(last) if last.key >= access.key => self.search(&access.key),
-            _ => Err(self.cells.len()),
-        };
-        match at {
+        let is_last = self.cells.last().is_none_or(|last| last.key < *key);
+        let place = if is_last { Err(self.cells.len()) } else { self.search(key) };
+        match place {
             Ok(at) => self.cells[at].writable |= access.is_write(),
             // Its cell would go among the prefix's rows, and move all the later ones.
-            Err(_) if value.is_none() && self.readable.covers(&access.key) => {
+            Err(_) if value.is_none() && self.readable.covers(key) => {
                 self.absent_keys += 1;
-                self.writable_keys.extend(access.is_write().then(|| access.key.clone()));
+                self.writable_keys.extend(access.is_write().then(|| key.clone()));
             }
             Err(at) => {
                 if let Some(value) = &value {
-                    self.read.add(&access.key, value);
+                    self.read.add(key, value);
                 }
-                let key = access.key.clone();
-                self.cells
-                    .insert(at, Cell { key, value, writable: access.is_write(), changed: false });
+                let writable = access.is_write();
+                self.cells.push(Cell { key: key.clone(), value, writable, changed: false });
+                if !is_last {
+                    self.cells[at..].rotate_right(1);
+                }
             }
         }
-        at.is_err()
+        place.is_err()
     }
 
     /// Declares a prefix and gives its rows, or some of them.
@@ -244,7 +248,11 @@ impl Workspace {
 
     #[inline]
     pub fn get(&mut self, key: &[u8]) -> Result<Option<&Blob>, Halt> {
-        let found = self.find(key);
+        self.get_at(self.find(key), key)
+    }
+
+    #[inline(always)]
+    fn get_at(&mut self, found: Option<usize>, key: &[u8]) -> Result<Option<&Blob>, Halt> {
         let allowed = found.is_some() || self.readable.covers(key);
         self.touch(key, allowed, Access::read)?;
         Ok(self.value_at(found, key))
@@ -261,24 +269,27 @@ impl Workspace {
     /// The number under `key`, if the key exists.
     #[inline]
     pub fn get_number(&mut self, key: &[u8]) -> Result<Option<i64>, Halt> {
-        let Some(value) = self.get(key)? else { return Ok(None) };
-        match value.to_number() {
-            Some(number) => Ok(Some(number)),
-            None => {
-                let message = format!("`{}` holds `{value}`, not a number", Blob::from(key));
-                Err(Halt::abort(AbortCode::NotANumber, message))
-            }
-        }
+        self.number_at(self.find(key), key)
+    }
+
+    #[inline(always)]
+    fn number_at(&mut self, found: Option<usize>, key: &[u8]) -> Result<Option<i64>, Halt> {
+        let Some(value) = self.get_at(found, key)? else { return Ok(None) };
+        value.to_number().map(Some).ok_or_else(|| {
+            let message = format!("`{}` holds `{value}`, not a number", Blob::from(key));
+            Halt::abort(AbortCode::NotANumber, message)
+        })
     }
 
     /// Adds to the number under `key`, which counts as 0 if absent, and returns the sum.
     #[inline]
     pub fn add(&mut self, key: &[u8], amount: i64) -> Result<i64, Halt> {
-        let Some(sum) = self.get_number(key)?.unwrap_or(0).checked_add(amount) else {
+        let found = self.find(key);
+        let Some(sum) = self.number_at(found, key)?.unwrap_or(0).checked_add(amount) else {
             let message = format!("adding {amount} to `{}` overflows", Blob::from(key));
             return Err(Halt::abort(AbortCode::Overflow, message));
         };
-        self.set(key, Some(itoa::Buffer::new().format(sum).into()))?;
+        self.set_at(found, key, Some(itoa::Buffer::new().format(sum).into()))?;
         Ok(sum)
     }
 
@@ -300,7 +311,16 @@ impl Workspace {
     /// Puts a value, or with `None` deletes the key.
     #[inline]
     pub fn set(&mut self, key: &[u8], value: Option<Blob>) -> Result<(), Halt> {
-        let found = self.find(key);
+        self.set_at(self.find(key), key, value)
+    }
+
+    #[inline(always)]
+    fn set_at(
+        &mut self,
+        found: Option<usize>,
+        key: &[u8],
+        value: Option<Blob>,
+    ) -> Result<(), Halt> {
         self.touch(key, self.may_write(found, key), Access::write)?;
         // A deposit is not held to this limit, since it must not fail.
         if value.as_ref().is_some_and(|value| value.len() > limits::VALUE_BYTES) {
@@ -316,7 +336,7 @@ impl Workspace {
             || self.writable_keys.contains(key)
     }
 
-    #[inline]
+    #[inline(always)]
     fn count_write(&mut self, key: &[u8], bytes: &[u8]) -> Result<(), Halt> {
         if key.len() > limits::KEY_BYTES {
             return Err(self.over_limit(key, bytes));
@@ -336,7 +356,7 @@ impl Workspace {
         Halt::abort(AbortCode::TooLarge, message)
     }
 
-    #[inline]
+    #[inline(always)]
     fn store(&mut self, found: Option<usize>, key: &[u8], value: Option<Blob>) -> Result<(), Halt> {
         self.count_write(key, value.as_deref().unwrap_or_default())?;
         match found {
@@ -413,9 +433,12 @@ impl Workspace {
         self.depth
     }
 
+    #[inline]
     pub(crate) fn discard_changes(&mut self) {
         self.cells.clear();
-        self.created.clear();
+        if !self.created.is_empty() {
+            self.created.clear();
+        }
         self.deposits.clear();
     }
 
@@ -450,8 +473,20 @@ impl Workspace {
         self.cells.binary_search_by(|cell| blob::compare(&cell.key, key))
     }
 
-    #[inline]
+    /// Fails if the access is not allowed, unless the run only notes that.
+    #[inline(always)]
     fn touch<'a>(
+        &mut self,
+        key: &'a [u8],
+        allowed: bool,
+        access: impl Fn(&'a [u8]) -> Access,
+    ) -> Result<(), Halt> {
+        let is_plain = allowed && !self.recon && self.touched.is_none() && self.trace.is_none();
+        if is_plain { Ok(()) } else { self.note_access(key, allowed, access) }
+    }
+
+    #[inline(never)]
+    fn note_access<'a>(
         &mut self,
         key: &'a [u8],
         mut allowed: bool,
@@ -509,6 +544,7 @@ impl Prefixes {
     }
 }
 
+#[cold]
 fn too_large(verb: &str, or_else: &str) -> Halt {
     let (rows, bytes) = (limits::TXN_ROWS, limits::TXN_BYTES);
     let message = format!("the transaction {verb} more than {rows} rows or {bytes} bytes{or_else}");

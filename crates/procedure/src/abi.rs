@@ -22,6 +22,16 @@ const ROW_FUEL: usize = 250;
 const ROLL_FUEL: usize = 100;
 pub const COPIED_BYTES_PER_FUEL: usize = 8;
 
+/// By byte.
+const IS_IN_NAMES: [bool; 256] = {
+    let (mut table, mut byte) = ([false; 256], 0u8);
+    while byte.is_ascii() {
+        table[byte as usize] = byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'-' | b'.');
+        byte += 1;
+    }
+    table
+};
+
 /// What the host keeps beside an instance.
 #[derive(Default)]
 pub struct Host {
@@ -36,14 +46,14 @@ pub struct Host {
 pub fn linker(engine: &Engine) -> Linker<Host> {
     let mut linker = Linker::new(engine);
     macro_rules! link {
-        ($module:literal: $($name:ident($($parameter:ident: $ty:ty),*);)*) => {$(
+        ($module:literal, $uses_memory:literal: $($name:ident($($parameter:ident: $ty:ty),*);)*) => {$(
             let function = |mut caller: Caller<Host>, $($parameter: $ty),*| {
-                metered(&mut caller, |mut guest| guest.$name($($parameter),*))
+                metered(&mut caller, $uses_memory, |mut guest| guest.$name($($parameter),*))
             };
             linker.func_wrap($module, stringify!($name), function).expect("names are distinct");
         )*};
     }
-    link! { "lockstep":
+    link! { "lockstep", false:
         get(key: Handle);
         put(key: Handle, value: Handle);
         get_number(key: Handle, absent: i64);
@@ -62,31 +72,35 @@ pub fn linker(engine: &Engine) -> Linker<Host> {
         slice(string: Handle, start: u32, end: u32);
         parse_number(string: Handle);
         print_number(number: i64);
-        format(template: u32, bytes: u32, a: Handle, b: Handle, c: Handle, d: Handle);
         buffer_new();
         buffer_append(buffer: u32, string: Handle);
         buffer_take(buffer: u32);
+    }
+    link! { "lockstep", true:
+        format(template: u32, bytes: u32, a: Handle, b: Handle, c: Handle, d: Handle);
         memory_read(address: u32, bytes: u32);
         memory_write(string: Handle, address: u32);
     }
-    link! { "env":
+    link! { "env", true:
         abort(message: u32, file: u32, line: u32, column: u32);
         seed();
     }
     let date_now = |mut caller: Caller<Host>| {
-        metered(&mut caller, |mut guest| guest.now().map(|ms| ms as f64))
+        metered(&mut caller, false, |mut guest| guest.now().map(|ms| ms as f64))
     };
     linker.func_wrap("env", "Date.now", date_now).expect("names are distinct");
     linker
 }
 
+/// Finding the memory takes as long as most functions do, so only those that use it get it.
 #[inline(always)]
 fn metered<T>(
     caller: &mut Caller<Host>,
+    uses_memory: bool,
     function: impl FnOnce(Guest) -> Result<T>,
 ) -> std::result::Result<T, Error> {
     let fuel = caller.get_fuel()?;
-    let (memory, host) = match caller.data().memory {
+    let (memory, host) = match caller.data().memory.filter(|_| uses_memory) {
         Some(memory) => memory.data_and_store_mut(&mut *caller),
         None => (&mut [][..], caller.data_mut()),
     };
@@ -249,10 +263,9 @@ impl Guest<'_> {
 
     fn is_name(&mut self, string: Handle) -> Result<u32> {
         let string = self.call.strings.get(string)?;
-        let plain = |byte: &u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'-' | b'.');
         let fits = (1..=lockstep_model::limits::NAME_BYTES).contains(&string.len());
         self.call.fuel.pay(if fits { string.len() } else { 0 })?;
-        Ok((fits && string.iter().all(plain)).into())
+        Ok((fits && string.iter().all(|&byte| IS_IN_NAMES[usize::from(byte)])).into())
     }
 
     fn find(&mut self, string: Handle, byte: u32, start: u32) -> Result<i32> {
@@ -265,11 +278,12 @@ impl Guest<'_> {
     }
 
     fn slice(&mut self, string: Handle, start: u32, end: u32) -> Result<Handle> {
-        let string = self.call.strings.get(string)?.clone();
+        let Call { strings, fuel, .. } = self.call;
+        let string = strings.get(string)?.clone();
         let end = string.len().min(end as usize);
         let part = &string[end.min(start as usize)..end];
-        self.call.fuel.pay(part.len() / COPIED_BYTES_PER_FUEL)?;
-        self.call.strings.add_copy(part)
+        fuel.pay(part.len() / COPIED_BYTES_PER_FUEL)?;
+        strings.add_copy(part)
     }
 
     fn parse_number(&mut self, string: Handle) -> Result<i64> {
@@ -298,19 +312,22 @@ impl Guest<'_> {
         let template = read(self.memory, template, bytes)?;
         strings.reserve(2 * template.len())?;
         fuel.pay(2 * template.len())?;
-        let mut parts = [a, b, c, d].into_iter().take_while(|&part| part != NONE).fuse();
+        let (mut parts, mut units) = (&[a, b, c, d][..], template.as_chunks().0);
         scratch.clear();
-        for character in utf16(template) {
-            if character == '%'
-                && let Some(part) = parts.next()
-            {
-                strings.reserve(strings.get(part)?.len())?;
-                fuel.check(strings.get(part)?.len() / COPIED_BYTES_PER_FUEL)?;
-                scratch.extend_from_slice(strings.get(part)?);
-            } else if character.is_ascii() {
-                scratch.push(character as u8);
-            } else {
-                scratch.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
+        while let [unit, rest @ ..] = units {
+            match (*unit, parts) {
+                ([b'%', 0], &[part, ref later @ ..]) if part != NONE => {
+                    let bytes = strings.get(part)?.len();
+                    strings.reserve(bytes)?;
+                    fuel.check(bytes / COPIED_BYTES_PER_FUEL)?;
+                    strings.get(part)?.append_to(scratch);
+                    (parts, units) = (later, rest);
+                }
+                ([ascii @ ..0x80, 0], _) => {
+                    scratch.push(ascii);
+                    units = rest;
+                }
+                _ => units = &units[append_character(units.as_flattened(), scratch)..],
             }
         }
         fuel.pay(scratch.len() / COPIED_BYTES_PER_FUEL)?;
@@ -351,6 +368,14 @@ impl Guest<'_> {
         target.ok_or_else(outside_memory)?.copy_from_slice(string);
         Ok(())
     }
+}
+
+/// Appends the first character of some UTF-16 as UTF-8, and returns how many units it took.
+#[cold]
+fn append_character(text: &[u8], out: &mut Vec<u8>) -> usize {
+    let character = utf16(text).next().expect("a unit is left");
+    out.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
+    character.len_utf16()
 }
 
 fn find_buffer(buffers: &mut [Vec<u8>], buffer: u32) -> Result<&mut Vec<u8>> {

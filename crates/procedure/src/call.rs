@@ -40,6 +40,15 @@ impl Stop {
     }
 
     #[cold]
+    #[inline(never)]
+    fn no_string(handle: Handle) -> Box<Stop> {
+        match handle {
+            NONE => Stop::trap("it used a value that is absent"),
+            _ => Stop::trap(format_args!("{handle} is not the handle of a string")),
+        }
+    }
+
+    #[cold]
     pub fn out_of_fuel(given: u64) -> Box<Stop> {
         let reason = format!("used all of its {given} fuel: look for an endless loop, or do less");
         Box::new(Stop::Failed(AbortCode::OutOfFuel, reason))
@@ -110,14 +119,11 @@ impl Strings {
 
     #[inline]
     pub fn get(&self, handle: Handle) -> Result<&Blob> {
-        self.all.get(handle.wrapping_sub(1) as usize).ok_or_else(|| match handle {
-            NONE => Stop::trap("it used a value that is absent"),
-            _ => Stop::trap(format_args!("{handle} is not the handle of a string")),
-        })
+        self.all.get(handle.wrapping_sub(1) as usize).ok_or_else(|| Stop::no_string(handle))
     }
 
     /// Adds a string whose bytes are counted already, or belong to a row.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, string: Blob) -> Result<Handle> {
         self.reserve_handle()?;
         self.all.push(string);
@@ -130,6 +136,7 @@ impl Strings {
         self.add(bytes.into())
     }
 
+    #[inline]
     pub fn reserve_handle(&mut self) -> Result<()> {
         self.reserve(HANDLE_BYTES)
     }
