@@ -30,7 +30,7 @@ pub struct Txn {
     pub op: Op,
     pub discovery: Discovery,
     /// See [`Txn::id_text`].
-    packed_id: Blob,
+    pub(crate) packed_id: Blob,
 }
 
 /// The planner only passes keys on, so its keys are [`Raw`](codec::Raw) and point into the log.

@@ -20,6 +20,7 @@
 
 mod arguments;
 mod claim_sets;
+mod decoding;
 mod deposits;
 mod hash_history;
 mod loads;
@@ -35,6 +36,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use arguments::Arguments;
 pub use arguments::{ArgumentChanges, StoredArguments};
+use decoding::{Locals, TaskBuffer};
 pub use deposits::{Amounts, Sum};
 pub use hash_history::{HashHistory, Hashes, NoHash, Sums};
 pub use loads::LoadTicket;
@@ -55,8 +57,8 @@ use slab::Slab;
 use smallvec::SmallVec;
 use stopwatch::Stopwatch;
 use stuck::Stuck;
+use task::Duty;
 pub use task::Task;
-use task::{Duty, Locals};
 
 use crate::{
     changes::Recorder,
@@ -82,8 +84,8 @@ pub struct Scheduler {
     sweep_interval: Duration,
     /// The rest of the last slice. These count as admitted, but have not asked for their locks.
     locals: Locals,
-    /// A buffer for tasks on their way in.
-    group: Vec<Task>,
+    /// For tasks on their way in.
+    buffers: Vec<TaskBuffer>,
     tasks: Slab<Queued>,
     stuck: Stuck,
     queued_so_far: u64,
@@ -163,7 +165,7 @@ impl Scheduler {
             next_sweep: summary.time,
             sweep_interval: Duration::from_millis(settings.expiry_step_ms()),
             locals: Locals::default(),
-            group: Vec::new(),
+            buffers: Vec::new(),
             tasks: Slab::new(),
             stuck: Stuck::default(),
             queued_so_far: 0,
@@ -214,7 +216,7 @@ impl Scheduler {
             tasks: queued
                 .into_iter()
                 .map(|queued| queued.task.clone())
-                .chain(self.locals.clone())
+                .chain(self.locals.tasks())
                 .collect(),
             holdings: inbox.holdings(),
             sent_log: sent_log.clone(),
@@ -375,7 +377,7 @@ impl Scheduler {
             self.hash_history.admit(slice.epoch, slice.time, slice.tasks());
             self.receipts_since = slice.receipts_since;
             self.follow_spells(slice, turn.counters);
-            count += self.take_in(Task::cross_partition(slice), turn);
+            count += self.take_in(usize::MAX, decoding::cross_partition(slice), turn);
         }
         assert!(feed.through.epoch > self.admitted.epoch, "the admitted epoch only moves forward");
         assert!(feed.time >= self.time, "log time never goes back");
@@ -387,7 +389,7 @@ impl Scheduler {
 
     pub fn admit_locals(&mut self, max: usize, turn: &mut Turn) -> usize {
         let mut locals = std::mem::take(&mut self.locals);
-        let count = self.take_in(locals.by_ref().take(max), turn);
+        let count = self.take_in(max, |buffer| locals.next(buffer), turn);
         self.locals = locals;
         count
     }
@@ -526,41 +528,56 @@ impl Scheduler {
         assert_eq!(self.task_bytes, 0, "finished tasks still count against the budget");
     }
 
-    /// Runs the tasks that can run now, and queues the others. The hash history has counted them.
-    fn take_in(&mut self, mut tasks: impl Iterator<Item = Task>, turn: &mut Turn) -> usize {
-        let (mut group, mut count) = (std::mem::take(&mut self.group), 0);
+    /// Takes up to `max` tasks of one epoch from `next`, runs those that can run now, and queues the
+    /// others. The hash history has counted them.
+    fn take_in(
+        &mut self,
+        max: usize,
+        mut next: impl FnMut(&mut TaskBuffer) -> bool,
+        turn: &mut Turn,
+    ) -> usize {
+        let (mut buffers, mut count) = (std::mem::take(&mut self.buffers), 0);
+        buffers.resize_with(WARMED_TOGETHER, TaskBuffer::default);
         loop {
-            group.extend(tasks.by_ref().take(WARMED_TOGETHER));
-            let Some(epoch) = group.first().map(|task| task.epoch) else { break };
-            count += group.len();
-            self.warm(group.iter());
-            let (mut change, mut finished) = (StateHash::default(), 0);
-            for task in group.drain(..) {
-                let mut sent = Sent::Nothing;
-                // Changes to the catalog take no locks, so only running them at once keeps them in
-                // order. Reads of it must not wait for a checkpoint either: an operator needs them.
-                let attempt = ((self.can_run() || task.is_on_catalog()) && self.is_free(&task))
-                    .then(|| self.performer.attempt(&task, &mut sent, turn.runtime, turn.counters));
-                if let Some(Ok(done)) = attempt {
-                    (change, finished) = (change + done, finished + 1);
-                    if !self.performer.deposits.is_empty() {
-                        self.deposit_on_admission(&task, turn);
-                    }
-                    continue;
-                }
-                turn.counters.count(Event::Queued);
-                let id = self.enqueue(task, sent, turn.now, turn.replaying, turn.counters);
-                // Another attempt would only find the same.
-                if let Some(Err(Need::RowSet(row_set))) = attempt
-                    && self.ready.pop_back_if(|last| *last == id).is_some()
-                {
-                    self.await_row_set(id, row_set);
-                }
+            let filled =
+                buffers.iter_mut().take(max - count).map(&mut next).take_while(|&it| it).count();
+            if filled == 0 {
+                break;
             }
-            self.count_finished(epoch, finished, change);
+            count += filled;
+            self.run_or_queue(&mut buffers[..filled], turn);
         }
-        self.group = group;
+        self.buffers = buffers;
         count
+    }
+
+    fn run_or_queue(&mut self, buffers: &mut [TaskBuffer], turn: &mut Turn) {
+        self.warm(buffers.iter().map(|buffer| &buffer.0));
+        let (epoch, mut change, mut finished) = (buffers[0].0.epoch, StateHash::default(), 0);
+        for buffer in buffers {
+            let (task, mut sent) = (&buffer.0, Sent::Nothing);
+            // Changes to the catalog take no locks, so only running them at once keeps them in
+            // order. Reads of it must not wait for a checkpoint either: an operator needs them.
+            let attempt = ((self.can_run() || task.is_on_catalog()) && self.is_free(task))
+                .then(|| self.performer.attempt(task, &mut sent, turn.runtime, turn.counters));
+            if let Some(Ok(done)) = attempt {
+                (change, finished) = (change + done, finished + 1);
+                if !self.performer.deposits.is_empty() {
+                    self.deposit_on_admission(task, turn);
+                }
+                buffer.clear();
+                continue;
+            }
+            turn.counters.count(Event::Queued);
+            let id = self.enqueue(buffer.take(), sent, turn.now, turn.replaying, turn.counters);
+            // Another attempt would only find the same.
+            if let Some(Err(Need::RowSet(row_set))) = attempt
+                && self.ready.pop_back_if(|last| *last == id).is_some()
+            {
+                self.await_row_set(id, row_set);
+            }
+        }
+        self.count_finished(epoch, finished, change);
     }
 
     #[inline]

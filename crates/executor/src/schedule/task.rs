@@ -8,14 +8,10 @@
 //! A task changes the state in a single step, as it finishes. So a checkpoint can hold unfinished
 //! tasks as they were admitted, and a restart simply admits them again.
 
-use std::collections::VecDeque;
-
-use bytes::Buf;
 use lockstep_model::{
     Allowance, Blob, Epoch, LogTime, blob, codec, limits,
-    log::Section,
     message::Payer,
-    slice::{Borrowing, Envelope, Lend, LoanId, LoanNumber, LoanUse, Round, Slice},
+    slice::{Borrowing, Envelope, Lend, LoanId, LoanNumber, LoanUse},
     tag_of,
     txn::{Access, IdempotencyRecord, Op, Request, Txn},
 };
@@ -59,34 +55,7 @@ pub struct Run {
     pub stored_arguments: Option<Box<StoredArguments>>,
 }
 
-/// The local transactions of a slice, which are decoded only as their turn comes.
-#[derive(Clone, Default)]
-pub struct Locals {
-    epoch: Epoch,
-    time: LogTime,
-    receipts_since: LogTime,
-    wall_ms: u64,
-    /// What is left of each section, and the envelope of the first of that.
-    sections: VecDeque<(Envelope, Section)>,
-}
-
 impl Task {
-    /// Each round's loans and hosted transactions, which take their locks in this order, and before
-    /// the slice's [`Locals`].
-    pub fn cross_partition(slice: &Slice) -> impl Iterator<Item = Task> {
-        let duties = slice.rounds.iter().flat_map(|Round { lends, hosted }| {
-            let hosted = hosted.iter().map(|(envelope, from, txn)| Duty::run(envelope, from, txn));
-            lends.iter().map(Duty::Lend).chain(hosted)
-        });
-        duties.map(|duty| Task {
-            epoch: slice.epoch,
-            time: slice.time,
-            wall_ms: slice.wall_ms,
-            receipts_since: slice.receipts_since,
-            duty,
-        })
-    }
-
     /// The name of one of its loans, and of that loan's return.
     #[inline]
     pub fn row_set(&self, loan: LoanNumber) -> LoanId {
@@ -283,62 +252,6 @@ impl Task {
             Duty::Lend(lend) => lend.request,
             Duty::Deposit(_) => None,
         }
-    }
-}
-
-impl Duty {
-    #[inline]
-    fn run(envelope: Envelope, borrowing: Borrowing, txn: &[u8]) -> Duty {
-        Duty::Run(Run {
-            envelope,
-            borrowing,
-            txn: codec::decode(txn).expect("a sequencer encoded this"),
-            stored_arguments: None,
-        })
-    }
-}
-
-impl Locals {
-    pub fn of(slice: &Slice) -> Locals {
-        let sections = slice.locals.iter().filter(|(_, section)| section.count > 0).cloned();
-        Locals {
-            epoch: slice.epoch,
-            time: slice.time,
-            wall_ms: slice.wall_ms,
-            receipts_since: slice.receipts_since,
-            sections: sections.collect(),
-        }
-    }
-
-    /// `None` if none is left.
-    pub fn time(&self) -> Option<LogTime> {
-        (!self.sections.is_empty()).then_some(self.time)
-    }
-
-    pub fn left(&self) -> usize {
-        self.sections.iter().map(|(_, section)| section.count as usize).sum()
-    }
-}
-
-impl Iterator for Locals {
-    type Item = Task;
-
-    #[inline]
-    fn next(&mut self) -> Option<Task> {
-        let (envelope, section) = self.sections.front_mut()?;
-        let mut rest = &section.txns[..];
-        let txn = codec::take(&mut rest).expect("a sequencer encoded this");
-        let duty = Duty::run(*envelope, Borrowing::default(), txn);
-        section.txns.advance(section.txns.len() - rest.len());
-        (*envelope, section.count) = (envelope.plus(1), section.count - 1);
-        self.sections.pop_front_if(|(_, section)| section.count == 0);
-        Some(Task {
-            epoch: self.epoch,
-            time: self.time,
-            wall_ms: self.wall_ms,
-            receipts_since: self.receipts_since,
-            duty,
-        })
     }
 }
 
