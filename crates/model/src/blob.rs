@@ -39,9 +39,16 @@ impl Short {
     /// Reads pieces that overlap, so that it needs no loop.
     #[inline(always)]
     fn new(bytes: &[u8]) -> Short {
+        #[inline(always)]
+        fn word(bytes: &[u8], at: usize) -> u64 {
+            u64::from_le_bytes(*bytes[at..].first_chunk().expect("8 bytes"))
+        }
+        /// The bytes after the last whole word.
+        #[inline(always)]
+        fn tail(bytes: &[u8]) -> u64 {
+            word(bytes, bytes.len() - 8) >> 8 >> (8 * (7 - bytes.len() % 8))
+        }
         let length = bytes.len();
-        let word = |at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().expect("8 bytes"));
-        let tail = || word(length - 8) >> 8 >> (8 * (7 - length % 8));
         let [a, b, c, d] = match length {
             0 => [0; 4],
             1..4 => {
@@ -53,9 +60,9 @@ impl Short {
                 let [first, last] = [first, last].map(|it| u64::from(u32::from_le_bytes(it)));
                 [first | last << (8 * (length - 4)), 0, 0, 0]
             }
-            8..16 => [word(0), tail(), 0, 0],
-            16..24 => [word(0), word(8), tail(), 0],
-            _ => [word(0), word(8), word(16), tail()],
+            8..16 => [word(bytes, 0), tail(bytes), 0, 0],
+            16..24 => [word(bytes, 0), word(bytes, 8), tail(bytes), 0],
+            _ => [word(bytes, 0), word(bytes, 8), word(bytes, 16), tail(bytes)],
         };
         let last = NonZeroU64::new((d | (0x80 | length as u64) << 56).to_le());
         Short { words: [a.to_le(), b.to_le(), c.to_le()], last: last.expect("a bit is set") }
@@ -146,6 +153,18 @@ pub fn equal(a: &[u8], b: &[u8]) -> bool {
         17..=32 => ends::<16>(a) == ends(b),
         _ => a == b,
     }
+}
+
+/// A binary search for `key` among items in key order. But a few are first looked through for an equal
+/// key, which is quicker.
+#[inline(always)]
+pub fn search<T>(items: &[T], key: &Blob, key_of: impl Fn(&T) -> &Blob) -> Result<usize, usize> {
+    const FEW: usize = 8;
+    if items.len() > FEW {
+        return items.binary_search_by(|item| key_of(item).cmp(key));
+    }
+    let found = items.iter().position(|item| key_of(item) == key);
+    found.ok_or_else(|| items.iter().take_while(|item| key_of(item) < key).count())
 }
 
 /// Together they cover a string of up to twice `N` bytes.
@@ -299,7 +318,10 @@ impl<'de> Deserialize<'de> for Blob {
 
 #[cfg(test)]
 mod tests {
-    use proptest::{collection::vec, prelude::*};
+    use proptest::{
+        collection::{btree_set, vec},
+        prelude::*,
+    };
 
     use super::*;
 
@@ -313,6 +335,12 @@ mod tests {
             prop_assert_eq!((compare(&a, &b), equal(&a, &b)), (a.cmp(&b), a == b));
             let (copied, taken) = (Blob::from(&a[..]), Blob::from(b.clone()));
             prop_assert_eq!((copied.cmp(&taken), copied == taken), (a.cmp(&b), a == b));
+        }
+
+        #[test]
+        fn a_search_finds_the_place_of_a_key(keys in btree_set("[ab]{0,4}", 0..16), key in "[ab]{0,4}") {
+            let (keys, key) = (Vec::from_iter(keys.into_iter().map(Blob::from)), Blob::from(key));
+            prop_assert_eq!(search(&keys, &key, |it| it), keys.binary_search(&key));
         }
 
         #[test]

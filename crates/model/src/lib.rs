@@ -42,7 +42,6 @@ pub mod text;
 mod time;
 pub mod tuning;
 pub mod txn;
-mod txn_reuse;
 mod workspace;
 
 pub use allowance::{Allowance, Size};

@@ -28,7 +28,7 @@ use std::collections::BTreeMap;
 
 use indexmap::IndexMap;
 use lockstep_model::{
-    Amount, Blob, Change, Epoch, PartitionId, Pull, PullTimers, Time, Workspace,
+    Amount, Blob, Change, Epoch, PartitionId, Pull, PullTimers, Time, Workspace, blob,
     codec::{self, Raw},
     deposit,
     message::{Fragment, Offered, Resent},
@@ -61,6 +61,8 @@ pub struct Inbox {
     pub timers: PullTimers,
     awaited: Map<Awaited>,
     here: Map<Holding>,
+    /// A place in `here`. A transaction asks for its loan about ten times.
+    last_used: usize,
     /// Runs of the row sets whose slices have not been admitted.
     early: BTreeMap<Epoch, Vec<u8>>,
     /// What finished users have changed in shared loans that were dropped to make room.
@@ -192,7 +194,7 @@ impl Inbox {
                 continue;
             }
             if id == sent_as {
-                self.deliver(id, codec::decode(bytes).expect(ENCODED));
+                self.deliver_as(id, RowSet::decode(bytes).expect(ENCODED), Some(bytes));
             } else {
                 let is_unfinished =
                     |id| self.here.contains_key(&id) || self.awaited.contains_key(&id);
@@ -266,7 +268,7 @@ impl Inbox {
         if let Some(Offer { received, .. }) = awaited.map(Awaited::offer_mut).filter(is_next) {
             received.reserve_exact(of.bytes as usize - received.len());
             received.extend_from_slice(&bytes);
-            let whole = (received.len() as u64 >= of.bytes).then(|| codec::decode(received));
+            let whole = (received.len() as u64 >= of.bytes).then(|| RowSet::decode(received));
             self.end_request(of.id, now);
             if let Some(row_set) = whole {
                 return self.deliver(of.id, row_set.expect(ENCODED));
@@ -277,6 +279,12 @@ impl Inbox {
 
     #[inline]
     fn deliver(&mut self, id: LoanId, row_set: RowSet) {
+        self.deliver_as(id, row_set, None);
+    }
+
+    /// `encoded` is the same row set, if it is at hand.
+    #[inline]
+    fn deliver_as(&mut self, id: LoanId, row_set: RowSet, encoded: Option<&[u8]>) {
         let mut booked_from = None;
         if let Some(awaited) = self.awaited.swap_remove(&id) {
             if let Some((pool, bytes)) = awaited.reservation() {
@@ -284,7 +292,11 @@ impl Inbox {
                 booked_from = (pool == Pool::Booked).then_some(awaited.from);
             }
             self.woken.extend(awaited.waiters);
-            codec::append(&mut self.taken, &(id, Raw(&codec::encode(&row_set))));
+            let mut keep = |encoded: &[u8]| codec::append(&mut self.taken, &(id, Raw(encoded)));
+            match encoded {
+                Some(encoded) => keep(encoded),
+                None => codec::with_encoded(&row_set, keep),
+            }
         }
         self.here.entry(id).or_insert_with(|| {
             let mut holding = Holding {
@@ -320,7 +332,10 @@ impl Inbox {
 
     #[inline]
     pub fn get(&mut self, id: LoanId) -> Option<&mut Holding> {
-        self.here.get_mut(&id)
+        if self.here.get_index(self.last_used).is_none_or(|(other, _)| *other != id) {
+            self.last_used = self.here.get_index_of(&id)?;
+        }
+        Some(&mut self.here[self.last_used])
     }
 
     /// Makes sure that a collection is here. It starts as a loan with no rows, so that its return
@@ -357,7 +372,7 @@ impl Inbox {
         }
         self.renewals.note_return(id, &row_set, max_renewed_bytes);
         self.deliver_renewed();
-        row_set.rows.retain(|(key, _)| changed_keys.binary_search(key).is_ok());
+        row_set.rows.retain(|(key, _)| blob::search(&changed_keys, key, |it| it).is_ok());
         row_set.record.take_if(|_| !changed_record);
         // The home tells sums from rows by this. Other loans may have come as renewals, which lack it.
         row_set.left_out.retain(|_| has_deposits);
@@ -448,25 +463,31 @@ impl Holding {
             return;
         }
         let rows = &self.row_set.rows;
-        let from = rows.partition_point(|(key, _)| *key < access.key);
-        let mut covered = rows[from..].iter().take_while(|(key, _)| access.covers(key));
-        if access.prefix && workspace.has_prefix(&access.key) {
+        let found = self.find(&access.key);
+        if !access.prefix {
+            workspace.declare_key(access, found.ok().and_then(|at| rows[at].1.clone()));
+        } else if workspace.has_prefix(&access.key) {
             workspace.declare_prefix(access, []);
-        } else if access.prefix {
+        } else {
+            let (Ok(from) | Err(from)) = found;
+            let covered = rows[from..].iter().take_while(|(key, _)| access.covers(key));
             // One row too many is enough to tell that there are too many.
             let present = covered.filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
             workspace.declare_prefix(access, present.take(workspace.allowance().rows() + 1));
-        } else {
-            workspace.declare_key(access, covered.next().and_then(|(_, value)| value.clone()));
         }
     }
 
     #[inline]
+    fn find(&self, key: &Blob) -> Result<usize, usize> {
+        blob::search(self.rows(), key, |(key, _)| key)
+    }
+
+    #[inline]
     pub fn write(&mut self, key: &Blob, value: Option<&Blob>) {
-        if let Err(at) = self.changed_keys.binary_search(key) {
+        if let Err(at) = blob::search(&self.changed_keys, key, |it| it) {
             self.changed_keys.insert(at, key.clone());
         }
-        match self.row_set.rows.binary_search_by(|(other, _)| other.cmp(key)) {
+        match self.find(key) {
             Ok(at) => self.row_set.rows[at].1 = value.cloned(),
             Err(at) => self.row_set.rows.insert(at, (key.clone(), value.cloned())),
         }
@@ -475,7 +496,7 @@ impl Holding {
     #[inline]
     pub fn deposit(&mut self, key: &Blob, amount: Amount) {
         let rows = self.rows();
-        let found = rows.binary_search_by(|(other, _)| other.cmp(key)).ok();
+        let found = self.find(key).ok();
         let value = deposit(found.and_then(|at| rows[at].1.as_deref()), amount);
         self.write(key, Some(&value));
         self.has_deposits = true;
@@ -483,7 +504,7 @@ impl Holding {
 
     /// The length of a value that its return will hold only if a further user changes it.
     pub fn unchanged_bytes(&self, key: &Blob) -> usize {
-        let found = self.rows().binary_search_by(|(other, _)| other.cmp(key)).ok();
+        let found = self.find(key).ok();
         let unchanged = found.filter(|_| self.changed_keys.binary_search(key).is_err());
         unchanged.and_then(|at| self.rows()[at].1.as_ref()).map_or(0, |value| value.len())
     }

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::{Addition, Exchange};
 use crate::{
-    schedule::{Amounts, Need, Outgoing, Sent, Task},
+    schedule::{Amounts, Need, Outgoing, Sent, Task, run_for},
     state::{LoadGroup, State},
 };
 
@@ -61,7 +61,8 @@ impl Exchange {
         self.sent_log.has_room(addition, task.epoch, self.sent_log_bytes, &self.tuning)
     }
 
-    /// At the home: reads and encodes the rows of a loan whose locks are held.
+    /// At the home: reads and encodes the rows of a loan whose locks are held. Returns how many
+    /// portions it has left out.
     pub fn make_loan(
         &mut self,
         task: &Task,
@@ -69,7 +70,7 @@ impl Exchange {
         state: &mut State,
         workspace: &mut Workspace,
         outgoing: &mut Outgoing,
-    ) -> Result<RowSet, Need> {
+    ) -> Result<usize, Need> {
         let (mut row_set, mut portion_bytes) = (RowSet::default(), Vec::new());
         if lend.portions.is_empty() {
             workspace.reset(lend.allowance);
@@ -82,9 +83,7 @@ impl Exchange {
                 // The user would pass its allowance anyway, so the host needs only to know that.
                 row_set.left_out.push(0);
             } else {
-                row_set
-                    .rows
-                    .extend(workspace.rows().into_iter().map(|(key, value)| (key, Some(value))));
+                row_set.rows.extend(workspace.given_rows().map(|(key, value)| (key, Some(value))));
             }
         } else {
             (row_set, portion_bytes) = state.gather_portions(&lend.portions)?;
@@ -105,7 +104,7 @@ impl Exchange {
         bills.iter().for_each(|&(tenant, bytes)| self.sent_log.bill(lend.host, tenant, bytes));
         let size = Size { rows: row_set.rows.len(), bytes: self.encoded.len() };
         outgoing.work += Allowance::covering(size, 0).work();
-        Ok(row_set)
+        Ok(row_set.left_out.len())
     }
 
     /// At the home: sends the loan that has just been made. After a renewal the host has no use for
@@ -115,13 +114,13 @@ impl Exchange {
         &mut self,
         id: LoanId,
         host: PartitionId,
-        loan: &RowSet,
+        left_out: usize,
         sent: Sent,
         outgoing: &mut Outgoing,
     ) {
         let is_small =
             self.encoded.len() <= self.tuning.max_renewed_bytes.min(self.max_whole_bytes);
-        if sent == Sent::Renewal && is_small && loan.left_out.is_empty() {
+        if sent == Sent::Renewal && is_small && left_out == 0 {
             self.sent_log.keep(host, id, &self.encoded, &self.tuning);
         } else {
             self.send_encoded(Leg::Loans, host, id, outgoing);
@@ -186,7 +185,7 @@ impl Exchange {
         // A buffer that doubled its way up to megabytes would copy them twice.
         let row_bytes = |(key, value): &Change| key.len() + value.as_deref().map_or(0, <[u8]>::len);
         self.encoded.reserve(row_set.rows.iter().map(row_bytes).sum::<usize>() / 8 * 9);
-        codec::append(&mut self.encoded, row_set);
+        row_set.append_to(&mut self.encoded);
         let size = Size { rows: row_set.rows.len(), bytes: self.encoded.len() };
         outgoing.charge(Allowance::covering(size, 0));
         size.bytes
@@ -196,7 +195,7 @@ impl Exchange {
         if self.goes_whole(&self.encoded) {
             self.sent_log.keep(to, id, &self.encoded, &self.tuning);
             let runs = if leg == Leg::Loans { &mut outgoing.loans } else { &mut outgoing.returns };
-            codec::append(runs.entry(to).or_default(), &(id, Raw(&self.encoded)));
+            codec::append(run_for(runs, to), &(id, Raw(&self.encoded)));
         } else {
             // The receiver will find it late, and ask for it in fragments.
             self.sent_log.keep_large(to, id, std::mem::take(&mut self.encoded).into());

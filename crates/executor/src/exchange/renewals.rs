@@ -30,7 +30,7 @@ use smallvec::SmallVec;
 
 use super::Exchange;
 use crate::{
-    schedule::{Outgoing, Task},
+    schedule::{Outgoing, Task, run_for},
     state::State,
 };
 
@@ -138,9 +138,7 @@ fn inherit<'a>(renewal: &mut Renewal, left_by: impl Fn(LoanId) -> Option<&'a [u8
                     row_set.rows.insert(at, (std::mem::take(key), Some(value.into())));
                 }
             }
-            Inherited::Record => {
-                row_set.record = codec::decode::<RowSet>(left).expect(ENCODED).record
-            }
+            Inherited::Record => row_set.record = RowSet::decode(left).expect(ENCODED).record,
         }
         false
     });
@@ -164,7 +162,7 @@ impl Returned {
     fn add(&mut self, loan: LoanNumber, row_set: &RowSet) -> &[u8] {
         let start = self.encoded.len();
         self.starts.insert(loan, start);
-        codec::append(&mut self.encoded, row_set);
+        row_set.append_to(&mut self.encoded);
         &self.encoded[start..]
     }
 }
@@ -204,7 +202,7 @@ impl Exchange {
         if !self.goes_whole(&renewal) {
             return false;
         }
-        let run = outgoing.loans.entry(lend.host).or_default();
+        let run = run_for(&mut outgoing.loans, lend.host);
         codec::append(run, &(task.row_set(lend.loan).renewal(), Raw(&renewal)));
         true
     }

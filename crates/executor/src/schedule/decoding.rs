@@ -1,14 +1,15 @@
 //! Turns a slice into tasks, a few at a time, just before their turn.
 //!
-//! Most transactions run at once and are never queued. So each is decoded into a *buffer*, over the one
-//! before it, and runs there without an allocation. Only a task that must wait is moved out.
+//! A task is large, and a call has two vectors. So each task is decoded over one that has finished, and
+//! stays in that box from its admission to its end. Running or queueing it then takes no allocation,
+//! and no copy.
 
 use std::collections::VecDeque;
 
 use bytes::Buf;
 use lockstep_model::{
-    Epoch, LaneId, LogTime, NodeId, Zone, codec,
-    log::{BatchId, Section},
+    Epoch, LogTime, codec,
+    log::Section,
     slice::{Borrowing, Envelope, Lend, Round, Slice},
     txn::{Op, ReadWriteSet, Txn},
 };
@@ -17,8 +18,13 @@ use super::task::{Duty, Run, Task};
 
 const ENCODED: &str = "a sequencer encoded this";
 
-/// A place for one task, which keeps its buffers for the next.
-pub struct TaskBuffer(pub Task);
+/// Enough for an epoch of a drop. They take about a kilobyte each, which no budget counts.
+const MAX_SPARES: usize = 2048;
+
+/// Finished tasks, kept for their memory.
+#[derive(Default)]
+#[expect(clippy::vec_box, reason = "the boxes are what is kept")]
+pub struct Spares(Vec<Box<Task>>);
 
 /// What all the tasks of one slice share.
 #[derive(Clone, Copy, Default)]
@@ -42,22 +48,20 @@ enum CrossPartition<'a> {
     Hosted((Envelope, Borrowing, &'a [u8])),
 }
 
-/// Fills a buffer with the slice's next loan or hosted transaction, and says whether one was left. They take
-/// their locks in this order, and before the slice's [`Locals`].
-pub fn cross_partition(slice: &Slice) -> impl FnMut(&mut TaskBuffer) -> bool {
+/// Gives the slice's loans and hosted transactions. They take their locks in this order, and before the
+/// slice's [`Locals`].
+pub fn cross_partition(slice: &Slice) -> impl FnMut(&mut Spares) -> Option<Box<Task>> {
     let moment = Moment::of(slice);
     let mut items = slice.rounds.iter().flat_map(|Round { lends, hosted }| {
         lends.iter().map(CrossPartition::Lend).chain(hosted.iter().map(CrossPartition::Hosted))
     });
-    move |buffer| {
-        match items.next() {
-            Some(CrossPartition::Lend(lend)) => buffer.0 = moment.task(Duty::Lend(lend)),
-            Some(CrossPartition::Hosted((envelope, borrowing, txn))) => {
-                buffer.fill(moment, envelope, txn).borrowing = borrowing
+    move |spares| {
+        Some(match items.next()? {
+            CrossPartition::Lend(lend) => spares.place(moment.task(Duty::Lend(lend))),
+            CrossPartition::Hosted((envelope, borrowing, txn)) => {
+                spares.decode(moment, envelope, borrowing, txn)
             }
-            None => return false,
-        }
-        true
+        })
     }
 }
 
@@ -74,47 +78,50 @@ impl Moment {
     }
 }
 
-impl Default for TaskBuffer {
+impl Spares {
+    /// Takes a task that has finished.
     #[inline]
-    fn default() -> TaskBuffer {
-        let batch = BatchId { origin: NodeId::Sequencer(LaneId(0), Zone(0)), boot: 0, number: 0 };
-        TaskBuffer(Moment::default().task(Duty::Run(Run {
-            envelope: Envelope { index: 0, batch, ordinal: 0, expired: false },
-            borrowing: Borrowing::default(),
-            txn: Txn::internal(ReadWriteSet::default(), Op::Read),
-            stored_arguments: None,
-        })))
+    pub fn keep(&mut self, mut task: Box<Task>) {
+        match &mut task.duty {
+            _ if self.0.len() == MAX_SPARES => return,
+            Duty::Run(run) => {
+                run.txn.clear();
+                run.borrowing = Borrowing::default();
+            }
+            Duty::Lend(lend) => (lend.accesses, lend.portions) = Default::default(),
+            Duty::Deposit(_) => return,
+        }
+        self.0.push(task);
     }
-}
 
-impl TaskBuffer {
-    /// The buffer is new, or has been [cleared](TaskBuffer::clear).
     #[inline]
-    fn fill(&mut self, moment: Moment, envelope: Envelope, txn: &[u8]) -> &mut Run {
-        let Task { epoch, time, receipts_since, wall_ms, duty } = &mut self.0;
+    fn place(&mut self, task: Task) -> Box<Task> {
+        let Some(mut spare) = self.0.pop() else { return Box::new(task) };
+        *spare = task;
+        spare
+    }
+
+    #[inline]
+    fn decode(
+        &mut self,
+        moment: Moment,
+        envelope: Envelope,
+        borrowing: Borrowing,
+        txn: &[u8],
+    ) -> Box<Task> {
+        let mut task = self.0.pop_if(|it| matches!(it.duty, Duty::Run(_))).unwrap_or_else(|| {
+            let (borrowing, stored_arguments) = Default::default();
+            let txn = Txn::internal(ReadWriteSet::default(), Op::Read);
+            self.place(moment.task(Duty::Run(Run { envelope, borrowing, txn, stored_arguments })))
+        });
+        let Task { epoch, time, receipts_since, wall_ms, duty } = &mut *task;
         Moment { epoch: *epoch, time: *time, receipts_since: *receipts_since, wall_ms: *wall_ms } =
             moment;
-        let Duty::Run(run) = duty else { unreachable!("a loan leaves a new buffer behind") };
-        run.envelope = envelope;
+        let Duty::Run(run) = duty else { unreachable!("it was chosen or made as one") };
+        assert!(run.stored_arguments.is_none(), "a task finishes only with its arguments");
+        (run.envelope, run.borrowing) = (envelope, borrowing);
         run.txn.decode_over(txn).expect(ENCODED);
-        run
-    }
-
-    /// Forgets a task that has finished.
-    #[inline]
-    pub fn clear(&mut self) {
-        let Duty::Run(run) = &mut self.0.duty else { return *self = TaskBuffer::default() };
-        run.txn.clear();
-        run.borrowing = Borrowing::default();
-    }
-
-    /// Moves out a task that must wait.
-    #[inline]
-    pub fn take(&mut self) -> Task {
-        if let Duty::Run(run) = &mut self.0.duty {
-            run.txn.shrink_to_fit();
-        }
-        std::mem::take(self).0
+        task
     }
 }
 
@@ -133,21 +140,21 @@ impl Locals {
         self.sections.iter().map(|(_, section)| section.count as usize).sum()
     }
 
-    /// Fills a buffer with the next transaction, and says whether one was left.
     #[inline]
-    pub fn next(&mut self, buffer: &mut TaskBuffer) -> bool {
-        let Some((envelope, section)) = self.sections.front_mut() else { return false };
+    pub fn next(&mut self, spares: &mut Spares) -> Option<Box<Task>> {
+        let (envelope, section) = self.sections.front_mut()?;
         let mut rest = &section.txns[..];
-        buffer.fill(self.moment, *envelope, codec::take(&mut rest).expect(ENCODED));
+        let txn = codec::take(&mut rest).expect(ENCODED);
+        let task = spares.decode(self.moment, *envelope, Borrowing::default(), txn);
         section.txns.advance(section.txns.len() - rest.len());
         (*envelope, section.count) = (envelope.plus(1), section.count - 1);
         self.sections.pop_front_if(|(_, section)| section.count == 0);
-        true
+        Some(task)
     }
 
     /// All that are left, for a checkpoint.
     pub fn tasks(&self) -> impl Iterator<Item = Task> {
-        let (mut left, mut buffer) = (self.clone(), TaskBuffer::default());
-        std::iter::from_fn(move || left.next(&mut buffer).then(|| buffer.take()))
+        let mut left = self.clone();
+        std::iter::from_fn(move || left.next(&mut Spares::default()).map(|task| *task))
     }
 }

@@ -97,7 +97,7 @@ impl Scheduler {
         now: Time,
         counters: &mut Counters,
     ) {
-        let Task { epoch, time, .. } = self.tasks[depositor.0].task;
+        let Task { epoch, time, .. } = *self.tasks[depositor.0].task;
         let id = self.last_sum(key, (epoch, time), now, counters);
         self.sum(id).tenant = self.tasks[depositor.0].task.payer().tenant;
         self.sum(id).awaited += 1;
@@ -231,7 +231,7 @@ impl Scheduler {
             receipts_since: Default::default(),
             duty: Duty::Deposit(sum),
         };
-        self.enqueue(task, Sent::Nothing, now, false, counters)
+        self.enqueue(Box::new(task), Sent::Nothing, now, false, counters)
     }
 
     /// The oldest epoch whose sum may take in an amount of `epoch`.

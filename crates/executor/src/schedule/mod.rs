@@ -36,7 +36,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use arguments::Arguments;
 pub use arguments::{ArgumentChanges, StoredArguments};
-use decoding::{Locals, TaskBuffer};
+use decoding::{Locals, Spares};
 pub use deposits::{Amounts, Sum};
 pub use hash_history::{HashHistory, Hashes, NoHash, Sums};
 pub use loads::LoadTicket;
@@ -51,7 +51,7 @@ use lockstep_model::{
     tuning::{ExecutorTuning, Tuning},
 };
 use perform::Performer;
-pub use perform::{Need, Outgoing, Sent};
+pub use perform::{Need, Outgoing, Sent, run_for};
 use ration::Ration;
 use slab::Slab;
 use smallvec::SmallVec;
@@ -84,8 +84,10 @@ pub struct Scheduler {
     sweep_interval: Duration,
     /// The rest of the last slice. These count as admitted, but have not asked for their locks.
     locals: Locals,
-    /// For tasks on their way in.
-    buffers: Vec<TaskBuffer>,
+    /// A buffer for tasks on their way in.
+    #[expect(clippy::vec_box, reason = "a task stays in its box")]
+    group: Vec<Box<Task>>,
+    spares: Spares,
     tasks: Slab<Queued>,
     stuck: Stuck,
     queued_so_far: u64,
@@ -112,7 +114,7 @@ pub struct Scheduler {
 }
 
 struct Queued {
-    task: Task,
+    task: Box<Task>,
     bytes: usize,
     work: u32,
     order: u64,
@@ -165,7 +167,8 @@ impl Scheduler {
             next_sweep: summary.time,
             sweep_interval: Duration::from_millis(settings.expiry_step_ms()),
             locals: Locals::default(),
-            buffers: Vec::new(),
+            group: Vec::new(),
+            spares: Spares::default(),
             tasks: Slab::new(),
             stuck: Stuck::default(),
             queued_so_far: 0,
@@ -191,7 +194,7 @@ impl Scheduler {
             let counters = &mut Counters::default();
             match task.is_sum() {
                 true => scheduler.restore_sum(task, now, counters),
-                false => _ = scheduler.enqueue(task, sent, now, replaying, counters),
+                false => _ = scheduler.enqueue(Box::new(task), sent, now, replaying, counters),
             }
         }
         scheduler
@@ -215,7 +218,7 @@ impl Scheduler {
             catalog: state.catalog.without_code(),
             tasks: queued
                 .into_iter()
-                .map(|queued| queued.task.clone())
+                .map(|queued| Task::clone(&queued.task))
                 .chain(self.locals.tasks())
                 .collect(),
             holdings: inbox.holdings(),
@@ -389,7 +392,7 @@ impl Scheduler {
 
     pub fn admit_locals(&mut self, max: usize, turn: &mut Turn) -> usize {
         let mut locals = std::mem::take(&mut self.locals);
-        let count = self.take_in(max, |buffer| locals.next(buffer), turn);
+        let count = self.take_in(max, |spares| locals.next(spares), turn);
         self.locals = locals;
         count
     }
@@ -400,11 +403,13 @@ impl Scheduler {
         for attempts in 0..max {
             // A crowd's loans arrive together, and its neighbours must not wait for all of it.
             let woken = &mut self.performer.exchange.inbox.woken;
-            woken.sort_by_key(|id| self.tasks[id.0].task.is_hinted());
-            self.ready.extend(woken.drain(..));
+            if !woken.is_empty() {
+                woken.sort_by_key(|id| self.tasks[id.0].task.is_hinted());
+                self.ready.extend(woken.drain(..));
+            }
             if attempts % WARMED_TOGETHER == 0 {
                 let next = self.ready.iter().take(WARMED_TOGETHER);
-                self.warm(next.map(|id| &self.tasks[id.0].task));
+                self.warm(next.map(|id| &*self.tasks[id.0].task));
             }
             let has_more = has_more && self.can_queue();
             let Some(id) = self.can_run().then(|| self.next_ready(has_more)).flatten() else {
@@ -533,51 +538,49 @@ impl Scheduler {
     fn take_in(
         &mut self,
         max: usize,
-        mut next: impl FnMut(&mut TaskBuffer) -> bool,
+        mut next: impl FnMut(&mut Spares) -> Option<Box<Task>>,
         turn: &mut Turn,
     ) -> usize {
-        let (mut buffers, mut count) = (std::mem::take(&mut self.buffers), 0);
-        buffers.resize_with(WARMED_TOGETHER, TaskBuffer::default);
+        let (mut group, mut count) = (std::mem::take(&mut self.group), 0);
         loop {
-            let filled =
-                buffers.iter_mut().take(max - count).map(&mut next).take_while(|&it| it).count();
-            if filled == 0 {
-                break;
+            let tasks = std::iter::from_fn(|| next(&mut self.spares));
+            group.extend(tasks.take(WARMED_TOGETHER.min(max - count)));
+            let Some(epoch) = group.first().map(|task| task.epoch) else { break };
+            count += group.len();
+            self.warm(group.iter().map(|task| &**task));
+            let (mut change, mut finished) = (StateHash::default(), 0);
+            for done in group.drain(..).filter_map(|task| self.run_or_queue(task, turn)) {
+                (change, finished) = (change + done, finished + 1);
             }
-            count += filled;
-            self.run_or_queue(&mut buffers[..filled], turn);
+            self.count_finished(epoch, finished, change);
         }
-        self.buffers = buffers;
+        self.group = group;
         count
     }
 
-    fn run_or_queue(&mut self, buffers: &mut [TaskBuffer], turn: &mut Turn) {
-        self.warm(buffers.iter().map(|buffer| &buffer.0));
-        let (epoch, mut change, mut finished) = (buffers[0].0.epoch, StateHash::default(), 0);
-        for buffer in buffers {
-            let (task, mut sent) = (&buffer.0, Sent::Nothing);
-            // Changes to the catalog take no locks, so only running them at once keeps them in
-            // order. Reads of it must not wait for a checkpoint either: an operator needs them.
-            let attempt = ((self.can_run() || task.is_on_catalog()) && self.is_free(task))
-                .then(|| self.performer.attempt(task, &mut sent, turn.runtime, turn.counters));
-            if let Some(Ok(done)) = attempt {
-                (change, finished) = (change + done, finished + 1);
-                if !self.performer.deposits.is_empty() {
-                    self.deposit_on_admission(task, turn);
-                }
-                buffer.clear();
-                continue;
+    /// Gives the task's change to the state hash, if it has finished.
+    fn run_or_queue(&mut self, task: Box<Task>, turn: &mut Turn) -> Option<StateHash> {
+        let mut sent = Sent::Nothing;
+        // Changes to the catalog take no locks, so only running them at once keeps them in
+        // order. Reads of it must not wait for a checkpoint either: an operator needs them.
+        let attempt = ((self.can_run() || task.is_on_catalog()) && self.is_free(&task))
+            .then(|| self.performer.attempt(&task, &mut sent, turn.runtime, turn.counters));
+        if let Some(Ok(change)) = attempt {
+            if !self.performer.deposits.is_empty() {
+                self.deposit_on_admission(&task, turn);
             }
-            turn.counters.count(Event::Queued);
-            let id = self.enqueue(buffer.take(), sent, turn.now, turn.replaying, turn.counters);
-            // Another attempt would only find the same.
-            if let Some(Err(Need::RowSet(row_set))) = attempt
-                && self.ready.pop_back_if(|last| *last == id).is_some()
-            {
-                self.await_row_set(id, row_set);
-            }
+            self.spares.keep(task);
+            return Some(change);
         }
-        self.count_finished(epoch, finished, change);
+        turn.counters.count(Event::Queued);
+        let id = self.enqueue(task, sent, turn.now, turn.replaying, turn.counters);
+        // Another attempt would only find the same.
+        if let Some(Err(Need::RowSet(row_set))) = attempt
+            && self.ready.pop_back_if(|last| *last == id).is_some()
+        {
+            self.await_row_set(id, row_set);
+        }
+        None
     }
 
     #[inline]
@@ -599,7 +602,7 @@ impl Scheduler {
 
     fn enqueue(
         &mut self,
-        task: Task,
+        task: Box<Task>,
         mut sent: Sent,
         now: Time,
         replaying: bool,
@@ -742,6 +745,7 @@ impl Scheduler {
         {
             records.unlocked(request);
         }
+        self.spares.keep(task);
     }
 
     #[inline]

@@ -31,6 +31,9 @@ use crate::{
     state::{LoadGroup, State},
 };
 
+/// About what an encoded record takes besides its outcome.
+const RECORD_OVERHEAD_BYTES: usize = 34;
+
 /// What a task needs before it can finish.
 pub enum Need {
     Load(LoadGroup),
@@ -72,6 +75,13 @@ pub struct Outgoing {
     pub work: u32,
     /// The oldest epoch that has a result here.
     pub oldest: Option<Epoch>,
+}
+
+/// The run in one of [`Outgoing`]'s maps. A new one has room for a turn's small items, or it would be
+/// moved eight times as it grew.
+#[inline]
+pub fn run_for<To: Ord>(runs: &mut BTreeMap<To, Vec<u8>>, to: To) -> &mut Vec<u8> {
+    runs.entry(to).or_insert_with(|| Vec::with_capacity(2048))
 }
 
 impl Outgoing {
@@ -161,12 +171,12 @@ impl Performer {
             Duty::Lend(lend) => {
                 let Performer { state, exchange, outgoing, workspace, .. } = self;
                 if *sent != Sent::Loan {
-                    let row_set = exchange.make_loan(task, lend, state, workspace, outgoing)?;
-                    counters.add(Event::PortionLeftOut, row_set.left_out.len());
+                    let left_out = exchange.make_loan(task, lend, state, workspace, outgoing)?;
+                    counters.add(Event::PortionLeftOut, left_out);
                     exchange.send_loan(
                         task.row_set(lend.loan),
                         lend.host,
-                        &row_set,
+                        left_out,
                         *sent,
                         outgoing,
                     );
@@ -212,10 +222,8 @@ impl Performer {
         }
         if !self.has_long_turn
             && let Op::Call { module, procedure, .. } = &txn.op
-            && state
-                .catalog
-                .callable(module, procedure, position)
-                .is_ok_and(|it| runtime.must_compile(it))
+            && state.catalog.find(module, position).is_some_and(|it| runtime.must_compile(it))
+            && state.catalog.callable(module, procedure, position).is_ok()
         {
             return Err(Need::LongTurn);
         }
@@ -340,7 +348,7 @@ impl Performer {
             times: self.stopwatch.finished(task.epoch, envelope),
             exec_result: Raw(&self.encoded),
         };
-        codec::append(self.outgoing.exec_results.entry(envelope.batch.origin).or_default(), &item);
+        codec::append(run_for(&mut self.outgoing.exec_results, envelope.batch.origin), &item);
     }
 }
 
@@ -365,7 +373,7 @@ fn returned_bytes(
         }
     }
     if let (Some(record), Some(source)) = (record, run.request_source()) {
-        bytes[source] += codec::encoded_len(record);
+        bytes[source] += RECORD_OVERHEAD_BYTES + record.outcome.len();
     }
     bytes
 }

@@ -114,6 +114,12 @@ impl Task {
     #[inline]
     pub fn deposit_keys(&self) -> SmallVec<[Blob; 1]> {
         match &self.duty {
+            Duty::Run(run) if !run.txn.read_write_set.accesses.iter().any(Access::is_deposit) => {
+                SmallVec::new()
+            }
+            Duty::Lend(lend) if lend.portions.is_empty() && !lend.is_collection() => {
+                SmallVec::new()
+            }
             Duty::Run(_) => {
                 self.own_accesses().filter(|it| it.is_deposit()).map(|it| it.key.clone()).collect()
             }
@@ -267,12 +273,12 @@ impl Run {
     /// Ask in key order, with `passed` at 0 for the first key. It counts the accesses that cannot
     /// cover a later key, so that all the keys together search the accesses only once.
     #[inline]
-    pub fn source_of(&self, key: &[u8], passed: &mut usize) -> Option<usize> {
+    pub fn source_of(&self, key: &Blob, passed: &mut usize) -> Option<usize> {
         if self.borrowing.loans.is_empty() {
             return None;
         }
         let accesses = &self.txn.read_write_set.accesses;
-        let exact = accesses.binary_search_by(|access| blob::compare(&access.key, key)).ok();
+        let exact = blob::search(accesses, key, |access| &access.key).ok();
         self.borrowing.source(exact.unwrap_or_else(|| {
             let ahead = accesses[*passed..].iter().position(|access| access.covers(key));
             *passed += ahead.expect("only declared keys are written");
@@ -304,14 +310,13 @@ fn the_loans_of_keys_written_under_prefixes_are_found_in_one_pass_over_the_acces
             stored_arguments: None,
         };
         let written = (0..limits::TXN_ROWS).map(|row| (row * prefixes / limits::TXN_ROWS, row));
-        let written = Vec::from_iter(written.map(|(at, row)| (at, format!("{{{at:04}}}{row:05}"))));
+        let written = Vec::from_iter(
+            written.map(|(at, row)| (at, Blob::from(format!("{{{at:04}}}{row:05}")))),
+        );
         let time = |_| {
             let (start, mut passed) = (cpu_time::ThreadTime::now(), 0);
             for (at, key) in &written {
-                assert_eq!(
-                    run.source_of(key.as_bytes(), &mut passed),
-                    source(*at).map(usize::from)
-                );
+                assert_eq!(run.source_of(key, &mut passed), source(*at).map(usize::from));
             }
             start.elapsed()
         };

@@ -152,7 +152,7 @@ impl Buckets {
     pub fn insert(&mut self, record: &IdempotencyRecord, until: LogTime) -> StateHash {
         let mut encoded = std::mem::take(&mut self.encoded);
         encoded.clear();
-        codec::append(&mut encoded, record);
+        record.append_to(&mut encoded);
         let (before, hash) = (self.buckets.len(), self.append(until, &encoded));
         // Left for the checkpoint, all the copying would fall in one long turn. The few buckets before a
         // new one still fill, since clients' dates trail the log's time.

@@ -1,0 +1,225 @@
+//! The two values that a replica decodes or encodes for nearly every task, written by hand.
+//!
+//! The bytes are those of the derived code, which the tests here check. But that code goes through an id
+//! a byte at a time, copies each short string with `memcpy`, and cannot reuse a vector.
+
+use super::{Malformed, append, take};
+use crate::{
+    Blob, Digest,
+    discovery::Discovery,
+    slice::RowSet,
+    txn::{Access, IdempotencyRecord, Op, ReadWriteSet, Request, Txn},
+};
+
+/// The most accesses, and arguments, that room is kept for. No budget counts room that is unused.
+const KEPT_ITEMS: usize = 6;
+/// The first byte of an encoded [`Op::Call`].
+const CALL: u8 = 2;
+
+impl Txn {
+    /// Becomes the transaction that is encoded in `bytes`.
+    pub fn decode_over(&mut self, mut bytes: &[u8]) -> Result<(), Malformed> {
+        let Txn { read_write_set, op, discovery, packed_id } = self;
+        let ReadWriteSet { allowance, tenant, request, accesses, everywhere } = read_write_set;
+        let bytes = &mut bytes;
+        (*allowance, *tenant) = take(bytes)?;
+        *request = take_option(bytes, |bytes| {
+            let (slot, id) = (take(bytes)?, Digest(take_array(bytes)?));
+            Ok(Request { slot, id, fingerprint: take_array(bytes)?, kind: take(bytes)? })
+        })?;
+        refill(accesses, bytes, |bytes| {
+            let (key, (prefix, kind)) = (take_string(bytes)?, take(bytes)?);
+            Ok(Access { key: key.into(), prefix, kind })
+        })?;
+        *everywhere = take(bytes)?;
+        match (&mut *op, *bytes) {
+            (Op::Call { module, procedure, args, discover }, [CALL, rest @ ..]) => {
+                *bytes = rest;
+                *module = take_string(bytes)?.into();
+                *procedure = take_string(bytes)?.into();
+                refill(args, bytes, |bytes| Ok(take_string(bytes)?.into()))?;
+                *discover = take(bytes)?;
+            }
+            _ => *op = take(bytes)?,
+        }
+        *discovery = take(bytes)?;
+        *packed_id = take_string(bytes)?.into();
+        Ok(())
+    }
+
+    /// Frees all but a few small buffers. It is then good only for [`Txn::decode_over`].
+    #[inline]
+    pub fn clear(&mut self) {
+        clear(&mut self.read_write_set.accesses);
+        match &mut self.op {
+            Op::Call { args, .. } => clear(args),
+            op => *op = Op::Read,
+        }
+        self.discovery = Discovery::Declared;
+    }
+}
+
+impl RowSet {
+    /// It leaves room for one more row, since a trade or a claim gives its buyer an item.
+    pub fn decode(mut bytes: &[u8]) -> Result<RowSet, Malformed> {
+        let bytes = &mut bytes;
+        let count: usize = take(bytes)?;
+        let mut rows = Vec::with_capacity(count.min(bytes.len()) + 1);
+        for _ in 0..count {
+            let key = take_string(bytes)?;
+            rows.push((key.into(), take_option(bytes, take_string)?.map(Blob::from)));
+        }
+        let record = take_option(bytes, |bytes| {
+            let (id, (tenant, slot)) = (Digest(take_array(bytes)?), take(bytes)?);
+            let (fingerprint, position) = (take_array(bytes)?, take(bytes)?);
+            let outcome = take_string(bytes)?.into();
+            Ok(IdempotencyRecord { id, tenant, slot, fingerprint, position, outcome })
+        })?;
+        Ok(RowSet { rows, record, left_out: take(bytes)? })
+    }
+
+    /// Appends its encoding.
+    pub fn append_to(&self, out: &mut Vec<u8>) {
+        let RowSet { rows, record, left_out } = self;
+        append(out, &rows.len());
+        for (key, value) in rows {
+            append_string(out, key);
+            out.push(value.is_some().into());
+            value.iter().for_each(|value| append_string(out, value));
+        }
+        out.push(record.is_some().into());
+        record.iter().for_each(|record| record.append_to(out));
+        append(out, left_out);
+    }
+}
+
+impl IdempotencyRecord {
+    /// Appends its encoding.
+    #[inline]
+    pub fn append_to(&self, out: &mut Vec<u8>) {
+        let IdempotencyRecord { id, tenant, slot, fingerprint, position, outcome } = self;
+        out.extend_from_slice(&id.0);
+        append(out, &(tenant, slot));
+        out.extend_from_slice(fingerprint);
+        append(out, position);
+        append_string(out, outcome);
+    }
+}
+
+#[inline(always)]
+fn append_string(out: &mut Vec<u8>, string: &Blob) {
+    let Ok(length @ ..0x80) = u8::try_from(string.len()) else { return append(out, string) };
+    out.push(length);
+    string.append_to(out);
+}
+
+#[inline(always)]
+fn take_array<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N], Malformed> {
+    let (array, rest) =
+        bytes.split_first_chunk().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+    *bytes = rest;
+    Ok(*array)
+}
+
+#[inline(always)]
+fn take_option<'a, T>(
+    bytes: &mut &'a [u8],
+    take_value: impl FnOnce(&mut &'a [u8]) -> Result<T, Malformed>,
+) -> Result<Option<T>, Malformed> {
+    if take(bytes)? { take_value(bytes).map(Some) } else { Ok(None) }
+}
+
+#[inline(always)]
+fn take_string<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+    if let [length @ ..0x80, rest @ ..] = *bytes
+        && let Some((string, rest)) = rest.split_at_checked(usize::from(*length))
+    {
+        *bytes = rest;
+        return Ok(string);
+    }
+    take(bytes)
+}
+
+#[inline(always)]
+fn refill<T>(
+    items: &mut Vec<T>,
+    bytes: &mut &[u8],
+    take_item: impl Fn(&mut &[u8]) -> Result<T, Malformed>,
+) -> Result<(), Malformed> {
+    let count: usize = take(bytes)?;
+    items.clear();
+    items.reserve_exact(count.min(bytes.len()));
+    for _ in 0..count {
+        items.push(take_item(bytes)?);
+    }
+    Ok(())
+}
+
+#[inline(always)]
+fn clear<T>(items: &mut Vec<T>) {
+    items.clear();
+    items.shrink_to(KEPT_ITEMS);
+}
+
+#[test]
+fn a_row_set_has_the_bytes_that_the_derived_code_gives() {
+    use crate::{Epoch, Position, Slot, Tenant, codec};
+
+    for length in [0, 1, 31, 32, 127, 128, 300] {
+        let string = |byte: u8| Blob::from(vec![byte; length]);
+        let row = |at: usize| (string(at as u8), (at % 3 < 2).then(|| string(9)));
+        let record = IdempotencyRecord {
+            id: Digest::of(&[b"id"]),
+            tenant: Tenant(300),
+            slot: Slot(9000),
+            fingerprint: *b"12345678",
+            position: Position { epoch: Epoch(1 << 40), index: 200 },
+            outcome: string(7),
+        };
+        let row_set = RowSet {
+            rows: (0..length).map(row).collect(),
+            record: (length != 1).then_some(record),
+            left_out: (0..length as u32).collect(),
+        };
+        let mut encoded = Vec::new();
+        row_set.append_to(&mut encoded);
+        assert_eq!(encoded, codec::encode(&row_set));
+        assert_eq!(RowSet::decode(&encoded).unwrap(), row_set);
+        assert!(RowSet::decode(&encoded[..encoded.len() - 1]).is_err());
+    }
+}
+
+#[test]
+fn nothing_of_one_transaction_is_left_in_the_next() {
+    use crate::{
+        codec,
+        txn::{Draft, Mutation},
+    };
+
+    let call = |count: usize, discover| Op::Call {
+        module: "m".repeat(1 + count % 50).into(),
+        procedure: "p".into(),
+        args: (0..count).map(|length| vec![b'a'; length].into()).collect(),
+        discover,
+    };
+    let update = Op::Update { checks: Vec::new(), mutations: vec![Mutation::Add("k".into(), 1)] };
+    let ops = [Op::Read, update, call(0, false), call(3, true), call(200, false)];
+    let txns = Vec::from_iter(ops.into_iter().enumerate().map(|(number, op)| {
+        let kinds = [Access::read, Access::write, Access::deposit];
+        let access = |at: usize| kinds[at % 3](format!("{{{at}}}{}", "k".repeat(at * 40)));
+        let mut accesses = Vec::from_iter((0..number * 2).map(access));
+        accesses.extend((number == 3).then(|| Access::read("{p}").as_prefix()));
+        let id = (number % 2 == 0).then(|| "i".repeat(1 + number * 9).into());
+        let mut txn = Draft { id, accesses, op }.seal(5).unwrap();
+        if txn.op.discovers() {
+            txn.discovery = Discovery::Guessed(vec!["{p}".into()]);
+        }
+        txn
+    }));
+    for (earlier, later) in txns.iter().flat_map(|a| txns.iter().map(move |b| (a, b))) {
+        let (mut reused, encoded) = (earlier.clone(), codec::encode(later));
+        reused.decode_over(&encoded).unwrap();
+        assert_eq!(reused, *later);
+        assert!(reused.decode_over(&encoded[..encoded.len() - 1]).is_err());
+    }
+}
