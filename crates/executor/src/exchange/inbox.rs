@@ -42,7 +42,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::renewals::Renewals;
-use crate::schedule::TaskId;
+use crate::{prefetch::prefetch, schedule::TaskId};
 
 const ENCODED: &str = "a replica encoded this";
 
@@ -336,6 +336,15 @@ impl Inbox {
             self.last_used = self.here.get_index_of(&id)?;
         }
         Some(&mut self.here[self.last_used])
+    }
+
+    /// Has the memory of these row sets fetched, if they are here.
+    pub fn warm(&self, ids: impl Iterator<Item = LoanId>) {
+        let holdings =
+            ids.filter_map(|id| self.here.get(&id)).inspect(|&holding| prefetch(holding));
+        for holding in SmallVec::<[_; 32]>::from_iter(holdings) {
+            prefetch(holding.rows());
+        }
     }
 
     /// Makes sure that a collection is here. It starts as a loan with no rows, so that its return

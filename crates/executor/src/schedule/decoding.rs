@@ -15,6 +15,7 @@ use lockstep_model::{
 };
 
 use super::task::{Duty, Run, Task};
+use crate::prefetch::prefetch;
 
 const ENCODED: &str = "a sequencer encoded this";
 
@@ -109,6 +110,9 @@ impl Spares {
         borrowing: Borrowing,
         txn: &[u8],
     ) -> Box<Task> {
+        if let [.., next_but_one, _, _] = &self.0[..] {
+            prefetch(&**next_but_one);
+        }
         let mut task = self.0.pop_if(|it| matches!(it.duty, Duty::Run(_))).unwrap_or_else(|| {
             let (borrowing, stored_arguments) = Default::default();
             let txn = Txn::internal(ReadWriteSet::default(), Op::Read);

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque, hash_map::Entry};
 use bytes::Bytes;
 use lockstep_model::{Counters, Digest, HashMap, Time, message::Payer, tuning::ExecutorTuning};
 
-use super::{Scheduler, Task, TaskId, locks::Kind};
+use super::{Scheduler, TaskId, locks::Kind};
 use crate::{
     job::Urgency,
     state::{CheckpointNumber, Load, LoadGroup, Loaded, State},
@@ -234,13 +234,6 @@ impl Scheduler {
         cache.relocate(self.tuning.max_eviction_steps);
         let settled = cache.settled();
         self.performer.state.records.receipts.settle(settled);
-    }
-
-    /// Gets the processor fetching the memory that these tasks are about to use.
-    pub(super) fn warm<'a>(&self, tasks: impl Iterator<Item = &'a Task> + Clone) {
-        let State { cache, records, .. } = &self.performer.state;
-        cache.warm(tasks.clone().flat_map(Task::own_tags));
-        records.warm(tasks.filter_map(Task::own_request));
     }
 
     /// Starts loading a task's cold rows while it waits for other things. They stay in the cache

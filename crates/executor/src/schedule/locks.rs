@@ -210,6 +210,12 @@ impl Locks {
         }
     }
 
+    /// The tasks that wait for a lock, in order.
+    #[inline]
+    pub fn waiting(&self, lock: Lock) -> impl Iterator<Item = TaskId> {
+        self.queues[lock.index()].waiting.iter().map(|&(task, _)| task)
+    }
+
     pub fn name_of(&self, lock: Lock) -> (Kind, &Blob) {
         let queue = &self.queues[lock.index()];
         (queue.kind, &queue.name)

@@ -31,6 +31,7 @@ mod ration;
 mod stopwatch;
 mod stuck;
 mod task;
+mod warming;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -66,9 +67,6 @@ use crate::{
     exchange::{Addition, Exchange, Route, Wanted},
     state::{Cache, RecordShares, State},
 };
-
-/// Tasks whose rows are prefetched into the processor's cache together.
-const WARMED_TOGETHER: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TaskId(pub usize);
@@ -126,6 +124,8 @@ struct Queued {
     granted: Option<Time>,
     sent: Sent,
     stuck: bool,
+    /// Whether it has been [warmed](warming) since its last attempt.
+    is_warm: bool,
     /// Once it is stuck, how many of its `bytes` a checkpoint could move to disk.
     storable_bytes: usize,
 }
@@ -400,21 +400,18 @@ impl Scheduler {
     /// Attempts up to `max` of the tasks that hold their locks. `has_more` says whether slices
     /// are waiting to be admitted.
     pub fn run_ready(&mut self, max: usize, has_more: bool, turn: &mut Turn) {
-        for attempts in 0..max {
+        for _ in 0..max {
             // A crowd's loans arrive together, and its neighbours must not wait for all of it.
             let woken = &mut self.performer.exchange.inbox.woken;
             if !woken.is_empty() {
                 woken.sort_by_key(|id| self.tasks[id.0].task.is_hinted());
                 self.ready.extend(woken.drain(..));
             }
-            if attempts % WARMED_TOGETHER == 0 {
-                let next = self.ready.iter().take(WARMED_TOGETHER);
-                self.warm(next.map(|id| &*self.tasks[id.0].task));
-            }
             let has_more = has_more && self.can_queue();
             let Some(id) = self.can_run().then(|| self.next_ready(has_more)).flatten() else {
                 break;
             };
+            self.warm_from(id);
             let work_before = self.performer.total_work;
             let Queued { task, sent, ungranted, granted, .. } = &mut self.tasks[id.0];
             assert_eq!(*ungranted, 0, "a task runs only while it holds all its locks");
@@ -544,7 +541,7 @@ impl Scheduler {
         let (mut group, mut count) = (std::mem::take(&mut self.group), 0);
         loop {
             let tasks = std::iter::from_fn(|| next(&mut self.spares));
-            group.extend(tasks.take(WARMED_TOGETHER.min(max - count)));
+            group.extend(tasks.take(warming::GROUP.min(max - count)));
             let Some(epoch) = group.first().map(|task| task.epoch) else { break };
             count += group.len();
             self.warm(group.iter().map(|task| &**task));
@@ -649,6 +646,7 @@ impl Scheduler {
             granted: None,
             sent,
             stuck: false,
+            is_warm: false,
             storable_bytes: 0,
         });
         for key in deposit_keys {

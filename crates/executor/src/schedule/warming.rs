@@ -1,0 +1,67 @@
+//! Fetches tasks' memory into the processor's cache before their turn.
+//!
+//! A task that has been queued for a few milliseconds has left that cache. Its entry, its box, its
+//! arguments, its loan and its rows are a chain of misses, which take longer than running it does. So
+//! the scheduler guesses which tasks will run next, and follows all their chains at once, a link at a
+//! time. A wrong guess changes nothing.
+
+use lockstep_model::txn::Op;
+use smallvec::SmallVec;
+
+use super::{Scheduler, Task, TaskId, task::Duty};
+use crate::{prefetch::prefetch, state::State};
+
+/// How many tasks are warmed together.
+pub const GROUP: usize = 32;
+
+impl Scheduler {
+    /// Warms the rows and records of these tasks.
+    pub(super) fn warm<'a>(&self, tasks: impl Iterator<Item = &'a Task> + Clone) {
+        let State { cache, records, .. } = &self.performer.state;
+        cache.warm(tasks.clone().flat_map(Task::own_tags));
+        records.warm(tasks.filter_map(Task::own_request));
+    }
+
+    /// Warms a queued task that is about to be attempted, unless that has been done, and with it the
+    /// next ones. Those are the ready tasks, and then the ones behind it: of a drop's claims, only one is
+    /// ready at a time.
+    #[inline]
+    pub(super) fn warm_from(&mut self, first: TaskId) {
+        if !self.tasks[first.0].is_warm {
+            let behind = self.tasks[first.0].locks.iter().flat_map(|it| self.locks.waiting(it.0));
+            let ids = [first].into_iter().chain(self.ready.iter().copied()).chain(behind);
+            self.warm_queued(&SmallVec::<[_; GROUP]>::from_iter(ids.take(GROUP)));
+        }
+        self.tasks[first.0].is_warm = false;
+    }
+
+    fn warm_queued(&mut self, ids: &[TaskId]) {
+        let mut cold = SmallVec::<[TaskId; GROUP]>::new();
+        for &id in ids {
+            let queued = &mut self.tasks[id.0];
+            if !std::mem::replace(&mut queued.is_warm, true) {
+                prefetch(queued);
+                prefetch(&*queued.task);
+                cold.push(id);
+            }
+        }
+        let tasks = || cold.iter().map(|id| &*self.tasks[id.0].task);
+        tasks().for_each(prefetch_vectors);
+        self.performer.exchange.inbox.warm(tasks().flat_map(Task::needs));
+        self.warm(tasks());
+    }
+}
+
+#[inline]
+fn prefetch_vectors(task: &Task) {
+    match &task.duty {
+        Duty::Run(run) => {
+            prefetch(&run.txn.read_write_set.accesses[..]);
+            if let Op::Call { args, .. } = &run.txn.op {
+                prefetch(&args[..]);
+            }
+        }
+        Duty::Lend(lend) => prefetch(&lend.accesses[..]),
+        Duty::Deposit(_) => {}
+    }
+}
