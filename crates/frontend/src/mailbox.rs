@@ -23,6 +23,9 @@ use crate::{
     queue::MAX_WAIT,
 };
 
+/// The core keeps room for this many answers between turns. No tenant pays for that room.
+const KEPT_LETTERS: usize = 4096;
+
 /// What a caller wants back with an answer.
 #[derive(Clone, Copy)]
 pub struct Ticket {
@@ -48,16 +51,25 @@ impl Mailbox {
     }
 
     /// Returns whom to wake, if anyone is asleep on it.
-    pub fn put(&self, ticket: Ticket, mut answer: Answer) -> Option<Waker> {
-        let (bytes, mut reservation) = (answer_bytes(&answer), None);
-        if bytes > SMALL_BYTES {
-            reservation = self.1.reserve(Purpose::of(bytes), bytes);
-            if reservation.is_none() {
-                answer = Answer::Unknown;
-            }
+    pub fn put(&self, ticket: Ticket, answer: Answer) -> Option<Waker> {
+        self.put_all(&mut vec![self.letter(ticket, answer)])
+    }
+
+    #[inline]
+    fn letter(&self, ticket: Ticket, answer: Answer) -> Letter {
+        match answer_bytes(&answer) {
+            ..=SMALL_BYTES => (ticket, answer, None),
+            bytes => match self.1.reserve(Purpose::of(bytes), bytes) {
+                None => (ticket, Answer::Unknown, None),
+                reservation => (ticket, answer, reservation),
+            },
         }
+    }
+
+    /// Empties `letters`. Returns whom to wake, if anyone is asleep on it.
+    fn put_all(&self, letters: &mut Vec<Letter>) -> Option<Waker> {
         let mut contents = self.0.lock().unwrap();
-        contents.answers.push((ticket, answer, reservation));
+        contents.answers.append(letters);
         contents.waker.take()
     }
 
@@ -93,9 +105,21 @@ fn answer_bytes(answer: &Answer) -> usize {
 }
 
 /// The core thread's record of who waits for which token. A token is free again once answered.
+///
+/// A mailbox's lock and its count of references are shared with an API thread, so the core touches
+/// them once for many requests.
 #[derive(Default)]
 pub struct Waiters {
-    waiting: Slab<(Arc<Mailbox>, Ticket)>,
+    /// Each with the key of its batch.
+    waiting: Slab<(usize, Ticket)>,
+    batches: Slab<OpenBatch>,
+    /// Answers in a row for one mailbox. It is empty between turns.
+    letters: Vec<Letter>,
+}
+
+struct OpenBatch {
+    mailbox: Arc<Mailbox>,
+    unanswered: usize,
 }
 
 impl Waiters {
@@ -108,8 +132,12 @@ impl Waiters {
         answers: &mut Vec<(SubmissionId, Answer)>,
     ) {
         let (waited, queued) = (batch.arrived.elapsed(), batch.waited(Instant::now()));
-        let mut enrol =
-            |ticket| SubmissionId(self.waiting.insert((batch.mailbox.clone(), ticket)) as u64);
+        let unanswered = batch.submissions.len() + batch.overdue.len();
+        if unanswered == 0 {
+            return;
+        }
+        let key = self.batches.insert(OpenBatch { mailbox: batch.mailbox, unanswered });
+        let mut enrol = |ticket| SubmissionId(self.waiting.insert((key, ticket)) as u64);
         for (ticket, submission) in batch.submissions {
             sequencer.submit(now, enrol(ticket), submission.queued_for(queued), waited);
         }
@@ -131,13 +159,25 @@ impl Waiters {
         answers: impl Iterator<Item = (SubmissionId, Answer)>,
         mut observe: impl FnMut(Duration, &Answer),
     ) {
-        let now = Instant::now();
-        let wakers = answers.filter_map(|(submission_id, answer)| {
-            let (mailbox, ticket) = self.waiting.remove(submission_id.0 as usize);
+        let (now, mut wakers) = (Instant::now(), Vec::new());
+        let mut current: Option<Arc<Mailbox>> = None;
+        for (submission_id, answer) in answers {
+            let (key, ticket) = self.waiting.remove(submission_id.0 as usize);
             observe(now - ticket.received, &answer);
-            mailbox.put(ticket, answer)
-        });
-        wakers.collect::<Vec<_>>().into_iter().for_each(Waker::wake);
+            let batch = &mut self.batches[key];
+            let is_same = current.as_ref().is_some_and(|it| Arc::ptr_eq(it, &batch.mailbox));
+            if !is_same && let Some(last) = current.replace(batch.mailbox.clone()) {
+                wakers.extend(last.put_all(&mut self.letters));
+            }
+            self.letters.push(batch.mailbox.letter(ticket, answer));
+            batch.unanswered -= 1;
+            if batch.unanswered == 0 {
+                self.batches.remove(key);
+            }
+        }
+        wakers.extend(current.and_then(|last| last.put_all(&mut self.letters)));
+        self.letters.shrink_to(KEPT_LETTERS);
+        wakers.into_iter().for_each(Waker::wake);
     }
 }
 
@@ -146,7 +186,7 @@ impl Drop for Waiters {
     fn drop(&mut self) {
         let orphans = self.waiting.drain();
         orphans
-            .filter_map(|(mailbox, ticket)| mailbox.put(ticket, Answer::Unknown))
+            .filter_map(|(key, ticket)| self.batches[key].mailbox.put(ticket, Answer::Unknown))
             .for_each(Waker::wake);
     }
 }

@@ -155,8 +155,14 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
                 self.decoding.push(Box::pin(on_helper(decode)));
             } else {
                 room -= needed;
+                let likely = 1 + self.undecoded.len() / encoded.len().max(1);
                 let routed = self.frontend.prepare(encoded, &self.client);
-                submissions.extend(self.dispatch(routed, received, answers));
+                if let Some(submission) = self.dispatch(routed, received, answers) {
+                    if submissions.is_empty() {
+                        submissions.reserve_exact(likely.min(BATCH_REQUESTS));
+                    }
+                    submissions.push(submission);
+                }
             }
             refusal_bytes += answers.get(answered).map_or(0, Message::encoded_len);
         }
@@ -164,6 +170,8 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             context.waker().wake_by_ref();
         }
         if !submissions.is_empty() {
+            // The batch's reservation covers little more than its length.
+            submissions.shrink_to(2 * submissions.len());
             self.submit(submissions, arrived);
         }
     }
