@@ -431,6 +431,8 @@ impl Admission {
     /// Call it a few times a second.
     pub fn forget_idle(&mut self) {
         self.deferred_work.retain(|_, work| *work > 0);
+        // At the size of a past burst, each look-up would miss the processor's cache.
+        self.waiting_writers.shrink_to(2 * self.waiting_writers.len());
     }
 
     /// Notes that a request which had to wait at gates waits no more.

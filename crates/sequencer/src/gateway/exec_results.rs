@@ -62,11 +62,14 @@ impl Gateway {
             };
             for (&Member { handle, allowance, .. }, ordinal) in proposal.members.iter().zip(0..) {
                 // A run that may turn out stale, or pass its allowance, promises nothing.
-                let request = self.requests.find(handle).filter(|_| allowance == Allowance::FULL);
+                if allowance != Allowance::FULL {
+                    continue;
+                }
                 let is_sure = |it: &Submission| {
                     it.can_be_saved() && it.window(time, &context.settings) == Window::Open
                 };
-                let Some(request) = request.filter(|it| is_sure(&it.submission)) else {
+                let Some(request) = self.requests.find(handle).filter(|it| is_sure(&it.submission))
+                else {
                     continue;
                 };
                 let position = *request

@@ -61,6 +61,7 @@ mod recall;
 mod recon;
 mod request;
 mod search;
+mod slots;
 mod submission;
 mod tenants;
 mod throttle_queue;
@@ -394,7 +395,8 @@ impl Gateway {
             }
         }
         let mut builders = Builders::default();
-        for handle in std::mem::take(&mut self.ready) {
+        let capacity = self.ready.len();
+        for handle in std::mem::replace(&mut self.ready, Vec::with_capacity(capacity)) {
             let Some(request) = self.requests.find(handle) else { continue };
             let (slot, submission) = (handle.slot as usize, &request.submission);
             let charge = request.charge.expect("it is ready");
@@ -772,9 +774,11 @@ impl Gateway {
     fn finish(&mut self, slot: usize, answer: Answer, context: &mut Context) {
         self.end_charge(slot, context);
         let Some(answer) = self.recall_before(slot, answer, context) else { return };
-        let Request { submission_id, submission, live_copies, .. } = self.requests.remove(slot);
+        let Request { submission_id, live_copies, ref submission, .. } = self.requests[slot];
+        let is_routine = submission.is_routine;
+        self.requests.remove(slot);
         if let Some(submission_id) = submission_id {
-            if let (true, Answer::Decided(read, Ok(_))) = (submission.is_routine, &answer) {
+            if let (true, Answer::Decided(read, Ok(_))) = (is_routine, &answer) {
                 self.unread_change.take_if(|changed| *changed < read.epoch);
             }
             if let Answer::Refused(refusal) = answer {

@@ -186,7 +186,9 @@ impl Builders {
 impl Builder {
     /// The batch, and its members by ordinal.
     fn finish(self, id: BatchId) -> (Batch, Vec<Member>) {
-        let (mut members, mut hints) = (Vec::new(), Vec::new());
+        let drafts = self.rounds.iter().chain(self.locals.values());
+        let count = drafts.map(|draft| draft.members.len()).sum();
+        let (mut members, mut hints) = (Vec::with_capacity(count), Vec::new());
         let mut section = |draft: Draft| {
             let (first_ordinal, count) = (members.len() as u32, draft.members.len() as u32);
             members.extend(draft.members);

@@ -1,7 +1,7 @@
 //! What the gateway knows of each request, from its submission until nothing more is expected of
 //! it.
 //!
-//! Requests live in a slab whose memory is bounded. Each tenant has a [`quota`] of it for its light
+//! Requests live in a table whose memory is bounded. Each tenant has a [`quota`] of it for its light
 //! requests and one for its heavy ones, so one flood cannot shut out another caller.
 //!
 //! Batches and queues may outlive a request, and its slot is used again. So they hold a [`Handle`],
@@ -16,11 +16,10 @@ use std::{
 };
 
 use lockstep_model::{Allowance, LogTime, Position, Time, message::Payer, quota};
-use slab::Slab;
 
 use super::{
     Admission, Answer, Charge, Refusal, Submission, SubmissionId, ThrottleReason,
-    estimates::MAX_LIGHT, recon::Recon,
+    estimates::MAX_LIGHT, recon::Recon, slots::Slots,
 };
 
 /// What a request takes beside its encoded transaction, here and in the driver.
@@ -28,7 +27,7 @@ const OVERHEAD_BYTES: usize = 1024;
 
 /// By slot.
 pub struct Requests {
-    slots: Slab<Request>,
+    slots: Slots<Request>,
     /// What they take, in all and by payer.
     bytes: usize,
     payer_bytes: BTreeMap<Payer, usize>,
@@ -96,7 +95,7 @@ impl Handle {
 impl Requests {
     /// Memory that is never touched costs nothing, and growing in a burst would stall a turn.
     pub fn new(max_bytes: usize, max_requests: usize) -> Requests {
-        let (slots, payer_bytes) = (Slab::with_capacity(max_requests), BTreeMap::new());
+        let (slots, payer_bytes) = (Slots::with_capacity(max_requests), BTreeMap::new());
         let min_request_bytes = quota(max_bytes, 0) / max_requests;
         Requests {
             slots,
@@ -114,7 +113,7 @@ impl Requests {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.slots.is_empty()
+        self.len() == 0
     }
 
     #[inline]
@@ -246,18 +245,15 @@ impl Requests {
     }
 
     #[inline]
-    pub fn remove(&mut self, slot: usize) -> Request {
+    pub fn remove(&mut self, slot: usize) {
         self.release(slot);
-        let request = self.slots.remove(slot);
-        assert!(request.charge.is_none(), "a request is forgotten with its charge");
-        if self.slots.is_empty() {
+        assert!(self.slots[slot].charge.is_none(), "a request is forgotten with its charge");
+        self.slots.remove(slot);
+        if self.is_empty() {
             assert_eq!(self.bytes, 0, "the memory for pending requests has leaked");
-            // Iterating visits vacant slots too, and a burst leaves many.
-            self.slots.clear();
             self.payer_bytes.clear();
             self.shed_recalls.clear();
         }
-        request
     }
 }
 
