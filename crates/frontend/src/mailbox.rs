@@ -190,3 +190,39 @@ impl Drop for Waiters {
             .for_each(Waker::wake);
     }
 }
+
+#[test]
+fn answers_in_any_order_reach_their_own_mailboxes_and_the_rest_end_unknown() {
+    use lockstep_model::{LaneId, NodeId, Topology, Zone};
+
+    let (me, topology) =
+        (NodeId::Sequencer(LaneId(0), Zone(0)), Topology { partitions: 1, lanes: 1 });
+    let (settings, boot, now) = Default::default();
+    let mut core = Sequencer::new(me, topology, settings, boot, now);
+    let (account, received) = (crate::budget::Pool::new(usize::MAX).open_account(), Instant::now());
+    let mailboxes = [(); 2].map(|()| Mailbox::new(&account));
+    let (mut waiters, mut answers) = (Waiters::default(), Vec::new());
+    for (owner, sequences) in [(0, 0..2), (1, 2..4), (0, 4..6), (1, 6..6)] {
+        let batch = Batch {
+            mailbox: mailboxes[owner].clone(),
+            submissions: Vec::new(),
+            overdue: sequences
+                .map(|sequence| Ticket { sequence, request_bytes: 0, received })
+                .collect(),
+            arrived: received,
+            reservation: account.charge(0),
+        };
+        waiters.submit(now, batch, &mut core, &mut answers);
+    }
+    waiters.answer([4, 0, 2, 1, 3].into_iter().map(|at| answers[at].clone()), |_, _| {});
+    assert_eq!(waiters.batches.len(), 1);
+    drop(waiters);
+    let heard = mailboxes.map(|mailbox| {
+        let letters = mem::take(&mut mailbox.0.lock().unwrap().answers).into_iter();
+        Vec::from_iter(
+            letters.map(|(ticket, answer, _)| (ticket.sequence, answer == Answer::Unknown)),
+        )
+    });
+    assert_eq!(heard[0], [(4, false), (0, false), (1, false), (5, true)]);
+    assert_eq!(heard[1], [(2, false), (3, false)]);
+}
