@@ -80,6 +80,7 @@ pub struct AdmissionTuning {
     pub usual_wait: Duration,
     pub halving_wait: Duration,
     /// What the leaders of all lanes together may let through for a tenant before they have asked.
+    /// At its own gate, each sequencer has all of it.
     pub overdraft: Duration,
     /// The charge that a flow may have waiting at a gate.
     pub room: Duration,
