@@ -24,6 +24,7 @@ const LOGS_AT_ONCE: usize = 16;
 /// For how long a partition may be unable to give a snapshot, changes or a hash.
 const PATIENCE: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(100);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// After these, the export goes on without a spare.
 const SPARE_ATTEMPTS: usize = 3;
 
@@ -87,12 +88,15 @@ async fn take_since(
     opened: &Opened,
 ) -> Result<Cut> {
     let (mut sources, mut hashes) = (Vec::new(), RowsHashes::default());
+    let reports = client.statuses(STATUS_TIMEOUT).await.into_iter();
+    let silent =
+        BTreeSet::from_iter(reports.filter(|it| it.status.is_err()).map(|it| it.node.name));
     let partitions = placement.topology().all_partitions();
     // One after another, since each pause delays the loans of a zone.
     for partition in
         partitions.filter(|&it| only.is_none_or(|slot| placement.partition_of_slot(slot) == it))
     {
-        let bases = open_bases(client, partition, since, opened).await;
+        let bases = open_bases(client, replicas(partition, &silent), since, opened).await;
         let bases =
             bases.with_context(|| format!("partition {} gives no snapshot", partition.0))?;
         for base in &bases {
@@ -107,6 +111,7 @@ async fn take_since(
     let mut epoch = snapshots().map(|it| it.epoch()).max().expect("there is a partition");
     let partitions = placement.topology().all_partitions();
     let mut logs = Vec::from_iter(partitions.map(|it| (it, client.changes(it, oldest.clone()))));
+    logs.iter_mut().for_each(|(partition, log)| log.zone = replicas(*partition, &silent)[0].zone());
     let found = Mutex::new((Changes::new(CHANGES_IN_MEMORY_BYTES), hashes));
     let mut deadline = None;
     let rows_hash = loop {
@@ -135,15 +140,22 @@ async fn take_since(
     Ok(Cut { epoch, rows_hash, changes, sources })
 }
 
+/// In the order in which to ask them. One that hangs is left out, since each call would wait for its timeout.
+fn replicas(partition: PartitionId, silent: &BTreeSet<String>) -> Vec<NodeId> {
+    let mut all = Zone::ALL.map(|zone| NodeId::Replica(partition, zone));
+    all.rotate_left(usize::from(partition.0) % Zone::ALL.len());
+    let answering = Vec::from_iter(all.into_iter().filter(|it| !silent.contains(&it.to_string())));
+    // A snapshot needs two, so the export will have to wait for another.
+    if answering.len() < 2 { all.into() } else { answering }
+}
+
 /// Gives one base, and a spare unless no other replica can give one.
 async fn open_bases(
     client: &Client,
-    partition: PartitionId,
+    mut replicas: Vec<NodeId>,
     since: Epoch,
     opened: &Opened,
 ) -> Result<Vec<Base>> {
-    let mut replicas = Zone::ALL.map(|zone| NodeId::Replica(partition, zone)).to_vec();
-    replicas.rotate_left(usize::from(partition.0) % Zone::ALL.len());
     let deadline = Instant::now() + PATIENCE;
     let base = loop {
         match open_base(client, &replicas, since, opened).await {

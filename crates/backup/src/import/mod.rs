@@ -143,6 +143,7 @@ mod tests {
         let others = [
             "{zoë}/a,\"1,5\"\nb,\"x\n\"\"y\"\"\"\nc,",
             "\u{feff};\r\nKey;Value;\r\n{zoë}/a;1,5;\r\n;;\r\n\r\nb;\"x\n\"\"y\"\"\";\r\nc;;\r\n",
+            "note, key ,value\nx,{zoë}/a,\"1,5\"\n,b,\"x\n\"\"y\"\"\"\nz,c,\n",
             "sep=|\rvalue|key\r1,5|{zoë}/a\r\u{feff}value|key\r\"x\n\"\"y\"\"\"|b\r|c\r",
         ];
         for saved in others.map(str::as_bytes).into_iter().chain([&utf16[..]]) {
@@ -161,7 +162,8 @@ mod tests {
             (b"a,1\nzo\xeb,2\n", "line 2: it is not text in UTF-8"),
             (b"a,1\n,2\n", "line 2: a key cannot be empty"),
             (b"\na;1,5\n", "line 2: ',' and ';' could each"),
-            (b"key, value\na, 1\n", "line 1: the header has spaces"),
+            (b"key, value\na, 1\n", "line 2: like the header, it has spaces"),
+            (b"key,value,note\na,1,5,\n", "line 2: it must have two columns, or those of"),
             (br#"{"key":"a","value":"1"}"#, "line 1: this is JSON"),
             (&long, "line 2: the value has 262145 bytes"),
         ] {

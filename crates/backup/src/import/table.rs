@@ -108,9 +108,14 @@ pub fn read(lines: Lines, take: Take) -> Result<bool> {
 
 #[derive(Default)]
 struct Columns {
-    /// Where the header has the key and the value.
-    header: Option<[usize; 2]>,
+    header: Option<Header>,
     has_rows: bool,
+}
+
+struct Header {
+    cells: StringRecord,
+    /// The columns of the key and the value.
+    columns: [usize; 2],
 }
 
 impl Columns {
@@ -119,30 +124,30 @@ impl Columns {
             return Ok(());
         }
         let find = |name| record.iter().position(|cell| cell.trim().eq_ignore_ascii_case(name));
-        let header = find("key").zip(find("value")).map(<[usize; 2]>::from);
-        let [key, value] = header.or(self.header).unwrap_or([0, 1]);
-        let is_extra = |(at, cell): (usize, &str)| at != key && at != value && !cell.is_empty();
-        ensure!(
-            record.len() > key.max(value) && !record.iter().enumerate().any(is_extra),
-            "it must have two columns, a key and a value, and has {}: remove any title, and put \
-             quotes around a cell that contains the separator",
-            record.len()
-        );
-        let [key, value] = [&record[key], &record[value]];
-        if header.is_none() {
-            self.has_rows = true;
-            return take(key.as_bytes(), value.as_bytes());
+        if let (Some(key), Some(value)) = (find("key"), find("value")) {
+            // Files that have been joined repeat their header.
+            let is_first = self.header.is_some() || !self.has_rows;
+            ensure!(is_first, "the header must come first: remove the lines above it");
+            self.header = Some(Header { cells: record.clone(), columns: [key, value] });
+            return Ok(());
         }
+        let (header, has) = (self.header.as_ref(), record.len());
+        let columns = header.map_or([0, 1], |it| it.columns);
+        let is_named =
+            |at| header.map_or(at < 2, |it| it.cells.get(at).is_some_and(|it| !it.is_empty()));
         ensure!(
-            key.trim() == key && value.trim() == value,
-            "the header has spaces around its cells, and rows would keep theirs: remove them all"
+            columns.iter().all(|&at| at < has)
+                && header.is_none_or(|it| it.cells.len() <= 2 || it.cells.len() == has)
+                && record.iter().enumerate().all(|(at, cell)| is_named(at) || cell.is_empty()),
+            "it must have two columns, or those of the header, and has {has}: remove any title, \
+             and put quotes around a cell that contains the separator"
         );
-        // Files that have been joined repeat their header.
+        let is_padded = |row: &StringRecord| columns.iter().any(|&at| row[at].trim() != &row[at]);
         ensure!(
-            self.header.is_some() || !self.has_rows,
-            "the header must come first: remove the lines above it"
+            !(header.is_some_and(|it| is_padded(&it.cells)) && is_padded(record)),
+            "like the header, it has spaces around a cell: remove them, since they would be loaded"
         );
-        self.header = header;
-        Ok(())
+        self.has_rows = true;
+        take(record[columns[0]].as_bytes(), record[columns[1]].as_bytes())
     }
 }
