@@ -50,6 +50,12 @@ Real replicas also make requests wait at gates, which sends a convoy back to sin
 5. **A request gets the lowest free slot,** so those in flight lie together and in order. The table of waiting writers shrinks after a burst.
    4 and 5 together took 13% off the leader's core, which is little more than the noise. They were not measured apart.
 
+## What failed
+
+**Prefetching.** The core fetched a request's encoded bytes when it took the request in, and its slot four visits ahead: on insertion, on a grant, when it
+filled a batch, and on a first result. In two runs beside the plain build, the three cores took 2% fewer samples, which is within the noise. So it was left out.
+That machine's cores were shared between many threads, which empties their caches anyway. A trial on idle cores might differ.
+
 ## Not built
 
 In order of the expected gain. The gains are estimates.
