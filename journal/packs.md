@@ -65,6 +65,12 @@ wide code takes only whole blocks. Each hash carries its slot, so the additions 
 The trial also batched the idempotency record, and had the scheduler say when an epoch changed. Here the batch is private to `RowHashes`, and every read of a sum finishes it.
 Tasks that run on admission share one batch. A queued task has its own, with up to ten lanes empty. Rows of over 59 bytes, and records, are still hashed singly.
 
+## Prefetching
+
+What was left of the cache in the profile was waiting for memory: a tag's entry, its pack, its slot's sum and the end of its pile in the write buffer. Each now gets a prefetch instruction,
+where the first two had loads whose results were thrown away. In mixed clusters the executor's time fell by 1.5%, 6% and 1%, which is barely above the 2% by which equal builds differ.
+A fourth run is left out, because two of its replicas were still loading rows.
+
 ## Wrong guesses
 
 - Whole keys in a pack looked simpler and nearly free. But they made the benchmark's packs longer than 128 bytes, where XXH3 and BLAKE3 both take another step.
@@ -73,4 +79,5 @@ Tasks that run on admission share one batch. A queued task has its own, with up 
 ## Not tried
 
 - Stubs of large values inside a pack. A player with 8 items of 6 KB would be one entry and its bodies, and a cold trade three reads.
+- An index whose buckets can be prefetched. Look-ups and insertions in `hashbrown` are about 8% of a replica's time, and it offers no way to fetch a bucket early.
 - Witnesses hashed in batches. They take a fifth of the checkpoint's thread.

@@ -21,6 +21,7 @@ use super::{
     guarded::{Checksum, changed, check, checksum},
     layout,
 };
+use crate::prefetch::prefetch;
 
 const HEADER_BYTES: usize = 3;
 const VALUE_LENGTH_BITS: u32 = 14;
@@ -147,13 +148,9 @@ impl Pack {
         self.memory.len()
     }
 
-    /// Reads a byte of each cache line of a typical pack, to have the memory fetched. A loop would
-    /// end on a mispredicted branch.
     #[inline]
-    pub fn touch_memory(&self) -> u8 {
-        let last = self.len().saturating_sub(1);
-        let byte = |at: usize| self.memory.get(at.min(last)).copied().unwrap_or(0);
-        byte(0) ^ byte(64) ^ byte(128) ^ byte(last)
+    pub fn prefetch(&self) {
+        prefetch(&*self.memory);
     }
 
     /// Moves the same bytes and checksum to new memory.

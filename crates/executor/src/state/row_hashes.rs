@@ -31,6 +31,7 @@ impl RowHashes {
 
     #[inline]
     pub fn replace(&mut self, slot: Slot, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
+        self.sums.of_slots.prefetch(slot);
         for (value, term) in [(old, Term::Removed(slot)), (new, Term::Added(slot))] {
             if let Some(value) = value {
                 self.batch.push((key, value), term, |term, hash| self.sums.add(term, hash));

@@ -17,6 +17,7 @@ use super::{
     checksum::{self, Checked},
     layout,
 };
+use crate::prefetch::prefetch;
 
 const PAGE_SLOTS: usize = 64;
 const PAGES: usize = Slot::COUNT as usize / PAGE_SLOTS;
@@ -51,6 +52,11 @@ impl SlotSums {
 
     pub fn of(&self, slot: Slot) -> StateHash {
         self.sums[usize::from(slot.0)]
+    }
+
+    #[inline]
+    pub fn prefetch(&self, slot: Slot) {
+        prefetch(&self.sums[usize::from(slot.0)]);
     }
 
     #[inline]

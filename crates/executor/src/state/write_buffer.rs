@@ -13,10 +13,14 @@ use lockstep_model::{
 };
 
 use super::{CheckpointNumber, checksum, flat::FlatRow, layout};
+use crate::prefetch::prefetch;
 
 /// A longer run of rows is not moved to make room. One tag's writes all go to one pile, and moving
 /// tens of megabytes would stall the replica.
 const MAX_MOVED_BYTES: usize = 128 << 10;
+
+/// About what the next write to a pile takes.
+const AHEAD_BYTES: usize = 192;
 
 pub struct WriteBuffer {
     /// By the first byte of the stored key.
@@ -118,6 +122,8 @@ impl WriteBuffer {
         } else {
             self.deleted += fingerprint(&run[key_at..]);
         }
+        // The processor does not follow so many piles at once.
+        run.spare_capacity_mut().get(..AHEAD_BYTES).inspect(|next| prefetch(*next));
         self.bytes += bytes;
     }
 

@@ -16,7 +16,7 @@
 //! when no load, running or yet to start, can bring back an older value. A tag that has changed its form
 //! stays whole in the cache for as long as a load can find the old form.
 
-use std::{collections::BTreeMap, hash::BuildHasher, hint::black_box};
+use std::{collections::BTreeMap, hash::BuildHasher};
 
 use lockstep_model::{Blob, Counters, Event, HashKey, Settings, Slot, blob, tag_of};
 use slab::Slab;
@@ -31,6 +31,7 @@ use super::{
     loose::Loose,
     pack::{self, Pack, ShortKey},
 };
+use crate::prefetch::prefetch;
 
 /// In one turn, give or take a chapter of rows.
 const MAX_RELOCATED_BYTES: isize = 1 << 20;
@@ -173,11 +174,11 @@ impl Cache {
         let places: SmallVec<[u32; 128]> =
             hashes.iter().filter_map(|&hash| self.index.find(hash, |_| true)).collect();
         let groups = || places.iter().map(|&at| &self.groups[at as usize]);
-        black_box(groups().fold(0, |sum, group| sum ^ group.tag.len() ^ usize::from(group.recent)));
-        black_box(groups().fold(0, |sum, group| match &group.contents {
-            Contents::Packed(pack) => sum ^ pack.touch_memory(),
-            Contents::Loose(loose) => sum ^ loose.rows.touch_memory(),
-        }));
+        groups().for_each(prefetch);
+        groups().for_each(|group| match &group.contents {
+            Contents::Packed(pack) => pack.prefetch(),
+            Contents::Loose(loose) => loose.rows.prefetch(),
+        });
     }
 
     #[inline]
