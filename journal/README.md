@@ -56,6 +56,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [honest mixes](mixes.md) | a test that the limits spare honest users, and what it took to make it see each defect |
 | [timers and limits](tuning.md) | one validated place for them, and what seeds found when they shrank the limits |
 | [speed](speed.md) | each bottleneck, epochs and lanes, and where the design ends |
+| [the replica's path](replica-path.md) | what one trade or claim costs the core thread; why there is no second, quick path; a design for a bundle as one task |
 | [the fleet](fleet.md) | 630 processes on real machines, where messages cost more than trades; three sizes, and the relevance filter |
 | [the message path](message-path.md) | a common tick, one frame a phase, learners, and routing around slow machines |
 | [words, layout and the edit loop](renovation.md) | the rename, the crates, and `make quick` |
