@@ -226,6 +226,21 @@ fn wide_reads_take_turns_to_fetch_their_loans() {
     world.settle();
 }
 
+#[test]
+fn a_large_write_whose_batch_is_lost_is_sent_again_by_a_sequencer_that_has_no_other_request() {
+    let mut world = started(with_small_sent_logs(0));
+    let leader = world.lane_leader(LaneId(0)).unwrap();
+    let via = NodeId::Sequencer(LaneId(0), leader.zone().plus(1));
+    world.reserve(via, 60 * SECOND);
+    world.run_for(SECOND);
+    let txn = world.seal(update(puts(&tag(&world, 0, "guild"), 28)));
+    world.kill(leader, 60 * SECOND);
+    let sent = world.submit(via, &txn, Wait::Outcome, 3 * SECOND);
+    world.run_for(3 * SECOND);
+    assert!(matches!(world.answer(sent), Some(Answer::Decided(_, Ok(_)))));
+    assert!(world.sequencer_status(via).unwrap().counters.get(Event::Resubmitted) > 0);
+}
+
 fn small_puts(tag: &str, rows: usize) -> impl Iterator<Item = Mutation> {
     (0..rows).map(move |row| Mutation::Put(format!("{tag}small{row}").into(), "1".into()))
 }
@@ -327,6 +342,9 @@ fn large_loans_that_are_stuck_in_the_sent_log_do_not_stop_the_same_tokens_checko
     let (mut world, game) = (started(with_small_sent_logs(0)), Tenant(10));
     let guilds = ["a", "b", "c", "d"].map(|name| fill(&mut world, 1, name, 28));
     rehearse(&mut world, |world| export_as(world, game, &guilds));
+    // Beside a burst of the background load, the gates would hold some exports until `own` is known to be stuck.
+    Topology { lanes: 3, partitions: 3 }.sequencers().for_each(|it| world.reserve(it, 3200 * MS));
+    world.run_for(3 * SECOND);
     pause(&mut world, 2);
     let own = tag(&world, 0, "own");
     let keys = (0..3).map(|row| format!("{own}{row}")).chain([tag(&world, 2, "wallet")]);

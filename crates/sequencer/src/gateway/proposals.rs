@@ -313,9 +313,12 @@ impl Proposals {
     /// How much longer than they need to batches are taking to be ordered.
     pub fn queueing_delay(&self, now: Time) -> Duration {
         let (number, took, ordered) = self.last_ordered;
-        let mut open = self.by_number.range(number + 1..).map(|(_, proposal)| proposal);
-        let oldest = open.find(|it| !it.is_paced).map(|proposal| now - proposal.sent);
-        // An old delay must lapse, or it could shut the gate for the batch that would correct it.
+        let later = self.by_number.range(number + 1..).map(|(_, proposal)| proposal);
+        let mut open = later.filter(|it| !it.is_paced);
+        // An old delay must lapse, or it could shut the gate for the batch that would correct it. So
+        // batches that were written off count only while another is on its way.
+        let is_awaiting = open.clone().any(|it| !it.written_off);
+        let oldest = open.next().filter(|_| is_awaiting).map(|proposal| now - proposal.sent);
         let lately = took.saturating_sub(now - ordered);
         oldest.unwrap_or_default().max(lately).saturating_sub(self.delay.min)
     }
