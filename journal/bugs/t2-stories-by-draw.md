@@ -35,3 +35,15 @@ so a narrow lead can be made to last two windows: a lucky set of samples lingers
 
 **Cost.** Each sequencer sends 240 more small messages a second, also when idle. A leader that is under three times slower than a sibling hands over after 3.2 s, and not 1.6.
 A single pause counts as slowness from 200 ms, and not from 400.
+
+## Set-ups that depended on the background load
+
+In each, the system did as designed, and the story had not brought about the situation that it checks. Their demands are unchanged, and each now passes on 24 draws of 24.
+
+**`large_loans_that_are_stuck_in_the_sent_log…`** found "the loans are not stuck" on 3 draws of 16. It has about 100 ms to get four exports behind a stuck key, before gateways refuse that key. After a burst of the
+background load, gates charge heavy requests for their worst case, and the last exports came too late. The story now holds that load back until the exports are in, as its siblings do.
+
+**The stories of `remedies.rs` beside a full log** failed on 5 draws of 16, for two reasons.
+
+- The background load's first request may be a deploy. A sequencer's routine reads are then remedies until one has seen it, and the story's sequencers had made none. Each now reads once before the backlog.
+- Gateways admit 0.75 to 0.80 of a share for two stalled partitions, and the log is full only from 0.75. The set-up now writes to the third partition until the log holds 0.78.

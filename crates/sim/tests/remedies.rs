@@ -52,6 +52,20 @@ fn the_tokens_can_be_read_while_every_partition_works_off_a_backlog() {
 
 const LOG_BYTES: usize = 2 << 20;
 
+fn log_bytes(world: &World) -> usize {
+    world.sequencer_status(VIA).unwrap().log_bytes as usize
+}
+
+/// Writes a two-hundredth of the log's share.
+fn pile_up(world: &mut World, partition: u16, number: usize) {
+    let key = world.tag_on(PartitionId(partition), "row");
+    let mutations = vec![Mutation::Put(key.into(), vec![0; LOG_BYTES / 200 - 150].into())];
+    let op = Op::Update { checks: Vec::new(), mutations };
+    let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
+    world.submit_as(Tenant(number as u32 % 8 + 10), VIA, &txn, Wait::Saved, 100 * MS);
+    world.run_for(2 * MS);
+}
+
 /// Two partitions of the only lane die with a backlog of so many hundredths of the log's share.
 fn beside_a_backlog(percent: usize) -> World {
     let mut scenario = Scenario::calm(1, Topology { lanes: 1, partitions: 3 });
@@ -60,15 +74,19 @@ fn beside_a_backlog(percent: usize) -> World {
     let mut world = World::new(scenario);
     world.demand_serving();
     world.run_for(SECOND);
+    // The background load may have deployed a module. Until a sequencer has read past that, its reads are remedies.
+    for zone in Zone::ALL {
+        let read = world.refresh_tokens(NodeId::Sequencer(LaneId(0), zone));
+        world.demand("it is answered", |world| world.answer(read).is_some());
+    }
     let replicas = [1, 2].map(|it| Zone::ALL.map(|zone| NodeId::Replica(PartitionId(it), zone)));
     replicas.concat().into_iter().for_each(|it| world.hang_checkpoints(it, 10 * SECOND));
-    for number in 0..2 * percent {
-        let key = world.tag_on(PartitionId(1 + number as u16 % 2), "row");
-        let mutations = vec![Mutation::Put(key.into(), vec![0; LOG_BYTES / 200 - 150].into())];
-        let op = Op::Update { checks: Vec::new(), mutations };
-        let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
-        world.submit_as(Tenant(number as u32 % 8 + 10), VIA, &txn, Wait::Saved, 100 * MS);
-        world.run_for(2 * MS);
+    (0..2 * percent).for_each(|number| pile_up(&mut world, 1 + number as u16 % 2, number));
+    // The gateways refuse more than about three quarters, which may or may not fill the log once it is copied.
+    while percent == 100 && log_bytes(&world) < LOG_BYTES / 100 * 78 {
+        assert!(world.now() < 5 * SECOND, "the log does not fill");
+        let number = (world.now() / (2 * MS)) as usize;
+        pile_up(&mut world, 0, number);
     }
     replicas.concat().into_iter().for_each(|it| world.kill(it, 3600 * SECOND));
     world.run_for(5 * SECOND);
