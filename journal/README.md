@@ -155,6 +155,9 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [P8. A replica ended if a bit flipped in its cache](bugs/p8-cached-row-changed.md)
 - [P9. A new token is refused by a node that has not heard of it](bugs/p9-new-token-refused.md)
 - [P10. A change that names a forgotten version is not answered as promised](bugs/p10-forgotten-versions.md)
+- [A block of the change log lacked entries](bugs/change-log-hole.md)
+- [A lost batch shut its sequencer's gate](bugs/lost-batch-shut-gate.md)
+- [H3. Copy-forwards that freed nothing](bugs/h3-wasted-copies.md)
 - [T1. With tiny shares, a backlog of deposits never drained](bugs/t1-backlog-never-drained.md)
 - [T1. Seeds that failed](bugs/t1-failing-seeds.md)
 - [T1. A fetch of state chased the newest records for ever](bugs/t1-fetch-chased-records.md)

@@ -74,4 +74,4 @@ tiny filters and little room for closed records. In 200 seeds, 1,361 repeats wer
 `tools/planted-bugs ids:` are caught.
 
 One story about the log began to fail: a backlog that had been copied forward was not copied again until its partition was known to be dead, a second later.
-By then the log had no room for the copy. A partition that has not stored its last copy is now copied again at once.
+By then the log had no room for the copy. [The fix](bugs/h3-wasted-copies.md) copies it again at once if two of its replicas are silent.

@@ -11,7 +11,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use lockstep_consensus::Provenance;
 use lockstep_model::{
-    Counters, LaneId, NodeId, PartitionId, Placement, Settings, Time, Topology, Zone,
+    Counters, Epoch, LaneId, NodeId, PartitionId, Placement, Settings, Time, Topology, Zone,
     message::{Consensus, Message, Relayed},
     store::{Fault, LogId, LogWrite},
     tuning::{ConsensusTuning, Tuning},
@@ -52,6 +52,8 @@ pub struct Context {
     pub reclaims: HeardReclaims,
     /// The partitions that make no progress, as of the last status broadcast.
     pub unavailable: Vec<PartitionId>,
+    /// While this sequencer stands in for a lane whose backlog it cannot copy forward: how far logs can be trimmed.
+    pub ward_stuck_at: Option<Epoch>,
     /// The log of each write that is not durable yet, and when the write began, oldest first.
     pub unsynced: VecDeque<(LogId, Time)>,
     pub wake: Time,
@@ -77,6 +79,7 @@ impl Context {
             tick: Tick::new(now),
             reclaims: HeardReclaims::default(),
             unavailable: Vec::new(),
+            ward_stuck_at: None,
             me,
             lane,
             topology,

@@ -634,6 +634,7 @@ impl Sequencer {
         let copy_bytes: usize = self.deputies.iter().map(Deputy::copy_bytes).sum();
         let room = shares.saturating_sub(copy_bytes + dispatcher.slice_bytes());
         stand_in::poll(&mut self.stand_ins, room, lane, chain, context);
+        context.ward_stuck_at = self.stand_ins.iter().filter_map(StandIn::stuck_at).min();
 
         self.gateway.leads = lane.group.is_leader();
         self.gateway.successor_due = lane.group.successor_due();

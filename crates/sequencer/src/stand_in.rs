@@ -82,6 +82,11 @@ impl StandIn {
         self.dispatcher.releasable(self.assembler.done())
     }
 
+    /// The same, if no copy-forward can move it for now.
+    pub fn stuck_at(&self) -> Option<Epoch> {
+        (!self.dispatcher.has_all_slices()).then(|| self.releasable())
+    }
+
     pub fn room_for_deposits(&self, context: &Context) -> DepositRoom {
         if self.assembler.is_stalled(context.now) || !self.has_whole_backlog() {
             return DepositRoom::None;

@@ -83,6 +83,12 @@ impl Reports {
         self.latest.iter().flatten().filter(|it| it.is_recent(now, tuning)).count() >= 2
     }
 
+    /// Whether two replicas have missed a report. That shows well before their last reports lapse.
+    pub fn is_losing_majority(&self, context: &Context) -> bool {
+        let patience = context.tuning.sequencer.dispatch.checkpoint_report_lifetime / 2;
+        self.latest.iter().flatten().filter(|it| context.now - it.at < patience).count() < 2
+    }
+
     /// The replicas whose stored checkpoints do not cover everything up to `epoch`.
     pub fn behind(&self, epoch: Epoch, context: &Context) -> impl Iterator<Item = Zone> {
         Zone::ALL.into_iter().filter(move |zone| {
