@@ -10,3 +10,8 @@ Switching recording off and on drops entries in the same way, but that block lie
 Making the drop wait for the job would have let a hung log fill the disk.
 
 **Test.** `entries_that_are_dropped_while_a_slow_job_appends_them_leave_no_unreported_hole`, and a planted bug that names it.
+
+## A check that was wrong
+
+Seed 103 on `8bc3137a` failed with "has lost changes". The replica's gap was exactly what its log had trimmed by age. The check excused a gap once the replica had counted a trim, but a crash can come
+between the trim and the count. It now asks the disk, and excuses only a gap that ends within what was trimmed. Before, one counted trim excused any later gap.

@@ -99,7 +99,10 @@ impl Holdings {
 
 /// The meaning of a change log, for the simulator and for real ones to be tested against.
 #[derive(Default)]
-pub struct MemoryChangeLog(Mutex<Blocks>);
+pub struct MemoryChangeLog {
+    blocks: Mutex<Blocks>,
+    trimmed: Mutex<Position>,
+}
 
 /// By the position at which each ends, with whether it has been synced.
 type Blocks = BTreeMap<Position, (Block, bool)>;
@@ -111,7 +114,12 @@ impl MemoryChangeLog {
     }
 
     fn blocks(&self) -> MutexGuard<'_, Blocks> {
-        self.0.lock().expect("no thread has panicked")
+        self.blocks.lock().expect("no thread has panicked")
+    }
+
+    /// Where the furthest block that was ever trimmed ends.
+    pub fn trimmed(&self) -> Position {
+        *self.trimmed.lock().expect("no thread has panicked")
     }
 }
 
@@ -159,6 +167,8 @@ impl ChangeLog for MemoryChangeLog {
             let (block, _) = oldest.remove();
             (bytes, dropped) = (bytes - block.data.len() as u64, Some(block.to));
         }
+        let mut trimmed = self.trimmed.lock().expect("no thread has panicked");
+        *trimmed = dropped.unwrap_or_default().max(*trimmed);
         Ok(dropped)
     }
 

@@ -215,10 +215,13 @@ impl World {
     pub(crate) fn check_change_gap(&self, node: NodeId) {
         let machine = self.machine(node);
         let Some(status) = machine.replica_status(self.now) else { return };
-        let causes = [Counted::TransferStarted, Counted::EntriesDropped, Counted::ChangesTrimmed];
+        let causes = [Counted::TransferStarted, Counted::EntriesDropped];
         let mut disk = machine.state_disk.state();
         disk.may_lack_changes |= causes.iter().any(|&it| status.counters.get(it) > 0);
-        assert!(disk.may_lack_changes || status.change_gap.is_none(), "{node} has lost changes");
+        // A crash can make the replica forget a trim, or come before it has heard of one.
+        let trimmed = machine.state_disk.change_log.trimmed();
+        let is_whole = status.change_gap.is_none_or(|gap| gap.end <= trimmed);
+        assert!(disk.may_lack_changes || is_whole, "{node} has lost changes");
     }
 
     /// The readers must catch up, and have found every transaction wherever they could read all logs.
