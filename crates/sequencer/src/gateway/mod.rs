@@ -488,14 +488,15 @@ impl Gateway {
                 request.stage = Stage::Throttled(reason, since);
                 let mut answer = request.last_answer(&self.admission, context.now);
                 if has_outwaited {
+                    // It may have done its waiting for another reason.
+                    let queue = Queue { throttle_reason: reason, ..queue };
                     if matches!(answer, Answer::Refused(Refusal::HotKey { .. }))
                         && self.throttle_queue.is_for_cold_key(queue)
                     {
                         answer = Answer::Refused(Refusal::Overloaded);
                     }
                     context.counters.count(Event::ThrottledTooLong);
-                    self.throttle_queue
-                        .note_outwaited(Queue { throttle_reason: reason, ..queue }, context.now);
+                    self.throttle_queue.note_outwaited(queue, context.now);
                 }
                 self.finish(slot, answer, context);
             }
@@ -669,7 +670,14 @@ impl Gateway {
                     if let Some(reason) =
                         self.admission.health_issue(&request.submission, charge.payer())
                     {
-                        self.finish(slot, Answer::Refused(reason.refusal(max_wait)), context);
+                        let refusal = match reason.refusal(max_wait) {
+                            // It has waited at a gate, among requests for other keys.
+                            Refusal::HotKey { .. } if charge.flow.hot.is_none() => {
+                                Refusal::Overloaded
+                            }
+                            refusal => refusal,
+                        };
+                        self.finish(slot, Answer::Refused(refusal), context);
                     }
                 }
                 _ => {}

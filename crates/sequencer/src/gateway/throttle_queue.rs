@@ -73,8 +73,7 @@ impl ThrottleQueue {
     /// because a disk is slow, and none of those is hot.
     pub fn is_for_cold_key(&self, queue: Queue) -> bool {
         matches!(queue.throttle_reason, ThrottleReason::Stuck { is_outage: false, .. })
-            && !queue.payer.heavy
-            && self.queues[&queue].len() < OUTWAITED_ROOM
+            && self.queues.get(&queue).map_or(0, VecDeque::len) < OUTWAITED_ROOM
     }
 
     pub fn note_outwaited(&mut self, queue: Queue, now: Time) {
