@@ -56,8 +56,19 @@ Sixteen threads for a long queue of reads had compaction's niceness, and left it
 | the lowest priority for those reads | any other busy process would then starve them, while their transactions hold locks |
 | fewer threads | reads that wait for a cloud disk need them, and cost no CPU |
 
+With 6,000 players of 8 items of 6 KB and 3,000 trades/s offered, both builds were overloaded, on cores that they shared with other work:
+
+| | No limit | Limit |
+|---|---|---|
+| compaction's share of the replica's CPU | 9% | 13% |
+| read calls for a trade's rows | 1.6 | 1.2 |
+| trades refused | 11% | 7% |
+
+That is a small gain, within the noise. A third of a core is hardly a limit for a replica that gets only two thirds, so it should do more on a core of its own. That was not measured.
+
 `status` showed such a replica as 11% busy, since it looked only at the event loop. It now also looks at all threads' share of the node's cores. Requests that waited for many different cold keys
-were refused as `hot_key`, and are now `overloaded`.
+were refused as `hot_key`, and are now `overloaded`: 1,600 of 120,000 under that overload, and then none. The first fix missed those that had done their waiting for another reason.
+A few still get `partition_unavailable` while two replicas replay.
 
 ## The store's cache
 
