@@ -248,17 +248,20 @@ impl Scheduler {
     /// Whether all requests must stay out, until no task is stuck any more. Not if epochs have long
     /// stopped completing: the tasks then wait for something else, and would not drain.
     pub fn must_drain(&mut self, now: Time) -> bool {
-        let ExecutorTuning { max_backlog, .. } = self.tuning;
+        let ExecutorTuning { max_backlog, stuck_after, .. } = self.tuning;
         let oldest_open = self.hash_history.sums().open().next();
         let lags_by = |lag| oldest_open.is_some_and(|(_, ordered)| self.time > ordered + lag);
         let is_moving =
             self.stuck.oldest_open.is_some_and(|(_, since)| now - since < max_backlog / 2);
         let lacks_room = self.exchange().inbox.is_full()
             || self.awaiting_room.iter().any(|(_, addition)| !addition.payer().heavy);
+        // While it is catching up it does not serve, and it could stay just short of the usual limit for good.
+        let is_behind = lags_by(max_backlog * 3 / 4)
+            || (self.is_catching_up() && lags_by((max_backlog / 4).max(2 * stuck_after)));
         self.stuck.is_draining = is_moving
             && match self.stuck.is_draining {
-                true => lags_by(self.tuning.stuck_after),
-                false => lacks_room && lags_by(max_backlog * 3 / 4),
+                true => lags_by(stuck_after),
+                false => lacks_room && is_behind,
             };
         self.stuck.is_draining
     }
