@@ -40,7 +40,7 @@ all-targets:
 lint: all-targets
 	@tools/setup.sh rustfmt clippy go go1.24 python
 	cargo fmt --all --check
-	cargo clippy $(SELECT) --all-targets -- -D warnings
+	chrt --idle 0 cargo clippy $(SELECT) --all-targets -- -D warnings
 	for module in clients/go tests/checker tests/hostile; do (cd $$module && ! gofmt -l . | grep . && go vet ./...) || exit; done
 	cd tests/promises && PATH="$(CURDIR)/target/go1.24/bin:$$PATH" go vet ./...
 	$(PYTHON) ruff format --check && $(PYTHON) ruff check && $(PYTHON) mypy

@@ -37,7 +37,7 @@ use market::{Item, Names, coins_key, decimal, item_key};
 use population::Population;
 pub use report::Report;
 use report::{CheckReport, GeneratorReport, Ms};
-use retrying::Retrying;
+pub use retrying::Retrying;
 use serde::{Deserialize, Serialize};
 pub use shares::Share;
 use tally::Tally;

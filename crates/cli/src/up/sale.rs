@@ -2,8 +2,9 @@
 
 use std::{fmt, thread, time::Duration};
 
-use futures::future::join_all;
-use lockstep_client::{Call, Client, Request};
+use futures::{StreamExt, TryStreamExt, stream};
+use lockstep_bench::Retrying;
+use lockstep_client::{Call, Client, Request, Update};
 use tokio::time;
 
 const MARKETPLACE: &[u8] = include_bytes!("../../../../examples/marketplace/marketplace.wasm");
@@ -11,6 +12,8 @@ const TICK: Duration = Duration::from_millis(5);
 const TICKS_PER_SECOND: u32 = 200;
 const SECONDS_IN_STOCK: u32 = 10;
 const SECONDS_SOLD_OUT: u32 = 2;
+const WALLETS_AT_ONCE: usize = 2000;
+const MAX_SET_UP_WAIT: Duration = Duration::from_secs(60);
 
 pub struct Sale {
     client: Client,
@@ -26,14 +29,14 @@ impl Sale {
         let claims_per_second = if roomy { 20_000 } else { 2000 };
         let sale = Sale { client, name: format!("sword{epoch}"), claims_per_second };
 
-        sale.client.deploy("marketplace", MARKETPLACE).await?;
-        let wallets =
-            (0..sale.fans()).map(|fan| sale.client.put(format!("{{fan{fan}}}/coins"), "1000"));
-        for answer in join_all(wallets).await {
-            answer.committed()?;
-        }
+        // A busy machine refuses part of such a burst.
+        let retrying = Retrying { client: &sale.client, max_wait: MAX_SET_UP_WAIT };
+        retrying.deploy("marketplace", MARKETPLACE).await?;
+        let fill = |fan| retrying.commit(Update::new().put(format!("{{fan{fan}}}/coins"), "1000"));
+        let wallets = stream::iter(0..sale.fans()).map(fill).buffer_unordered(WALLETS_AT_ONCE);
+        wallets.map_ok(drop).try_collect::<()>().await?;
         let open = Call::new("marketplace.open_drop").arg(&sale.name).number(sale.stock());
-        sale.client.execute(open.number(1).write(sale.key())).await.committed()?;
+        retrying.commit(open.number(1).write(sale.key())).await?;
         Ok(sale)
     }
 
