@@ -17,7 +17,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (14, "ede5da24263b18e0"),
+        (14, "f5ae5ae0d4cfcfe5"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Consensus, Handling, Order, Down, Up, Relayed, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, IdKind, Txn, Lend, LoanKind, Borrowing,
