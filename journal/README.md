@@ -82,6 +82,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [R1. A payment ran twice after a long outage](bugs/r1-outage-outlasts-id.md), superseded by [request ids](request-ids.md)
 - [R1. A repeat that was shed for an id's whole life ran again](bugs/r1-shed-repeat.md), superseded by [request ids](request-ids.md)
 - [L12. Copies that saw no move sent clients and claims to production](bugs/l12-unmoved-copies.md)
+- [An independent check of ids, copies, founding and migration](bugs/check-of-ids-and-copies.md)
 - [R1. A payment ran twice after a long outage](bugs/r1-outage-outlasts-id.md)
 - [R1. A repeat that was shed for an id's whole life ran again](bugs/r1-shed-repeat.md)
 - [R2. A replica with a changed row answered wrongly for ever, and `verify` passed](bugs/r2-changed-row.md)
