@@ -35,3 +35,14 @@ It now counts a miss whenever the look-up was sent after an acknowledgement, and
 | a write with every sequencer paused ends *unknown*, and not refused | weaker, and a result of not asking the time. The case still shows that it runs once |
 | three quota scripts use dated ids, and two tests set a retention | needed to reach the state that they test |
 | the promise check's `repeats`, C3 and dates ahead | its control is now one more id that must run once. The other two follow the API |
+| the set-ups in `stuck.rs` and `remedies.rs`, and `check_change_gap` | the first two keep their demands and their proof that the situation arose. The third is stricter |
+
+## After the fixes
+
+| Build | Run | Result |
+|---|---|---|
+| `f0d0b0b2` | groups L and R of `tests/bugs`, one core each | 40 clear. The four of L12 failed their set-up: the machine's disk had under a tenth free, so `status` said "nearly full" and never "healthy" |
+| `6bed43c3` | those four, on a volume with room | all clear |
+| `6bed43c3` | nine parts of the promise check: `folders` 780730, `tokens` 785730, `windows` 786730, `vouched` 820045, `seeds` 813045, `outage`, `repeats`, `lifetime` and `copies` | no row broken or in doubt |
+
+The other parts of the promise check were not run on these builds.
