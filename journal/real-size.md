@@ -32,7 +32,7 @@ A chunk's table reached from its rows to its witnesses, at the far end of the ke
 |---|---|---|
 | *Many,* 370 MB of tables: MB written | 1,370 | **371** |
 | its CPU-seconds | 6.5 | 4.0 |
-| `fetch_rewrites_store.py`, 360 MB of rows: MB written | 2,279 on `a27f4ec4` | **708**, with the witnesses |
+| `fetch_rewrites_store.py`, 360 MB of rows: MB written | 2,279 on `a27f4ec4` | **708**, with the witnesses. Packed tags then made it 413 |
 
 - Checkpoints still write one table. They overlap everything anyway, and RocksDB counts files to decide when to merge.
 - Tables that are never merged stay as small as they came. A trial left 4,400 of them for 8 GB, and each commit lists the folder. So new rows of up to four replies are committed together.
@@ -45,6 +45,9 @@ A donor that was silent for 4 s was given up, and a compaction can hold up its t
 The recipient now waits longer by a quarter of the time that the transfer has taken, up to 32 s more.
 
 The comparison itself remains, if the donor really dies: two siblings have different checkpoints, and neither knows which keys differ. A bulk load that outlasts a slow replica's archives also still makes it fetch. That was seen once, at 8 GB.
+
+**Still open.** At `19341da7`, the simulator's seed 910143 ends while a replica still refreshes its copy. Its chunks have 77 bytes, so a reply holds a row or two, and 3% of messages are lost, at 700 ms each.
+An earlier refresh in that run ended after 22 s, so it seems slow and not stuck. Refreshes are never held back for a larger commit, and another seed showed the same before these changes. Asking again sooner might cure it.
 
 ## Reads yield to compaction
 
