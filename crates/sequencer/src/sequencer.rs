@@ -35,7 +35,7 @@ use crate::{
     epochs::{Chain, ConfigChanges, EpochMember},
     gateway::{Gates, Gateway, LaneView, Leader, Outlook, Submission, SubmissionId},
     lane::Lane,
-    path::{Duty, Speed, Syncs, Urgency},
+    path::{Speed, Syncs, Urgency},
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
     slowness,
     stand_in::{self, StandIn},
@@ -300,22 +300,12 @@ impl Sequencer {
     /// Hands the writes to the driver, unless they wait to share a sync.
     fn release_writes(&mut self, effects: &mut Effects) {
         let context = &mut self.context;
-        let duty = match self.lane.group.leader() {
-            Some(leader) if leader == context.me => {
-                Duty::Leader { sync_time: self.speed.usual_sync_time() }
-            }
-            Some(_) if self.deputies.iter().all(|it| it.is_spare(context)) => Duty::Follower,
-            _ => Duty::Urgent,
-        };
+        let copies_may_wait = self.lane.group.leader().is_some_and(|leader| leader != context.me)
+            && self.deputies.iter().all(|it| it.is_spare(context));
         let writes = &mut context.effects.writes;
-        match self.syncs.hold(writes, duty, context.now, &context.tuning.path) {
+        match self.syncs.hold(writes, copies_may_wait, context.now, &context.tuning.path) {
             Some(until) => context.wake_by(until),
-            None => {
-                // The wait says nothing of the disk's speed.
-                let released = context.unsynced.iter_mut().rev().take(writes.len());
-                released.for_each(|(_, began)| *began = context.now);
-                effects.writes.append(writes);
-            }
+            None => effects.writes.append(writes),
         }
     }
 

@@ -14,6 +14,8 @@ use crate::World;
 pub struct Traffic {
     /// The server puts all of one turn's messages to one peer in one frame.
     pub frames: u64,
+    /// The groups of writes that its logs' disk has begun.
+    pub syncs: u64,
     /// The size of the largest message that carried a reconnaissance query.
     pub max_query_bytes: usize,
 }

@@ -64,6 +64,8 @@ struct Period {
     counters: [Counters; 2],
     /// Of the sequencer that sent the most.
     frames_per_tick: u64,
+    /// The frames and the syncs of all sequencers together.
+    totals_per_tick: [u64; 2],
 }
 
 impl Market {
@@ -125,7 +127,7 @@ impl Market {
     fn trade(&mut self, span_us: Micros) -> Period {
         let (before, end) = (self.world.tally().counters, self.world.now() + span_us);
         let (mut open, mut waits_us, mut uncommitted) = (Vec::new(), Vec::new(), 0);
-        let mut frames = 0;
+        let (mut frames, mut totals) = (0, [0; 2]);
         self.world.take_traffic();
         while self.world.now() < end || !open.is_empty() {
             for _ in 0..if self.world.now() < end { self.trades_per_ms } else { 0 } {
@@ -151,11 +153,15 @@ impl Market {
             if self.world.now() == end {
                 let traffic = self.world.take_traffic();
                 frames = TOPOLOGY.sequencers().map(|node| traffic[&node].frames).max().unwrap();
+                for it in TOPOLOGY.sequencers().map(|node| &traffic[&node]) {
+                    totals = [totals[0] + it.frames, totals[1] + it.syncs];
+                }
             }
         }
         waits_us.sort_unstable();
         let (counters, ticks) = ([before, self.world.tally().counters], span_us / (5 * MS));
-        let period = Period { waits_us, uncommitted, counters, frames_per_tick: frames / ticks };
+        let (frames_per_tick, totals_per_tick) = (frames / ticks, totals.map(|it| it / ticks));
+        let period = Period { waits_us, uncommitted, counters, frames_per_tick, totals_per_tick };
         println!("{period}");
         period
     }
@@ -369,6 +375,18 @@ fn a_trade_across_lanes_makes_nine_hops() {
         let hops = (median_us(distance_us) - near_us) as f64 / distance_us as f64;
         assert!(hops < 9.5, "{hops} hops of {distance_us} us");
     }
+}
+
+/// Heartbeats, returns and pongs take no frames of their own, and a follower's copies no sync.
+#[test]
+fn a_steady_tick_takes_few_frames_and_syncs() {
+    let mut market =
+        Market { trades_per_ms: 4, ..Market::open(Scenario { link_us: 100, ..scenario() }) };
+    TOPOLOGY.sequencers().for_each(|node| market.world.reserve(node, 3 * SECOND));
+    let [frames, syncs] = market.trade(2 * SECOND).totals_per_tick;
+    println!("{frames} frames and {syncs} syncs a tick");
+    // Three leaders write three times, six followers once, and the epoch log's five members once more.
+    assert!(syncs <= 23 && frames <= 145, "{frames} frames and {syncs} syncs a tick");
 }
 
 #[test]

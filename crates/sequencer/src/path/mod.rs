@@ -41,7 +41,7 @@ pub use detours::Detours;
 pub use frames::{Frames, Urgency};
 pub use routes::Routes;
 pub use speed::Speed;
-pub use syncs::{Duty, Syncs};
+pub use syncs::Syncs;
 pub use tick::{Pacer, Tick};
 
 #[cfg(test)]

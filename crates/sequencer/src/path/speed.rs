@@ -214,11 +214,6 @@ impl Speed {
         self.syncs.upper_quartile()
     }
 
-    /// A cheap guess at the next sync's time, which one slow sync does not raise.
-    pub fn usual_sync_time(&self) -> Duration {
-        self.syncs.0.iter().take(2).copied().min().unwrap_or_default()
-    }
-
     pub fn hear_ping(&mut self, from: Zone, sent_us: u64, found: Option<Duration>, now: Time) {
         self.unanswered.push((from, sent_us, now));
         self.found[from.index()] = found.map(|round_trip| (round_trip, now));
