@@ -58,6 +58,7 @@ The rest of the target must come from the replicas, which take 40%, and from the
 - **Holding returns only while no contended set exists.** Chance makes small sets under an even load, so the saving came and went. Only a set that is written in every tick now counts.
 - **Letting a replica's watch timer be a tick late** saves about 0.2 wake-ups. It was dropped because `a_backlog_of_deposits_drains_when_it_fills_the_task_queues` failed with it and passed without.
   That was a wrong guess: the story failed again after a rebase. It failed on one of ten seeds both with and without all these changes. Its replicas stay so close to their limit that they may count as catching up for 30 s.
+  Ten seeds cannot show that the changes are innocent, and the story has since failed on its own seeds.
 
 ## Not built
 
