@@ -14,7 +14,8 @@ CPU times of runs in turn differed by a third for unchanged threads, so only bui
 
 ## One tick
 
-12 partitions and 4 lanes, on disk, before and after. "After" still had the leader's wait that is described under what failed, so a leader now writes a little more often.
+12 partitions and 4 lanes, on disk, before and after. "After" still had the leader's wait and the riding pongs, which are described under what failed. So a leader now writes a little more often,
+and each sequencer has 0.8 more frames and wake-ups. The same goes for the CPU times below.
 
 | | Lane's leader | Follower | Epoch leader | Replica |
 |---|---|---|---|---|
@@ -24,7 +25,7 @@ CPU times of runs in turn differed by a third for unchanged threads, so only bui
 | system calls, in all threads | 198 → 120 | 79 → 57 | | 10.2 → 8.3 |
 
 With 6 partitions and 3 lanes, side by side, a million trades cost 582 against 486 CPU-seconds, and 650 against 539. That is **17% less, where the target needs 50%.** The sequencers' cores and log threads fell by a fifth.
-In the simulator's `a_steady_tick_takes_few_frames_and_syncs`, nine sequencers went from 208 frames and 29 writes a tick to 139 and 20.
+In the simulator's `a_steady_tick_takes_few_frames_and_syncs`, nine sequencers went from 208 frames and 29 writes a tick to about 146 and 20.
 
 ## Each change by itself
 
@@ -34,7 +35,6 @@ These are counts for one tick. The machine was too noisy to give each its own CP
 |---|---|
 | An append serves as a heartbeat while every follower keeps up (`consensus/group.rs`) | 0.8 to 1 frame for each sequencer, and 2.5 for the epoch leader |
 | Returns ride while loans flow steadily and no set is contended in every tick (`dispatch/router.rs`) | about 5 frames for each sequencer, and one wake-up in four of a replica |
-| A pong rides with the next ping, less the time that it waited (`path/speed.rs`) | 0.8 frames for each sequencer |
 | A follower's copies of its wards' entries join its next write (`path/syncs.rs`) | 10 of 30 writes in the simulator. The mean wait changed by -400 to +60 µs, with disks of up to 4 ms down to 0.5 |
 | Up to 32 requests wait for the tick without waking the core (`frontend/queue.rs`) | 13 of a leader's 24 wake-ups |
 | The timer is moved back before it fires in vain (`platform/reactor.rs`), and the gateway's sweep takes no turn of its own | not counted apart |
@@ -45,7 +45,7 @@ And if the leaders of both its deputies stall at once, a lane's cut waits up to 
 
 ## The floor
 
-A follower of four lanes must send about 16 frames: parts, slices and two hops of loans to three peers each, an acknowledgement, a report and its results, and five more if it is in the epoch log. It sends 18.
+A follower of four lanes must send about 16 frames: parts, slices and two hops of loans to three peers each, an acknowledgement, a report and its results, and five more if it is in the epoch log. It sends 19.
 So this message path has little left. On that machine a frame cost about 13 µs in the kernel alone, and a sync 140 to 180 µs of CPU. The 280 frames and at least 34 syncs of a tick
 come to about 70 CPU-seconds a million, before any wake-up or any work on a trade.
 
@@ -55,6 +55,8 @@ The rest of the target must come from the replicas, which take 40%, and from the
 
 - **A leader that waits for its wards' entries, and writes all three logs at once.** It waited no longer than one sync takes. We expected four syncs in a row in place of six. But lanes are not that well aligned,
   and one deputy's word is enough. It saved 2 writes of 20, and added 60 to 230 µs to the mean wait and up to 750 to the p99. It gained only on a disk of 4 ms. Commit `726443ed` has it.
+- **A pong that rides with the next ping,** less the time that it waited, saved 0.8 frames for each sequencer. Then a stuttering leader handed over too late in one seed of the simulator's story.
+  A pong at once nearly always finds its asker awake. A later one meets the asker's own stalls, so a slow machine finds its siblings slow too. The same commit has it.
 - **Holding returns only while no contended set exists.** Chance makes small sets under an even load, so the saving came and went. Only a set that is written in every tick now counts.
 - **Letting a replica's watch timer be a tick late** saves about 0.2 wake-ups. It was dropped because `a_backlog_of_deposits_drains_when_it_fills_the_task_queues` failed with it and passed without.
   That was a wrong guess: the story failed again after a rebase. It failed on one of ten seeds both with and without all these changes. Its replicas stay so close to their limit that they may count as catching up for 30 s.

@@ -248,7 +248,6 @@ pub enum Order {
         found: Option<Duration>,
     },
     Pong {
-        /// The ping's, plus the time for which this answer was held back.
         sent_us: u64,
     },
     /// A lane leader's own word of a commit, in case too few members have reported it.

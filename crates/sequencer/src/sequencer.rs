@@ -494,7 +494,8 @@ impl Sequencer {
                 }
             }
             (Order::Ping { sent_us, found }, _) => {
-                self.speed.hear_ping(from.zone(), sent_us, found, context.now)
+                self.speed.hear_ping(from.zone(), found, context.now);
+                context.send(from, Order::Pong { sent_us });
             }
             (Order::Pong { sent_us }, _) => self.speed.hear_pong(from.zone(), sent_us, context.now),
             (Order::Epochs { records, oldest, from_leader }, _) => {

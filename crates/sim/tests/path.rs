@@ -377,7 +377,7 @@ fn a_trade_across_lanes_makes_nine_hops() {
     }
 }
 
-/// Heartbeats, returns and pongs take no frames of their own, and a follower's copies no sync.
+/// Heartbeats and returns take no frames of their own, and a follower's copies no sync.
 #[test]
 fn a_steady_tick_takes_few_frames_and_syncs() {
     let mut market =
@@ -386,7 +386,7 @@ fn a_steady_tick_takes_few_frames_and_syncs() {
     let [frames, syncs] = market.trade(2 * SECOND).totals_per_tick;
     println!("{frames} frames and {syncs} syncs a tick");
     // Three leaders write three times, six followers once, and the epoch log's five members once more.
-    assert!(syncs <= 23 && frames <= 145, "{frames} frames and {syncs} syncs a tick");
+    assert!(syncs <= 23 && frames <= 155, "{frames} frames and {syncs} syncs a tick");
 }
 
 #[test]

@@ -8,7 +8,6 @@
 //!
 //! A machine cannot time its own stalls, so its siblings ping it and tell it what they found. The
 //! better of their two figures counts, because a sibling with a slow network finds everyone slow.
-//! A pong shares the frame of the next ping, and the time for which it waited is left out.
 //!
 //! Leading is work, so under load a leader looks slower than its followers, and the lead would go
 //! round for ever. A member that gives way therefore notes by what factor it then becomes quicker,
@@ -40,8 +39,6 @@ pub struct Speed {
     /// This sequencer's latency at each of the last pings.
     latencies: Samples<PINGS>,
     next_ping: Time,
-    /// The pings that have not been answered: whose, when each was sent by that clock, and when heard.
-    unanswered: Vec<(Zone, u64, Time)>,
     slow_until: Time,
     /// By log: since when another member of its group has been much quicker, without a break.
     outrun_since: [Option<Time>; 2],
@@ -96,7 +93,6 @@ impl Speed {
             syncs,
             latencies,
             next_ping: now,
-            unanswered: Vec::new(),
             slow_until: now,
             outrun_since,
             gave_way: None,
@@ -214,8 +210,7 @@ impl Speed {
         self.syncs.upper_quartile()
     }
 
-    pub fn hear_ping(&mut self, from: Zone, sent_us: u64, found: Option<Duration>, now: Time) {
-        self.unanswered.push((from, sent_us, now));
+    pub fn hear_ping(&mut self, from: Zone, found: Option<Duration>, now: Time) {
         self.found[from.index()] = found.map(|round_trip| (round_trip, now));
     }
 
@@ -240,10 +235,6 @@ impl Speed {
             let ping = Order::Ping { sent_us: context.now.micros, found };
             context.send(NodeId::Sequencer(context.lane, sibling), ping);
         }
-        for (sibling, sent_us, heard) in self.unanswered.drain(..) {
-            let sent_us = sent_us + (context.now - heard).as_micros() as u64;
-            context.send(NodeId::Sequencer(context.lane, sibling), Order::Pong { sent_us });
-        }
     }
 }
 
@@ -261,8 +252,8 @@ mod tests {
     fn speed(sync: Duration, now: Time) -> Speed {
         let mut speed = Speed::new(now);
         (0..SYNCS).for_each(|_| speed.synced(sync));
-        speed.hear_ping(Zone(1), 0, Some(MS), now);
-        speed.hear_ping(Zone(2), 0, Some(50 * MS), now);
+        speed.hear_ping(Zone(1), Some(MS), now);
+        speed.hear_ping(Zone(2), Some(50 * MS), now);
         speed
     }
 
@@ -298,10 +289,10 @@ mod tests {
         let tuning = tuning().path;
         let later = now + tuning.ping_interval * PINGS as u32;
         (0..SYNCS).for_each(|_| speed.synced(before));
-        speed.hear_ping(Zone(1), 0, Some(MS), now);
+        speed.hear_ping(Zone(1), Some(MS), now);
         speed.gave_way(LogId::Lane, now, &tuning);
         (0..SYNCS).for_each(|_| speed.synced(after));
-        speed.hear_ping(Zone(1), 0, Some(MS), later);
+        speed.hear_ping(Zone(1), Some(MS), later);
         speed.measure_cost_of_leading(MS + after, later, &tuning);
         later
     }
@@ -333,7 +324,7 @@ mod tests {
         let (quick, slow) = (Some(2 * MS), Some(8 * MS));
         let costs = [quick, slow, quick, None, quick, quick].map(|leader| {
             now = now + sample_window(&tuning) / 2;
-            speed.hear_ping(Zone(1), 0, Some(MS), now);
+            speed.hear_ping(Zone(1), Some(MS), now);
             speed.compare_with_leader(LogId::Epochs, quick, now, &tuning);
             speed.compare_with_leader(LogId::Lane, leader, now, &tuning);
             speed.cost_of_leading(now)
@@ -346,7 +337,7 @@ mod tests {
         let (mut speed, tuning) = (speed(9 * MS, at(0)), tuning().path);
         let successors = [2, 8, 2, 2].into_iter().zip(0..).map(|(rival_ms, step)| {
             let now = at(0) + tuning.hand_over_after * step;
-            speed.hear_ping(Zone(1), 0, Some(MS), now);
+            speed.hear_ping(Zone(1), Some(MS), now);
             speed.successor(LogId::Lane, Some((rival_ms * MS, RIVAL)), now, &tuning)
         });
         assert_eq!(successors.collect::<Vec<_>>(), [None, None, None, Some(RIVAL)]);
