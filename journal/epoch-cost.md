@@ -25,7 +25,7 @@ and each sequencer has 0.8 more frames and wake-ups. The same goes for the CPU t
 | system calls, in all threads | 198 → 120 | 79 → 57 | | 10.2 → 8.3 |
 
 With 6 partitions and 3 lanes, side by side, a million trades cost 582 against 486 CPU-seconds, and 650 against 539. That is **17% less, where the target needs 50%.** The sequencers' cores and log threads fell by a fifth.
-In the simulator's `a_steady_tick_takes_few_frames_and_syncs`, nine sequencers went from 208 frames and 29 writes a tick to about 146 and 20.
+In the simulator's `a_steady_tick_takes_few_frames_and_syncs`, nine sequencers went from 208 frames and 29 writes a tick to 145 and 20.
 
 ## Each change by itself
 
@@ -60,7 +60,7 @@ The rest of the target must come from the replicas, which take 40%, and from the
 - **Holding returns only while no contended set exists.** Chance makes small sets under an even load, so the saving came and went. Only a set that is written in every tick now counts.
 - **Letting a replica's watch timer be a tick late** saves about 0.2 wake-ups. It was dropped because `a_backlog_of_deposits_drains_when_it_fills_the_task_queues` failed with it and passed without.
   That was a wrong guess: the story failed again after a rebase. It failed on one of ten seeds both with and without all these changes. Its replicas stay so close to their limit that they may count as catching up for 30 s.
-  Ten seeds cannot show that the changes are innocent, and the story has since failed on its own seeds.
+  Ten seeds cannot show that the changes are innocent, and the story failed on its own seeds until a replica began to drain a backlog sooner.
 
 ## Not built
 
