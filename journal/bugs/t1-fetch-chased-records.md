@@ -14,3 +14,4 @@ But idempotency records are stored by expiry, so each newer checkpoint has more 
 **Still open.** Seeds shrink a transfer's chunks to as little as 64 bytes, and the load can then outrun the transfer itself. Such a replica goes on fetching, which is [the limit](h1-slow-replica.md) of any slow replica,
 and the seed fails with "waited in vain until every node serves". `known_issue_t1_a_fetch_in_tiny_chunks…` in `open_seeds.rs` shows it.
 On `dd03634`, seeds 816609 and 817953 fail so, with chunks of 67 and 98 bytes. The first passes without this fix, and was not traced further.
+So do seed 208 on `1c8c4b41` and seed 910143 on `19341da7`, with chunks of 205 and 77 bytes. Both keep receipts for ever, which may make this more frequent. That was not measured.
