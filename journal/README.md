@@ -61,6 +61,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [the message path](message-path.md) | a common tick, one frame a phase, learners, and routing around slow machines |
 | [the fixed cost of an epoch](epoch-cost.md) | the frames, wake-ups and syncs of one tick, and why a write still takes two syncs |
 | [words, layout and the edit loop](renovation.md) | the rename, the crates, and `make quick` |
+| [a quicker suite](suite.md) | parts side by side, compiling once, and what stalled |
 | [delays and stages](stages.md) | a delay on every link, and timing requests without comparing clocks |
 | [security](security.md), [on call](on-call.md), [building on it](building-on-it.md) | tokens, the console, the clients |
 
