@@ -2,7 +2,7 @@
 
 use std::{
     io::{BufRead, BufReader, read_to_string},
-    net::UdpSocket,
+    net::{TcpStream, UdpSocket},
     path::PathBuf,
     process::{Child, Command, Stdio},
     sync::mpsc,
@@ -143,7 +143,13 @@ impl Site {
         let cluster = ClusterFile::load(&self.path("shop/cluster.toml")).unwrap();
         let (folder, name) = (self.path("shop").join(name), name.parse().unwrap());
         let protection = Protection::Loopback;
-        check_node(&cluster, &NodeOptions::new(name, folder, protection)).is_ok()
+        let is_free = check_node(&cluster, &NodeOptions::new(name, folder, protection)).is_ok();
+        if is_free {
+            // That check listens, and a process that another test is starting may hold a copy of its sockets.
+            let node = cluster.node(name).unwrap();
+            eventually(|| [&node.api, &node.peer].iter().all(|it| TcpStream::connect(it).is_err()));
+        }
+        is_free
     }
 
     /// One that a small cluster leaves free.
