@@ -499,3 +499,31 @@ fn registrars_that_have_all_lost_their_disks_in_turn_count_again() {
     give_sword(&mut world, second, "alice");
     world.settle();
 }
+
+/// Each group keeps two disks of three, but half of the registrars are empty. Seed 41409 found this.
+#[test]
+fn a_registrar_that_serves_before_it_counts_can_leave_a_restart_waiting_for_an_operator() {
+    let (mut world, [first, second, dead]) = running();
+    give_sword(&mut world, first, "alice");
+    // The new machine hears from only one sequencer, which is enough to catch up.
+    let early = NodeId::Replica(PartitionId(1), Zone(1));
+    world.replace_alive(early, vec![first, second], 20 * SECOND);
+    world.demand("it has caught up", |world| world.is_whole(early));
+
+    world.kill(dead, 3600 * SECOND);
+    [first, second].into_iter().for_each(|node| world.kill(node, MS));
+    for node in TOPOLOGY.replicas().filter(|it| it.zone() == Zone(2)) {
+        world.restore(node, Backup::default(), MS);
+    }
+    world.run_for(25 * SECOND);
+    let status = world.sequencer_status(first).unwrap();
+    let names_it = |note: &String| note.contains("registrars") && note.contains("rep-1-1");
+    assert!(!status.epoch_voter && status.notes.iter().any(names_it), "{:?}", status.notes);
+
+    world.kill(early, MS);
+    world.trust_disk(early);
+    world.run_for(3 * SECOND);
+    let question = ask_for_owner(&mut world, second);
+    assert_eq!(owner(&mut world, question).as_deref(), Some("alice"));
+    world.settle();
+}

@@ -1,0 +1,29 @@
+# H23. With half of the registrars emptied, a restart waits for an operator
+
+**Open.** It stops service, and loses nothing.
+
+**How it showed.** Seed 41409 on `b028f8cd` never served again. It has one lane and two partitions, so all six replicas are registrars, and a start beside a missing peer needs four.
+
+| At | What happened |
+|---|---|
+| 0.2 s | `rep-1-1` is replaced. For 1.6 s, two of the three sequencers reach only its old machine |
+| 0.7 s | it has caught up and serves, but its record as a registrar is not complete: that takes two voters |
+| 1.0 s | those two sequencers crash, and no majority votes from then on |
+| 1.9 to 4.4 s | all of zone 2 is replaced: the third sequencer, and two more registrars |
+| 8.2 s | `recover` vouches for the two sequencers that have their disks. They wait for the registrars |
+
+**Cause.** The sequencers need four complete records, and there are three. The others become complete only once the sequencers vote. Every group has two sound disks of three, but the registrars have no majority.
+They form a group of their own, across partitions, and a replica serves before its record counts. Neither `status` nor the simulator's budget of faults looks at the record.
+
+**The way out** is the [runbook's](../../docs/runbook.md#waiting-for-registrars): restart one of the named replicas with `--trust-disk --accept-data-loss`. In the simulator, the seed then passes
+all its checks, with any one of the three. The flag on a complete registrar does not help.
+
+**No small fix is safe.** An empty registrar may have been the only one that two majorities share, and the model check finds a loss if it counts. Asking the voters more often would not help here, since they were out of reach.
+
+**What is left to do.**
+
+- Show an incomplete record in a replica's status, so that an operator waits for it before replacing the next machine. The simulator could then count it as damage.
+- `recover` checks that most registrars run, but not that they count. By its code, it would give its vouchers here and not name the cause, which only the sequencers' notes do.
+- The runbook speaks of "the empty ones", but such a replica may have all its rows. `docs/guarantees.md` says that most registrars must *run*, and its table of waits lacks this case.
+
+**Test.** `a_registrar_that_serves_before_it_counts…` in `crates/sim/tests/replacing.rs` shows the wait and the way out. The seed still fails.
