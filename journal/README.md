@@ -119,7 +119,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H20. A flood of refused repeats can keep a token's records until its quota is full](bugs/h20-bursts-keep-records.md), superseded by [request ids](request-ids.md)
 - [H21. No token could be revoked beside a very large backlog](bugs/h21-no-room-to-revoke.md)
 - [H22. Founding a large secure cluster on few cores could stall](bugs/h22-founders-all-called.md)
-- [H23. With half of the registrars emptied, a restart waits for an operator](bugs/h23-half-the-registrars-empty.md)
+- [H24. With half of the registrars emptied, a restart waits for an operator](bugs/h24-half-the-registrars-empty.md)
 - [V1. Any one token shut out all others, and could not be revoked](bugs/v1-header-overdraft.md)
 - [V2. A read-only token took a node past its memory](bugs/v2-unreserved-memory.md)
 - [V3. One flipped bit in `tokens.json` made the cluster ignore revocations](bugs/v3-false-token-table.md)

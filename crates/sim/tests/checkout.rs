@@ -803,7 +803,8 @@ fn a_crowd_behind_a_long_lock_is_still_refused_whether_it_wants_one_key_or_many(
         world.run_for(500 * MS);
         claims.collect(&world);
         assert!(claims.open.len() <= most_left, "{} still wait", claims.open.len());
-        assert!(claims.refused.iter().all(|it| it.0.code() == code));
+        let is_for_locks = |it: &Refusal| it.code() == "hot_key" || *it == Refusal::Overloaded;
+        assert!(claims.refused.iter().all(|it| it.0.code() == code && is_for_locks(&it.0)));
     }
 }
 

@@ -502,7 +502,7 @@ fn registrars_that_have_all_lost_their_disks_in_turn_count_again() {
 
 /// Each group keeps two disks of three, but half of the registrars are empty. Seed 41409 found this.
 #[test]
-fn a_registrar_that_serves_before_it_counts_can_leave_a_restart_waiting_for_an_operator() {
+fn known_issue_h24_a_registrar_that_serves_before_it_counts_can_leave_a_restart_waiting() {
     let (mut world, [first, second, dead]) = running();
     give_sword(&mut world, first, "alice");
     // The new machine hears from only one sequencer, which is enough to catch up.

@@ -1,4 +1,4 @@
-# H23. With half of the registrars emptied, a restart waits for an operator
+# H24. With half of the registrars emptied, a restart waits for an operator
 
 **Open.** It stops service, and loses nothing.
 
@@ -24,6 +24,5 @@ all its checks, with any one of the three. The flag on a complete registrar does
 
 - Show an incomplete record in a replica's status, so that an operator waits for it before replacing the next machine. The simulator could then count it as damage.
 - `recover` checks that most registrars run, but not that they count. By its code, it would give its vouchers here and not name the cause, which only the sequencers' notes do.
-- The runbook speaks of "the empty ones", but such a replica may have all its rows. `docs/guarantees.md` says that most registrars must *run*, and its table of waits lacks this case.
 
-**Test.** `a_registrar_that_serves_before_it_counts…` in `crates/sim/tests/replacing.rs` shows the wait and the way out. The seed still fails.
+**Test.** `known_issue_h24_a_registrar_that_serves_before_it_counts…` in `crates/sim/tests/replacing.rs` shows the wait and the way out. The seed still fails.
