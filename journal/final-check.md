@@ -80,6 +80,20 @@ Five more runs, of 1,108,412 attempts in all, sent the benchmark's loads and dep
 
 The check also read the tests that had been changed. It found two looser but justified (`slow_machines` and `demand_commits`), and one loosened without need, in the relevance filter, whose bound has been restored.
 
+## Repeated on `7b07a064`
+
+This build has receipts, registrars, the pinned founding, packs and the change log. The list of promises does not yet have rows for migration, export or time.
+
+`make promises` ran whole, once, from seed 527170, on 24 cores that a sweep of seeds and a compiler shared. It replayed 627,068 transactions, and found no lost write and no wrong answer.
+92 rows held, and 18 more held but have a known bug. **Row A27 broke, so the command failed.**
+
+- **What was seen.** In the part `limits`, several of 462 different requests under a recorded id were answered *unknown* (`no_answer`), and not refused as `id_reused`. The part took 18 s, so they were no timeouts. No second request ran.
+- **The likely cause, not confirmed.** The gateway answers *unknown* in place of `id_reused` while a second copy of the request may be in the log (`exec_results.rs`). That rule is older than these changes, and its reason was that the record could expire.
+- **What is not known** is why there were second copies on a healthy cluster, and whether the changes to the tick made them more frequent. Ten runs with a trace, six of them together on three cores, showed none. Those runs were for diagnosis, and do not clear the row.
+- **The fix to try.** A receipt without a retention never expires, so its `id_reused` is final however many copies there are. The replica would have to say which kind of record it found, since a migrated record does expire.
+
+Simulator seeds 7700000 to 7701199 all passed. On the builds just before, seeds 208, 53115 and 910143 did not finish a state transfer in tiny chunks, and 910442 passed the sent log's bound. Those are T1's symptoms, and none was traced fully.
+
 ## Service that was lost, and still is
 
 No check fails for these, and we have not established the causes of the first three.
