@@ -36,5 +36,5 @@ however often it was sent. Such a run now raises the allowance that the next req
 ## Still open
 
 `make contention` misses its limits. It did on `7b5c920` too, where a drop, a crowd and both with buyers gave ordinary trades a p99 of 13, 21 and 35 to 48 ms, against a limit of 13.
-Nothing was refused there. On `082b1e3` the heavy loads are refused in part, because [the fixes](../../docs/performance.md#what-the-fixes-cost) leave a hot partition's one core less room.
+Nothing was refused there. On `082b1e3` the heavy loads are refused in part, because [the fixes](../fixes-cost.md) leave a hot partition's one core less room.
 To meet the limits is work on speed, which was not attempted. `tests/bugs/contended_drop.py` shows the miss.
