@@ -30,7 +30,6 @@ mod job;
 mod mirrors;
 #[cfg(test)]
 mod no_procedures;
-mod prefetch;
 pub mod query;
 mod recon;
 mod repair;

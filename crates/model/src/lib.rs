@@ -30,6 +30,7 @@ pub mod message;
 pub mod message_kind;
 mod outcome;
 mod placement;
+pub mod prefetch;
 mod pull;
 mod recent;
 mod reclaim;

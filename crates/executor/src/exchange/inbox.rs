@@ -32,6 +32,7 @@ use lockstep_model::{
     codec::{self, Raw},
     deposit,
     message::{Fragment, Offered, Resent},
+    prefetch::prefetch,
     slice::{LoanId, LoanUse, RowSet},
     txn::{Access, IdempotencyRecord},
 };
@@ -42,7 +43,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::renewals::Renewals;
-use crate::{prefetch::prefetch, schedule::TaskId};
+use crate::schedule::TaskId;
 
 const ENCODED: &str = "a replica encoded this";
 

@@ -10,12 +10,12 @@ use bytes::Buf;
 use lockstep_model::{
     Epoch, LogTime, codec,
     log::Section,
+    prefetch::prefetch,
     slice::{Borrowing, Envelope, Lend, Round, Slice},
     txn::{Op, ReadWriteSet, Txn},
 };
 
 use super::task::{Duty, Run, Task};
-use crate::prefetch::prefetch;
 
 const ENCODED: &str = "a sequencer encoded this";
 

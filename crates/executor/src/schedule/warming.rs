@@ -5,11 +5,12 @@
 //! the scheduler guesses which tasks will run next, and follows all their chains at once, a link at a
 //! time. A wrong guess changes nothing.
 
+use lockstep_model::prefetch::prefetch;
 use lockstep_model::txn::Op;
 use smallvec::SmallVec;
 
 use super::{Scheduler, Task, TaskId, task::Duty};
-use crate::{prefetch::prefetch, state::State};
+use crate::state::State;
 
 /// How many tasks are warmed together.
 pub const GROUP: usize = 32;

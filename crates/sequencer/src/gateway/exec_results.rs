@@ -22,7 +22,7 @@ use lockstep_model::{
 
 use super::{
     Answer, Gateway, Handle, Refusal, Request, Stage, Submission, Wait, admission::Cost,
-    estimates::MAX_SHORT, proposals::Member, reply,
+    estimates::MAX_SHORT, proposals::Member, reply, slots::LOOK_AHEAD,
 };
 use crate::context::Context;
 
@@ -128,6 +128,9 @@ impl Gateway {
                         self.admission.lines.measure(GateId::Partition(partition), pace, context);
                     }
                     let (handle, allowance) = (*handle, *allowance);
+                    // Results mostly come in the order of their batch.
+                    let later = proposal.members.get(ordinal as usize + LOOK_AHEAD);
+                    self.requests.prefetch(later.map(|member| &member.handle));
                     proposal.note_result(number, context);
                     let took = (context.now - proposal.timeline.proposed).saturating_sub(ordering);
                     let cost = Cost { needed: cost, answer_bytes: exec_result.len(), took };

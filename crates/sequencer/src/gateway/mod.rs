@@ -79,12 +79,14 @@ use lockstep_model::{
     Epoch, Event, LaneId, LogTime, PartitionId, Time, Window,
     log::Batch,
     message::{GateId, Grant, Hot, Pace, Payer, ReconQuery},
+    prefetch::prefetch,
     tuning::{GatewayTuning, SequencerTuning},
 };
 pub use proposals::Leader;
 use proposals::{Builders, Proposals};
 use recon::{Next, carried_bytes};
 use request::{Handle, Request, Requests, Stage};
+use slots::LOOK_AHEAD;
 pub use submission::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
 use throttle_queue::{Queue, ThrottleQueue};
 
@@ -209,6 +211,8 @@ impl Gateway {
         if self.draining {
             return reply(submission_id, Answer::Refused(Refusal::Draining), context);
         }
+        // Another thread wrote these bytes, and the next batch will copy them.
+        prefetch(&submission.encoded[..]);
         submission.is_remedy |= submission.is_routine && self.unread_change.is_some();
         let tenant = submission.caller.tenant;
         let estimate = *self.admission.tenants.account(tenant).estimates.of(submission.kind);
@@ -254,7 +258,10 @@ impl Gateway {
     pub fn hear_grants(&mut self, grants: Vec<Grant>, context: &mut Context) {
         let mut through = Vec::new();
         self.admission.lines.hear(grants, |it| self.requests.contains(it), &mut through, context);
-        through.into_iter().for_each(|handle| self.pass_gate(handle, context));
+        for (at, &handle) in through.iter().enumerate() {
+            self.requests.prefetch(through.get(at + LOOK_AHEAD));
+            self.pass_gate(handle, context);
+        }
     }
 
     /// Call it at the end of each turn.
@@ -395,8 +402,10 @@ impl Gateway {
             }
         }
         let mut builders = Builders::default();
-        let capacity = self.ready.len();
-        for handle in std::mem::replace(&mut self.ready, Vec::with_capacity(capacity)) {
+        let next_ready = Vec::with_capacity(self.ready.len());
+        let ready = std::mem::replace(&mut self.ready, next_ready);
+        for (at, &handle) in ready.iter().enumerate() {
+            self.requests.prefetch(ready.get(at + LOOK_AHEAD));
             let Some(request) = self.requests.find(handle) else { continue };
             let (slot, submission) = (handle.slot as usize, &request.submission);
             let charge = request.charge.expect("it is ready");

@@ -202,6 +202,12 @@ impl Requests {
         Handle { slot: slot as u32, serial: self.slots[slot].serial }
     }
 
+    /// For a request that will soon be visited.
+    #[inline]
+    pub fn prefetch(&self, handle: Option<&Handle>) {
+        handle.into_iter().for_each(|handle| self.slots.prefetch(handle.slot as usize));
+    }
+
     pub fn contains(&self, handle: Handle) -> bool {
         self.slots.get(handle.slot as usize).is_some_and(|it| it.serial == handle.serial)
     }

@@ -6,6 +6,10 @@
 
 use std::ops::{Index, IndexMut};
 
+use lockstep_model::prefetch::prefetch;
+
+/// How many visits ahead a slot is fetched into the processor's cache.
+pub const LOOK_AHEAD: usize = 4;
 const WORD_BITS: usize = u64::BITS as usize;
 
 pub struct Slots<T> {
@@ -43,6 +47,7 @@ impl<T> Slots<T> {
         if slot == self.values.len() {
             self.values.push(None);
         }
+        self.prefetch(slot + LOOK_AHEAD);
         self.values[slot] = Some(value);
         slot
     }
@@ -56,6 +61,11 @@ impl<T> Slots<T> {
         while self.values.len().checked_sub(1).is_some_and(|last| !self.is_taken(last)) {
             self.values.truncate(self.values.len() - 1);
         }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, slot: usize) {
+        self.values.get(slot).into_iter().for_each(prefetch);
     }
 
     #[inline]
