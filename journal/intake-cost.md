@@ -52,7 +52,7 @@ Real replicas also make requests wait at gates, which sends a convoy back to sin
 
 ## What failed
 
-**Prefetching.** The core fetched a request's encoded bytes when it took the request in, and its slot four visits ahead: on insertion, on a grant, when it
+**Prefetching** (commit `ca39ad23`). The core fetched a request's encoded bytes when it took the request in, and its slot four visits ahead: on insertion, on a grant, when it
 filled a batch, and on a first result. In two runs beside the plain build, the three cores took 2% fewer samples, which is within the noise. So it was left out.
 That machine's cores were shared between many threads, which empties their caches anyway. A trial on idle cores might differ.
 
