@@ -17,7 +17,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (14, "f5ae5ae0d4cfcfe5"),
+        (15, "f5ae5ae0d4cfcfe5"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Consensus, Handling, Order, Down, Up, Relayed, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, IdKind, Txn, Lend, LoanKind, Borrowing,
@@ -29,5 +29,5 @@ fn a_change_to_any_format_comes_with_a_new_version() {
 
 #[test]
 fn so_does_a_change_to_what_is_encoded_inside_a_row() {
-    assert_formats!((14, "8c98e804bade3784"), [AbortCode, Output, Outcome, IdempotencyRecord]);
+    assert_formats!((15, "8c98e804bade3784"), [AbortCode, Output, Outcome, IdempotencyRecord]);
 }

@@ -236,7 +236,7 @@ mod tests {
         let replacement = Replacement { incarnation: Default::default(), node: nodes().remove(0) };
         let promises = Promises { epochs: PROMISED.lane, ..PROMISED };
         let note = Note { writer: String::new(), replacements: vec![replacement], promises };
-        lockstep_model::assert_formats!((14, "2d36113fbbe76a91"), [lockstep_model::NodeId], note);
+        lockstep_model::assert_formats!((15, "2d36113fbbe76a91"), [lockstep_model::NodeId], note);
     }
 
     #[test]
