@@ -1,5 +1,7 @@
 //! `lockstep config`: shows or changes the configuration that the cluster keeps in its log.
 
+use std::time::Duration;
+
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lockstep_client::api;
 use serde_json::json;
@@ -32,7 +34,9 @@ pub struct Args {
 pub async fn run(Args { recording, if_version, connection }: Args) -> anyhow::Result<Exit> {
     let client = connection.open().await?;
     let (config, since) = if recording.is_some() {
-        let changed = client.change_config(api::ConfigChange { if_version, recording }).await?;
+        let changed = client
+            .change_config(api::ConfigChange { if_version, recording, ..Default::default() })
+            .await?;
         (changed.config.unwrap_or_default(), Some(changed.epoch))
     } else {
         (client.config().await?, None)
@@ -45,12 +49,14 @@ pub async fn run(Args { recording, if_version, connection }: Args) -> anyhow::Re
         registrars,
         recording,
         recording_until_ms,
+        backup,
     } = config;
     if connection.json {
         say(json!({
             "version": version, "format": format, "slot_owners": slot_owners,
             "partition_lanes": partition_lanes, "registrars": registrars, "recording": recording,
             "recording_until_ms": recording_until_ms, "since_epoch": since,
+            "backup": backup.map(|it| json!({"target": it.target, "retention_s": it.retention_s})),
         }));
     } else {
         let lease =
@@ -61,8 +67,14 @@ pub async fn run(Args { recording, if_version, connection }: Args) -> anyhow::Re
             format!("partitions\t{}", partition_lanes.len()),
             format!("registrars\t{}", registrars.join(" ")),
             format!("recording\t{}{lease}", if recording { "on" } else { "off" }),
+            format!("backup\t{}", backup.as_ref().map_or("off".into(), describe_backup)),
         ]);
         since.inspect(|epoch| note(format_args!("in force since epoch {epoch}")));
     }
     Ok(Exit::Done)
+}
+
+pub fn describe_backup(plan: &api::BackupPlan) -> String {
+    let retention = humantime::format_duration(Duration::from_secs(plan.retention_s.into()));
+    format!("to {}, kept for {retention}", plan.target)
 }

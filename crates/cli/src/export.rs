@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Context;
 use indicatif::{DecimalBytes, HumanCount};
-use lockstep_backup::export::{Export, Exported, Progress};
+use lockstep_export::export::{Export, Exported, Progress};
 use serde_json::json;
 
 use crate::{

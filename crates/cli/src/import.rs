@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::Context;
 use indicatif::HumanCount;
-use lockstep_backup::import::{self, Checked, Run};
+use lockstep_export::import::{self, Checked, Run};
 use serde_json::json;
 use tokio::task::spawn_blocking;
 

@@ -12,7 +12,7 @@ use axum::{
     routing::post,
 };
 use lockstep_api::{self as api, configuration_server::SERVICE_NAME};
-use lockstep_model::{BadChange, Config, LogTime};
+use lockstep_model::{BackupPlan, BadChange, Config, LogTime};
 use lockstep_sequencer::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer};
 use tokio::{sync::oneshot, time::timeout};
 use tonic::Status;
@@ -41,10 +41,14 @@ async fn call(
         }
         "Change" => {
             let change = |encoded| async move {
-                let api::ConfigChange { if_version, recording } = wire::message(encoded)?;
-                let edit = |current: &Config| match recording {
-                    Some(recording) => current.with_recording(recording),
-                    None => current.next(),
+                let api::ConfigChange { if_version, recording, backup } = wire::message(encoded)?;
+                if let Some(plan) = backup.as_ref().filter(|plan| !plan.target.is_empty()) {
+                    BackupPlan::check_target(&plan.target).map_err(Status::invalid_argument)?;
+                }
+                let edit = |current: &Config| {
+                    let next = recording.map_or(current.next(), |it| current.with_recording(it));
+                    let Some(wanted) = &backup else { return next };
+                    Config { backup: backup_plan(frontend, current, wanted), ..next }
                 };
                 change(frontend, if_version, edit).await
             };
@@ -63,6 +67,24 @@ async fn call(
         }
         _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
     }
+}
+
+fn backup_plan(
+    frontend: &Frontend,
+    current: &Config,
+    wanted: &api::BackupPlan,
+) -> Option<BackupPlan> {
+    let running = current.backup.as_ref();
+    let retention_s = match wanted.retention_s {
+        0 => running.map_or(BackupPlan::DEFAULT_RETENTION_S, |it| it.retention_s),
+        chosen => chosen,
+    };
+    let (since, since_time) = match running {
+        Some(plan) if plan.target == wanted.target => (plan.since, plan.since_time),
+        _ => (frontend.history.head(), LogTime { millis: frontend.log_clock.millis() }),
+    };
+    let target = Some(wanted.target.clone()).filter(|it| !it.is_empty())?;
+    Some(BackupPlan { target, retention_s, since, since_time })
 }
 
 async fn current(frontend: &Frontend) -> Result<Arc<Config>, Status> {
@@ -111,7 +133,8 @@ fn unknown() -> Status {
 }
 
 fn describe(config: &Config) -> api::Config {
-    let Config { version, format, placement, registrars, recording, recording_until } = config;
+    let Config { version, format, placement, registrars, recording: _, recording_until, backup } =
+        config;
     let lanes = placement.topology().all_partitions().map(|it| placement.dispatcher_of(it));
     api::Config {
         version: *version,
@@ -119,7 +142,9 @@ fn describe(config: &Config) -> api::Config {
         slot_owners: placement.owners().iter().map(|owner| owner.0.into()).collect(),
         partition_lanes: lanes.map(|lane| lane.0.into()).collect(),
         registrars: registrars.iter().map(ToString::to_string).collect(),
-        recording: *recording,
-        recording_until_ms: recording_until.map(|end| end.millis),
+        recording: config.records(),
+        recording_until_ms: recording_until.filter(|_| backup.is_none()).map(|end| end.millis),
+        backup: (backup.as_ref())
+            .map(|it| api::BackupPlan { target: it.target.clone(), retention_s: it.retention_s }),
     }
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    LogTime, NodeId, PartitionId, Placement, Topology, Zone,
+    BackupPlan, LogTime, NodeId, PartitionId, Placement, Topology, Zone,
     codec::{FORMAT_VERSION, FORMATS},
 };
 
@@ -29,10 +29,11 @@ pub struct Config {
     pub placement: Placement,
     /// The replicas that record the sequencers' starts, so that no sequencer votes on a former folder.
     pub registrars: Vec<NodeId>,
-    /// Whether replicas keep a change log.
+    /// Whether replicas keep a change log even without a backup. See [`Config::records`].
     pub recording: bool,
     /// Set while recording is on only under a lease. The epoch leader switches it off at this time.
     pub recording_until: Option<LogTime>,
+    pub backup: Option<BackupPlan>,
 }
 crate::first_variant!(Config);
 
@@ -70,7 +71,13 @@ impl Config {
             registrars: partitions.zip(zones).map(|(id, zone)| NodeId::Replica(id, zone)).collect(),
             recording: false,
             recording_until: None,
+            backup: None,
         }
+    }
+
+    /// Whether replicas keep a change log.
+    pub fn records(&self) -> bool {
+        self.recording || self.backup.is_some()
     }
 
     /// The same settings under the next version, to be edited and proposed.
@@ -92,8 +99,15 @@ impl Config {
 
     pub fn check_change(&self, next: &Config) -> Result<(), BadChange> {
         // Without `..`, so that a new field cannot go unchecked.
-        let Config { version, format, placement, registrars, recording: _, recording_until: _ } =
-            next;
+        let Config {
+            version,
+            format,
+            placement,
+            registrars,
+            recording: _,
+            recording_until: _,
+            backup: _,
+        } = next;
         if version.checked_sub(1) != Some(self.version) {
             Err(BadChange::Conflict(self.version))
         } else if *format < self.format || !FORMATS.contains(format) {

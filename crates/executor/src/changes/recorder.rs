@@ -85,7 +85,7 @@ impl Recorder {
     pub fn new(recording: Recording, records_catalog: bool, config: &Config, next: Epoch) -> Self {
         let mut recorder = Recorder { recording, records_catalog, ..Recorder::default() };
         // A history may begin with recording on.
-        recorder.switch(next, config.recording);
+        recorder.switch(next, config.records());
         recorder
     }
 
@@ -100,7 +100,7 @@ impl Recorder {
 
     /// Follows a configuration that begins with `epoch`, before any task of that is admitted.
     pub fn configure(&mut self, epoch: Epoch, config: &Config) {
-        self.switch(epoch, config.recording);
+        self.switch(epoch, config.records());
         if self.records_catalog {
             self.add(epoch, |out, _| write::config(out, epoch, config));
         }

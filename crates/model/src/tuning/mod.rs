@@ -13,6 +13,7 @@
 //!
 //! No outcome depends on anything here. What does affect outcomes is in [`limits`](crate::limits).
 
+mod backup;
 mod consensus;
 mod contention;
 mod executor;
@@ -24,6 +25,7 @@ mod sequencer;
 
 use std::time::Duration;
 
+pub use backup::*;
 pub use consensus::*;
 pub use contention::*;
 pub use executor::*;
@@ -44,6 +46,7 @@ pub struct Tuning {
     pub path: PathTuning,
     pub contention: ContentionTuning,
     pub executor: ExecutorTuning,
+    pub backup: BackupTuning,
     pub pull: PullTuning,
     pub gossip: GossipTuning,
     pub intake: IntakeTuning,
@@ -95,6 +98,7 @@ impl Tuning {
             path: PathTuning::derive(&base),
             contention: ContentionTuning::derive(&base),
             executor: ExecutorTuning::derive(&base),
+            backup: BackupTuning::derive(&base),
             pull: PullTuning::derive(&base),
             gossip: GossipTuning::derive(&base),
             intake: IntakeTuning::derive(&base),
@@ -103,6 +107,7 @@ impl Tuning {
         sequencer::check(&tuning, &base)?;
         path::check(&tuning, &base)?;
         executor::check(&tuning, &base)?;
+        backup::check(&tuning, &base)?;
         pull::check(&tuning, &base)?;
         gossip::check(&tuning, &base)?;
         intake::check(&tuning, &base)?;

@@ -163,7 +163,7 @@ impl World {
             (Ok(reply), _) => panic!("{node} answers a query for changes with {reply:?}"),
             (Err(Unanswered::NotRecorded), from) => {
                 let since = from.expect("it has asked for entries").epoch;
-                let is_on = |epoch| self.log_history.config_at(Epoch(epoch)).recording;
+                let is_on = |epoch| self.log_history.config_at(Epoch(epoch)).records();
                 let is_past = since > self.scenario.settings.genesis.epoch;
                 let was_on = is_past && (since.0..=self.head().0.max(since.0)).all(is_on);
                 assert!(!was_on, "{node} denies that epoch {since} was recorded");
@@ -233,7 +233,7 @@ impl World {
         self.demand("every partition has given its changes and a snapshot", |world| {
             world.backups.readers.iter().all(|reader| match reader.task {
                 Task::Follow { cursor, strays } => {
-                    strays || !world.config().recording || cursor.is_some_and(|it| it.epoch > head)
+                    strays || !world.config().records() || cursor.is_some_and(|it| it.epoch > head)
                 }
                 Task::Copy(_, checked) => checked >= Some(head),
             })

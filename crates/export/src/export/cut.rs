@@ -17,7 +17,7 @@ use lockstep_portable::{SnapshotHead, blocks, entry::Kind, hash_from, unpack};
 use tokio::time::{Instant, sleep};
 
 use super::{Opened, RENEWAL_PERIOD};
-use crate::merge::{Changes, RowsHashes};
+use lockstep_backup::merge::{Changes, RowsHashes};
 
 const CHANGES_IN_MEMORY_BYTES: usize = 64 << 20;
 const LOGS_AT_ONCE: usize = 16;

@@ -18,7 +18,7 @@ use super::{
     Export,
     cut::{Base, Cut, is_transient},
 };
-use crate::merge::SlotMerge;
+use lockstep_backup::merge::SlotMerge;
 
 /// Failures in a row, with this pause between them. A replica that has restarted has no snapshot, so long
 /// waits would gain nothing.
