@@ -73,20 +73,24 @@ impl Slot {
 /// [`Config`](crate::Config), and cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
+    /// 0 when a history begins, and one more with each change.
+    version: u32,
     topology: Topology,
     /// The slot map: the owners of the first slots, which repeat for the rest. With an entry for every
     /// slot it can say anything, and a new cluster's has only one for each partition.
     owners: Arc<[PartitionId]>,
-    /// By partition.
-    lanes: Arc<[LaneId]>,
 }
 
 impl Placement {
     pub fn with_owners(topology: Topology, owners: Arc<[PartitionId]>) -> Placement {
         assert!((1..=Slot::COUNT.into()).contains(&owners.len()), "each slot has one owner");
         assert!(owners.iter().all(|owner| owner.0 < topology.partitions), "each owner exists");
-        let lanes = topology.all_partitions().map(|it| topology.dispatcher_of(it)).collect();
-        Placement { topology, owners, lanes }
+        Placement { version: 0, topology, owners }
+    }
+
+    #[inline]
+    pub fn version(&self) -> u32 {
+        self.version
     }
 
     #[inline]
@@ -126,7 +130,7 @@ impl Placement {
     /// The lane whose sequencers feed this partition's replicas.
     #[inline]
     pub fn dispatcher_of(&self, partition: PartitionId) -> LaneId {
-        self.lanes[partition.index()]
+        self.topology.dispatcher_of(partition)
     }
 
     pub fn fed_by(&self, lane: LaneId) -> impl Iterator<Item = PartitionId> {

@@ -105,7 +105,7 @@ pub struct Envelope {
     pub index: u32,
     pub batch: BatchId,
     pub ordinal: u32,
-    /// Whether it missed its deadline.
+    /// Whether it missed its deadline, or was sent to the former owner of one of its slots.
     pub expired: bool,
 }
 

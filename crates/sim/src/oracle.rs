@@ -209,6 +209,7 @@ impl Oracle {
     ) -> (ExecResult, bool) {
         let prior = match self.ids.judge(txn, epoch) {
             Ok(prior) => prior,
+            Err(ExecResult::NeverRan) if expired => None,
             Err(exec_result) => return (exec_result, false),
         };
         let mut workspace = Workspace::default();

@@ -32,7 +32,7 @@ const LOG_BYTES_PER_KEY: usize = 512;
 const LEARNING_DIVISOR: usize = 128;
 
 pub struct Outages {
-    placement: Placement,
+    pub placement: Placement,
     /// Fingerprints of each key that has had a deposit, with that deposit's likely host.
     known: BTreeSet<u64>,
     max_known: usize,
