@@ -103,7 +103,8 @@ impl Routes {
     pub fn hear_standing(&mut self, lane: LaneId, zone: Zone, standing: Standing, now: Time) {
         let route = &mut self.routes[lane.index()];
         route.members[zone.index()].standing = Some((standing, now));
-        if standing.leads && standing.is_level {
+        // A stand-in would have to replay the same epochs as a leader that is catching up.
+        if standing.leads && (standing.is_level || standing.is_gaining) {
             route.led_at = now;
         }
     }
