@@ -10,14 +10,13 @@
 use std::collections::BTreeSet;
 
 use lockstep_model::{
-    Digest, PartitionId, Placement, Slot,
-    codec::{self, Raw},
+    Digest, PartitionId, Placement,
+    codec::Raw,
     log::{Batch, EpochRecord, ROUNDS},
     slice::Lend,
-    txn::{AccessKind, Outline},
 };
 
-use crate::context::Context;
+use crate::{context::Context, summary::Summary};
 
 /// A pool is remembered for each so many bytes of the log's share, and takes an eighth of that.
 const LOG_BYTES_PER_POOL: usize = 256;
@@ -83,13 +82,9 @@ impl Spells {
 
 /// Visits every partition that the batch may ask to lend, or to run a transaction on keys.
 pub fn for_each_with_work(batch: &Batch, placement: &Placement, visit: impl FnMut(PartitionId)) {
-    let txns = (0..ROUNDS).flat_map(|round| batch.round(round));
-    let named = txns.flat_map(|(_, hint, txn)| {
-        let outline: Outline = codec::decode(txn).expect("a sequencer encoded this");
-        let locked = outline.accesses.into_iter().filter(|it| it.2 != AccessKind::Deposit);
-        let slots = locked.map(|(key, ..)| Slot::of_key(key));
-        let slots = slots.chain(outline.request.map(|request| request.slot));
-        slots.map(|slot| placement.partition_of_slot(slot)).chain(hint)
+    let named = (0..ROUNDS).flat_map(|round| Summary::each(batch, round)).flat_map(|summary| {
+        let locked = summary.mentions().filter(|it| !it.is_deposit());
+        locked.map(|it| placement.partition_of_slot(it.slot())).chain(summary.hint)
     });
     batch.local_homes.iter().copied().chain(named).for_each(visit);
 }

@@ -10,12 +10,16 @@
 //!   reads the same hints there, so a disagreement ends in favour of the majority.
 //! - Such a set moves on to the least loaded partition if its host is down, or has other sets. It
 //!   prefers a lane without other sets too, since all of a set's loans pass through that lane's leader.
+//! - The crossings of a family that stays home run on the least loaded of its homes. No key stays there
+//!   from beat to beat, so that host can change at no cost.
 //!
 //! A host that dies keeps the keys that it has borrowed. So a set's host is always the home of one of
 //! its members, and the set comes to depend on no partition that it could have done without.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
 use lockstep_model::{LogTime, PartitionId, message::Cadence};
 
 use super::{heat::Heat, sets::Set};
@@ -32,7 +36,7 @@ pub fn choose(
     is_down: impl Fn(PartitionId) -> bool,
 ) -> usize {
     let busiest = |set: &Set| heat.tag(set.members[0]);
-    let is_anchored = |set: &Set| 2 * busiest(set).work >= set.work;
+    let is_anchored = |set: &Set| set.stays_home || 2 * busiest(set).work >= set.work;
     let mut loads = vec![0; heat.placement.topology().partitions.into()];
     for set in sets.iter_mut().filter(|set| is_anchored(set)) {
         set.host = busiest(set).home;
@@ -73,6 +77,8 @@ pub fn choose(
         lanes[lane_of(set.host)].0 += set.work;
     }
 
+    choose_beat_hosts(sets, heat, loads, is_down);
+
     let mut cadences = BTreeMap::new();
     for set in sets.iter_mut() {
         set.cadence = *cadences.entry(set.family).or_insert(Cadence(set.host));
@@ -81,6 +87,42 @@ pub fn choose(
         busiest(set).seat.is_some_and(|old| old.host != set.host && old.since <= settled)
     };
     sets.iter().filter(|set| set.members.len() > 1).filter(has_moved).count()
+}
+
+/// `loads` has the work of each partition's sets.
+fn choose_beat_hosts(
+    sets: &mut [Set],
+    heat: &Heat,
+    mut loads: Vec<u32>,
+    is_down: impl Fn(PartitionId) -> bool,
+) {
+    let mut families = IndexMap::<usize, Vec<&mut Set>, RandomState>::default();
+    for set in sets.iter_mut().filter(|set| set.stays_home) {
+        families.entry(set.family).or_default().push(set);
+    }
+    let topology = heat.placement.topology();
+    let lane_of = |host| heat.placement.dispatcher_of(host).index();
+    let mut lanes = vec![0; topology.lanes.into()];
+    for family in families.into_values() {
+        let members = family.iter().flat_map(|set| &set.members);
+        let work = members.map(|&id| heat.tag(id).crossings).sum::<u32>() / 2;
+        let (first, negligible) = (family[0].host, (work / NEGLIGIBLE_WORK_DIVISOR).max(1));
+        // The lane of the busiest set appends the beats, and the host's lane carries their loans.
+        lanes[lane_of(first)] += work;
+        let best = family.iter().map(|set| set.host).min_by_key(|&host| {
+            let turn = (host.0 + topology.partitions - first.0) % topology.partitions;
+            (
+                is_down(host),
+                loads[host.index()] / negligible,
+                lanes[lane_of(host)] / negligible,
+                turn,
+            )
+        });
+        let host = best.expect("a family has a set");
+        loads[host.index()] += work;
+        lanes[lane_of(host)] += work;
+        family.into_iter().for_each(|set| set.beat_host = Some(host));
+    }
 }
 
 fn present_host(set: &Set, heat: &Heat, settled: LogTime) -> Option<PartitionId> {

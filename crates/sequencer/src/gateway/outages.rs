@@ -18,13 +18,17 @@ use std::{
 };
 
 use lockstep_model::{
-    PartitionId, Placement, Time, codec,
+    PartitionId, Placement, Time,
     log::{Batch, ROUNDS},
     message::fingerprint,
     txn::{AccessKind, Outline},
 };
 
-use crate::{assemble::for_each_with_work, context::Context};
+use crate::{
+    assemble::for_each_with_work,
+    context::Context,
+    summary::{Mention, Summary},
+};
 
 /// A key is remembered for each so many bytes of the log's share. Dispatchers remember twice as many.
 const LOG_BYTES_PER_KEY: usize = 512;
@@ -66,8 +70,9 @@ impl Outages {
                     *patience *= if now - std::mem::replace(at, now) > *patience { 2 } else { 1 };
                 }
             });
-            for (_, _, txn) in (0..ROUNDS).flat_map(|round| batch.round(round)) {
-                let outline = codec::decode(txn).expect("a sequencer encoded this");
+            let summaries = (0..ROUNDS).flat_map(|round| Summary::each(batch, round));
+            for summary in summaries.filter(|it| it.mentions().any(Mention::is_deposit)) {
+                let outline = summary.outline();
                 let room = self.max_known - self.known.len();
                 self.known.extend(deposits(outline, is_down, placement).take(room));
             }
