@@ -136,7 +136,9 @@ fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        std::process::abort();
+        if !lockstep_platform::threads::is_expendable() {
+            std::process::abort();
+        }
     }));
 }
 

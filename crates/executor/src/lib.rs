@@ -78,6 +78,8 @@ pub struct Status {
     /// Siblings whose state hash differs from its own.
     pub hash_disputes: u64,
     pub cache_bytes: u64,
+    /// The modules that run as machine code.
+    pub compiled_modules: u64,
     /// The code of modules that is in memory.
     pub code_bytes: u64,
     pub record_bytes: u64,

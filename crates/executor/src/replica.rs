@@ -303,6 +303,7 @@ impl Replica {
                 status.lag_epochs = running.lag_epochs(now);
                 status.hash_disputes = running.audit.notes().count() as u64;
                 status.cache_bytes = state.cache.bytes() as u64;
+                status.compiled_modules = self.context.runtime.compiled_modules() as u64;
                 status.code_bytes = state.catalog.code_bytes() as u64;
                 status.record_bytes = state.records.bytes() as u64;
                 let receipts = state.records.receipts.totals();

@@ -53,6 +53,7 @@ const SIZES: &[(&str, &str)] = &[
         "Slices, loans and returns kept for a sibling that is behind, mostly on disk",
     ),
     ("sent_log_bytes", "Loans and returns kept for other partitions to replay"),
+    ("compiled_modules", "Modules that this replica runs as machine code"),
     ("hash_disputes", "Siblings whose state hash differs from this replica's now"),
     ("certificate_expiring", "1 if the node's certificate ends within 60 days, or has ended"),
     ("slow", "1 if the sequencer has lately been much slower than another member of its lane"),

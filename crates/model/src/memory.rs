@@ -65,8 +65,10 @@ pub struct Memory {
     pub archive_bytes: usize,
     /// What those may take on the disk.
     pub archive_disk_bytes: usize,
-    /// A replica's compiled modules.
+    /// The modules that a replica has loaded into its interpreter.
     pub module_bytes: usize,
+    /// Their machine code, and the compiler while it runs.
+    pub machine_code_bytes: usize,
     /// The blocks, indexes and filters that a replica's store keeps in memory. By default it holds
     /// the indexes and filters of 10 GB of small rows.
     pub store_bytes: usize,
@@ -111,6 +113,7 @@ impl Memory {
             archive_bytes: part,
             archive_disk_bytes: 32 * part,
             module_bytes: 2 * part,
+            machine_code_bytes: part,
             store_bytes: 4 * part,
             replica_api_bytes: 4 * part,
             log_bytes: 8 * part,

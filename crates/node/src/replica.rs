@@ -9,7 +9,8 @@ use lockstep_model::{
     message::{Consensus, Message},
     store::StateStore,
 };
-use lockstep_procedure::Sandbox;
+use lockstep_platform::threads;
+use lockstep_procedure::{Compilation, Sandbox};
 use lockstep_storage::RocksStore;
 
 use crate::{
@@ -65,7 +66,8 @@ fn run_core(
     let mut changes = Pool::new(jobs::CHANGES, run.clone(), finished.clone());
     let mut background = Pool::new(jobs::BACKGROUND, run, finished.clone());
 
-    let sandbox = Box::new(Sandbox::with_cache(settings.memory.module_bytes));
+    let sandbox = Sandbox::with_cache(settings.memory.module_bytes);
+    let sandbox = Box::new(sandbox.with_compiler(settings.memory.machine_code_bytes, compile));
     let mut deadline = reactor.now();
     let mut core =
         Replica::new(*name, topology, settings, sandbox, lockstep_platform::entropy(), deadline);
@@ -161,6 +163,15 @@ fn run_core(
     }
 }
 
+/// The thread keeps the core's priority, since a replica with no time to spare needs the result most.
+fn compile(compilation: Compilation) {
+    threads::spawn_expendable("compile", || {
+        if let Err(error) = compilation.run() {
+            tracing::warn!("{error}");
+        }
+    });
+}
+
 fn report(status: Status) -> Report {
     Report {
         serving: status.serving,
@@ -180,6 +191,7 @@ fn report(status: Status) -> Report {
             ("change_log_bytes", status.change_log_bytes),
             ("change_log_has_gap", status.change_gap.is_some().into()),
             ("pending_entry_bytes", status.pending_entry_bytes),
+            ("compiled_modules", status.compiled_modules),
             ("restartable", status.restartable.into()),
             ("hash_disputes", status.hash_disputes),
         ],

@@ -1,4 +1,5 @@
-//! Prints what the marketplace's procedures cost, and how long hostile modules can hold a replica.
+//! Prints what the marketplace's procedures cost, interpreted and compiled, and how long hostile modules
+//! can hold a replica.
 //!
 //!     cargo run --release -p lockstep-procedure --example cost
 
@@ -68,6 +69,8 @@ fn main() {
             "sets under a full stack",
             format!("{gets} {} unreachable", "i64.const 0 local.set 1 ".repeat(250_000)),
         ),
+        ("short runs", "local.get 0 br_if 0 call $nothing ".repeat(170_000)),
+        ("empty loops", "loop end ".repeat(340_000)),
         (
             "wide branches",
             format!(
@@ -79,9 +82,9 @@ fn main() {
     ] {
         let code = hostile(&body);
         let time = best(|| assert!(validate(&code).is_ok()));
-        println!("{:>12.2?}  compile 1 MB: {name}", time);
+        println!("{:>12.2?}  load 1 MB: {name}", time);
     }
-    println!("{:>12.2?}  compile the marketplace", best(|| assert!(validate(MARKETPLACE).is_ok())));
+    println!("{:>12.2?}  load the marketplace", best(|| assert!(validate(MARKETPLACE).is_ok())));
 }
 
 fn hostile(body: &str) -> Vec<u8> {
@@ -103,9 +106,10 @@ fn report(name: &str, code: &[u8], call: &str, rows: &Rows) {
     let words: Vec<Blob> = call.split(' ').map(Blob::from).collect();
     let mut rows = rows.clone();
     rows.sort();
-    let (mut sandbox, mut workspace) = (Sandbox::new(), Workspace::default());
-    let mut ending = None;
-    let time = best(|| {
+    let mut sandboxes = [Sandbox::new(), Sandbox::new().with_compiler(1 << 30, |it| _ = it.run())];
+    sandboxes[1].compile(&module);
+    let (mut workspace, mut ending) = (Workspace::default(), None);
+    let mut call = |sandbox: &mut Sandbox| {
         workspace.reset(Default::default());
         for (access, value) in &rows {
             if access.prefix {
@@ -116,13 +120,15 @@ fn report(name: &str, code: &[u8], call: &str, rows: &Rows) {
         }
         ending = sandbox.call(&module, &words[0], &words[1..], &mut workspace).err();
         std::hint::black_box(workspace.changes().count());
-    });
+    };
+    let [interpreted, compiled] = sandboxes.each_mut().map(|sandbox| best(|| call(sandbox)));
     let ending = match ending {
         None => "committed",
         Some(Halt::Abort(abort)) => abort.code.into(),
         Some(Halt::Undeclared(_)) => "undeclared",
     };
-    println!("{time:>12.2?}  {name}: {ending}, {} fuel", sandbox.fuel_used());
+    let fuel = sandboxes[0].fuel_used();
+    println!("{interpreted:>12.2?}{compiled:>12.2?}  {name}: {ending}, {fuel} fuel");
 }
 
 /// The mean time of the fastest of several batches, which other work on the machine disturbs least.

@@ -19,11 +19,14 @@ const KEPT_HANDLES: usize = 1024;
 /// Why a procedure cannot go on. Boxed, so that the results of host functions fit in registers.
 pub type Result<T> = std::result::Result<T, Box<Stop>>;
 
+#[derive(Debug)]
 pub enum Stop {
     /// The procedure's own abort, or a complaint of the rows, which names its key.
     Halt(Halt),
     /// To be reported after the procedure's name.
     Failed(AbortCode, String),
+    /// A failure whose message will name the function in which it happened.
+    Trap { reason: String, function: Option<u32> },
 }
 
 impl From<Halt> for Box<Stop> {
@@ -36,7 +39,7 @@ impl From<Halt> for Box<Stop> {
 impl Stop {
     #[cold]
     pub fn trap(reason: impl std::fmt::Display) -> Box<Stop> {
-        Box::new(Stop::Failed(AbortCode::Trap, format!("trapped: {reason}")))
+        Box::new(Stop::Trap { reason: reason.to_string(), function: None })
     }
 
     #[cold]
@@ -70,6 +73,8 @@ pub struct Call {
     pub fuel: Fuel,
     /// The key or prefix that was used last, to tell where a failure happened.
     pub last_key: Handle,
+    /// Whether this is the run of a start function, which has only fuel.
+    pub is_start: bool,
 }
 
 impl Call {
@@ -85,7 +90,7 @@ impl Call {
     }
 }
 
-/// The call's fuel, while a host function runs.
+/// The call's fuel. Its code may [owe](crate::meter) a little of what is left.
 #[derive(Default)]
 pub struct Fuel {
     pub left: u64,
@@ -93,6 +98,16 @@ pub struct Fuel {
 }
 
 impl Fuel {
+    #[inline]
+    pub fn give(&mut self, amount: u64) {
+        *self = Fuel { left: amount, given: amount };
+    }
+
+    #[inline]
+    pub fn used(&self) -> u64 {
+        self.given - self.left
+    }
+
     /// Fails if the call could not pay that much.
     #[inline]
     pub fn check(&self, amount: usize) -> Result<()> {

@@ -1,94 +1,77 @@
 //! Decides whether an instance's memory or table may grow, and keeps two failures apart.
 //!
 //! Passing a limit happens on every replica, and is an abort. The machine running out of memory
-//! happens on one. `wasmi` would hand that to the procedure as a `memory.grow` that returned -1,
-//! and the replica would diverge, so it is caught here and stops the node.
+//! happens on one. An engine would hand that to the procedure as a `memory.grow` that returned -1,
+//! and the replica would diverge. So every refusal is made here, and a growth that fails after it
+//! was allowed stops the node.
 
-use wasmi::{
-    Error, ResourceLimiter, TrapCode,
-    errors::{ErrorKind, LimiterError, MemoryError, TableError},
-};
-
-use crate::limits;
+use crate::{abi::Host, call::Stop, limits};
 
 #[derive(Default)]
 pub struct Growth {
     memory_bytes: usize,
-    over_limit: bool,
-    machine_exhausted: bool,
+    has_failed: bool,
 }
 
 impl Growth {
-    /// The most memory that the instance has asked for.
     pub fn memory_bytes(&self) -> usize {
         self.memory_bytes
     }
 
-    /// Whether the instance has asked for more than it may have.
-    pub fn over_limit(&self) -> bool {
-        self.over_limit
+    pub fn note_failure(&mut self) {
+        self.has_failed = true;
     }
 
-    /// Panics if `error` is this machine's fault and not the module's.
-    pub fn assert_deterministic(&self, error: &Error) {
-        let exhausted = match error.kind() {
-            ErrorKind::TrapCode(code) => *code == TrapCode::OutOfSystemMemory,
-            // `wasmi` does not export this error's type.
-            ErrorKind::Translation(error) => error.to_string().contains("out of system memory"),
-            _ => false,
+    pub fn assert_has_memory(&self) {
+        assert!(!self.has_failed, "this machine is out of memory");
+    }
+}
+
+/// The sizes that matter to a memory or a table.
+struct Bounds {
+    /// WebAssembly's own. Growth beyond it, or beyond the declared maximum, returns -1.
+    addressable: usize,
+    limit: usize,
+    per_fuel: usize,
+}
+
+const MEMORY: Bounds = Bounds {
+    addressable: 1 << 32,
+    limit: limits::MEMORY_BYTES,
+    per_fuel: limits::COPIED_BYTES_PER_FUEL,
+};
+const TABLE: Bounds = Bounds {
+    addressable: u32::MAX as usize,
+    limit: limits::TABLE_ENTRIES,
+    per_fuel: limits::COPIED_ENTRIES_PER_FUEL,
+};
+
+/// These give `None` if the call must stop.
+impl Host {
+    pub fn may_grow_memory(&mut self, from: usize, to: usize, max: Option<usize>) -> Option<bool> {
+        let may_grow = self.may_grow(MEMORY, from, to, max)?;
+        self.growth.memory_bytes = if may_grow { to } else { from };
+        Some(may_grow)
+    }
+
+    pub fn may_grow_table(&mut self, from: usize, to: usize, max: Option<usize>) -> Option<bool> {
+        self.may_grow(TABLE, from, to, max)
+    }
+
+    fn may_grow(&mut self, of: Bounds, from: usize, to: usize, max: Option<usize>) -> Option<bool> {
+        let verdict = if to > of.addressable {
+            Ok(false)
+        } else if to > of.limit {
+            let (bytes, entries) = (MEMORY.limit, TABLE.limit);
+            Err(Stop::out_of_memory(format!("{bytes} bytes of memory or {entries} table entries")))
+        } else if max.is_some_and(|max| to > max) {
+            Ok(false)
+        } else if self.call.fuel.given == 0 {
+            // Nothing runs yet. The initial size is part of an instance's price.
+            Ok(true)
+        } else {
+            self.call.fuel.pay((to - from) / of.per_fuel).map(|()| true)
         };
-        assert!(!exhausted && !self.machine_exhausted, "this machine is out of memory: {error}");
-    }
-
-    fn allow(&mut self, within_limit: bool) -> Result<bool, LimiterError> {
-        self.over_limit |= !within_limit;
-        trap_if(!within_limit).map(|()| true)
-    }
-}
-
-fn trap_if(condition: bool) -> Result<(), LimiterError> {
-    if condition { Err(LimiterError::ResourceLimiterDeniedAllocation) } else { Ok(()) }
-}
-
-impl ResourceLimiter for Growth {
-    fn memory_growing(
-        &mut self,
-        _current: usize,
-        desired: usize,
-        _maximum: Option<usize>,
-    ) -> Result<bool, LimiterError> {
-        self.memory_bytes = self.memory_bytes.max(desired);
-        self.allow(desired <= limits::MEMORY_BYTES)
-    }
-
-    fn table_growing(
-        &mut self,
-        _current: usize,
-        desired: usize,
-        _maximum: Option<usize>,
-    ) -> Result<bool, LimiterError> {
-        self.allow(desired <= limits::TABLE_ENTRIES)
-    }
-
-    fn memory_grow_failed(&mut self, error: &MemoryError) -> Result<(), LimiterError> {
-        self.machine_exhausted |= matches!(error, MemoryError::OutOfSystemMemory);
-        trap_if(self.machine_exhausted)
-    }
-
-    fn table_grow_failed(&mut self, error: &TableError) -> Result<(), LimiterError> {
-        self.machine_exhausted |= matches!(error, TableError::OutOfSystemMemory);
-        trap_if(self.machine_exhausted)
-    }
-
-    fn instances(&self) -> usize {
-        1
-    }
-
-    fn tables(&self) -> usize {
-        1
-    }
-
-    fn memories(&self) -> usize {
-        1
+        self.unless_stopped(verdict)
     }
 }

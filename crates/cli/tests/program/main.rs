@@ -9,6 +9,8 @@ mod control;
 mod copies;
 mod delay;
 mod disks;
+#[cfg(target_arch = "x86_64")]
+mod engines;
 mod exports;
 mod founding;
 mod harness;

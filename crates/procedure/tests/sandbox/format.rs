@@ -150,7 +150,7 @@ impl Transcript {
     }
 }
 
-/// The interpreter decides what a call costs and which modules are valid, beyond any list of cases.
+/// The interpreter decides which modules are valid, beyond any list of cases.
 fn interpreter_versions() -> String {
     let packages = include_str!("../../../../Cargo.lock").split("[[package]]\n");
     let packages = packages.filter(|it| it.starts_with("name = \"wasmi"));

@@ -24,6 +24,10 @@ fn what_cannot_be_run_safely_is_refused_with_the_reason() {
         (format!(r#"(import "wasi" "clock_time_get" (func)) {F}"#), "clock_time_get"),
         (format!(r#"(import "lockstep" "get" (func)) {F}"#), "get"),
         (format!(r#"(import "lockstep" "get" (memory 1)) {F}"#), "get"),
+        (
+            format!(r#"(import "lockstep/meter" "pay" (func (param i32))) {F}"#),
+            "not a host function",
+        ),
         (format!("{F} (func (return_call 0))"), "tail calls"),
         (format!("{F} (func (result i32 i32) unreachable)"), "multi-value"),
         (format!("{F} (func (local v128))"), "SIMD"),
@@ -123,7 +127,7 @@ fn every_way_of_taking_memory_has_a_limit() {
         let deep = format!("(func $deep (local {}) (call $deep))", "i64 ".repeat(locals));
         let message =
             procedure(&deep, "(call $deep) (i32.const 0)").aborts("f", "", AbortCode::Trap);
-        assert_eq!(message, "`m.f` trapped: call stack exhausted");
+        assert_eq!(message, "`m.f` trapped in `deep`: call stack exhausted");
     }
 }
 

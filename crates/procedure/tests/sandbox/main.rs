@@ -2,7 +2,11 @@
 
 mod abi;
 mod determinism;
+#[cfg(target_arch = "x86_64")]
+mod engines;
 mod format;
+#[cfg(target_arch = "x86_64")]
+mod generated;
 mod hostile;
 mod marketplace;
 mod surroundings;

@@ -1,4 +1,4 @@
-//! One map of rows and one module, with calls written as a line of text.
+//! One map of rows and one module, with calls written as a line of text. Each call runs on both engines.
 
 use std::collections::BTreeMap;
 
@@ -50,28 +50,34 @@ pub fn procedure(fields: &str, body: &str) -> World {
     World::new(&assemble(&format!(r#"(memory (export "memory") 1) {fields} {f}"#)))
 }
 
+/// A result, the changes, and the accesses that were noted.
+type Effect = (Result<Blob, Halt>, Vec<(Blob, Option<Blob>)>, Vec<Access>);
+
 pub struct World {
     pub sandbox: Sandbox,
+    compiling: Sandbox,
     pub module: Module,
     pub rows: BTreeMap<Blob, Blob>,
 }
 
 impl World {
     pub fn new(code: &[u8]) -> World {
-        World {
-            sandbox: Sandbox::new(),
-            module: Module::standalone("m", code),
-            rows: BTreeMap::new(),
-        }
+        let module = Module::standalone("m", code);
+        let mut compiling = Sandbox::new().with_compiler(256 << 20, |it| _ = it.run());
+        compiling.compile(&module);
+        World { sandbox: Sandbox::new(), compiling, module, rows: BTreeMap::new() }
+    }
+
+    pub fn is_compiled(&self) -> bool {
+        self.compiling.compiled_modules() == 1
     }
 
     /// Runs `call`, a procedure and its arguments with spaces between, and commits it if it ends
     /// well. `keys` are written, unless they start with `?`, and prefixes if they end with `*`.
     pub fn run(&mut self, call: &str, keys: &str) -> Result<String, Halt> {
-        let mut workspace = Workspace::default();
-        self.declare(&mut workspace, &accesses(keys));
-        let result = self.call(call, &mut workspace)?;
-        for (key, value) in workspace.take_changes_to(&self.rows) {
+        let (result, changes, _) = self.call(call, keys, Workspace::default);
+        let result = result?;
+        for (key, value) in changes {
             match value {
                 Some(value) => self.rows.insert(key, value),
                 None => self.rows.remove(&key),
@@ -82,10 +88,7 @@ impl World {
 
     /// What one reconnaissance run touches, given the rows of `keys`.
     pub fn recon_query(&mut self, call: &str, keys: &str) -> Vec<Access> {
-        let mut workspace = Workspace::recon();
-        self.declare(&mut workspace, &accesses(keys));
-        _ = self.call(call, &mut workspace);
-        workspace.take_touched()
+        self.call(call, keys, Workspace::recon).2
     }
 
     #[track_caller]
@@ -113,9 +116,18 @@ impl World {
         rows.join(", ")
     }
 
-    fn call(&mut self, call: &str, workspace: &mut Workspace) -> Result<Blob, Halt> {
+    fn call(&mut self, call: &str, keys: &str, new_workspace: fn() -> Workspace) -> Effect {
         let words: Vec<Blob> = call.split(' ').map(Blob::from).collect();
-        self.sandbox.call(&self.module, &words[0], &words[1..], workspace)
+        let [interpreted, compiled] = [false, true].map(|compiles| {
+            let mut workspace = new_workspace();
+            self.declare(&mut workspace, &accesses(keys));
+            let sandbox = if compiles { &mut self.compiling } else { &mut self.sandbox };
+            let result = sandbox.call(&self.module, &words[0], &words[1..], &mut workspace);
+            let changes = workspace.take_changes_to(&self.rows);
+            ((result, changes, workspace.take_touched()), sandbox.fuel_used())
+        });
+        assert_eq!(interpreted, compiled, "the engines differ on `{call:.100}`");
+        interpreted.0
     }
 
     fn declare(&self, workspace: &mut Workspace, accesses: &[Access]) {
