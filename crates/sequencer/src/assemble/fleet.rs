@@ -204,10 +204,10 @@ fn run(Load { crossing, zipf, markets, leg_ms }: Load) -> Figures {
 
 #[test]
 fn skewed_traffic_builds_no_backlog_and_loads_no_core_much_more_than_its_hottest_key_does() {
-    for (markets, leg_ms) in [(1, 8.0), (4, 20.0)] {
+    for (markets, leg_ms) in [(1, 8.0), (1, 20.0), (4, 20.0)] {
         let it = run(Load { crossing: 0.15, zipf: 0.99, markets, leg_ms });
         assert!(
-            it.p99_ms < 10.0 * leg_ms && 2 * it.busiest_partition < 3 * it.hottest_key,
+            it.p99_ms < 8.0 * leg_ms && 2 * it.busiest_partition < 3 * it.hottest_key,
             "{it:?}"
         );
     }

@@ -11,11 +11,11 @@
 //!
 //! Held batches are lost with their leader, like those that wait for its tick, and are sent again.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
-    Event, Time,
-    log::{Batch, BatchId},
+    Event, LogTime, Time,
+    log::{Batch, BatchId, EARLY_ROUND, MAIN_ROUND},
     message::Cadence,
 };
 
@@ -64,5 +64,34 @@ impl Cadences {
 
     pub fn take_all(&mut self) -> impl Iterator<Item = Batch> {
         std::mem::take(&mut self.0).into_values().flat_map(|beat| beat.held)
+    }
+}
+
+/// A smaller beat may be late by chance.
+const MIN_TELLING_BEAT: u32 = 256;
+
+/// Finds out from the log whether beats carry many of the crossings, and have to wait for a backlog.
+#[derive(Default)]
+pub struct SlowBeats {
+    last_beat: LogTime,
+    now: LogTime,
+    recent_until: LogTime,
+}
+
+impl SlowBeats {
+    pub fn observe(&mut self, now: LogTime, batches: &[Batch], max_wait: Duration) {
+        let count = |round: usize| batches.iter().map(|it| it.counts()[round]).sum::<u32>();
+        let (early, main) = (count(EARLY_ROUND), count(MAIN_ROUND));
+        self.now = now;
+        if early > (2 * main).max(MIN_TELLING_BEAT)
+            && now > std::mem::replace(&mut self.last_beat, now) + max_wait / 3
+        {
+            self.recent_until = now + 4 * max_wait;
+        }
+    }
+
+    #[inline]
+    pub fn are_recent(&self) -> bool {
+        self.now < self.recent_until
     }
 }
