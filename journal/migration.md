@@ -56,3 +56,10 @@ would save this, but only where both are on one host.
   The first attempt matched a note by the node's present address, but a note has the address from the cluster file, even after a replacement.
 - **Format 9 failed its own check.** It weighs a stored build as a row, and format 13 by a digest. The golden folder showed it.
 - **`data` can be a link or a mount point,** across which nothing can be linked or renamed. The stores are then exchanged inside it.
+
+## Format 14
+
+Format 14 was never a release, but whoever had migrated to it would have been stranded. So it has a reader too, which adds packs, receipts and dated records to that of format 13.
+Reading it through the old program's snapshots would need no frozen reader, but a golden folder could then not be tested without that program.
+
+Its checkpoints do not hold the last time that procedures saw. So the time after a migration is the machines' own, which is earlier only if most of their clocks were set back meanwhile.

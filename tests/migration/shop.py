@@ -7,6 +7,7 @@ import ssl
 import subprocess
 import threading
 import time
+import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -14,7 +15,7 @@ from typing import Any
 
 from cluster import LOCKSTEP, ROOT, TIMEOUT_S, Cluster, Json, eventually, is_free
 
-COMMITS = {13: "a27f4ec4", 9: "7b5c920", 6: "c5c4c04", 5: "bfe7069"}
+COMMITS = {14: "dee9371f", 13: "a27f4ec4", 9: "7b5c920", 6: "c5c4c04", 5: "bfe7069"}
 WRITERS = 4
 # The third stands apart in the store, and the last reads like the stub that such a value leaves.
 VALUES: list[Any] = ["", "a sword", "x" * 5000, {"base64": "/wBsYXJnZQ=="}]
@@ -25,10 +26,12 @@ def old_program(format: int) -> Path:
     return ROOT / "target/old" / COMMITS[format] / "lockstep"
 
 
-def post(cluster: Cluster, path: str, body: Any = None, token: str | None = None) -> Json:
-    """With no body it is a GET. The answer gets a field `http`, with its code."""
+def post(
+    cluster: Cluster, path: str, body: Any = None, token: str | None = None, mark: str = ""
+) -> Json:
+    """With no body it is a GET. The answer gets the fields `http`, with its code, and `headers`."""
     host, port = cluster.endpoint.split(":")
-    headers = {}
+    headers = {"lockstep-history": mark} if mark else {}
     connection = http.client.HTTPConnection(host, int(port), timeout=TIMEOUT_S)
     if ca := cluster.env.get("LOCKSTEP_CA"):
         context = ssl.create_default_context(cafile=ca)
@@ -41,7 +44,7 @@ def post(cluster: Cluster, path: str, body: Any = None, token: str | None = None
         encoded = None if body is None else json.dumps(body)
         connection.request("GET" if body is None else "POST", path, encoded, headers)
         response = connection.getresponse()
-        return dict(json.load(response), http=response.status)
+        return dict(json.load(response), http=response.status, headers=dict(response.getheaders()))
     finally:
         connection.close()
 
@@ -89,6 +92,12 @@ def fill(cluster: Cluster, format: int) -> Json:
     calls = [request | {"discover": True} for request in requests]
     answers = [decided(cluster, "/v1/call", call) for call in calls]
     assert [it["status"] for it in answers] == ["committed"] * 3 + ["aborted"]
+    if format >= 14:
+        text = f"{{cy}}@t{int(answers[-1]['headers']['lockstep-log-time-ms']):012x}{7:024x}"
+        dated = f"{text}{zlib.crc32(text.encode()):08x}"
+        calls.append(calls[0] | {"id": dated, "args": ["cy", 1]})
+        answers.append(decided(cluster, "/v1/call", calls[-1]))
+        assert answers[-1]["status"] == "committed"
     modules = decided(cluster, "/v1/modules")["modules"]
     return {"rows": ROWS, "calls": calls, "answers": answers, "modules": modules, "tokens": tokens}
 
@@ -98,6 +107,8 @@ def check(cluster: Cluster, known: Json) -> None:
     for call, first in zip(known["calls"], known["answers"], strict=True):
         again = decided(cluster, "/v1/call", call)
         assert all(again.get(it) == first.get(it) for it in ("status", "position", "result"))
+    mark = known["answers"][-1]["headers"].get("lockstep-history", "")
+    assert post(cluster, "/v1/read", {"keys": ["any"]}, mark=mark)["status"] == "committed"
     assert read(cluster, ["{ann}/coins", "{bob}/coins"]) == {
         "{ann}/coins": "70",
         "{bob}/coins": "130",

@@ -89,7 +89,7 @@ def test_writes_that_wait_for_a_dead_partition_and_deposits_into_it_are_kept(
         load.check(cluster)
 
 
-@pytest.mark.parametrize("format", [13, 5])
+@pytest.mark.parametrize("format", [14, 13, 5])
 def test_replaced_machines_and_lost_folders_are_no_obstacle(format: int) -> None:
     with running(*SMALL, program=old_program(format)) as cluster:
         known = fill(cluster, format)
@@ -152,7 +152,7 @@ def spread_over_hosts(cluster: Cluster) -> list[Path]:
     return hosts
 
 
-@pytest.mark.parametrize("format", [13, 5])
+@pytest.mark.parametrize("format", [14, 13, 5])
 def test_hosts_migrate_together_though_one_fails_and_one_is_killed(format: int) -> None:
     with running(*SHAPE, "--secure", program=old_program(format)) as cluster:
         known = fill(cluster, format)
@@ -185,7 +185,7 @@ def test_hosts_migrate_together_though_one_fails_and_one_is_killed(format: int) 
         goes_on(cluster, format)
 
 
-@pytest.mark.parametrize("format", [13, 5])
+@pytest.mark.parametrize("format", [14, 13, 5])
 def test_the_old_version_runs_again_on_what_was_kept(format: int) -> None:
     with running(*SMALL, "--secure", program=old_program(format)) as cluster:
         known = fill(cluster, format)
@@ -201,6 +201,10 @@ def test_the_old_version_runs_again_on_what_was_kept(format: int) -> None:
         script = script.replace("format-13", f"format-{format}")
         for _ in range(2):
             subprocess.check_call(["bash", "-ec", script], cwd=cluster.folder)
+            if format >= 14:
+                number = (cluster.folder / "rep-0-0/founding").read_text().split()[1]
+                file = cluster.folder / "cluster.toml"
+                file.write_text(f'founding = "{number}"\n{file.read_text()}')
             start(cluster, old_program(format))
             check(cluster, known)
             stop(cluster)

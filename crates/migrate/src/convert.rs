@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Job, drain,
     folders::{Host, Node},
-    old::{Drained, Format, OldStore, Tokens},
+    old::{Drained, Format, Life, OldStore, Tokens},
     switch::new_folder,
 };
 
@@ -170,9 +170,12 @@ impl Conversion {
             progress.percent.store(percent, Relaxed);
             Ok(builder.row(key, value)?)
         })?;
-        let until = genesis.time + settings.request_ttl + settings.copy_lifetime;
-        rest.read_records(&self.newest, |record| {
-            builder.record(&record, until);
+        rest.read_records(&self.newest, |record, life| {
+            match life {
+                Life::Renewed => builder.record(&record, genesis.time + settings.record_life()),
+                Life::Until(until) => builder.record(&record, until),
+                Life::Receipt(made_at) => builder.receipt(record, made_at)?,
+            }
             Ok(())
         })?;
         let (catalog, code_of) = rest.catalog(genesis.epoch.0, self.tokens.as_ref())?;

@@ -17,7 +17,7 @@ use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statvfs, statx};
 
 use crate::{
     Job, drain,
-    old::{Format, Identity, Membership, Replacement},
+    old::{Format, Identity, Membership, Replacement, founding_of},
     switch,
 };
 
@@ -53,6 +53,7 @@ pub struct Node {
     pub folder: PathBuf,
     /// `None` if the folder is empty. The node then catches up from its group.
     pub format: Option<Format>,
+    pub founding: Option<u64>,
     pub membership: Membership,
 }
 
@@ -119,7 +120,7 @@ pub fn survey(job: &Job, cluster: &ClusterFile) -> anyhow::Result<Survey> {
     ensure!(!found.is_empty(), "{dir} holds no folder of any of the cluster's nodes");
     let node = |name: NodeId, format| {
         let folder = job.dir.join(name.to_string());
-        Node { name, folder, format, membership: Membership::default() }
+        Node { name, folder, format, founding: None, membership: Membership::default() }
     };
 
     let has_begun = found.iter().any(|(_, it)| matches!(it, State::Switching | State::Migrated));
@@ -147,6 +148,8 @@ pub fn survey(job: &Job, cluster: &ClusterFile) -> anyhow::Result<Survey> {
         let mut node = node(name, if let State::Old(format) = state { Some(format) } else { None });
         if let Some(format) = node.format {
             node.membership = Membership::read(&node.folder, format)?;
+            let founding = (format >= Format::V14).then(|| founding_of(&node.folder));
+            node.founding = founding.transpose().with_context(|| drain::damaged(&node))?;
         }
         host.learn(&node.membership.replacements);
         nodes.push(node);

@@ -35,14 +35,14 @@ mod old;
 mod switch;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::PathBuf,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
 use lockstep_membership::founding::{Charter, Founding, Ticket};
-use lockstep_model::{Epoch, Genesis, LogTime, NodeId, Secret};
+use lockstep_model::{Epoch, Genesis, LogTime, NodeId, Parent, Secret};
 use lockstep_platform::{Certs, ClusterFile};
 use serde::{Deserialize, Serialize};
 
@@ -88,10 +88,19 @@ pub enum Outcome {
 struct Opening {
     /// `None` if the node's folder is empty.
     format: Option<Format>,
+    /// That of the old history, in the formats whose clients know it.
+    founding: Option<u64>,
     replacements: Vec<Replacement>,
     ticket: Ticket,
     /// The first node's counts.
     secret: Secret,
+}
+
+/// What all the old folders have in common.
+#[derive(Clone, Copy)]
+struct Old {
+    format: Format,
+    founding: Option<u64>,
 }
 
 /// Migrates this host's nodes. If the future is dropped, it stops the old program and cleans up.
@@ -141,7 +150,7 @@ async fn prepare(
     let openings = meeting.share(host.nodes.iter().map(|node| {
         let (format, replacements) = (node.format, node.membership.replacements.clone());
         let (ticket, secret) = (lockstep_platform::entropy(), lockstep_platform::secret());
-        (node.name, Opening { format, replacements, ticket, secret })
+        (node.name, Opening { format, founding: node.founding, replacements, ticket, secret })
     }));
     let openings: BTreeMap<NodeId, Opening> = openings.await?;
     // Every host is here, so none has switched.
@@ -151,8 +160,12 @@ async fn prepare(
     let tickets = openings.iter().map(|(&name, it)| (name, it.ticket)).collect::<BTreeMap<_, _>>();
     let first = openings.values().next().expect("a cluster has nodes");
 
-    let drained = drain::drain(job, cluster, host, format, first.ticket, meeting).await?;
-    let genesis = genesis_after(&drained, first.secret);
+    let foundings = BTreeSet::from_iter(openings.values().filter_map(|it| it.founding));
+    ensure!(foundings.len() <= 1, "the nodes' folders are of different foundings of the cluster");
+    let old = Old { format, founding: foundings.first().copied() };
+
+    let drained = drain::drain(job, cluster, host, old, first.ticket, meeting).await?;
+    let genesis = genesis_after(&drained, old, first.secret);
     let charter = Charter { genesis, founders: tickets.values().copied().collect() };
     let plan = Plan { cluster: cluster.clone(), format, charter, tickets, drained };
 
@@ -169,10 +182,12 @@ async fn prepare(
     meeting.share(host.nodes.iter().map(|node| (node.name, ()))).await.map(drop)
 }
 
-fn genesis_after(drained: &BTreeMap<NodeId, Drained>, secret: Secret) -> Genesis {
+fn genesis_after(drained: &BTreeMap<NodeId, Drained>, old: Old, secret: Secret) -> Genesis {
     let newest = |of: fn(&Drained) -> u64| drained.values().map(of).max().unwrap_or(0);
     let time = LogTime { millis: newest(|it| it.time_ms) };
-    Genesis { epoch: Epoch(newest(|it| it.epoch)).next(), time, ..Genesis::empty(secret) }
+    let through = Epoch(newest(|it| it.epoch));
+    let parent = old.founding.map(|founding| Parent { founding, through });
+    Genesis { epoch: through.next(), time, parent, ..Genesis::empty(secret) }
 }
 
 /// Fails unless the replicas of each partition agree.

@@ -79,6 +79,11 @@ fn assert_opens_whole(mut site: Site, format: u32) {
         [&paid["position"], &refused["position"]],
         [2, 3].map(|it| &answers[it]["position"])
     );
+    if format >= 14 {
+        let id = text(&known["calls"][4]["id"]);
+        let dated = site.json(0, &format!("call marketplace.create_player cy 1 --id {id}"));
+        assert_eq!(dated["position"], answers[4]["position"]);
+    }
     let later = site.json(0, "call marketplace.transfer ann bob 5");
     assert!(
         later["position"]["epoch"].as_u64().unwrap() > paid["position"]["epoch"].as_u64().unwrap()
@@ -125,6 +130,11 @@ fn a_migrated_folder_knows_its_addresses_before_its_first_start() {
     cluster.nodes[0] = NodeEntry::at(cluster.nodes[0].name, "127.0.0.2", site.port.into()).unwrap();
     cluster.save(&path).unwrap();
     site.expect_error("node --dir shop --name seq-0-0", "may be a copy");
+}
+
+#[test]
+fn format_14_opens_whole() {
+    migrates(14);
 }
 
 #[test]

@@ -18,9 +18,9 @@ use lockstep_platform::{Certs, ClusterFile, NodeEntry};
 use lockstep_storage::files;
 
 use crate::{
-    Job,
+    Job, Old,
     folders::{self, DATA, Host, IDENTITY, Node, WORK, store_files},
-    old::{self, Addresses, Format, NoteOwner},
+    old::{self, Addresses, NoteOwner},
 };
 
 const ID_PREFIX: &str = "migrating-";
@@ -45,7 +45,7 @@ pub fn make(
     job: &Job,
     cluster: &ClusterFile,
     host: &Host,
-    format: Format,
+    Old { format, founding }: Old,
     lot: u64,
 ) -> anyhow::Result<Copies> {
     let (shared, first) = (dir_of(&host.nodes[0]), host.nodes[0].name);
@@ -86,7 +86,7 @@ pub fn make(
         );
     }
     let cluster_file = shared.join(ClusterFile::NAME);
-    old::write_cluster_file(&cluster_file, &identity(first), &cluster.settings, listed)?;
+    old::write_cluster_file(&cluster_file, &identity(first), founding, &cluster.settings, listed)?;
     let certs = job.certs.as_ref().map(|real| {
         let own = shared.join("certs");
         fs::create_dir(&own)?;

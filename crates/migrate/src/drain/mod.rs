@@ -19,7 +19,7 @@ use lockstep_platform::ClusterFile;
 use nodes::OldNodes;
 
 use crate::{
-    Job, check_siblings,
+    Job, Old, check_siblings,
     folders::{Host, Node},
     meeting::Meeting,
     old::{Drained, Format, OldStore},
@@ -33,12 +33,12 @@ pub async fn drain(
     job: &Job,
     cluster: &ClusterFile,
     host: &Host,
-    format: Format,
+    old @ Old { format, .. }: Old,
     lot: u64,
     meeting: &mut Meeting,
 ) -> anyhow::Result<BTreeMap<NodeId, Drained>> {
     (job.report)(&format!("copying the logs of format {format}"));
-    let copies = copies::make(job, cluster, host, format, lot)?;
+    let copies = copies::make(job, cluster, host, old, lot)?;
     let everyone = || host.nodes.iter().map(|node| (node.name, ()));
     for _ in 0..MAX_ATTEMPTS {
         let mut last_epoch = 0;

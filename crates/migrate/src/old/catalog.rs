@@ -73,7 +73,7 @@ impl Catalog {
     /// Also gives the code that the summary holds, which is none from format 9 on.
     pub fn take(bytes: &mut &[u8], format: Format) -> anyhow::Result<(Catalog, Builds)> {
         let versions = match format {
-            Format::V13 => return Ok((take(bytes)?, Builds::new())),
+            Format::V13 | Format::V14 => return Ok((take(bytes)?, Builds::new())),
             Format::V9 => take::<(Versions, BTreeSet<Name>, u64, BTreeSet<Digest>)>(bytes)?.0,
             Format::V6 => take::<(Versions, BTreeSet<Name>)>(bytes)?.0,
             Format::V5 => take_format_5(bytes)?,

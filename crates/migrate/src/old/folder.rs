@@ -3,13 +3,17 @@
 use std::{fs, io, path::Path};
 
 use anyhow::{Context, bail};
+use base64::{Engine, prelude::BASE64_STANDARD as BASE64};
 use lockstep_storage::files;
 use serde::{Deserialize, Serialize};
 
 use super::{Format, seal, unseal};
 
 /// What an old node keeps in its folder, besides `identity` and the stores that it has set aside.
-pub const NODE_FILES: [&str; 5] = ["data", "founding", "membership", "roster", "tokens.json"];
+pub const NODE_FILES: [&str; 6] =
+    ["data", "founding", "membership", "registrar", "roster", "tokens.json"];
+
+const DAMAGED_CHARTER: &str = "its file `founding` is damaged";
 
 /// Whose folder it is.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,6 +107,7 @@ const SETTINGS: [&str; 6] = [
 pub fn write_cluster_file(
     path: &Path,
     identity: &Identity,
+    founding: Option<u64>,
     settings: &impl Serialize,
     nodes: Vec<Addresses>,
 ) -> anyhow::Result<()> {
@@ -111,25 +116,45 @@ pub fn write_cluster_file(
         id: &'a str,
         partitions: u16,
         lanes: u16,
+        founding: Option<String>,
         settings: toml::Table,
         node: Vec<Addresses>,
     }
     let mut settings = toml::Table::try_from(settings)?;
-    settings.retain(|name, _| SETTINGS.contains(&name));
+    settings.retain(|name, _| {
+        SETTINGS.contains(&name) || name == "receipt_retention_s" && identity.format >= Format::V14
+    });
     settings.insert("checkpoint_interval_s".into(), 1.into());
     let Identity { cluster: id, partitions, lanes, .. } = identity;
-    let file = File { id, partitions: *partitions, lanes: *lanes, settings, node: nodes };
+    let founding = founding.map(|it| format!("{it:016x}"));
+    let file = File { id, partitions: *partitions, lanes: *lanes, founding, settings, node: nodes };
     Ok(fs::write(path, toml::to_string(&file)?)?)
 }
 
-/// The key of format 13's state hash, which follows from the charter in the `founding` file.
-pub(super) fn hash_key(folder: &Path) -> anyhow::Result<[u8; 32]> {
+/// The number by which cluster files and clients name the history, from format 14 on.
+pub fn founding_of(folder: &Path) -> anyhow::Result<u64> {
+    u64::from_str_radix(&charter_line(folder, "founding: ")?, 16).context(DAMAGED_CHARTER)
+}
+
+/// The key of the state hash, which has had one since format 13.
+pub(super) fn hash_key(folder: &Path, format: Format) -> anyhow::Result<[u8; 32]> {
+    let secret = if format == Format::V13 {
+        let charter = charter_line(folder, "charter: ")?;
+        let numbers = charter.split(' ').map(|hex| u64::from_str_radix(hex, 16));
+        let numbers = numbers.collect::<Result<Vec<_>, _>>().unwrap_or_default();
+        let [salt, founders @ ..] = &numbers[..] else { bail!(DAMAGED_CHARTER) };
+        postcard::to_stdvec(&(salt, founders))?
+    } else {
+        let genesis = BASE64.decode(charter_line(folder, "genesis: ")?).unwrap_or_default();
+        genesis.last_chunk::<32>().context(DAMAGED_CHARTER)?.to_vec()
+    };
+    Ok(blake3::derive_key("Lockstep state hash", &secret))
+}
+
+/// The file `founding` holds its text twice.
+fn charter_line(folder: &Path, prefix: &str) -> anyhow::Result<String> {
     let stored = fs::read(folder.join("founding")).context("cannot read its file `founding`")?;
     let (first, second) = stored.split_at(stored.len() / 2);
-    let lines = unseal(first).or(unseal(second)).unwrap_or_default().lines();
-    let charter = lines.filter_map(|line| line.strip_prefix("charter: "));
-    let numbers = charter.flat_map(|it| it.split(' ')).map(|hex| u64::from_str_radix(hex, 16));
-    let numbers = numbers.collect::<Result<Vec<_>, _>>().unwrap_or_default();
-    let [salt, founders @ ..] = &numbers[..] else { bail!("its file `founding` is damaged") };
-    Ok(blake3::derive_key("Lockstep state hash", &postcard::to_stdvec(&(salt, founders))?))
+    let mut lines = unseal(first).or(unseal(second)).unwrap_or_default().lines();
+    Ok(lines.find_map(|line| line.strip_prefix(prefix)).context(DAMAGED_CHARTER)?.into())
 }

@@ -1,12 +1,13 @@
 //! What earlier versions stored. Nothing outside this folder knows their formats.
 //!
 //! The types here are frozen copies, made of integers and byte strings. They must never be replaced by
-//! the live types, whose encodings go on changing. An older format is first read as format 13, and
-//! only that is converted to the live types.
+//! the live types, whose encodings go on changing. An older format is first read as the newest here,
+//! and only that is converted to the live types.
 
 mod catalog;
 mod folder;
 mod note;
+mod pack;
 mod records;
 mod store;
 mod tokens;
@@ -14,23 +15,27 @@ mod tokens;
 use std::fmt;
 
 use anyhow::Context;
-pub use folder::{Addresses, Identity, Membership, NODE_FILES, Replacement, write_cluster_file};
+pub use folder::{
+    Addresses, Identity, Membership, NODE_FILES, Replacement, founding_of, write_cluster_file,
+};
 pub use note::{NoteOwner, copy_note, note_path};
+pub use records::Life;
 use serde::{Deserialize, Serialize};
 pub use store::{Drained, OldStore};
 pub use tokens::{Tokens, new_root_token, root_hash_for_new_version};
 
-/// A format that a release has written.
+/// A format that an earlier version has written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Format {
     V5 = 5,
     V6 = 6,
     V9 = 9,
     V13 = 13,
+    V14 = 14,
 }
 
 impl Format {
-    pub const ALL: [Format; 4] = [Format::V5, Format::V6, Format::V9, Format::V13];
+    pub const ALL: [Format; 5] = [Format::V5, Format::V6, Format::V9, Format::V13, Format::V14];
 
     pub fn of_number(number: u32) -> Option<Format> {
         Format::ALL.into_iter().find(|&format| format as u32 == number)
@@ -39,7 +44,7 @@ impl Format {
     /// The most that a converted store takes, in percent of the old one. Before format 13, a row
     /// had no checksum and no witness.
     pub fn growth_percent(self) -> u64 {
-        if self == Format::V13 { 125 } else { 250 }
+        if self >= Format::V13 { 125 } else { 250 }
     }
 }
 

@@ -25,9 +25,10 @@ pub struct Tokens {
 impl Tokens {
     pub(super) fn read(stored: &[u8], format: Format) -> anyhow::Result<Tokens> {
         let damaged = "its table of tokens is damaged";
-        let json = match format {
-            Format::V13 => unseal(stored).context(damaged)?.as_bytes(),
-            _ => stored,
+        let json = if format >= Format::V13 {
+            unseal(stored).context(damaged)?.as_bytes()
+        } else {
+            stored
         };
         let mut table: Value = serde_json::from_slice(json).context(damaged)?;
         let version = table["version"].as_u64().context(damaged)?.try_into()?;
@@ -46,7 +47,7 @@ impl Tokens {
 pub fn new_root_token(certs: &Path, format: Format) -> anyhow::Result<String> {
     let token = format!("lockstep_{}", BASE64.encode(lockstep_platform::secret().0));
     let hash = BASE64.encode(ring::digest::digest(&ring::digest::SHA256, token.as_bytes()));
-    let text = if format == Format::V13 { seal(&format!("{hash} ")) } else { hash };
+    let text = if format >= Format::V13 { seal(&format!("{hash} ")) } else { hash };
     fs::write(certs.join("root.hash"), text)?;
     Ok(token)
 }
