@@ -35,6 +35,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     changes::{PendingEntries, Recording},
     exchange::{Holding, SentLog},
+    moves::Moving,
     schedule::{ArgumentChanges, Scheduler, Sums, Task},
     state::{
         CheckpointNumber, RecordShares, RecordTotals, Records, SlotSums, WriteBuffer, checksum,
@@ -62,6 +63,7 @@ pub struct Summary {
     pub sent_log: SentLog,
     pub record_shares: RecordShares,
     pub recording: Recording,
+    pub moving: Moving,
 }
 first_variant!(Summary);
 
@@ -142,12 +144,12 @@ impl Summary {
     }
 
     fn check_slot_sums(&self, total: StateHash) -> Result<(), Fault> {
-        let adds_up = total == self.sums.total().rows;
+        let adds_up = total == self.sums.total().rows + self.moving.foreign;
         adds_up.then_some(()).ok_or_else(|| corrupt("the slots' hashes do not add up to it"))
     }
 
     fn stored_hash(&self) -> StateHash {
-        let mut hash = self.sums.total().state;
+        let mut hash = self.sums.total().state + self.moving.foreign;
         hash -= self.records.unstored_hash() + self.catalog.hash();
         let builds = self.catalog.stored_builds();
         builds.fold(hash, |sum, digest| sum + weight_of_build(&layout::build_key(digest), digest))
@@ -175,6 +177,7 @@ impl Checkpoint {
         let summary = scheduler.summary(record_shares);
         (scheduler.exchange_mut().inbox.used_bytes, scheduler.slice_bytes) = (0, 0);
         scheduler.renew_ration();
+        scheduler.move_tasks.taken = summary.sums.complete();
         let state = scheduler.state_mut();
         let (write_buffer, checkpoint_number) = state.cache.take_write_buffer();
         let oldest = summary.tasks.iter().find(|task| !task.is_sum());

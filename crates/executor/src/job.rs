@@ -20,6 +20,7 @@ use crate::{
     bulk,
     changes::{Reading, Writing, Written},
     checkpoint::{self, Checkpoint, Restored},
+    moves,
     query::{QueryId, SnapshotPage, SnapshotPart},
     repair::{self, DigestScan, Donation, KeyRun, Place, Retrieval, Shelving},
     running,
@@ -50,7 +51,7 @@ pub enum Urgency {
     Scan,
     /// Long: a checkpoint, or part of a state transfer. It should yield the processor to execution.
     Background,
-    /// On the change log, or on a snapshot. A reader may be waiting, so it must not queue behind a checkpoint.
+    /// On the change log, on a snapshot, or for a move. A reader may be waiting, so it must not queue behind a checkpoint.
     Changes,
 }
 
@@ -64,7 +65,11 @@ impl Urgency {
             Urgency::Scan => 8,
             Urgency::Background => 4,
             // One writes, and each sibling may have one.
-            Urgency::Changes => 3 + running::MAX_RUNNING_READS + running::MAX_RUNNING_PAGES,
+            Urgency::Changes => {
+                3 + running::MAX_RUNNING_READS
+                    + running::MAX_RUNNING_PAGES
+                    + lockstep_model::moves::MAX_MOVES_PER_PARTITION
+            }
         }
     }
 }
@@ -74,6 +79,7 @@ pub(crate) enum Work {
     Load(Vec<LoadGroup>, LoadTicket),
     LoadArguments(TaskId, StoredArguments),
     LoadBuild(Digest),
+    ReadSlots(TaskId, moves::Reading),
     /// Lists the ids of some receipts, from this stored key on.
     ScanReceipts(Blob),
     Checkpoint {
@@ -105,7 +111,7 @@ pub(crate) enum Work {
     ReadChanges(Reader, Reading),
     ReadSnapshot {
         id: QueryId,
-        view: Arc<dyn View>,
+        snapshot: bulk::Snapshot,
         part: SnapshotPart,
         max_bytes: usize,
     },
@@ -124,6 +130,7 @@ pub(crate) enum Product {
     Loaded(Vec<Loaded>, LoadTicket),
     ArgumentsLoaded(TaskId, Op),
     BuildLoaded(Digest, Bytes),
+    SlotsRead(TaskId, moves::Found),
     ReceiptsScanned(ReceiptScan),
     Checkpointed {
         checkpoint_number: CheckpointNumber,
@@ -168,9 +175,10 @@ impl Job {
         match &self.0 {
             Work::Load(_, ticket) => ticket.urgency,
             Work::LoadArguments(..) | Work::LoadBuild(_) | Work::Restore(_) => Urgency::Load,
-            Work::WriteChanges(_) | Work::ReadChanges(..) | Work::ReadSnapshot { .. } => {
-                Urgency::Changes
-            }
+            Work::WriteChanges(_)
+            | Work::ReadSlots(..)
+            | Work::ReadChanges(..)
+            | Work::ReadSnapshot { .. } => Urgency::Changes,
             _ => Urgency::Background,
         }
     }
@@ -198,6 +206,9 @@ impl Job {
             }
             Work::LoadArguments(task, stored) => {
                 Product::ArgumentsLoaded(task, stored.load(&**store)?)
+            }
+            Work::ReadSlots(task, reading) => {
+                Product::SlotsRead(task, reading.run(&*store.clone().snapshot())?)
             }
             Work::LoadBuild(digest) => {
                 Product::BuildLoaded(digest, checkpoint::read_build(&**store, digest)?)
@@ -251,8 +262,8 @@ impl Job {
                 let found = reading.run(store.change_log());
                 Product::ChangesRead(reader, reading.range, found)
             }
-            Work::ReadSnapshot { id, view, part, max_bytes } => {
-                Product::SnapshotRead(id, bulk::read_page(&*view, part, hash_key, max_bytes)?)
+            Work::ReadSnapshot { id, snapshot, part, max_bytes } => {
+                Product::SnapshotRead(id, bulk::read_page(&snapshot, part, hash_key, max_bytes)?)
             }
         }))
     }

@@ -14,6 +14,7 @@
 //! - `state` and `checkpoint`: the rows in memory, and how they become durable.
 //! - `repair`: what happens to a replica that is wrong or too far behind.
 //! - `changes`: the record of what transactions did. `query` has what readers may ask of it.
+//! - `moves`: how slots pass to another partition.
 //! - `bulk`: whole stores in and out, for migration, backup and restore.
 //!
 //! Nothing here does I/O. A driver calls any of [`Replica::receive`] and [`Replica::finished`],
@@ -28,6 +29,7 @@ mod context;
 mod exchange;
 mod job;
 mod mirrors;
+mod moves;
 #[cfg(test)]
 mod no_procedures;
 mod prefetch;
@@ -101,6 +103,8 @@ pub struct Status {
     pub change_gap: Option<std::ops::Range<lockstep_model::Position>>,
     /// Unfinished tasks.
     pub task_bytes: u64,
+    /// Whether it holds rows of slots that its partition does not own, as it does during a move.
+    pub has_foreign_rows: bool,
     /// For an operator: why the replica is not serving, how far a state transfer has got, and
     /// which hashes do not match.
     pub notes: Vec<String>,

@@ -326,12 +326,18 @@ impl Replica {
                 status.sent_log_bytes = running.scheduler.exchange().sent_log.bytes() as u64;
                 status.inbox_bytes = running.scheduler.exchange().inbox.bytes() as u64;
                 status.archive_bytes = running.archive.bytes() as u64;
+                status.has_foreign_rows = running.scheduler.moving().foreign != Default::default();
                 status.task_bytes = running.scheduler.task_bytes() as u64;
                 let (change_log, recorder) = (&running.change_log, running.scheduler.recorder());
                 status.change_log_bytes = change_log.holdings.bytes;
                 status.pending_entry_bytes =
                     recorder.unstored_bytes() as u64 + recorder.recording.stored_bytes();
                 status.change_gap = change_log.first_gap(recorder);
+                status.notes.extend(running.scheduler.move_tasks.unproven.keys().map(|id| {
+                    format!(
+                        "ALARM: the slots of move {id} lack their source's hash, and stay locked"
+                    )
+                }));
                 status.notes.extend(change_log.notes(recorder));
                 status.notes.extend(impediment.into_iter().chain(running.audit.notes()));
             }

@@ -133,8 +133,16 @@ fn unknown() -> Status {
 }
 
 fn describe(config: &Config) -> api::Config {
-    let Config { version, format, placement, registrars, recording: _, recording_until, backup } =
-        config;
+    let Config {
+        version,
+        format,
+        placement,
+        moves: _,
+        registrars,
+        recording: _,
+        recording_until,
+        backup,
+    } = config;
     let lanes = placement.topology().all_partitions().map(|it| placement.dispatcher_of(it));
     api::Config {
         version: *version,

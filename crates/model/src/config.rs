@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BackupPlan, LogTime, NodeId, PartitionId, Placement, Topology, Zone,
     codec::{FORMAT_VERSION, FORMATS},
+    moves::Moves,
 };
 
 const REGISTRARS_PER_ZONE: u16 = 3;
@@ -27,6 +28,7 @@ pub struct Config {
     /// The format that the cluster stores, sends and behaves by.
     pub format: u32,
     pub placement: Placement,
+    pub moves: Moves,
     /// The replicas that record the sequencers' starts, so that no sequencer votes on a former folder.
     pub registrars: Vec<NodeId>,
     /// Whether replicas keep a change log even without a backup. See [`Config::records`].
@@ -50,8 +52,10 @@ pub struct ConfigChange {
 pub enum BadChange {
     #[error("the configuration is now at version {0}: read it again, and repeat the change")]
     Conflict(u32),
-    #[error("slots cannot move to other partitions, nor partitions to other lanes")]
+    #[error("a slot changes its owner only by a move, and the lanes cannot be changed")]
     Placement,
+    #[error("{0}")]
+    Move(&'static str),
     #[error("the registrars cannot be changed")]
     Registrars,
     #[error("the format can only rise, and no higher than {FORMAT_VERSION}")]
@@ -68,6 +72,7 @@ impl Config {
             version: 0,
             format: FORMAT_VERSION,
             placement: topology.into(),
+            moves: Moves::default(),
             registrars: partitions.zip(zones).map(|(id, zone)| NodeId::Replica(id, zone)).collect(),
             recording: false,
             recording_until: None,
@@ -103,6 +108,7 @@ impl Config {
             version,
             format,
             placement,
+            moves: _,
             registrars,
             recording: _,
             recording_until: _,
@@ -117,7 +123,7 @@ impl Config {
         } else if *registrars != self.registrars {
             Err(BadChange::Registrars)
         } else {
-            Ok(())
+            self.check_moves(next)
         }
     }
 }

@@ -45,6 +45,8 @@ impl Tenant {
     /// Every caller of a cluster that has no tokens.
     pub const ANYONE: Tenant = Tenant(0);
     pub const ROOT: Tenant = Tenant(1);
+    /// No token has this number. It pays for the disk reads of [moves](crate::moves).
+    pub const MOVES: Tenant = Tenant(u32::MAX);
 }
 
 /// A tenant's claim on a busy partition, relative to those of the other tenants that want it.

@@ -53,7 +53,10 @@ impl Message {
             Message::Order(Order::Cut { .. } | Order::SyncedEntry { .. })
             | Message::Order(Order::Held { .. } | Order::WantHeld(_)) => Kind::Cut,
             Message::Order(
-                Order::Epochs { .. } | Order::SyncedEpochs { .. } | Order::Configure(_),
+                Order::Epochs { .. }
+                | Order::SyncedEpochs { .. }
+                | Order::Configure(_)
+                | Order::Wishes(..),
             ) => Kind::Epochs,
             Message::Order(Order::Committed { .. } | Order::Late { .. })
             | Message::Order(Order::Ping { .. } | Order::Pong { .. }) => Kind::Timing,
@@ -66,7 +69,7 @@ impl Message {
             | Message::Up(Up::Checkpoint { .. } | Up::Reclaims(_))
             | Message::Tokens(_) => Kind::Status,
             Message::Down(Down::Slices(_)) => Kind::Slices,
-            Message::Up(Up::Pull { .. } | Up::Busy) => Kind::Pull,
+            Message::Up(Up::Pull { .. } | Up::Busy | Up::Wishes(_)) => Kind::Pull,
             Message::Sibling(_) => Kind::Sibling,
             Message::RowSets(_) => Kind::RowSets,
             Message::ExecResults { .. } => Kind::ExecResults,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{LaneId, NodeId, PartitionId, Zone};
+use crate::{LaneId, NodeId, PartitionId, SlotSet, Zone};
 
 /// The part of a key that decides its place: what stands between the first `{` and the next `}`,
 /// or the whole key if there is nothing there. Keys with one tag share a partition.
@@ -53,6 +53,10 @@ pub struct Slot(pub u16);
 impl Slot {
     pub const COUNT: u16 = 16_384;
 
+    pub fn all() -> impl Iterator<Item = Slot> {
+        (0..Slot::COUNT).map(Slot)
+    }
+
     #[inline]
     pub fn of_tag(tag: &[u8]) -> Slot {
         Slot::of_fingerprint(crate::message::fingerprint(tag))
@@ -71,7 +75,8 @@ impl Slot {
 
 /// Which partition owns each slot, and which lane feeds each partition. It is part of the
 /// [`Config`](crate::Config), and cheap to clone.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedPlacement", into = "EncodedPlacement")]
 pub struct Placement {
     /// 0 when a history begins, and one more with each change.
     version: u32,
@@ -79,13 +84,61 @@ pub struct Placement {
     /// The slot map: the owners of the first slots, which repeat for the rest. With an entry for every
     /// slot it can say anything, and a new cluster's has only one for each partition.
     owners: Arc<[PartitionId]>,
+    /// The length that the slot map had when the history began.
+    period: u16,
+}
+
+/// Every change to the configuration goes to every node, so it should not take a byte for each slot.
+#[derive(Debug, Serialize, Deserialize)]
+struct EncodedPlacement {
+    version: u32,
+    topology: Topology,
+    period: u16,
+    /// Each owner, and how many entries in a row it has in the order of [`dealt`].
+    runs: Vec<(PartitionId, u16)>,
+}
+
+/// The places of a slot map, with those that had one entry of the first map together.
+fn dealt(period: u16, length: usize) -> impl Iterator<Item = usize> {
+    (0..period.into()).flat_map(move |first| (first..length).step_by(period.into()))
+}
+
+impl From<Placement> for EncodedPlacement {
+    fn from(Placement { version, topology, owners, period }: Placement) -> EncodedPlacement {
+        let owners = Vec::from_iter(dealt(period, owners.len()).map(|at| owners[at]));
+        let runs = owners.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u16)).collect();
+        EncodedPlacement { version, topology, period, runs }
+    }
+}
+
+impl From<EncodedPlacement> for Placement {
+    fn from(EncodedPlacement { version, topology, period, runs }: EncodedPlacement) -> Placement {
+        let entries = runs.iter().flat_map(|&(owner, count)| (0..count).map(move |_| owner));
+        let entries = Vec::from_iter(entries.take(Slot::COUNT.into()));
+        let mut owners = entries.clone();
+        dealt(period, entries.len()).zip(entries).for_each(|(at, owner)| owners[at] = owner);
+        Placement { version, topology, owners: owners.into(), period }
+    }
+}
+
+impl std::fmt::Debug for Placement {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        EncodedPlacement::from(self.clone()).fmt(f)
+    }
 }
 
 impl Placement {
     pub fn with_owners(topology: Topology, owners: Arc<[PartitionId]>) -> Placement {
         assert!((1..=Slot::COUNT.into()).contains(&owners.len()), "each slot has one owner");
         assert!(owners.iter().all(|owner| owner.0 < topology.partitions), "each owner exists");
-        Placement { version: 0, topology, owners }
+        Placement { version: 0, topology, period: owners.len() as u16, owners }
+    }
+
+    /// The next version, in which these slots have another owner.
+    pub fn with_owner(&self, slots: &SlotSet, owner: PartitionId) -> Placement {
+        let mut owners = Vec::from_iter(Slot::all().map(|slot| self.partition_of_slot(slot)));
+        slots.iter().for_each(|slot| owners[usize::from(slot.0)] = owner);
+        Placement { version: self.version + 1, owners: owners.into(), ..*self }
     }
 
     #[inline]

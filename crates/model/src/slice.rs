@@ -34,6 +34,8 @@ pub struct Slice {
     pub wall_ms: u64,
     /// The configuration that begins with this epoch, if one does. Every partition then has a slice.
     pub config: Option<Arc<Config>>,
+    /// The [moves](crate::moves) in whose step this partition has work. That comes before all else.
+    pub move_steps: Vec<crate::moves::MoveId>,
     /// The cross-partition work, which takes its locks first, round by round.
     pub rounds: [Round; ROUNDS],
     /// How many loans and hosted transactions there are together.

@@ -24,7 +24,7 @@ impl World {
         self.configure(via, |current| current.with_recording_lease(end));
     }
 
-    fn configure(&mut self, via: NodeId, next: impl FnOnce(&Config) -> Config) {
+    pub fn configure(&mut self, via: NodeId, next: impl FnOnce(&Config) -> Config) {
         let Some(process) = &self.machine(via).process else { return };
         let Core::Sequencer(sequencer) = &process.core else { panic!("{via} is a replica") };
         if let Some(current) = sequencer.config(process.clock.read(self.now)) {

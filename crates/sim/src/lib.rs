@@ -24,6 +24,7 @@ mod id_rules;
 mod log_disk;
 mod log_history;
 mod machine;
+mod moves;
 mod nemesis;
 mod network;
 mod operator;

@@ -83,7 +83,7 @@ impl LogHistory {
     fn follow_config(&mut self, record: &EpochRecord) {
         let epoch = record.epoch;
         if let Some(change) = &record.config_change {
-            self.config_at(epoch).check_change(&change.config).expect("the leader checks changes");
+            crate::moves::check_change(self.config_at(epoch), &change.config);
             let earlier = self.changes.insert(change.nonce, Some(epoch));
             assert_eq!(
                 earlier, None,

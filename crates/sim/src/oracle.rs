@@ -3,15 +3,15 @@
 //! It knows nothing of slices, locks, loans, caches or checkpoints. Partitions appear only as the
 //! buckets in which it adds up hashes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_model::{
-    Blob, Env, Epoch, ExecResult, HashMap, NodeId, PartitionId, Placement, Position, Seed,
-    Settings, StateHash, Topology, Workspace,
+    Blob, Env, Epoch, ExecResult, HashMap, LogTime, NodeId, PartitionId, Placement, Position, Seed,
+    Settings, Slot, StateHash, Topology, Workspace,
     catalog::Catalog,
     codec, evaluate,
     log::{self, Batch, EpochRecord},
-    txn::{Op, Txn},
+    txn::{Op, ReadWriteSet, Txn},
 };
 
 use crate::{
@@ -29,8 +29,10 @@ pub struct Oracle {
     pub ids: IdRules,
     /// By partition: the most memory that the records made so far can take.
     record_bytes: Vec<usize>,
+    /// By partition: when it last got slots, by a move or at the genesis.
+    adopted_at: Vec<LogTime>,
     /// The look-ups and recalls that came after their id's window, each with the id's partition. It is
-    /// `None` if the window ended before the genesis, so that no replica has ever had the record.
+    /// `None` if the window ended before that last got slots, which bring no such records.
     late_asks: HashMap<(NodeId, u64, u64, u32), Option<PartitionId>>,
     catalog: Catalog,
     /// Kept only for a world with backups.
@@ -55,6 +57,8 @@ pub struct Run {
     pub took_effect: bool,
     /// Whether it came after its id's window.
     pub is_late: bool,
+    /// Whether it was sent to a former owner of one of its slots.
+    pub is_misplaced: bool,
     /// See [`IdRules::binds_until`].
     pub binds_until: u64,
 }
@@ -71,6 +75,7 @@ impl Oracle {
         let current = Vec::from_iter(current_rows.iter().map(|&rows| rows + catalog.hash()));
         Oracle {
             placement,
+            adopted_at: vec![settings.genesis.time; topology.partitions.into()],
             ids: IdRules::new(settings.clone()),
             settings,
             rows,
@@ -121,36 +126,65 @@ impl Oracle {
         &self.catalog
     }
 
-    pub fn placement(&self) -> &Placement {
-        &self.placement
-    }
-
     pub fn version_of(&self, module: &str) -> u32 {
         let end = Position { epoch: Epoch(u64::MAX), index: 0 };
         self.catalog.find(module.as_bytes(), end).map_or(0, |module| module.info.version)
     }
 
+    /// The hashes of rows go with their slots. Those of records stay where they were made.
+    fn follow(&mut self, placement: &Placement, time: LogTime) {
+        if *placement == self.placement {
+            return;
+        }
+        let owners =
+            |slot| [&self.placement, placement].map(|it| it.partition_of_slot(slot).index());
+        for (key, value) in &self.rows {
+            let [old, new] = owners(Slot::of_key(key));
+            for hashes in
+                [&mut self.current, &mut self.current_rows].into_iter().filter(|_| old != new)
+            {
+                hashes[old] -= self.settings.hash_key.of_row(key, value);
+                hashes[new] += self.settings.hash_key.of_row(key, value);
+            }
+        }
+        for [old, new] in
+            BTreeSet::from_iter(Slot::all().map(owners).filter(|[old, new]| old != new))
+        {
+            self.record_bytes[new] = self.record_bytes[new].saturating_add(self.record_bytes[old]);
+            self.adopted_at[new] = time;
+        }
+        self.placement = placement.clone();
+    }
+
     pub fn run_epoch(&mut self, record: &EpochRecord, contents: &Contents) -> Vec<Run> {
         let Contents { batches } = contents;
+        if let Some(change) = &record.config_change {
+            self.follow(&change.config.placement, record.time);
+        }
         let life = self.settings.receipt_retention.map(|it| it + self.settings.copy_lifetime);
         let is_due = life.is_some_and(|life| record.receipts_since + life <= record.time);
         assert!(is_due || record.receipts_since.millis == 0, "receipts are purged too early");
         let mut envelopes = Vec::new();
         for (batch, offsets) in log::order(batches) {
-            let locals = batch.locals.iter().map(|(_, section)| section);
-            for section in batch.cross_partition.iter().chain(locals) {
+            let locals = batch.locals.iter().map(|(home, section)| (Some(*home), section));
+            for (home, section) in batch.cross_partition.iter().map(|it| (None, it)).chain(locals) {
                 for (ordinal, txn) in (section.first_ordinal..).zip(section.encoded_txns()) {
-                    envelopes.push((offsets.index_of(ordinal), batch, ordinal, txn));
+                    envelopes.push((offsets.index_of(ordinal), batch, ordinal, txn, home));
                 }
             }
         }
         envelopes.sort_by_key(|&(index, ..)| index);
 
         let mut runs = Vec::new();
-        for (index, Batch { id, deadline, .. }, ordinal, txn) in envelopes {
+        for (index, Batch { id, deadline, .. }, ordinal, txn, home) in envelopes {
             assert_eq!(index as usize, runs.len(), "an epoch's indexes have a gap or a repeat");
             let txn: Txn = codec::decode(txn).expect("the log holds transactions");
             let (position, time) = (Position { epoch: record.epoch, index }, record.time);
+            let ReadWriteSet { accesses, request, .. } = &txn.read_write_set;
+            let keys = accesses.iter().map(|access| Slot::of_key(&access.key));
+            let is_misplaced = keys.chain(request.map(|it| it.slot)).any(|slot| {
+                home.is_some_and(|home| self.placement.partition_of_slot(slot) != home)
+            });
             let (exec_result, took_effect) = match &txn.op {
                 op if op.changes_catalog() => {
                     let mut added = StateHash::default();
@@ -170,7 +204,7 @@ impl Oracle {
                         receipts_since: record.receipts_since,
                     };
                     let env = Env { position, wall_ms: record.wall_ms, seed };
-                    self.run(&txn, env, record, time > *deadline)
+                    self.run(&txn, env, record, time > *deadline || is_misplaced)
                 }
             };
             let (copy, origin) = ((id.origin, id.boot, id.number, ordinal), id.origin);
@@ -179,9 +213,9 @@ impl Oracle {
             if let (true, Op::LookUp | Op::Recall, Some(it)) =
                 (is_late, &txn.op, txn.read_write_set.request)
             {
-                let genesis = self.settings.genesis.time;
-                let is_inherited = self.ids.window(&txn).is_some_and(|it| it.1 < genesis.millis);
                 let home = self.placement.partition_of_slot(it.slot);
+                let adopted_at = self.adopted_at[home.index()];
+                let is_inherited = self.ids.window(&txn).is_some_and(|it| it.1 < adopted_at.millis);
                 self.late_asks.insert(copy, (!is_inherited).then_some(home));
             }
             let binds_until = self.ids.binds_until(&txn, time);
@@ -192,6 +226,7 @@ impl Oracle {
                 exec_result,
                 took_effect,
                 is_late,
+                is_misplaced,
                 binds_until,
             });
         }

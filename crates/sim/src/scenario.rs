@@ -48,6 +48,8 @@ pub struct Scenario {
     /// Whether readers follow the change logs and copy snapshots, and whether the history begins with recording on.
     pub has_backups: bool,
     pub records_from_start: bool,
+    /// Whether an operator moves slots throughout the faults.
+    pub moves_slots: bool,
 
     pub tags: u64,
     /// How many tokens the requests come with. With none, the cluster is open.
@@ -144,6 +146,7 @@ impl Scenario {
             owes_service,
             has_backups,
             records_from_start: has_backups && backup_dice.percent(80),
+            moves_slots: Dice::new(seed.rotate_left(24)).percent(60),
             costs: Costs::draw(dice),
             distance_us: 0,
             link_us: dice.spread(100, 4 * MS),
@@ -214,6 +217,7 @@ impl Scenario {
             owes_service: false,
             has_backups: false,
             records_from_start: false,
+            moves_slots: false,
             costs: Costs::REALISTIC,
             link_us: MS,
             distance_us: 0,

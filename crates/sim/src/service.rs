@@ -317,7 +317,8 @@ impl World {
     /// A tag of that partition, with its braces, that starts with `name`.
     pub fn tag_on(&self, partition: PartitionId, name: &str) -> String {
         let mut tags = (0..).map(|number| format!("{{{name}-{number}}}"));
-        let is_there = |tag: &String| self.placement.partition_of(tag.as_bytes()) == partition;
+        let is_there =
+            |tag: &String| self.config().placement.partition_of(tag.as_bytes()) == partition;
         tags.find(is_there).expect("every partition has tags")
     }
 }

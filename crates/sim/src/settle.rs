@@ -38,6 +38,7 @@ impl World {
         let mut requests: Vec<_> = anywhere.iter().map(|&via| (via, read.clone())).collect();
         requests.extend(anywhere.iter().copied().cycle().zip(writes));
         self.demand_commits(requests);
+        self.demand_end_of_moves();
         self.demand_true_time();
 
         let head = self.log_history.head().clone();

@@ -82,6 +82,11 @@ pub enum Seen {
     ConfigRefused,
     /// A record has restated a configuration that a newer one had replaced.
     OldConfigRestated,
+    MoveSwitched,
+    MoveCancelled,
+    /// A fault was aimed at a step or a switch.
+    MoveAmbushed,
+    CopyMisplaced,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -34,6 +34,7 @@ const MAX_EVENTS: u64 = 50_000_000;
 
 pub struct World {
     pub(crate) scenario: Scenario,
+    /// By which clients route. It may be out of date.
     pub(crate) placement: Placement,
     pub(crate) dice: Dice,
     pub(crate) now: Micros,
@@ -63,6 +64,7 @@ pub struct World {
     pub(crate) oracle: Oracle,
     pub(crate) audit: Audit,
     pub(crate) backups: Backups,
+    pub(crate) movers: crate::moves::Movers,
     pub(crate) stage_log: crate::stages::StageLog,
     pub(crate) tally: Tally,
     pub(crate) digest: Xxh3Default,
@@ -104,6 +106,7 @@ pub(crate) enum Event {
     },
     Meddle(NodeId),
     Reconfigure,
+    Reshape,
     StepWallClocks(Zone),
     /// The end of [`Incident::Unread`](crate::Incident::Unread).
     ResumeReading,
@@ -167,6 +170,7 @@ impl World {
             oracle: Oracle::new(topology, scenario.settings.clone(), Inheritance::of(&scenario)),
             audit: Audit::default(),
             backups: Backups::new(&scenario),
+            movers: crate::moves::Movers::new(scenario.seed),
             stage_log: Default::default(),
             tally: Tally::default(),
             digest: Xxh3Default::new(),
@@ -205,6 +209,9 @@ impl World {
         if world.dice.percent(70) {
             let zone = world.dice.pick(&Zone::ALL);
             world.step_wall_clocks(zone);
+        }
+        if world.scenario.moves_slots {
+            world.reshape();
         }
         match world.scenario.seed % 50 {
             17 => world.run_with_full_disks(world.scenario.storm_us),
@@ -274,6 +281,7 @@ impl World {
             Event::BringBack(node) => self.bring_back(node),
             Event::Return { node, knowing } => self.return_name(node, knowing),
             Event::Reconfigure => self.reconfigure(),
+            Event::Reshape => self.reshape(),
             Event::StepWallClocks(zone) => self.step_wall_clocks(zone),
             Event::Meddle(_) if self.healed => {}
             Event::Meddle(node) => self.meddle(node),

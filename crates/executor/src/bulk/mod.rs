@@ -15,7 +15,7 @@ mod reader;
 
 pub use builder::{Beginning, BuildError, Built, StoreBuilder};
 use lockstep_model::{Slot, tag_of};
-pub use pages::read_page;
+pub use pages::{Snapshot, read_page};
 pub use reader::{SlotRows, read_slot};
 
 /// Sorts keys by slot, and within a slot keeps each tag's keys together.

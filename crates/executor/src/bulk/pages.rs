@@ -1,10 +1,10 @@
 //! Turns a settled checkpoint into the pages of a snapshot, in their [portable](lockstep_portable) format.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Digest, HashKey, Slot, StateHash,
+    Blob, Config, Digest, HashKey, PartitionId, Slot, StateHash,
     codec::{self, FORMAT_VERSION},
     store::{Fault, View},
     txn::IdempotencyRecord,
@@ -24,6 +24,14 @@ use crate::{
     },
 };
 
+/// A settled checkpoint. Its pages leave out what [moves](crate::moves) have left of other partitions' slots.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub view: Arc<dyn View>,
+    pub config: Arc<Config>,
+    pub partition: PartitionId,
+}
+
 /// Where a range of slots goes on.
 #[derive(Serialize, Deserialize)]
 enum Cursor {
@@ -36,13 +44,19 @@ enum Cursor {
 
 /// A page of about `max_bytes` before compression, or `None` if there is no such part.
 pub fn read_page(
-    view: &dyn View,
+    Snapshot { view, config, partition }: &Snapshot,
     part: SnapshotPart,
     hash_key: &HashKey,
     max_bytes: usize,
 ) -> Result<Option<SnapshotPage>, Fault> {
+    let view = &**view;
+    let is_owned = |slot: u32| config.placement.partition_of_slot(Slot(slot as u16)) == *partition;
     let (data, cursor) = match part {
-        SnapshotPart::Head => (portable::pack(&head(view, hash_key)?), None),
+        SnapshotPart::Head => {
+            let mut head = head(view, hash_key)?;
+            head.slot_hashes.retain(|it| is_owned(it.slot));
+            (portable::pack(&head), None)
+        }
         SnapshotPart::Build(digest) if view.get(&layout::build_key(digest))?.is_none() => {
             return Ok(None);
         }
@@ -58,6 +72,9 @@ pub fn read_page(
                 Cursor::Receipts(from) => receipts(view, &slots, from, max_bytes, &mut page)?,
                 Cursor::Records(from) => records(view, &slots, from, max_bytes, &mut page)?,
             };
+            page.rows.retain(|row| is_owned(Slot::of_key(&row.key).0.into()));
+            page.receipts.retain(|it| is_owned(it.slot));
+            page.records.retain(|it| it.slot >= Slot::COUNT.into() || is_owned(it.slot));
             (portable::pack(&page), next)
         }
     };

@@ -179,6 +179,18 @@ impl Exchange {
         Ok(change)
     }
 
+    /// Sends a page of a [move](crate::moves). It needs no room, since the replica asks for a step only if it has some.
+    pub fn send_page(
+        &mut self,
+        to: PartitionId,
+        id: LoanId,
+        page: &RowSet,
+        outgoing: &mut Outgoing,
+    ) {
+        self.encode(page, outgoing);
+        self.send_encoded(Leg::Returns, to, id, outgoing);
+    }
+
     /// Returns the size of the row set.
     fn encode(&mut self, row_set: &RowSet, outgoing: &mut Outgoing) -> usize {
         self.encoded.clear();

@@ -8,7 +8,7 @@
 //! This file is the turn, and the jobs that the turn starts. `messages` takes in what arrives
 //! between turns, `health` judges what the replica is fit for, `disk_room` what its disk can take,
 //! and `trailing` is for when it or a sibling is too far behind for the dispatchers and lenders.
-//! `readers` and `snapshots` serve backups.
+//! `readers` and `snapshots` serve backups, and `wishes` paces moves.
 
 mod disk_room;
 mod health;
@@ -17,6 +17,7 @@ mod pace;
 mod readers;
 mod snapshots;
 mod trailing;
+mod wishes;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -24,6 +25,7 @@ use lockstep_model::{
     Epoch, Event, NodeId, PartitionId, Pull, Time, Zone,
     change_log::Holdings,
     message::{Leg, Message, Payer, ReconQuery, Relayed, RowSetRun, RowSets, Up, Watermark},
+    moves::Wish,
     slice::LoanId,
     store::Fault,
 };
@@ -63,6 +65,8 @@ pub struct Running {
     pub change_log: Keeper,
     readers: Readers,
     snapshots: Snapshots,
+    /// What it last told the epoch leader of its moves, and when.
+    wished: (Vec<Wish>, Time),
     /// That of the stored checkpoint.
     pub watermark: Watermark,
     disk_room: DiskRoom,
@@ -129,6 +133,7 @@ impl Running {
             change_log: Keeper::new(holdings, now),
             readers: Readers::default(),
             snapshots: Snapshots::default(),
+            wished: (Vec::new(), now),
             watermark,
             disk_room: DiskRoom::new(measurement, now),
             disk_overdraft,
@@ -170,6 +175,7 @@ impl Running {
                 context.counters.add(Event::Loaded, loaded.len());
                 self.scheduler.loaded(loaded, ticket);
             }
+            Product::SlotsRead(task, found) => self.scheduler.slots_read(task, found),
             Product::ArgumentsLoaded(task, op) => self.scheduler.arguments_loaded(task, op),
             Product::BuildLoaded(digest, code) => {
                 context.counters.count(Event::BuildLoaded);
@@ -196,6 +202,7 @@ impl Running {
                 self.scheduler.state_mut().cache.checkpointed(checkpoint_number);
                 self.scheduler.state_mut().records.receipts.checkpointed(receipts);
                 self.scheduler.arguments_stored();
+                self.scheduler.move_tasks.stored = self.scheduler.move_tasks.taken;
                 self.scheduler.recorder_mut().checkpointed();
                 self.scheduler.state_mut().catalog.checkpointed();
                 (self.watermark, self.checkpointing) = (watermark, false);
@@ -276,6 +283,7 @@ impl Running {
 
         if !winding_down {
             self.start_loads(context);
+            self.tend_moves(context);
             self.tend_changes(context);
             self.snapshots.start_jobs(context);
             self.start_checkpoint(context);
@@ -593,7 +601,7 @@ impl Running {
             let has_entries = self.scheduler.recorder().unstored_bytes() > 0;
             context.counters.add(Event::EntriesStored, usize::from(has_entries));
             if is_settled {
-                self.snapshots.taken(context);
+                self.snapshots.taken(self.scheduler.config(), context);
             }
             let checkpoint = Box::new(Checkpoint::take(&mut self.scheduler, context.record_shares));
             context.counters.add(Event::ArgumentsStored, checkpoint.stored_arguments());

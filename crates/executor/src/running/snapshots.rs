@@ -13,10 +13,11 @@ use std::{
     sync::Arc,
 };
 
-use lockstep_model::{Event, Time, store::View};
+use lockstep_model::{Config, Event, Time, store::View};
 
 use super::Running;
 use crate::{
+    bulk::Snapshot,
     context::Context,
     job::Work,
     query::{Lease, QueryId, Reply, SnapshotPage, SnapshotPart, Unanswered},
@@ -34,11 +35,11 @@ pub struct Snapshots {
     /// While set, no slice is admitted. It holds the time at which the replica gives up.
     pause: Option<Time>,
     rest_until: Time,
-    /// The queries that get the checkpoint which is being stored.
-    storing: Vec<QueryId>,
+    /// The queries that get the checkpoint which is being stored, each with its configuration.
+    storing: Vec<(QueryId, Arc<Config>)>,
     /// Each with its end.
-    leases: BTreeMap<Lease, (Arc<dyn View>, Time)>,
-    queued_pages: VecDeque<(QueryId, Arc<dyn View>, SnapshotPart)>,
+    leases: BTreeMap<Lease, (Snapshot, Time)>,
+    queued_pages: VecDeque<(QueryId, Snapshot, SnapshotPart)>,
     running_pages: usize,
 }
 
@@ -60,9 +61,9 @@ impl Snapshots {
             _ if self.queued_pages.len() >= MAX_QUEUED_PAGES => {
                 context.answer(id, Err(Unanswered::Busy))
             }
-            Some((view, end)) => {
+            Some((snapshot, end)) => {
                 *end = context.now + context.tuning.executor.snapshot_lease;
-                self.queued_pages.push_back((id, view.clone(), part));
+                self.queued_pages.push_back((id, snapshot.clone(), part));
             }
         }
     }
@@ -79,17 +80,17 @@ impl Snapshots {
 
     pub fn start_jobs(&mut self, context: &mut Context) {
         while self.running_pages < MAX_RUNNING_PAGES
-            && let Some((id, view, part)) = self.queued_pages.pop_front()
+            && let Some((id, snapshot, part)) = self.queued_pages.pop_front()
         {
             self.running_pages += 1;
             let max_bytes = context.tuning.executor.page_bytes;
-            context.start(Work::ReadSnapshot { id, view, part, max_bytes });
+            context.start(Work::ReadSnapshot { id, snapshot, part, max_bytes });
         }
     }
 
     /// Ends the pause, since the checkpoint that is being taken is settled.
-    pub fn taken(&mut self, context: &Context) {
-        self.storing = self.end_pause(context).collect();
+    pub fn taken(&mut self, config: &Arc<Config>, context: &Context) {
+        self.storing = self.end_pause(context).map(|id| (id, config.clone())).collect();
     }
 
     fn end_pause(&mut self, context: &Context) -> impl Iterator<Item = QueryId> + use<> {
@@ -143,9 +144,10 @@ impl Running {
     pub(super) fn lease_snapshot(&mut self, view: &Arc<dyn View>, context: &mut Context) {
         let (epoch, branch) = (self.watermark.through, self.branch());
         let lifetime = context.tuning.executor.snapshot_lease;
-        for id in std::mem::take(&mut self.snapshots.storing) {
+        for (id, config) in std::mem::take(&mut self.snapshots.storing) {
             let lease = Lease(context.random.u64(..));
-            self.snapshots.leases.insert(lease, (view.clone(), context.now + lifetime));
+            let snapshot = Snapshot { view: view.clone(), config, partition: context.partition };
+            self.snapshots.leases.insert(lease, (snapshot, context.now + lifetime));
             context.counters.count(Event::SnapshotOpened);
             context.answer(id, Ok(Reply::Snapshot { lease, epoch, branch, lifetime }));
         }

@@ -90,7 +90,7 @@ impl Spares {
                 run.borrowing = Borrowing::default();
             }
             Duty::Lend(lend) => (lend.accesses, lend.portions) = Default::default(),
-            Duty::Deposit(_) => return,
+            Duty::Deposit(_) | Duty::Move(_) => return,
         }
         self.0.push(task);
     }

@@ -96,6 +96,10 @@ impl Tally {
 }
 
 impl Sums {
+    pub fn complete(&self) -> Epoch {
+        self.complete
+    }
+
     /// Of a state in which every task up to `complete` has finished, and no other has been admitted.
     pub fn at(complete: Epoch, hash: Hashes) -> Sums {
         Sums { complete, hash, ..Sums::default() }

@@ -28,6 +28,8 @@ pub enum Kind {
     Tag,
     Request,
     Loan,
+    /// Stands for all the slots of a [move](super::moving).
+    Slots,
 }
 
 pub type Name<'a> = (Kind, &'a [u8]);

@@ -62,6 +62,6 @@ fn prefetch_vectors(task: &Task) {
             }
         }
         Duty::Lend(lend) => prefetch(&lend.accesses[..]),
-        Duty::Deposit(_) => {}
+        Duty::Deposit(_) | Duty::Move(_) => {}
     }
 }

@@ -42,12 +42,6 @@ impl<T: Copy + Eq> Index<T> {
         let entry = self.shards[shard].find_entry(spread(short), |e| *e == (short, value));
         entry.map(|entry| entry.remove()).is_ok()
     }
-
-    /// Every value in the shards of these hashes, in no fixed order. A hash's top 16 bits decide its shard.
-    pub fn in_shards_of(&self, hashes: impl Iterator<Item = u64>) -> impl Iterator<Item = T> {
-        let shards = std::collections::BTreeSet::from_iter(hashes.map(|hash| split(hash).0));
-        shards.into_iter().flat_map(|shard| self.shards[shard].iter().map(|&(_, value)| value))
-    }
 }
 
 /// Removals leave marks that fill a table too. By itself it would then double, even if half empty.

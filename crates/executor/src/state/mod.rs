@@ -22,6 +22,7 @@ mod records;
 mod row_hashes;
 mod rows;
 mod slot_sums;
+mod watch;
 pub mod witness;
 mod write_buffer;
 
@@ -39,9 +40,13 @@ use lockstep_model::{
     slice::{Portion, RowSet},
     txn::Access,
 };
-pub use records::{AsOf, RecordShares, RecordTotals, Records, hash_of_chunk, read_whole, receipts};
+pub use records::{
+    AsOf, Kept, RecordShares, RecordTotals, Records, hash_of_chunk, read_whole, receipts,
+    slot_of_record,
+};
 pub use row_hashes::RowHashes;
 pub use slot_sums::SlotSums;
+pub use watch::{RowWrite, Watch};
 pub use write_buffer::WriteBuffer;
 
 pub struct State {

@@ -5,11 +5,12 @@
 
 use lockstep_model::{HashBatch, HashKey, Slot, StateHash};
 
-use super::SlotSums;
+use super::{RowWrite, SlotSums, Watch};
 
 pub struct RowHashes {
     batch: HashBatch<Term>,
     sums: Sums,
+    pub watch: Watch<RowWrite>,
 }
 
 #[derive(Clone, Copy)]
@@ -26,12 +27,20 @@ struct Sums {
 
 impl RowHashes {
     pub fn new(key: HashKey, of_slots: SlotSums) -> RowHashes {
-        RowHashes { batch: HashBatch::new(key), sums: Sums { of_slots, change: StateHash(0) } }
+        RowHashes {
+            batch: HashBatch::new(key),
+            sums: Sums { of_slots, change: StateHash(0) },
+            watch: Watch::NOTHING,
+        }
     }
 
     #[inline]
     pub fn replace(&mut self, slot: Slot, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
         self.sums.of_slots.prefetch(slot);
+        if self.watch.covers(slot) {
+            let [old, new] = [old, new].map(|value| value.map(Into::into));
+            self.watch.seen.push(RowWrite { slot, key: key.into(), old, new });
+        }
         for (value, term) in [(old, Term::Removed(slot)), (new, Term::Added(slot))] {
             if let Some(value) = value {
                 self.batch.push((key, value), term, |term, hash| self.sums.add(term, hash));
@@ -43,6 +52,11 @@ impl RowHashes {
     #[inline]
     pub fn take_change(&mut self) -> StateHash {
         std::mem::take(&mut self.finished().change)
+    }
+
+    /// For rows that the partition gains or loses with their slots, without a write.
+    pub fn count_as_change(&mut self, gained: StateHash) {
+        self.sums.change += gained;
     }
 
     pub fn slot_sums(&mut self) -> &mut SlotSums {

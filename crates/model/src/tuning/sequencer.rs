@@ -115,6 +115,8 @@ pub struct OrderingTuning {
     /// The most that log time moves in one epoch, whatever the leader's clock does. With epochs as
     /// long as this, log time runs slightly slow, which only makes request ids last longer.
     pub max_time_step: Duration,
+    /// A move is cancelled if its copy takes no step for this long. Its first step waits for a checkpoint.
+    pub move_timeout: Duration,
     /// The epoch leader stops cutting epochs while this many are not committed.
     pub max_uncommitted_epochs: u64,
     /// After a takeover only the newest epochs are announced. A sequencer that lacks more asks.
@@ -243,6 +245,7 @@ impl OrderingTuning {
             large_reply_bytes: base.limit(64 << 10, 1024),
             repeat_reply_after: base.round_trip * 20,
             max_time_step: Duration::from_secs(1),
+            move_timeout: base.report_interval * base.limit(600, 10) as u32,
             max_uncommitted_epochs: base.limit(16, 4) as u64,
             max_announced_epochs: base.limit(32, 4),
             epochs_per_turn: base.limit(16, 2),

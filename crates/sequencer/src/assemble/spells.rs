@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use lockstep_model::{
-    Digest, PartitionId, Placement,
+    Config, Digest, PartitionId, Placement,
     codec::Raw,
     log::{Batch, EpochRecord, ROUNDS},
     slice::Lend,
@@ -44,11 +44,18 @@ impl Spells {
         before: &EpochRecord,
         record: &EpochRecord,
         batches: &[Batch],
-        placement: &Placement,
+        Config { placement, moves, version, .. }: &Config,
     ) {
         self.quiet = record.absent.iter().copied().collect();
         for batch in batches.iter().filter(|_| !record.absent.is_empty()) {
             for_each_with_work(batch, placement, |partition| _ = self.quiet.remove(&partition));
+        }
+        // A page holds its slots as they were before some epoch, so no pool may span that.
+        for active in &moves.active {
+            let is_new_phase = record.config_change.is_some() && active.since == *version;
+            if is_new_phase || record.move_steps.contains(&active.id) {
+                self.quiet.retain(|&partition| !active.involves(partition));
+            }
         }
         self.ended.clear();
         if before.absent.iter().any(|it| !self.quiet.contains(it)) {

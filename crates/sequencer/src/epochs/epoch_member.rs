@@ -25,10 +25,11 @@ use lockstep_model::{
     ConfigChange, Epoch, Event, LaneId, NodeId, PartitionId, Time, Zone,
     log::{Cut, EpochRecord, SealedRecord},
     message::Order,
+    moves::Wish,
     store::{EntryId, LogId, StoredLog},
 };
 
-use super::{Chain, wall_clocks::WallClocks};
+use super::{Chain, conductor::Conductor, wall_clocks::WallClocks};
 use crate::{
     context::Context,
     path::{Pacer, Urgency},
@@ -66,6 +67,7 @@ struct LeaderState {
     /// The moment that `last.time` stands for.
     clock: Time,
     announced: u64,
+    conductor: Conductor,
 }
 
 impl EpochMember {
@@ -176,6 +178,12 @@ impl EpochMember {
         }
     }
 
+    pub fn hear_wishes(&mut self, replica: (PartitionId, Zone), wishes: Vec<Wish>, now: Time) {
+        if let Some(leader_state) = &mut self.leader_state {
+            leader_state.conductor.hear(replica, wishes, now);
+        }
+    }
+
     /// No partition needs the log up to the epoch `releasable`.
     pub fn poll(&mut self, chain: &Chain, releasable: Epoch, context: &mut Context) {
         self.group.poll(context);
@@ -231,6 +239,7 @@ impl EpochMember {
             cut_at: Time::default(),
             clock: context.now,
             announced: log.base().index,
+            conductor: Conductor::default(),
         }
     }
 
@@ -259,7 +268,15 @@ impl EpochMember {
             let (nonce, config) = (context.random.u64(..), config.with_recording(false).into());
             self.config_change = Some(ConfigChange { nonce, config });
         }
+        let (move_steps, advanced) = in_force
+            .filter(|_| self.config_change.is_none())
+            .map(|config| leader_state.conductor.decide(config, context))
+            .unwrap_or_default();
+        if let Some(config) = advanced.map(Into::into) {
+            self.config_change = Some(ConfigChange { nonce: context.random.u64(..), config });
+        }
         let has_news = (0..self.cuts.len()).any(moves)
+            || !move_steps.is_empty()
             || !self.fences.is_empty()
             || self.config_change.is_some();
         let idle_at = leader_state.cut_at + context.settings.idle_epoch_interval();
@@ -299,6 +316,7 @@ impl EpochMember {
             restated_config: trimmed_to
                 .filter(|it| !chain.states_config_from(it))
                 .and_then(|it| chain.config_of(it).cloned()),
+            move_steps,
             previous: last.stamp().hash,
             cuts: (0..self.cuts.len())
                 .map(|l| if moves(l) { self.cuts[l] } else { last.cuts[l] })
@@ -323,6 +341,7 @@ impl EpochMember {
         }
         assert!(record.follows(last), "the epoch log would move back, from {last:?} to {record:?}");
         context.counters.count(Event::EpochCut);
+        leader_state.conductor.ordered(&record, context);
         self.pacer.cut(&context.tuning.path);
         let record = record.seal();
         self.group.propose(record.encoded().to_vec(), context);

@@ -6,9 +6,10 @@
 //! leader cuts the epochs. Every sequencer, member or not, follows the committed epochs (`chain`).
 //!
 //! An epoch also gives procedures their time (`wall_clocks`), and names the cluster's configuration, which
-//! any sequencer can ask the leader to change (`config_changes`).
+//! any sequencer can ask the leader to change (`config_changes`). The leader also drives the moves of slots (`conductor`).
 
 mod chain;
+mod conductor;
 mod config_changes;
 mod epoch_member;
 mod wall_clocks;

@@ -138,7 +138,8 @@ impl World {
         }
 
         let mut serial = Vec::from_iter(self.past().rows_at(epoch, self.oracle.rows().clone()));
-        serial.retain(|(key, _)| self.oracle.placement().partition_of(key) == partition);
+        let placement = &self.log_history.config_at(epoch).placement;
+        serial.retain(|(key, _)| placement.partition_of(key) == partition);
         serial.sort_by(|a, b| row_order(&a.0).cmp(&row_order(&b.0)));
         let rows = Vec::from_iter(found.rows.iter().map(row));
         assert_eq!(rows, serial, "the snapshot of partition {partition} is not epoch {epoch}");
@@ -164,6 +165,7 @@ impl World {
             }
             assert!(record.position < end && positions.insert(record.position));
         }
+        let placement = &self.log_history.config_at(Epoch(head.epoch)).placement;
         for (position, Effect { txn, time, .. }) in effects.range(..end) {
             let Some(request) = txn.read_write_set.request else { continue };
             let counts = match request.kind {
@@ -173,8 +175,7 @@ impl World {
                 }
                 IdKind::Anonymous => false,
             };
-            let is_due =
-                counts && self.oracle.placement().partition_of_slot(request.slot) == partition;
+            let is_due = counts && placement.partition_of_slot(request.slot) == partition;
             assert!(!is_due || positions.contains(position), "the record of {position} is missing");
         }
     }

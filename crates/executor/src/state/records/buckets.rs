@@ -27,9 +27,6 @@ use crate::state::{index::Index, layout};
 
 /// An index entry, at the table's average load.
 const INDEX_BYTES: usize = 24;
-/// A slot's records are in this many of the index's shards. With one, the ids of a popular tag would
-/// make a shard so large that growing it stalled the replica.
-const SHARDS_PER_SLOT: u64 = 8;
 
 pub struct Buckets {
     hash_key: HashKey,
@@ -54,6 +51,8 @@ pub struct Buckets {
     unstored_bytes: usize,
     /// How many records have [no slot](IdempotencyRecord::NO_SLOT).
     slotless: usize,
+    /// The last time at which one of those counts.
+    pub slotless_until: Option<LogTime>,
     encoded: Vec<u8>,
 }
 
@@ -101,6 +100,7 @@ impl Buckets {
             tenant_bytes: BTreeMap::new(),
             unstored_bytes: 0,
             slotless: 0,
+            slotless_until: None,
             encoded: Vec::new(),
         }
     }
@@ -135,8 +135,8 @@ impl Buckets {
 
     /// Whether the index has an entry like this id's. It only has that memory fetched.
     #[inline]
-    pub fn warm(&self, slot: Slot, id: Digest) -> bool {
-        self.index.find(index_hash(slot, id), |_| true).is_some()
+    pub fn warm(&self, id: Digest) -> bool {
+        self.index.find(id.short(), |_| true).is_some()
     }
 
     /// The record of an id, and the last time at which it counts.
@@ -194,7 +194,7 @@ impl Buckets {
     pub fn evict(
         &mut self,
         max_bytes: usize,
-        is_locked: impl Fn(Digest) -> bool,
+        is_locked: impl Fn((Digest, Tenant, Slot)) -> bool,
         mut on_dropped: impl FnMut(&[u8]),
     ) -> usize {
         let (mut from, mut count) = (LogTime::default(), 0);
@@ -203,7 +203,7 @@ impl Buckets {
         {
             from = until + Duration::from_millis(1);
             let pages = bucket.pages.iter().map(|&page| &self.pages[page as usize].data);
-            if !pages.flat_map(|data| codec::each(data)).all(|it| is_locked(head_of(it).0)) {
+            if !pages.flat_map(|data| codec::each(data)).all(|it| is_locked(head_of(it))) {
                 self.evict_bucket(until, &is_locked, &mut on_dropped);
                 (self.forgotten_before, count) = (self.forgotten_before.max(from), count + 1);
             }
@@ -214,7 +214,7 @@ impl Buckets {
     fn evict_bucket(
         &mut self,
         until: LogTime,
-        is_locked: impl Fn(Digest) -> bool,
+        is_locked: impl Fn((Digest, Tenant, Slot)) -> bool,
         mut on_dropped: impl FnMut(&[u8]),
     ) {
         let (bucket, mut held) = (self.buckets.remove(&until).expect("it exists"), Vec::new());
@@ -226,8 +226,8 @@ impl Buckets {
                 let record = codec::take(&mut rest).expect("records are encoded here");
                 let (id, _, slot) = head_of(record);
                 // A later record of the same id may have taken this one's place in the index.
-                match self.index.remove(index_hash(slot, id), place) {
-                    true if is_locked(id) => codec::append(&mut held, &Raw(record)),
+                match self.index.remove(id.short(), place) {
+                    true if is_locked(head_of(record)) => codec::append(&mut held, &Raw(record)),
                     true => on_dropped(record),
                     false => {}
                 }
@@ -243,17 +243,6 @@ impl Buckets {
             self.retired -= hash;
         }
         self.unstored_bytes += held.len();
-    }
-
-    /// The records of one slot with the last time at which each counts, by id. It looks at about a
-    /// thirtieth of the index.
-    pub fn of_slot(&self, slot: Slot) -> Vec<(IdempotencyRecord, LogTime)> {
-        let hashes = (0..SHARDS_PER_SLOT).map(|part| shard_bits(slot, part));
-        let places = self.index.in_shards_of(hashes).filter(|&it| head_of(self.at(it)).2 == slot);
-        let until = |place: Place| self.pages[place.page as usize].until;
-        let mut records = Vec::from_iter(places.map(|it| (decode(self.at(it)), until(it))));
-        records.sort_unstable_by_key(|(record, _)| record.id);
-        records
     }
 
     /// The times that divide the buckets into four runs of about equal size.
@@ -298,7 +287,7 @@ impl Buckets {
     fn append(&mut self, until: LogTime, record: &[u8]) -> StateHash {
         let ((id, tenant, slot), hash) = (head_of(record), self.hash_key.of_record(record));
         if let Some(older) = self.find(slot, id) {
-            self.index.remove(index_hash(slot, id), older);
+            self.index.remove(id.short(), older);
         }
         let bucket = self.buckets.entry(until).or_default();
         let has_room = |&page: &u32| self.pages[page as usize].data.len() < self.page_bytes;
@@ -313,8 +302,11 @@ impl Buckets {
         codec::append(data, &Raw(record));
         bucket.bytes = *start + data.len();
         bucket.hash += hash;
-        self.index.insert(index_hash(slot, id), Place { page, offset });
-        self.slotless += usize::from(slot == IdempotencyRecord::NO_SLOT);
+        self.index.insert(id.short(), Place { page, offset });
+        if slot == IdempotencyRecord::NO_SLOT {
+            self.slotless += 1;
+            self.slotless_until = self.slotless_until.max(Some(until));
+        }
 
         let bytes = record.len() + INDEX_BYTES;
         if until < self.open_from {
@@ -333,7 +325,7 @@ impl Buckets {
     #[inline]
     fn find(&self, slot: Slot, id: Digest) -> Option<Place> {
         let is_it = |(found, _, in_slot)| (found, in_slot) == (id, slot);
-        self.index.find(index_hash(slot, id), |place| is_it(head_of(self.at(place))))
+        self.index.find(id.short(), |place| is_it(head_of(self.at(place))))
     }
 
     fn at(&self, Place { page, offset }: Place) -> &[u8] {
@@ -342,22 +334,16 @@ impl Buckets {
     }
 }
 
-/// The index takes the shard from the top bits, and finds the entry there by the low ones.
-#[inline]
-fn index_hash(slot: Slot, id: Digest) -> u64 {
-    shard_bits(slot, (id.short() >> 32) % SHARDS_PER_SLOT) | u64::from(id.short() as u32)
-}
-
-#[inline]
-fn shard_bits(slot: Slot, part: u64) -> u64 {
-    (u64::from(slot.0) * SHARDS_PER_SLOT + part).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32 << 32
-}
-
 #[inline]
 fn head_of(record: &[u8]) -> (Digest, Tenant, Slot) {
     let (&id, rest) = record.split_first_chunk().expect("a record starts with its id");
     let (tenant, slot) = codec::decode(rest).expect("its tenant and slot follow");
     (Digest(id), tenant, slot)
+}
+
+#[inline]
+pub fn slot_of_record(record: &[u8]) -> Slot {
+    head_of(record).2
 }
 
 pub fn decode(record: &[u8]) -> IdempotencyRecord {

@@ -20,7 +20,7 @@ pub mod receipts;
 mod tests;
 
 use buckets::Buckets;
-pub use buckets::hash_of_chunk;
+pub use buckets::{hash_of_chunk, slot_of_record};
 use lockstep_model::{
     Blob, Change, Digest, ExecResult, IdKind, LogTime, Settings, Slot, StateHash, Tenant, Window,
     Zone, codec,
@@ -30,7 +30,7 @@ use lockstep_model::{
 use receipts::{Receipt, ReceiptKey, ReceiptTotals, Receipts};
 use serde::{Deserialize, Serialize};
 
-use super::{Load, checksum::Checked, layout};
+use super::{Load, Watch, checksum::Checked, layout};
 
 /// A smaller outcome takes less memory than its way to the disk would.
 const MIN_SPILLED_BYTES: usize = 256;
@@ -42,6 +42,14 @@ pub struct Records {
     settings: Settings,
     buckets: Buckets,
     pub receipts: Receipts,
+    pub watch: Watch<(IdempotencyRecord, Kept)>,
+}
+
+/// For how long a record counts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Kept {
+    Receipt { made: LogTime },
+    Until(LogTime),
 }
 
 /// The times by which a task judges records. Both are its epoch's.
@@ -96,7 +104,7 @@ impl Records {
         (buckets.retired, buckets.forgotten_before) = (totals.retired, totals.forgotten_before);
         let filter_bytes = settings.memory.receipt_filter_bytes;
         let receipts = Receipts::new(totals.receipts, filter_bytes, settings.hash_key);
-        Records { settings: settings.clone(), buckets, receipts }
+        Records { settings: settings.clone(), buckets, receipts, watch: Watch::NOTHING }
     }
 
     /// Reads those of a stored checkpoint, whose log time is `now`.
@@ -137,7 +145,7 @@ impl Records {
     /// Has the memory for these ids fetched, all at once.
     pub fn warm(&self, requests: impl Iterator<Item = Request>) {
         let warm = |it: &Request| {
-            self.buckets.warm(it.slot, it.id)
+            self.buckets.warm(it.id)
                 | (it.kind.is_chosen() && self.receipts.may_have(ReceiptKey(it.slot, it.id)))
         };
         std::hint::black_box(requests.filter(warm).count());
@@ -202,14 +210,45 @@ impl Records {
         record: IdempotencyRecord,
         as_of: AsOf,
     ) -> StateHash {
-        let until = match request.kind {
-            IdKind::Chosen => {
-                let (key, may_replace) =
-                    (ReceiptKey(record.slot, record.id), as_of.receipts_since > LogTime::default());
-                return self.receipts.insert(key, Receipt::of(record, as_of.time), may_replace);
+        let kept = match request.kind {
+            IdKind::Chosen => Kept::Receipt { made: as_of.time },
+            IdKind::Dated(date) => Kept::Until(date + self.settings.request_ttl),
+            IdKind::Anonymous => Kept::Until(as_of.time + self.settings.record_life()),
+        };
+        if self.watch.covers(record.slot) {
+            self.watch.seen.push((record.clone(), kept));
+        }
+        self.keep(record, kept, as_of.receipts_since > LogTime::default())
+    }
+
+    /// Adds a record that another partition has made, and has in its state hash. It may be here already.
+    pub fn adopt(&mut self, record: IdempotencyRecord, kept: Kept) {
+        let known = self.buckets.get(record.slot, record.id).map(|(_, until)| until);
+        if !matches!(kept, Kept::Until(until) if known >= Some(until)) {
+            let hash = self.keep(record, kept, true);
+            self.buckets.retired -= hash;
+        }
+    }
+
+    /// To be called when slots arrive at `time`. They bring no record that had stopped counting by then.
+    pub fn forget_before(&mut self, time: LogTime) {
+        self.buckets.forgotten_before = self.buckets.forgotten_before.max(time);
+    }
+
+    /// Whether a record that has [no slot](IdempotencyRecord::NO_SLOT), and so cannot move, still counts.
+    pub fn has_slotless(&self, time: LogTime) -> bool {
+        self.buckets.slotless_until >= Some(time)
+    }
+
+    /// `may_replace` says whether the id can have had another receipt.
+    #[inline]
+    fn keep(&mut self, record: IdempotencyRecord, kept: Kept, may_replace: bool) -> StateHash {
+        let until = match kept {
+            Kept::Receipt { made } => {
+                let key = ReceiptKey(record.slot, record.id);
+                return self.receipts.insert(key, Receipt::of(record, made), may_replace);
             }
-            IdKind::Dated(date) => date + self.settings.request_ttl,
-            IdKind::Anonymous => as_of.time + self.settings.record_life(),
+            Kept::Until(until) => until,
         };
         let is_full =
             || self.buckets.is_over_quota(record.tenant, self.settings.memory.record_bytes);
@@ -271,20 +310,15 @@ impl Records {
     /// See [`Buckets::evict`].
     pub fn evict(&mut self, mut locked: Vec<Digest>) -> usize {
         locked.sort_unstable();
-        let is_locked = |id| locked.binary_search(&id).is_ok();
+        // A page that is yet to be made may have to hold a record of a slot that is moving.
+        let is_locked =
+            |(id, _, slot)| locked.binary_search(&id).is_ok() || self.watch.covers(slot);
         self.buckets.evict(self.max_closed_bytes(), is_locked, |record| {
             // The length of the outcome comes last, and a stub's is zero.
             let stub = record.ends_with(&[0]).then(|| buckets::decode(record));
             stub.filter(|it| it.outcome.is_empty())
                 .inspect(|it| self.receipts.remove(spill_key(it)));
         })
-    }
-
-    /// The records in memory of one slot, by id, each with the last time at which it counts.
-    #[allow(dead_code, reason = "slots cannot move yet")]
-    pub fn of_slot(&self, slot: Slot) -> Result<Vec<(IdempotencyRecord, LogTime)>, Load> {
-        let records = self.buckets.of_slot(slot).into_iter();
-        records.map(|(record, until)| Ok((self.whole(record)?, until))).collect()
     }
 
     /// See [`Buckets::quartiles`].

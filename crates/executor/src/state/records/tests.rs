@@ -69,18 +69,6 @@ fn over_4_gib_of_records_expire_together() {
 }
 
 #[test]
-fn a_slot_lists_just_its_own_records() {
-    let (mut records, outcome) =
-        (Records::new(&Settings::default(), RecordTotals::default()), "ok".into());
-    let requests = (0..5000).map(|number| request(number, IdKind::Dated(LogTime::default())));
-    requests.clone().for_each(|it| _ = records.insert(it, record(it, &outcome), at(0)));
-    let own = requests.filter(|it| it.slot == Slot(7));
-    let mut expected = Vec::from_iter(own.map(|it| (record(it, &outcome), at(600).time)));
-    expected.sort_by_key(|it| it.0.id);
-    assert_eq!(records.of_slot(Slot(7)), Ok(expected));
-}
-
-#[test]
 fn a_record_without_a_slot_answers_a_chosen_id_until_its_time() {
     let mut records = Records::new(&Settings::default(), RecordTotals::default());
     let chosen = request(1, IdKind::Chosen);
@@ -88,6 +76,7 @@ fn a_record_without_a_slot_answers_a_chosen_id_until_its_time() {
         IdempotencyRecord { slot: IdempotencyRecord::NO_SLOT, ..record(chosen, &"ok".into()) };
     records.insert_until(&old, at(600).time);
     assert_eq!([600, 601].map(|it| records.get(chosen, at(it))), [Ok(Some(old)), Ok(None)]);
+    assert_eq!([600, 601].map(|it| records.has_slotless(at(it).time)), [true, false]);
 }
 
 #[test]

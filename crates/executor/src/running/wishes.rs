@@ -1,0 +1,97 @@
+//! Tells the epoch leader what each of this replica's [moves](crate::moves) is ready for.
+//!
+//! A task that is in the log must be done, however long it keeps its epoch open. So the replica asks for a step only
+//! when it could do that at once: it has finished the last, has the checkpoint that the step reads, and has room.
+
+use lockstep_model::{
+    Epoch,
+    message::{DiskState, Up},
+    moves::{Cause, Move, Next, Phase, Wish},
+};
+
+use super::Running;
+use crate::{
+    context::Context,
+    job::Work,
+    moves::{Cursor, Part},
+    repair::Scrub,
+};
+
+/// A source whose notes stay longer than a page agrees to the switch after this many more steps.
+const MAX_CATCH_UPS: u32 = 8;
+/// A move's notes may take this much, or else a quarter of the memory for a checkpoint.
+const MIN_NOTED_BYTES: usize = 64 << 10;
+
+impl Running {
+    pub(super) fn tend_moves(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.scheduler.move_tasks.is_suspect) && self.scrub != Scrub::Running
+        {
+            self.scrub = Scrub::Wanted;
+        }
+        if self.scheduler.moving().parts.is_empty() {
+            return;
+        }
+        for (task, reading) in self.scheduler.move_tasks.readings.drain(..) {
+            context.start(Work::ReadSlots(task, reading));
+        }
+        let (parts, complete) =
+            (&self.scheduler.moving().parts, self.scheduler.hash_history.complete());
+        let mut needed = parts.values().flat_map(Part::needed_checkpoints);
+        let untaken = self.scheduler.move_tasks.taken.next()..=complete;
+        self.checkpoint_wanted |= needed.any(|epoch| untaken.contains(&epoch));
+
+        let wishes = self.scheduler.config().moves.active.iter().filter_map(|of| {
+            let part = parts.get(&of.id)?;
+            let next = self.next_for(of, part, context)?;
+            Some(Wish { id: of.id, phase: of.phase, after: part.finished, next })
+        });
+        let wishes = Vec::from_iter(wishes);
+        let is_due = wishes != self.wished.0
+            || context.now - self.wished.1 >= context.settings.report_interval;
+        if is_due && !wishes.is_empty() && self.impediment(context.now).is_none() {
+            context.send(self.subscription.dispatcher(), Up::Wishes(wishes.clone()));
+            self.wished = (wishes, context.now);
+        }
+    }
+
+    fn next_for(&self, of: &Move, part: &Part, context: &Context) -> Option<Next> {
+        let (memory, is_source) = (&context.settings.memory, of.source == context.partition);
+        if let Some(cause) =
+            self.objection(part, is_source, context).filter(|_| of.phase == Phase::Copying)
+        {
+            return Some(Next::Cancel(cause));
+        }
+        let is_stored = |epoch: Epoch| epoch <= self.scheduler.move_tasks.stored;
+        let is_idle =
+            self.scheduler.hash_history.complete() >= part.admitted && self.scheduler.can_queue();
+        if !is_idle || !part.needed_checkpoints().all(is_stored) {
+            return None;
+        }
+        let is_done = match of.purger() {
+            Some(purger) => purger != context.partition || part.purged == Cursor::End,
+            None if !is_source => part.is_proven,
+            None if self.scheduler.exchange().sent_log.bytes() > memory.sent_log_bytes / 2 => {
+                return None;
+            }
+            None => {
+                let is_short = part.unsent_bytes() <= context.tuning.executor.move_page_bytes;
+                part.copied == Cursor::End && (is_short || part.catch_ups >= MAX_CATCH_UPS)
+            }
+        };
+        Some(if is_done { Next::Advance } else { Next::Step })
+    }
+
+    /// Why a copy should not go on.
+    fn objection(&self, part: &Part, is_source: bool, context: &Context) -> Option<Cause> {
+        let (memory, records) = (&context.settings.memory, &self.scheduler.state().records);
+        if part.noted_bytes() > (memory.checkpoint_bytes / 4).max(MIN_NOTED_BYTES) {
+            Some(Cause::TooBusy)
+        } else if is_source {
+            records.has_slotless(self.scheduler.time()).then_some(Cause::OldRecords)
+        } else if self.disk_state() == DiskState::Full || records.bytes() > memory.record_bytes {
+            Some(Cause::NoRoom)
+        } else {
+            (part.copied == Cursor::End && !part.is_proven).then_some(Cause::Mismatch)
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! When the tasks of a [move](crate::moves) run, and which other tasks wait for them.
+//!
+//! Slots have no locks, so that other tasks pay nothing while no slot moves. A move's task finds the earlier tasks on
+//! its slots by looking through the queue, and waits for the last of them. That holds up nobody. Only a task
+//! that [must come first](crate::moves::Action::locks_slots) gets a lock, which every later task on those slots shares.
+//!
+//! Invariant: a move's task waits only for earlier epochs, for its own disk, or for a page of its own epoch. A page
+//! waits for no page of the same epoch. So there is no deadlock.
+
+use std::collections::BTreeMap;
+
+use lockstep_model::{
+    Counters, Epoch, Event, PartitionId, Settings, Slot, SlotSet, StateHash, moves::MoveId,
+    slice::Slice,
+};
+
+use super::{
+    Need, Scheduler, Sent, Task, TaskId, Turn,
+    locks::{Claims, Kind, Mode},
+    task::Duty,
+};
+use crate::moves::{Found, MoveTask, Moving, Pending, Progress, Reading, Site};
+
+/// What no checkpoint holds.
+pub struct MoveTasks {
+    me: PartitionId,
+    settings: Settings,
+    /// The slots that tasks have locked, by those tasks' order.
+    locked: BTreeMap<u64, (TaskId, SlotSet)>,
+    waiting: Vec<(TaskId, Wait)>,
+    progress: BTreeMap<TaskId, Progress>,
+    /// For the replica to start.
+    pub readings: Vec<(TaskId, Reading)>,
+    /// The complete epochs of the stored checkpoint, and of the one that was taken last.
+    pub stored: Epoch,
+    pub taken: Epoch,
+    /// Whether the store should be scrubbed.
+    pub is_suspect: bool,
+    /// The moves whose slots stay locked, since they lack the hash of their handover. Each has that epoch.
+    pub unproven: BTreeMap<MoveId, Epoch>,
+}
+
+enum Wait {
+    /// For the task with this id and order.
+    Task(TaskId, u64),
+    Checkpoint(Epoch),
+    Turn,
+}
+
+impl MoveTasks {
+    pub fn new(me: PartitionId, stored: Epoch, settings: &Settings) -> MoveTasks {
+        let (locked, waiting, progress, readings, is_suspect, unproven) = Default::default();
+        let (settings, taken) = (settings.clone(), stored);
+        MoveTasks {
+            me,
+            settings,
+            locked,
+            waiting,
+            progress,
+            readings,
+            stored,
+            taken,
+            is_suspect,
+            unproven,
+        }
+    }
+
+    /// Whether a task on any of these slots must queue.
+    #[inline]
+    pub fn locks_any<I: Iterator<Item = Slot>>(&self, slots: impl Fn() -> I) -> bool {
+        !self.locked.is_empty()
+            && self.locked.values().any(|(_, locked)| slots().any(|slot| locked.contains(slot)))
+    }
+}
+
+impl Task {
+    /// Those of its own keys and of its own record.
+    #[inline]
+    pub fn own_slots(&self) -> impl Iterator<Item = Slot> {
+        self.own_tags().map(Slot::of_tag).chain(self.own_request().map(|request| request.slot))
+    }
+
+    #[inline]
+    pub fn of_move(&self) -> Option<&MoveTask> {
+        if let Duty::Move(task) = &self.duty { Some(task) } else { None }
+    }
+}
+
+impl Scheduler {
+    pub fn moving(&self) -> &Moving {
+        &self.performer.moving
+    }
+
+    /// Gives a slice's tasks for moves. To be called before anything else of the slice is taken in.
+    #[inline]
+    pub(super) fn move_tasks_of(&mut self, slice: &Slice) -> Vec<MoveTask> {
+        let (moving, config) = (&mut self.performer.moving, &self.performer.config);
+        let moves_horizon = slice.receipts_since > self.receipts_since;
+        let mut tasks = if moves_horizon { moving.fences(config) } else { Vec::new() };
+        if slice.config.is_some() || !slice.move_steps.is_empty() {
+            tasks.extend(moving.admit(slice, config, self.move_tasks.me));
+        }
+        if slice.config.is_some() {
+            moving.watch(&mut self.performer.state);
+        }
+        tasks
+    }
+
+    pub(super) fn queue_move_tasks(
+        &mut self,
+        slice: &Slice,
+        tasks: Vec<MoveTask>,
+        turn: &mut Turn,
+    ) {
+        let Slice { epoch, time, receipts_since, wall_ms, .. } = *slice;
+        for duty in tasks.into_iter().map(Duty::Move) {
+            let task = Box::new(Task { epoch, time, receipts_since, wall_ms, duty });
+            self.enqueue(task, Sent::Nothing, turn.now, turn.replaying, turn.counters);
+        }
+    }
+
+    /// Adds the locks on slots to the claims of the next task to be queued.
+    #[inline]
+    pub(super) fn claim_slots(
+        &mut self,
+        id: TaskId,
+        task: &Task,
+        claims: &mut Claims,
+        counters: &mut Counters,
+    ) {
+        let mut claim =
+            |order: u64, mode| self.locks.claim((Kind::Slots, &order.to_le_bytes()), mode, claims);
+        match task.of_move() {
+            Some(MoveTask { of, action })
+                if action.locks_slots() && of.purger() != Some(self.move_tasks.me) =>
+            {
+                claim(self.queued_so_far, Mode::Exclusive);
+                self.move_tasks.locked.insert(self.queued_so_far, (id, of.slots.clone()));
+            }
+            Some(_) => {}
+            None => {
+                for (&order, (_, locked)) in &self.move_tasks.locked {
+                    if task.own_slots().any(|slot| locked.contains(slot)) {
+                        counters.count(Event::AwaitedSlots);
+                        claim(order, Mode::Shared);
+                    }
+                }
+            }
+        }
+    }
+
+    pub(super) fn attempt_move(&mut self, id: TaskId, turn: &mut Turn) -> Result<StateHash, Need> {
+        if !self.move_tasks.progress.contains_key(&id)
+            && let Some(wait) = self.last_before(id)
+        {
+            self.move_tasks.waiting.push((id, wait));
+            return Err(Need::Move);
+        }
+        let Scheduler { performer, move_tasks, tasks, tuning, .. } = self;
+        let task = &tasks[id.0].task;
+        let (epoch, move_task) = (task.epoch, task.of_move().expect("it is of a move"));
+        let (of, page) = (&move_task.of, move_task.of.id.page(epoch));
+        let site = &mut Site {
+            me: move_tasks.me,
+            epoch,
+            as_of: task.as_of(),
+            stored: move_tasks.stored,
+            state: &mut performer.state,
+            exchange: &mut performer.exchange,
+            outgoing: &mut performer.outgoing,
+            settings: &move_tasks.settings,
+            tuning,
+            counters: turn.counters,
+            progress: move_tasks.progress.entry(id).or_default(),
+        };
+        match performer.moving.work(move_task, site) {
+            Ok(()) => {
+                move_tasks.is_suspect |= site.progress.is_suspect;
+                move_tasks.progress.remove(&id);
+                move_tasks.locked.retain(|_, (holder, _)| *holder != id);
+                move_tasks.unproven.remove(&of.id);
+                return Ok(StateHash::default());
+            }
+            Err(Pending::Load(loads)) => return Err(Need::Load(loads)),
+            Err(Pending::Page) => return Err(Need::RowSet(page)),
+            Err(Pending::BetterPage) => {
+                if move_tasks.unproven.insert(of.id, epoch).is_none() {
+                    tracing::error!("the slots of move {} lack their source's hash", of.id);
+                }
+                performer.exchange.inbox.end_booking(id);
+                performer.exchange.inbox.expect(page, of.source, turn.now, false);
+                return Err(Need::RowSet(page));
+            }
+            Err(Pending::Read(reading)) => move_tasks.readings.push((id, reading)),
+            Err(Pending::Checkpoint(epoch)) => {
+                move_tasks.waiting.push((id, Wait::Checkpoint(epoch)))
+            }
+            Err(Pending::Turn) => move_tasks.waiting.push((id, Wait::Turn)),
+        }
+        Err(Need::Move)
+    }
+
+    /// The last of the tasks that a move's task must follow.
+    fn last_before(&self, id: TaskId) -> Option<Wait> {
+        let task = &self.tasks[id.0].task;
+        let MoveTask { of, action } = task.of_move()?;
+        let as_of = action.as_of(task.epoch);
+        let earlier = self.tasks.iter().filter(|(_, queued)| match queued.task.of_move() {
+            Some(other) => queued.task.epoch < task.epoch && other.of.slots.overlaps(&of.slots),
+            None => {
+                Some(queued.task.epoch) < as_of
+                    && queued.task.own_slots().any(|slot| of.slots.contains(slot))
+            }
+        });
+        let (last, queued) = earlier.max_by_key(|(_, queued)| queued.order)?;
+        Some(Wait::Task(TaskId(last), queued.order))
+    }
+
+    #[inline]
+    pub(super) fn wake_move_tasks(&mut self) {
+        self.performer.moving.forget_placements(self.hash_history.complete());
+        let MoveTasks { waiting, stored, .. } = &mut self.move_tasks;
+        let woken = waiting.extract_if(.., |(_, wait)| match *wait {
+            Wait::Task(id, order) => self.tasks.get(id.0).is_none_or(|it| it.order != order),
+            Wait::Checkpoint(epoch) => *stored >= epoch,
+            Wait::Turn => true,
+        });
+        self.ready.extend(woken.map(|(id, _)| id));
+    }
+
+    pub fn slots_read(&mut self, id: TaskId, found: Found) {
+        self.move_tasks.progress.get_mut(&id).expect("it has been attempted").found = Some(found);
+        self.ready.push_back(id);
+    }
+
+    /// The slots that stuck tasks have locked.
+    pub fn stuck_slots(&self) -> SlotSet {
+        let stuck = self.move_tasks.locked.values().filter(|(id, _)| self.tasks[id.0].stuck);
+        stuck.flat_map(|(_, slots)| slots.iter()).collect()
+    }
+}

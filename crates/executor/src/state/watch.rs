@@ -1,0 +1,31 @@
+//! Collects what is written to the slots that are [moving](crate::moves) away. While none is, a write costs one test.
+
+use lockstep_model::{Blob, Slot, SlotSet};
+
+pub struct Watch<T> {
+    /// By slot, or empty if none is watched.
+    is_watched: Vec<bool>,
+    /// Since the move's notes last took them.
+    pub seen: Vec<T>,
+}
+
+pub struct RowWrite {
+    pub slot: Slot,
+    pub key: Blob,
+    pub old: Option<Blob>,
+    pub new: Option<Blob>,
+}
+
+impl<T> Watch<T> {
+    pub const NOTHING: Watch<T> = Watch { is_watched: Vec::new(), seen: Vec::new() };
+
+    pub fn set(&mut self, slots: &SlotSet) {
+        self.is_watched = vec![false; if slots.is_empty() { 0 } else { Slot::COUNT.into() }];
+        slots.iter().for_each(|slot| self.is_watched[usize::from(slot.0)] = true);
+    }
+
+    #[inline]
+    pub fn covers(&self, slot: Slot) -> bool {
+        self.is_watched.get(usize::from(slot.0)) == Some(&true)
+    }
+}

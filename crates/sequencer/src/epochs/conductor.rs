@@ -1,0 +1,100 @@
+//! The epoch leader's part in [moves](lockstep_model::moves): it puts their steps, switches and ends in the log.
+//!
+//! It acts on a move when majorities of the replicas concerned have lately said that they are ready. All its state
+//! can be lost: a new leader hears the same wishes, and at worst orders a step early.
+
+use std::collections::BTreeMap;
+
+use lockstep_model::{
+    Config, Epoch, Event, PartitionId, Time, Zone,
+    log::EpochRecord,
+    moves::{Cause, Move, MoveId, Next, Phase, Wish},
+};
+
+use crate::context::Context;
+
+/// A wish counts for this many of the intervals at which it is repeated.
+const WISH_LIFETIME_REPORTS: u32 = 3;
+
+#[derive(Default)]
+pub struct Conductor {
+    /// The latest of each replica, and when they came.
+    wishes: BTreeMap<(PartitionId, Zone), (Vec<Wish>, Time)>,
+    /// The epoch of each move's last step, if this leader ordered that, and since when it has waited.
+    stepped: BTreeMap<MoveId, (Epoch, Time)>,
+}
+
+impl Conductor {
+    pub fn hear(&mut self, replica: (PartitionId, Zone), wishes: Vec<Wish>, now: Time) {
+        self.wishes.insert(replica, (wishes, now));
+    }
+
+    /// The steps that the next epoch should hold, and the configuration that it should begin.
+    pub fn decide(&mut self, config: &Config, context: &Context) -> (Vec<MoveId>, Option<Config>) {
+        let lifetime = WISH_LIFETIME_REPORTS * context.settings.report_interval;
+        self.wishes.retain(|_, (_, at)| context.now - *at < lifetime);
+        self.stepped.retain(|&id, _| config.moves.get(id).is_some());
+        let (mut steps, mut next) = (Vec::new(), None);
+        for active in &config.moves.active {
+            match self.next(active, context) {
+                Some(Next::Step) => steps.push(active.id),
+                Some(Next::Advance) => {
+                    next.get_or_insert_with(|| config.next()).advance_move(active.id)
+                }
+                Some(Next::Cancel(cause)) => {
+                    next.get_or_insert_with(|| config.next()).cancel_move(active.id, cause)
+                }
+                None => {}
+            }
+        }
+        (steps, next)
+    }
+
+    /// Takes note of an epoch that has just been cut.
+    pub fn ordered(&mut self, record: &EpochRecord, context: &mut Context) {
+        self.stepped.extend(record.move_steps.iter().map(|&id| (id, (record.epoch, context.now))));
+        if let Some(Config { moves, version, .. }) =
+            record.config_change.as_ref().map(|it| &*it.config)
+            && let Some((id, Cause::Lapsed)) = moves.last_cancelled
+            && moves.get(id).is_some_and(|it| it.since == *version)
+        {
+            context.counters.count(Event::MoveLapsed);
+        }
+    }
+
+    fn next(&mut self, active: &Move, context: &Context) -> Option<Next> {
+        let (last_step, since) = *self.stepped.entry(active.id).or_insert((Epoch(0), context.now));
+        let [source, target] = [active.source, active.target].map(|partition| {
+            let is_worker = active.workers().any(|it| it == partition);
+            self.agreed(active, partition, if is_worker { last_step } else { Epoch(0) })
+        });
+        match (active.phase, source, target) {
+            (Phase::Cancelled, _, next) => next,
+            (_, cancel @ Some(Next::Cancel(_)), _) | (_, _, cancel @ Some(Next::Cancel(_))) => {
+                cancel
+            }
+            (_, Some(Next::Advance), Some(Next::Advance)) => Some(Next::Advance),
+            (_, Some(_), Some(_)) => Some(Next::Step),
+            (Phase::Copying, ..) => {
+                let has_lapsed =
+                    context.now - since > context.tuning.sequencer.ordering.move_timeout;
+                has_lapsed.then_some(Next::Cancel(Cause::Lapsed))
+            }
+            (Phase::Switched, ..) => None,
+        }
+    }
+
+    /// What a majority of a partition is ready for. One replica's memory is reason enough to cancel.
+    fn agreed(&self, active: &Move, partition: PartitionId, last_step: Epoch) -> Option<Next> {
+        let heard = Zone::ALL.iter().filter_map(|&zone| self.wishes.get(&(partition, zone)));
+        let wishes = heard.flat_map(|(wishes, _)| wishes).filter(|wish| {
+            (wish.id, wish.phase) == (active.id, active.phase)
+                && (wish.after >= last_step || matches!(wish.next, Next::Cancel(_)))
+        });
+        let nexts = Vec::from_iter(wishes.map(|wish| wish.next));
+        let count = |next| nexts.iter().filter(|&&it| it == next).count();
+        let is_agreed = |&next: &Next| count(next) >= 2 || next == Next::Cancel(Cause::TooBusy);
+        let can_step = count(Next::Step) + count(Next::Advance) >= 2;
+        nexts.iter().copied().find(is_agreed).or(can_step.then_some(Next::Step))
+    }
+}
