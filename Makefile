@@ -5,12 +5,19 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build quick checker test all-targets lint test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention speed hostile hostile-wide fuzz demo compare sim model-check planted
+.PHONY: build dist quick checker test all-targets lint test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention speed hostile hostile-wide fuzz demo compare sim model-check planted
 
 build:
 	@tools/setup.sh
 	cargo build $(SELECT)
 	@tools/pgo/check
+
+# The archive, the Debian package and the container image, in target/dist.
+dist: build
+	@tools/setup.sh dpkg
+	tools/dist target/dist archive deb
+	@tools/setup.sh buildah
+	tools/dist target/dist image
 
 # The edit loop: the protocol and the simulator alone, with little optimisation and no RocksDB.
 quick:
@@ -25,7 +32,7 @@ checker:
 # The bugs' scripts come after them: with all those clusters starting at once, a slow disk stalls them all.
 TEST_PARTS := test-rust test-clients test-checker test-console lint
 test:
-	@tools/setup.sh rustfmt clippy chromium curl go go1.24 node openssl prometheus python
+	@tools/setup.sh rustfmt clippy chromium curl dpkg go go1.24 node openssl prometheus python
 	@$(MAKE) --no-print-directory all-targets
 	sync --file-system target # or the nodes' first syncs wait for the compiler's gigabytes
 	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $$(( ($$(nproc) + 4) / 5 )) $(TEST_PARTS)
@@ -52,7 +59,7 @@ test-rust: all-targets
 
 # The three clients, the API's descriptions and the documents' examples, against real clusters.
 test-clients: all-targets
-	@tools/setup.sh curl go node python
+	@tools/setup.sh curl dpkg go node python
 	examples/marketplace/check-build.sh
 	clients/generate.sh --check
 	cd clients/go && go test ./...

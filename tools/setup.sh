@@ -1,6 +1,6 @@
 #!/bin/sh
 # Installs what the build needs and this machine lacks: a C++ compiler and libclang for RocksDB,
-# Rust, and what is named as arguments: chromium, curl, go, go1.24, node, openssl, postgres,
+# Rust, and what is named as arguments: buildah, chromium, curl, dpkg, go, go1.24, node, openssl, postgres,
 # prometheus, python or a Rust component. Does nothing if all is there.
 set -eu
 cd "$(dirname "$0")/.."
@@ -60,6 +60,8 @@ for tool; do
     case $tool in
     prometheus) { have prometheus && have promtool; } || apt_install prometheus ;;
     chromium) [ -n "${CHROMIUM:-}" ] || have chromium || apt_install chromium fonts-dejavu-core ;;
+    buildah) have buildah || apt_install buildah ca-certificates ;;
+    dpkg) have dpkg-shlibdeps || apt_install dpkg-dev ;;
     go) have go || apt_install golang-go ca-certificates ;;
     go1.24) recent_go ;;
     node) have npm || apt_install nodejs npm ca-certificates ;;

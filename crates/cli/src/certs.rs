@@ -40,7 +40,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         note("they end with their CA: renew that, or change it with --new-ca");
     }
     if args.new_ca {
-        say("After each of these steps, restart the nodes one at a time:\n  \
+        say("Nodes load new files within five seconds, so wait that long after each step:\n  \
              1. Copy ca.pem, which now has both CAs, to every host and client.\n  \
              2. Copy each NODE.pem to its host.\n  \
              3. Rename ca-new.pem to ca.pem, and copy it to every host and client.");

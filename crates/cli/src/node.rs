@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::ensure;
 use lockstep_model::NodeId;
-use lockstep_node::{NodeOptions, Protection, run_node};
+use lockstep_node::{Listen, NodeOptions, Protection, run_node};
 use lockstep_platform::{Certs, ClusterFile};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
@@ -73,6 +73,9 @@ pub struct Home {
     /// Listen beyond loopback without certificates, so that anyone who gets there may do anything
     #[arg(long, conflicts_with = "certs")]
     insecure: bool,
+    /// Listen here, such as on 0.0.0.0, and not on the addresses that others dial. Peers get the port after PORT
+    #[arg(long, value_name = "IP[:PORT]")]
+    listen: Option<Listen>,
     /// This node's memory budget, at least 512 [default: `memory_mb` in the cluster file, or else
     /// 4096 for a replica and 8192 for a sequencer]
     #[arg(long, value_name = "MB")]
@@ -102,7 +105,8 @@ impl Home {
             None if self.insecure => Protection::Insecure,
             None => Protection::Loopback,
         };
-        NodeOptions::new(name, self.dir.join(name.to_string()), protection)
+        let folder = self.dir.join(name.to_string());
+        NodeOptions { listen: self.listen, ..NodeOptions::new(name, folder, protection) }
     }
 
     /// Fails with the command to run, if the node's folder is an earlier version's.

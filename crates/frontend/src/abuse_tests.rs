@@ -284,7 +284,8 @@ fn callers_without_a_token_cannot_overdraw_their_account_or_fail_a_health_check(
         let certs = Certs(dir.path().into());
         certs.issue(&frontend.cluster, &[]).unwrap();
         let identity = Identity::load(&certs, frontend.me).unwrap();
-        frontend.secure(&identity, Keyring::open(dir.path(), &identity, reactor.inbox()));
+        frontend
+            .secure(identity.clone().into(), Keyring::open(dir.path(), &identity, reactor.inbox()));
     });
     let _links = hoard_headers(&node, "/healthz", &node.strangers);
     let _the_rest = node.strangers.charge(node.strangers.quota());

@@ -13,6 +13,7 @@ mod doubted;
 mod drain;
 mod founding;
 mod jobs;
+mod listen;
 mod log_writer;
 mod node;
 mod registrar;
@@ -21,6 +22,7 @@ mod rollback_guard;
 mod sequencer;
 mod transport;
 
+pub use listen::Listen;
 pub use node::{
     NodeError, NodeOptions, Protection, check_node, claim_name, claimed_address, make_founder,
     run_node,

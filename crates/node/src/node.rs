@@ -19,13 +19,19 @@ use lockstep_model::{NodeId, store::Fault};
 use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
 
-use crate::{founding, registrar::RegistrarDriver, replica, sequencer, transport::Transport};
+use crate::{
+    founding,
+    listen::{Listen, await_names, listen, local_addresses},
+    registrar::RegistrarDriver,
+    replica, sequencer,
+    transport::Transport,
+};
 use lockstep_frontend::{Commands, Frontend, History, LeaderHint, LogClock, Server};
 use lockstep_platform::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
     membership::{Membership, MembershipError, Replacements},
     reactor::Reactor,
-    security::{self, Gossip, Keyring},
+    security::{self, Gossip, Keyring, LiveIdentity},
 };
 
 #[derive(Clone, Debug)]
@@ -40,12 +46,14 @@ pub struct NodeOptions {
     /// were written.
     pub adopt_log: bool,
     pub protection: Protection,
+    /// `None` listens on the addresses that others dial.
+    pub listen: Option<Listen>,
 }
 
 impl NodeOptions {
     /// The options of a node for whose disk no operator has vouched.
     pub fn new(name: NodeId, folder: PathBuf, protection: Protection) -> NodeOptions {
-        NodeOptions { name, folder, trust_disk: false, adopt_log: false, protection }
+        NodeOptions { name, folder, trust_disk: false, adopt_log: false, protection, listen: None }
     }
 }
 
@@ -65,7 +73,9 @@ pub enum NodeError {
     UnknownNode(NodeId),
     #[error("{address} is in use: stop what listens there, or give {name} another port")]
     PortBusy { name: NodeId, address: String },
-    #[error("{name} cannot listen on {address}: {cause}; is that an address of this machine?")]
+    #[error(
+        "{name} cannot listen on {address}: {cause}; is that an address of this machine? If it is forwarded here, use --listen"
+    )]
     Listen { name: NodeId, address: String, cause: io::Error },
     #[error(
         "{name} will not listen on {address} without TLS and tokens: run `lockstep certs`, and put \
@@ -105,6 +115,7 @@ pub struct Node {
     pub name: NodeId,
     pub cluster: Arc<ClusterFile>,
     pub known: Replacements,
+    pub listen: Option<Listen>,
     pub folder: Folder,
     pub reactor: Reactor,
     pub transport: Transport,
@@ -122,11 +133,12 @@ pub fn run_node(
     options: &NodeOptions,
 ) -> Result<(), NodeError> {
     let (name, started) = (options.name, Instant::now());
-    let [api, peers] = claim_ports(cluster, options)?;
+    let local = check_folder(cluster, options)?;
+    await_names(&local);
+    let [api, peers] = listen(&local)?;
     let tls = protect(options, [&api, &peers])?;
-    if let Some((claimed, _)) = claimed_address(cluster, options)? {
-        check_host(options, &claimed)?;
-    }
+    let claimed = claimed_address(cluster, options)?.map(|(claimed, _)| claimed);
+    claimed.iter().try_for_each(|claimed| check_host(options, claimed))?;
     let folder = Folder::open(&options.folder, &identity(cluster, name))?;
 
     tracing::info!("{name} of cluster {} serves clients at {}", cluster.id, api.local_addr()?);
@@ -143,15 +155,16 @@ pub fn run_node(
     };
     let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
     let mut transport = Transport::new(cluster.clone(), name, membership, peers, &reactor)?;
-    if let Some(tls) = tls {
+    if let (Some(tls), Protection::Secure(certs)) = (tls, &options.protection) {
         if let Some(warning) = tls.expiry.warning(SystemTime::now()) {
             tracing::warn!("{name}: {warning}");
         }
         let keyring = Keyring::open(&options.folder, &tls, reactor.inbox());
-        frontend.secure(&tls, keyring.clone());
+        let (tls, host) =
+            (LiveIdentity::from(tls), claimed.map(|it| address::host_of(&it.api).into()));
+        tls.follow(certs.clone(), name, host, keyring.clone());
+        frontend.secure(tls.clone(), keyring.clone());
         transport.secure(tls, Some(Gossip::new(keyring, name, &cluster)));
-    }
-    if let Protection::Secure(certs) = &options.protection {
         frontend.ca = Some(certs.ca());
     }
     let mut record = founding::Record::open(&options.folder, &folder.data_dir())?;
@@ -169,6 +182,7 @@ pub fn run_node(
         name,
         cluster,
         known,
+        listen: options.listen,
         folder,
         reactor,
         transport,
@@ -216,7 +230,7 @@ pub fn make_founder(
 
 /// Whether [`run_node`] could have its ports and its folder now. Changes nothing.
 pub fn check_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), NodeError> {
-    protect(options, claim_ports(cluster, options)?.each_ref()).map(drop)
+    protect(options, listen(&check_folder(cluster, options)?)?.each_ref()).map(drop)
 }
 
 /// Loads the certificates of a secure node, and keeps an open one from the network. It judges the
@@ -248,7 +262,7 @@ pub fn claim_name(
     (site, earlier): (Site, u32),
 ) -> Result<(), NodeError> {
     // A claim stops the old machine for good, so it is made only by a node that can start.
-    let ports = listen(&node)?;
+    let ports = listen(&local_addresses(&node, options.listen))?;
     protect(options, ports.each_ref())?;
     check_host(options, &node)?;
     let _lock = Folder::open(&options.folder, &identity(cluster, options.name))?;
@@ -290,28 +304,13 @@ fn membership(cluster: &ClusterFile, options: &NodeOptions) -> Result<Membership
     Ok(membership)
 }
 
-/// Looks at the folder first: if the node is running already, that gives the clearer error.
-fn claim_ports(
-    cluster: &ClusterFile,
-    options: &NodeOptions,
-) -> Result<[TcpListener; 2], NodeError> {
+/// Gives the addresses to listen on. If the node is running already, the folder gives a clearer error than they would.
+fn check_folder(cluster: &ClusterFile, options: &NodeOptions) -> Result<NodeEntry, NodeError> {
     let name = options.name;
     let listed = cluster.node(name).ok_or(NodeError::UnknownNode(name))?;
     Folder::check(&options.folder, &identity(cluster, name))?;
     let membership = membership(cluster, options)?;
-    listen(&membership.known.locate(listed))
-}
-
-fn listen(
-    &NodeEntry { name, ref api, ref peer }: &NodeEntry,
-) -> Result<[TcpListener; 2], NodeError> {
-    let listen = |address: &String| {
-        address::listen(address).map_err(|cause| match cause.kind() {
-            io::ErrorKind::AddrInUse => NodeError::PortBusy { name, address: address.clone() },
-            _ => NodeError::Listen { name, address: address.clone(), cause },
-        })
-    };
-    Ok([listen(api)?, listen(peer)?])
+    Ok(local_addresses(&membership.known.locate(listed), options.listen))
 }
 
 fn identity(cluster: &ClusterFile, name: NodeId) -> Identity {

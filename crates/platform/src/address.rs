@@ -18,7 +18,7 @@ const LOOK_UP_INTERVAL: Duration = Duration::from_secs(1);
 const LISTEN_BACKLOG: i32 = 4096;
 
 /// Prefers IPv4, so that listener and dialler agree on what `localhost` is.
-fn resolve(address: &str) -> io::Result<SocketAddr> {
+pub fn resolve(address: &str) -> io::Result<SocketAddr> {
     let best = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
     best.ok_or_else(|| io::Error::other("the host has no address"))
 }

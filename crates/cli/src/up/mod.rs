@@ -58,8 +58,8 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     shape: Shape,
-    /// The loopback port for clients. Each node takes two of the ports above it [default: 7400]
-    #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..65_535))]
+    /// The loopback port for clients. Each node takes two of the ports above it. 0 finds free ones [default: 7400]
+    #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(..65_535))]
     port: Option<u16>,
     /// Use TLS and tokens from now on. The certificates and the first token are put in DIR/certs
     #[arg(long)]

@@ -4,6 +4,7 @@ use std::{
     fs::{self, File, TryLockError},
     io,
     net::{Ipv4Addr, SocketAddr},
+    ops::Range,
     path::Path,
 };
 
@@ -15,6 +16,10 @@ use tokio::net::{TcpListener, TcpSocket};
 
 use super::Args;
 use crate::shape::DEFAULT_PORT;
+
+/// For `--port 0`. They are below those that the kernel gives to outgoing connections.
+const ANY_PORTS: Range<u16> = 10_240..14_336;
+const MIN_BLOCK_SIZE: usize = 64;
 
 pub struct Prepared {
     pub file: ClusterFile,
@@ -31,20 +36,10 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
     for node in existing.iter().flat_map(|file| &file.nodes) {
         crate::migrate::refuse_old(dir, node.name, "")?;
     }
-    let (mut file, port) = lay_out(args, existing.as_ref()).with_context(unusable)?;
-
-    let last_port = usize::from(port) + 2 * file.nodes.len();
-    let busy = || format!("this cluster needs ports {port}-{last_port} (--port moves them)");
-    let options =
-        |name: NodeId| NodeOptions::new(name, dir.join(name.to_string()), Protection::Loopback);
-    for name in file.topology().nodes() {
-        match check_node(&file, &options(name)) {
-            result @ Err(NodeError::PortBusy { .. }) => result.with_context(busy)?,
-            result => result?,
-        }
-    }
-    let front_door =
-        listen(port).with_context(|| format!("{}: cannot listen on port {port}", busy()))?;
+    let (mut file, front_door) = match args.port {
+        Some(0) => claim_any_ports(args, existing.as_ref())?,
+        port => claim_ports(args, existing.as_ref(), port)?,
+    };
 
     fs::create_dir_all(dir).with_context(unusable)?;
     let lock = held.map_or_else(|| lock(dir), Ok).with_context(unusable)?;
@@ -59,21 +54,70 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
     }
     let listed = file.clone();
     for node in &mut file.nodes {
-        if let Some((moved, _)) = claimed_address(&listed, &options(node.name))? {
+        if let Some((moved, _)) = claimed_address(&listed, &options(dir, node.name))? {
             *node = moved;
         }
     }
     Ok(Prepared { file, front_door, _lock: lock })
 }
 
+fn options(dir: &Path, name: NodeId) -> NodeOptions {
+    NodeOptions::new(name, dir.join(name.to_string()), Protection::Loopback)
+}
+
+fn claim_ports(
+    args: &Args,
+    existing: Option<&ClusterFile>,
+    port: Option<u16>,
+) -> anyhow::Result<(ClusterFile, TcpListener)> {
+    let (file, port) = lay_out(args, existing, port)
+        .with_context(|| format!("cannot use {}", args.dir.display()))?;
+    let last_port = usize::from(port) + 2 * file.nodes.len();
+    let busy = || format!("this cluster needs ports {port}-{last_port} (--port moves them)");
+    match check_nodes(&file, &args.dir) {
+        result @ Err(NodeError::PortBusy { .. }) => result.with_context(busy)?,
+        result => result?,
+    }
+    Ok((file, listen(port).with_context(|| format!("{}: cannot listen on port {port}", busy()))?))
+}
+
+fn check_nodes(file: &ClusterFile, dir: &Path) -> Result<(), NodeError> {
+    file.topology().nodes().try_for_each(|name| check_node(file, &options(dir, name)))
+}
+
+/// Tries the blocks of [`ANY_PORTS`], first the cluster's last one. The nodes listen only later, but the front
+/// door holds a block's first port from now on, and that keeps other clusters out of the block.
+fn claim_any_ports(
+    args: &Args,
+    existing: Option<&ClusterFile>,
+) -> anyhow::Result<(ClusterFile, TcpListener)> {
+    let (file, last_port) = lay_out(args, existing, None)?;
+    let block_size = (2 * file.nodes.len() + 1).next_power_of_two().max(MIN_BLOCK_SIZE);
+    let mut blocks = Vec::from_iter(ANY_PORTS.step_by(block_size));
+    blocks.sort_by_cached_key(|&port| (port != last_port, lockstep_platform::entropy()));
+    for port in blocks {
+        let Ok(front_door) = listen(port) else { continue };
+        let (file, _) = lay_out(args, existing, Some(port))?;
+        match check_nodes(&file, &args.dir) {
+            Err(NodeError::PortBusy { .. }) => {}
+            result => return Ok(result.map(|()| (file, front_door))?),
+        }
+    }
+    bail!("too few of the ports {ANY_PORTS:?} are free: choose others with --port")
+}
+
 /// The cluster as the flags would have it, and its front door's port. Nodes take the ports above.
-fn lay_out(args: &Args, existing: Option<&ClusterFile>) -> anyhow::Result<(ClusterFile, u16)> {
+fn lay_out(
+    args: &Args,
+    existing: Option<&ClusterFile>,
+    port: Option<u16>,
+) -> anyhow::Result<(ClusterFile, u16)> {
     let (topology, usual_port) = match existing {
         Some(existing) => (existing.topology(), front_door_port(existing)?),
         None => (args.shape.topology(), DEFAULT_PORT),
     };
     args.shape.agree_with(topology)?;
-    let port = args.port.unwrap_or(usual_port);
+    let port = port.unwrap_or(usual_port);
     let mut file = ClusterFile::local(topology, port + 1)?;
     if let Some(existing) = existing {
         file = ClusterFile { nodes: file.nodes, ..existing.clone() };

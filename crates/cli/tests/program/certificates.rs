@@ -20,6 +20,12 @@ const NAME: &str = "rep-0-0";
 
 /// Starts the node, which has been stopped, with a certificate that is good for `life`.
 fn start_with_certificate(shop: &Shop, life: Duration) -> Running {
+    write_certificate(shop, life);
+    eventually(|| shop.site.has_ended(NAME));
+    shop.site.spawn(&format!("node --dir shop --name {NAME}"))
+}
+
+fn write_certificate(shop: &Shop, life: Duration) {
     let ca_key = fs::read_to_string(shop.site.path("shop/certs/ca.key")).unwrap();
     let mut ca = CertificateParams::default();
     ca.distinguished_name.push(DnType::CommonName, format!("Lockstep cluster {}", shop.cluster.id));
@@ -34,8 +40,6 @@ fn start_with_certificate(shop: &Shop, life: Duration) -> Running {
     let key = KeyPair::generate().unwrap();
     let pem = params.signed_by(&key, &authority).unwrap().pem() + &key.serialize_pem();
     fs::write(shop.site.path(&format!("shop/certs/{NAME}.pem")), pem).unwrap();
-    eventually(|| shop.site.has_ended(NAME));
-    shop.site.spawn(&format!("node --dir shop --name {NAME}"))
 }
 
 #[test]
@@ -48,6 +52,35 @@ fn status_gives_notice_of_a_certificates_end() {
         let said = shop.site.expect(0, "status").out;
         said.contains("certificates expire soon at rep-0-0") && said.contains("within 30 days")
     });
+}
+
+#[test]
+fn running_nodes_follow_a_change_of_ca_and_ignore_an_unusable_file() {
+    let shop = Shop::open(1);
+    let (site, token) = (&shop.site, shop.token("reader", "--role read-only"));
+    let (own, tokens) =
+        (site.path("shop/certs/rep-0-0.pem"), site.path("shop/rep-0-0/tokens.json"));
+    let log = || fs::read_to_string(site.path("shop/logs/rep-0-0.log")).unwrap();
+    let warns = || site.expect(0, "status").out.contains("certificates expire soon");
+    let answers = |name: &str| shop.https(name, &token, "GET /v1/cluster") == 200;
+    fs::write(own, "-----BEGIN CERT").unwrap();
+    eventually(|| log().contains("keeps the certificates that it has"));
+    assert!(answers(NAME));
+    write_certificate(&shop, Duration::from_secs(30 * 86_400));
+    eventually(warns);
+
+    site.expect(0, "certs --cluster shop/cluster.toml --new-ca");
+    fs::rename(site.path("shop/certs/ca-new.pem"), site.path("shop/certs/ca.pem")).unwrap();
+    eventually(|| shop.names().iter().all(|name| answers(name)));
+    assert!(!warns());
+    let seal = Identity::load(&Certs(site.path("shop/certs")), NAME.parse().unwrap()).unwrap().seal;
+    eventually(|| seal.open(&fs::read(&tokens).unwrap()).is_some());
+
+    // It now trusts only the new CA, and its peers have never restarted.
+    site.signal(NAME, Signal::KILL);
+    eventually(|| site.has_ended(NAME));
+    let _node = site.spawn(&format!("node --dir shop --name {NAME}"));
+    site.await_serving(NAME);
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod harness;
 mod imports;
 mod layouts;
 mod leftovers;
+mod listening;
 mod load;
 mod migrating;
 mod mistakes;

@@ -43,7 +43,7 @@ use lockstep_platform::{
     ClusterFile,
     membership::Membership,
     reactor::{self, Reactor},
-    security::{Gossip, Identity},
+    security::{Gossip, LiveIdentity},
 };
 
 const LISTENER: Token = Token(usize::MAX - 1);
@@ -83,7 +83,7 @@ pub struct Transport {
     scratch: Vec<u8>,
     max_backlog_bytes: usize,
     traffic: Traffic,
-    identity: Option<Identity>,
+    identity: Option<LiveIdentity>,
     gossip: Option<Gossip>,
     charter: Option<Charter>,
 }
@@ -125,7 +125,7 @@ impl Transport {
     }
 
     /// From now on talks only to holders of the cluster's certificates. Call it before any turn.
-    pub fn secure(&mut self, identity: Identity, gossip: Option<Gossip>) {
+    pub fn secure(&mut self, identity: LiveIdentity, gossip: Option<Gossip>) {
         (self.identity, self.gossip) = (Some(identity), gossip);
     }
 
@@ -341,8 +341,8 @@ impl Transport {
 
     fn register(&mut self, mut connection: Connection) -> io::Result<usize> {
         connection.tls = match (&self.identity, connection.peer) {
-            (Some(identity), Some(dialled)) => Some(Tls::dial(identity, dialled)?),
-            (Some(identity), None) => Some(Tls::accept(identity)?),
+            (Some(identity), Some(dialled)) => Some(Tls::dial(&identity.current(), dialled)?),
+            (Some(identity), None) => Some(Tls::accept(&identity.current())?),
             (None, _) => None,
         };
         let token = Token(self.connections.vacant_key());

@@ -54,7 +54,8 @@ impl End {
     /// Gives it the certificate of the node at `index`.
     fn certified(mut self, certs: &Certs, index: usize) -> End {
         let name = self.transport.cluster.nodes[index].name;
-        self.transport.secure(Identity::load(certs, name).unwrap(), None);
+        self.transport
+            .secure(lockstep_platform::security::Identity::load(certs, name).unwrap().into(), None);
         self
     }
 

@@ -1,4 +1,4 @@
-//! What a node proves itself with, and checks others against. Read once, when it starts.
+//! What a node proves itself with, and checks others against.
 
 use std::{sync::Arc, time::SystemTime};
 
@@ -51,7 +51,7 @@ impl Expiry {
             Err(_) => "has expired".into(),
         };
         Some(format!(
-            "its certificate {when}: renew it with `lockstep certs`, and restart the node"
+            "its certificate {when}: renew it with `lockstep certs`, and copy it to the node's host"
         ))
     }
 }

@@ -29,6 +29,7 @@ const STORE_RETRY: Duration = Duration::from_secs(1);
 
 pub struct Keyring {
     root_hash: String,
+    seal: RwLock<Seal>,
     held: RwLock<Held>,
     /// Counts the times that the core's thread has been given something to tell.
     news: AtomicU64,
@@ -65,6 +66,7 @@ impl Keyring {
         let (to_store, changes) = crossbeam_channel::bounded(1);
         let keyring = Arc::new(Keyring {
             root_hash: identity.root_hash.clone(),
+            seal: seal.into(),
             held: held.into(),
             news: 0.into(),
             stored_version: version.into(),
@@ -74,13 +76,22 @@ impl Keyring {
             changed,
         });
         let weak = Arc::downgrade(&keyring);
-        threads::spawn("tokens", move || store(weak, path, seal, changes));
+        threads::spawn("tokens", move || store(weak, path, changes));
         keyring
     }
 
     /// Gives the folder of a node that is not running its first copy of the table.
     pub fn store(folder: &Path, identity: &Identity, table: &Table) -> Result<(), CertsError> {
         write(&folder.join(FILE), SECRET, &identity.seal.close(table))
+    }
+
+    /// Stores the table again if `seal` is new, so that the next start can open it.
+    pub(super) fn reseal(&self, seal: Seal) {
+        let mut own = self.seal.write().unwrap();
+        if !own.is_same_as(&seal) {
+            *own = seal;
+            _ = self.to_store.try_send(());
+        }
     }
 
     pub fn find(&self, token: &[u8]) -> Option<Arc<Grant>> {
@@ -194,12 +205,13 @@ impl Held {
     }
 }
 
-fn store(keyring: Weak<Keyring>, path: PathBuf, seal: Seal, changes: Receiver<()>) {
+fn store(keyring: Weak<Keyring>, path: PathBuf, changes: Receiver<()>) {
     while changes.recv().is_ok()
         && let Some(keyring) = keyring.upgrade()
     {
         let table = keyring.table();
-        match write(&path, SECRET, &seal.close(&table)) {
+        let sealed = keyring.seal.read().unwrap().close(&table);
+        match write(&path, SECRET, &sealed) {
             Ok(()) => keyring.stored_version.store(table.version, SeqCst),
             Err(error) => {
                 tracing::error!("{error}");

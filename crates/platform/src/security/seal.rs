@@ -36,6 +36,10 @@ impl Seal {
         Seal(hmac::Key::new(hmac::HMAC_SHA256, key.as_ref()))
     }
 
+    pub(super) fn is_same_as(&self, other: &Seal) -> bool {
+        hmac::verify(&other.0, b"", hmac::sign(&self.0, b"").as_ref()).is_ok()
+    }
+
     /// The contents of the node's file.
     pub fn close(&self, table: &Table) -> Vec<u8> {
         let encoded = table.encode();
