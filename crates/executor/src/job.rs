@@ -11,7 +11,7 @@ use bytes::Bytes;
 use lockstep_model::{
     Blob, Change, Digest, HashKey, NodeId, Position, Settings, StateHash,
     change_log::{Block, Holdings},
-    message::{Message, Rows, Watermark},
+    message::{Message, Rows, SeedPart, Watermark},
     store::{Fault, StateStore, View, writes_of},
     txn::Op,
 };
@@ -20,6 +20,7 @@ use crate::{
     bulk,
     changes::{Reading, Writing, Written},
     checkpoint::{self, Checkpoint, Restored},
+    exchange::Route,
     moves,
     query::{QueryId, SnapshotPage, SnapshotPart},
     repair::{self, DigestScan, Donation, KeyRun, Place, Retrieval, Shelving},
@@ -80,6 +81,9 @@ pub(crate) enum Work {
     LoadArguments(TaskId, StoredArguments),
     LoadBuild(Digest),
     ReadSlots(TaskId, moves::Reading),
+    /// For a joining replica, which has asked over this route.
+    ReadSeed(Route, SeedPart),
+    StoreSeed(Box<(moves::Seed, Settings)>),
     /// Lists the ids of some receipts, from this stored key on.
     ScanReceipts(Blob),
     Checkpoint {
@@ -131,6 +135,8 @@ pub(crate) enum Product {
     ArgumentsLoaded(TaskId, Op),
     BuildLoaded(Digest, Bytes),
     SlotsRead(TaskId, moves::Found),
+    SeedRead(Route, SeedPart, Option<Bytes>),
+    SeedStored,
     ReceiptsScanned(ReceiptScan),
     Checkpointed {
         checkpoint_number: CheckpointNumber,
@@ -209,6 +215,19 @@ impl Job {
             }
             Work::ReadSlots(task, reading) => {
                 Product::SlotsRead(task, reading.run(&*store.clone().snapshot())?)
+            }
+            Work::ReadSeed(route, part) => {
+                let NodeId::Replica(partition, _) = route.0 else {
+                    unreachable!("only replicas join")
+                };
+                Product::SeedRead(
+                    route,
+                    part,
+                    moves::Seed::read(&*store.clone().snapshot(), partition, part)?,
+                )
+            }
+            Work::StoreSeed(work) => {
+                work.0.store(&**store, &work.1, hash_key).map(|()| Product::SeedStored)?
             }
             Work::LoadBuild(digest) => {
                 Product::BuildLoaded(digest, checkpoint::read_build(&**store, digest)?)

@@ -27,6 +27,7 @@ use crate::{
     Effects, Status,
     context::Context,
     job::{Done, Product, Work},
+    moves::SeedSearch,
     query::{Query, QueryId, Unanswered},
     repair::{DonorSearch, Offer, Siblings, StateTransfer},
     running::Running,
@@ -41,6 +42,7 @@ pub struct Replica {
     donor_search: Option<DonorSearch>,
     /// An offer that waits for the running jobs to end.
     offer: Option<Offer>,
+    seed_search: SeedSearch,
     reported: Option<(Watermark, Time)>,
     /// When to tell the siblings this replica's share for records again.
     next_record_share: Time,
@@ -98,6 +100,7 @@ impl Replica {
             phase: Phase::Restoring,
             donor_search: None,
             offer: None,
+            seed_search: SeedSearch::default(),
             reported: None,
             next_record_share: now,
             next_recheck: now,
@@ -127,6 +130,9 @@ impl Replica {
                 if from == transfer.donor =>
             {
                 transfer.receive(message, context);
+            }
+            (_, Message::Relay { ref body, .. }) if let Relayed::Seed(part, data) = &**body => {
+                self.seed_search.receive(*part, data.clone())
             }
             (Phase::Running(_), Message::Relay { body, .. }) if *body == Relayed::Suspect => {
                 self.recheck()
@@ -164,6 +170,9 @@ impl Replica {
                 self.phase =
                     Phase::Running(Box::new(Running::new(*restored, room, holdings, context)));
             }
+            (_, Product::SeedStored) => {
+                context.start(Work::Restore(context.settings.clone().into()))
+            }
             (_, Product::Restored(None, ..)) => self.phase = Phase::Stateless,
             (Phase::Transferring(transfer), Product::Patched { stream, replaced, digest_scan }) => {
                 transfer.patched(stream, replaced, digest_scan, context);
@@ -196,7 +205,7 @@ impl Replica {
         let context = &mut self.context;
         match &mut self.phase {
             Phase::Running(running) => {
-                running.poll(self.offer.is_some(), context)?;
+                running.poll(self.offer.is_some() || self.seed_search.is_whole(), context)?;
             }
             Phase::Transferring(transfer) if transfer.is_finished() => {
                 context.counters.count(Event::TransferFinished);
@@ -368,6 +377,15 @@ impl Replica {
         };
         if !needed {
             (self.donor_search, self.offer) = (None, None);
+            self.seed_search = SeedSearch::default();
+            return;
+        }
+        let too_old =
+            if let Phase::Running(running) = &self.phase { running.too_old() } else { Epoch(0) };
+        if let Some(seed) = self.seed_search.poll(too_old, context) {
+            context.counters.count(Event::Seeded);
+            context.start(Work::StoreSeed(Box::new((seed, context.settings.clone()))));
+            self.phase = Phase::Restoring;
             return;
         }
         let donor_search = self.donor_search.get_or_insert_with(|| DonorSearch::new(context));

@@ -138,6 +138,7 @@ fn describe(config: &Config) -> api::Config {
         format,
         placement,
         moves: _,
+        standby: _,
         registrars,
         recording: _,
         recording_until,

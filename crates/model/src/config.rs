@@ -16,6 +16,7 @@ use crate::{
     BackupPlan, LogTime, NodeId, PartitionId, Placement, Topology, Zone,
     codec::{FORMAT_VERSION, FORMATS},
     moves::Moves,
+    standby::Standby,
 };
 
 const REGISTRARS_PER_ZONE: u16 = 3;
@@ -29,6 +30,8 @@ pub struct Config {
     pub format: u32,
     pub placement: Placement,
     pub moves: Moves,
+    /// The partitions that follow the active ones.
+    pub standby: Vec<Standby>,
     /// The replicas that record the sequencers' starts, so that no sequencer votes on a former folder.
     pub registrars: Vec<NodeId>,
     /// Whether replicas keep a change log even without a backup. See [`Config::records`].
@@ -55,7 +58,7 @@ pub enum BadChange {
     #[error("a slot changes its owner only by a move, and the lanes cannot be changed")]
     Placement,
     #[error("{0}")]
-    Move(&'static str),
+    Resize(&'static str),
     #[error("the registrars cannot be changed")]
     Registrars,
     #[error("the format can only rise, and no higher than {FORMAT_VERSION}")]
@@ -73,6 +76,7 @@ impl Config {
             format: FORMAT_VERSION,
             placement: topology.into(),
             moves: Moves::default(),
+            standby: Vec::new(),
             registrars: partitions.zip(zones).map(|(id, zone)| NodeId::Replica(id, zone)).collect(),
             recording: false,
             recording_until: None,
@@ -107,8 +111,9 @@ impl Config {
         let Config {
             version,
             format,
-            placement,
+            placement: _,
             moves: _,
+            standby: _,
             registrars,
             recording: _,
             recording_until: _,
@@ -118,12 +123,10 @@ impl Config {
             Err(BadChange::Conflict(self.version))
         } else if *format < self.format || !FORMATS.contains(format) {
             Err(BadChange::Format)
-        } else if *placement != self.placement {
-            Err(BadChange::Placement)
         } else if *registrars != self.registrars {
             Err(BadChange::Registrars)
         } else {
-            self.check_moves(next)
+            self.check_partitions(next).and_then(|()| self.check_moves(next))
         }
     }
 }

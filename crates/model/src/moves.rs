@@ -82,6 +82,14 @@ pub enum Cause {
     Mismatch,
 }
 
+/// All that one replica tells the epoch leader.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wishes {
+    pub moves: Vec<Wish>,
+    /// Its partition's, if the replica is ready for what follows that.
+    pub standby: Option<crate::standby::Standby>,
+}
+
 /// What a replica is ready for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wish {
@@ -183,7 +191,7 @@ impl Config {
             }
         }
         let message = "a move can only be begun, or cancelled before its switch";
-        (expected.moves == next.moves).then_some(()).ok_or(BadChange::Move(message))
+        (expected.moves == next.moves).then_some(()).ok_or(BadChange::Resize(message))
     }
 
     fn check_new_move(&self, new: &Move, next: &Config) -> Result<(), BadChange> {
@@ -204,6 +212,6 @@ impl Config {
         } else {
             return Ok(());
         };
-        Err(BadChange::Move(message))
+        Err(BadChange::Resize(message))
     }
 }

@@ -134,6 +134,12 @@ impl Placement {
         Placement { version: 0, topology, period: owners.len() as u16, owners }
     }
 
+    /// The next version, with so many active partitions.
+    pub(crate) fn with_partitions(&self, partitions: u16) -> Placement {
+        let topology = Topology { partitions, ..self.topology };
+        Placement { version: self.version + 1, topology, ..self.clone() }
+    }
+
     /// The next version, in which these slots have another owner.
     pub fn with_owner(&self, slots: &SlotSet, owner: PartitionId) -> Placement {
         let mut owners = Vec::from_iter(Slot::all().map(|slot| self.partition_of_slot(slot)));

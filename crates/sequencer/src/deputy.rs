@@ -183,12 +183,9 @@ mod tests {
         );
         let chain = Chain::new(context);
         let mut deputy = Deputy::new(LaneId(0), LogId::FirstWard, StoredLog::default());
-        let (judged_in, rests_on, by_partition) = Default::default();
-        let content = LaneEntry::Watermarks(lockstep_model::log::Watermarks {
-            judged_in,
-            rests_on,
-            by_partition,
-        });
+        let (judged_in, by_partition) = Default::default();
+        let content =
+            LaneEntry::Watermarks(lockstep_model::log::Watermarks { judged_in, by_partition });
         for index in 1..=100 {
             let id = EntryId { index, ..EntryId::default() };
             let entry = Part { id, previous: Digest::default(), content: Some(content.clone()) };

@@ -1,28 +1,38 @@
-//! An operator who moves slots while faults go on, the faults that are aimed at those moves, and the checks on them.
+//! An operator who moves slots and resizes the cluster while faults go on, the faults that are aimed at those moves, and the checks on them.
 //!
 //! Most checks are the usual ones: the oracle knows only which partition owns each slot in each epoch. A row or a record
 //! that a move loses, doubles or brings back makes some outcome or hash differ from the oracle's.
 
+use std::collections::BTreeSet;
+
 use lockstep_model::{
     Config, NodeId, PartitionId, Slot, SlotSet, Zone,
     log::EpochRecord,
+    message::Watermark,
     moves::{Cause, Move, Phase},
+    resize::{Goal, Mover, Pace, Step},
     slice::LoanId,
 };
 
 use crate::{
-    Incident, MS, Seen,
+    Incident, MS, SECOND, Seen,
     dice::Dice,
     world::{Event, World},
 };
 
 pub struct Movers {
     dice: Dice,
+    /// The resize that is under way, and how the last one ended.
+    mover: Option<Mover>,
+    ended: Option<Step>,
+    has_resized: bool,
+    removed: BTreeSet<PartitionId>,
 }
 
 impl Movers {
     pub fn new(seed: u64) -> Movers {
-        Movers { dice: Dice::new(seed.rotate_left(20)) }
+        let (mover, ended, has_resized, removed) = Default::default();
+        Movers { dice: Dice::new(seed.rotate_left(20)), mover, ended, has_resized, removed }
     }
 }
 
@@ -38,6 +48,108 @@ impl World {
             edit(&mut next);
             next
         });
+    }
+
+    /// Starts the real mover, in place of any other. It proposes through any sequencer.
+    pub fn resize(&mut self, partitions: u16, pace: Pace) {
+        let goal = Goal::even(self.config(), partitions, |_| 1, &Default::default());
+        let mover = Mover::new(goal, pace, self.config());
+        self.movers.ended = None;
+        if self.movers.mover.replace(mover).is_none() {
+            self.after(0, Event::TendMover);
+        }
+    }
+
+    /// How the last resize has ended, if it has.
+    pub fn resize_result(&self) -> Option<&Step> {
+        self.movers.ended.as_ref()
+    }
+
+    pub(crate) fn tend_mover(&mut self) {
+        let config = self.config().clone();
+        let via = self.movers.dice.pick(&Vec::from_iter(self.scenario.topology.sequencers()));
+        match self.movers.mover.as_mut().expect("it has not ended").next(&config) {
+            Step::Propose(next) => self.configure(via, |_| *next),
+            Step::Wait => {}
+            end => return (self.movers.mover, self.movers.ended) = (None, Some(end)),
+        }
+        self.placement = config.placement;
+        self.after(25 * MS, Event::TendMover);
+    }
+
+    /// An operator who keeps changing their mind.
+    pub(crate) fn resize_at_random(&mut self) {
+        if !self.healed {
+            let dice = &mut self.movers.dice;
+            let partitions = dice.between(1, self.scenario.topology.partitions.into()) as u16;
+            let slots_per_move = dice.spread(2000, Slot::COUNT.into()) as usize;
+            let (moves_per_partition, gap_us) =
+                (dice.between(1, 4) as usize, dice.spread(300 * MS, 5 * SECOND));
+            self.movers.has_resized = true;
+            self.resize(partitions, Pace { slots_per_move, moves_per_partition });
+            self.after(gap_us, Event::Resize);
+        }
+    }
+
+    /// From wherever random resizes have left it, the cluster must be able to grow to all its machines.
+    pub(crate) fn demand_full_size(&mut self) {
+        let (topology, pace) = (
+            self.scenario.topology,
+            Pace { slots_per_move: Slot::COUNT.into(), moves_per_partition: 4 },
+        );
+        if self.movers.has_resized {
+            // This voids any proposal that is still on its way.
+            let version = self.config().version;
+            self.resize(topology.partitions, pace);
+            self.demand("the cluster has grown to its full size", |world| {
+                if world.config().version == version {
+                    world.edit_config(topology.sequencers().next().expect("there is one"), |_| {});
+                }
+                let is_full = world.config().version > version
+                    && world.config().placement.topology() == topology;
+                let is_done = is_full && world.resize_result() == Some(&Step::Done);
+                if !is_done && world.resize_result().is_some() {
+                    world.resize(topology.partitions, pace);
+                }
+                is_done
+            });
+        }
+    }
+
+    /// Empties the disk of a replica whose partition has been removed. It is never a registrar's.
+    pub(crate) fn clear(&mut self, node: NodeId) {
+        if !self.config().topology().contains(node) && !self.registrars().contains(&node) {
+            self.crash(node, MS);
+            self.machine_mut(node).state_disk = Default::default();
+        }
+    }
+
+    fn notice_partitions(&mut self, record: &EpochRecord) {
+        let [before, after] =
+            [record.epoch.back(1), record.epoch].map(|it| self.log_history.config_at(it));
+        let activated =
+            before.placement.topology().partitions..after.placement.topology().partitions;
+        // A partition needs nothing of the epoch in which it is added or removed.
+        let [from, to] = [before, after].map(|it| usize::from(it.topology().partitions));
+        self.watermarks[from.min(to)..from.max(to)]
+            .fill(Watermark { through: record.epoch, open: Vec::new() });
+        for partition in
+            (after.topology().partitions..before.topology().partitions).map(PartitionId)
+        {
+            self.tally.saw(Seen::PartitionRemoved);
+            self.movers.removed.insert(partition);
+            for zone in Zone::ALL {
+                if self.movers.dice.percent(50) {
+                    self.after(0, Event::Clear(NodeId::Replica(partition, zone)));
+                }
+            }
+        }
+        for partition in activated.map(PartitionId) {
+            tracing::info!("epoch {} activates partition {partition}", record.epoch);
+            self.tally.saw(Seen::PartitionJoined);
+            self.tally.seen[Seen::PartitionRejoined] +=
+                u64::from(self.movers.removed.contains(&partition));
+        }
     }
 
     pub(crate) fn reshape(&mut self) {
@@ -78,6 +190,7 @@ impl World {
     /// Counts what an epoch does to moves, and sometimes strikes at those who must now act.
     pub(crate) fn notice_moves(&mut self, record: &EpochRecord) {
         use Incident::*;
+        self.notice_partitions(record);
         let config = self.log_history.config_at(record.epoch);
         let is_new_phase = |it: &Move| record.config_change.is_some() && it.since == config.version;
         let acting = config
@@ -149,6 +262,11 @@ pub fn check_change(before: &Config, after: &Config) {
             (Phase::Copying, Some(Phase::Switched))
             | (Phase::Switched | Phase::Cancelled, None) => expected.advance_move(*id),
             _ => {}
+        }
+    }
+    for partition in before.topology().all_partitions() {
+        if before.standby_of(partition) != after.standby_of(partition) {
+            expected.advance_partition(partition);
         }
     }
     expected.moves.last_cancelled = after.moves.last_cancelled;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_model::{
     Blob, Env, Epoch, ExecResult, HashMap, LogTime, NodeId, PartitionId, Placement, Position, Seed,
-    Settings, Slot, StateHash, Topology, Workspace,
+    Settings, Slot, StateHash, Workspace,
     catalog::Catalog,
     codec, evaluate,
     log::{self, Batch, EpochRecord},
@@ -15,6 +15,7 @@ use lockstep_model::{
 };
 
 use crate::{
+    Scenario,
     backups::{Effect, Past},
     genesis::Inheritance,
     id_rules::IdRules,
@@ -64,9 +65,11 @@ pub struct Run {
 }
 
 impl Oracle {
-    pub fn new(topology: Topology, settings: Settings, inheritance: Inheritance) -> Oracle {
-        let Inheritance { rows, catalog } = inheritance;
-        let placement = settings.genesis.first_config(topology).placement.clone();
+    pub fn new(scenario: &Scenario) -> Oracle {
+        let (topology, settings) = (scenario.topology, scenario.settings.clone());
+        let Inheritance { rows, catalog } = Inheritance::of(scenario);
+        let placement =
+            settings.genesis.first_config(scenario.founding_topology()).placement.clone();
         let mut current_rows = vec![StateHash::default(); topology.partitions.into()];
         for (key, value) in &rows {
             current_rows[placement.partition_of(key).index()] +=
@@ -160,6 +163,12 @@ impl Oracle {
         let Contents { batches } = contents;
         if let Some(change) = &record.config_change {
             self.follow(&change.config.placement, record.time);
+            // A number that is used again begins without the records that were made under it.
+            for joining in
+                change.config.topology().all_partitions().filter(|&it| change.config.is_joining(it))
+            {
+                self.current[joining.index()] = self.catalog.hash();
+            }
         }
         let life = self.settings.receipt_retention.map(|it| it + self.settings.copy_lifetime);
         let is_due = life.is_some_and(|life| record.receipts_since + life <= record.time);

@@ -50,6 +50,8 @@ pub struct Scenario {
     pub records_from_start: bool,
     /// Whether an operator moves slots throughout the faults.
     pub moves_slots: bool,
+    /// How many of the partitions are not in the cluster when it is founded. Their nodes run all the same.
+    pub spare_partitions: u16,
 
     pub tags: u64,
     /// How many tokens the requests come with. With none, the cluster is open.
@@ -147,6 +149,7 @@ impl Scenario {
             has_backups,
             records_from_start: has_backups && backup_dice.percent(80),
             moves_slots: Dice::new(seed.rotate_left(24)).percent(60),
+            spare_partitions: 0,
             costs: Costs::draw(dice),
             distance_us: 0,
             link_us: dice.spread(100, 4 * MS),
@@ -173,9 +176,13 @@ impl Scenario {
         }
     }
 
+    pub fn founding_topology(&self) -> Topology {
+        Topology { partitions: self.topology.partitions - self.spare_partitions, ..self.topology }
+    }
+
     /// Begins with an uneven slot map, so that a core which assumes a new cluster's is found out.
     pub fn shuffle_slots(&mut self) {
-        let (topology, dice) = (self.topology, &mut Dice::new(self.seed));
+        let (topology, dice) = (self.founding_topology(), &mut Dice::new(self.seed));
         let partitions = Vec::from_iter(topology.all_partitions());
         let mut owners = Vec::from_iter((0..dice.between(1, 8)).map(|_| dice.pick(&partitions)));
         owners.extend(partitions);
@@ -218,6 +225,7 @@ impl Scenario {
             has_backups: false,
             records_from_start: false,
             moves_slots: false,
+            spare_partitions: 0,
             costs: Costs::REALISTIC,
             link_us: MS,
             distance_us: 0,

@@ -29,6 +29,7 @@ impl World {
         self.recover_if_prescribed();
         self.demand_serving();
         assert!(self.now - healed_at <= TIMEOUT_US, "the cluster took too long to serve again");
+        self.demand_full_size();
 
         // Writing every blind key also brings any rot to light.
         let (tags, topology) = (self.scenario.tags, self.scenario.topology);
@@ -91,7 +92,7 @@ impl World {
 
     pub fn demand_serving(&mut self) {
         self.demand("every node serves", |world| {
-            world.machines.iter().all(|machine| machine.serving(world.now))
+            world.config().topology().nodes().all(|node| world.machine(node).serving(world.now))
         });
     }
 

@@ -87,6 +87,10 @@ pub enum Seen {
     /// A fault was aimed at a step or a switch.
     MoveAmbushed,
     CopyMisplaced,
+    PartitionJoined,
+    PartitionRemoved,
+    /// A partition has joined under a number that had been removed.
+    PartitionRejoined,
 }
 
 #[derive(Clone, Debug, Default)]

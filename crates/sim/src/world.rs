@@ -21,7 +21,6 @@ use crate::{
     clients::{Attempt, Clients},
     connections::Connections,
     dice::Dice,
-    genesis::Inheritance,
     log_history::LogHistory,
     machine::{Backup, Machine},
     network::Network,
@@ -107,6 +106,10 @@ pub(crate) enum Event {
     Meddle(NodeId),
     Reconfigure,
     Reshape,
+    Resize,
+    TendMover,
+    /// A partition has been removed.
+    Clear(NodeId),
     StepWallClocks(Zone),
     /// The end of [`Incident::Unread`](crate::Incident::Unread).
     ResumeReading,
@@ -141,16 +144,17 @@ struct Scheduled {
 impl World {
     /// Starts every node, and the scenario's load and faults.
     pub fn new(mut scenario: Scenario) -> World {
+        let founded = scenario.founding_topology();
         if scenario.records_from_start {
             let genesis = &mut scenario.settings.genesis;
-            let first = Config::clone(&genesis.first_config(scenario.topology));
+            let first = Config::clone(&genesis.first_config(founded));
             genesis.config = Some(Config { recording: true, ..first }.into());
         }
         let mut dice = Dice::new(!scenario.seed);
         let topology = scenario.topology;
         let machines: Vec<_> = topology.nodes().map(Machine::new).collect();
         let mut world = World {
-            placement: scenario.settings.genesis.first_config(topology).placement.clone(),
+            placement: scenario.settings.genesis.first_config(founded).placement.clone(),
             now: 0,
             agenda: BinaryHeap::new(),
             scheduled: 0,
@@ -166,8 +170,8 @@ impl World {
             clients: Clients::new(&scenario, Dice::new(dice.any())),
             connections: Connections::new(&scenario),
             weights: Default::default(),
-            log_history: LogHistory::new(topology, &scenario.settings.genesis),
-            oracle: Oracle::new(topology, scenario.settings.clone(), Inheritance::of(&scenario)),
+            log_history: LogHistory::new(founded, &scenario.settings.genesis),
+            oracle: Oracle::new(&scenario),
             audit: Audit::default(),
             backups: Backups::new(&scenario),
             movers: crate::moves::Movers::new(scenario.seed),
@@ -195,6 +199,12 @@ impl World {
     /// # Panics
     /// If a promise is broken.
     pub fn play(mut scenario: Scenario) -> (Tally, u64) {
+        let resize_dice = &mut Dice::new(scenario.seed.rotate_left(12));
+        let resizes = scenario.moves_slots && resize_dice.percent(50);
+        if resizes {
+            scenario.spare_partitions =
+                resize_dice.between(0, u64::from(scenario.topology.partitions) - 1) as u16;
+        }
         if scenario.seed % 3 == 1 {
             scenario.shuffle_slots();
         }
@@ -210,7 +220,9 @@ impl World {
             let zone = world.dice.pick(&Zone::ALL);
             world.step_wall_clocks(zone);
         }
-        if world.scenario.moves_slots {
+        if resizes {
+            world.resize_at_random();
+        } else if world.scenario.moves_slots {
             world.reshape();
         }
         match world.scenario.seed % 50 {
@@ -282,6 +294,9 @@ impl World {
             Event::Return { node, knowing } => self.return_name(node, knowing),
             Event::Reconfigure => self.reconfigure(),
             Event::Reshape => self.reshape(),
+            Event::Resize => self.resize_at_random(),
+            Event::TendMover => self.tend_mover(),
+            Event::Clear(node) => self.clear(node),
             Event::StepWallClocks(zone) => self.step_wall_clocks(zone),
             Event::Meddle(_) if self.healed => {}
             Event::Meddle(node) => self.meddle(node),

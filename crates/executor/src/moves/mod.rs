@@ -12,13 +12,14 @@
 //! are *foreign*: they count in their slots' sums, but in neither of the partition's hashes.
 //!
 //! This module holds the state. `schedule/moving.rs` turns slices into tasks, `work` does those, and
-//! `running/wishes.rs` says when the replica is ready for more.
+//! `running/wishes.rs` says when the replica is ready for more. A new partition begins from a `seed`.
 //!
 //! Invariant: after each page, the target has exactly the source's slots as of that page's epoch, up to its cursor.
 
 mod notes;
 mod page;
 mod reading;
+mod seed;
 mod work;
 
 use std::collections::BTreeMap;
@@ -31,6 +32,7 @@ use lockstep_model::{
 use notes::Notes;
 pub use page::Cursor;
 pub use reading::{Found, Reading};
+pub use seed::{Seed, SeedSearch};
 use serde::{Deserialize, Serialize};
 pub use work::{Pending, Progress, Site};
 

@@ -157,6 +157,8 @@ impl Running {
                     self.relay(from, via, Relayed::RowSets(reply), context);
                 }
             }
+            (Relayed::WantSeed(part), _) => self.give_seed((from, via), part, context),
+            (Relayed::Seed(..), _) => {}
             (Relayed::ReconQuery(recon_query), _) => {
                 if self.subscription.is_current(self.admitted(), context.now)
                     && self.recon_queries.len() < context.tuning.executor.max_recon_queries

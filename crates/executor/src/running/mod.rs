@@ -25,7 +25,7 @@ use lockstep_model::{
     Epoch, Event, NodeId, PartitionId, Pull, Time, Zone,
     change_log::Holdings,
     message::{Leg, Message, Payer, ReconQuery, Relayed, RowSetRun, RowSets, Up, Watermark},
-    moves::Wish,
+    moves::Wishes,
     slice::LoanId,
     store::Fault,
 };
@@ -66,7 +66,9 @@ pub struct Running {
     readers: Readers,
     snapshots: Snapshots,
     /// What it last told the epoch leader of its moves, and when.
-    wished: (Vec<Wish>, Time),
+    wished: (Wishes, Time),
+    /// The joining replicas for which a job reads a part of a seed.
+    seeding: Vec<NodeId>,
     /// That of the stored checkpoint.
     pub watermark: Watermark,
     disk_room: DiskRoom,
@@ -133,7 +135,8 @@ impl Running {
             change_log: Keeper::new(holdings, now),
             readers: Readers::default(),
             snapshots: Snapshots::default(),
-            wished: (Vec::new(), now),
+            wished: (Wishes::default(), now),
+            seeding: Vec::new(),
             watermark,
             disk_room: DiskRoom::new(measurement, now),
             disk_overdraft,
@@ -175,6 +178,7 @@ impl Running {
                 context.counters.add(Event::Loaded, loaded.len());
                 self.scheduler.loaded(loaded, ticket);
             }
+            Product::SeedRead(route, part, data) => self.seed_read(route, part, data, context),
             Product::SlotsRead(task, found) => self.scheduler.slots_read(task, found),
             Product::ArgumentsLoaded(task, op) => self.scheduler.arguments_loaded(task, op),
             Product::BuildLoaded(digest, code) => {
@@ -240,7 +244,10 @@ impl Running {
                 self.changes_read(reader, range, found, context)
             }
             Product::SnapshotRead(id, page) => self.snapshots.page_read(id, page, context),
-            Product::Restored(..) | Product::Patched { .. } | Product::Rechecked => {
+            Product::Restored(..)
+            | Product::SeedStored
+            | Product::Patched { .. }
+            | Product::Rechecked => {
                 unreachable!("not started while running")
             }
         }

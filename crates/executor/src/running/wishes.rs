@@ -3,15 +3,18 @@
 //! A task that is in the log must be done, however long it keeps its epoch open. So the replica asks for a step only
 //! when it could do that at once: it has finished the last, has the checkpoint that the step reads, and has room.
 
+use bytes::Bytes;
 use lockstep_model::{
-    Epoch,
-    message::{DiskState, Up},
-    moves::{Cause, Move, Next, Phase, Wish},
+    Epoch, NodeId,
+    message::{DiskState, Relayed, SeedPart, Up},
+    moves::{Cause, Move, Next, Phase, Wish, Wishes},
+    standby::Stage,
 };
 
 use super::Running;
 use crate::{
     context::Context,
+    exchange::Route,
     job::Work,
     moves::{Cursor, Part},
     repair::Scrub,
@@ -21,6 +24,8 @@ use crate::{
 const MAX_CATCH_UPS: u32 = 8;
 /// A move's notes may take this much, or else a quarter of the memory for a checkpoint.
 const MIN_NOTED_BYTES: usize = 64 << 10;
+/// They share the threads that store checkpoints.
+const MAX_SEED_READS: usize = 2;
 
 impl Running {
     pub(super) fn tend_moves(&mut self, context: &mut Context) {
@@ -28,7 +33,8 @@ impl Running {
         {
             self.scrub = Scrub::Wanted;
         }
-        if self.scheduler.moving().parts.is_empty() {
+        let standby = self.scheduler.config().standby_of(context.partition);
+        if self.scheduler.moving().parts.is_empty() && standby.is_none() {
             return;
         }
         for (task, reading) in self.scheduler.move_tasks.readings.drain(..) {
@@ -45,12 +51,40 @@ impl Running {
             let next = self.next_for(of, part, context)?;
             Some(Wish { id: of.id, phase: of.phase, after: part.finished, next })
         });
-        let wishes = Vec::from_iter(wishes);
+        let owes_nothing =
+            complete == self.admitted() && self.scheduler.exchange().sent_log.bytes() == 0;
+        let standby = standby.filter(|it| owes_nothing && it.stage != Stage::Drained);
+        let wishes = Wishes { moves: wishes.collect(), standby };
         let is_due = wishes != self.wished.0
             || context.now - self.wished.1 >= context.settings.report_interval;
-        if is_due && !wishes.is_empty() && self.impediment(context.now).is_none() {
+        if is_due && wishes != Wishes::default() && self.impediment(context.now).is_none() {
             context.send(self.subscription.dispatcher(), Up::Wishes(wishes.clone()));
             self.wished = (wishes, context.now);
+        }
+    }
+
+    pub(super) fn give_seed(&mut self, route: Route, part: SeedPart, context: &mut Context) {
+        let NodeId::Replica(partition, _) = route.0 else { return };
+        let is_busy = self.seeding.len() >= MAX_SEED_READS || self.seeding.contains(&route.0);
+        if self.scheduler.config().is_joining(partition) && !is_busy {
+            self.seeding.push(route.0);
+            context.start(Work::ReadSeed(route, part));
+        }
+    }
+
+    pub(super) fn seed_read(
+        &mut self,
+        (to, via): Route,
+        part: SeedPart,
+        data: Option<Bytes>,
+        context: &mut Context,
+    ) {
+        self.seeding.retain(|&node| node != to);
+        match data {
+            Some(data) => self.relay(to, via, Relayed::Seed(part, data), context),
+            None => {
+                self.checkpoint_wanted |= !self.checkpointing && matches!(part, SeedPart::After(_))
+            }
         }
     }
 

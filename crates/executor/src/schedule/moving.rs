@@ -10,8 +10,8 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Counters, Epoch, Event, PartitionId, Settings, Slot, SlotSet, StateHash, moves::MoveId,
-    slice::Slice,
+    Counters, Epoch, Event, PartitionId, Settings, Slot, SlotSet, StateHash, message::Watermark,
+    moves::MoveId, slice::Slice,
 };
 
 use super::{
@@ -100,8 +100,13 @@ impl Scheduler {
         if slice.config.is_some() || !slice.move_steps.is_empty() {
             tasks.extend(moving.admit(slice, config, self.move_tasks.me));
         }
-        if slice.config.is_some() {
+        if let Some(next) = &slice.config {
             moving.watch(&mut self.performer.state);
+            // A partition that is removed gets no further watermark, and needs nothing any more.
+            let mut watermarks = vec![Watermark::default(); next.topology().partitions.into()];
+            let last = Watermark { through: slice.epoch, open: Vec::new() };
+            watermarks.resize(config.topology().partitions.into(), last);
+            self.performer.exchange.sent_log.trim(&watermarks, &self.tuning);
         }
         tasks
     }

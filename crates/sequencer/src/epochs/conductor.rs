@@ -1,4 +1,5 @@
 //! The epoch leader's part in [moves](lockstep_model::moves): it puts their steps, switches and ends in the log.
+//! It also moves partitions on from [standby](lockstep_model::standby).
 //!
 //! It acts on a move when majorities of the replicas concerned have lately said that they are ready. All its state
 //! can be lost: a new leader hears the same wishes, and at worst orders a step early.
@@ -8,7 +9,8 @@ use std::collections::BTreeMap;
 use lockstep_model::{
     Config, Epoch, Event, PartitionId, Time, Zone,
     log::EpochRecord,
-    moves::{Cause, Move, MoveId, Next, Phase, Wish},
+    moves::{Cause, Move, MoveId, Next, Phase, Wishes},
+    standby::Stage,
 };
 
 use crate::context::Context;
@@ -19,13 +21,13 @@ const WISH_LIFETIME_REPORTS: u32 = 3;
 #[derive(Default)]
 pub struct Conductor {
     /// The latest of each replica, and when they came.
-    wishes: BTreeMap<(PartitionId, Zone), (Vec<Wish>, Time)>,
+    wishes: BTreeMap<(PartitionId, Zone), (Wishes, Time)>,
     /// The epoch of each move's last step, if this leader ordered that, and since when it has waited.
     stepped: BTreeMap<MoveId, (Epoch, Time)>,
 }
 
 impl Conductor {
-    pub fn hear(&mut self, replica: (PartitionId, Zone), wishes: Vec<Wish>, now: Time) {
+    pub fn hear(&mut self, replica: (PartitionId, Zone), wishes: Wishes, now: Time) {
         self.wishes.insert(replica, (wishes, now));
     }
 
@@ -45,6 +47,21 @@ impl Conductor {
                     next.get_or_insert_with(|| config.next()).cancel_move(active.id, cause)
                 }
                 None => {}
+            }
+        }
+        for (partition, &standby) in
+            (config.placement.topology().partitions..).map(PartitionId).zip(&config.standby)
+        {
+            let heard = Zone::ALL.iter().filter_map(|&zone| self.wishes.get(&(partition, zone)));
+            let ready = heard.filter(|(wishes, _)| wishes.standby == Some(standby)).count();
+            let active = next.as_ref().unwrap_or(config).placement.topology().partitions;
+            let advances = match standby.stage {
+                Stage::Joining => ready == Zone::ALL.len() && partition.0 == active,
+                Stage::Retiring => ready >= 2,
+                Stage::Drained => false,
+            };
+            if advances {
+                next.get_or_insert_with(|| config.next()).advance_partition(partition);
             }
         }
         (steps, next)
@@ -87,7 +104,7 @@ impl Conductor {
     /// What a majority of a partition is ready for. One replica's memory is reason enough to cancel.
     fn agreed(&self, active: &Move, partition: PartitionId, last_step: Epoch) -> Option<Next> {
         let heard = Zone::ALL.iter().filter_map(|&zone| self.wishes.get(&(partition, zone)));
-        let wishes = heard.flat_map(|(wishes, _)| wishes).filter(|wish| {
+        let wishes = heard.flat_map(|(wishes, _)| &wishes.moves).filter(|wish| {
             (wish.id, wish.phase) == (active.id, active.phase)
                 && (wish.after >= last_step || matches!(wish.next, Next::Cancel(_)))
         });

@@ -25,7 +25,7 @@ use lockstep_model::{
     ConfigChange, Epoch, Event, LaneId, NodeId, PartitionId, Time, Zone,
     log::{Cut, EpochRecord, SealedRecord},
     message::Order,
-    moves::Wish,
+    moves::Wishes,
     store::{EntryId, LogId, StoredLog},
 };
 
@@ -178,7 +178,7 @@ impl EpochMember {
         }
     }
 
-    pub fn hear_wishes(&mut self, replica: (PartitionId, Zone), wishes: Vec<Wish>, now: Time) {
+    pub fn hear_wishes(&mut self, replica: (PartitionId, Zone), wishes: Wishes, now: Time) {
         if let Some(leader_state) = &mut self.leader_state {
             leader_state.conductor.hear(replica, wishes, now);
         }

@@ -52,6 +52,11 @@ impl LockRoom {
         }
     }
 
+    pub fn follow_placement(&mut self, context: &Context) {
+        let partitions = self.rooms.len().max(context.placement.topology().partitions.into());
+        self.rooms.resize(partitions, Room { in_flight_bytes: 0, ..self.rooms[0] });
+    }
+
     pub fn follow(&mut self, health: &Health) {
         for (partition, room) in (0..).map(PartitionId).zip(&mut self.rooms) {
             room.bytes = health.lock_room(partition).unwrap_or(room.bytes).max(MIN_ROOM_BYTES);

@@ -105,8 +105,10 @@ impl World {
             });
         }
         for position in self.past().effects.keys() {
-            let is_read =
-                self.backups.read.iter().all(|it| it.iter().any(|it| it.contains(position)));
+            let active = self.log_history.config_at(position.epoch).placement.topology().partitions;
+            let is_read = self.backups.read[..active.into()]
+                .iter()
+                .all(|it| it.iter().any(|it| it.contains(position)));
             assert!(!is_read || self.backups.hosts.contains_key(position), "no log has {position}");
         }
     }

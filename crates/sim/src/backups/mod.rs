@@ -163,7 +163,10 @@ impl World {
             (Ok(reply), _) => panic!("{node} answers a query for changes with {reply:?}"),
             (Err(Unanswered::NotRecorded), from) => {
                 let since = from.expect("it has asked for entries").epoch;
-                let is_on = |epoch| self.log_history.config_at(Epoch(epoch)).records();
+                let is_on = |epoch| {
+                    let config = self.log_history.config_at(Epoch(epoch));
+                    config.records() && config.placement.topology().contains(node)
+                };
                 let is_past = since > self.scenario.settings.genesis.epoch;
                 let was_on = is_past && (since.0..=self.head().0.max(since.0)).all(is_on);
                 assert!(!was_on, "{node} denies that epoch {since} was recorded");

@@ -1,0 +1,196 @@
+//! The *mover*, which takes a cluster to another number of partitions and an even slot map.
+//!
+//! It only proposes changes to the [`Config`], and the cluster carries out each [move](crate::moves) and
+//! [join](crate::standby) by itself. All progress is in the configuration. So a mover that is killed leaves nothing
+//! locked, and a new one goes on from where the cluster is.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    Config, PartitionId, Slot,
+    moves::{Cause, MAX_MOVES, MAX_MOVES_PER_PARTITION, MoveId, Phase},
+    standby::Stage,
+};
+
+/// The mover gives up after this many cancellations with no progress in between.
+const MAX_CANCELLATIONS: u32 = 8;
+
+/// The shape that a cluster should have.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Goal {
+    pub partitions: u16,
+    /// By slot.
+    pub owners: Vec<PartitionId>,
+}
+
+/// How much moves at once.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// All the slots of a move pause together at its switch.
+    pub slots_per_move: usize,
+    pub moves_per_partition: usize,
+}
+
+pub struct Mover {
+    goal: Goal,
+    pace: Pace,
+    last_cancelled: Option<(MoveId, Cause)>,
+    /// How many slots are left to move, and the cancellations since that last changed.
+    progress: (usize, u32),
+}
+
+/// What the mover's driver should do. Unless the resize is over, it then reads the configuration and asks again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// It does no harm if the change is refused or lost.
+    Propose(Box<Config>),
+    Wait,
+    Done,
+    Failed(Cause),
+}
+
+impl Goal {
+    /// Gives each partition an equal share of the weight, and moves little. Each slot's `weight` must be
+    /// positive. The `pinned` slots go to the partitions that they name.
+    pub fn even(
+        config: &Config,
+        partitions: u16,
+        weight: impl Fn(Slot) -> u64,
+        pinned: &BTreeMap<Slot, PartitionId>,
+    ) -> Goal {
+        let mut owners =
+            Vec::from_iter(Slot::all().map(|slot| config.placement.partition_of_slot(slot)));
+        for copying in config.moves.active.iter().filter(|it| it.phase == Phase::Copying) {
+            copying.slots.iter().for_each(|slot| owners[usize::from(slot.0)] = copying.target);
+        }
+        pinned.iter().for_each(|(slot, &owner)| owners[usize::from(slot.0)] = owner);
+
+        // By partition: what it has beyond its share. One that must retire has no share.
+        let (total, count) = (Slot::all().map(&weight).sum::<u64>(), u64::from(partitions));
+        let shares = (0..count).map(|place| total / count + u64::from(place < total % count));
+        let mut excess = Vec::from_iter(shares.map(|share| -i128::from(share)));
+        excess.resize(partitions.max(config.topology().partitions).into(), 0);
+        Slot::all()
+            .zip(&owners)
+            .for_each(|(slot, it)| excess[it.index()] += i128::from(weight(slot)));
+
+        // Runs of one owner's slots go to one target, which keeps the encoded slot map short.
+        let mut movable = Vec::from_iter(Slot::all().filter(|slot| !pinned.contains_key(slot)));
+        movable.sort_by_key(|slot| owners[usize::from(slot.0)]);
+        let mut target = 0;
+        for slot in movable {
+            let (owner, weight) = (&mut owners[usize::from(slot.0)], i128::from(weight(slot)));
+            if 2 * excess[target] + weight > 0 {
+                target = (0..partitions.into()).min_by_key(|&it| excess[it]).unwrap_or(0);
+            }
+            let is_evener = excess[owner.index()] > (excess[target] + weight).max(weight / 2);
+            if is_evener || owner.0 >= partitions {
+                excess[owner.index()] -= weight;
+                excess[target] += weight;
+                *owner = PartitionId(target as u16);
+            }
+        }
+        Goal { partitions, owners }
+    }
+
+    /// The slots that have yet to change their owner, by source and target.
+    pub fn left(&self, config: &Config) -> BTreeMap<(PartitionId, PartitionId), Vec<Slot>> {
+        let mut left = BTreeMap::<_, Vec<_>>::new();
+        for (slot, &target) in Slot::all().zip(&self.owners) {
+            let source = config.placement.partition_of_slot(slot);
+            if source != target {
+                left.entry((source, target)).or_default().push(slot);
+            }
+        }
+        left
+    }
+}
+
+impl Default for Pace {
+    fn default() -> Pace {
+        Pace { slots_per_move: 128, moves_per_partition: 2 }
+    }
+}
+
+impl Mover {
+    pub fn new(goal: Goal, pace: Pace, config: &Config) -> Mover {
+        Mover { goal, pace, last_cancelled: config.moves.last_cancelled, progress: (usize::MAX, 0) }
+    }
+
+    pub fn goal(&self) -> &Goal {
+        &self.goal
+    }
+
+    pub fn next(&mut self, config: &Config) -> Step {
+        if let Some(cause) = self.reason_to_give_up(config) {
+            return Step::Failed(cause);
+        }
+        let (wanted, active) = (self.goal.partitions, config.placement.topology().partitions);
+        let has = |stage| config.standby.iter().any(|it| it.stage == stage);
+        let mut next = config.next();
+        if has(Stage::Retiring) {
+            return Step::Wait;
+        } else if has(Stage::Drained) {
+            next.standby.clear();
+        } else if config.topology().partitions != wanted.max(active) {
+            (wanted.max(active)..config.topology().partitions)
+                .for_each(|_| next.remove_partition());
+            (config.topology().partitions..wanted).for_each(|_| next.add_partition());
+        } else if self.progress.0 > 0 || !config.moves.active.is_empty() || has(Stage::Joining) {
+            self.begin_moves(&mut next);
+            if next.moves == config.moves {
+                return Step::Wait;
+            }
+        } else if active > wanted {
+            (wanted..active).for_each(|_| next.retire_partition());
+        } else {
+            return Step::Done;
+        }
+        Step::Propose(next.into())
+    }
+
+    /// The change that cancels whatever can still be cancelled, if there is anything.
+    pub fn cancel(config: &Config) -> Option<Config> {
+        let mut next = config.next();
+        config.moves.active.iter().for_each(|it| next.cancel_move(it.id, Cause::Operator));
+        next.standby.retain(|it| it.stage != Stage::Joining);
+        Some(next).filter(|next| *next != config.next())
+    }
+
+    fn reason_to_give_up(&mut self, config: &Config) -> Option<Cause> {
+        let left = self.goal.left(config).values().map(Vec::len).sum();
+        if left != self.progress.0 {
+            self.progress = (left, 0);
+        }
+        let last = std::mem::replace(&mut self.last_cancelled, config.moves.last_cancelled);
+        let (_, cause) = self.last_cancelled.filter(|_| last != self.last_cancelled)?;
+        self.progress.1 += 1;
+        if cause == Cause::TooBusy {
+            self.pace.slots_per_move = self.pace.slots_per_move.div_ceil(2);
+        }
+        let may_pass = matches!(cause, Cause::Lapsed | Cause::TooBusy);
+        (!may_pass || self.progress.1 >= MAX_CANCELLATIONS).then_some(cause)
+    }
+
+    fn begin_moves(&self, next: &mut Config) {
+        let max_moves = self.pace.moves_per_partition.min(MAX_MOVES_PER_PARTITION);
+        let mut pairs = Vec::from_iter(self.goal.left(next));
+        pairs.retain(|((_, target), _)| target.0 < next.placement.topology().partitions);
+        for (_, slots) in &mut pairs {
+            slots.retain(|&slot| !next.moves.active.iter().any(|it| it.slots.contains(slot)));
+        }
+        while next.moves.active.len() < MAX_MOVES {
+            let is_free =
+                |it| next.moves.active.iter().filter(|of| of.involves(it)).count() < max_moves;
+            let free = pairs.iter_mut().filter(|((source, target), slots)| {
+                !slots.is_empty() && is_free(*source) && is_free(*target)
+            });
+            // The longest first, so that the targets fill evenly.
+            let Some(((_, target), slots)) = free.max_by_key(|(_, slots)| slots.len()) else {
+                break;
+            };
+            let count = slots.len().min(self.pace.slots_per_move);
+            next.begin_move(slots.drain(..count).collect(), *target);
+        }
+    }
+}
