@@ -1,0 +1,217 @@
+//! Stories about slots that move under load. The world checks every answer and hash against the oracle throughout.
+
+use enum_map::EnumMap;
+use lockstep_model::{
+    LaneId, NodeId, PartitionId, Slot, Topology, Zone,
+    moves::{Cause, Phase},
+    resize::{Pace, Step},
+    txn::{Draft, Mutation, Op, Txn},
+};
+use lockstep_sequencer::{Answer, SubmissionId, Wait};
+use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, World, dated_id};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const GATEWAY: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
+const DISTANCE_US: Micros = MS;
+/// A loan, its return and the handover make three hops each, and the return may wait for a tick.
+const MAX_PAUSE_US: Micros = 9 * DISTANCE_US + 5 * MS;
+const STOCK: &str = "{drop}/stock";
+
+fn scenario(partitions: u16) -> Scenario {
+    let mut scenario = Scenario::calm(1, Topology { lanes: 2, partitions });
+    scenario.kinds = EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
+    (scenario.link_us, scenario.distance_us, scenario.request_gap_us) = (400, DISTANCE_US, 50 * MS);
+    scenario
+}
+
+struct Shop {
+    world: World,
+    random: fastrand::Rng,
+    open: Vec<(SubmissionId, Micros, usize)>,
+    /// Of ordinary requests, and of claims on the drop.
+    waits_us: [Vec<Micros>; 2],
+    uncommitted: Vec<Answer>,
+}
+
+impl Shop {
+    fn open(scenario: Scenario) -> Shop {
+        let mut world = World::new(scenario);
+        world.demand_serving();
+        world.run_for(SECOND);
+        let (open, waits_us, uncommitted) = Default::default();
+        Shop { world, random: fastrand::Rng::with_seed(1), open, waits_us, uncommitted }
+    }
+
+    fn seal(&mut self, id: Option<Vec<u8>>, keys: &[&str]) -> Txn {
+        let mutations = keys.iter().map(|&key| Mutation::Add(key.into(), 1)).collect();
+        let op = Op::Update { checks: Vec::new(), mutations };
+        self.world.seal(Draft { id: id.map(Into::into), accesses: Vec::new(), op })
+    }
+
+    fn send(&mut self, keys: &[&str]) {
+        let txn = self.seal(None, keys);
+        let submission = self.world.submit(GATEWAY, &txn, Wait::Outcome, 20 * SECOND);
+        self.open.push((submission, self.world.now(), keys.contains(&STOCK).into()));
+    }
+
+    /// A trade between two of many players, and a claim on the drop.
+    fn trade(&mut self) {
+        let [a, b, c] = [(); 3].map(|()| format!("{{p{}}}/coins", self.random.u32(..20_000)));
+        self.send(&[&a, &b]);
+        self.send(&[&c, STOCK]);
+    }
+
+    /// Calls `load` once a millisecond, for as long as it says to go on.
+    fn run_while(&mut self, mut load: impl FnMut(&mut Shop) -> bool) {
+        let limit = self.world.now() + 90 * SECOND;
+        while load(self) {
+            let Shop { world, open, waits_us, uncommitted, .. } = self;
+            assert!(world.now() < limit, "it does not end: {:?}", world.config());
+            world.run_for(MS);
+            open.retain(|&(submission, sent, class)| {
+                match world.answer(submission) {
+                    None => return true,
+                    Some(Answer::Decided(_, Ok(_))) => waits_us[class].push(world.now() - sent),
+                    Some(other) => uncommitted.push(other.clone()),
+                }
+                false
+            });
+        }
+    }
+
+    fn run_for(&mut self, span_us: Micros, mut load: impl FnMut(&mut Shop)) {
+        let end = self.world.now() + span_us;
+        self.run_while(|shop| {
+            load(shop);
+            shop.world.now() < end
+        });
+    }
+
+    fn ask(&mut self, txn: &Txn) -> Answer {
+        let submission = self.world.submit(GATEWAY, txn, Wait::Outcome, 5 * SECOND);
+        self.run_while(|shop| shop.world.answer(submission).is_none());
+        self.world.answer(submission).unwrap().clone()
+    }
+
+    /// The median, the 99th percentile and the longest of the waits since the last call.
+    fn take_waits_us(&mut self) -> [[Micros; 3]; 2] {
+        std::mem::take(&mut self.waits_us).map(|mut waits| {
+            waits.sort_unstable();
+            [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100])
+        })
+    }
+
+    /// Begins to move the lower half of a partition's slots.
+    fn move_half(&mut self, source: u16, target: u16) {
+        let placement = self.world.config().placement.clone();
+        let half = Slot::all().take(8192).filter(|&it| placement.partition_of_slot(it).0 == source);
+        self.world.move_slots(GATEWAY, half.collect(), PartitionId(target));
+    }
+
+    fn phase(&self) -> Option<Phase> {
+        self.world.config().moves.active.first().map(|it| it.phase)
+    }
+
+    fn stop(&mut self, partition: u16, span_us: Micros) {
+        for zone in Zone::ALL {
+            self.world.crash(NodeId::Replica(PartitionId(partition), zone), span_us);
+        }
+    }
+}
+
+#[test]
+fn a_cluster_grows_and_shrinks_under_a_drop_and_old_ids_keep_their_answers() {
+    let mut shop = Shop::open(Scenario { spare_partitions: 4, ..scenario(6) });
+    let dated = dated_id(b"{drop}", shop.world.log_time(), 7);
+    let early = [b"{drop}order-1".to_vec(), dated].map(|id| shop.seal(Some(id), &[STOCK]));
+    let first_answers = early.each_ref().map(|txn| shop.ask(txn));
+    assert!(first_answers.iter().all(|it| matches!(it, Answer::Decided(_, Ok(_)))));
+
+    shop.run_for(SECOND, Shop::trade);
+    shop.take_waits_us();
+    shop.run_for(SECOND, Shop::trade);
+    let usual = shop.take_waits_us();
+    println!(
+        "with no move, the median, p99 and longest wait in µs of trades and claims: {usual:?}"
+    );
+
+    let home = shop.world.config().placement.partition_of(STOCK.as_bytes());
+    let slots = [Slot::of_key(STOCK.as_bytes())].into_iter().collect();
+    shop.world.move_slots(GATEWAY, slots, PartitionId(1 - home.0));
+    shop.run_for(SECOND, Shop::trade);
+    assert_ne!(shop.world.config().placement.partition_of(STOCK.as_bytes()), home);
+    let moving = shop.take_waits_us();
+    println!("while the drop's slot moves: {moving:?}");
+    let max_claim_us = usual[1][2] + MAX_PAUSE_US;
+    assert!(moving[1][2] <= max_claim_us);
+
+    for partitions in [6, 3] {
+        shop.world.resize(partitions, Pace::default());
+        shop.run_while(|shop| {
+            shop.trade();
+            shop.world.resize_result().is_none()
+        });
+        assert_eq!(shop.world.resize_result(), Some(&Step::Done));
+        let config = shop.world.config().clone();
+        assert_eq!(config.topology().partitions, partitions);
+        for partition in config.topology().all_partitions() {
+            let owned = config.placement.owners().iter().filter(|&&it| it == partition).count();
+            assert!(owned.abs_diff((Slot::COUNT / partitions).into()) <= 1);
+        }
+        let resizing = shop.take_waits_us();
+        println!("on the way to {partitions} partitions: {resizing:?}");
+        // One claim that waits for its buyer's slot holds up the claims behind it.
+        assert!(resizing[0][1] <= usual[0][1] * 3 / 2 && resizing[1][1] <= max_claim_us);
+        assert_eq!(early.each_ref().map(|txn| shop.ask(txn)), first_answers);
+    }
+    shop.run_while(|shop| !shop.open.is_empty());
+    assert_eq!(shop.uncommitted, []);
+}
+
+#[test]
+fn a_source_that_dies_at_the_switch_holds_up_only_the_moved_slots() {
+    let mut shop = Shop::open(scenario(2));
+    shop.move_half(1, 0);
+    shop.run_while(|shop| shop.phase() != Some(Phase::Switched));
+    shop.stop(1, 5 * SECOND);
+    shop.run_for(SECOND, |_| {});
+
+    let keys = (0..).map(|number| format!("fresh-{number}"));
+    let slot = |key: &String| Slot::of_key(key.as_bytes()).0;
+    let mut own = keys.clone().filter(|key| slot(key) % 2 == 0);
+    let mut moved = keys.filter(|key| slot(key) % 2 == 1 && slot(key) < 8192);
+    shop.run_for(SECOND, |shop| {
+        shop.send(&[&own.next().unwrap()]);
+        shop.send(&[&moved.next().unwrap()]);
+    });
+    shop.run_for(SECOND, |_| {});
+    assert_eq!((shop.open.len(), shop.waits_us[0].len()), (0, shop.uncommitted.len()));
+    assert!(shop.uncommitted.iter().all(|it| matches!(it, Answer::Refused(_))));
+
+    shop.world.demand_end_of_moves();
+    let txn = shop.seal(None, &[&moved.next().unwrap()]);
+    assert!(matches!(shop.ask(&txn), Answer::Decided(_, Ok(_))));
+}
+
+#[test]
+fn a_move_to_a_dead_partition_lapses_and_costs_its_slots_nothing() {
+    let mut shop = Shop::open(scenario(2));
+    shop.stop(1, 70 * SECOND);
+    shop.move_half(0, 1);
+    let keys = (0..).map(|number| format!("fresh-{number}"));
+    let mut moving =
+        keys.filter(|key| matches!(Slot::of_key(key.as_bytes()).0, it @ ..8192 if it % 2 == 0));
+    shop.run_while(|shop| {
+        if (shop.world.now() / MS).is_multiple_of(100) {
+            shop.send(&[&moving.next().unwrap()]);
+        }
+        shop.phase() != Some(Phase::Cancelled)
+    });
+    assert_eq!(shop.uncommitted, []);
+    shop.world.demand_end_of_moves();
+    let config = shop.world.config();
+    assert_eq!(config.moves.last_cancelled.map(|it| it.1), Some(Cause::Lapsed));
+    assert_eq!(config.placement.version(), 0);
+}
