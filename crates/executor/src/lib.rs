@@ -70,6 +70,8 @@ pub struct Status {
     /// Every transaction up to this epoch has run.
     pub complete: Epoch,
     pub checkpointed: Epoch,
+    /// That of the last epoch admitted.
+    pub time: lockstep_model::LogTime,
     /// Whether it could restart from that checkpoint by replay, with no sibling's help.
     pub restartable: bool,
     /// The newest epoch that it has been fed, which is therefore committed. `None` until it has

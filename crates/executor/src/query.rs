@@ -6,7 +6,7 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use lockstep_model::{Digest, Epoch, Position, Slot, change_log::Block, log::Branch};
+use lockstep_model::{Digest, Epoch, LogTime, Position, Slot, change_log::Block, log::Branch};
 
 /// Chosen by the driver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,6 +18,7 @@ pub struct Lease(pub u64);
 
 #[derive(Clone, Debug)]
 pub enum Query {
+    Standing,
     /// The first entries of a range. If there are none yet, the answer waits a while.
     Changes(Range<Position>),
     OpenSnapshot,
@@ -35,6 +36,7 @@ pub enum SnapshotPart {
 
 #[derive(Debug)]
 pub enum Reply {
+    Standing(Standing),
     Changes(ChangePage),
     /// It is exactly the state after `epoch`, and is dropped once it has not been read for `lifetime`.
     Snapshot {
@@ -45,6 +47,19 @@ pub enum Reply {
     },
     SnapshotPage(SnapshotPage),
     Closed,
+}
+
+/// How far the replica has got.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Standing {
+    pub admitted: Epoch,
+    pub time: LogTime,
+    /// That of the last epoch in which the partition had work.
+    pub wall_ms: u64,
+    pub branch: Branch,
+    /// Where recording was last switched on.
+    pub recorded_since: Position,
+    pub is_serving: bool,
 }
 
 #[derive(Debug)]
@@ -63,6 +78,16 @@ pub struct SnapshotPage {
     pub data: Bytes,
     /// Empty in the last page.
     pub cursor: Bytes,
+    /// Set in a page of slots.
+    pub section: Option<Section>,
+}
+
+/// What a page of slots holds. They come in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Section {
+    Rows,
+    Receipts,
+    Records,
 }
 
 /// Why a query has no answer here.

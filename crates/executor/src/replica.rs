@@ -307,6 +307,7 @@ impl Replica {
                 status.serving = impediment.is_none() && !self.draining;
                 status.complete = running.scheduler.hash_history.complete();
                 status.checkpointed = running.watermark.through;
+                status.time = running.scheduler.time();
                 status.restartable = running.is_restartable();
                 status.received = Some(running.received());
                 status.lag_epochs = running.lag_epochs(now);

@@ -79,12 +79,12 @@ fn backup_plan(
         0 => running.map_or(BackupPlan::DEFAULT_RETENTION_S, |it| it.retention_s),
         chosen => chosen,
     };
-    let (since, since_time) = match running {
-        Some(plan) if plan.target == wanted.target => (plan.since, plan.since_time),
-        _ => (frontend.history.head(), LogTime { millis: frontend.log_clock.millis() }),
+    let since = match running {
+        Some(plan) if plan.target == wanted.target => plan.since,
+        _ => LogTime { millis: frontend.log_clock.millis() },
     };
     let target = Some(wanted.target.clone()).filter(|it| !it.is_empty())?;
-    Some(BackupPlan { target, retention_s, since, since_time })
+    Some(BackupPlan { target, retention_s, since })
 }
 
 async fn current(frontend: &Frontend) -> Result<Arc<Config>, Status> {

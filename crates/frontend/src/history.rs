@@ -72,10 +72,6 @@ impl History {
         Some(read(lineage.as_ref()?, Epoch(self.head.load(Relaxed))))
     }
 
-    pub(crate) fn head(&self) -> Epoch {
-        Epoch(self.head.load(Relaxed))
-    }
-
     /// Empty if no epoch is known.
     pub(crate) fn mark(&self) -> String {
         self.read(Lineage::mark).flatten().map(|mark| mark.to_string()).unwrap_or_default()

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, LogTime};
+use crate::LogTime;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupPlan {
@@ -12,9 +12,8 @@ pub struct BackupPlan {
     pub target: String,
     /// How far back a restore can go, in log time.
     pub retention_s: u32,
-    /// The backup began soon after this epoch, and needs no earlier change.
-    pub since: Epoch,
-    pub since_time: LogTime,
+    /// When the backup was started. Its lag counts from here until it can be restored.
+    pub since: LogTime,
 }
 
 impl BackupPlan {

@@ -3,9 +3,43 @@
 use std::ops::Range;
 
 use lockstep_model::{Epoch, LogTime, Position, change_log::Block};
-use prost::encoding::decode_varint;
+use prost::{Message, encoding::decode_varint};
 
-use crate::{Entries, Entry, Malformed, compress, decompress, unpack};
+use crate::{
+    Entries, Entry, Malformed, Shape, compress, decompress, entry::Kind, unpack,
+    write::CONFIG_INDEX,
+};
+
+/// What a backup notes of a block.
+#[derive(Default)]
+pub struct Outline {
+    pub has_entries: bool,
+    /// That of the last transaction or change to a module, or 0.
+    pub wall_ms: u64,
+    pub shapes: Vec<(Epoch, Shape)>,
+}
+
+/// It decodes only a few entries, so `data` must be a replica's.
+pub fn outline(data: &[u8]) -> Result<Outline, Malformed> {
+    let run = decompress(data)?;
+    let (mut notable, mut last_timed) = (Vec::new(), &[][..]);
+    for (position, entry) in split(&run) {
+        match position.index {
+            ..CONFIG_INDEX => last_timed = entry,
+            CONFIG_INDEX => notable.extend_from_slice(entry),
+            _ => {}
+        }
+    }
+    notable.extend_from_slice(last_timed);
+    let mut outline = Outline { has_entries: !run.is_empty(), ..Outline::default() };
+    for entry in Entries::decode(&notable[..]).map_err(Malformed::of)?.entries {
+        outline.wall_ms = entry.wall_ms().unwrap_or_default();
+        if let Some(Kind::Config(config)) = entry.kind {
+            outline.shapes.extend(config.shape.map(|shape| (Epoch(entry.epoch), shape)));
+        }
+    }
+    Ok(outline)
+}
 
 /// The entries of a block's data.
 pub fn entries(data: &[u8]) -> Result<Vec<Entry>, Malformed> {

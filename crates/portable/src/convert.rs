@@ -5,12 +5,13 @@ use bytes::Bytes;
 use lockstep_model::{
     Amount, Blob, DatedId, Digest, Epoch, IdKind, LogTime, Position, Slot, StateHash, Tenant,
     catalog::Revision,
+    log,
     txn::{self, AccessKind, Condition, IdempotencyRecord, Op},
 };
 
 use crate::{
-    Access, Check, Deposit, Entry, IdRecord, Malformed, ModuleChange, Mutation, Transaction,
-    access, check, module_change, mutation, transaction::Operation,
+    Access, Branch, Check, Deposit, Entry, IdRecord, Malformed, ModuleChange, Mutation, Place,
+    Transaction, access, check, entry::Kind, module_change, mutation, transaction::Operation,
 };
 
 pub fn hash_bytes(hash: StateHash) -> Bytes {
@@ -41,6 +42,37 @@ fn unknown(what: &str) -> Malformed {
 impl Entry {
     pub fn position(&self) -> Position {
         Position { epoch: Epoch(self.epoch), index: self.index }
+    }
+
+    /// Only what changes the database has a time.
+    pub fn wall_ms(&self) -> Option<u64> {
+        match self.kind.as_ref()? {
+            Kind::Transaction(transaction) => Some(transaction.wall_ms),
+            Kind::ModuleChange(change) => Some(change.wall_ms),
+            Kind::Config(_) | Kind::EpochEnd(_) => None,
+        }
+    }
+}
+
+impl Place {
+    pub fn of(position: Position) -> Option<Place> {
+        Some(Place { epoch: position.epoch.0, index: position.index })
+    }
+
+    pub fn to_model(field: Option<Place>) -> Position {
+        let Place { epoch, index } = field.unwrap_or_default();
+        Position { epoch: Epoch(epoch), index }
+    }
+}
+
+impl Branch {
+    pub fn of(branch: log::Branch) -> Option<Branch> {
+        Some(Branch { epoch: branch.epoch.0, lot: branch.lot })
+    }
+
+    pub fn to_model(field: Option<Branch>) -> log::Branch {
+        let Branch { epoch, lot } = field.unwrap_or_default();
+        log::Branch { epoch: Epoch(epoch), lot }
     }
 }
 

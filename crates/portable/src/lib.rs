@@ -10,6 +10,7 @@
 
 pub mod blocks;
 mod convert;
+mod shape;
 pub mod write;
 
 use bytes::Bytes;

@@ -12,14 +12,14 @@ use lockstep_model::{
     codec,
     txn::{AccessKind, Check, Condition, IdempotencyRecord, Mutation, Op, Txn},
 };
-use prost::encoding::encode_varint;
+use prost::{Message, encoding::encode_varint};
 
-use crate::{access::Kind, hash_bytes};
+use crate::{Shape, access::Kind, hash_bytes};
 
 /// Rows that were read and not written are left out beyond this. No restore needs them.
 pub const MAX_READ_BYTES: usize = 64 << 10;
 /// No transaction has these indexes.
-const CONFIG_INDEX: u32 = u32::MAX - 1;
+pub(crate) const CONFIG_INDEX: u32 = u32::MAX - 1;
 const EPOCH_END_INDEX: u32 = u32::MAX;
 
 /// A run of a transaction that has made a record.
@@ -176,6 +176,7 @@ pub fn config(out: &mut Vec<u8>, epoch: Epoch, config: &Config) {
     entry(out, Position { epoch, index: CONFIG_INDEX }, 5, |out| {
         out.number(1, config.format.into());
         out.bytes(2, &codec::encode(config));
+        out.bytes(3, &Shape::of(config).encode_to_vec());
     });
 }
 

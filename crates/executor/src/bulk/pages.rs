@@ -9,13 +9,15 @@ use lockstep_model::{
     store::{Fault, View},
     txn::IdempotencyRecord,
 };
-use lockstep_portable::{self as portable, Encoded, IdRecord, SlotHash, SlotPage, SnapshotHead};
+use lockstep_portable::{
+    self as portable, Encoded, IdRecord, Shape, SlotHash, SlotPage, SnapshotHead,
+};
 use serde::{Deserialize, Serialize};
 
 use super::read_slot;
 use crate::{
     checkpoint::{read_build, stored_summary},
-    query::{SnapshotPage, SnapshotPart},
+    query::{Section, SnapshotPage, SnapshotPart},
     state::{
         SlotSums,
         checksum::Checked,
@@ -51,6 +53,7 @@ pub fn read_page(
 ) -> Result<Option<SnapshotPage>, Fault> {
     let view = &**view;
     let is_owned = |slot: u32| config.placement.partition_of_slot(Slot(slot as u16)) == *partition;
+    let mut section = None;
     let (data, cursor) = match part {
         SnapshotPart::Head => {
             let mut head = head(view, hash_key)?;
@@ -67,6 +70,11 @@ pub fn read_page(
             let is_range = slots.start <= slots.end && slots.end <= Slot(Slot::COUNT);
             let Some(cursor) = cursor.ok().filter(|_| is_range) else { return Ok(None) };
             let mut page = SlotPage::default();
+            section = Some(match cursor {
+                Cursor::Rows(_) => Section::Rows,
+                Cursor::Receipts(_) => Section::Receipts,
+                Cursor::Records(_) => Section::Records,
+            });
             let next = match cursor {
                 Cursor::Rows(after) => rows(view, &slots, after, max_bytes, &mut page)?,
                 Cursor::Receipts(from) => receipts(view, &slots, from, max_bytes, &mut page)?,
@@ -78,7 +86,8 @@ pub fn read_page(
             (portable::pack(&page), next)
         }
     };
-    Ok(Some(SnapshotPage { data, cursor: cursor.as_ref().map(codec::encode).unwrap_or_default() }))
+    let cursor = cursor.as_ref().map(codec::encode).unwrap_or_default();
+    Ok(Some(SnapshotPage { data, cursor, section }))
 }
 
 fn head(view: &dyn View, hash_key: &HashKey) -> Result<SnapshotHead, Fault> {
@@ -91,9 +100,14 @@ fn head(view: &dyn View, hash_key: &HashKey) -> Result<SnapshotHead, Fault> {
     Ok(SnapshotHead {
         epoch: summary.admitted.epoch.0,
         log_time_ms: summary.time.millis,
+        wall_ms: summary.recording.wall_ms,
         slot_hashes: slots.map(slot_hash).collect(),
-        config: summary.config.map(|config| Encoded { format, value: codec::encode(&config) }),
-        catalog: Some(Encoded { format, value: codec::encode(&summary.catalog) }),
+        config: summary.config.map(|config| Encoded {
+            format,
+            value: codec::encode(&config),
+            shape: Some(Shape::of(&config)),
+        }),
+        catalog: Some(Encoded { format, value: codec::encode(&summary.catalog), shape: None }),
         builds: summary.catalog.stored_builds().map(|it| Bytes::copy_from_slice(&it.0)).collect(),
         receipts_since_ms: summary.receipts_since.millis,
         hash_key: Bytes::copy_from_slice(&hash_key.for_readers()),

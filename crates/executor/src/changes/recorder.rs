@@ -24,6 +24,8 @@ pub struct Recording {
     pub first: Position,
     /// Earlier entries are in the log, or in a gap. Later ones are pending, or yet to be made.
     pub logged: Position,
+    /// That of the last slice, even if recording is off.
+    pub wall_ms: u64,
     /// The last epoch of which the store may have pending entries, and about how much those take.
     stored_through: Epoch,
     stored_bytes: u64,

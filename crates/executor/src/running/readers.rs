@@ -13,7 +13,7 @@ use crate::{
     changes::{Reading, Situation},
     context::Context,
     job::{Reader, Work},
-    query::{ChangePage, Query, QueryId, Reply, Unanswered},
+    query::{ChangePage, Query, QueryId, Reply, Standing, Unanswered},
 };
 
 pub const MAX_RUNNING_READS: usize = 3;
@@ -33,6 +33,7 @@ impl Running {
             _ if !self.may_give_data(context.now) => {
                 context.answer(id, Err(Unanswered::NotServing))
             }
+            Query::Standing => context.answer(id, Ok(Reply::Standing(self.standing(context.now)))),
             Query::Changes(_) if self.readers.waiting.len() >= MAX_WAITING_READS => {
                 context.answer(id, Err(Unanswered::Busy))
             }
@@ -40,6 +41,18 @@ impl Running {
             Query::OpenSnapshot => self.snapshots.open(id, context),
             Query::ReadSnapshot(lease, part) => self.snapshots.read(id, lease, part, context),
             Query::CloseSnapshot(lease) => self.snapshots.close(id, lease, context),
+        }
+    }
+
+    fn standing(&self, now: Time) -> Standing {
+        let recording = &self.scheduler.recorder().recording;
+        Standing {
+            admitted: self.admitted(),
+            time: self.scheduler.time(),
+            wall_ms: recording.wall_ms,
+            branch: self.branch(),
+            recorded_since: recording.start,
+            is_serving: self.impediment(now).is_none(),
         }
     }
 
