@@ -1,3 +1,49 @@
-//! Backups.
+//! Continuous backup, and restore to any epoch.
+//!
+//! # The idea
+//!
+//! A backup holds *bases*, which are snapshots of single partitions, and every partition's change log, in *segments*.
+//! The rows of a slot at an epoch are those of its newest base up to then, with the later changes applied. So
+//! partitions need not agree on when to take bases, and slots may move between them.
+//!
+//! - [`names`] and [`objects`] are the layout of a target, and [`Target`] is all that is asked of one.
+//! - [`upload`] runs beside each replica. It writes segments and bases, and deletes what is past the retention.
+//! - [`inventory`] finds what can be restored, and from which objects.
+//! - [`restore`] reads those, through the [`merge`], which exports use too.
+//!
+//! The crate has no sockets and no clock, so the simulator runs all of it.
+//!
+//! # Invariants
+//!
+//! - An object is true by itself, whichever replica wrote it and however late. So segments may overlap, and
+//!   replicas need no election. Only a partition's progress is overwritten, and an old one loses no entry.
+//! - A base counts only once its manifest is there, which is written last and deleted first.
+//! - No transaction waits for a backup.
 
+pub mod inventory;
 pub mod merge;
+pub mod names;
+pub mod objects;
+pub mod restore;
+pub mod upload;
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+/// The work may begin before this is polled, and go on after it is dropped.
+pub type Pending<T> = BoxFuture<'static, Result<T>>;
+
+/// A folder or a bucket. Names are paths within it. Each call must end in bounded time, unless a disk hangs.
+pub trait Target: Send + Sync {
+    /// Stores the whole object or nothing, durably. After an error it may yet do so.
+    fn put(&self, name: &str, contents: Bytes) -> Pending<()>;
+
+    fn get(&self, name: &str) -> Pending<Option<Bytes>>;
+
+    /// The objects and folders that are directly in a folder, without its name, in any order.
+    fn list(&self, folder: &str) -> Pending<Vec<String>>;
+
+    /// It succeeds if there is no such object.
+    fn delete(&self, name: &str) -> Pending<()>;
+}

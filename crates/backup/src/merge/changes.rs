@@ -1,16 +1,19 @@
-//! What transactions did to keys, sorted by slot in bounded memory.
+//! What transactions did to keys, in the order of a snapshot's rows and then by position.
 
-use std::{collections::BTreeMap, fs::File, os::unix::fs::FileExt};
+use std::ops::RangeInclusive;
 
-use anyhow::{Context, Result};
-use lockstep_model::{Amount, Blob, Digest, Position, Slot, codec};
+use anyhow::Result;
+use bytes::{Buf, Bytes};
+use lockstep_model::{Amount, Blob, Digest, Epoch, Position, Slot, codec, tag_of};
 use lockstep_portable::{Entry, entry::Kind};
 use serde::{Deserialize, Serialize};
 
-const NO_FILE: &str = "cannot keep changes in a temporary file: set TMPDIR to a folder with room";
+use super::sorter::{Record, Sorted, Sorter};
 
-#[derive(Serialize, Deserialize)]
+pub struct Changes(pub(crate) Sorter);
+
 pub(super) struct Change {
+    key: Bytes,
     pub position: Position,
     pub effect: Effect,
 }
@@ -21,84 +24,71 @@ pub(super) enum Effect {
     Deposit(Amount),
 }
 
-pub struct Changes {
-    slots: BTreeMap<Slot, Encoded>,
-    memory_bytes: usize,
-    max_memory_bytes: usize,
-    /// It has no name, so it goes with the process.
-    file: Option<File>,
-    file_bytes: u64,
-}
-
-#[derive(Default)]
-struct Encoded {
-    /// Offsets and lengths.
-    in_file: Vec<(u64, usize)>,
-    in_memory: Vec<u8>,
+pub(super) struct SlotChanges {
+    next: Option<Change>,
+    rest: Sorted,
+    epochs: RangeInclusive<Epoch>,
 }
 
 impl Changes {
-    pub fn new(max_memory_bytes: usize) -> Changes {
-        let slots = BTreeMap::new();
-        Changes { slots, memory_bytes: 0, max_memory_bytes, file: None, file_bytes: 0 }
+    pub fn new(sorter: Sorter) -> Changes {
+        Changes(sorter)
     }
 
     /// Entries may come in any order, but each only once.
-    pub fn add(&mut self, entry: &Entry) -> Result<()> {
+    pub fn add(&mut self, entry: &Entry, is_wanted: impl Fn(Slot) -> bool) -> Result<()> {
         let Some(Kind::Transaction(transaction)) = &entry.kind else { return Ok(()) };
-        for write in &transaction.writes {
+        for write in transaction.writes.iter().filter(|it| is_wanted(Slot::of_key(&it.key))) {
             let before = write.before.as_deref().map(|value| Digest::of(&[value]));
             let after = write.after.as_deref().map(Blob::from);
-            self.push(&write.key, entry.position(), Effect::Write { before, after });
+            self.push(&write.key, entry.position(), Effect::Write { before, after })?;
         }
-        for deposit in &transaction.deposits {
-            self.push(&deposit.key, entry.position(), Effect::Deposit(deposit.amount()?));
-        }
-        if self.memory_bytes > self.max_memory_bytes {
-            self.spill().context(NO_FILE)?;
+        for deposit in transaction.deposits.iter().filter(|it| is_wanted(Slot::of_key(&it.key))) {
+            self.push(&deposit.key, entry.position(), Effect::Deposit(deposit.amount()?))?;
         }
         Ok(())
     }
 
-    fn push(&mut self, key: &[u8], position: Position, effect: Effect) {
-        let encoded = codec::encode(&(Blob::from(key), Change { position, effect }));
-        self.memory_bytes += encoded.len();
-        self.slots.entry(Slot::of_key(key)).or_default().in_memory.extend_from_slice(&encoded);
-    }
-
-    fn spill(&mut self) -> std::io::Result<()> {
-        let file = self.file.take().map_or_else(tempfile::tempfile, Ok)?;
-        let file = self.file.insert(file);
-        for slot in self.slots.values_mut().filter(|slot| !slot.in_memory.is_empty()) {
-            let run = std::mem::take(&mut slot.in_memory);
-            file.write_all_at(&run, self.file_bytes)?;
-            slot.in_file.push((self.file_bytes, run.len()));
-            self.file_bytes += run.len() as u64;
-        }
-        self.memory_bytes = 0;
-        Ok(())
+    fn push(&mut self, key: &[u8], position: Position, effect: Effect) -> Result<()> {
+        let tag = tag_of(key);
+        let sorted_by = [&(tag.len() as u16).to_be_bytes(), tag, key];
+        codec::with_encoded(&effect, |it| self.0.push(Slot::of_tag(tag), &sorted_by, position, it))
     }
 
     /// Those that have changes, ascending. A base may have no row in them.
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
-        self.slots.keys().copied()
+        self.0.slots()
     }
 
-    pub(super) fn of(&self, slot: Slot) -> Result<Vec<(Blob, Change)>> {
-        let Some(Encoded { in_file, in_memory }) = self.slots.get(&slot) else {
-            return Ok(Vec::new());
-        };
-        let mut encoded = Vec::new();
-        for &(offset, length) in in_file {
-            let (file, start) = (self.file.as_ref().expect("it has been written"), encoded.len());
-            encoded.resize(start + length, 0);
-            file.read_exact_at(&mut encoded[start..], offset).context(NO_FILE)?;
-        }
-        encoded.extend_from_slice(in_memory);
-        let (mut rest, mut changes) = (&encoded[..], Vec::new());
-        while !rest.is_empty() {
-            changes.push(codec::take(&mut rest)?);
-        }
+    pub(super) fn of(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> Result<SlotChanges> {
+        let mut changes = SlotChanges { next: None, rest: self.0.of(slot)?, epochs };
+        changes.next = changes.read()?;
         Ok(changes)
+    }
+}
+
+impl SlotChanges {
+    pub fn next_key(&self) -> Option<&Bytes> {
+        self.next.as_ref().map(|change| &change.key)
+    }
+
+    /// Takes the next change, if it is to this key.
+    pub fn next_of(&mut self, key: &[u8]) -> Result<Option<Change>> {
+        let change = self.next.take_if(|change| change.key == key);
+        if change.is_some() {
+            self.next = self.read()?;
+        }
+        Ok(change)
+    }
+
+    fn read(&mut self) -> Result<Option<Change>> {
+        while let Some(Record { mut key, position, value }) = self.rest.pop()? {
+            if self.epochs.contains(&position.epoch) {
+                let tag_bytes = key.get_u16().into();
+                key.advance(tag_bytes);
+                return Ok(Some(Change { key, position, effect: codec::decode(&value)? }));
+            }
+        }
+        Ok(None)
     }
 }

@@ -1,22 +1,24 @@
 //! Brings a slot's rows from the epoch of their snapshot, the *base*, to a later epoch.
 //!
-//! A key's changes come from the logs of all partitions, in no useful order. [`Changes`] sorts them by slot, on
-//! disk if they are many. A [`SlotMerge`] then joins one slot's changes with its base, whose rows it takes one by one.
-//! So memory holds one slot's changes, and never its rows.
+//! A key's changes come from the logs of all partitions, in no useful order. [`Changes`] sorts them like the rows of
+//! a snapshot, on disk if they are many. A [`SlotMerge`] then joins one slot's changes with its base. It takes both
+//! one by one, so no slot is too large for memory, and no key too busy.
 //!
 //! Three checks guard the result: the base adds up to its slot's hash, each write finds the value that it
-//! recorded as the one before, and the caller compares the sum of all slots with the [`RowsHashes`] of the epoch.
+//! recorded as the one before, and the caller compares the sum of the slots with the rows hash of the epoch.
 
 mod changes;
 mod rows_hashes;
+mod sorter;
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
 pub use changes::Changes;
-use changes::{Change, Effect};
+use changes::{Change, Effect, SlotChanges};
 use lockstep_model::{Blob, Digest, Epoch, HashKey, Slot, StateHash, deposit, tag_of};
 pub use rows_hashes::RowsHashes;
+pub use sorter::Sorter;
 
 /// Takes a key and its value.
 pub type Emit<'a> = &'a mut dyn FnMut(&[u8], &[u8]);
@@ -24,10 +26,18 @@ pub type Emit<'a> = &'a mut dyn FnMut(&[u8], &[u8]);
 pub struct SlotMerge {
     slot: Slot,
     hash_key: HashKey,
-    /// The keys that have changed and have not been reached yet, with the next one last.
-    pending: Vec<(Blob, Vec<Change>)>,
+    changes: SlotChanges,
+    earlier: Epoch,
     base_hash: StateHash,
-    hash: StateHash,
+    merged: Merged,
+}
+
+/// The hashes of a slot's rows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Merged {
+    pub hash: StateHash,
+    /// See [`SlotMerge::hashing_also`].
+    pub earlier_hash: StateHash,
 }
 
 /// The order of the rows of one slot in a snapshot.
@@ -44,16 +54,14 @@ impl SlotMerge {
         epochs: RangeInclusive<Epoch>,
         hash_key: HashKey,
     ) -> Result<SlotMerge> {
-        let mut by_key = BTreeMap::<Blob, Vec<Change>>::new();
-        for (key, change) in changes.of(slot)? {
-            if epochs.contains(&change.position.epoch) {
-                by_key.entry(key).or_default().push(change);
-            }
-        }
-        let mut pending = Vec::from_iter(by_key);
-        pending.sort_unstable_by(|(a, _), (b, _)| order(b).cmp(&order(a)));
-        let (base_hash, hash) = Default::default();
-        Ok(SlotMerge { slot, hash_key, pending, base_hash, hash })
+        let (earlier, changes) = (*epochs.end(), changes.of(slot, epochs)?);
+        let (base_hash, merged) = Default::default();
+        Ok(SlotMerge { slot, hash_key, changes, earlier, base_hash, merged })
+    }
+
+    /// For when the wanted epoch has no rows hash. `earlier` must not be before the base's epoch.
+    pub fn hashing_also(self, earlier: Epoch) -> SlotMerge {
+        SlotMerge { earlier, ..self }
     }
 
     pub fn slot(&self) -> Slot {
@@ -64,36 +72,38 @@ impl SlotMerge {
     pub fn row(&mut self, key: &[u8], value: &[u8], emit: Emit) -> Result<()> {
         let hash = self.hash_key.of_row(key, value);
         self.base_hash += hash;
-        while let Some((next, changes)) = self.pending.pop_if(|it| order(&it.0) <= order(key)) {
+        while let Some(next) = self.changes.next_key().filter(|it| order(it) <= order(key)).cloned()
+        {
             if *next == *key {
-                return self.apply(key, Some(value.into()), changes, emit);
+                return self.apply(key, Some(value.into()), emit);
             }
-            self.apply(&next, None, changes, emit)?;
+            self.apply(&next, None, emit)?;
         }
-        self.hash += hash;
+        self.merged.hash += hash;
+        self.merged.earlier_hash += hash;
         emit(key, value);
         Ok(())
     }
 
-    /// Emits the remaining rows, and gives the hash of all that it has emitted.
-    pub fn finish(mut self, base_hash: StateHash, emit: Emit) -> Result<StateHash> {
+    /// Emits the remaining rows.
+    pub fn finish(mut self, base_hash: StateHash, emit: Emit) -> Result<Merged> {
         let slot = self.slot.0;
         ensure!(self.base_hash == base_hash, "the rows of slot {slot} do not add up to its hash");
-        while let Some((key, changes)) = self.pending.pop() {
-            self.apply(&key, None, changes, emit)?;
+        while let Some(key) = self.changes.next_key().cloned() {
+            self.apply(&key, None, emit)?;
         }
-        Ok(self.hash)
+        Ok(self.merged)
     }
 
-    fn apply(
-        &mut self,
-        key: &[u8],
-        mut value: Option<Blob>,
-        mut changes: Vec<Change>,
-        emit: Emit,
-    ) -> Result<()> {
-        changes.sort_by_key(|change| change.position);
-        for Change { position, effect } in changes {
+    fn apply(&mut self, key: &[u8], mut value: Option<Blob>, emit: Emit) -> Result<()> {
+        let hash_of = |value: &Option<Blob>| {
+            value.as_ref().map(|value| self.hash_key.of_row(key, value)).unwrap_or_default()
+        };
+        let mut earlier_hash = None;
+        while let Some(Change { position, effect, .. }) = self.changes.next_of(key)? {
+            if position.epoch > self.earlier {
+                earlier_hash.get_or_insert_with(|| hash_of(&value));
+            }
             value = match effect {
                 Effect::Deposit(amount) => Some(deposit(value.as_deref(), amount)),
                 Effect::Write { before, after } => {
@@ -106,10 +116,10 @@ impl SlotMerge {
                 }
             };
         }
-        if let Some(value) = value {
-            self.hash += self.hash_key.of_row(key, &value);
-            emit(key, &value);
-        }
+        let hash = hash_of(&value);
+        self.merged.hash += hash;
+        self.merged.earlier_hash += earlier_hash.unwrap_or(hash);
+        value.inspect(|value| emit(key, value));
         Ok(())
     }
 }
@@ -138,8 +148,11 @@ mod tests {
 
     /// From epoch 10 to epoch 20.
     fn merged(base: &[(&str, &str)], entries: &[Entry], max_bytes: usize) -> Result<String> {
-        let (key, mut changes) = (HashKey::derive(b"secret"), Changes::new(max_bytes));
-        entries.iter().try_for_each(|entry| changes.add(entry))?;
+        let (key, mut changes) = (
+            HashKey::derive(b"secret"),
+            Changes::new(Sorter::new(max_bytes, &std::env::temp_dir())),
+        );
+        entries.iter().try_for_each(|entry| changes.add(entry, |_| true))?;
         let (mut rows, mut hash) = (Vec::new(), StateHash::default());
         let emit: Emit = &mut |row, value| {
             hash += key.of_row(row, value);
@@ -150,7 +163,7 @@ mod tests {
             merge.row(key.as_bytes(), value.as_bytes(), emit)?;
         }
         let true_base = BASE.iter().map(|(row, it)| key.of_row(row.as_bytes(), it.as_bytes()));
-        assert_eq!(merge.finish(true_base.sum(), emit)?, hash);
+        assert_eq!(merge.finish(true_base.sum(), emit)?.hash, hash);
         Ok(rows.join(" "))
     }
 

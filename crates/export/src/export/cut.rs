@@ -17,7 +17,7 @@ use lockstep_portable::{SnapshotHead, blocks, entry::Kind, hash_from, unpack};
 use tokio::time::{Instant, sleep};
 
 use super::{Opened, RENEWAL_PERIOD};
-use lockstep_backup::merge::{Changes, RowsHashes};
+use lockstep_backup::merge::{Changes, RowsHashes, Sorter};
 
 const CHANGES_IN_MEMORY_BYTES: usize = 64 << 20;
 const LOGS_AT_ONCE: usize = 16;
@@ -112,7 +112,8 @@ async fn take_since(
     let partitions = placement.topology().all_partitions();
     let mut logs = Vec::from_iter(partitions.map(|it| (it, client.changes(it, oldest.clone()))));
     logs.iter_mut().for_each(|(partition, log)| log.zone = replicas(*partition, &silent)[0].zone());
-    let found = Mutex::new((Changes::new(CHANGES_IN_MEMORY_BYTES), hashes));
+    let sorter = Sorter::new(CHANGES_IN_MEMORY_BYTES, &std::env::temp_dir());
+    let found = Mutex::new((Changes::new(sorter), hashes));
     let mut deadline = None;
     let rows_hash = loop {
         let reads = logs.iter_mut().map(|(partition, log)| follow(*partition, log, epoch, &found));
@@ -223,7 +224,7 @@ async fn follow(
         let (changes, hashes) = &mut *found.lock().unwrap();
         for block in page {
             for entry in blocks::entries(&block.data)? {
-                changes.add(&entry)?;
+                changes.add(&entry, |_| true)?;
                 if let Some(Kind::EpochEnd(end)) = &entry.kind {
                     let hash = end.rows_hash.as_deref().map(hash_from).transpose()?;
                     hashes.note(partition, Epoch(entry.epoch), hash);

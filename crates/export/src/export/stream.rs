@@ -129,7 +129,7 @@ impl Stream {
         let Stream { output, export, .. } = self;
         let hash = merge.finish(base_hash, &mut |key, value| output.row(export, key, value));
         self.hash +=
-            hash.with_context(|| format!("the snapshot of {}", base.snapshot.replica()))?;
+            hash.with_context(|| format!("the snapshot of {}", base.snapshot.replica()))?.hash;
         self.finished += 1;
         self.export.progress.slots_done.fetch_add(1, Relaxed);
         (self.output.merged, self.output.written) = (0, 0);

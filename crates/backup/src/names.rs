@@ -1,0 +1,135 @@
+//! What a backup's objects are called. `proto/lockstep/portable/v1/objects.proto` has their contents.
+//!
+//! ```text
+//! label                                      whose backup it is
+//! progress/P                                 how far partition P's upload has got
+//! changes/P/GROUP/FROM-FROM-TO-TO-WALL       a segment, between two positions
+//! bases/P/EPOCH-TIME-WALL-LOT                a base's manifest
+//! pages/P/EPOCH-TIME-WALL-LOT/NUMBER         its pages
+//! shapes/EPOCH                               the slot map from that epoch on
+//! gaps/P-FROM-TO-TIME                        epochs whose changes no replica could supply
+//! ```
+//!
+//! Names say enough to plan a restore without reading a segment. They can never change.
+
+use std::ops::Range;
+
+use lockstep_model::{Epoch, LogTime, PartitionId, Position};
+use serde::{Deserialize, Serialize};
+
+pub const LABEL: &str = "label";
+pub const PROGRESS: &str = "progress";
+pub const SHAPES: &str = "shapes";
+pub const BASES: &str = "bases";
+pub const PAGES: &str = "pages";
+pub const GAPS: &str = "gaps";
+/// About an hour and a half under load.
+const EPOCHS_PER_GROUP: u64 = 1_000_000;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SegmentName {
+    pub partition: PartitionId,
+    pub range: Range<Position>,
+    /// That of its last transaction or change to a module, or 0.
+    pub wall_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BaseName {
+    pub epoch: Epoch,
+    pub partition: PartitionId,
+    pub time: LogTime,
+    /// That of the last epoch in which the partition had work.
+    pub wall_ms: u64,
+    /// Random, since siblings may take bases of one epoch.
+    pub lot: u64,
+}
+
+/// The two epochs may be partly missing, and those between them are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gap {
+    pub partition: PartitionId,
+    pub from: Epoch,
+    pub to: Epoch,
+    /// When it begins.
+    pub time: LogTime,
+}
+
+/// `None` for a file that is no object of ours.
+pub fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
+    name.split('-').map(|part| part.parse().ok()).collect::<Option<Vec<u64>>>()?.try_into().ok()
+}
+
+pub fn partition(name: &str) -> Option<PartitionId> {
+    name.parse().ok().map(PartitionId)
+}
+
+pub fn progress(partition: PartitionId) -> String {
+    format!("{PROGRESS}/{partition}")
+}
+
+pub fn shape(epoch: Epoch) -> String {
+    format!("{SHAPES}/{epoch}")
+}
+
+impl SegmentName {
+    pub fn folder(partition: PartitionId) -> String {
+        format!("changes/{partition}")
+    }
+
+    /// Segments are grouped by their ends, so that no listing is long.
+    pub fn group(end: Position) -> u64 {
+        end.epoch.0 / EPOCHS_PER_GROUP
+    }
+
+    pub fn path(&self) -> String {
+        let SegmentName { partition, range: Range { start, end }, wall_ms } = self;
+        let (folder, group) = (SegmentName::folder(*partition), SegmentName::group(*end));
+        let [start, end] = [start, end].map(|it| format!("{}-{}", it.epoch, it.index));
+        format!("{folder}/{group}/{start}-{end}-{wall_ms}")
+    }
+
+    pub fn parse(partition: PartitionId, name: &str) -> Option<SegmentName> {
+        let [from, from_index, to, to_index, wall_ms] = numbers(name)?;
+        let at = |epoch, index: u64| {
+            Some(Position { epoch: Epoch(epoch), index: index.try_into().ok()? })
+        };
+        Some(SegmentName { partition, range: at(from, from_index)?..at(to, to_index)?, wall_ms })
+    }
+}
+
+impl BaseName {
+    pub fn manifest(&self) -> String {
+        self.path_in(BASES)
+    }
+
+    pub fn pages(&self) -> String {
+        self.path_in(PAGES)
+    }
+
+    pub fn page(&self, number: u32) -> String {
+        format!("{}/{number}", self.pages())
+    }
+
+    fn path_in(&self, folder: &str) -> String {
+        let BaseName { epoch, partition, time, wall_ms, lot } = self;
+        format!("{folder}/{partition}/{epoch}-{}-{wall_ms}-{lot}", time.millis)
+    }
+
+    pub fn parse(partition: PartitionId, name: &str) -> Option<BaseName> {
+        let [epoch, millis, wall_ms, lot] = numbers(name)?;
+        Some(BaseName { epoch: Epoch(epoch), partition, time: LogTime { millis }, wall_ms, lot })
+    }
+}
+
+impl Gap {
+    pub fn path(&self) -> String {
+        format!("{GAPS}/{}-{}-{}-{}", self.partition, self.from, self.to, self.time.millis)
+    }
+
+    pub fn parse(name: &str) -> Option<Gap> {
+        let [partition, from, to, millis] = numbers(name)?;
+        let partition = PartitionId(partition.try_into().ok()?);
+        Some(Gap { partition, from: Epoch(from), to: Epoch(to), time: LogTime { millis } })
+    }
+}
