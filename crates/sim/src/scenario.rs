@@ -52,6 +52,8 @@ pub struct Scenario {
     pub moves_slots: bool,
     /// How many of the partitions are not in the cluster when it is founded. Their nodes run all the same.
     pub spare_partitions: u16,
+    /// Set if the replicas upload a backup. It needs `has_backups`.
+    pub backup_retention_s: Option<u32>,
 
     pub tags: u64,
     /// How many tokens the requests come with. With none, the cluster is open.
@@ -150,6 +152,9 @@ impl Scenario {
             records_from_start: has_backups && backup_dice.percent(80),
             moves_slots: Dice::new(seed.rotate_left(24)).percent(60),
             spare_partitions: 0,
+            backup_retention_s: backup_dice
+                .pick(&[None, None, Some(1), Some(3), Some(3600)])
+                .filter(|_| has_backups),
             costs: Costs::draw(dice),
             distance_us: 0,
             link_us: dice.spread(100, 4 * MS),
@@ -226,6 +231,7 @@ impl Scenario {
             records_from_start: false,
             moves_slots: false,
             spare_partitions: 0,
+            backup_retention_s: None,
             costs: Costs::REALISTIC,
             link_us: MS,
             distance_us: 0,

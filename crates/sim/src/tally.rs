@@ -50,6 +50,10 @@ pub enum Seen {
     EntryChecked,
     SnapshotChecked,
     ChangeGapReported,
+    RestoreChecked,
+    RestoredPastGap,
+    /// A call to the backup's target failed, and took effect later.
+    BackupCallCameLate,
     ServedDespiteMinority,
     ServedAfterFault,
     ServedBesideDeadPartition,

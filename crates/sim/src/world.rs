@@ -110,6 +110,8 @@ pub(crate) enum Event {
     TendMover,
     /// A partition has been removed.
     Clear(NodeId),
+    /// A replica's upload goes on, after a step if there is one.
+    Upload(NodeId, Option<Box<crate::backups::Step>>),
     StepWallClocks(Zone),
     /// The end of [`Incident::Unread`](crate::Incident::Unread).
     ResumeReading,
@@ -146,9 +148,10 @@ impl World {
     pub fn new(mut scenario: Scenario) -> World {
         let founded = scenario.founding_topology();
         if scenario.records_from_start {
+            let backup = scenario.backup_plan(scenario.settings.genesis.time);
             let genesis = &mut scenario.settings.genesis;
             let first = Config::clone(&genesis.first_config(founded));
-            genesis.config = Some(Config { recording: true, ..first }.into());
+            genesis.config = Some(Config { recording: true, backup, ..first }.into());
         }
         let mut dice = Dice::new(!scenario.seed);
         let topology = scenario.topology;
@@ -292,6 +295,7 @@ impl World {
             }
             Event::BringBack(node) => self.bring_back(node),
             Event::Return { node, knowing } => self.return_name(node, knowing),
+            Event::Upload(node, step) => self.upload_step(node, step),
             Event::Reconfigure => self.reconfigure(),
             Event::Reshape => self.reshape(),
             Event::Resize => self.resize_at_random(),

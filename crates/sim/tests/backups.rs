@@ -143,3 +143,39 @@ fn entries_that_are_dropped_while_a_slow_job_appends_them_leave_no_unreported_ho
     assert!(world.tally().counters.get(Event::EntriesDropped) > 0);
     world.settle();
 }
+
+fn demand_backup(world: &mut World) {
+    let head = world.head();
+    world.demand("the backup has caught up", |world| world.backup_end() >= Some(head));
+}
+
+#[test]
+fn a_backup_goes_on_without_a_gap_while_any_zone_is_down_or_has_lost_its_disks() {
+    let mut world = recording(|it| it.backup_retention_s = Some(3600));
+    for zone in 0..3 {
+        (0..PARTITIONS)
+            .for_each(|it| world.restore(replica(it, zone), Backup::default(), 3 * SECOND));
+        world.run_for(SECOND);
+        demand_backup(&mut world);
+        assert!(world.replica_status(replica(0, zone)).is_none(), "it has waited for the zone");
+        world.demand_serving();
+    }
+    let world = assert_whole(world);
+    assert!(world.backup_gaps() == 0 && world.tally().seen[Seen::RestoreChecked] > 0);
+}
+
+#[test]
+fn a_target_that_is_down_for_longer_than_the_change_log_lasts_gets_a_gap_and_new_bases() {
+    let mut world = recording(|it| {
+        it.backup_retention_s = Some(3600);
+        it.settings.change_log_retention = std::time::Duration::from_secs(2);
+    });
+    demand_backup(&mut world);
+    world.fail_backup_target(6 * SECOND);
+    world.run_for(5 * SECOND);
+    let end = world.backup_end();
+    assert!(end.is_some_and(|end| end.0 + 500 < world.head().0), "trades go on");
+    demand_backup(&mut world);
+    world.settle();
+    assert!(world.tally().seen[Seen::RestoredPastGap] > 0);
+}

@@ -16,12 +16,12 @@ use super::{Effect, Past};
 use crate::{Seen, world::World};
 
 impl World {
-    fn past(&self) -> &Past {
+    pub(super) fn past(&self) -> &Past {
         self.oracle.past.as_ref().expect("a world with backups keeps its past")
     }
 
     /// A row that has been made to rot may be lent to any partition, and is recorded as it is.
-    fn has_any_rot(&self) -> bool {
+    pub(super) fn has_any_rot(&self) -> bool {
         self.scenario.topology.replicas().any(|node| self.has_rot(node))
     }
 
@@ -127,7 +127,8 @@ impl World {
         found: &SlotPage,
     ) {
         assert_eq!(head.epoch, epoch.0);
-        self.check_snapshot_ids(partition, head, found);
+        let placement = &self.log_history.config_at(epoch).placement;
+        self.check_ids(|slot| placement.partition_of_slot(slot) == partition, head, found);
         let (catalog, end) = (head.catalog.as_ref().expect("a catalog"), epoch.next().start());
         let catalog: Catalog = codec::decode(&catalog.value).expect("a catalog");
         let serial = self.oracle.catalog().list(end);
@@ -140,7 +141,6 @@ impl World {
         }
 
         let mut serial = Vec::from_iter(self.past().rows_at(epoch, self.oracle.rows().clone()));
-        let placement = &self.log_history.config_at(epoch).placement;
         serial.retain(|(key, _)| placement.partition_of(key) == partition);
         serial.sort_by(|a, b| row_order(&a.0).cmp(&row_order(&b.0)));
         let rows = Vec::from_iter(found.rows.iter().map(row));
@@ -157,7 +157,12 @@ impl World {
     }
 
     /// It has the records that must still count, and none from after its epoch.
-    fn check_snapshot_ids(&self, partition: PartitionId, head: &SnapshotHead, found: &SlotPage) {
+    pub(super) fn check_ids(
+        &self,
+        has_slot: impl Fn(Slot) -> bool,
+        head: &SnapshotHead,
+        found: &SlotPage,
+    ) {
         let (effects, settings) = (&self.past().effects, &self.scenario.settings);
         let (end, mut positions) = (Epoch(head.epoch).next().start(), BTreeSet::new());
         for listed in found.receipts.iter().chain(&found.records) {
@@ -167,7 +172,6 @@ impl World {
             }
             assert!(record.position < end && positions.insert(record.position));
         }
-        let placement = &self.log_history.config_at(Epoch(head.epoch)).placement;
         for (position, Effect { txn, time, .. }) in effects.range(..end) {
             let Some(request) = txn.read_write_set.request else { continue };
             let counts = match request.kind {
@@ -177,7 +181,7 @@ impl World {
                 }
                 IdKind::Anonymous => false,
             };
-            let is_due = counts && placement.partition_of_slot(request.slot) == partition;
+            let is_due = counts && has_slot(request.slot);
             assert!(!is_due || positions.contains(position), "the record of {position} is missing");
         }
     }

@@ -2,19 +2,26 @@
 //!
 //! They ask any replica, whatever state it is in. A refusal is always allowed, but whatever a replica gives must be
 //! what the serial run did: `past` remembers that, and `checks` compares. At the end the readers must get through.
+//!
+//! Some seeds also run the real backup: see `uploads` and `restores`.
 
 mod checks;
 mod past;
+mod restores;
+mod uploads;
 
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use lockstep_executor::query::{Answer, Lease, Query, QueryId, Reply, SnapshotPart, Unanswered};
 use lockstep_model::{
-    Epoch, Event as Counted, NodeId, PartitionId, Position, Slot, Zone, change_log::ChangeLog,
+    Epoch, Event as Counted, LogTime, NodeId, PartitionId, Position, Slot, Zone,
+    change_log::ChangeLog,
 };
 use lockstep_portable::{SlotPage, SnapshotHead, unpack};
 pub use past::{Effect, Past};
+pub use uploads::Step;
+use uploads::Uploads;
 
 use crate::{
     MS, Micros, SECOND, Scenario, Seen,
@@ -33,6 +40,9 @@ pub struct Backups {
     hosts: BTreeMap<Position, PartitionId>,
     /// By partition: the ranges of its log that have been read.
     read: Vec<Vec<Range<Position>>>,
+    uploads: Uploads,
+    /// An epoch that could be restored, and until when it must stay so.
+    restorable: Option<(Epoch, LogTime)>,
 }
 
 struct Reader {
@@ -75,6 +85,8 @@ impl Backups {
             dice: Dice::new(scenario.seed.rotate_left(17)),
             readers: readers.collect(),
             queries: 0,
+            uploads: Uploads::new(scenario),
+            restorable: None,
             hosts: BTreeMap::new(),
             read: vec![Vec::new(); scenario.topology.partitions.into()],
         }
@@ -83,6 +95,7 @@ impl Backups {
 
 impl World {
     pub(crate) fn prompt_readers(&mut self) {
+        self.tend_uploads();
         for at in 0..self.backups.readers.len() {
             let Backups { dice, readers, .. } = &mut self.backups;
             let reader = &mut readers[at];
@@ -121,7 +134,7 @@ impl World {
 
     pub(crate) fn query_answered(&mut self, node: NodeId, id: QueryId, answer: Answer) {
         let Some(at) = self.backups.readers.iter().position(|it| it.asked == Some(id)) else {
-            return;
+            return self.upload_answered(node, id, answer);
         };
         let (mut reader, now) = (self.backups.readers.remove(at), self.now);
         let goes_on = match &mut reader.task {
@@ -245,6 +258,10 @@ impl World {
             world.scenario.topology.replicas().all(|node| !world.could_fill_gap(node))
         });
         self.check_nothing_is_missing();
+        if self.scenario.backup_retention_s.is_some() {
+            self.demand("the backup has caught up", |world| world.backup_end() >= Some(head));
+            self.check_restores();
+        }
     }
 
     fn could_fill_gap(&self, node: NodeId) -> bool {

@@ -1,0 +1,156 @@
+//! Restores the backup at any moment of a run, as if the cluster had just been lost, and compares with the serial run.
+
+use anyhow::Result;
+use futures::executor::block_on;
+use lockstep_backup::{
+    inventory::{Inventory, Plan, Unrestorable},
+    restore::{Means, Replay, Sink},
+};
+use lockstep_executor::row_order;
+use lockstep_model::{Digest, Epoch, LogTime, Position, Row, Slot, txn::IdempotencyRecord};
+use lockstep_portable::{IdRecord, SlotPage, SnapshotHead};
+
+use crate::{Seen, world::World};
+
+#[derive(Default)]
+struct Found {
+    rows: Vec<Row>,
+    ids: SlotPage,
+}
+
+impl World {
+    fn inventory(&self) -> Inventory {
+        block_on(Inventory::load(self.backups.uploads.objects(true))).expect("the backup is whole")
+    }
+
+    /// The last epoch that the backup can be restored to.
+    pub fn backup_end(&self) -> Option<Epoch> {
+        if_restorable(block_on(self.inventory().newest())).map(|plan| plan.epoch)
+    }
+
+    pub fn backup_gaps(&self) -> usize {
+        self.inventory().gaps.len()
+    }
+
+    /// To its end, to an epoch and to a time.
+    pub(super) fn check_restores(&mut self) {
+        let (mut inventory, now) = (self.inventory(), self.log_history.head().time);
+        if let Some((epoch, _)) =
+            self.backups.restorable.filter(|(_, kept_until)| now < *kept_until)
+        {
+            let error = block_on(inventory.plan(epoch)).err();
+            // A late write of an old progress may hide a stretch without entries for a moment.
+            let is_kept = matches!(
+                error.as_ref().map(|it| it.downcast_ref()),
+                None | Some(Some(Unrestorable::NoChanges(..)))
+            );
+            assert!(is_kept, "epoch {epoch} has not lasted its retention: {error:?}");
+        } else {
+            self.backups.restorable = None;
+        }
+        let Some(newest) = if_restorable(block_on(inventory.newest())) else { return };
+        let retention = self.scenario.backup_plan(now).expect("it has a backup").retention();
+        self.backups
+            .restorable
+            .get_or_insert((newest.epoch, newest.bases[0].name.time + retention));
+        self.tally.seen[Seen::RestoredPastGap] +=
+            u64::from(inventory.gaps.iter().any(|it| it.to < newest.epoch));
+        self.check_restore(&newest);
+
+        // Earlier epochs are past the retention.
+        let kept = inventory.bases.iter().rfind(|base| base.time + retention <= now);
+        let first = kept.map_or(self.genesis(), |base| base.epoch).min(newest.epoch);
+        let epoch = Epoch(self.backups.uploads.dice.between(first.0, newest.epoch.0));
+        if_restorable(block_on(inventory.plan(epoch))).inspect(|plan| self.check_restore(plan));
+
+        let effects = &self.past().effects;
+        let Some((_, effect)) =
+            effects.range(epoch.next().start()..newest.epoch.next().start()).next()
+        else {
+            return;
+        };
+        if let Some(plan) = if_restorable(block_on(inventory.at_time(effect.wall_ms))) {
+            for (position, other) in effects.range(..newest.epoch.next().start()) {
+                assert_eq!(
+                    position.epoch <= plan.epoch,
+                    other.wall_ms <= effect.wall_ms,
+                    "{position} and the time"
+                );
+            }
+        }
+    }
+
+    /// Of some of the slots, as one host of another shape would.
+    fn check_restore(&mut self, plan: &Plan) {
+        if self.has_any_rot() {
+            return;
+        }
+        let (epoch, dice) = (plan.epoch, &mut self.backups.uploads.dice);
+        let (hosts, memory_bytes) =
+            (dice.pick(&[1, 1, 2, 3]), dice.pick(&[4 << 10, 1 << 30, 1 << 30]));
+        let host = dice.between(0, hosts - 1);
+        let is_wanted = |slot: Slot| u64::from(slot.0) % hosts == host;
+        let means = Means {
+            threads: 1,
+            memory_bytes,
+            folder: std::env::temp_dir(),
+            read_bytes: Default::default(),
+        };
+        let (time, mut found) =
+            (block_on(plan.time()).expect("its segments are there"), Found::default());
+        let mut replay = Replay::begin(plan, time, is_wanted, &self.scenario.settings, &means)
+            .expect("it reads its logs");
+        replay.read(is_wanted, &mut found).and_then(|()| replay.prove()).expect("it proves itself");
+
+        let mut serial = Vec::from_iter(self.past().rows_at(epoch, self.oracle.rows().clone()));
+        serial.retain(|(key, _)| is_wanted(Slot::of_key(key)));
+        serial.sort_by(|a, b| row_order(&a.0).cmp(&row_order(&b.0)));
+        assert_eq!(found.rows, serial, "the restore is not of epoch {epoch}");
+
+        let end = epoch.next().start();
+        if let Some((_, last)) = self.past().effects.range(..end).next_back() {
+            assert!(
+                last.time <= time && last.wall_ms <= replay.wall_ms(),
+                "time goes back after epoch {epoch}"
+            );
+        }
+        let receipts_since_ms = self.log_history.head().receipts_since.millis;
+        let head = SnapshotHead {
+            epoch: epoch.0,
+            log_time_ms: time.millis,
+            receipts_since_ms,
+            ..Default::default()
+        };
+        self.check_ids(is_wanted, &head, &found.ids);
+        assert!(found.ids.receipts.is_sorted_by(|a, b| (a.slot, &a.digest) < (b.slot, &b.digest)));
+
+        let catalog = replay.catalog().expect("it has its catalog");
+        assert_eq!(catalog.list(Position::MAX), self.oracle.catalog().list(end));
+        for digest in catalog.stored_builds() {
+            assert_eq!(Digest::of(&[&replay.code(digest).expect("it has its builds")]), digest);
+        }
+        self.tally.saw(Seen::RestoreChecked);
+    }
+}
+
+/// No fault of the cluster or of the target may leave a backup damaged.
+fn if_restorable(plan: Result<Plan>) -> Option<Plan> {
+    plan.inspect_err(|error| assert!(error.is::<Unrestorable>(), "{error:#}")).ok()
+}
+
+impl Sink for Found {
+    fn row(&mut self, _: Slot, key: &[u8], value: &[u8]) -> Result<()> {
+        self.rows.push((key.into(), value.into()));
+        Ok(())
+    }
+
+    fn receipt(&mut self, record: IdempotencyRecord, made_at: LogTime) -> Result<()> {
+        self.ids.receipts.push(IdRecord::of(&record, made_at));
+        Ok(())
+    }
+
+    fn record(&mut self, record: IdempotencyRecord, until: LogTime) -> Result<()> {
+        self.ids.records.push(IdRecord::of(&record, until));
+        Ok(())
+    }
+}
