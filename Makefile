@@ -53,7 +53,7 @@ lint: all-targets
 	$(PYTHON) ruff format --check && $(PYTHON) ruff check && $(PYTHON) mypy
 
 test-rust: all-targets
-	@tools/setup.sh prometheus
+	@tools/setup.sh prometheus python
 	tools/rust-tests $(SELECT)
 	cargo test $(SELECT) --doc --quiet
 

@@ -290,3 +290,32 @@ tests:
         exp_alerts:
           - exp_labels: {node: seq-0-0, severity: page, runbook: history-changed}
             exp_annotations: {summary: 'A client of seq-0-0 saw a history that the cluster no longer has.'}
+
+  - name: the backup is behind only if it is on all of a partition's serving replicas
+    interval: 30s
+    input_series:
+      - {series: 'lockstep_backup_lag_seconds{partition="0", node="rep-0-0"}', values: 900x40}
+      - {series: 'lockstep_serving{partition="0", node="rep-0-0"}', values: 1x40}
+      - {series: 'lockstep_backup_failing{partition="0", node="rep-0-0"}', values: 1x40}
+      - {series: 'lockstep_backup_lag_seconds{partition="0", node="rep-0-1"}', values: 1x40}
+      - {series: 'lockstep_serving{partition="0", node="rep-0-1"}', values: 1x10 0x29}
+      - {series: 'lockstep_change_log_has_gap{partition="0", node="rep-0-1"}', values: 1x40}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: LockstepBackupBehind
+        exp_alerts: []
+      - eval_time: 8m
+        alertname: LockstepBackupBehind
+        exp_alerts:
+          - exp_labels: {severity: page, runbook: backup-behind}
+            exp_annotations: {summary: 'The backup is 15m 0s behind. `lockstep status` says why.'}
+      - eval_time: 16m
+        alertname: LockstepBackupFailing
+        exp_alerts:
+          - exp_labels: {partition: "0", node: rep-0-0, severity: ticket, runbook: backup-behind}
+            exp_annotations: {summary: 'rep-0-0 cannot use the target of the backup.'}
+      - eval_time: 16m
+        alertname: LockstepChangeLogGap
+        exp_alerts:
+          - exp_labels: {partition: "0", node: rep-0-1, severity: ticket, runbook: backup-behind}
+            exp_annotations: {summary: 'The change log of rep-0-1 has a gap that no sibling has filled.'}

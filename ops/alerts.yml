@@ -62,6 +62,28 @@ groups:
         annotations:
           summary: 'A client of {{ $labels.node }} saw a history that the cluster no longer has.'
 
+      # A replica that cannot reach the target overstates the lag, and one that is replaying understates it.
+      - alert: LockstepBackupBehind
+        expr: max by (cluster) (min by (cluster, partition) (lockstep_backup_lag_seconds and lockstep_serving == 1)) > 30
+        for: 2m
+        labels: {severity: page, runbook: backup-behind}
+        annotations:
+          summary: 'The backup is {{ $value | humanizeDuration }} behind. `lockstep status` says why.'
+
+      - alert: LockstepBackupFailing
+        expr: avg_over_time(lockstep_backup_failing[5m]) > 0.5
+        for: 10m
+        labels: {severity: ticket, runbook: backup-behind}
+        annotations:
+          summary: '{{ $labels.node }} cannot use the target of the backup.'
+
+      - alert: LockstepChangeLogGap
+        expr: lockstep_change_log_has_gap > 0
+        for: 15m
+        labels: {severity: ticket, runbook: backup-behind}
+        annotations:
+          summary: 'The change log of {{ $labels.node }} has a gap that no sibling has filled.'
+
       - alert: LockstepDiskFilling
         expr: lockstep_disk_free_bytes / lockstep_disk_size_bytes < 0.1
         for: 1m

@@ -1,5 +1,6 @@
 //! The `lockstep` program. Each command is a module with its `Args` and its `run`.
 
+mod backup;
 mod bench;
 mod certs;
 mod config;
@@ -17,6 +18,7 @@ mod output;
 mod plan;
 mod recover;
 mod replace;
+mod restore;
 mod shape;
 mod status;
 mod targets;
@@ -75,6 +77,8 @@ enum Command {
     Get(transact::Get),
     Put(transact::Put),
     Delete(transact::Delete),
+    Backup(backup::Args),
+    Restore(restore::Args),
     Export(export::Args),
     Import(import::Args),
     Bench(bench::Args),
@@ -121,6 +125,8 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Get(args) => block_on(args.run()),
         Command::Put(args) => block_on(args.run()),
         Command::Delete(args) => block_on(args.run()),
+        Command::Backup(args) => block_on(backup::run(args)),
+        Command::Restore(args) => block_on(restore::run(args)),
         Command::Export(args) => block_on(export::run(args)),
         Command::Import(args) => block_on(import::run(args)),
         Command::Bench(args) => block_on(bench::run(args)),

@@ -150,5 +150,6 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
          `lockstep recover` first. If a majority has lost its disks, add --accept-data-loss"
     );
     home.refuse_old(name)?;
+    crate::restore::refuse_unfinished(&home.dir)?;
     home.serve(&home.cluster_file()?, &NodeOptions { trust_disk, ..home.options(name) })
 }

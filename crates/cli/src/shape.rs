@@ -36,6 +36,14 @@ impl Shape {
         Topology { partitions, lanes: self.lanes.unwrap_or(lanes) }
     }
 
+    /// The same, but without `--partitions` it keeps the shape of an `earlier` cluster.
+    pub fn topology_or(&self, earlier: Topology) -> Topology {
+        match self.partitions {
+            Some(_) => self.topology(),
+            None => Topology { lanes: self.lanes.unwrap_or(earlier.lanes), ..earlier },
+        }
+    }
+
     /// Fails if a flag contradicts a cluster that already exists.
     pub fn agree_with(&self, existing: Topology) -> anyhow::Result<()> {
         for (flag, asked, has) in [

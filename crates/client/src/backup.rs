@@ -69,6 +69,15 @@ impl Client {
         ChangeReader { client: self.clone(), partition, cursor, zone: Zone(0) }
     }
 
+    /// The number that the cluster file pins.
+    pub async fn founding(&self) -> Result<u64, BackupError> {
+        let mut log =
+            self.changes(PartitionId(0), ChangeCursor { next: Position::MAX, origin: None });
+        log.next().await?;
+        let founding = u64::from_str_radix(&log.cursor.origin.unwrap_or_default().founding, 16);
+        founding.map_err(|_| BackupError::Unavailable("the replica knows no founding".into()))
+    }
+
     /// It pauses one replica for about one trip of a loan, and the first that is asked is that of `zone`.
     pub async fn snapshot(
         &self,

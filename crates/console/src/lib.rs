@@ -3,6 +3,7 @@
 //! Each node knows only itself. An [`Overview`] is the judgement on all their reports, and is the
 //! same in `lockstep status` and on the console's [`page`]. Nothing here is on a request's path.
 
+mod backup;
 mod contention;
 mod groups;
 mod limit;
@@ -11,6 +12,7 @@ mod page;
 mod traffic;
 mod watch;
 
+pub use backup::Backup;
 pub use contention::ContendedSet;
 pub use groups::{Group, Member, State};
 pub use overview::{Health, Overview};

@@ -13,7 +13,7 @@ use lockstep_model::Topology;
 use serde::Serialize;
 
 use crate::{
-    Group, Member, State,
+    Backup, Group, Member, State,
     contention::{ContendedSet, contended_sets},
     groups::{Kind, counter},
     limit::limit,
@@ -44,6 +44,8 @@ pub struct Overview {
     /// not count against its health.
     pub slow: Vec<String>,
     pub hashes: Hashes,
+    /// `None` while there is none.
+    pub backup: Option<Backup>,
     pub epoch_log: Group,
     pub lanes: Vec<Group>,
     pub partitions: Vec<Group>,
@@ -122,6 +124,7 @@ impl Overview {
                 .map(|report| report.node.name.clone())
                 .collect(),
             hashes: hashes(&partitions),
+            backup: Backup::of(partitions.iter()),
             epoch_log: Group::of(Kind::EpochLog, 0, &seated),
             lanes: groups(Kind::Lane, &lanes),
             partitions: partition_groups,
@@ -167,6 +170,7 @@ impl Overview {
             (list(short.map(|report| &report.node.name)), "the disk is nearly full at"),
             (named(State::Lagging), "lagging:"),
             ((refused > 0).then(|| format!("{refused} requests a second")), "refusing"),
+            (self.backup.as_ref().and_then(Backup::worry), "the backup is"),
             (list(expiring.map(|report| &report.node.name)), "certificates expire soon at"),
         ]
         .into_iter()

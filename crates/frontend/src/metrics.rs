@@ -42,6 +42,9 @@ const SIZES: &[(&str, &str)] = &[
     ("change_log_bytes", "What the change log takes on disk"),
     ("change_log_has_gap", "Whether the change log lacks a part, which only a sibling can supply"),
     ("pending_entry_bytes", "Entries that are not in the change log yet"),
+    ("backup_on", "1 while the configuration names a target for backups"),
+    ("backup_failing", "1 if this replica cannot use that target"),
+    ("backup_epoch", "The epoch up to which the target has the partition's changes"),
     ("receipts", "Receipts of chosen ids on disk"),
     ("receipt_bytes", "What the receipts of chosen ids take on disk"),
     (
@@ -60,7 +63,12 @@ const SIZES: &[(&str, &str)] = &[
 ];
 
 /// The metric, the report's size in microseconds behind it, and its help. Absent until measured.
-const TIMES: [(&str, &str, &str); 3] = [
+const TIMES: [(&str, &str, &str); 4] = [
+    (
+        "backup_lag_seconds",
+        "backup_lag_us",
+        "How much of the partition's work the backup could not restore yet, or 0 without a backup",
+    ),
     ("sync_seconds", "sync_us", "The upper quartile of the recent syncs of the lane's log"),
     ("round_trip_seconds", "round_trip_us", "The upper quartile of recent pings to this node"),
     (
@@ -85,7 +93,12 @@ const SEQUENCER_COUNTS: [Count; 4] = [
     ("elections_won", "elected", "Times that it became leader of its lane or of the epoch log"),
     ("result_mismatches", "copies_differed", "Requests for which two replicas' outcomes differed"),
 ];
-const REPLICA_COUNTS: [Count; 6] = [
+const REPLICA_COUNTS: [Count; 7] = [
+    (
+        "backup_bytes",
+        "backup_bytes",
+        "What this replica has uploaded since it or the backup started",
+    ),
     ("executed", "executed", "Transactions run"),
     ("disk_loads", "loaded", "Keys and prefixes that were not in memory, and were read from disk"),
     ("checkpoints", "checkpointed", "Checkpoints made durable"),

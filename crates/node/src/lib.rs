@@ -9,6 +9,7 @@
 //! [`Sequencer`]: lockstep_sequencer::Sequencer
 //! [`Replica`]: lockstep_executor::Replica
 
+mod backup;
 mod doubted;
 mod drain;
 mod founding;
@@ -22,6 +23,7 @@ mod rollback_guard;
 mod sequencer;
 mod transport;
 
+pub use backup::open_target;
 pub use listen::Listen;
 pub use node::{
     NodeError, NodeOptions, Protection, check_node, claim_name, claimed_address, make_founder,

@@ -20,6 +20,7 @@ use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
 
 use crate::{
+    backup::Uploader,
     founding,
     listen::{Listen, await_names, listen, local_addresses},
     registrar::RegistrarDriver,
@@ -198,10 +199,14 @@ pub fn run_node(
     };
     let mut inspected = None;
     let mut registrar = RegistrarDriver::start(&node, provenance.trust_disk)?;
+    let is_secure = matches!(options.protection, Protection::Secure(_));
+    let mut uploader = Uploader::new(&node, founding.into(), is_secure);
     loop {
         let result = match name {
             NodeId::Sequencer(..) => sequencer::run(&mut node, founding, provenance),
-            NodeId::Replica(..) => replica::run(&mut node, registrar.as_mut(), &mut inspected),
+            NodeId::Replica(..) => {
+                replica::run(&mut node, registrar.as_mut(), &mut uploader, &mut inspected)
+            }
         };
         let Err(NodeError::Fault(fault @ Fault::Corrupt(_))) = result else {
             return result.inspect(|()| tracing::info!("{name} stops, as it was asked to"));

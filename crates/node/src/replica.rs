@@ -15,6 +15,7 @@ use lockstep_storage::RocksStore;
 
 use crate::{
     NodeError,
+    backup::Uploader,
     doubted::{Doubted, Progress},
     drain::Drain,
     jobs::{self, Pool},
@@ -27,11 +28,12 @@ use lockstep_frontend::{Command, HashQuery, Report, Vitals};
 pub fn run(
     node: &mut Node,
     mut registrar: Option<&mut RegistrarDriver>,
+    uploader: &mut Uploader,
     inspected: &mut Option<Epoch>,
 ) -> Result<(), NodeError> {
     loop {
         if let Some(result) = lockstep_executor::unless_cache_changes(|| {
-            run_core(node, registrar.as_deref_mut(), inspected)
+            run_core(node, registrar.as_deref_mut(), uploader, inspected)
         }) {
             return result;
         }
@@ -47,6 +49,7 @@ pub fn run(
 fn run_core(
     node: &mut Node,
     mut registrar: Option<&mut RegistrarDriver>,
+    uploader: &mut Uploader,
     inspected: &mut Option<Epoch>,
 ) -> Result<(), NodeError> {
     let failed = *inspected;
@@ -92,7 +95,9 @@ fn run_core(
             match command {
                 Command::Submit(_) => unreachable!("only sequencers are given transactions"),
                 Command::Report(reply) => {
-                    let report = report(core.status(now)).with_traffic(transport.traffic());
+                    let status @ Status { time, .. } = core.status(now);
+                    let report =
+                        uploader.add_to(report(status), time).with_traffic(transport.traffic());
                     _ = reply.send(vitals.add_to(report, reactor));
                 }
                 Command::Hash(HashQuery { epoch, scrubbed_since }, reply) => {
@@ -137,6 +142,7 @@ fn run_core(
             }
         }
         deadline = core.poll(now, &mut effects)?;
+        core.config().inspect(|(_, config)| uploader.follow(config));
         if let Some(registrar) = &mut registrar {
             registrar.poll(now, &mut effects.messages, &mut deadline);
         }

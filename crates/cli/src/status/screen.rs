@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use lockstep_console::{ContendedSet, Group, Health, Member, Overview, State};
+use lockstep_console::{Backup, ContendedSet, Group, Health, Member, Overview, State};
 
 use crate::output::at_most;
 
@@ -39,10 +39,15 @@ pub fn screen(overview: &Overview) -> Vec<String> {
         format!("slow\t{}", few(overview.slow.iter().cloned())),
         format!("hashes\t{}", hashes(overview)),
     ];
+    lines.extend(overview.backup.as_ref().map(backup));
     let summary_lines = lines.len();
     for (title, groups, limit) in [
         ("LANE", &overview.lanes, LANE_LINES),
-        ("PARTITION", &overview.partitions, PARTITION_LINES),
+        (
+            "PARTITION",
+            &overview.partitions,
+            PARTITION_LINES - usize::from(overview.backup.is_some()),
+        ),
     ] {
         lines.push(String::new());
         lines.push(format!("{title}\tSURVIVES\tZONE 0\tZONE 1\tZONE 2\tPER SECOND"));
@@ -121,6 +126,11 @@ fn hashes(Overview { hashes, partitions, .. }: &Overview) -> String {
         }
     }
     line
+}
+
+fn backup(Backup { lag_ms, slowest_partition, failing }: &Backup) -> String {
+    let (lag_s, failing) = (*lag_ms as f64 / 1000.0, if *failing { "FAILING, " } else { "" });
+    format!("backup\t{failing}{lag_s:.1} s behind, in partition {slowest_partition}")
 }
 
 fn few(items: impl Iterator<Item = String>) -> String {

@@ -29,6 +29,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+pub use self::prepare::lock;
 use self::{front_door::Targets, prepare::Prepared, processes::Processes};
 use crate::{
     exit::Exit,

@@ -32,6 +32,7 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
     let (dir, path) = (&args.dir, args.dir.join(ClusterFile::NAME));
     let unusable = || format!("cannot use {}", dir.display());
     let held = dir.exists().then(|| lock(dir)).transpose().with_context(unusable)?;
+    crate::restore::refuse_unfinished(dir)?;
     let existing = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
     for node in existing.iter().flat_map(|file| &file.nodes) {
         crate::migrate::refuse_old(dir, node.name, "")?;
@@ -137,7 +138,7 @@ fn front_door_port(file: &ClusterFile) -> anyhow::Result<u16> {
     Ok(first_port - 1)
 }
 
-fn lock(dir: &Path) -> anyhow::Result<File> {
+pub fn lock(dir: &Path) -> anyhow::Result<File> {
     ensure!(dir.is_dir(), "it is not a folder");
     let lock = File::open(dir)?;
     match lock.try_lock() {

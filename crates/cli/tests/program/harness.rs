@@ -54,6 +54,11 @@ impl Site {
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_lockstep"));
         command.args(line.replace("PORT", &self.port.to_string()).split(' '));
+        // No test may reach a real bucket.
+        let inherited = std::env::vars_os().map(|(name, _)| name);
+        for name in inherited.filter(|name| name.as_encoded_bytes().starts_with(b"AWS_")) {
+            command.env_remove(name);
+        }
         command
             .current_dir(&self.root)
             .env_remove("LOCKSTEP_CA")

@@ -1,0 +1,108 @@
+//! What the first host of a restore decides for all: the new founding's charter, and the bases to start from.
+//!
+//! Siblings on different hosts then build equal stores, even while the backup goes on growing.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use lockstep_backup::{
+    inventory::{Inventory, Plan},
+    names::BaseName,
+};
+use lockstep_membership::founding::{Charter, Founding};
+use lockstep_model::{Digest, Epoch, Genesis, Parent, Topology, codec};
+use lockstep_platform::ClusterFile;
+use lockstep_storage::files;
+use serde::{Deserialize, Serialize};
+use tokio::{net::TcpStream, time::timeout};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+pub struct Deed {
+    pub charter: Charter,
+    /// Oldest first.
+    pub bases: Vec<BaseName>,
+}
+
+impl Deed {
+    pub fn path(cluster_path: &Path) -> PathBuf {
+        cluster_path.with_file_name("restore.deed")
+    }
+
+    pub async fn draft(plan: &Plan) -> Result<Deed> {
+        let parent = Some(Parent { founding: plan.objects.founding, through: plan.epoch });
+        let empty = Genesis::empty(lockstep_platform::secret());
+        let genesis = Genesis { epoch: plan.epoch, time: plan.time().await?, parent, ..empty };
+        let bases = plan.bases.iter().rev().map(|base| base.name).collect();
+        Ok(Deed { charter: Charter { genesis, founders: Vec::new() }, bases })
+    }
+
+    /// `wall_ms` is known only once the logs have been read.
+    pub fn complete(&mut self, wall_ms: u64, topology: Topology) {
+        self.charter.genesis.wall_ms = wall_ms;
+        self.charter.founders = topology.nodes().map(|_| lockstep_platform::entropy()).collect();
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.charter.genesis.epoch
+    }
+
+    /// It holds the cluster's secret.
+    pub fn write(&self, cluster_path: &Path) -> Result<()> {
+        let (path, sealed) = (Deed::path(cluster_path), codec::encode(&(self, self.digest())));
+        files::replace(&path, "tmp", 0o600, &sealed)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn read(cluster_path: &Path, pin: Founding, backup: &Inventory) -> Result<Deed> {
+        let path = Deed::path(cluster_path);
+        let read = || {
+            let sealed = codec::decode::<(Deed, Digest)>(&fs::read(&path)?).ok();
+            let (deed, _) = sealed
+                .filter(|(deed, digest)| deed.digest() == *digest)
+                .context("it is damaged")?;
+            ensure!(deed.charter.founding() == pin, "it is of another restore");
+            anyhow::Ok(deed)
+        };
+        let deed = read().with_context(|| {
+            format!(
+                "{} pins a founding. If another host has been restored with it, copy restore.deed from there. \
+                 If not, write a new file with `lockstep plan`. Cannot use {}",
+                cluster_path.display(),
+                path.display()
+            )
+        })?;
+        let parent = deed.charter.genesis.parent.map(|parent| parent.founding);
+        ensure!(
+            parent == Some(backup.objects.founding),
+            "the first host was restored from another backup"
+        );
+        Ok(deed)
+    }
+
+    fn digest(&self) -> Digest {
+        Digest::of(&[&codec::encode(self)])
+    }
+}
+
+/// A name may be a founder only once. A folder that is restored after the cluster has run would have forgotten its votes.
+pub async fn check_nothing_runs(cluster: &ClusterFile) -> Result<()> {
+    let probes =
+        cluster.nodes.iter().map(|node| timeout(PROBE_TIMEOUT, TcpStream::connect(&node.api)));
+    let mut answers = cluster.nodes.iter().zip(join_all(probes).await);
+    let Some((node, _)) = answers.find(|(_, answer)| matches!(answer, Ok(Ok(_)))) else {
+        return Ok(());
+    };
+    bail!(
+        "something runs at {}, the address of {}. If that is the old cluster, stop it. If it is the restored \
+         one, start this host's nodes on empty folders, and they will catch up from their groups",
+        node.api,
+        node.name
+    )
+}

@@ -1,0 +1,154 @@
+//! A running backup and its target: S3, a target that fails, gaps, and the retention.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+    process::{Command, Stdio},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::{
+    harness::{Running, Site, eventually},
+    restores::{files_in, lose, rows},
+};
+
+const MOTO: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/python/bin/moto_server");
+const SECRET: &str = "the-secret-of-this-test";
+
+fn backup_status(site: &Site) -> Value {
+    site.json(0, "status")["overview"]["backup"].clone()
+}
+
+/// Starts an S3 server with the bucket `backups`, and sends the site's commands there.
+fn start_s3(site: &mut Site) -> Running {
+    let (port, mut moto) = (site.last_port(), Command::new(MOTO));
+    moto.args(["-H", "127.0.0.1", "-p", &port.to_string()])
+        .env_clear()
+        .env("AWS_EC2_METADATA_DISABLED", "true");
+    let moto = moto.stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+    let moto = Running(moto.expect("moto is installed: `tools/setup.sh python` does that"));
+    eventually(|| {
+        let Ok(mut server) = TcpStream::connect(("127.0.0.1", port)) else { return false };
+        let mut reply = String::new();
+        write!(server, "PUT /backups HTTP/1.0\r\nHost: 127.0.0.1:{port}\r\n\r\n").unwrap();
+        server.read_to_string(&mut reply).is_ok() && reply.contains(" 200 ")
+    });
+    site.env = vec![
+        ("AWS_ENDPOINT_URL_S3", format!("http://127.0.0.1:{port}")),
+        ("AWS_ACCESS_KEY_ID", "test".into()),
+        ("AWS_SECRET_ACCESS_KEY", SECRET.into()),
+        ("NO_PROXY", "127.0.0.1".into()),
+    ];
+    moto
+}
+
+#[test]
+fn a_backup_to_s3_goes_on_through_a_restart_and_a_frozen_server_and_keeps_no_secret() {
+    let mut site = Site::new();
+    let moto = start_s3(&mut site);
+    let up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
+    let bench = "bench --players 200 --rate 200 --warmup 0 --seconds 1";
+    site.expect(0, bench);
+    let refused = site.expect(1, &format!("backup --to s3://test:{SECRET}@backups"));
+    assert!(!refused.err.contains(SECRET));
+    site.expect_error("backup --to s3://no-such-bucket", "NoSuchBucket");
+    site.expect(0, "backup --to s3://backups/shop/ --retention 3s");
+    let first = site.json(0, "backup --to s3://backups/shop")["epoch"].as_u64();
+    eventually(|| {
+        // The check may lose a race with so short a retention.
+        let checked = site.command("backup --check s3://backups/shop --json").output().unwrap();
+        serde_json::from_slice(&checked.stdout)
+            .is_ok_and(|it: Value| it["first_epoch"].as_u64() > first)
+    });
+    site.expect(0, "backup --to s3://backups/shop --retention 1h");
+
+    assert!(up.stop(Signal::INT));
+    let up = site.up("up --dir shop");
+    kill_process(Pid::from_child(&moto.0), Signal::STOP).unwrap();
+    assert_eq!(site.json(0, bench)["classes"]["trade"]["failed"], 0);
+    eventually(|| backup_status(&site)["lag_ms"].as_u64() > Some(3000));
+    kill_process(Pid::from_child(&moto.0), Signal::CONT).unwrap();
+    let (expected, epoch) = (rows(&site), site.json(0, "status")["overview"]["epoch"].as_u64());
+    for name in ["rep-0-0", "rep-1-0"] {
+        eventually(|| site.node(name)["counters"]["backup_epoch"].as_u64() > epoch);
+    }
+    assert!(up.stop(Signal::INT));
+    for path in files_in(&site.path("shop")) {
+        assert!(!String::from_utf8_lossy(&fs::read(&path).unwrap()).contains(SECRET), "{path:?}");
+    }
+
+    site.expect(0, "restore --from s3://backups/shop --dir again --partitions 1");
+    let _up = site.up("up --dir again --port PORT");
+    assert!(rows(&site) == expected);
+}
+
+#[test]
+fn a_backup_that_the_replicas_cannot_write_is_not_started() {
+    let mut site = Site::new();
+    let _moto = start_s3(&mut site);
+    let for_commands = site.env.clone();
+    site.env[0].1 = "not a URL".into();
+    let _up = site.up("up --dir shop --port PORT");
+    site.env = for_commands;
+    let working = site.json(0, "backup --to vault")["target"].clone();
+    site.expect_error("backup --to s3://backups", "was not started: rep-0-0: the endpoint of S3");
+    assert_eq!(site.json(0, "config")["backup"]["target"], working);
+}
+
+#[test]
+fn a_lost_target_stops_no_trade_and_a_pause_leaves_a_gap_that_is_never_passed_over() {
+    let site = Site::new();
+    let up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
+    let put = |value: &str| {
+        site.json(0, &format!("put key {value}"))["position"]["epoch"].as_u64().unwrap()
+    };
+    site.expect(0, "backup --to vault");
+    fs::rename(site.path("vault"), site.path("unmounted")).unwrap();
+    let in_outage = put("outage");
+    eventually(|| backup_status(&site)["failing"] == true);
+    assert!(site.expect(0, "status").out.contains("its backup fails: cannot use"));
+    fs::rename(site.path("unmounted"), site.path("vault")).unwrap();
+    // It must not end the backup.
+    site.expect(0, "config --recording off");
+    eventually(|| backup_status(&site)["failing"] == false);
+
+    site.expect(0, "backup --stop");
+    eventually(|| backup_status(&site).is_null());
+    let in_gap = put("gap");
+    site.expect(0, "backup --to vault");
+    lose(&site, up, "shop");
+    assert_eq!(site.json(0, "backup --check vault")["gaps"].as_array().unwrap().len(), 2);
+    site.expect_error(
+        &format!("restore --from vault --dir shop --at {in_gap}"),
+        "does not have the changes",
+    );
+    for (flags, value) in [(format!(" --at {in_outage}"), "outage\n"), (String::new(), "gap\n")] {
+        site.expect(0, &format!("restore --from vault --dir shop{flags}"));
+        let up = site.up("up --dir shop --port PORT");
+        assert_eq!(site.expect(0, "get key").out, value);
+        lose(&site, up, "shop");
+    }
+}
+
+#[test]
+fn old_bases_and_segments_go_with_the_retention_and_the_end_stays() {
+    let site = Site::new();
+    let up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
+    let first = site.json(0, "backup --to vault --retention 2s")["epoch"].clone();
+    site.expect(0, "put old 1");
+    site.expect(0, "backup --to vault");
+    let old =
+        ["bases", "pages", "changes"].map(|it| files_in(&site.path("vault").join(it))).concat();
+    eventually(|| old.iter().all(|path| !path.exists()));
+    lose(&site, up, "shop");
+
+    site.expect(0, "backup --check vault");
+    site.expect_error(
+        &format!("restore --from vault --dir shop --at {first}"),
+        "It goes from epoch",
+    );
+    assert_eq!(site.json(0, "restore --from vault --dir shop")["rows"], 1);
+}

@@ -1,0 +1,75 @@
+//! A backup in a folder, with one file for each object.
+
+use std::{
+    fs,
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+};
+
+use anyhow::Context;
+use bytes::Bytes;
+use futures::FutureExt;
+use lockstep_backup::{Pending, Target};
+use lockstep_storage::files;
+use tokio::runtime::Handle;
+
+pub struct Folder {
+    /// It is never created here, so a volume that is not mounted stays an error.
+    pub root: PathBuf,
+    pub runtime: Handle,
+}
+
+impl Folder {
+    fn call<T: Send + 'static>(
+        &self,
+        verb: &'static str,
+        name: &str,
+        call: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> Pending<T> {
+        let (root, path) = (self.root.clone(), self.root.join(name));
+        let call = move || {
+            fs::read_dir(&root).with_context(|| format!("cannot use {}", root.display()))?;
+            call(&path).with_context(|| format!("cannot {verb} {}", path.display()))
+        };
+        self.runtime.spawn_blocking(call).map(|ended| ended?).boxed()
+    }
+}
+
+fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl Target for Folder {
+    fn put(&self, name: &str, contents: Bytes) -> Pending<()> {
+        self.call("write", name, move |path| {
+            files::create_dir(path.parent().expect("it is in the root"))?;
+            // Siblings may write one name at once.
+            let draft = format!("{:x}.tmp", lockstep_platform::entropy());
+            let written = files::replace(path, &draft, files::USUAL_MODE, &contents);
+            written.inspect_err(|_| _ = fs::remove_file(path.with_extension(draft)))
+        })
+    }
+
+    fn get(&self, name: &str) -> Pending<Option<Bytes>> {
+        self.call("read", name, |path| if_found(fs::read(path).map(Bytes::from)))
+    }
+
+    fn list(&self, folder: &str) -> Pending<Vec<String>> {
+        self.call("list", folder, |path| {
+            let paths = if_found(files::list(path))?.unwrap_or_default();
+            Ok(paths.iter().filter_map(|it| Some(it.file_name()?.to_str()?.into())).collect())
+        })
+    }
+
+    fn delete(&self, name: &str) -> Pending<()> {
+        self.call("delete", name, |path| {
+            if_found(fs::remove_file(path))?;
+            // It fails unless that was the folder's last file.
+            _ = fs::remove_dir(path.parent().expect("it is in the root"));
+            Ok(())
+        })
+    }
+}
