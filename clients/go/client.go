@@ -10,6 +10,7 @@ package lockstep
 import (
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"lockstep/internal/pb"
@@ -87,6 +88,28 @@ func (c *Client) Get(ctx context.Context, key string) (value []byte, exists bool
 		return nil, false, err
 	}
 	return read.Rows[0].Value, true, nil
+}
+
+// DeletePrefix deletes every row under a prefix, and returns how many it has deleted. It takes one
+// transaction for each page, so after an error the first rows may be gone: call it again.
+func (c *Client) DeletePrefix(ctx context.Context, prefix string) (total int, err error) {
+	const atOnce = 1000
+	for rows := atOnce; ; {
+		done, err := c.Execute(ctx, Update{Mutations: []Mutation{DeleteFirst(prefix, uint32(rows))}})
+		if failed := new(Error); rows > 1 && errors.As(err, &failed) && failed.Code == "too_large" {
+			rows /= 2
+			continue
+		} else if err != nil {
+			return total, err
+		}
+		deleted, err := strconv.Atoi(string(done.Result))
+		if total += deleted; deleted < rows {
+			return total, err
+		}
+		if rows += rows/8 + 1; rows > atOnce {
+			rows = atOnce
+		}
+	}
 }
 
 // LookUp returns the outcome on record for a request id, or nil if it has not run so far. A dated id

@@ -15,6 +15,21 @@ type Read struct {
 	Keys []string
 	// Each prefix must contain a whole {tag}.
 	Prefixes []string
+	Ranges   []Range
+}
+
+// A Range is one page of the rows under a prefix. It costs the same however many rows the prefix has.
+type Range struct {
+	// Prefix must contain a whole {tag}.
+	Prefix string
+	// A page has fewer rows than Limit only if it is the last.
+	Limit uint32
+	// The page begins just past After. Give the last key of one page to get the next.
+	After string
+	// Reverse goes from the greatest key down.
+	Reverse bool
+	// Write lets a procedure change and delete the page's rows.
+	Write bool
 }
 
 // An Update applies its mutations in order if all its checks hold, and otherwise aborts.
@@ -33,6 +48,7 @@ type Call struct {
 	Writes, WritePrefixes, Reads, ReadPrefixes []string
 	// Deposits are keys that it only deposits into, and never reads. Such a key does not become hot.
 	Deposits []string
+	Ranges   []Range
 	// Discover lets reconnaissance add to the declared keys.
 	Discover bool
 }
@@ -78,6 +94,11 @@ func Delete(key string) Mutation {
 	return Mutation{&pb.Mutation{Key: []byte(key), Change: &pb.Mutation_Delete{Delete: true}}}
 }
 
+// DeleteFirst removes the first rows of a prefix, up to n. The result is the number removed, in decimal.
+func DeleteFirst(prefix string, n uint32) Mutation {
+	return Mutation{&pb.Mutation{Key: []byte(prefix), Change: &pb.Mutation_DeleteFirst{DeleteFirst: n}}}
+}
+
 // Add adds to the key's number, and aborts on overflow.
 func Add(key string, n int64) Mutation {
 	return Mutation{&pb.Mutation{Key: []byte(key), Change: &pb.Mutation_Add{Add: n}}}
@@ -89,7 +110,7 @@ func Deposit(key string, n int64) Mutation {
 }
 
 func (r Read) encode() (*pb.Request, bool) {
-	read := &pb.Read{Keys: asBytes(r.Keys), Prefixes: asBytes(r.Prefixes)}
+	read := &pb.Read{Keys: asBytes(r.Keys), Prefixes: asBytes(r.Prefixes), Ranges: asRanges(r.Ranges)}
 	return &pb.Request{Operation: &pb.Request_Read{Read: read}}, false
 }
 
@@ -113,10 +134,14 @@ func (c Call) encode() (*pb.Request, bool) {
 		ReadPrefixes:  asBytes(c.ReadPrefixes),
 		WritePrefixes: asBytes(c.WritePrefixes),
 		Deposits:      asBytes(c.Deposits),
+		Ranges:        asRanges(c.Ranges),
 		Discover:      c.Discover,
 	}
 	readsOnly := !c.Discover && len(c.Writes)+len(c.WritePrefixes)+len(c.Deposits) == 0 &&
-		len(c.Reads)+len(c.ReadPrefixes) > 0
+		len(c.Reads)+len(c.ReadPrefixes)+len(c.Ranges) > 0
+	for _, r := range c.Ranges {
+		readsOnly = readsOnly && !r.Write
+	}
 	return &pb.Request{Operation: &pb.Request_Call{Call: call}}, !readsOnly
 }
 
@@ -133,6 +158,15 @@ func build(op Operation, options []Option) *pb.Request {
 // copyOf lets a caller reuse its buffer, though the request may be encoded much later.
 func copyOf(value []byte) []byte {
 	return append([]byte{}, value...)
+}
+
+func asRanges(list []Range) (converted []*pb.Range) {
+	for _, r := range list {
+		converted = append(converted, &pb.Range{
+			Prefix: []byte(r.Prefix), Limit: r.Limit, After: []byte(r.After), Reverse: r.Reverse, Write: r.Write,
+		})
+	}
+	return converted
 }
 
 func asBytes(list []string) [][]byte {

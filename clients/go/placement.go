@@ -42,11 +42,19 @@ func firstKey(request *pb.Request) []byte {
 	}
 	for _, list := range [...][][]byte{
 		read.GetKeys(), read.GetPrefixes(),
-		call.GetWrites(), call.GetWritePrefixes(), call.GetReads(), call.GetReadPrefixes(), call.GetDeposits(),
+		call.GetWrites(), call.GetWritePrefixes(), call.GetReads(), call.GetReadPrefixes(),
 	} {
 		if len(list) > 0 {
 			return list[0]
 		}
+	}
+	for _, ranges := range [...][]*pb.Range{read.GetRanges(), call.GetRanges()} {
+		if len(ranges) > 0 {
+			return ranges[0].GetPrefix()
+		}
+	}
+	if deposits := call.GetDeposits(); len(deposits) > 0 {
+		return deposits[0]
 	}
 	return nil
 }

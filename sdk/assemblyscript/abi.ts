@@ -20,6 +20,15 @@ export declare function deposit(key: Bytes, amount: i64): void;
 @external("lockstep", "scan")
 export declare function scan(prefix: Bytes): Rows;
 
+@external("lockstep", "range")
+export declare function range(prefix: Bytes, after: Bytes | null, limit: i32, flags: i32): Rows;
+
+@external("lockstep", "timer_set")
+export declare function timer_set(procedure: Bytes, argument: Bytes, dueMs: i64): void;
+
+@external("lockstep", "timer_cancel")
+export declare function timer_cancel(procedure: Bytes, argument: Bytes): void;
+
 @external("lockstep", "now")
 export declare function now(): i64;
 

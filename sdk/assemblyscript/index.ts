@@ -108,7 +108,7 @@ export class Args {
   }
 }
 
-/** The rows under a prefix, in key order. */
+/** The rows under a prefix or of a page, in the order that was asked for. */
 @unmanaged @final
 export class Rows {
   private constructor() {}
@@ -173,6 +173,42 @@ export namespace db {
   @inline export function scan(prefix: Bytes): Rows {
     return abi.scan(prefix);
   }
+
+  /**
+   * The first `limit` rows under a prefix, or those that follow the key `after`. It costs the same however
+   * many rows the prefix has. There are fewer than `limit` only at the end.
+   */
+  @inline export function range(prefix: Bytes, limit: i32, after: Bytes | null = null, reverse: bool = false): Rows {
+    return abi.range(prefix, after, limit, i32(reverse));
+  }
+
+  /** As `range`, and the call may then change or remove those rows without declaring their keys. */
+  @inline export function rangeToWrite(prefix: Bytes, limit: i32, after: Bytes | null = null, reverse: bool = false): Rows {
+    return abi.range(prefix, after, limit, i32(reverse) | 2);
+  }
+}
+
+/**
+ * Calls that the cluster makes by itself. A timer is named by a procedure of this module and one argument.
+ * It is kept in rows, so a call that sets or cancels one needs `discover`, and an abort undoes that too.
+ */
+export namespace timers {
+  /** Has `procedure(argument)` run once, when `now()` has reached `dueMs`. It replaces an earlier setting. */
+  @inline export function set(procedure: string, argument: Bytes, dueMs: i64): void {
+    abi.timer_set(text(procedure), argument, dueMs);
+  }
+
+  /** Does nothing if there is no such timer. */
+  @inline export function cancel(procedure: string, argument: Bytes): void {
+    abi.timer_cancel(text(procedure), argument);
+  }
+}
+
+/** A number from 0 up with zeros in front, so that keys which hold it sort by it. Traps if it does not fit. */
+export function padded(number: i64, digits: i32): Bytes {
+  const plain = decimal(number);
+  assert(number >= 0 && plain.length <= digits && digits <= 19, "the number does not fit in its digits");
+  return text("0000000000000000000%", plain).slice(19 + plain.length - digits);
 }
 
 /**

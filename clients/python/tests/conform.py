@@ -39,6 +39,9 @@ async def run(
             code = Path(fields["file"]).read_bytes()
             module = await client.deploy(fields["name"], code, timeout=timeout)
             return {"status": "committed", "version": module.version}
+        if op == "delete_prefix":
+            deleted = await client.delete_prefix(fields["key"], timeout=timeout)
+            return {"status": "committed", "deleted": deleted}
         if op == "new_id":
             return {"status": "committed", "id": client.new_id(fields["key"]).decode()}
         if op == "look_up":
@@ -53,6 +56,8 @@ async def run(
 
 
 def operation(op: str, fields: Json) -> lockstep.Operation:
+    if "ranges" in fields:
+        fields = {**fields, "ranges": [lockstep.Range(**each) for each in fields["ranges"]]}
     if op == "read":
         return lockstep.Read(**fields)
     if op == "call":

@@ -22,6 +22,7 @@ mod restore;
 mod shape;
 mod status;
 mod targets;
+mod timers;
 mod token;
 mod transact;
 mod trial;
@@ -79,6 +80,7 @@ enum Command {
     Delete(transact::Delete),
     Backup(backup::Args),
     Restore(restore::Args),
+    Timers(timers::Args),
     Export(export::Args),
     Import(import::Args),
     Bench(bench::Args),
@@ -127,6 +129,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Delete(args) => block_on(args.run()),
         Command::Backup(args) => block_on(backup::run(args)),
         Command::Restore(args) => block_on(restore::run(args)),
+        Command::Timers(args) => block_on(timers::run(args)),
         Command::Export(args) => block_on(export::run(args)),
         Command::Import(args) => block_on(import::run(args)),
         Command::Bench(args) => block_on(bench::run(args)),

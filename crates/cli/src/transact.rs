@@ -6,7 +6,7 @@
 use std::{ffi::OsString, fs, os::unix::ffi::OsStrExt, path::PathBuf, time::Duration};
 
 use anyhow::Context;
-use lockstep_client::{self as client, Answer, Read, Request, Update};
+use lockstep_client::{self as client, Answer, Range, Read, Request, Update};
 
 use crate::{
     connect::{Connection, seconds},
@@ -77,6 +77,9 @@ pub struct Call {
     /// A key that it only deposits into, without reading it
     #[arg(long, value_name = "KEY")]
     deposit: Vec<OsString>,
+    /// A page that it may read, as in '{"prefix": "{board}/", "limit": 20, "reverse": true}'
+    #[arg(long, value_name = "JSON", value_parser = lockstep_frontend::parse_range)]
+    range: Vec<client::api::Range>,
     /// Find the keys that are not declared by reconnaissance
     #[arg(long)]
     discover: bool,
@@ -93,6 +96,7 @@ impl Call {
         call = bytes(&self.read).fold(call, client::Call::read);
         call = bytes(&self.read_prefix).fold(call, client::Call::read_prefix);
         call = bytes(&self.deposit).fold(call, client::Call::deposit);
+        call = self.range.iter().cloned().map(Range).fold(call, client::Call::range);
         self.once.run(if self.discover { call.discover() } else { call }).await
     }
 }
@@ -104,13 +108,23 @@ One key prints its bare value, and anything more a table. Exits 7 if a named key
 
 Examples:
   lockstep get '{alice}/coins'
-  lockstep get '{bob}/coins' --prefix '{alice}/'")]
+  lockstep get '{bob}/coins' --prefix '{alice}/'
+  lockstep get --prefix '{board}/' --limit 20 --reverse")]
 pub struct Get {
     #[arg(value_name = "KEY", required_unless_present = "prefix")]
     keys: Vec<OsString>,
     /// Also read every key that begins with this, which must contain a whole {tag}
     #[arg(long)]
     prefix: Vec<OsString>,
+    /// Read only the first N rows of each prefix, however many it has
+    #[arg(long, value_name = "N", requires = "prefix")]
+    limit: Option<u32>,
+    /// Begin just past this key. Give the last key of one page to get the next
+    #[arg(long, value_name = "KEY", requires = "limit")]
+    after: Option<OsString>,
+    /// Go from the greatest key down
+    #[arg(long, requires = "limit")]
+    reverse: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -118,7 +132,12 @@ pub struct Get {
 impl Get {
     pub async fn run(self) -> anyhow::Result<Exit> {
         let read = bytes(&self.keys).fold(Read::new(), Read::key);
-        let read = bytes(&self.prefix).fold(read, Read::prefix);
+        let read = bytes(&self.prefix).fold(read, |read, prefix| {
+            let Some(limit) = self.limit else { return read.prefix(prefix) };
+            let range = Range::new(prefix, limit)
+                .after(self.after.as_deref().unwrap_or_default().as_bytes());
+            read.range(if self.reverse { range.reverse() } else { range })
+        });
         let answer = self.connection.open().await?.execute(read).await;
         let Answer::Committed(client::Committed { rows, .. }) = &answer else {
             return Ok(report(&answer, &self.connection));
@@ -170,19 +189,47 @@ impl Put {
     }
 }
 
-/// Delete keys, all or none
+/// Delete keys, all or none, or every row under a prefix
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  lockstep delete '{alice}/coins' '{bob}/coins'")]
+#[command(after_help = "\
+A prefix is deleted a page at a time, so it can be of any size. If that is cut short, run it again.
+
+Examples:
+  lockstep delete '{alice}/coins' '{bob}/coins'
+  lockstep delete --prefix '{alice}'")]
 pub struct Delete {
-    #[arg(value_name = "KEY", required = true)]
+    #[arg(value_name = "KEY", required_unless_present = "prefix")]
     keys: Vec<OsString>,
+    /// Delete every key that begins with this, which must contain a whole {tag}
+    #[arg(long, conflicts_with_all = ["keys", "id", "first_sent_ms", "saved_only"])]
+    prefix: Option<OsString>,
     #[command(flatten)]
     once: Once,
 }
 
 impl Delete {
     pub async fn run(self) -> anyhow::Result<Exit> {
-        self.once.run(bytes(&self.keys).fold(Update::new(), Update::delete)).await
+        let Some(prefix) = &self.prefix else {
+            return self.once.run(bytes(&self.keys).fold(Update::new(), Update::delete)).await;
+        };
+        let Once { connection, timeout, .. } = self.once;
+        let client =
+            connection.open().await?.fork(client::Options { timeout, ..Default::default() });
+        match client.delete_prefix(prefix.as_bytes()).await {
+            Ok(rows) if connection.json => {
+                say(serde_json::json!({"status": "committed", "deleted": rows}))
+            }
+            Ok(rows) => note(format_args!("deleted {rows} rows")),
+            Err(client::Error::NotCommitted(answer)) => {
+                let exit = report(&answer, &connection);
+                if answer.reason().is_none_or(|why| why.retryable) {
+                    note("some of the rows may be gone: repeat the command to delete the rest");
+                }
+                return Ok(exit);
+            }
+            Err(error) => return Err(error.into()),
+        }
+        Ok(Exit::Done)
     }
 }
 

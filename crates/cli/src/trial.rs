@@ -14,6 +14,7 @@ use lockstep_frontend::data_json;
 use lockstep_model::{
     Abort, Blob, Digest, Env, Halt, Runtime, Seed, Surroundings, Workspace,
     catalog::Module,
+    range::KeyRange,
     txn::{Access, AccessKind, Draft, Op},
 };
 use lockstep_procedure::{Sandbox, limits::CALL_FUEL};
@@ -119,12 +120,7 @@ impl Trial {
         let mut declared = Workspace::default();
         declared.surroundings = Surroundings::new(env, None);
         for access in &touched {
-            if access.prefix {
-                let under = rows.iter().filter(|(key, _)| access.covers(key));
-                declared.declare_prefix(access, under.map(|(k, v)| (k.clone(), v.clone())));
-            } else {
-                declared.declare_key(access, rows.get(&access.key).cloned());
-            }
+            declared.declare_from(access, rows);
         }
         let (outcome, changes) = match sandbox.call(module, procedure, args, &mut declared) {
             Ok(result) => (Ok(result), declared.take_changes_to(rows)),
@@ -149,6 +145,10 @@ impl Trial {
                 AccessKind::Read => "read",
                 AccessKind::Write => "write",
                 AccessKind::Deposit => "deposit",
+                AccessKind::Range(_) => {
+                    let range = access.range().map(range_json).unwrap_or_default();
+                    return format!("--range '{}'", range.to_string().replace('\'', r"'\''"));
+                }
             };
             let suffix = if access.prefix { "-prefix" } else { "" };
             format!("--{verb}{suffix} '{}'", legible(&access.key).replace('\'', r"'\''"))
@@ -187,6 +187,10 @@ impl Trial {
             "read_prefixes": keys(AccessKind::Read, true),
             "deposits": keys(AccessKind::Deposit, false),
         });
+        if self.touched.iter().any(Access::is_range) {
+            let ranges = self.touched.iter().filter_map(Access::range);
+            object["declare"]["ranges"] = ranges.map(range_json).collect();
+        }
         let mutation = |(key, value): &(Blob, Option<Blob>)| match value {
             Some(value) => json!({"key": data_json(key), "put": data_json(value)}),
             None => json!({"key": data_json(key), "delete": true}),
@@ -195,4 +199,15 @@ impl Trial {
         object["fuel"] = self.fuel.into();
         object
     }
+}
+
+fn range_json(KeyRange { prefix, after, limit, reverse, write }: KeyRange) -> Value {
+    let mut object = json!({"prefix": data_json(prefix), "limit": limit});
+    if let Some(after) = after {
+        object["after"] = data_json(after);
+    }
+    for (flag, _) in [("reverse", reverse), ("write", write)].iter().filter(|it| it.1) {
+        object[flag] = true.into();
+    }
+    object
 }

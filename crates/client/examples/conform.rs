@@ -3,7 +3,7 @@
 use std::{env, fs, io, time::Duration};
 
 use futures::future::join_all;
-use lockstep_client::{Answer, Call, Client, Error, Read, Request, Update};
+use lockstep_client::{Answer, Call, Client, Error, Range, Read, Request, Update};
 use serde_json::{Value, json};
 
 #[tokio::main]
@@ -31,13 +31,22 @@ async fn run(client: &Client, fields: &Value) -> Value {
                 Err(error) => panic!("{error}"),
             };
         }
+        "delete_prefix" => {
+            return match client.delete_prefix(text(&fields["key"])).await {
+                Ok(deleted) => json!({"status": "committed", "deleted": deleted}),
+                Err(Error::NotCommitted(answer)) => describe(&answer),
+                Err(error) => panic!("{error}"),
+            };
+        }
         "new_id" => {
             let id = String::from_utf8(client.new_id(text(&fields["key"]))).unwrap();
             return json!({"status": "committed", "id": id});
         }
         "look_up" => Request::look_up(text(&fields["id"])),
         "read" => {
-            texts("prefixes").fold(texts("keys").fold(Read::new(), Read::key), Read::prefix).into()
+            let read =
+                texts("prefixes").fold(texts("keys").fold(Read::new(), Read::key), Read::prefix);
+            list("ranges").map(range).fold(read, Read::range).into()
         }
         "update" => list("checks").chain(list("mutations")).fold(Update::new(), extend).into(),
         _ => {
@@ -47,6 +56,7 @@ async fn run(client: &Client, fields: &Value) -> Value {
             call = texts("reads").fold(call, Call::read);
             call = texts("read_prefixes").fold(call, Call::read_prefix);
             call = texts("deposits").fold(call, Call::deposit);
+            call = list("ranges").map(range).fold(call, Call::range);
             if fields["discover"] == true { call.discover() } else { call }.into()
         }
     };
@@ -68,6 +78,13 @@ async fn run(client: &Client, fields: &Value) -> Value {
     }
 }
 
+fn range(fields: &Value) -> Range {
+    let mut range = Range::new(text(&fields["prefix"]), fields["limit"].as_u64().unwrap() as u32);
+    range = range.after(fields["after"].as_str().unwrap_or_default());
+    range = if fields["reverse"] == true { range.reverse() } else { range };
+    if fields["write"] == true { range.write() } else { range }
+}
+
 fn extend(update: Update, step: &Value) -> Update {
     let (key, number) = (text(&step[1]), || step[2].as_i64().unwrap());
     match text(&step[0]) {
@@ -78,6 +95,7 @@ fn extend(update: Update, step: &Value) -> Update {
         "at_most" => update.at_most(key, number()),
         "put" => update.put(key, text(&step[2])),
         "delete" => update.delete(key),
+        "delete_first" => update.delete_first(key, number() as u32),
         "deposit" => update.deposit(key, number()),
         _ => update.add(key, number()),
     }

@@ -11,7 +11,10 @@ use lockstep_api::{self as api, check::Condition, mutation::Change};
 use lockstep_model::{LaneId, LogTime, Slot, Topology, explicit_tag, tag_of};
 use prost::{Message, encoding};
 
-use crate::ids::{self, Id};
+use crate::{
+    Range,
+    ids::{self, Id},
+};
 
 // Each operation's field in `api::Request`.
 const READ: u32 = 5;
@@ -45,7 +48,7 @@ pub struct Request {
     sent_after_ms: Option<u64>,
 }
 
-/// Reads keys and prefixes at one point in the order.
+/// Reads keys, prefixes and ranges at one point in the order.
 #[derive(Clone, Debug)]
 pub struct Read(Request);
 
@@ -241,6 +244,12 @@ impl Read {
         append(&mut self.0.body, 2, prefix.as_ref());
         self
     }
+
+    pub fn range(mut self, Range(range): Range) -> Read {
+        self.0.touch(&range.prefix, false, 2);
+        encoding::message::encode(3, &range, &mut self.0.body);
+        self
+    }
 }
 
 impl Update {
@@ -274,6 +283,11 @@ impl Update {
 
     pub fn delete(self, key: impl AsRef<[u8]>) -> Update {
         self.mutate(owned(key), Change::Delete(true))
+    }
+
+    /// Deletes the first rows of a prefix, up to `rows`. The result is the number deleted, in decimal.
+    pub fn delete_first(self, prefix: impl AsRef<[u8]>, rows: u32) -> Update {
+        self.mutate(owned(prefix), Change::DeleteFirst(rows))
     }
 
     pub fn add(self, key: impl AsRef<[u8]>, number: i64) -> Update {
@@ -336,7 +350,14 @@ impl Call {
 
     /// Declares a key that the procedure only deposits into. Such a key does not become hot.
     pub fn deposit(self, key: impl AsRef<[u8]>) -> Call {
-        self.declare(8, key.as_ref(), true, 4)
+        self.declare(8, key.as_ref(), true, 5)
+    }
+
+    pub fn range(mut self, Range(range): Range) -> Call {
+        self.declares = true;
+        self.request.touch(&range.prefix, range.write, 4);
+        encoding::message::encode(9, &range, &mut self.request.body);
+        self
     }
 
     /// Lets reconnaissance add to the declared keys.
@@ -443,6 +464,7 @@ mod tests {
     fn the_builders_write_what_the_proto_file_says() {
         let list = |key: &'static str| vec![Bytes::from(key)];
         let call = Operation::Call(api::Call {
+            ranges: Vec::new(),
             procedure: "m.p".into(),
             args: list("a"),
             reads: list("r"),
@@ -452,7 +474,11 @@ mod tests {
             discover: true,
             deposits: list("d"),
         });
-        let read = Operation::Read(api::Read { keys: list("k"), prefixes: list("{p}") });
+        let read = Operation::Read(api::Read {
+            keys: list("k"),
+            prefixes: list("{p}"),
+            ranges: Vec::new(),
+        });
         let update = Operation::Update(api::Update {
             checks: vec![api::Check { key: "k".into(), condition: Some(Condition::AtLeast(3)) }],
             mutations: vec![api::Mutation { key: "k".into(), change: Some(Change::Add(-3)) }],

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use lockstep_model::{
     Allowance, Env, Epoch, PartitionId, Placement, Position, Row, Runtime, Size, Surroundings,
-    Time, Workspace, message::ReconQuery, txn::Access,
+    Time, Workspace, message::ReconQuery, run_call, txn::Access,
 };
 
 use crate::state::{LoadGroup, State};
@@ -111,9 +111,10 @@ pub fn advance(
             view.give_row(key.clone(), value.clone());
         }
         match state.catalog.callable(&recon_query.module, &recon_query.procedure, LATEST) {
-            Ok(module) => {
+            Ok(_) => {
                 // Whether it commits or aborts, only the keys matter.
-                let _ = runtime.call(module, &recon_query.procedure, &recon_query.args, &mut view);
+                let call = (&recon_query.module, &recon_query.procedure, &recon_query.args[..]);
+                let _ = run_call(call, LATEST, &mut view, &state.catalog, runtime);
                 recon_query.touched = view.take_touched();
                 let fitting = count_fitting(&recon_query.touched, recon_query.allowance);
                 if view.is_over_allowance() || fitting < recon_query.touched.len() {

@@ -329,7 +329,7 @@ where
 }
 
 async fn get_key(caller: Caller, uri: Uri, Params(max_wait): Params<TimeoutOption>) -> Reply {
-    let read = api::Read { keys: vec![tail(&uri)], prefixes: Vec::new() };
+    let read = api::Read { keys: vec![tail(&uri)], ..Default::default() };
     let mut answer = caller.run(max_wait.into(), Operation::Read(read)).await;
     let row = answer.rows.pop();
     let mut reply = found_or_not(&answer, row.is_some());

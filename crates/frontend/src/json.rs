@@ -183,8 +183,12 @@ macro_rules! body {
 }
 
 body! {
-    Read { keys: List<Data>, prefixes: List<Data> }
-    => Operation::Read(api::Read { keys: list(keys), prefixes: list(prefixes) })
+    Read { keys: List<Data>, prefixes: List<Data>, ranges: List<Object<Range>> }
+    => Operation::Read(api::Read {
+        keys: list(keys),
+        prefixes: list(prefixes),
+        ranges: ranges.0.into_iter().map(|Object(range)| range.into()).collect(),
+    })
 }
 
 body! {
@@ -204,6 +208,7 @@ body! {
         read_prefixes: List<Data>,
         write_prefixes: List<Data>,
         deposits: List<Data>,
+        ranges: List<Object<Range>>,
         discover: bool
     } => Operation::Call(api::Call {
         procedure,
@@ -213,8 +218,32 @@ body! {
         read_prefixes: list(read_prefixes),
         write_prefixes: list(write_prefixes),
         deposits: list(deposits),
+        ranges: ranges.0.into_iter().map(|Object(range)| range.into()).collect(),
         discover,
     })
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Range {
+    prefix: Data,
+    limit: u32,
+    after: Option<Data>,
+    #[serde(default)]
+    reverse: bool,
+    #[serde(default)]
+    write: bool,
+}
+
+impl From<Range> for api::Range {
+    fn from(Range { prefix, limit, after, reverse, write }: Range) -> api::Range {
+        api::Range { prefix: prefix.0, limit, after: after.unwrap_or_default().0, reverse, write }
+    }
+}
+
+/// Parses one of a request's `ranges`.
+pub fn parse_range(text: &str) -> serde_json::Result<api::Range> {
+    parse::<Range>(text.as_bytes()).map(Into::into)
 }
 
 #[derive(Deserialize)]
@@ -247,6 +276,7 @@ struct Mutation {
     delete: Option<bool>,
     add: Option<i64>,
     deposit: Option<i64>,
+    delete_first: Option<u32>,
 }
 
 impl From<Mutation> for api::Mutation {
@@ -256,6 +286,7 @@ impl From<Mutation> for api::Mutation {
             mutation.delete.map(Change::Delete),
             mutation.add.map(Change::Add),
             mutation.deposit.map(Change::Deposit),
+            mutation.delete_first.map(Change::DeleteFirst),
         ]);
         api::Mutation { key: mutation.key.0, change }
     }

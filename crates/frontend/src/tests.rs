@@ -101,7 +101,7 @@ impl Drop for Fixture {
 }
 
 pub fn read(sequence: u64, key: &'static str) -> api::Request {
-    let read = api::Read { keys: vec![key.into()], prefixes: Vec::new() };
+    let read = api::Read { keys: vec![key.into()], ..Default::default() };
     api::Request { sequence, operation: Some(Operation::Read(read)), ..Default::default() }
 }
 

@@ -124,6 +124,8 @@ mod tests {
                     write_prefixes,
                     discover,
                     deposits,
+                    // A call with ranges is left to the generated decoder.
+                    ranges: Vec::new(),
                 };
                 let (id, operation) = (id.into(), Some(Operation::Call(call)));
                 api::Request {

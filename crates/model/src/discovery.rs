@@ -67,6 +67,7 @@ struct Room {
     /// Those that its caller declared, and that are only guesses.
     prefixes: Prefixes,
     names: BTreeSet<(Blob, bool)>,
+    ranges: Vec<Access>,
     keys_under_prefixes: usize,
     name_bytes: usize,
 }
@@ -86,6 +87,7 @@ pub(crate) struct Trace {
 #[derive(Debug, Default)]
 struct Allowed {
     keys: BTreeMap<Blob, AccessKind>,
+    ranges: Vec<Access>,
     readable: Prefixes,
     writable: Prefixes,
 }
@@ -95,7 +97,7 @@ impl Txn {
     ///
     /// Their size still decides how many runs the call takes, which its caller can time. So that
     /// this cannot spell out a key, a prefix that ends within a name is not gathered until the
-    /// procedure asks for it.
+    /// procedure asks for it, and nor is a range that begins after a key.
     pub fn conceal_untouched_rows(&mut self, placement: &Placement) {
         let discovers = self.op.discovers();
         if self.read_write_set.accesses.is_empty() || (!discovers && self.always_fits(placement)) {
@@ -103,14 +105,18 @@ impl Txn {
         }
         let accesses = &mut self.read_write_set.accesses;
         self.discovery = if discovers {
-            Discovery::Guessed(prefixes_of(accesses).cloned().collect())
+            Discovery::Guessed(prefixes_of(accesses).collect())
         } else {
             let permitted = Some(accesses.clone());
             Discovery::Traced(Box::new(Tracing { permitted, ..Tracing::default() }))
         };
         // As a key, it still takes the call to the partition that it needs.
         for access in accesses.iter_mut() {
-            access.prefix &= matches!(access.key.last(), Some(b'/' | b'}'));
+            access.prefix &= matches!(access.key.last(), Some(b'/' | b'}'))
+                && access.range().is_none_or(|range| range.after.is_none());
+            if !access.prefix && access.is_range() {
+                access.kind = AccessKind::Read;
+            }
         }
         Access::normalize(accesses);
     }
@@ -126,8 +132,8 @@ impl Txn {
     }
 }
 
-fn prefixes_of(accesses: &[Access]) -> impl Iterator<Item = &Blob> {
-    accesses.iter().filter(|access| access.prefix).map(|access| &access.key)
+fn prefixes_of(accesses: &[Access]) -> impl Iterator<Item = Blob> {
+    accesses.iter().filter(|it| it.prefix && !it.is_range()).map(|access| access.key.clone())
 }
 
 impl Discovery {
@@ -170,8 +176,9 @@ impl Discovery {
         };
         if needs_too_much {
             let (keys, rows, bytes) = (limits::KEYS, limits::TXN_ROWS, limits::TXN_BYTES);
+            let ranges = limits::RANGES;
             let message = format!(
-                "the call needs more than {keys} keys and prefixes, or too many keys under those \
+                "the call needs more than {keys} keys and prefixes or {ranges} ranges, or too many keys under those \
                  that it declared, or reads more than {rows} rows or {bytes} bytes, or more than \
                  its share of that from one of many partitions"
             );
@@ -228,13 +235,16 @@ impl Room {
     fn new(Tracing { declared, permitted, prefixes, .. }: &Tracing) -> Room {
         let mut room = Room::default();
         let permitted = prefixes_of(permitted.as_deref().unwrap_or_default());
-        permitted.chain(prefixes).for_each(|prefix| room.prefixes.insert(prefix));
+        permitted.chain(prefixes.iter().cloned()).for_each(|prefix| room.prefixes.insert(&prefix));
         declared.iter().for_each(|access| room.take(access));
         room
     }
 
-    fn take(&mut self, Access { key, prefix, .. }: &Access) {
-        if self.names.insert((key.clone(), *prefix)) {
+    fn take(&mut self, access @ Access { key, prefix, .. }: &Access) {
+        if access.is_range() {
+            self.ranges.push(access.clone());
+            Access::normalize(&mut self.ranges);
+        } else if self.names.insert((key.clone(), *prefix)) {
             self.keys_under_prefixes += usize::from(!prefix && self.prefixes.covers(key));
             self.name_bytes += key.len();
         }
@@ -242,7 +252,8 @@ impl Room {
 
     /// The names take no more bytes than those of any other transaction can.
     fn is_passed(&self) -> bool {
-        self.names.len() - self.keys_under_prefixes > limits::KEYS
+        self.names.len() + self.ranges.len() - self.keys_under_prefixes > limits::KEYS
+            || self.ranges.len() > limits::RANGES
             || self.keys_under_prefixes > limits::TXN_ROWS
             || self.name_bytes > limits::KEYS * limits::KEY_BYTES
     }
@@ -291,12 +302,18 @@ impl Allowed {
 
     fn allows(&self, access: &Access) -> bool {
         let prefixes = if access.may_change() { &self.writable } else { &self.readable };
+        if let Some(range) = access.range() {
+            return prefixes.covers(range.prefix) || self.ranges.iter().any(|it| it.serves(range));
+        }
         let kind = self.keys.get(&access.key).filter(|_| !access.prefix);
         prefixes.covers(&access.key)
             || kind.is_some_and(|kind| [access.kind, AccessKind::Write].contains(kind))
     }
 
-    fn allow(&mut self, Access { key, prefix, kind }: &Access) {
+    fn allow(&mut self, access @ Access { key, prefix, kind }: &Access) {
+        if access.is_range() {
+            return self.ranges.push(access.clone());
+        }
         if !prefix {
             let known = self.keys.entry(key.clone()).or_insert(*kind);
             *known = if known == kind { *kind } else { AccessKind::Write };

@@ -47,6 +47,8 @@ impl Tenant {
     pub const ROOT: Tenant = Tenant(1);
     /// No token has this number. It pays for the disk reads of [moves](crate::moves).
     pub const MOVES: Tenant = Tenant(u32::MAX);
+    /// The calls that [timers](crate::timer) make. Together they get one token's share.
+    pub const TIMERS: Tenant = Tenant(u32::MAX - 1);
 }
 
 /// A tenant's claim on a busy partition, relative to those of the other tenants that want it.

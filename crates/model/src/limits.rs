@@ -25,6 +25,8 @@ pub const VERSION_SPANS: usize = 16;
 
 /// Keys and prefixes declared, and also arguments passed.
 pub const KEYS: usize = 4096;
+/// Ranges declared. Each may add a whole allowance to a shared loan.
+pub const RANGES: usize = 16;
 /// Keys declared only for deposits. Further ones count as written. No allowance covers the rows of
 /// deposits, so their number has to bound that work.
 pub const DEPOSIT_KEYS: usize = 8;

@@ -58,9 +58,9 @@ pub type Outcome = Result<Output, Abort>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Output {
-    /// What a procedure returned. Empty for an update.
+    /// What a procedure returned. Empty for an update, unless it deletes by prefix.
     Value(Blob),
-    /// The rows that exist among those asked for, in key order.
+    /// The rows that exist among those asked for, in key order, or descending if all its ranges are.
     Rows(Vec<Row>),
     /// The current version of each module, or the one just created.
     Modules(Vec<ModuleInfo>),

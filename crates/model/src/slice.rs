@@ -11,7 +11,14 @@
 //! A key that only gets [deposits](crate::deposit()) is not lent. Its [`Lend`] is a *collection*: a
 //! return with no loan before it, which holds the sum of one host's deposits.
 
-use std::{collections::BTreeSet, ops::Deref, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    ops::{
+        Bound::{Included, Unbounded},
+        Deref,
+    },
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -342,8 +349,13 @@ impl<Key: Ord + Deref<Target = [u8]>> Lend<Key> {
         let is_lent = |(number, _): &(u32, _)| left_out.binary_search(number).is_err();
         let lent = (0..).zip(&self.portions).filter(is_lent).flat_map(|(_, it)| &it.accesses);
         for access in lent.filter(|access| !access.is_deposit()) {
-            let from = &*access.key;
-            while let Some(&key) = keys.range(from..).next().filter(|key| access.covers(key)) {
+            let first = access.range().map(|range| range.bounds().0);
+            let from = first.as_deref().unwrap_or(&access.key);
+            while let Some(&key) = keys
+                .range::<[u8], _>((Included(from), Unbounded))
+                .next()
+                .filter(|key| access.covers(key))
+            {
                 keys.remove(key);
             }
         }

@@ -19,6 +19,7 @@ fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
         (15, "f5ae5ae0d4cfcfe5"),
         [
+            lockstep_model::range::Start, lockstep_model::timer::QueueNews,
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Consensus, Handling, Order, Down, Up, Relayed, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, IdKind, Txn, Lend, LoanKind, Borrowing,
             Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed, lockstep_model::moves::Phase, lockstep_model::moves::Cause, lockstep_model::moves::Next, lockstep_model::standby::Stage, lockstep_model::message::SeedPart, Config, EpochRecord, Slice, lockstep_model::change_log::Block

@@ -6,6 +6,7 @@ use lockstep_model::{
     Amount, Blob, DatedId, Digest, Epoch, IdKind, LogTime, Position, Slot, StateHash, Tenant,
     catalog::Revision,
     log,
+    range::KeyRange,
     txn::{self, AccessKind, Condition, IdempotencyRecord, Op},
 };
 
@@ -130,6 +131,7 @@ impl Mutation {
             Some(mutation::Change::Put(value)) => txn::Mutation::Put(key, blob(value)),
             Some(mutation::Change::Add(amount)) => txn::Mutation::Add(key, *amount),
             Some(mutation::Change::Deposit(amount)) => txn::Mutation::Deposit(key, *amount),
+            Some(mutation::Change::DeleteFirst(rows)) => txn::Mutation::DeleteFirst(key, *rows),
             None => txn::Mutation::Delete(key),
         }
     }
@@ -142,6 +144,12 @@ impl Access {
             access::Kind::Write => AccessKind::Write,
             access::Kind::Deposit => AccessKind::Deposit,
         };
+        if let Some(crate::Range { after, limit, reverse }) = &self.range {
+            let (after, limit, write) =
+                (after.as_deref(), *limit as usize, kind == AccessKind::Write);
+            let range = KeyRange { prefix: &self.key, after, limit, reverse: *reverse, write };
+            return range.access().map_err(Malformed::of);
+        }
         Ok(txn::Access { key: blob(&self.key), prefix: self.prefix, kind })
     }
 }

@@ -55,12 +55,19 @@ pub fn transaction(out: &mut Vec<u8>, ran: &Ran) {
         operation(out, &txn.op, ran.module);
         for access in &txn.read_write_set.accesses {
             out.message(10, |out| {
-                out.bytes(1, &access.key);
+                out.bytes(1, access.stem());
                 out.flag(2, access.prefix);
-                match access.kind {
-                    AccessKind::Read => {}
+                match access.kind.plain() {
+                    AccessKind::Read | AccessKind::Range(_) => {}
                     AccessKind::Write => out.number(3, Kind::Write as u64),
                     AccessKind::Deposit => out.number(3, Kind::Deposit as u64),
+                }
+                if let Some(range) = access.range() {
+                    out.message(4, |out| {
+                        out.optional(1, range.after);
+                        out.number(2, range.limit as u64);
+                        out.flag(3, range.reverse);
+                    });
                 }
             });
         }
@@ -114,12 +121,14 @@ fn check(out: &mut Fields, Check { key, condition }: &Check) {
 }
 
 fn mutation(out: &mut Fields, mutation: &Mutation) {
-    use Mutation::{Add, Delete, Deposit, Put};
-    let (Put(key, _) | Delete(key) | Add(key, _) | Deposit(key, _)) = mutation;
+    use Mutation::{Add, Delete, DeleteFirst, Deposit, Put};
+    let (Put(key, _) | Delete(key) | Add(key, _) | Deposit(key, _) | DeleteFirst(key, _)) =
+        mutation;
     out.bytes(1, key);
     match mutation {
         Put(_, value) => out.bytes(2, value),
         Delete(_) => {}
+        DeleteFirst(_, rows) => out.number(5, (*rows).into()),
         Add(_, amount) => out.number(3, *amount as u64),
         Deposit(_, amount) => out.number(4, *amount as u64),
     }

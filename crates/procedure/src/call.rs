@@ -66,6 +66,8 @@ impl Stop {
 #[derive(Default)]
 pub struct Call {
     pub workspace: Workspace,
+    /// The name under which its module is deployed.
+    pub module: Blob,
     pub strings: Strings,
     pub buffers: Vec<Vec<u8>>,
     /// Where `format` builds its result.

@@ -178,7 +178,7 @@ fn append(outline: &Outline, words: &mut Vec<u32>, changed: &mut Vec<(usize, u64
             words.push(Name::of(fingerprint(tag)).0);
         }
         let word = words.len() - 1;
-        if kind != AccessKind::Read {
+        if kind.plain() != AccessKind::Read {
             words[word] |= if is_deposit { DEPOSITS } else { WRITES };
             if outline.accesses.len() <= MAX_NARROW_KEYS {
                 changed.push((word, fingerprint(key)));

@@ -10,6 +10,7 @@ use lockstep_model::{
     catalog::Revision,
     codec,
     discovery::Discovery,
+    timer::handled_procedure,
     txn::{Access, Op, ReadWriteSet, Txn},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId};
@@ -99,6 +100,14 @@ impl Audit {
 
     pub fn ran(&mut self, run: Run, tally: &mut Tally) {
         count(&run, tally);
+        if run.txn.read_write_set.tenant == Tenant::TIMERS {
+            let is_timer = matches!(&run.txn.op, Op::Call { procedure, .. } if handled_procedure(procedure).is_some());
+            return assert!(
+                is_timer || run.txn.op == Op::Recall,
+                "a caller passed for a timer at {}",
+                run.position
+            );
+        }
         let (key, position) = ((identity(&run.txn), run.origin), run.position);
         let submission_ids = self.copies.get(&key).map_or(&[][..], |copies| &copies.submission_ids);
         let faithful = submission_ids
@@ -246,7 +255,10 @@ fn count(run: &Run, tally: &mut Tally) {
             tally.seen[Seen::ReceiptAnswered] += u64::from(is_chosen);
         }
         ExecResult::Decided(_, Err(abort)) => match abort.code {
-            AbortCode::Rejected => assert_ne!(abort.message, crate::procedures::TIME_WENT_BACK),
+            AbortCode::Rejected => {
+                assert_ne!(abort.message, crate::procedures::TIME_WENT_BACK);
+                assert_ne!(abort.message, crate::procedures::MISFIRED);
+            }
             AbortCode::TooLarge => tally.saw(Seen::TooLarge),
             AbortCode::OutOfFuel => tally.saw(Seen::OutOfFuel),
             AbortCode::VersionUnavailable => tally.saw(Seen::RollBackUnavailable),

@@ -11,6 +11,7 @@ use lockstep_model::{
     catalog::Catalog,
     codec, evaluate,
     log::{self, Batch, EpochRecord},
+    timer,
     txn::{Op, ReadWriteSet, Txn},
 };
 
@@ -21,6 +22,7 @@ use crate::{
     id_rules::IdRules,
     log_history::Contents,
     procedures::Procedures,
+    workload::ALARM,
 };
 
 pub struct Oracle {
@@ -244,6 +246,13 @@ impl Oracle {
         runs
     }
 
+    /// Whether an alarm, a timer or an entry of a queue is left that was due by this time.
+    pub fn has_timers_due_by(&self, wall_ms: u64) -> bool {
+        let is_alarm = |key: &Blob| key.windows(ALARM.len()).any(|it| it == ALARM.as_bytes());
+        let mut rows = self.rows.iter().filter(|(key, _)| timer::is_reserved(key) || is_alarm(key));
+        rows.any(|(_, value)| timer::Setting::of_value(value).due_ms <= wall_ms)
+    }
+
     fn run(
         &mut self,
         txn: &Txn,
@@ -258,13 +267,7 @@ impl Oracle {
         };
         let mut workspace = Workspace::default();
         for access in &txn.read_write_set.accesses {
-            if access.prefix {
-                let rows = self.rows.range(access.key.clone()..);
-                let rows = rows.take_while(|(key, _)| access.covers(key));
-                workspace.declare_prefix(access, rows.map(|(k, v)| (k.clone(), v.clone())));
-            } else {
-                workspace.declare_key(access, self.rows.get(&access.key).cloned());
-            }
+            workspace.declare_from(access, &self.rows);
         }
         workspace.set_allowance(txn.read_write_set.allowance);
         workspace.check_partitions(&txn.read_write_set, &self.placement);

@@ -5,14 +5,17 @@ use std::sync::Arc;
 
 use lockstep_model::{
     AbortCode, Blob, Halt, Runtime, Workspace, catalog::Module, limits, message::fingerprint,
+    range::KeyRange, timer::Timer,
 };
 
-use crate::cost::Meter;
+use crate::{cost::Meter, workload::MODULE};
 
 /// What a trade of the marketplace uses in the real sandbox. Every call is charged this much.
 const CALL_FUEL: u64 = 3600;
 
 pub const TIME_WENT_BACK: &str = "the time went back";
+
+pub const MISFIRED: &str = "a timer rang early, twice, or after it was cancelled";
 
 pub struct Procedures;
 
@@ -66,6 +69,16 @@ impl Runtime for Procedures {
             (b"probe", [prefix, count]) => probe(rows, prefix, number(count))?,
             (b"fill", [prefix, count, bytes]) => fill(rows, prefix, number(count), number(bytes))?,
             (b"gamble", [wallet, prizes, tags]) => gamble(rows, wallet, prizes, number(tags))?,
+            (b"take", [prefix, after, limit, reverse]) => {
+                let (after, limit) =
+                    (Some(&after[..]).filter(|it| !it.is_empty()), number(limit) as usize);
+                take(
+                    rows,
+                    KeyRange { prefix, after, limit, reverse: number(reverse) == 1, write: true },
+                )?
+            }
+            (b"arm", [alarm, delay_ms @ ..]) => arm(rows, alarm, delay_ms.first().map(number))?,
+            (b"ring", [alarm]) => ring(rows, alarm)?,
             (b"spin", [key, fuel]) => spin(rows, key, number(fuel))?,
             _ => return Err(Halt::abort(AbortCode::UnknownProcedure, procedure.to_string())),
         };
@@ -209,6 +222,43 @@ fn gamble(rows: &mut Workspace, clock: &[u8], prizes: &[u8], tags: u64) -> Resul
     match now >= before {
         true => Ok(prize),
         false => Err(Halt::abort(AbortCode::Rejected, TIME_WENT_BACK)),
+    }
+}
+
+/// Deletes the first row of a page, changes the last, and reads the page again.
+fn take(rows: &mut Workspace, range: KeyRange) -> Result<u64, Halt> {
+    let page = rows.page(range)?;
+    if let Some(((first, _), (last, _))) = page.first().zip(page.last()) {
+        rows.set(last, Some(page.len().to_string().into()))?;
+        rows.set(first, None)?;
+    }
+    let again = rows.page(range)?;
+    Ok(page.iter().chain(&again).fold(0, |sum, (key, value)| mix(mix(sum, key), value)))
+}
+
+/// Sets a timer, or without a delay cancels it. The key `alarm` says when it is due.
+fn arm(rows: &mut Workspace, alarm: &[u8], delay_ms: Option<u64>) -> Result<u64, Halt> {
+    let timer = Timer::new(MODULE.as_bytes(), b"ring", alarm).expect("these are names");
+    let due_ms = delay_ms.map(|delay_ms| rows.surroundings.wall_ms() + delay_ms);
+    rows.set(alarm, due_ms.map(|it| it.to_string().into()))?;
+    match due_ms {
+        Some(due_ms) => timer.set(due_ms, rows).map(|()| due_ms),
+        None => timer.cancel(rows).map(|()| 0),
+    }
+}
+
+/// What a timer calls. Depending on its time, it aborts at first, or sets itself again.
+fn ring(rows: &mut Workspace, alarm: &[u8]) -> Result<u64, Halt> {
+    let now_ms = rows.surroundings.wall_ms() as i64;
+    let Some(due_ms) = rows.get_number(alarm)?.filter(|&due_ms| due_ms <= now_ms) else {
+        return Err(Halt::abort(AbortCode::Rejected, MISFIRED));
+    };
+    let rings = rows.add(b"{t0}!rings", 1)?;
+    rows.set(alarm, None)?;
+    match due_ms % 8 {
+        0 if now_ms < due_ms + 1500 => Err(Halt::abort(AbortCode::Rejected, "not yet")),
+        1 if rings % 2 == 0 => arm(rows, alarm, Some(50)),
+        _ => Ok(rings.unsigned_abs()),
     }
 }
 

@@ -77,6 +77,13 @@ pub struct Weather {
 }
 
 impl Scenario {
+    /// A seed's scenario without ranges and timers, for the seeds that showed a bug under that workload.
+    pub fn as_found(seed: u64) -> Scenario {
+        let mut scenario = Scenario::draw(seed);
+        (scenario.kinds[Kind::Page], scenario.kinds[Kind::Alarm]) = (0, 0);
+        scenario
+    }
+
     pub fn draw(seed: u64) -> Scenario {
         let dice = &mut Dice::new(seed);
         let topology = Topology {
@@ -85,8 +92,12 @@ impl Scenario {
         };
         // A further draw would change the scenario of every seed that a test names.
         let gambles = [0, 2, 8][(seed / 3 % 3) as usize];
-        let mut kinds =
-            EnumMap::from_fn(|kind| if kind == Kind::Gamble { gambles } else { dice.weight(25) });
+        let mut kinds = EnumMap::from_fn(|kind| match kind {
+            Kind::Gamble => gambles,
+            Kind::Page => [0, 0, 4, 30][(seed / 5 % 4) as usize],
+            Kind::Alarm => [0, 0, 2, 10][(seed / 7 % 4) as usize],
+            _ => dice.weight(25),
+        });
         kinds[Kind::Update] += 1;
         kinds[Kind::Deploy] = kinds[Kind::Deploy].min(2);
         kinds[Kind::Hoard] = dice.percent(25).into();
@@ -250,8 +261,15 @@ impl Scenario {
             kinds: EnumMap::from_fn(|kind| {
                 let is_large = matches!(kind, Kind::Hoard | Kind::Bulk | Kind::Spin | Kind::Wide);
                 let is_on_fees = matches!(kind, Kind::Pay | Kind::Deposit | Kind::Sweep);
-                let is_special =
-                    matches!(kind, Kind::Gaps | Kind::Walk | Kind::Ballast | Kind::Gamble);
+                let is_special = matches!(
+                    kind,
+                    Kind::Gaps
+                        | Kind::Walk
+                        | Kind::Ballast
+                        | Kind::Gamble
+                        | Kind::Page
+                        | Kind::Alarm
+                );
                 u64::from(!is_large && !is_on_fees && !is_special)
             }),
             request_gap_us: 5 * MS,

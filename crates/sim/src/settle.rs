@@ -41,6 +41,10 @@ impl World {
         self.demand_commits(requests);
         self.demand_end_of_moves();
         self.demand_true_time();
+        let wall_ms = self.logged_wall_ms();
+        self.demand("every timer that was due has rung", |world| {
+            !world.oracle.has_timers_due_by(wall_ms)
+        });
 
         let head = self.log_history.head().clone();
         self.demand("every replica has the serial run's hash at one epoch", |world| {

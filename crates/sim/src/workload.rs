@@ -7,6 +7,7 @@ use lockstep_model::{
     Blob, LogTime,
     catalog::Revision,
     limits,
+    range::KeyRange,
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
 
@@ -54,10 +55,16 @@ pub enum Kind {
     Ballast,
     /// A call that uses the time, and discovers a key that a roll chooses.
     Gamble,
+    /// Pages of prefixes, the hoard's among them: read, taken by a call, or deleted.
+    Page,
+    /// Sets or cancels a timer.
+    Alarm,
 }
 
 pub const MODULE: &str = "shop";
 pub const BLIND_SUFFIX: &str = "!blind";
+/// In the keys that say when a timer should ring. Nothing else touches them.
+pub const ALARM: &str = "!alarm/";
 const FEES: &str = "{t1}/fees";
 
 pub struct Workload {
@@ -217,6 +224,13 @@ impl Workload {
                     true,
                 )
             }
+            Kind::Page => self.page(),
+            Kind::Alarm => {
+                let alarm = format!("{{t{}}}{ALARM}{}", self.tag(), self.dice.spread(1, 30)).into();
+                let delay_ms =
+                    self.dice.percent(85).then(|| self.dice.spread(1, 3000).to_string().into());
+                call("arm", [alarm].into_iter().chain(delay_ms).collect(), vec![], true)
+            }
             Kind::Ballast => {
                 let key = format!("{{t{}}}!ballast", self.tag()).into();
                 update(vec![Mutation::Put(key, vec![b'x'; 5000].into())])
@@ -245,6 +259,39 @@ impl Workload {
             _ => {}
         }
         call("pay", args, accesses, false)
+    }
+
+    fn page(&mut self) -> Draft {
+        let mut draft = match self.dice.between(0, 9) {
+            0..4 => read(self.several(|this| this.range(false))),
+            4..6 => {
+                let prefix = self.range(true).stem().into();
+                update(vec![Mutation::DeleteFirst(prefix, self.dice.spread(1, 20) as u32)])
+            }
+            _ => {
+                let access = self.range(true);
+                let KeyRange { prefix, after, limit, reverse, .. } =
+                    access.range().expect("it is one");
+                let numbers = [limit, reverse.into()].map(|it| it.to_string().into());
+                let args = [[prefix, after.unwrap_or_default()].map(Blob::from), numbers].concat();
+                let longer = KeyRange { prefix, after, limit: limit + 1, reverse, write: true };
+                let discover = self.dice.percent(30);
+                let declared = longer.access().into_iter().filter(|_| !discover);
+                call("take", args, declared.collect(), discover)
+            }
+        };
+        draft.accesses.extend(self.dice.percent(70).then(|| Access::write(self.key())));
+        draft
+    }
+
+    fn range(&mut self, write: bool) -> Access {
+        let prefix = if self.dice.percent(30) { self.hoard_prefix().into() } else { self.prefix() };
+        let ends = ["", "1", "100020", "a/100003", "coins", "fees", "item/1", "z"];
+        let after =
+            self.dice.percent(50).then(|| [&prefix, self.dice.pick(&ends).as_bytes()].concat());
+        let (limit, reverse) = (self.dice.spread(1, 60) as usize, self.dice.percent(50));
+        let range = KeyRange { prefix: &prefix, after: after.as_deref(), limit, reverse, write };
+        range.access().expect("it is valid")
     }
 
     fn sweep(&mut self) -> Draft {

@@ -25,6 +25,7 @@ type request struct {
 	ReadPrefixes                        []string `json:"read_prefixes"`
 	WritePrefixes                       []string `json:"write_prefixes"`
 	Deposits                            []string
+	Ranges                              []lockstep.Range
 	Discover                            bool
 	Checks, Mutations                   [][3]json.RawMessage
 }
@@ -68,6 +69,9 @@ func run(client *lockstep.Client, r request) object {
 		check(err)
 		module, err := client.Deploy(ctx, r.Name, code)
 		return unless(err, object{"status": "committed", "version": module.Version})
+	case r.Op == "delete_prefix":
+		deleted, err := client.DeletePrefix(ctx, r.Key)
+		return unless(err, object{"status": "committed", "deleted": deleted})
 	case r.Op == "new_id":
 		return object{"status": "committed", "id": client.NewID(r.Key)}
 	case r.Op == "look_up":
@@ -93,11 +97,11 @@ func run(client *lockstep.Client, r request) object {
 func (r request) operation() lockstep.Operation {
 	switch r.Op {
 	case "read":
-		return lockstep.Read{Keys: r.Keys, Prefixes: r.Prefixes}
+		return lockstep.Read{Keys: r.Keys, Prefixes: r.Prefixes, Ranges: r.Ranges}
 	case "call":
 		return lockstep.Call{
 			Procedure: r.Procedure, Args: r.Args, Discover: r.Discover, Reads: r.Reads, Writes: r.Writes,
-			ReadPrefixes: r.ReadPrefixes, WritePrefixes: r.WritePrefixes, Deposits: r.Deposits,
+			ReadPrefixes: r.ReadPrefixes, WritePrefixes: r.WritePrefixes, Deposits: r.Deposits, Ranges: r.Ranges,
 		}
 	}
 	var update lockstep.Update
@@ -112,7 +116,7 @@ func (r request) operation() lockstep.Operation {
 		verb, key, value, n := parts(step)
 		update.Mutations = append(update.Mutations, map[string]lockstep.Mutation{
 			"put": lockstep.Put(key, value), "delete": lockstep.Delete(key), "add": lockstep.Add(key, n),
-			"deposit": lockstep.Deposit(key, n),
+			"deposit": lockstep.Deposit(key, n), "delete_first": lockstep.DeleteFirst(key, uint32(n)),
 		}[verb])
 	}
 	return update

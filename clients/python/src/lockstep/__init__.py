@@ -7,7 +7,7 @@ to have, raises an `Error`.
 
 from ._answer import Aborted, Committed, Error, Module, Position, Refused, Saved, Unknown
 from ._client import Client, connect
-from ._operation import Call, Data, Operation, Read, Update, new_id
+from ._operation import Call, Data, Operation, Range, Read, Update, new_id
 
 __all__ = [
     "Aborted",
@@ -19,6 +19,7 @@ __all__ = [
     "Module",
     "Operation",
     "Position",
+    "Range",
     "Read",
     "Refused",
     "Saved",

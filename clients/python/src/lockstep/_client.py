@@ -21,11 +21,12 @@ from ._answer import (
 from ._deliver import deliver
 from ._ids import fresh_id, now
 from ._node import Access, describe
-from ._operation import Data, Operation, Read, build, encode
+from ._operation import Data, Operation, Read, Update, build, encode
 from ._routes import Routes
 from .v1 import lockstep_pb2 as pb
 
 TIMEOUT_S = 10.0
+DELETED_AT_ONCE = 1000
 
 
 async def connect(
@@ -104,6 +105,26 @@ class Client:
     async def get(self, key: Data, *, timeout: float = TIMEOUT_S) -> bytes | None:
         """Reads one key."""
         return (await self.execute(Read([key]), timeout=timeout)).rows.get(encode(key))
+
+    async def delete_prefix(self, prefix: Data, *, timeout: float = TIMEOUT_S) -> int:
+        """Deletes every row under a prefix, and returns how many there were.
+
+        It takes one transaction for each page, and `timeout` is for each of those. After an error
+        the first rows may be gone: call it again.
+        """
+        total, rows = 0, DELETED_AT_ONCE
+        while True:
+            try:
+                done = await self.execute(Update().delete_first(prefix, rows), timeout=timeout)
+            except Aborted as error:
+                if error.code != "too_large" or rows == 1:
+                    raise
+                rows //= 2
+                continue
+            total += int(done.result)
+            if int(done.result) < rows:
+                return total
+            rows = min(rows + rows // 8 + 1, DELETED_AT_ONCE)
 
     async def look_up(self, id: Data, *, timeout: float = TIMEOUT_S) -> Committed | Error | None:
         """The commit or the `Aborted` on record for an id, or None if it has not run so far.

@@ -20,12 +20,30 @@ DataList: TypeAlias = (
 
 
 @dataclass(frozen=True)
+class Range:
+    """One page of the rows under a prefix. It costs the same however many rows the prefix has."""
+
+    prefix: Data
+    """It must contain a whole {tag}."""
+    limit: int
+    """A page has fewer rows only if it is the last."""
+    _: KW_ONLY
+    after: Data | None = None
+    """The page begins just past this key. Give the last key of one page to get the next."""
+    reverse: bool = False
+    """Goes from the greatest key down."""
+    write: bool = False
+    """Lets a procedure change and delete the page's rows."""
+
+
+@dataclass(frozen=True)
 class Read:
     """Returns the rows that exist, all from one point in the order."""
 
     keys: DataList = ()
     prefixes: DataList = ()
     """Each must contain a whole {tag}."""
+    ranges: Sequence[Range] = ()
 
 
 @dataclass(frozen=True)
@@ -43,6 +61,7 @@ class Call:
     read_prefixes: DataList = ()
     deposits: DataList = ()
     """Keys that it only deposits into, and never reads. Such a key does not become hot."""
+    ranges: Sequence[Range] = ()
     discover: bool = False
     """Lets reconnaissance add to the declared keys."""
 
@@ -77,6 +96,10 @@ class Update:
     def delete(self, key: Data) -> Self:
         return self._mutate(pb.Mutation(key=encode(key), delete=True))
 
+    def delete_first(self, prefix: Data, rows: int) -> Self:
+        """Deletes the first rows of a prefix, up to `rows`. The result is the number deleted."""
+        return self._mutate(pb.Mutation(key=encode(prefix), delete_first=whole(rows)))
+
     def add(self, key: Data, number: int) -> Self:
         return self._mutate(pb.Mutation(key=encode(key), add=whole(number)))
 
@@ -107,8 +130,9 @@ def new_id(key: Data) -> bytes:
 def build(operation: Operation, id: Data | None) -> pb.Request:
     """Leaves the id empty, and sets `id_is_random`, if the client is to make the id."""
     match operation:
-        case Read(keys, prefixes):
-            request = pb.Request(read=pb.Read(keys=each(keys), prefixes=each(prefixes)))
+        case Read(keys, prefixes, ranges):
+            read = pb.Read(keys=each(keys), prefixes=each(prefixes), ranges=each_range(ranges))
+            request = pb.Request(read=read)
             writes = False
         case Update(_message=update):
             request = pb.Request(update=update)
@@ -122,12 +146,14 @@ def build(operation: Operation, id: Data | None) -> pb.Request:
                 reads=each(operation.reads),
                 read_prefixes=each(operation.read_prefixes),
                 deposits=each(operation.deposits),
+                ranges=each_range(operation.ranges),
                 discover=operation.discover,
             )
             request = pb.Request(call=call)
-            reads = call.reads or call.read_prefixes
+            reads = call.reads or call.read_prefixes or call.ranges
             changes = call.writes or call.write_prefixes or call.deposits
-            writes = bool(changes or call.discover or not reads)
+            changes_page = any(page.write for page in call.ranges)
+            writes = bool(changes or changes_page or call.discover or not reads)
         case _:
             raise TypeError(f"give a Read, an Update or a Call, not {type(operation).__name__}")
     request.id = b"" if id is None else encode(id)
@@ -159,3 +185,18 @@ def each(items: DataList, kind: type = Collection) -> list[bytes]:
     if isinstance(items, Mapping) or not isinstance(items, kind):
         raise TypeError(f"give a list or a tuple, not {type(items).__name__}")
     return [encode(item) for item in items]
+
+
+def each_range(ranges: Sequence[Range]) -> list[pb.Range]:
+    if not isinstance(ranges, Sequence) or not all(isinstance(it, Range) for it in ranges):
+        raise TypeError("give a list of ranges, as in [Range(prefix, 20)]")
+    return [
+        pb.Range(
+            prefix=encode(it.prefix),
+            limit=whole(it.limit),
+            after=b"" if it.after is None else encode(it.after),
+            reverse=it.reverse,
+            write=it.write,
+        )
+        for it in ranges
+    ]

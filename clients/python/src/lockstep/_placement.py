@@ -19,9 +19,13 @@ def first_key(request: pb.Request) -> bytes:
     match request.WhichOneof("operation"):
         case "read":
             keys = request.read.keys or request.read.prefixes
+            if not keys and request.read.ranges:
+                return request.read.ranges[0].prefix
         case "call":
             call = request.call
             keys = call.writes or call.write_prefixes or call.reads or call.read_prefixes
+            if not keys and call.ranges:
+                return call.ranges[0].prefix
             keys = keys or call.deposits
         case "update":
             steps = request.update.checks or request.update.mutations

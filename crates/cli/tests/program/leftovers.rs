@@ -164,7 +164,7 @@ async fn a_copy_on_a_pipeline_that_is_not_read_does_not_run_once_its_id_is_forgo
         operation: Some(operation),
         ..Default::default()
     };
-    let read = api::Read { keys: vec!["large".into()], prefixes: Vec::new() };
+    let read = api::Read { keys: vec!["large".into()], ..Default::default() };
     let add = api::Mutation { key: "coins".into(), change: Some(Change::Add(1)) };
     let pay = request("1", Operation::Update(api::Update { checks: vec![], mutations: vec![add] }));
     let address = format!("http://{}", node["address"].as_str().unwrap());

@@ -475,6 +475,10 @@ impl Holding {
         let found = self.find(&access.key);
         if !access.prefix {
             workspace.declare_key(access, found.ok().and_then(|at| rows[at].1.clone()));
+        } else if let Some(range) = access.range() {
+            let rows = range.among(rows, |(key, _)| key);
+            workspace
+                .declare_range(access, rows.filter_map(|it| Some((it.0.clone(), it.1.clone()?))));
         } else if workspace.has_prefix(&access.key) {
             workspace.declare_prefix(access, []);
         } else {

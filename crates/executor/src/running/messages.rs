@@ -166,6 +166,7 @@ impl Running {
                     self.recon_queries.push_back((from, context.now, recon_query));
                 }
             }
+            (Relayed::Timers(queue, news), _) => self.timer_reads.hear(from, queue, news),
             (Relayed::WantRowSets { .. }, NodeId::Sequencer(..)) | (Relayed::Suspect, _) => {}
         }
     }

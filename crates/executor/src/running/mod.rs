@@ -8,7 +8,7 @@
 //! This file is the turn, and the jobs that the turn starts. `messages` takes in what arrives
 //! between turns, `health` judges what the replica is fit for, `disk_room` what its disk can take,
 //! and `trailing` is for when it or a sibling is too far behind for the dispatchers and lenders.
-//! `readers` and `snapshots` serve backups, and `wishes` paces moves.
+//! `readers` and `snapshots` serve backups, `wishes` paces moves, and `timers` reports what is due.
 
 mod disk_room;
 mod health;
@@ -16,6 +16,7 @@ mod messages;
 mod pace;
 mod readers;
 mod snapshots;
+mod timers;
 mod trailing;
 mod wishes;
 
@@ -89,6 +90,7 @@ pub struct Running {
     has_stopped_short: bool,
     next_reclaim: Time,
     next_watch: Time,
+    timer_reads: timers::TimerReads,
     oldest_open_when_asked: Epoch,
     /// The slices up to here, and this row set, are said to be gone.
     gone_through: Epoch,
@@ -150,6 +152,7 @@ impl Running {
             has_stopped_short: false,
             next_reclaim: now,
             next_watch: now,
+            timer_reads: Default::default(),
             oldest_open_when_asked: Epoch(0),
             gone_through: Epoch(0),
             gone_row_set: None,
@@ -289,6 +292,7 @@ impl Running {
         self.audit.poll(hash_history, context);
 
         if !winding_down {
+            self.report_timers(context);
             self.start_loads(context);
             self.tend_moves(context);
             self.tend_changes(context);

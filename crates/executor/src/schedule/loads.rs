@@ -17,12 +17,14 @@
 use std::collections::{BTreeMap, VecDeque, hash_map::Entry};
 
 use bytes::Bytes;
-use lockstep_model::{Counters, Digest, HashMap, Time, message::Payer, tuning::ExecutorTuning};
+use lockstep_model::{
+    Counters, Digest, HashMap, Time, message::Payer, timer, tuning::ExecutorTuning,
+};
 
 use super::{Scheduler, TaskId, locks::Kind};
 use crate::{
     job::Urgency,
-    state::{CheckpointNumber, Load, LoadGroup, Loaded, State},
+    state::{CheckpointNumber, Load, LoadGroup, Loaded, Pin, State},
 };
 
 #[derive(Default)]
@@ -226,7 +228,11 @@ impl Scheduler {
         let cache = &mut self.performer.state.cache;
         cache.ceded_bytes = self.performer.exchange.inbox.overdraft_bytes();
         cache.evict(
-            |tag| self.locks.pin_of(tag),
+            |tag| match self.locks.pin_of(tag) {
+                // The queues of timers are read all the time, without locks.
+                Pin::Nothing if timer::is_queue(tag) => Pin::SomeKeys,
+                pin => pin,
+            },
             is_locked,
             self.tuning.max_eviction_steps,
             counters,

@@ -61,6 +61,16 @@ impl Coverage {
         (!self.is_whole).then(|| self.range_around(key).map_or(key, |(_, end)| end).clone())
     }
 
+    /// The least key from which every key before `end` is in a range.
+    pub fn covered_before(&self, end: &Blob) -> Blob {
+        let last = self.parts.as_ref().and_then(|it| it.ranges.range::<Blob, _>(..end).next_back());
+        match last {
+            _ if self.is_whole => Blob::default(),
+            Some((start, last_end)) if *end <= **last_end => Blob::clone(start),
+            _ => end.clone(),
+        }
+    }
+
     /// Whether a key that has no cached row is known not to exist.
     #[inline]
     pub fn contains(&self, key: &Blob) -> bool {

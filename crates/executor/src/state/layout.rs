@@ -7,6 +7,7 @@
 //! A large value stands apart, and leaves a stub among the rows. Otherwise every read of a cold
 //! wallet would drag its neighbours' bulk through memory, once for each file that it looks in.
 
+pub use lockstep_model::range::after_prefix;
 use lockstep_model::{Blob, Digest, Epoch, LogTime, Position, Slot, tag_of};
 
 /// Set in the first byte of a row's key, it gives the key of the row's large value.
@@ -121,12 +122,4 @@ pub fn entry_position(stored: &[u8]) -> Position {
 pub fn chunk_expiry(stored: &[u8]) -> Option<LogTime> {
     let millis = stored.strip_prefix(RECORDS)?.first_chunk()?;
     Some(LogTime { millis: u64::from_be_bytes(*millis) })
-}
-
-/// The first key that does not start with `prefix`, which is not all 0xff.
-pub fn after_prefix(prefix: &[u8]) -> Vec<u8> {
-    let last = prefix.iter().rposition(|&byte| byte != 0xff).expect("a byte below 0xff");
-    let mut end = prefix[..=last].to_vec();
-    end[last] += 1;
-    end
 }

@@ -8,7 +8,8 @@ use std::hash::{Hash, Hasher};
 
 use lockstep_model::{
     Allowance, Blob, Row, Size, limits,
-    store::{Fault, View},
+    range::after_key,
+    store::{Direction, Fault, View},
     tag_of,
 };
 
@@ -16,6 +17,8 @@ use super::{checksum::Checked, layout, receipts::ReceiptKey};
 
 /// A tag's first load reads this much at most.
 const TAG_BYTES: usize = 4 << 10;
+/// A seek costs more than this many rows, and a queue is often read one row at a time.
+const MIN_PAGE_ROWS: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Load {
@@ -31,6 +34,16 @@ pub enum Load {
     },
     /// It gives one row if there is a receipt, whose value is that receipt, encoded.
     Receipt(ReceiptKey),
+    Page(Box<PageLoad>),
+}
+
+/// The first rows of `from..to`, from either end. Both bounds lie within one prefix, or `to` is its end.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct PageLoad {
+    pub from: Blob,
+    pub to: Blob,
+    pub direction: Direction,
+    pub rows: usize,
 }
 
 /// The key or prefix for which a tag is first loaded. Any of the tag's will do, so they are all equal.
@@ -67,6 +80,7 @@ pub struct Loaded {
     pub load: Load,
     pub rows: Vec<Row>,
     /// The first key that was left unread for lack of room. It is empty if a tag's first load made no scan.
+    /// For a page, the bound between the keys that it has read and the others.
     pub stopped_at: Option<Blob>,
 }
 
@@ -92,6 +106,7 @@ impl Load {
             Load::Tag(Wanted(key)) | Load::Key(key) | Load::Prefix { prefix: key, .. } => {
                 tag_of(key)
             }
+            Load::Page(page) => tag_of(&page.from),
             Load::Receipt(_) => &[],
         }
     }
@@ -140,6 +155,30 @@ impl Load {
                 rows.extend(value.transpose()?.flatten().map(|value| (key.clone(), value)));
                 rows.iter().for_each(|(key, value)| read.add(key, value));
             }
+            Load::Page(page) if read.exceeds(room) => {
+                let is_ascending = page.direction == Direction::Ascending;
+                stopped_at = Some(if is_ascending { &page.from } else { &page.to }.clone());
+            }
+            // It stops at its last row, since any number of deleted rows may lie before the next.
+            Load::Page(page) => {
+                let PageLoad { from, to, direction, rows: wanted } = &**page;
+                store.scan_in(*direction, &stored(from), &stored(to), &mut |key, value| {
+                    let key = &key[tag.len()..];
+                    match resolve(key, value) {
+                        Ok(value) => rows.extend(
+                            value.inspect(|it| read.add(key, it)).map(|it| (key.into(), it)),
+                        ),
+                        Err(fault) => failure = Some(fault),
+                    }
+                    if rows.len() >= MIN_PAGE_ROWS.max(*wanted) || read.exceeds(room) {
+                        stopped_at = Some(match direction {
+                            Direction::Ascending => after_key(key),
+                            Direction::Descending => key.into(),
+                        });
+                    }
+                    failure.is_none() && stopped_at.is_none()
+                })?;
+            }
             Load::Prefix { prefix, from } => {
                 let end = layout::after_prefix(&stored(prefix));
                 store.scan(&stored(from), &end, &mut |key, value| {
@@ -170,7 +209,7 @@ impl LoadGroup {
     }
 
     pub fn has_scan(&self) -> bool {
-        self.loads.iter().any(|load| matches!(load, Load::Prefix { .. }))
+        self.loads.iter().any(|load| matches!(load, Load::Prefix { .. } | Load::Page(_)))
     }
 
     /// About the most that it can bring into memory.
@@ -179,7 +218,7 @@ impl LoadGroup {
             // Few ids have a receipt, and few receipts are large.
             Load::Tag(_) | Load::Receipt(_) => TAG_BYTES,
             Load::Key(_) => limits::VALUE_BYTES,
-            Load::Prefix { .. } => limits::TXN_BYTES,
+            Load::Prefix { .. } | Load::Page(_) => limits::TXN_BYTES,
         });
         max_bytes.sum::<usize>().min(self.allowance.bytes())
     }

@@ -3,13 +3,16 @@
 //! Such a tag is loaded and evicted in parts. So beside its rows it has a [`Coverage`], which says which
 //! other keys do not exist. A scan passes none of those, so its cost depends only on the rows that it finds.
 
-use lockstep_model::{Blob, limits};
+use lockstep_model::{Blob, limits, range::KeyRange, store::Direction};
 
 use super::{
     CheckpointNumber, Load, Loaded, Pin,
     coverage::Coverage,
     flat::FlatRow,
-    layout, pack,
+    guarded::GuardedRow,
+    layout,
+    load::PageLoad,
+    pack,
     rows::{Place, Rows},
 };
 
@@ -90,6 +93,35 @@ impl Loose {
         gap.map_or(Ok(()), |from| Err(Load::Prefix { prefix: prefix.clone(), from }))
     }
 
+    pub fn walk(
+        &self,
+        range: KeyRange,
+        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), Load> {
+        let (mut from, mut to) = range.bounds();
+        let visit = |row: GuardedRow| {
+            visit(row.key(), row.open().value.expect("absent keys are kept apart"))
+        };
+        let wants_more = if range.reverse {
+            let (end, start) = (to.clone(), self.covered.covered_before(&to));
+            to = start.max(from.clone());
+            self.rows.unopened_before(&end).take_while(|row| *row.key() >= *to).all(visit)
+        } else {
+            let (start, gap) = (from.clone(), self.covered.first_gap(&from));
+            from = gap.filter(|gap| *gap < to).unwrap_or_else(|| to.clone());
+            self.rows.unopened_from(&start).take_while(|row| *row.key() < *from).all(visit)
+        };
+        if wants_more && from < to {
+            return Err(Load::Page(Box::new(PageLoad {
+                from,
+                to,
+                direction: range.direction(),
+                rows: range.limit,
+            })));
+        }
+        Ok(())
+    }
+
     /// Writes or deletes the row that has been located. Returns the size of its page if that took new memory.
     #[inline]
     pub fn set(&mut self, place: Place, row: FlatRow, shed_above: usize) -> usize {
@@ -138,6 +170,16 @@ impl Loose {
                 Some(end) => self.covered.cover(Blob::default(), end),
                 None => self.covered.cover_whole(),
             },
+            Load::Page(page) => {
+                let (from, to) = match (stopped_at, page.direction) {
+                    (None, _) => (page.from, page.to),
+                    (Some(edge), Direction::Ascending) => (page.from, edge),
+                    (Some(edge), Direction::Descending) => (edge, page.to),
+                };
+                if from < to {
+                    self.covered.cover(from, to);
+                }
+            }
             Load::Prefix { prefix, from } => {
                 let end = stopped_at.unwrap_or_else(|| layout::after_prefix(&prefix).into());
                 if from < end {

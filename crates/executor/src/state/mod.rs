@@ -18,6 +18,7 @@ pub mod layout;
 mod load;
 mod loose;
 pub mod pack;
+mod pages;
 mod records;
 mod row_hashes;
 mod rows;
@@ -66,6 +67,9 @@ impl State {
             workspace.declare_key(access, self.cache.get(&access.key)?.map(Blob::from));
             return Ok(());
         }
+        if let Some(range) = access.range() {
+            return self.gather_page(access, range, workspace);
+        }
         let gathered = workspace.has_prefix(&access.key);
         workspace.declare_prefix(access, []);
         if gathered {
@@ -87,6 +91,14 @@ impl State {
     ) -> LoadGroup {
         let accesses = accesses.filter(|access| !access.is_deposit());
         let cold = outermost(accesses).filter_map(|access| match access.prefix {
+            true if let Some(range) = access.range() => {
+                let mut size = Size::default();
+                let goes_on = |key: &[u8], value: &[u8]| {
+                    size.add(key, value);
+                    size.rows < range.limit && !size.exceeds(allowance)
+                };
+                self.cache.walk(range, goes_on).err()
+            }
             true => self.cache.need_prefix(&access.key).err(),
             false => self.cache.need(&access.key).err(),
         });
@@ -100,9 +112,10 @@ impl State {
         portions: &[Portion],
     ) -> Result<(RowSet, Vec<usize>), LoadGroup> {
         let (mut lent, mut left_out) = (Lent::default(), Vec::new());
+        lent.written = pages::Written::of(portions);
         let mut added_bytes = vec![0; portions.len()];
         for (number, portion) in (0..).zip(portions) {
-            match self.rows_beyond(&lent, portion) {
+            match self.rows_beyond(&mut lent, portion) {
                 Ok(Some(rows)) => {
                     added_bytes[number as usize] =
                         rows.iter().map(|(key, value)| key.len() + value.len()).sum();
@@ -120,16 +133,15 @@ impl State {
     }
 
     /// The portion's rows that are not lent yet, or `None` if those pass its allowance.
-    fn rows_beyond(&mut self, lent: &Lent, portion: &Portion) -> Result<Option<Rows>, Load> {
+    fn rows_beyond(&mut self, lent: &mut Lent, portion: &Portion) -> Result<Option<Rows>, Load> {
         let (mut rows, mut size) = (Rows::new(), Size::default());
         let mut take = |key: &[u8], value: &[u8]| {
             if !lent.rows.contains_key(key) && rows.insert(key.into(), value.into()).is_none() {
-                let tail = if lent.deposited.contains(key) { DEPOSIT_TAIL_BYTES } else { 0 };
-                size.add(key, &value[..value.len().saturating_sub(tail)]);
+                size.add(key, lent.shortest(key, value));
             }
             !size.exceeds(portion.allowance)
         };
-        let read = portion.accesses.iter().filter(|access| !access.is_deposit());
+        let read = portion.accesses.iter().filter(|it| !it.is_deposit() && !it.is_range());
         for Access { key, prefix, .. } in outermost(read) {
             let mut fits = true;
             if lent.covers(key) {
@@ -154,6 +166,7 @@ impl State {
                 return Ok(None);
             }
         }
+        self.pages_beyond(lent, portion, &mut rows)?;
         Ok(Some(rows))
     }
 }
@@ -168,6 +181,8 @@ struct Lent {
     deposited: BTreeSet<Blob>,
     /// The prefixes of which every row is here. None starts with another.
     prefixes: BTreeSet<Blob>,
+    /// Only kept if the loan has a range.
+    written: Option<pages::Written>,
 }
 
 impl Lent {
@@ -175,7 +190,7 @@ impl Lent {
         let deposits = portion.accesses.iter().filter(|access| access.is_deposit());
         self.deposited.extend(deposits.map(|access| access.key.clone()));
         self.rows.extend(rows);
-        for Access { key, .. } in portion.accesses.iter().filter(|access| access.prefix) {
+        for Access { key, .. } in portion.accesses.iter().filter(|it| it.prefix && !it.is_range()) {
             if !self.covers(key) {
                 for inner in self.prefixes_within(key).cloned().collect::<Vec<_>>() {
                     self.prefixes.remove(&inner);
@@ -183,6 +198,12 @@ impl Lent {
                 self.prefixes.insert(key.clone());
             }
         }
+    }
+
+    /// As much of a value as is sure to be left after the earlier deposits.
+    fn shortest<'a>(&self, key: &[u8], value: &'a [u8]) -> &'a [u8] {
+        let tail = if self.deposited.contains(key) { DEPOSIT_TAIL_BYTES } else { 0 };
+        &value[..value.len().saturating_sub(tail)]
     }
 
     fn covers(&self, key: &Blob) -> bool {
@@ -200,8 +221,8 @@ impl Lent {
 fn outermost<'a>(accesses: impl Iterator<Item = &'a Access>) -> impl Iterator<Item = &'a Access> {
     let mut outer: Option<&Access> = None;
     accesses.filter(move |access| {
-        let is_within = outer.is_some_and(|outer| outer.covers(&access.key));
-        if access.prefix && !is_within {
+        let is_within = outer.is_some_and(|outer| outer.covers(access.stem()));
+        if access.prefix && !access.is_range() && !is_within {
             outer = Some(access);
         }
         !is_within

@@ -194,7 +194,9 @@ impl Recon {
         let (mut txn, mut accesses) = (old.txn(), std::mem::take(&mut self.found));
         accesses.extend_from_slice(&txn.read_write_set.accesses);
         Access::normalize(&mut accesses);
-        let is_too_large = std::mem::take(&mut self.is_too_large) || accesses.len() > limits::KEYS;
+        let is_too_large = std::mem::take(&mut self.is_too_large)
+            || accesses.len() > limits::KEYS
+            || accesses.iter().filter(|access| access.is_range()).count() > limits::RANGES;
         let prefixes = match &txn.discovery {
             Discovery::Guessed(prefixes) => prefixes.clone(),
             Discovery::Declared | Discovery::Traced(_) => Vec::new(),

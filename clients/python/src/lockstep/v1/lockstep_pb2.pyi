@@ -69,12 +69,28 @@ class Request(_message.Message):
     def __init__(self, sequence: _Optional[int] = ..., id: _Optional[bytes] = ..., saved_only: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., id_is_random: _Optional[bool] = ..., sent_after_ms: _Optional[int] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., update: _Optional[_Union[Update, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., deploy: _Optional[_Union[Deploy, _Mapping]] = ..., list_modules: _Optional[_Union[ListModules, _Mapping]] = ..., look_up: _Optional[_Union[LookUp, _Mapping]] = ..., roll_back: _Optional[_Union[RollBack, _Mapping]] = ..., disable: _Optional[_Union[ProcedureSwitch, _Mapping]] = ..., enable: _Optional[_Union[ProcedureSwitch, _Mapping]] = ...) -> None: ...
 
 class Read(_message.Message):
-    __slots__ = ("keys", "prefixes")
+    __slots__ = ("keys", "prefixes", "ranges")
     KEYS_FIELD_NUMBER: _ClassVar[int]
     PREFIXES_FIELD_NUMBER: _ClassVar[int]
+    RANGES_FIELD_NUMBER: _ClassVar[int]
     keys: _containers.RepeatedScalarFieldContainer[bytes]
     prefixes: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, keys: _Optional[_Iterable[bytes]] = ..., prefixes: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    ranges: _containers.RepeatedCompositeFieldContainer[Range]
+    def __init__(self, keys: _Optional[_Iterable[bytes]] = ..., prefixes: _Optional[_Iterable[bytes]] = ..., ranges: _Optional[_Iterable[_Union[Range, _Mapping]]] = ...) -> None: ...
+
+class Range(_message.Message):
+    __slots__ = ("prefix", "limit", "after", "reverse", "write")
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    REVERSE_FIELD_NUMBER: _ClassVar[int]
+    WRITE_FIELD_NUMBER: _ClassVar[int]
+    prefix: bytes
+    limit: int
+    after: bytes
+    reverse: bool
+    write: bool
+    def __init__(self, prefix: _Optional[bytes] = ..., limit: _Optional[int] = ..., after: _Optional[bytes] = ..., reverse: _Optional[bool] = ..., write: _Optional[bool] = ...) -> None: ...
 
 class Update(_message.Message):
     __slots__ = ("checks", "mutations")
@@ -99,21 +115,23 @@ class Check(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., exists: _Optional[bool] = ..., equals: _Optional[bytes] = ..., at_least: _Optional[int] = ..., at_most: _Optional[int] = ...) -> None: ...
 
 class Mutation(_message.Message):
-    __slots__ = ("key", "put", "delete", "add", "deposit")
+    __slots__ = ("key", "put", "delete", "add", "deposit", "delete_first")
     KEY_FIELD_NUMBER: _ClassVar[int]
     PUT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
     ADD_FIELD_NUMBER: _ClassVar[int]
     DEPOSIT_FIELD_NUMBER: _ClassVar[int]
+    DELETE_FIRST_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     put: bytes
     delete: bool
     add: int
     deposit: int
-    def __init__(self, key: _Optional[bytes] = ..., put: _Optional[bytes] = ..., delete: _Optional[bool] = ..., add: _Optional[int] = ..., deposit: _Optional[int] = ...) -> None: ...
+    delete_first: int
+    def __init__(self, key: _Optional[bytes] = ..., put: _Optional[bytes] = ..., delete: _Optional[bool] = ..., add: _Optional[int] = ..., deposit: _Optional[int] = ..., delete_first: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("procedure", "args", "reads", "writes", "read_prefixes", "write_prefixes", "discover", "deposits")
+    __slots__ = ("procedure", "args", "reads", "writes", "read_prefixes", "write_prefixes", "discover", "deposits", "ranges")
     PROCEDURE_FIELD_NUMBER: _ClassVar[int]
     ARGS_FIELD_NUMBER: _ClassVar[int]
     READS_FIELD_NUMBER: _ClassVar[int]
@@ -122,6 +140,7 @@ class Call(_message.Message):
     WRITE_PREFIXES_FIELD_NUMBER: _ClassVar[int]
     DISCOVER_FIELD_NUMBER: _ClassVar[int]
     DEPOSITS_FIELD_NUMBER: _ClassVar[int]
+    RANGES_FIELD_NUMBER: _ClassVar[int]
     procedure: str
     args: _containers.RepeatedScalarFieldContainer[bytes]
     reads: _containers.RepeatedScalarFieldContainer[bytes]
@@ -130,7 +149,8 @@ class Call(_message.Message):
     write_prefixes: _containers.RepeatedScalarFieldContainer[bytes]
     discover: bool
     deposits: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, procedure: _Optional[str] = ..., args: _Optional[_Iterable[bytes]] = ..., reads: _Optional[_Iterable[bytes]] = ..., writes: _Optional[_Iterable[bytes]] = ..., read_prefixes: _Optional[_Iterable[bytes]] = ..., write_prefixes: _Optional[_Iterable[bytes]] = ..., discover: _Optional[bool] = ..., deposits: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    ranges: _containers.RepeatedCompositeFieldContainer[Range]
+    def __init__(self, procedure: _Optional[str] = ..., args: _Optional[_Iterable[bytes]] = ..., reads: _Optional[_Iterable[bytes]] = ..., writes: _Optional[_Iterable[bytes]] = ..., read_prefixes: _Optional[_Iterable[bytes]] = ..., write_prefixes: _Optional[_Iterable[bytes]] = ..., discover: _Optional[bool] = ..., deposits: _Optional[_Iterable[bytes]] = ..., ranges: _Optional[_Iterable[_Union[Range, _Mapping]]] = ...) -> None: ...
 
 class Deploy(_message.Message):
     __slots__ = ("name", "code", "version")

@@ -18,7 +18,9 @@
 
 use std::{collections::BTreeMap, hash::BuildHasher};
 
-use lockstep_model::{Blob, Counters, Event, HashKey, Settings, Slot, blob, tag_of};
+use lockstep_model::{
+    Blob, Counters, Event, HashKey, Settings, Slot, blob, range::KeyRange, tag_of,
+};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -228,6 +230,27 @@ impl Cache {
                 Ok(())
             }
             Contents::Loose(loose) => loose.scan_from(prefix, start, visit),
+        }
+    }
+
+    /// Visits the rows of a range in its direction, until `visit` returns false. That may be past its limit.
+    pub fn walk(
+        &mut self,
+        range: KeyRange,
+        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), Load> {
+        let tag = tag_of(range.prefix);
+        match self.contents_of(tag, range.after.unwrap_or(range.prefix))? {
+            Contents::Packed(pack) => {
+                let rows = pack::rows(tag, pack.bytes()).filter(|(key, _)| range.contains(key));
+                let mut rows = Vec::from_iter(rows);
+                if range.reverse {
+                    rows.reverse();
+                }
+                rows.iter().all(|(key, value)| visit(key, value));
+                Ok(())
+            }
+            Contents::Loose(loose) => loose.walk(range, visit),
         }
     }
 

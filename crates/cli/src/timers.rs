@@ -1,0 +1,113 @@
+//! `lockstep timers`: lists the timers that procedures have set, by reading their rows.
+
+use std::{ffi::OsString, os::unix::ffi::OsStrExt};
+
+use anyhow::Context;
+use chrono::{DateTime, SecondsFormat};
+use futures::future::try_join_all;
+use lockstep_client::{Client, Error, Range, Read, Update};
+use lockstep_frontend::data_json;
+use lockstep_model::timer::{self, Setting, Timer};
+use serde_json::json;
+
+use crate::{
+    connect::Connection,
+    exit::Exit,
+    output::{legible, note, say, table},
+    transact::report,
+};
+
+const ROWS_PER_PAGE: u32 = 1000;
+
+/// List the timers that procedures have set, the earliest first
+#[derive(clap::Args)]
+#[command(after_help = "\
+A timer that fails is tried again after a second, and then twice as late each time, up to ten minutes.
+
+Examples:
+  lockstep timers --failing
+  lockstep timers --cancel auctions.close lot9")]
+pub struct Args {
+    /// List only those whose last attempt failed
+    #[arg(long)]
+    failing: bool,
+    /// List at most this many. All are counted
+    #[arg(long, value_name = "N", default_value_t = 50)]
+    limit: usize,
+    /// Cancel one timer, which takes an admin's token. Exits 3 if there is no such timer
+    #[arg(long, num_args = 2, value_names = ["MODULE.PROCEDURE", "ARG"], action = clap::ArgAction::Set)]
+    #[arg(conflicts_with_all = ["failing", "limit"])]
+    cancel: Vec<OsString>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<Exit> {
+    let client = args.connection.open().await?;
+    if let [name, argument] = &args.cancel[..] {
+        let name = name.to_string_lossy();
+        let (module, procedure) =
+            name.split_once('.').with_context(|| format!("write `{name}` as MODULE.PROCEDURE"))?;
+        let key = Timer::new(module.as_bytes(), procedure.as_bytes(), argument.as_bytes())?.key();
+        let answer = client.execute(Update::new().exists(&*key).delete(&*key)).await;
+        return Ok(report(&answer, &args.connection));
+    }
+    let queues = try_join_all((0..timer::QUEUES).map(|it| read_queue(&client, it, &args))).await?;
+    let count: usize = queues.iter().map(|(count, _)| count).sum();
+    let mut timers = Vec::from_iter(queues.into_iter().flat_map(|(_, timers)| timers));
+    keep_earliest(&mut timers, args.limit);
+
+    let name = |timer: &Timer| format!("{}.{}", timer.module, timer.procedure);
+    if args.connection.json {
+        let timers = timers.iter().map(|(timer, Setting { due_ms, failures, reason })| {
+            json!({
+                "procedure": name(timer),
+                "argument": data_json(&timer.argument),
+                "due_ms": due_ms,
+                "failures": failures,
+                "reason": reason,
+            })
+        });
+        say(json!({"count": count, "timers": Vec::from_iter(timers)}));
+        return Ok(Exit::Done);
+    }
+    let lines = timers.iter().map(|(timer, Setting { due_ms, failures, reason })| {
+        let due = (*due_ms).try_into().ok().and_then(DateTime::from_timestamp_millis);
+        let due = due.map_or("never".into(), |it| it.to_rfc3339_opts(SecondsFormat::Secs, true));
+        let (argument, reason) = (legible(&timer.argument), legible(reason.as_bytes()));
+        format!("{due}\t{}\t{argument}\t{failures}\t{reason}", name(timer))
+    });
+    if !timers.is_empty() {
+        table(["DUE\tPROCEDURE\tARGUMENT\tFAILURES\tREASON".into()].into_iter().chain(lines));
+    }
+    note(format_args!("{}timers: {count}", if args.failing { "failing " } else { "" }));
+    Ok(Exit::Done)
+}
+
+/// How many of a queue's timers are wanted, and the earliest of those.
+async fn read_queue(
+    client: &Client,
+    queue: u8,
+    args: &Args,
+) -> Result<(usize, Vec<(Timer, Setting)>), Error> {
+    let mut range = Range::new(&*timer::timers_prefix(queue), ROWS_PER_PAGE);
+    let (mut count, mut timers) = (0, Vec::new());
+    loop {
+        let rows = client.execute(Read::new().range(range.clone())).await.committed()?.rows;
+        let page = rows
+            .iter()
+            .filter_map(|it| Some((Timer::of_key(&it.key)?, Setting::of_value(&it.value))));
+        let wanted = page.filter(|(_, setting)| setting.failures > 0 || !args.failing);
+        timers.extend(wanted.inspect(|_| count += 1));
+        keep_earliest(&mut timers, args.limit);
+        match rows.get(ROWS_PER_PAGE as usize - 1) {
+            Some(last) => range = range.after(&last.key),
+            None => return Ok((count, timers)),
+        }
+    }
+}
+
+fn keep_earliest(timers: &mut Vec<(Timer, Setting)>, limit: usize) {
+    timers.sort_by_key(|(_, setting)| setting.due_ms);
+    timers.truncate(limit);
+}

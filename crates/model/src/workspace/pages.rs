@@ -1,0 +1,88 @@
+//! The pages that a running transaction reads from its [ranges](crate::range).
+//!
+//! A page shows the transaction's own writes. Each key that it has deleted may have been on the page, so
+//! the declared range must be longer by that many rows. That holds even if the key lay far beyond
+//! the page, so that a declaration which works on some data works on all.
+
+use std::collections::BTreeMap;
+
+use super::{Cell, Halt, Workspace};
+use crate::{AbortCode, Blob, Row, range::KeyRange, txn::Access};
+
+#[derive(Debug, Default)]
+pub(super) struct Pages {
+    declared: Vec<Access>,
+    /// The keys that pages have given, each with whether it may be written. They need no access of their own.
+    given: BTreeMap<Blob, bool>,
+}
+
+impl Pages {
+    pub(super) fn allows(&self, access: &Access) -> bool {
+        !access.prefix && self.given.get(&access.key).is_some_and(|&it| it || !access.may_change())
+    }
+}
+
+impl Workspace {
+    /// Declares a range, and takes its page from `rows`, which come in the range's direction.
+    #[inline(never)]
+    pub fn declare_range(&mut self, access: &Access, rows: impl IntoIterator<Item = Row>) {
+        let limit = access.range().expect("it is a range").limit;
+        self.pages.get_or_insert_default().declared.push(access.clone());
+        let mut new = Vec::new();
+        for (key, value) in rows.into_iter().take(limit) {
+            if self.overfull() {
+                break;
+            }
+            if self.search(&key).is_err() {
+                self.read.add(&key, &value);
+                new.push(Cell { key, value: Some(value), writable: false, changed: false });
+            }
+        }
+        self.cells.append(&mut new);
+        self.cells.sort_by(|a, b| a.key.cmp(&b.key));
+    }
+
+    /// Declares any access, with its rows from a whole database.
+    pub fn declare_from(&mut self, access: &Access, rows: &BTreeMap<Blob, Blob>) {
+        if !access.prefix {
+            self.declare_key(access, rows.get(&access.key).cloned());
+            return;
+        }
+        let end = Blob::from(crate::range::after_prefix(access.stem()));
+        let rows = rows.range(Blob::from(access.stem())..end).filter(|row| access.covers(row.0));
+        let rows = rows.map(|(key, value)| (key.clone(), value.clone()));
+        match access.range() {
+            Some(range) if range.reverse => self.declare_range(access, rows.rev()),
+            Some(_) => self.declare_range(access, rows),
+            None => self.declare_prefix(access, rows),
+        }
+    }
+
+    /// The first rows of a range, in its direction. There are fewer than its limit only if it has no more.
+    pub fn page(&mut self, range: KeyRange) -> Result<Vec<Row>, Halt> {
+        let invalid =
+            |invalid: crate::txn::Invalid| Halt::abort(AbortCode::UndeclaredKey, invalid.0);
+        range.access().map_err(invalid)?;
+        let cells = range.among(&self.cells, |cell| &cell.key);
+        let cells = cells.filter(|cell| cell.changed || cell.value.is_some());
+        let created = self.created.iter().filter(|(key, _)| range.contains(key));
+        let mut found = Vec::from_iter(cells.map(|cell| (&cell.key, &cell.value)).chain(created));
+        found.sort_by(|a, b| if range.reverse { b.0.cmp(a.0) } else { a.0.cmp(b.0) });
+        let deleted = found.iter().filter(|(_, value)| value.is_none()).count();
+        let rows = found.into_iter().filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
+        let rows = Vec::from_iter(rows.take(range.limit));
+
+        let needed = KeyRange { limit: range.limit + deleted, ..range };
+        let prefixes = if range.write { &self.writable } else { &self.readable };
+        let allowed = prefixes.covers(range.prefix)
+            || self.pages.iter().flat_map(|it| &it.declared).any(|it| it.serves(needed));
+        let access = needed.access().map_err(invalid)?;
+        self.touch(&access.key, allowed, |_| access.clone())?;
+        self.has_scanned = true;
+        let given = &mut self.pages.get_or_insert_default().given;
+        for (key, _) in &rows {
+            *given.entry(key.clone()).or_default() |= range.write;
+        }
+        Ok(rows)
+    }
+}

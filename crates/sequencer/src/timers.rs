@@ -1,0 +1,210 @@
+//! Fires [timers](lockstep_model::timer) when they are due.
+//!
+//! Replicas report the first entry of each of their queues to their lane's leader. Once the log's time has reached it,
+//! the leader *sweeps* the queue: it asks that replica for the due entries, a page at a time, and submits a transaction
+//! for each through its own gateway. If one aborts, it submits another that postpones the timer.
+//!
+//! Nothing here needs to last or to be unique. An entry stays in its queue until a transaction removes it, so
+//! whatever is lost comes up in the next sweep, and a second transaction finds nothing to do.
+//!
+//! Invariant: what this module does affects only how late a timer runs.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use lockstep_model::{
+    Blob, Event, NodeId, Output, Tenant, Time,
+    message::{Message, Relayed},
+    timer::{self, Entry, QueueNews, Setting, Timer},
+    txn::Txn,
+};
+
+use crate::{
+    Answer, Caller, Refusal, Submission, SubmissionId, Wait, context::Context, epochs::Chain,
+    gateway::Gateway,
+};
+
+/// Drivers number their submissions from 0.
+const FIRST_SUBMISSION: u64 = 1 << 63;
+/// No further page is asked for while this many of a queue's transactions are unanswered.
+const MAX_UNANSWERED: usize = 128;
+const MAX_BACKOFF_MS: u64 = 600_000;
+/// For a timer that did not abort, but was refused for one of its keys or partitions.
+const MAX_REFUSED_BACKOFF_MS: u64 = 8000;
+/// In report intervals: a transaction's timeout, and how long a failure stays in the status.
+const TIMEOUT_INTERVALS: u32 = 30;
+const NOTED_INTERVALS: u32 = 600;
+/// In report intervals: how long an entry is left alone if it could not even be postponed.
+const REST_INTERVALS: u32 = 10;
+
+#[derive(Default)]
+pub struct Timers {
+    queues: BTreeMap<u8, Queue>,
+    unanswered: BTreeMap<SubmissionId, Attempt>,
+    submitted: u64,
+    /// The keys of the entries that have a transaction under way, or are resting.
+    busy: BTreeSet<Blob>,
+    resting: VecDeque<(Time, Blob)>,
+    /// What to submit in the next turn.
+    ready: Vec<(Attempt, Txn)>,
+    /// Until when to show it.
+    last_failure: Option<(Time, String)>,
+}
+
+struct Queue {
+    /// The last to report it.
+    replica: NodeId,
+    /// What that replica reported, until a page has been asked for.
+    first_ms: Option<u64>,
+    /// During a sweep, its last entry so far.
+    after: Option<Blob>,
+    ask_from: Time,
+    unanswered: usize,
+}
+
+struct Attempt {
+    queue: u8,
+    entry: Entry,
+    postpones: bool,
+}
+
+impl Timers {
+    /// `wall_ms` is the newest epoch's.
+    pub fn hear(
+        &mut self,
+        (replica, number): (NodeId, u8),
+        news: QueueNews,
+        wall_ms: u64,
+        context: &mut Context,
+    ) {
+        let new =
+            || Queue { replica, first_ms: None, after: None, ask_from: context.now, unanswered: 0 };
+        let queue = self.queues.entry(number).or_insert_with(new);
+        match news {
+            QueueNews::First { at_ms } => (queue.replica, queue.first_ms) = (replica, Some(at_ms)),
+            QueueNews::WantEntries { .. } => {}
+            QueueNews::Entries { rows, has_more } => {
+                queue.after = rows.last().filter(|_| has_more).map(|(key, _)| key.clone());
+                (queue.first_ms, queue.ask_from) = (has_more.then_some(0), context.now);
+                for (key, value) in rows {
+                    let entry = Entry::of_key(&key).expect("replicas send only entries");
+                    if self.busy.insert(key) {
+                        let later_ms =
+                            Some(Setting::of_value(&value).due_ms).filter(|&it| it > wall_ms);
+                        let txn = entry.fire(later_ms, nonce(context));
+                        self.ready.push((Attempt { queue: number, entry, postpones: false }, txn));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Takes its own answers out of the effects, and goes on with its sweeps.
+    #[inline]
+    pub fn poll(&mut self, gateway: &mut Gateway, chain: &Chain, context: &mut Context) {
+        if self.queues.is_empty() {
+            return;
+        }
+        self.take_answers(context);
+        while !self.ready.is_empty() {
+            for (attempt, txn) in std::mem::take(&mut self.ready) {
+                let id = SubmissionId(FIRST_SUBMISSION + self.submitted);
+                self.submitted += 1;
+                self.queue(&attempt).unanswered += 1;
+                self.unanswered.insert(id, attempt);
+                let caller = Caller { tenant: Tenant::TIMERS, ..Caller::default() };
+                let timeout = TIMEOUT_INTERVALS * context.settings.report_interval;
+                let submission =
+                    Submission::new(&txn, &context.placement, Wait::Outcome, timeout, caller);
+                gateway.submit(
+                    id,
+                    submission.anonymous(),
+                    Default::default(),
+                    chain.head().time,
+                    context,
+                );
+            }
+            self.take_answers(context);
+            context.wake_by(context.now);
+        }
+        while let Some((_, key)) = self.resting.pop_front_if(|(until, _)| *until <= context.now) {
+            self.busy.remove(&key);
+        }
+        let until_ms = chain.head().wall_ms;
+        for (&number, queue) in &mut self.queues {
+            if queue.first_ms.is_some_and(|first_ms| first_ms <= until_ms)
+                && queue.unanswered < MAX_UNANSWERED
+                && context.is_due(queue.ask_from)
+            {
+                (queue.first_ms, queue.ask_from) =
+                    (None, context.now + context.settings.report_interval);
+                let news = QueueNews::WantEntries { after: queue.after.clone(), until_ms };
+                let (from, to, body) =
+                    (context.me, queue.replica, Relayed::Timers(number, news).into());
+                context.send(from, Message::Relay { from, to, via: to.zone(), body });
+            }
+        }
+    }
+
+    fn queue(&mut self, attempt: &Attempt) -> &mut Queue {
+        self.queues.get_mut(&attempt.queue).expect("no queue is forgotten")
+    }
+
+    fn take_answers(&mut self, context: &mut Context) {
+        if self.unanswered.is_empty() {
+            return;
+        }
+        context.effects.stage_times.retain(|(id, _)| id.0 < FIRST_SUBMISSION);
+        let own = context.effects.answers.extract_if(.., |(id, _)| id.0 >= FIRST_SUBMISSION);
+        for (id, answer) in Vec::from_iter(own) {
+            let attempt = self.unanswered.remove(&id).expect("it is answered once");
+            self.queue(&attempt).unanswered -= 1;
+            self.answered(attempt, answer, context);
+        }
+    }
+
+    fn answered(&mut self, attempt: Attempt, answer: Answer, context: &mut Context) {
+        use Refusal::{DiskFull, HotKey, OverShare, PartitionUnavailable, Stale};
+        let (key, interval) = (attempt.entry.key(), context.settings.report_interval);
+        let (reason, max_backoff_ms) = match answer {
+            Answer::Decided(_, Ok(output)) => {
+                let has_run = matches!(output, Output::Value(it) if *it == *timer::RAN);
+                context.counters.add(Event::TimerRan, has_run.into());
+                self.busy.remove(&key);
+                return;
+            }
+            Answer::Refused(OverShare { .. }) => {
+                self.queue(&attempt).ask_from = context.now + interval;
+                self.busy.remove(&key);
+                return;
+            }
+            Answer::Decided(_, Err(abort)) if !attempt.postpones => {
+                (format!("{}: {}", <&str>::from(abort.code), abort.message), MAX_BACKOFF_MS)
+            }
+            Answer::Refused(
+                refusal @ (PartitionUnavailable(_) | DiskFull(_) | HotKey { .. } | Stale),
+            ) if !attempt.postpones => {
+                (format!("{}: {refusal}", refusal.code()), MAX_REFUSED_BACKOFF_MS)
+            }
+            _ => {
+                self.queue(&attempt).ask_from = context.now + interval;
+                return self.resting.push_back((context.now + REST_INTERVALS * interval, key));
+            }
+        };
+        context.counters.count(Event::TimerFailed);
+        tracing::debug!(timer = %key, reason, "a timer is postponed");
+        let Timer { module, procedure, .. } = &attempt.entry.timer;
+        let note =
+            format!("a timer of `{module}.{procedure}` has failed: run lockstep timers --failing");
+        self.last_failure = Some((context.now + NOTED_INTERVALS * interval, note));
+        let txn = attempt.entry.postpone(&reason, max_backoff_ms, nonce(context));
+        self.ready.push((Attempt { postpones: true, ..attempt }, txn));
+    }
+
+    pub fn note(&self, now: Time) -> Option<String> {
+        self.last_failure.as_ref().filter(|(until, _)| now < *until).map(|(_, note)| note.clone())
+    }
+}
+
+fn nonce(context: &mut Context) -> u128 {
+    u128::from(context.boot) << 64 | u128::from(context.random.u64(..))
+}
