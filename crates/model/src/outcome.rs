@@ -24,7 +24,10 @@ pub enum ExecResult {
     /// The copy reached the order after its deadline. Nothing was written or recorded.
     Expired,
     /// The id belongs to a different request. Nothing was written or recorded.
-    IdReused,
+    IdReused {
+        /// Whether that request's record is from format 13, and so expires whatever the kind of its id.
+        is_migrated: bool,
+    },
     /// A [recall](crate::txn::Op::Recall) found no record. Nothing was written or recorded.
     NotOnRecord,
     /// A change to the catalog named a version so old that nothing tells whether an earlier copy

@@ -188,7 +188,7 @@ impl Audit {
             Answer::Refused(refusal) => {
                 if *refusal == Refusal::IdReused {
                     assert!(
-                        runs.any(|run| run.exec_result == ExecResult::IdReused),
+                        runs.any(|run| matches!(run.exec_result, ExecResult::IdReused { .. })),
                         "{}",
                         unfounded()
                     );
@@ -243,7 +243,7 @@ fn count(run: &Run, tally: &mut Tally) {
         ExecResult::Stale(_) => tally.saw(Seen::RunStale),
         ExecResult::OverAllowance => tally.saw(Seen::OverAllowance),
         ExecResult::Expired => tally.saw(Seen::CopyExpired),
-        ExecResult::IdReused => tally.saw(Seen::IdReused),
+        ExecResult::IdReused { .. } => tally.saw(Seen::IdReused),
         ExecResult::DateAhead => tally.saw(Seen::DateAhead),
         ExecResult::WindowEnded => tally.saw(Seen::WindowEnded),
         ExecResult::NeverRan => tally.saw(Seen::NeverRan),

@@ -64,3 +64,33 @@ fn a_copy_that_waits_out_a_pause_until_its_id_is_forgotten_does_not_run_again() 
     assert!(matches!(first, Answer::Decided(_, Ok(_))), "{first:?}");
     assert!(matches!(second, Answer::Refused(_) | Answer::Unknown), "{second:?}");
 }
+
+/// Sends a different request under a recorded id. The replicas are paused until it has two copies in the log.
+fn reuse_an_id(is_dated: bool, receipt_retention: Option<Duration>) -> Answer {
+    let mut scenario = Scenario::calm(1, TOPOLOGY);
+    scenario.settings.receipt_retention = receipt_retention;
+    scenario.settings.copy_lifetime = Duration::from_secs(2);
+    scenario.settings.request_ttl = Duration::from_secs(3);
+    let mut world = running(scenario);
+    world.run_for(5 * SECOND);
+    if is_dated {
+        world.use_dated_ids();
+    }
+    let first = payment(&mut world, "{wallet}rent");
+    let first = world.submit(HERE, &first, Wait::Outcome, SECOND);
+    assert!(matches!(answer_to(&mut world, first), Answer::Decided(_, Ok(_))));
+
+    let op = Op::Update { checks: Vec::new(), mutations: vec![Mutation::Delete("wallet".into())] };
+    let other = world.seal(Draft { id: Some("{wallet}rent".into()), accesses: Vec::new(), op });
+    let other = world.submit(HERE, &other, Wait::Outcome, 5 * SECOND);
+    TOPOLOGY.replicas().for_each(|node| world.pause(node, SECOND));
+    answer_to(&mut world, other)
+}
+
+#[test]
+fn a_reused_id_is_refused_however_many_copies_it_has_unless_its_receipt_may_expire() {
+    let (refused, retention) = (Answer::Refused(Refusal::IdReused), Some(Duration::from_secs(3)));
+    assert_eq!(reuse_an_id(false, None), refused);
+    assert_eq!(reuse_an_id(true, retention), refused);
+    assert_eq!(reuse_an_id(false, retention), Answer::Unknown);
+}

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use lockstep_consensus::{Group, Learner, generation_of};
 use lockstep_model::{
-    ConfigChange, Epoch, Event, LaneId, NodeId, PartitionId, Time, Zone,
+    ConfigChange, Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Time, Zone,
     log::{Cut, EpochRecord, SealedRecord},
     message::Order,
     moves::Wishes,
@@ -34,6 +34,8 @@ use crate::{
     context::Context,
     path::{Pacer, Urgency},
 };
+
+const FIRST_HORIZON: LogTime = LogTime { millis: 1 };
 
 pub struct EpochMember {
     pub group: Group,
@@ -66,6 +68,8 @@ struct LeaderState {
     cut_at: Time,
     /// The moment that `last.time` stands for.
     clock: Time,
+    /// If there is a horizon of receipts, its first epoch is no later than this.
+    horizon_since: LogTime,
     announced: u64,
     conductor: Conductor,
 }
@@ -233,9 +237,11 @@ impl EpochMember {
     fn begin_leader_state(&self, context: &Context) -> LeaderState {
         let log = self.group.log();
         let genesis = || EpochRecord::genesis(context.topology, &context.settings.genesis).seal();
+        let last = self.newest_record().unwrap_or_else(genesis);
         LeaderState {
             term: self.group.term(),
-            last: self.newest_record().unwrap_or_else(genesis),
+            horizon_since: last.time,
+            last,
             cut_at: Time::default(),
             clock: context.now,
             announced: log.base().index,
@@ -306,10 +312,21 @@ impl EpochMember {
         let step = elapsed.min(tuning.max_time_step);
         let Some(wall_ms) = self.wall_clocks.agreed_ms(last, step, context) else { return };
         let time = last.time + step;
+        // Gateways take receipts for permanent until there is a horizon. So the first horizon passes no
+        // receipt, and stands until the copies that were sent before it have expired.
+        let mut horizon = context.settings.receipt_horizon(time);
+        if last.receipts_since < FIRST_HORIZON {
+            leader_state.horizon_since = time;
+        }
+        if last.receipts_since <= FIRST_HORIZON
+            && time <= leader_state.horizon_since + context.settings.copy_lifetime
+        {
+            horizon = horizon.min(FIRST_HORIZON);
+        }
         let mut record = EpochRecord {
             epoch: last.epoch.next(),
             time,
-            receipts_since: context.settings.receipt_horizon(time).max(last.receipts_since),
+            receipts_since: horizon.max(last.receipts_since),
             wall_ms,
             config_version: last.config_version + u32::from(self.config_change.is_some()),
             config_change: self.config_change.take(),
