@@ -26,6 +26,8 @@ use crate::{
 };
 
 const MAX_ATTEMPTS: u32 = 4;
+const MAX_BATCH: u64 = 16;
+const TIMEOUTS_US: [Micros; 5] = [3 * MS, 50 * MS, 500 * MS, 2 * SECOND, 6 * SECOND];
 
 pub struct Clients {
     workload: Workload,
@@ -115,10 +117,7 @@ impl World {
         wait: Wait,
         timeout_us: Micros,
     ) -> SubmissionId {
-        let tenant = match self.scenario.tenants {
-            0 => Tenant::ANYONE,
-            count => Tenant(self.dice.between(1, count.into()) as u32),
-        };
+        let tenant = self.any_tenant();
         self.submit_as(tenant, via, txn, wait, timeout_us)
     }
 
@@ -204,7 +203,12 @@ impl World {
             0 if dice.percent(30) => workload::deploy(1, 0),
             version => workload.draft(kind, version),
         };
-        self.after(gap_us, Event::NewRequest);
+        let has_fellows =
+            self.scenario.batch_percent > 0 && workload.dice.percent(self.scenario.batch_percent);
+        let count = if has_fellows { workload.dice.between(2, MAX_BATCH) } else { 0 };
+        let version = self.oracle.version_of(MODULE);
+        let fellows = Vec::from_iter((0..count).map(|_| workload.draft(kind, version)));
+        self.after(gap_us * (1 + count), Event::NewRequest);
 
         let has_deadline =
             draft.id.as_ref().is_some_and(|id| id.ends_with(workload::RANDOM.as_bytes()));
@@ -217,6 +221,36 @@ impl World {
             self.after(hedge_us, Event::Attempt(attempt.clone().into()));
         }
         self.attempt(attempt);
+        if !fellows.is_empty() {
+            let seal = |draft| Attempt { txn: self.seal(draft), number: 1 };
+            let attempts = Vec::from_iter(fellows.into_iter().map(seal));
+            self.send_together(attempts);
+        }
+    }
+
+    /// Sends requests as one message of a pipeline does: at once, with one token, to one sequencer.
+    fn send_together(&mut self, attempts: Vec<Attempt>) {
+        let (Some(via), tenant) = (self.any_open_sequencer(), self.any_tenant()) else { return };
+        let timeout_us = self.dice.pick(&TIMEOUTS_US);
+        for attempt in attempts {
+            let submission_id =
+                self.submit_as(tenant, via, &attempt.txn, Wait::Outcome, timeout_us);
+            self.clients.waiting.insert(submission_id, attempt);
+        }
+    }
+
+    fn any_open_sequencer(&mut self) -> Option<NodeId> {
+        let sequencers = self.scenario.topology.sequencers();
+        let is_open = |it: &Machine| it.process.is_some() && self.now >= it.reserved_until;
+        let up: Vec<_> = sequencers.filter(|&node| is_open(self.machine(node))).collect();
+        (!up.is_empty()).then(|| self.dice.pick(&up))
+    }
+
+    fn any_tenant(&mut self) -> Tenant {
+        match self.scenario.tenants {
+            0 => Tenant::ANYONE,
+            count => Tenant(self.dice.between(1, count.into()) as u32),
+        }
     }
 
     pub(crate) fn attempt(&mut self, attempt: Attempt) {
@@ -227,13 +261,9 @@ impl World {
         {
             self.date(&attempt.txn);
         }
-        let sequencers = self.scenario.topology.sequencers();
-        let is_open = |it: &Machine| it.process.is_some() && self.now >= it.reserved_until;
-        let up: Vec<_> = sequencers.filter(|&node| is_open(self.machine(node))).collect();
-        if !up.is_empty() {
-            let via = self.dice.pick(&up);
+        if let Some(via) = self.any_open_sequencer() {
             let wait = if self.dice.percent(20) { Wait::Saved } else { Wait::Outcome };
-            let timeout_us = self.dice.pick(&[3 * MS, 50 * MS, 500 * MS, 2 * SECOND, 6 * SECOND]);
+            let timeout_us = self.dice.pick(&TIMEOUTS_US);
             let submit = |world: &mut World| world.submit(via, &attempt.txn, wait, timeout_us);
             // Some clients still have the address of a machine that has been replaced.
             let is_stale = self.replaced_running() > 0 && self.dice.percent(50);

@@ -60,6 +60,8 @@ pub struct Scenario {
     pub tenants: u32,
     pub kinds: EnumMap<Kind, u64>,
     pub request_gap_us: Micros,
+    /// How often a request is followed by a batch of its kind. A longer gap makes up for that.
+    pub batch_percent: u64,
 }
 
 /// What every link does to messages until the world is healed.
@@ -189,6 +191,7 @@ impl Scenario {
             tenants: dice.pick(&[0, 0, 1, 2, 3]),
             kinds,
             request_gap_us: dice.spread(3 * MS, 40 * MS),
+            batch_percent: id_dice.pick(&[0, 5, 30]),
         }
     }
 
@@ -273,6 +276,7 @@ impl Scenario {
                 u64::from(!is_large && !is_on_fees && !is_special)
             }),
             request_gap_us: 5 * MS,
+            batch_percent: 0,
         }
     }
 }

@@ -77,12 +77,15 @@ impl Gateway {
 
     fn is_owed_a_recall(&self, slot: usize, refusal: Refusal) -> bool {
         let request = &self.requests[slot];
-        let has_room = || !refusal.is_shed() || self.requests.shed_recalls(slot) < MAX_SHED_RECALLS;
         request.submission.may_be_repeat
             && request.submission_id.is_some()
             && refusal.retryable()
             && refusal != Refusal::DateAhead
-            && has_room()
+            && self.has_room_to_recall(slot, refusal)
+    }
+
+    pub(super) fn has_room_to_recall(&self, slot: usize, refusal: Refusal) -> bool {
+        !refusal.is_shed() || self.requests.shed_recalls(slot) < MAX_SHED_RECALLS
     }
 }
 

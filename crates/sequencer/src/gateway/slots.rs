@@ -48,14 +48,14 @@ impl<T> Slots<T> {
     }
 
     #[inline]
-    pub fn remove(&mut self, slot: usize) {
-        assert!(self.is_taken(slot), "the slot is free already");
-        self.values[slot] = None;
+    pub fn remove(&mut self, slot: usize) -> T {
+        let value = self.values[slot].take().expect("the slot is taken");
         self.taken[slot / WORD_BITS] &= !(1 << (slot % WORD_BITS));
         (self.first_open, self.len) = (self.first_open.min(slot / WORD_BITS), self.len - 1);
         while self.values.len().checked_sub(1).is_some_and(|last| !self.is_taken(last)) {
             self.values.truncate(self.values.len() - 1);
         }
+        value
     }
 
     #[inline]

@@ -21,7 +21,7 @@ use lockstep_model::{
     stages::{ReplicaTimes, Stage, StageTimes},
 };
 
-use super::{Gateway, Handle};
+use super::{Gateway, Handle, Request, request::RiderId};
 use crate::context::Context;
 
 /// The moments that all the requests of a batch share.
@@ -81,14 +81,18 @@ impl Gateway {
     #[cold]
     pub(super) fn report_stages(
         &mut self,
-        handle: Handle,
+        (handle, rider): (Handle, Option<RiderId>),
         timeline: Timeline,
         replica: ReplicaTimes,
         context: &mut Context,
     ) {
-        let Some(request) = self.requests.find(handle) else { return };
-        if let Some(submission_id) = request.submission_id {
-            let times = timeline.stages(request.arrived, replica, context.now);
+        let Some(&mut Request { submission_id, arrived, .. }) = self.requests.find(handle) else {
+            return;
+        };
+        if let Some(submission_id) =
+            rider.map(|it| self.requests[it].submission_id).or(submission_id)
+        {
+            let times = timeline.stages(arrived, replica, context.now);
             context.effects.stage_times.push((submission_id, times));
         }
     }
