@@ -54,7 +54,6 @@ fn a_burst_that_must_wait_at_gates_stays_in_convoys() {
 #[test]
 fn a_rider_that_passes_its_allowance_runs_again_alone() {
     let mut world = running();
-    let before = world.tally().counters.get(Event::LeftSentConvoy);
     let sent = [100, 100, 2_000_000, 100].map(|fuel| {
         let args = vec!["{spin}".into(), fuel.to_string().into()];
         let op =
@@ -63,7 +62,8 @@ fn a_rider_that_passes_its_allowance_runs_again_alone() {
     });
     world.run_for(SECOND);
     assert!(sent.iter().all(|&it| has_committed(&world, it)));
-    assert_eq!(world.tally().counters.get(Event::LeftSentConvoy) - before, 1);
+    let counters = world.sequencer_status(VIA).unwrap().counters;
+    assert_eq!([Event::InConvoy, Event::LeftSentConvoy].map(|it| counters.get(it)), [4, 1]);
 }
 
 #[test]

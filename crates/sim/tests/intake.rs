@@ -65,8 +65,9 @@ fn a_copy_that_waits_out_a_pause_until_its_id_is_forgotten_does_not_run_again() 
     assert!(matches!(second, Answer::Refused(_) | Answer::Unknown), "{second:?}");
 }
 
-/// Sends a different request under a recorded id. The replicas are paused until it has two copies in the log.
-fn reuse_an_id(is_dated: bool, receipt_retention: Option<Duration>) -> Answer {
+/// Sends a different request under a recorded id. Its lane's leader stops after `delay_us`, which may
+/// leave two copies in the log.
+fn reuse_an_id(is_dated: bool, receipt_retention: Option<Duration>, delay_us: Micros) -> Answer {
     let mut scenario = Scenario::calm(1, TOPOLOGY);
     scenario.settings.receipt_retention = receipt_retention;
     scenario.settings.copy_lifetime = Duration::from_secs(2);
@@ -82,15 +83,22 @@ fn reuse_an_id(is_dated: bool, receipt_retention: Option<Duration>) -> Answer {
 
     let op = Op::Update { checks: Vec::new(), mutations: vec![Mutation::Delete("wallet".into())] };
     let other = world.seal(Draft { id: Some("{wallet}rent".into()), accesses: Vec::new(), op });
-    let other = world.submit(HERE, &other, Wait::Outcome, 5 * SECOND);
-    TOPOLOGY.replicas().for_each(|node| world.pause(node, SECOND));
+    let leads = |&node: &NodeId| world.sequencer_status(node).unwrap().lane_leader;
+    let leader = TOPOLOGY.sequencers().find(leads).unwrap();
+    let via = NodeId::Sequencer(LaneId(0), leader.zone().plus(1));
+    let other = world.submit(via, &other, Wait::Outcome, 5 * SECOND);
+    world.run_for(delay_us);
+    world.pause(leader, SECOND);
     answer_to(&mut world, other)
 }
 
 #[test]
 fn a_reused_id_is_refused_however_many_copies_it_has_unless_its_receipt_may_expire() {
     let (refused, retention) = (Answer::Refused(Refusal::IdReused), Some(Duration::from_secs(3)));
-    assert_eq!(reuse_an_id(false, None), refused);
-    assert_eq!(reuse_an_id(true, retention), refused);
-    assert_eq!(reuse_an_id(false, retention), Answer::Unknown);
+    let delays_us = (0..10).map(|step| step * 1000);
+    assert!(delays_us.clone().any(|it| reuse_an_id(false, retention, it) == Answer::Unknown));
+    for delay_us in delays_us {
+        assert_eq!(reuse_an_id(false, None, delay_us), refused);
+        assert_eq!(reuse_an_id(true, retention, delay_us), refused);
+    }
 }
