@@ -79,10 +79,15 @@ pub fn choose(
 
     choose_beat_hosts(sets, heat, loads, is_down);
 
-    let mut cadences = BTreeMap::new();
-    for set in sets.iter_mut() {
-        set.cadence = *cadences.entry(set.family).or_insert(Cadence(set.host));
+    // Sets that are about as busy take turns at being the busiest, and the cadence must not follow that.
+    let mut families = BTreeMap::new();
+    for set in sets.iter() {
+        let (most_work, host) = families.entry(set.family).or_insert((set.work, set.host));
+        if 3 * set.work > 2 * *most_work {
+            *host = set.host.min(*host);
+        }
     }
+    sets.iter_mut().for_each(|set| set.cadence = Cadence(families[&set.family].1));
     let has_moved = |set: &&Set| {
         busiest(set).seat.is_some_and(|old| old.host != set.host && old.since <= settled)
     };
