@@ -141,6 +141,9 @@ pub struct Args {
     /// How long a burst lasts.
     #[arg(long, default_value_t = 2, help_heading = REALISM)]
     pub burst_seconds: u32,
+    /// Send every request, even while the cluster asks the client to slow down.
+    #[arg(long, help_heading = REALISM)]
+    pub unthrottled: bool,
 
     /// Be generator I of N, counting from 0. Give them all the same other flags.
     #[arg(long, value_name = "I/N", requires = "run", help_heading = FLEET)]

@@ -12,7 +12,7 @@ use std::{
 };
 
 use fastrand::Rng;
-use lockstep_client::{Answer, Client, Options, Request};
+use lockstep_client::{Answer, Client, Options, Request, THROTTLED};
 use lockstep_model::{PartitionId, Position};
 use slab::Slab;
 use smallvec::SmallVec;
@@ -264,7 +264,9 @@ impl Generator<'_> {
             true => join(&[tag, &names.unique(serial)]),
             false => Text::from_vec(self.client.new_id(tag)),
         };
-        names.request(&flight.op, serial, |tag| flight.id.get_or_insert_with(|| new_id(tag)))
+        let request =
+            names.request(&flight.op, serial, |tag| flight.id.get_or_insert_with(|| new_id(tag)));
+        if self.stage.args.unthrottled { request.unthrottled() } else { request }
     }
 
     fn on_answer(&mut self, ticket: Ticket, answer: Answer, at: Instant) {
@@ -341,6 +343,9 @@ impl Generator<'_> {
                 (Ending::Aborted(wait), Some(format!("aborted: {}", why.message)))
             }
             Answer::Saved(_) => (Ending::Failed, Some("saved, but no outcome in time".into())),
+            Answer::Refused(why) if why.message == THROTTLED => {
+                (Ending::Unsent, Some("unsent: throttled".into()))
+            }
             Answer::Refused(why) => {
                 let ending = if is_unsent(answer) { Ending::Unsent } else { Ending::Refused(wait) };
                 (ending, Some(format!("refused: {}", why.code)))

@@ -8,12 +8,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_api::{self as api, check::Condition, mutation::Change};
-use lockstep_model::{LaneId, LogTime, Slot, Topology, explicit_tag, tag_of};
+use lockstep_model::{
+    LaneId, LogTime, PartitionId, Slot, Topology, explicit_tag, message::fingerprint, tag_of,
+};
 use prost::{Message, encoding};
 
 use crate::{
     Range,
     ids::{self, Id},
+    throttle::CallClass,
 };
 
 // Each operation's field in `api::Request`.
@@ -41,6 +44,8 @@ pub struct Request {
     /// The rank of the list that holds that key. See [`Request::touch`].
     tag_rank: u8,
     writes: bool,
+    /// The fingerprint of its procedure, if it is a call that may be throttled.
+    procedure: Option<u64>,
     /// Why it must not be sent, if it would not do what its caller asked for.
     pub(crate) mistake: Option<&'static str>,
     pub(crate) saved_only: bool,
@@ -167,9 +172,22 @@ impl Request {
     /// The lane that feeds the partition on which the request will probably run: that of its id's
     /// `{tag}`, or else of its first key, or else of its id. `docs/api.md` defines the rule.
     pub(crate) fn home_lane(&self, topology: Topology) -> Option<LaneId> {
+        self.home(topology).map(|home| topology.dispatcher_of(home))
+    }
+
+    pub(crate) fn class(&self, topology: Topology) -> Option<CallClass> {
+        Some((self.procedure?, self.home(topology)?))
+    }
+
+    /// Sends it even while the cluster asks for fewer calls of its procedure.
+    pub fn unthrottled(self) -> Request {
+        Request { procedure: None, ..self }
+    }
+
+    fn home(&self, topology: Topology) -> Option<PartitionId> {
         let candidates = [explicit_tag(&self.id).unwrap_or_default(), &self.tag, &self.id];
         let tag = candidates.into_iter().find(|tag| !tag.is_empty())?;
-        Some(topology.dispatcher_of(topology.partition_of_slot(Slot::of_tag(tag))))
+        Some(topology.partition_of_slot(Slot::of_tag(tag)))
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
@@ -319,7 +337,8 @@ impl Call {
     pub fn new(procedure: &str) -> Call {
         let mut body = Vec::with_capacity(192);
         append(&mut body, 1, procedure.as_bytes());
-        Call { request: Request::new(CALL, body), declares: false }
+        let procedure = Some(fingerprint(procedure.as_bytes()));
+        Call { request: Request { procedure, ..Request::new(CALL, body) }, declares: false }
     }
 
     pub fn arg(mut self, arg: impl AsRef<[u8]>) -> Call {

@@ -365,3 +365,30 @@ async fn a_large_cluster_is_first_asked_a_few_nodes_at_a_time() {
     }
     assert!(started.elapsed() >= Duration::from_millis(400), "all were asked at once");
 }
+
+#[tokio::test]
+async fn a_client_that_is_told_to_slow_down_holds_back_only_that_procedure_on_that_partition() {
+    let cluster = Cluster::start(2).await;
+    let client = cluster.client(Options::default()).await;
+    cluster.set_all(Manner::SlowDown);
+    let call = |procedure, lane| Request::from(Call::new(procedure).write(cluster.key_in(lane)));
+    let others = [call("shop.view", 0), call("shop.trade", 1), call("shop.trade", 0).unthrottled()];
+    let is_held_back = |it: &Answer| it.reason().unwrap().message == lockstep_client::THROTTLED;
+    // On a busy machine, the throttle may end between two rounds.
+    for _ in 0..60 {
+        let round = vec![call("shop.trade", 0); 200].into_iter().chain(others.clone());
+        let answers = join_all(round.map(|it| client.execute(it))).await;
+        assert!(
+            answers.iter().all(|it| matches!(it, Answer::Refused(_)) && code(it) == "overloaded")
+        );
+        assert!(!answers[200..].iter().any(is_held_back));
+        if let Some(held_back) = answers.iter().find(|it| is_held_back(it)) {
+            assert_eq!(held_back.retry_after(), Some(Duration::from_millis(250)));
+            cluster.set_all(Manner::Commit);
+            tokio::time::sleep(Duration::from_millis(250)).await;
+            client.execute(call("shop.trade", 0)).await.committed().unwrap();
+            return;
+        }
+    }
+    panic!("every call was sent");
+}

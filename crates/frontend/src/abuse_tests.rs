@@ -501,6 +501,6 @@ fn the_refusals_of_a_pipeline_fit_in_what_it_has_reserved() {
     let message = api::Requests { requests: vec![request; 1000] }.encode_to_vec();
     let flood = stream::repeat(Ok(message.into()));
     let mut pipeline = Pipeline::new(frontend.clone(), Client::anyone(&frontend), flood);
-    let refusals = pipeline.next().now_or_never().unwrap().unwrap().unwrap();
+    let refusals = pipeline.next().now_or_never().unwrap().unwrap().unwrap().decode();
     assert!(refusals.encoded_len() <= SEND_BUFFER_BYTES / 2, "{}", refusals.encoded_len());
 }

@@ -32,7 +32,7 @@ use crate::{
     wire,
 };
 
-const HEADER_BYTES: usize = 5;
+pub const HEADER_BYTES: usize = 5;
 /// How long a pipeline waits for room for a large message. Its earlier requests soon make some.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(5);
 const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(5);

@@ -209,7 +209,7 @@ fn a_pipeline_refuses_the_requests_for_whose_answers_there_would_be_no_room() {
     let flood = stream::repeat(Ok(message.into()));
     let mut pipeline = Pipeline::new(frontend.clone(), client.clone(), flood);
     let refusals =
-        (0..1000).find_map(|_| pipeline.next().now_or_never()).unwrap().unwrap().unwrap();
+        (0..1000).find_map(|_| pipeline.next().now_or_never()).unwrap().unwrap().unwrap().decode();
 
     assert_eq!(refusals.answers[0].reason.as_ref().unwrap().code, "overloaded");
     assert_eq!(refusals.answers[0].reason.as_ref().unwrap().retry_after_ms, 100);

@@ -85,6 +85,11 @@ impl Vitals {
         }
     }
 
+    /// For requests that the core has had refused for it.
+    pub(crate) fn refused_early(&mut self, code: &'static str, count: u64) {
+        *self.totals.refusals.entry(code).or_default() += count;
+    }
+
     /// A sampled request has waited for `wait`, and the core has timed its own part of that.
     pub fn sampled(&mut self, times: StageTimes, wait: Duration) {
         self.totals.stages.add(times, wait);

@@ -4,7 +4,7 @@
 //! This reader takes only a well-formed call. It leaves any other request to [`wire`](crate::wire),
 //! which decodes it or says what is wrong. The field numbers are those of `lockstep.proto`.
 
-use lockstep_model::txn::Access;
+use lockstep_model::txn::{Access, AccessKind};
 use prost::encoding::{WireType, decode_varint};
 
 use crate::convert::{Call, Head, MAX_ITEMS};
@@ -48,6 +48,22 @@ impl<'a> Fields<'a> {
 /// Takes an encoded `Request`.
 #[inline]
 pub fn read(request: &[u8]) -> Option<(Head<'_>, Call<'_>)> {
+    let (mut args, mut accesses) =
+        (Vec::with_capacity(USUAL_ITEMS), Vec::with_capacity(USUAL_ITEMS));
+    let add_access =
+        |key: &[u8], prefix, kind| accesses.push(Access { key: key.into(), prefix, kind });
+    let (head, procedure, discover) = visit(request, |arg| args.push(arg.into()), add_access)?;
+    Some((head, Call { procedure: str::from_utf8(procedure).ok()?, args, accesses, discover }))
+}
+
+/// Shows each argument of an encoded `Request`, and the fields of each [`Access`]. Gives the procedure's
+/// name, and whether the call discovers its keys.
+#[inline]
+pub fn visit(
+    request: &[u8],
+    mut on_arg: impl FnMut(&[u8]),
+    mut on_access: impl FnMut(&[u8], bool, AccessKind),
+) -> Option<(Head<'_>, &[u8], bool)> {
     let (mut fields, mut head, mut call) =
         (Fields { rest: request, seen: 0 }, Head::default(), None);
     while let Some(field) = fields.next() {
@@ -62,31 +78,26 @@ pub fn read(request: &[u8]) -> Option<(Head<'_>, Call<'_>)> {
             _ => return None,
         }
     }
-    Some((head, read_call(call?)?))
-}
-
-#[inline]
-fn read_call(encoded: &[u8]) -> Option<Call<'_>> {
-    let mut fields = Fields { rest: encoded, seen: 0 };
-    let (args, accesses) = (Vec::with_capacity(USUAL_ITEMS), Vec::with_capacity(USUAL_ITEMS));
-    let mut call = Call { args, accesses, ..Call::default() };
-    while let Some(field) = fields.next() {
-        match field {
-            (1, BYTES, false) => call.procedure = str::from_utf8(fields.bytes()?).ok()?,
-            (2, BYTES, _) => call.args.push(fields.bytes()?.into()),
-            (3, BYTES, _) => call.accesses.push(Access::read(fields.bytes()?)),
-            (4, BYTES, _) => call.accesses.push(Access::write(fields.bytes()?)),
-            (5, BYTES, _) => call.accesses.push(Access::read(fields.bytes()?).as_prefix()),
-            (6, BYTES, _) => call.accesses.push(Access::write(fields.bytes()?).as_prefix()),
-            (7, NUMBER, false) => call.discover = fields.number()? != 0,
-            (8, BYTES, _) => call.accesses.push(Access::deposit(fields.bytes()?)),
-            _ => return None,
-        }
-        if call.args.len() + call.accesses.len() >= MAX_ITEMS {
-            return None;
+    let mut fields = Fields { rest: call?, seen: 0 };
+    let (mut procedure, mut discover) = (&[][..], false);
+    for _ in 0..MAX_ITEMS {
+        match fields.next() {
+            None => return Some((head, procedure, discover)),
+            Some((1, BYTES, false)) => procedure = fields.bytes()?,
+            Some((2, BYTES, _)) => on_arg(fields.bytes()?),
+            Some((7, NUMBER, false)) => discover = fields.number()? != 0,
+            Some((list @ (3..=6 | 8), BYTES, _)) => {
+                let kind = match list {
+                    3 | 5 => AccessKind::Read,
+                    4 | 6 => AccessKind::Write,
+                    _ => AccessKind::Deposit,
+                };
+                on_access(fields.bytes()?, matches!(list, 5 | 6), kind)
+            }
+            _ => break,
         }
     }
-    Some(call)
+    None
 }
 
 #[cfg(test)]

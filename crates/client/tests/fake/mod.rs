@@ -27,6 +27,7 @@ pub enum Manner {
     Refuse(&'static str),
     /// Has no record of any dated id, and cannot tell whether it ran.
     Forget,
+    SlowDown,
     Silent,
     /// Keeps its stream lively, but answers none of the requests.
     Dawdle,
@@ -202,6 +203,7 @@ impl Node {
             Manner::Commit | Manner::Diverge => (api::Status::Committed, ""),
             Manner::Save => (api::Status::Saved, ""),
             Manner::Refuse(code) => (api::Status::Refused, code),
+            Manner::SlowDown => (api::Status::Refused, "overloaded"),
             Manner::Forget => (api::Status::Unknown, "forgotten"),
             Manner::Silent | Manner::Dawdle | Manner::CutOff => return None,
             Manner::HangUp => return Some(Err(Status::unavailable("dying"))),
@@ -214,6 +216,7 @@ impl Node {
             api::Answer {
                 sequence: request.sequence,
                 leader_zone: state.leader_zone,
+                slow_down: state.manner == Manner::SlowDown,
                 log_time_ms: state.present_ms,
                 status: status.into(),
                 position: matches!(status, api::Status::Committed | api::Status::Saved)

@@ -1,0 +1,244 @@
+//! Refuses the excess of a [`Flood`] before it is decoded.
+//!
+//! After each turn, the core publishes its floods and the room that each has. A call is recognised as
+//! part of a flood by a look at its bytes, which allocates nothing. It takes one place from each flood that
+//! it belongs to, and is refused if one of them has none left. The refusal is the one that the gateway
+//! gave, and is encoded only once.
+//!
+//! Threads may race for the last places. That is harmless, since the gateway judges every request that passes.
+
+use std::sync::{
+    Arc, Mutex,
+    atomic::{AtomicI64, AtomicU64, Ordering::Relaxed},
+};
+
+use lockstep_api as api;
+use lockstep_model::{
+    PartitionId, Placement, Tenant, explicit_tag,
+    message::{GateId, fingerprint},
+    txn::AccessKind,
+};
+use lockstep_sequencer::{Answer, Flood, Submission};
+use prost::Message;
+use smallvec::SmallVec;
+
+use crate::{Vitals, convert, wire_call};
+
+/// A longer call may be heavy, and so belong to another flow.
+const MAX_CALL_BYTES: usize = 1024;
+
+#[derive(Default)]
+pub struct Floods {
+    /// `None` while there is no flood.
+    current: Mutex<Option<Arc<FloodList>>>,
+    /// Since the process started.
+    pub(crate) refusals: AtomicU64,
+}
+
+pub(crate) struct FloodList {
+    placement: Placement,
+    entries: Vec<Entry>,
+}
+
+struct Entry {
+    flood: Flood,
+    room: AtomicI64,
+    /// Since the core last counted them.
+    refusals: AtomicU64,
+    /// Without `slow_down`, and with it.
+    answers: [EarlyRefusal; 2],
+}
+
+/// An answer without its sequence.
+pub(crate) struct EarlyRefusal {
+    pub answer: api::Answer,
+    pub encoded: Vec<u8>,
+}
+
+impl Floods {
+    /// Only the core's thread calls this.
+    pub fn publish<'a>(
+        &self,
+        placement: &Placement,
+        floods: impl Iterator<Item = (&'a Flood, u64)> + Clone,
+    ) {
+        let is_same = |list: &FloodList| {
+            let known = list.entries.iter().map(|it| &it.flood);
+            list.placement.version() == placement.version()
+                && known.eq(floods.clone().map(|it| it.0))
+        };
+        match self.current() {
+            None if floods.clone().next().is_none() => {}
+            Some(list) if is_same(&list) => list
+                .entries
+                .iter()
+                .zip(floods)
+                .for_each(|(it, (_, room))| it.room.store(room as i64, Relaxed)),
+            _ => {
+                let list = FloodList {
+                    placement: placement.clone(),
+                    entries: floods.map(Entry::new).collect(),
+                };
+                *self.current.lock().unwrap() = (!list.entries.is_empty()).then(|| list.into());
+            }
+        }
+    }
+
+    /// Adds the latest refusals to the node's totals.
+    pub fn count_refusals(&self, vitals: &mut Vitals) {
+        for entry in self.current().iter().flat_map(|list| &list.entries) {
+            let count = entry.refusals.swap(0, Relaxed);
+            self.refusals.fetch_add(count, Relaxed);
+            vitals.refused_early(entry.flood.refusal.code(), count);
+        }
+    }
+
+    pub(crate) fn current(&self) -> Option<Arc<FloodList>> {
+        self.current.lock().unwrap().clone()
+    }
+}
+
+impl Entry {
+    fn new((flood, room): (&Flood, u64)) -> Entry {
+        let answers = [false, true].map(|slow_down| {
+            let answer =
+                api::Answer { slow_down, ..convert::answer(Answer::Refused(flood.refusal)) };
+            EarlyRefusal { encoded: answer.encode_to_vec(), answer }
+        });
+        Entry { flood: flood.clone(), room: (room as i64).into(), refusals: 0.into(), answers }
+    }
+}
+
+impl FloodList {
+    /// Takes an encoded `Request`. If it is to be refused, gives its sequence and the refusal.
+    #[inline]
+    pub fn refusal_of(&self, request: &[u8], tenant: Tenant) -> Option<(u64, &EarlyRefusal)> {
+        let of_tenant = self.entries.iter().filter(|it| it.flood.tenant == tenant);
+        of_tenant.clone().next().filter(|_| request.len() <= MAX_CALL_BYTES)?;
+        let has_keys = of_tenant.clone().any(|it| !it.flood.keys.is_empty());
+        let mut partitions = SmallVec::<[PartitionId; 16]>::new();
+        let mut written = SmallVec::<[u64; 8]>::new();
+        let note_access = |key: &[u8], _, kind| {
+            partitions.push(self.placement.partition_of(key));
+            if has_keys && kind == AccessKind::Write {
+                written.push(fingerprint(key));
+            }
+        };
+        let (head, name, discovers) = wire_call::visit(request, |_| {}, note_access)?;
+        if discovers || partitions.is_empty() {
+            return None;
+        }
+        let dot = name.iter().position(|&byte| byte == b'.')?;
+        let kind = Submission::kind_of_call(&name[..dot], &name[dot + 1..]);
+        let home = (!head.id.is_empty()).then(|| self.placement.partition_of(head.id));
+        partitions.extend(home);
+        let floods = of_tenant.filter(|Entry { flood, .. }| {
+            flood.kind == kind
+                && partition_behind(flood.gate).is_none_or(|it| partitions.contains(&it))
+                && (flood.keys.is_empty() || flood.keys.iter().any(|key| written.contains(key)))
+        });
+        let Some(Entry { flood, refusals, answers, .. }) =
+            floods.clone().find(|it| it.room.load(Relaxed) <= 0)
+        else {
+            floods.for_each(|it| _ = it.room.fetch_sub(1, Relaxed));
+            return None;
+        };
+        refusals.fetch_add(1, Relaxed);
+        // A client can tell its calls apart only by their procedure and the tag of their id.
+        let is_at_home = |it| Some(it) == home && explicit_tag(head.id).is_some();
+        let slow_down =
+            flood.keys.is_empty() && partition_behind(flood.gate).is_none_or(is_at_home);
+        Some((head.sequence, &answers[usize::from(slow_down)]))
+    }
+}
+
+fn partition_behind(gate: GateId) -> Option<PartitionId> {
+    let (GateId::Partition(partition) | GateId::Locks(partition)) = gate else { return None };
+    Some(partition)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, StreamExt, stream};
+    use lockstep_model::Topology;
+    use lockstep_platform::reactor::Reactor;
+    use lockstep_sequencer::Refusal;
+
+    use super::*;
+    use crate::{Client, Command, pipeline::Pipeline, tests::frontend};
+
+    const TOPOLOGY: Topology = Topology { partitions: 2, lanes: 1 };
+    const GATE: GateId = GateId::Partition(PartitionId(0));
+
+    fn key_on(partition: u16, number: usize) -> String {
+        let keys = (0..).map(|it| format!("{{player{it}}}"));
+        keys.filter(|it| TOPOLOGY.partition_of(it.as_bytes()).0 == partition).nth(number).unwrap()
+    }
+
+    /// Its id has the tag of its first key.
+    fn call(procedure: &str, keys: &[(u16, usize)]) -> api::Request {
+        let writes: Vec<bytes::Bytes> = keys.iter().map(|it| key_on(it.0, it.1).into()).collect();
+        let id = writes[0].clone();
+        let call = api::Call { procedure: procedure.into(), writes, ..Default::default() };
+        api::Request {
+            id,
+            operation: Some(api::request::Operation::Call(call)),
+            ..Default::default()
+        }
+    }
+
+    fn flood(tenant: Tenant) -> Flood {
+        let (kind, refusal) = (
+            Submission::kind_of_call(b"shop", b"trade"),
+            Refusal::OverShare { gate: GATE, retry_after_ms: 70 },
+        );
+        Flood { tenant, kind, gate: GATE, keys: SmallVec::new(), refusal }
+    }
+
+    /// Sends the requests on a pipeline. Gives each refusal's sequence, code and `slow_down`.
+    fn refusals(
+        flood: Flood,
+        room: u64,
+        mut requests: Vec<api::Request>,
+    ) -> Vec<(u64, String, bool)> {
+        let frontend = Arc::new(frontend("seq-0-0", &Reactor::new().unwrap()));
+        frontend.commands.floods.publish(&TOPOLOGY.into(), [(&flood, room)].into_iter());
+        requests.iter_mut().zip(0..).for_each(|(request, sequence)| request.sequence = sequence);
+        let count = requests.len();
+        let input = stream::iter([Ok(api::Requests { requests }.encode_to_vec().into())]);
+        let mut pipeline = Pipeline::new(frontend.clone(), Client::anyone(&frontend), input);
+        let answers = pipeline
+            .next()
+            .now_or_never()
+            .map_or(Vec::new(), |it| it.unwrap().unwrap().decode().answers);
+        let submitted: usize = frontend.commands.take().iter().map(Command::submissions).sum();
+        assert_eq!(submitted + answers.len(), count);
+        answers.into_iter().map(|it| (it.sequence, it.reason.unwrap().code, it.slow_down)).collect()
+    }
+
+    #[test]
+    fn only_the_calls_of_a_flood_that_it_has_no_room_for_are_refused() {
+        let requests = vec![
+            call("shop.trade", &[(0, 0)]),
+            call("shop.trade", &[(0, 1)]),
+            call("shop.trade", &[(1, 0)]),
+            call("shop.view", &[(0, 2)]),
+            call("shop.trade", &[(1, 1), (0, 3)]),
+        ];
+        assert_eq!(refusals(flood(Tenant(5)), 0, requests.clone()), []);
+        let expected = [(1, "overloaded".into(), true), (4, "overloaded".into(), false)];
+        assert_eq!(refusals(flood(Tenant::ANYONE), 1, requests), expected);
+    }
+
+    #[test]
+    fn a_flood_on_one_key_spares_the_calls_of_its_procedure_on_others() {
+        let keys = [fingerprint(key_on(0, 0).as_bytes())][..].into();
+        let flood = Flood {
+            keys,
+            refusal: Refusal::HotKey { retry_after_ms: 70 },
+            ..flood(Tenant::ANYONE)
+        };
+        let requests = vec![call("shop.trade", &[(0, 1)]), call("shop.trade", &[(0, 1), (0, 0)])];
+        assert_eq!(refusals(flood, 0, requests), [(1, "hot_key".into(), false)]);
+    }
+}

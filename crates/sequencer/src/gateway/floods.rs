@@ -1,0 +1,125 @@
+//! Tells the frontend which requests it may refuse without decoding them.
+//!
+//! # The problem
+//!
+//! A request that the gateway refuses has been decoded, hashed and handed over, which costs a sequencer
+//! nearly half as much as a commit. In a large overload that would take the processor from the commits.
+//!
+//! # The idea
+//!
+//! Once many requests of a light flow have found a gate full, that flow is a *flood* there. After each
+//! turn, the gateway says how many more of its requests the line has room for, and the frontend refuses the
+//! rest. So there is no rate to estimate, and the line stays as long as it would be otherwise. The flood
+//! ends when its line has been short for a while.
+//!
+//! The frontend cannot see a flow. It recognises a flood by token, procedure and partition, and a hot
+//! flow by its keys too. So the requests that only travel with a flood reach the gateway.
+//!
+//! Invariant: nothing here admits a request, and one that the frontend refuses has no copy.
+
+use std::time::Duration;
+
+use lockstep_model::{
+    Tenant, Time,
+    message::{Class, Flow, GateId},
+};
+use smallvec::SmallVec;
+
+use super::{Charge, Gateway, Refusal, ThrottleReason};
+use crate::context::Context;
+
+/// A flow with fewer refusals costs little, and its repeats are better off with a recall.
+const MIN_REFUSALS: usize = 256;
+/// The frontend compares each request with this many floods, and each of its keys with this many.
+const MAX_FLOODS: usize = 64;
+const MAX_KEYS: usize = 16;
+
+/// Calls of one procedure that have filled their line at a gate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Flood {
+    pub tenant: Tenant,
+    /// See [`Submission::kind_of_call`](super::Submission::kind_of_call).
+    pub kind: u8,
+    pub gate: GateId,
+    /// If there are any fingerprints, only the calls that write one of those keys belong to the flood.
+    pub keys: SmallVec<[u64; 2]>,
+    pub refusal: Refusal,
+}
+
+/// A flow that has lately found a gate full.
+pub struct FullLine {
+    flood: Flood,
+    flow: Flow,
+    work_per_request: u64,
+    refusals: usize,
+    long_at: Time,
+}
+
+impl Gateway {
+    /// Notes that the request in this slot, or its convoy, has no room at the gate.
+    pub(super) fn note_full_line(
+        &mut self,
+        slot: usize,
+        charge: &Charge,
+        (gate, wait): (GateId, Duration),
+        now: Time,
+    ) {
+        let (submission, flow) = (&self.requests[slot].submission, charge.flow);
+        let key = flow.hot.and_then(|_| self.admission.hot_key(submission));
+        if flow.class != Class::Light
+            || flow.hot.is_some() != key.is_some()
+            || !submission.is_ordinary()
+        {
+            return;
+        }
+        let kind = submission.kind;
+        let is_it = |it: &FullLine| (it.flow, it.flood.gate, it.flood.kind) == (flow, gate, kind);
+        if self.full_lines.len() < MAX_FLOODS && !self.full_lines.iter().any(is_it) {
+            let refusal = ThrottleReason::GateFull(gate, flow).refusal(wait);
+            let flood = Flood { tenant: flow.tenant, kind, gate, keys: SmallVec::new(), refusal };
+            self.full_lines.push(FullLine {
+                flood,
+                flow,
+                work_per_request: 1,
+                refusals: 0,
+                long_at: now,
+            });
+        }
+        let Some(line) = self.full_lines.iter_mut().find(|it| is_it(it)) else { return };
+        let keys = &mut line.flood.keys;
+        keys.extend(key.filter(|key| keys.len() < MAX_KEYS && !keys.contains(key)));
+        line.work_per_request = charge.work_per_request(submission, gate).max(1).into();
+        (line.refusals, line.long_at) = (line.refusals + usize::from(charge.count), now);
+    }
+
+    /// Each flood, with the number of its requests that there is room for.
+    pub fn floods<'a>(
+        &'a self,
+        context: &'a Context,
+    ) -> impl Iterator<Item = (&'a Flood, u64)> + Clone {
+        let lines =
+            self.full_lines.iter().filter(|it| it.refusals >= MIN_REFUSALS && !self.draining);
+        lines.map(|line| (&line.flood, line.room(self, context).0.div_ceil(line.work_per_request)))
+    }
+
+    /// Call it a few times a second.
+    pub(super) fn forget_floods(&mut self, context: &Context) {
+        let mut lines = std::mem::take(&mut self.full_lines);
+        lines.retain_mut(|line| {
+            let (free, all) = line.room(self, context);
+            line.long_at = if free < all / 2 { context.now } else { line.long_at };
+            context.now - line.long_at < context.tuning.sequencer.admission.max_throttle_wait
+        });
+        self.full_lines = lines;
+    }
+}
+
+impl FullLine {
+    /// The work that the flood may add to its line, and may have there in all. It gets only three quarters
+    /// of the line, since more is on its way from the frontend.
+    fn room(&self, gateway: &Gateway, context: &Context) -> (u64, u64) {
+        let (used, all) = gateway.admission.room_in_line(self.flood.gate, self.flow, context);
+        let all = all - all / 4;
+        (all.saturating_sub(used), all)
+    }
+}
