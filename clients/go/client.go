@@ -61,7 +61,7 @@ func WithID(id string) Option {
 // Cancelling ctx does not withdraw the request.
 func (c *Client) Execute(ctx context.Context, op Operation, options ...Option) (*Committed, error) {
 	request := build(op, options)
-	answer := deliver(ctx, c.routes, request)
+	answer := deliverUnlessThrottled(ctx, c.routes, request)
 	if answer.Status != pb.Status_STATUS_COMMITTED {
 		return nil, failure(answer, request.Id)
 	}
@@ -74,7 +74,7 @@ func (c *Client) Execute(ctx context.Context, op Operation, options ...Option) (
 func (c *Client) Save(ctx context.Context, op Operation, options ...Option) (Position, error) {
 	request := build(op, options)
 	request.SavedOnly = true
-	answer := deliver(ctx, c.routes, request)
+	answer := deliverUnlessThrottled(ctx, c.routes, request)
 	if answer.Status == pb.Status_STATUS_SAVED || answer.Status == pb.Status_STATUS_COMMITTED {
 		return position(answer.Position), nil
 	}
@@ -116,7 +116,7 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix string) (total int, er
 // that never ran, and no longer can, is refused as expired.
 func (c *Client) LookUp(ctx context.Context, id string) (*Outcome, error) {
 	request := &pb.Request{Id: []byte(id), Operation: &pb.Request_LookUp{LookUp: &pb.LookUp{}}}
-	answer := deliver(ctx, c.routes, request)
+	answer := deliverUnlessThrottled(ctx, c.routes, request)
 	switch found := answer.Found; {
 	case answer.Status != pb.Status_STATUS_COMMITTED:
 		return nil, failure(answer, request.Id)
@@ -175,7 +175,7 @@ func notSent(err error) error {
 }
 
 func (c *Client) modules(ctx context.Context, request *pb.Request) ([]Module, error) {
-	answer := deliver(ctx, c.routes, request)
+	answer := deliverUnlessThrottled(ctx, c.routes, request)
 	if answer.Status != pb.Status_STATUS_COMMITTED {
 		return nil, failure(answer, nil)
 	}

@@ -20,16 +20,24 @@ type topology struct{ partitions, lanes uint32 }
 
 // homeLane gives the lane that feeds the partition on which the request will probably run.
 func (t topology) homeLane(request *pb.Request) int {
+	partition, known := t.home(request)
+	if !known || t.lanes == 0 {
+		return anyLane
+	}
+	return int(partition % t.lanes)
+}
+
+func (t topology) home(request *pb.Request) (partition uint32, known bool) {
 	key := request.Id
 	if explicitTag(key) == nil {
 		if first := firstKey(request); len(first) > 0 {
 			key = first
 		}
 	}
-	if len(key) == 0 || t.partitions == 0 || t.lanes == 0 {
-		return anyLane
+	if len(key) == 0 || t.partitions == 0 {
+		return 0, false
 	}
-	return int(uint32(xxh3.Hash(tagOf(key))%slots) % t.partitions % t.lanes)
+	return uint32(xxh3.Hash(tagOf(key))%slots) % t.partitions, true
 }
 
 func firstKey(request *pb.Request) []byte {

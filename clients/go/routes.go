@@ -51,6 +51,8 @@ type routes struct {
 	open context.Context
 	stop context.CancelFunc
 
+	throttles throttles
+
 	mu sync.Mutex
 	// By name. The random order of a map spreads clients that are mostly idle over the lanes.
 	all map[string]*route

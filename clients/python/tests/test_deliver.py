@@ -12,6 +12,7 @@ import pytest
 
 import lockstep
 from lockstep._operation import build
+from lockstep._throttle import THROTTLED, Throttles
 from lockstep.v1 import lockstep_pb2 as pb
 
 COMMIT = pb.Answer(status=pb.STATUS_COMMITTED)
@@ -265,3 +266,33 @@ def test_a_deploy_that_was_never_sent_is_refused(before: list[pb.Answer]) -> Non
 
     with pytest.raises(lockstep.Refused):
         asyncio.run(story())
+
+
+SLOW_DOWN = pb.Answer(
+    status=pb.STATUS_REFUSED, reason=pb.Reason(code="overloaded", retryable=True), slow_down=True
+)
+
+
+def test_each_outcome_lets_two_more_calls_out_until_the_throttle_ends() -> None:
+    def sent(home: int, now: float) -> int:
+        return sum(not throttles.take_credit(("shop.trade", home), now) for _ in range(1000))
+
+    throttles = Throttles()
+    throttles.learn(("shop.trade", 0), SLOW_DOWN, 0)
+    assert [sent(0, 0), sent(1, 0)] == [64, 1000]
+    for answer in SLOW_DOWN, COMMIT:
+        throttles.learn(("shop.trade", 0), answer, 0)
+    assert [sent(0, 0), sent(0, 1)] == [2, 1000]
+
+
+def test_a_client_that_is_told_to_slow_down_holds_calls_back() -> None:
+    async def story() -> None:
+        async with scripted([], [], answer_to=lambda _: SLOW_DOWN) as client:
+            for _ in range(2000):
+                with pytest.raises(lockstep.Refused) as refusal:
+                    await client.execute(CLAIM)
+                if THROTTLED in str(refusal.value):
+                    return
+        pytest.fail("every call was sent")
+
+    asyncio.run(story())

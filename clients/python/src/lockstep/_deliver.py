@@ -35,6 +35,9 @@ async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.A
         return verdict(pb.STATUS_REFUSED, "invalid", message, retryable=False)
     if routes.history_changed:
         return routes.history_changed
+    call_class = routes.class_of(request)
+    if refusal := routes.throttles.take_credit(call_class, monotonic()):
+        return refusal
     timeout_s = min(timeout_s, TIMEOUT_MAX_S)
     deadline = monotonic() + timeout_s
     try:
@@ -48,6 +51,7 @@ async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.A
         while is_expired(answer) and request.id_is_random and monotonic() < deadline:
             await asyncio.sleep(BACK_OFF_MIN_S)
             answer = await pursue(routes, request, deadline)
+        routes.throttles.learn(call_class, answer, monotonic())
         return answer
     finally:
         routes.room.release()

@@ -9,10 +9,15 @@ SLOTS = 16_384
 
 def home_lane(request: pb.Request, partitions: int, lanes: int) -> int | None:
     """The lane that feeds the partition on which the request will probably run."""
+    partition = home_partition(request, partitions)
+    return partition % lanes if lanes and partition is not None else None
+
+
+def home_partition(request: pb.Request, partitions: int) -> int | None:
     tag = explicit_tag(request.id) or tag_of(first_key(request)) or request.id
-    if not (tag and partitions and lanes):
+    if not (tag and partitions):
         return None
-    return xxh3_64_intdigest(tag) % SLOTS % partitions % lanes
+    return xxh3_64_intdigest(tag) % SLOTS % partitions
 
 
 def first_key(request: pb.Request) -> bytes:

@@ -21,7 +21,8 @@ from . import _fork
 from ._answer import is_expired, is_outcome, verdict
 from ._ids import RecentTime, now
 from ._node import Access, Node, answer_for
-from ._placement import home_lane
+from ._placement import home_lane, home_partition
+from ._throttle import CallClass, Throttles
 from .v1 import lockstep_pb2 as pb
 
 # A sequencer is quiet after twice the usual wait, within these bounds.
@@ -67,6 +68,7 @@ class Routes:
         self.history_changed: pb.Answer | None = None
         self.room = asyncio.Semaphore(MAX_IN_FLIGHT)
         self.time = RecentTime(cluster.request_ttl_s)
+        self.throttles = Throttles()
         self.open = True
         self._follow(cluster)
 
@@ -111,6 +113,9 @@ class Routes:
 
     def home_lane(self, request: pb.Request) -> int | None:
         return home_lane(request, self._partitions, self._lanes)
+
+    def class_of(self, request: pb.Request) -> CallClass:
+        return request.call.procedure, home_partition(request, self._partitions)
 
     def pick(self, home: int | None, out: Collection[Route], last: Route | None) -> Route | None:
         """The route for the next copy. While others are out, only one that may rescue it."""

@@ -197,7 +197,7 @@ class Position(_message.Message):
     def __init__(self, epoch: _Optional[int] = ..., index: _Optional[int] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("sequence", "status", "position", "reason", "result", "rows", "modules", "found", "leader_zone", "log_time_ms", "history")
+    __slots__ = ("sequence", "status", "position", "reason", "result", "rows", "modules", "found", "leader_zone", "log_time_ms", "history", "slow_down")
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
@@ -209,6 +209,7 @@ class Answer(_message.Message):
     LEADER_ZONE_FIELD_NUMBER: _ClassVar[int]
     LOG_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
+    SLOW_DOWN_FIELD_NUMBER: _ClassVar[int]
     sequence: int
     status: Status
     position: Position
@@ -220,7 +221,8 @@ class Answer(_message.Message):
     leader_zone: int
     log_time_ms: int
     history: str
-    def __init__(self, sequence: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., position: _Optional[_Union[Position, _Mapping]] = ..., reason: _Optional[_Union[Reason, _Mapping]] = ..., result: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., modules: _Optional[_Iterable[_Union[Module, _Mapping]]] = ..., found: _Optional[_Union[Answer, _Mapping]] = ..., leader_zone: _Optional[int] = ..., log_time_ms: _Optional[int] = ..., history: _Optional[str] = ...) -> None: ...
+    slow_down: bool
+    def __init__(self, sequence: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., position: _Optional[_Union[Position, _Mapping]] = ..., reason: _Optional[_Union[Reason, _Mapping]] = ..., result: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., modules: _Optional[_Iterable[_Union[Module, _Mapping]]] = ..., found: _Optional[_Union[Answer, _Mapping]] = ..., leader_zone: _Optional[int] = ..., log_time_ms: _Optional[int] = ..., history: _Optional[str] = ..., slow_down: _Optional[bool] = ...) -> None: ...
 
 class Reason(_message.Message):
     __slots__ = ("code", "message", "retryable", "retry_after_ms")
