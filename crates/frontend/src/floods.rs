@@ -84,13 +84,16 @@ impl Floods {
         }
     }
 
-    /// Adds the latest refusals to the node's totals.
-    pub fn count_refusals(&self, vitals: &mut Vitals) {
+    /// Adds the latest refusals to the node's totals, and gives their number.
+    pub fn count_refusals(&self, vitals: &mut Vitals) -> u64 {
+        let mut total = 0;
         for entry in self.current().iter().flat_map(|list| &list.entries) {
             let count = entry.refusals.swap(0, Relaxed);
-            self.refusals.fetch_add(count, Relaxed);
+            total += count;
             vitals.refused_early(entry.flood.refusal.code(), count);
         }
+        self.refusals.fetch_add(total, Relaxed);
+        total
     }
 
     pub(crate) fn current(&self) -> Option<Arc<FloodList>> {

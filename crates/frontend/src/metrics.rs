@@ -80,7 +80,8 @@ const TIMES: [(&str, &str, &str); 4] = [
 
 /// The metric, the report's count behind it, and its help.
 type Count = (&'static str, &'static str, &'static str);
-const COUNTS: [Count; 5] = [
+const COUNTS: [Count; 6] = [
+    ("refused_undecoded", "refused_undecoded", "Calls of a flood that were refused undecoded"),
     ("api_refusals", "api_refusals", "Calls and requests whose token had no room in memory"),
     ("peer_messages_received", "peer_messages_received", "Messages from other nodes"),
     ("peer_messages_sent", "peer_messages_sent", "Messages to other nodes"),
