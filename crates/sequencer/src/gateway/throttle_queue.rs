@@ -15,11 +15,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use lockstep_model::{Time, message::Payer, tuning::AdmissionTuning};
 
-use super::{Handle, ThrottleReason};
+use super::{Handle, Patience, ThrottleReason};
 
-const OUTWAITED_ROOM: usize = 32;
-/// Those who wait for a compaction are let go at once, into what may be little room on a disk.
-const COMPACTION_ROOM: usize = 32;
+const FEW_WAITERS: usize = 32;
 /// Those who wait until their timeout hold their token's memory and their places on its connections.
 const MAX_SPARSE_WAITERS: usize = 256;
 const MAX_NOTES: usize = 8;
@@ -36,7 +34,7 @@ pub struct Queue {
 #[derive(Default)]
 pub struct ThrottleQueue {
     queues: BTreeMap<Queue, VecDeque<Handle>>,
-    /// How many requests each payer has in those. A crowd counts as [`OUTWAITED_ROOM`].
+    /// How many requests each payer has in those. A crowd counts as [`FEW_WAITERS`].
     waiters: BTreeMap<Payer, usize>,
     /// When each of the queues that have been outwaited last was.
     outwaited: BTreeMap<Queue, Time>,
@@ -54,26 +52,23 @@ impl ThrottleQueue {
     }
 
     pub fn turns_away(&self, queue: Queue) -> bool {
-        let room = match queue.throttle_reason {
-            _ if self.outwaited.contains_key(&queue) => OUTWAITED_ROOM,
-            ThrottleReason::Compacting(_) => COMPACTION_ROOM,
-            _ => return false,
-        };
-        self.queues.get(&queue).map(VecDeque::len) >= Some(room)
+        let takes_few = self.outwaited.contains_key(&queue)
+            || queue.throttle_reason.patience() == Patience::FewOnly;
+        takes_few && self.queues.get(&queue).map(VecDeque::len) >= Some(FEW_WAITERS)
     }
 
     /// Whether its requests are light, are few, and their tenant has few in other queues.
     pub fn is_sparse(&self, queue: Queue) -> bool {
         !queue.payer.heavy
-            && self.queues[&queue].len() <= OUTWAITED_ROOM
+            && self.queues[&queue].len() <= FEW_WAITERS
             && self.waiters[&queue.payer] <= MAX_SPARSE_WAITERS
     }
 
     /// Whether its requests wait for a locked key that few of them want. Many keys may be locked
     /// because a disk is slow, and none of those is hot.
     pub fn is_for_cold_key(&self, queue: Queue) -> bool {
-        matches!(queue.throttle_reason, ThrottleReason::Stuck { is_outage: false, .. })
-            && self.queues.get(&queue).map_or(0, VecDeque::len) < OUTWAITED_ROOM
+        queue.throttle_reason.patience() == Patience::WhileFew
+            && self.queues.get(&queue).map_or(0, VecDeque::len) < FEW_WAITERS
     }
 
     pub fn note_outwaited(&mut self, queue: Queue, now: Time) {
@@ -94,8 +89,7 @@ impl ThrottleQueue {
 
     pub fn enter(&mut self, queue: Queue, handle: Handle) {
         let handles = self.queues.entry(queue).or_default();
-        *self.waiters.entry(queue.payer).or_default() +=
-            usize::from(handles.len() < OUTWAITED_ROOM);
+        *self.waiters.entry(queue.payer).or_default() += usize::from(handles.len() < FEW_WAITERS);
         handles.push_back(handle);
     }
 
@@ -103,7 +97,7 @@ impl ThrottleQueue {
     pub fn leave(&mut self, queue: Queue) {
         let handles = self.queues.get_mut(&queue).expect("it has a first");
         handles.pop_front();
-        if handles.len() < OUTWAITED_ROOM {
+        if handles.len() < FEW_WAITERS {
             *self.waiters.get_mut(&queue.payer).expect("it was counted") -= 1;
         }
         if handles.is_empty() {
