@@ -5,7 +5,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build dist quick checker test all-targets lint test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention speed hostile hostile-wide fuzz demo compare sim model-check planted
+.PHONY: build dist quick checker test all-targets lint test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention speed overload hostile hostile-wide fuzz demo compare sim model-check planted
 
 build:
 	@tools/setup.sh
@@ -126,6 +126,10 @@ contention: build
 # Checkout's loads and their limits. It judges latency, so it needs an idle machine of about 32 cores.
 speed: build
 	tests/speed/run.py $(FLAGS) $(if $(OTHER),--other $(OTHER))
+
+# Five times capacity for ten seconds, on such a machine.
+overload: build
+	tests/speed/overload.py $(FLAGS)
 
 # Two tokens do their worst beside checkout. It judges latency, so it needs an idle machine of about 32 cores.
 SECONDS ?= 600
