@@ -123,6 +123,7 @@ impl Timers {
                     context,
                 );
             }
+            gateway.offer_convoys(context);
             self.take_answers(context);
             context.wake_by(context.now);
         }
