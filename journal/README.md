@@ -7,6 +7,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [ordering](ordering.md) | lanes and an epoch log; log time; where a request id lives |
 | [the configuration](configuration.md) | one numbered value in the epoch log; restating it; formats that can gain variants |
 | [time and rolls](time-and-rolls.md) | a majority of wall clocks, and seeds from request ids |
+| [ranges](ranges.md) | pages of a prefix; what a shared loan must hold; deleted rows at the front |
+| [timers](timers.md) | rows in 16 queues, keys that do not depend on the time, and reads without locks |
 | [request ids](request-ids.md) | dated ids and receipts, in place of records that age |
 | [procedure runtime](procedure-runtime.md) | a WebAssembly sandbox with nothing to restore |
 | [storage](storage.md) | checkpoints by ingestion, and why the log is our own |

@@ -16,7 +16,13 @@ import pytest
 from cluster import LOCKSTEP, ROOT, TIMEOUT_S, Cluster, running
 from wildcard import matches
 
-DOCUMENTS = ["README.md", "docs/modelling.md", "docs/procedures.md", "clients/README.md"]
+DOCUMENTS = [
+    "README.md",
+    "docs/modelling.md",
+    "docs/procedures.md",
+    "docs/tutorial.md",
+    "clients/README.md",
+]
 BLOCK = re.compile(r"^```(\w+) ?(\S*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 EXAMPLE = re.compile(r"^\$ (.*(?:\n {4}.*)*)\n((?:(?!\$ ).*\n)*)", re.MULTILINE)
 END = "end of this example"

@@ -88,7 +88,9 @@ const COUNTS: [Count; 6] = [
     ("peer_messages_dropped", "peer_messages_dropped", "Messages to nodes that were down or slow"),
     ("peer_connections_refused", "peer_connections_refused", "Callers that were no known node"),
 ];
-const SEQUENCER_COUNTS: [Count; 4] = [
+const SEQUENCER_COUNTS: [Count; 6] = [
+    ("timers_run", "timer_ran", "Timers whose procedures committed"),
+    ("timer_failures", "timer_failed", "Attempts to run a timer, after which it was put off"),
     ("history_changed", "history_changed", "Calls from clients that saw a history which is gone"),
     ("handovers", "handed_over", "Times that it gave a lead to a quicker member"),
     ("elections_won", "elected", "Times that it became leader of its lane or of the epoch log"),
