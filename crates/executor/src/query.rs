@@ -60,6 +60,9 @@ pub struct Standing {
     /// Where recording was last switched on.
     pub recorded_since: Position,
     pub is_serving: bool,
+    pub active_partitions: u16,
+    /// Those, and the ones that have retired and are still running.
+    pub unremoved_partitions: u16,
 }
 
 #[derive(Debug)]

@@ -1,7 +1,10 @@
 //! The change log and snapshots through the faults that they must outlast. The world's readers compare all that
 //! they are given with the serial run, so each story only has to say that nothing may be missing.
 
-use lockstep_model::{Event, NodeId, PartitionId, Topology, Zone};
+use lockstep_model::{
+    Event, NodeId, PartitionId, Topology, Zone,
+    resize::{Pace, Step},
+};
 use lockstep_sim::{Backup, Kind, MS, SECOND, Scenario, Seen, World};
 
 const PARTITIONS: u16 = 3;
@@ -159,6 +162,8 @@ fn a_backup_goes_on_without_a_gap_while_any_zone_is_down_or_has_lost_its_disks()
         demand_backup(&mut world);
         assert!(world.replica_status(replica(0, zone)).is_none(), "it has waited for the zone");
         world.demand_serving();
+        // For its checkpoints.
+        world.run_for(SECOND);
     }
     let world = assert_whole(world);
     assert!(world.backup_gaps() == 0 && world.tally().seen[Seen::RestoreChecked] > 0);
@@ -178,4 +183,26 @@ fn a_target_that_is_down_for_longer_than_the_change_log_lasts_gets_a_gap_and_new
     demand_backup(&mut world);
     world.settle();
     assert!(world.tally().seen[Seen::RestoredPastGap] > 0);
+}
+
+fn resize(world: &mut World, partitions: u16) {
+    world.resize(partitions, Pace { slots_per_move: 4000, moves_per_partition: 4 });
+    world.demand("the resize has ended", |world| world.resize_result() == Some(&Step::Done));
+}
+
+#[test]
+fn a_partition_that_retires_and_joins_again_leaves_a_gap_only_if_it_could_not_upload_all() {
+    let mut world = recording(|it| it.backup_retention_s = Some(3600));
+    for partitions in [PARTITIONS - 1, PARTITIONS] {
+        resize(&mut world, partitions);
+        demand_backup(&mut world);
+    }
+    assert_eq!(world.backup_gaps(), 0);
+
+    world.fail_backup_target(1000 * SECOND);
+    resize(&mut world, PARTITIONS - 1);
+    (0..3).for_each(|zone| world.crash(replica(PARTITIONS - 1, zone), 1000 * SECOND));
+    world.fail_backup_target(0);
+    world.demand("the gap is declared", |world| world.backup_gaps() == 1);
+    demand_backup(&mut world);
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use lockstep_executor::query::{Lease, Query, Reply, Section, SnapshotPage, SnapshotPart};
 use lockstep_model::{Digest, LogTime, Slot, Time, log};
-use lockstep_portable::{Branch, Label, Manifest, Place, SnapshotHead, unpack};
+use lockstep_portable::{Branch, Label, Manifest, Place, Progress, SnapshotHead, unpack};
 
 use super::{Job, Upload};
 use crate::{
@@ -53,6 +53,7 @@ impl Upload {
         let last = self.survey.get();
         if !self.has_turn.get() {
             self.survey.set(None);
+            self.knows_retired.set(false);
         } else if last.is_none_or(|it| {
             self.is_due(it) || self.host.now() - it.at >= self.setup.tuning.min_turn
         }) {
@@ -69,6 +70,9 @@ impl Upload {
     async fn look(&self, last: Option<Survey>) -> Result<Survey> {
         let (objects, at) = (&self.objects, self.host.now());
         objects.get::<Label>(names::LABEL).await?;
+        if !self.is_active(&self.standing.get()) {
+            return Ok(Survey { at, unbased_since: None, newest: None });
+        }
         let name = objects.bases_of(names::BASES, self.setup.partition).await?.into_iter().max();
         let mut newest = last.and_then(|it| it.newest).filter(|(known, _)| Some(*known) == name);
         if let Some(name) = name.filter(|_| newest.is_none()) {
@@ -76,10 +80,19 @@ impl Upload {
             newest =
                 Some((name, change_bytes + self.setup.tuning.min_renewal_bytes.max(bytes / 2)));
         }
+        if self.setup.partition == FIRST && !self.knows_retired.replace(true) {
+            let is_final = self.declare_for_removed().await;
+            self.knows_retired.update(|knows| knows && matches!(is_final, Ok(true)));
+            is_final?;
+        }
         let gaps = objects.list(names::GAPS, Gap::parse).await?.into_iter();
-        let unbased_since = match name {
+        let recorded_since = self.standing.get().recorded_since.epoch;
+        let unbased_since = match name.filter(|name| name.epoch.next() >= recorded_since) {
             Some(name) => gaps.filter(|gap| gap.to > name.epoch).map(|gap| gap.time).min(),
-            None => Some(self.setup.plan.since),
+            None => {
+                let Progress { unbased_since_ms, log_time_ms, .. } = self.progress.get();
+                Some(LogTime { millis: unbased_since_ms.unwrap_or(log_time_ms) })
+            }
         };
         Ok(Survey { at, unbased_since, newest })
     }

@@ -1,8 +1,7 @@
 //! Uploads the change log. Each round goes on from the progress that it finds in the target.
 //!
 //! A stretch without entries gets no segment of its own, so an idle cluster's backup does not grow. If no replica has
-//! the next changes any more, the upload declares a gap and goes on from the present. All partitions then need new
-//! bases, since any key may have been written in the gap.
+//! the next changes any more, the upload declares a gap and goes on from the present.
 
 use std::{sync::Arc, time::Duration};
 
@@ -17,7 +16,7 @@ use super::{
     turn::{Seen, Turn},
 };
 use crate::{
-    names::{self, Gap, SegmentName},
+    names::{self, SegmentName},
     objects::has_forked,
 };
 
@@ -65,23 +64,24 @@ impl Upload {
         let read = self.read(goal, &mut progress, &mut draft).await;
         if progress.through == before.through {
             let Err(error) = read else { return Ok(tuning.interval) };
-            let resume_at = match error.downcast_ref() {
-                Some(Unanswered::NotRecorded) if from < standing.recorded_since => {
-                    standing.recorded_since
-                }
-                Some(Unanswered::Trimmed(_) | Unanswered::Gap(_))
-                    if self.has_waited(from, memory) =>
-                {
-                    goal
-                }
+            let (resume_at, is_gap) = match error.downcast_ref() {
+                Some(Unanswered::NotRecorded) if from < standing.recorded_since => (
+                    standing.recorded_since,
+                    self.is_needed(from.epoch..standing.recorded_since.epoch).await?,
+                ),
+                Some(Unanswered::Trimmed(_) | Unanswered::Gap(_)) => (goal, None),
                 _ => return Err(error),
             };
-            return self.skip(before, resume_at).await.map(|()| Duration::ZERO);
+            let is_gap = is_gap.or(self.has_waited(from, memory).then_some(true)).ok_or(error)?;
+            return self.skip(before, resume_at, is_gap).await.map(|()| Duration::ZERO);
         }
 
         let through = Place::to_model(progress.through);
         let mut known = memory.shape.take().filter(|(_, until)| *until == from).map(|it| it.0);
+        let mut may_have_shrunk = false;
         for (epoch, shape) in std::mem::take(&mut draft.shapes) {
+            may_have_shrunk |=
+                known.as_ref().is_none_or(|it| it.partitions.len() > shape.partitions.len());
             if known.as_deref() != Some(&shape) {
                 self.objects.put(&names::shape(epoch), &shape).await?;
                 known = Some(shape.into());
@@ -98,7 +98,9 @@ impl Upload {
         if draft.bytes > 0 {
             self.seal(&before, &mut progress, draft).await?;
         }
-        self.store(progress).await?;
+        let stored = self.store(progress).await;
+        self.knows_retired.update(|knows| knows && !may_have_shrunk);
+        stored?;
         Ok(if through < goal && read.is_ok() { Duration::ZERO } else { tuning.interval })
     }
 
@@ -130,8 +132,9 @@ impl Upload {
             "the target has no label. A folder must be the same one on every host, so check that it \
              is mounted. If it was emptied on purpose, run lockstep backup again",
         )?;
-        let start = Place::of(Epoch(label.since_epoch).next().start().max(standing.recorded_since));
-        let since_ms = self.setup.plan.since.millis;
+        let start = Place::of(Epoch(label.since_epoch).next().start());
+        let since_ms =
+            if self.is_active(standing) { self.setup.plan.since } else { standing.time }.millis;
         Ok(Progress {
             // So that the zones share the work.
             zone: self.setup.partition.0.into(),
@@ -192,20 +195,19 @@ impl Upload {
         now - memory.lacking.get_or_insert((at, now)).1 >= self.setup.tuning.gap_timeout
     }
 
-    async fn skip(&self, before: Progress, to: Position) -> Result<()> {
+    async fn skip(&self, before: Progress, to: Position, is_gap: bool) -> Result<()> {
         let (mut progress, from) = (before, Place::to_model(before.through));
-        tracing::warn!("the backup has a gap from {from} to {to}, and needs new bases");
         if before.sealed != before.through {
             self.seal(&before, &mut progress, Draft::default()).await?;
         }
-        let time = LogTime { millis: before.log_time_ms };
-        let gap = Gap { partition: self.setup.partition, from: from.epoch, to: to.epoch, time };
-        self.objects.put_bytes(&gap.path(), Bytes::new()).await?;
-        self.survey.set(None);
+        if is_gap {
+            let time =
+                LogTime { millis: *progress.unbased_since_ms.get_or_insert(before.log_time_ms) };
+            self.declare(self.setup.partition, from.epoch..to.epoch, time).await?;
+        }
         let Standing { branch, time: now, .. } = self.standing.get();
         (progress.sealed, progress.through) = (Place::of(to), Place::of(to));
         (progress.branch, progress.log_time_ms) = (Branch::of(branch), now.millis);
-        progress.unbased_since_ms.get_or_insert(time.millis);
         self.store(progress).await
     }
 

@@ -4,7 +4,7 @@
 //! whoever wrote that last has the *turn* (`turn`). Two that both believe so only waste some work. The one whose turn
 //! it is does three things side by side:
 //!
-//! - `changes` uploads the change log, once a second.
+//! - `changes` uploads the change log, once a second. `gaps` declares what it cannot get.
 //! - `bases` uploads a snapshot at the start, after a gap, and whenever the last has become too old.
 //! - `prune` deletes what is past the retention. Partition 0 does that for all.
 //!
@@ -13,6 +13,7 @@
 
 mod bases;
 mod changes;
+mod gaps;
 mod prune;
 mod turn;
 
@@ -86,16 +87,32 @@ struct Upload {
     has_turn: Cell<bool>,
     /// Unset until the bases have been looked at in this turn, and after a gap.
     survey: Cell<Option<bases::Survey>>,
+    /// Whether every partition that has retired is known to have uploaded all, or has a gap.
+    knows_retired: Cell<bool>,
 }
 
 /// It never ends.
 pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc<Mutex<Report>>) {
-    let (standing, progress, has_turn, survey) = Default::default();
-    let upload = Upload { host, objects, setup, report, standing, progress, has_turn, survey };
+    let (standing, progress, has_turn, survey, knows_retired) = Default::default();
+    let upload = Upload {
+        host,
+        objects,
+        setup,
+        report,
+        standing,
+        progress,
+        has_turn,
+        survey,
+        knows_retired,
+    };
     join3(upload.upload_changes(), upload.upload_bases(), upload.prune()).await;
 }
 
 impl Upload {
+    fn is_active(&self, standing: &Standing) -> bool {
+        self.setup.partition.0 < standing.active_partitions
+    }
+
     fn report(&self, edit: impl FnOnce(&mut Report)) {
         edit(&mut self.report.lock().expect("no thread has panicked"));
     }

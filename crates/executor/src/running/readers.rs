@@ -46,6 +46,8 @@ impl Running {
 
     fn standing(&self, now: Time) -> Standing {
         let recording = &self.scheduler.recorder().recording;
+        let config = self.scheduler.config();
+        let unremoved = config.topology().all_partitions().filter(|&it| !config.is_joining(it));
         Standing {
             admitted: self.admitted(),
             time: self.scheduler.time(),
@@ -53,6 +55,8 @@ impl Running {
             branch: self.branch(),
             recorded_since: recording.start,
             is_serving: self.impediment(now).is_none(),
+            active_partitions: config.placement.topology().partitions,
+            unremoved_partitions: unremoved.count() as u16,
         }
     }
 
