@@ -14,6 +14,7 @@ mod disk_room;
 mod health;
 mod messages;
 mod pace;
+mod pileup;
 mod readers;
 mod snapshots;
 mod timers;
@@ -33,6 +34,7 @@ use lockstep_model::{
 
 use disk_room::DiskRoom;
 use pace::PaceMeter;
+use pileup::Pileup;
 pub use readers::MAX_RUNNING_READS;
 use readers::Readers;
 pub use snapshots::MAX_RUNNING_PAGES;
@@ -76,6 +78,7 @@ pub struct Running {
     /// How far one checkpoint may pass that.
     disk_overdraft: u64,
     has_starved_ready: bool,
+    pileup: Pileup,
     checkpointing: bool,
     next_checkpoint: Time,
     /// Set from a request for a checkpoint until that one has been started.
@@ -143,6 +146,7 @@ impl Running {
             disk_room: DiskRoom::new(measurement, now),
             disk_overdraft,
             has_starved_ready: false,
+            pileup: Pileup::default(),
             checkpointing: false,
             next_checkpoint: now + first_checkpoint,
             checkpoint_wanted: false,
@@ -317,7 +321,7 @@ impl Running {
     /// But not if the queues are crowded: most new tasks would only join them, and cost more there.
     /// Nor if the last turn's new tasks took all its time, since long ones could do so for ever.
     fn execute(&mut self, context: &mut Context) -> Result<(), Fault> {
-        let Context { now, runtime, counters, tuning, .. } = context;
+        let Context { now, runtime, counters, tuning, settings, .. } = context;
         let tuning = &tuning.executor;
         let replaying = !self.subscription.is_current(self.admitted(), *now);
         let turn = &mut Turn { now: *now, replaying, runtime: &mut **runtime, counters };
@@ -326,6 +330,7 @@ impl Running {
             self.scheduler.run_ready(tuning.max_run_per_turn, true, turn);
         }
         let (mut admitted, could_run) = (0, self.scheduler.can_run());
+        let mut is_holding = false;
         while admitted < tuning.max_admitted_per_turn
             && self.scheduler.can_queue()
             && self.scheduler.can_run()
@@ -337,7 +342,24 @@ impl Running {
                 // End the turn, so that the loans leave before the many local transactions run.
                 break;
             } else if left > 0 {
-                admitted += self.scheduler.admit_locals(tuning.max_admitted_per_turn, turn);
+                is_holding = self.pileup.holds(
+                    self.scheduler.unfinished(),
+                    self.scheduler.has_short_ready(),
+                    self.subscription.has_backlog(),
+                    *now,
+                );
+                if is_holding {
+                    break;
+                }
+                let before = self.scheduler.unfinished();
+                let count = self.scheduler.admit_locals(tuning.max_admitted_per_turn, turn);
+                self.pileup.note(
+                    count,
+                    before..self.scheduler.unfinished(),
+                    left - count,
+                    *now + settings.epoch_interval,
+                );
+                admitted += count;
             } else if !self.snapshots.is_pausing()
                 && let Some(feed) = self.subscription.pop()
             {
@@ -363,8 +385,10 @@ impl Running {
         };
         self.has_starved_ready = could_run && !self.scheduler.can_run();
         self.scheduler.run_ready(max, has_more, turn);
-        if self.scheduler.has_ready() || (has_more && self.scheduler.can_queue()) {
+        if self.scheduler.has_ready() || (has_more && !is_holding && self.scheduler.can_queue()) {
             context.wake_by(context.now);
+        } else if is_holding {
+            context.wake_by(self.pileup.idles_until().unwrap_or(context.now));
         }
         Ok(())
     }
@@ -423,7 +447,8 @@ impl Running {
         let work_left = (!self.has_unadmitted()).then(|| turns_work + self.scheduler.task_work());
         let pace = self.pace_meter.pace(age, work_left, pressure, now);
         let pace = (context.partition, pace);
-        let has_more = self.scheduler.has_ready() || self.has_unadmitted();
+        let has_more = self.scheduler.has_ready()
+            || (self.has_unadmitted() && self.pileup.idles_until().is_none());
         self.pace_meter.end_turn(outgoing.work, has_more, now);
         // A mute replica drops its results. Its siblings send the same ones, if they are right.
         if self.audit.is_mute(context.now) {
