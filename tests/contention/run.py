@@ -43,6 +43,8 @@ DROP = f"--drop-rate 60000 {BOTS} --bot-reads 1000"
 CROWD = "--crowd 1200 --crowd-rate 40000"
 CROWDS = "--crowd 1200 --crowds 2 --crowd-rate 80000"
 BUYS = "--buy-rate 20000 --buy-bots 0.5 --listings 2000 --list-rate 4000"
+WALLETS = f"--zipf 0.99 --drop-rate 20000 {BOTS} --crowd 200 --crowd-rate 10000 --fee-rate 10000"
+WALLET_CLASSES = "claim crowd fee fee_read sweep"
 BASELINE = "baseline"
 LOADS = {
     BASELINE: Load("", ""),
@@ -69,6 +71,9 @@ LOADS = {
     "crowd-40000": Load("--crowd 40000 --crowd-rate 120000", "crowd", extra=True),
     "bots-buy": Load(f"{DROP} {BUYS} --drop-bots-buy", "claim bot_read buy list", extra=True),
     "drop-swaps": Load(f"{DROP} --swap-rate 100", "claim bot_read swap", extra=True),
+    "zipf-crossing": Load("--zipf 0.99 --cross 0.95", "", extra=True),
+    "busy-wallets": Load(WALLETS, WALLET_CLASSES, extra=True),
+    "any-lane": Load(f"{WALLETS} --ignore-placement", WALLET_CLASSES, extra=True),
 }
 
 

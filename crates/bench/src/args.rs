@@ -35,6 +35,9 @@ pub struct Args {
     /// Skews both players of a trade by this Zipf exponent. 0 is even.
     #[arg(long, default_value_t = 0.0, value_parser = |text: &str| within(text, 0.0..=4.0))]
     pub zipf: f64,
+    /// Sends each request to a random lane, as a caller behind a load balancer does.
+    #[arg(long)]
+    pub ignore_placement: bool,
     /// Claims a second, on one drop unless `--drops` says otherwise.
     #[arg(long, default_value_t = 0.0, value_parser = rate)]
     pub drop_rate: f64,

@@ -136,7 +136,10 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
         }
         generator.resolve_doubts(now);
 
-        for (request, ticket) in generator.outbox.drain(..) {
+        for (mut request, ticket) in generator.outbox.drain(..) {
+            if args.ignore_placement {
+                request = request.via_lane(fastrand::u16(..));
+            }
             let answered = answered.clone();
             client.submit_timed(request, move |answer, taken_at| {
                 drop(answered.send((ticket, answer, taken_at, Instant::now())))

@@ -51,6 +51,7 @@ pub struct Request {
     pub(crate) saved_only: bool,
     pub(crate) timeout: Option<Duration>,
     sent_after_ms: Option<u64>,
+    lane: Option<u16>,
 }
 
 /// Reads keys, prefixes and ranges at one point in the order.
@@ -172,7 +173,14 @@ impl Request {
     /// The lane that feeds the partition on which the request will probably run: that of its id's
     /// `{tag}`, or else of its first key, or else of its id. `docs/api.md` defines the rule.
     pub(crate) fn home_lane(&self, topology: Topology) -> Option<LaneId> {
-        self.home(topology).map(|home| topology.dispatcher_of(home))
+        let chosen = self.lane.map(|lane| LaneId(lane % topology.lanes));
+        chosen.or_else(|| self.home(topology).map(|home| topology.dispatcher_of(home)))
+    }
+
+    /// Sends it first to this lane, modulo their number, and not to the one that is nearest to its keys.
+    /// That is only slower, and serves to measure callers that ignore placement.
+    pub fn via_lane(self, lane: u16) -> Request {
+        Request { lane: Some(lane), ..self }
     }
 
     pub(crate) fn class(&self, topology: Topology) -> Option<CallClass> {
@@ -474,6 +482,8 @@ mod tests {
             let request = request.id(fields["id"].as_str().unwrap_or_default());
             let number = |name: &str| vector[name].as_u64().map(|number| number as u16);
             let (partitions, lanes) = (number("partitions").unwrap(), number("lanes").unwrap());
+            let chosen = request.clone().via_lane(7).home_lane(Topology { partitions, lanes });
+            assert_eq!(chosen, Some(LaneId(7 % lanes)));
             let lane = request.home_lane(Topology { partitions, lanes });
             assert_eq!(lane, number("lane").map(LaneId), "{vector}");
         }
