@@ -88,10 +88,11 @@ bugs: build
 	@tools/setup.sh python openssl
 	tests/bugs/run target/release/lockstep $(BUGS) $(FLAGS)
 
-# Migrations from each earlier release, which is built from the repository's history once, and its clients against this server.
+# Migrations from each earlier release, which is built from the repository's history once, its clients against this server, and a rolling upgrade.
 migrations: all-targets
 	@tools/setup.sh curl go node python
 	tools/old-programs
+	tools/next-program
 	PYTHONPATH=tests/end-to-end $(PYTHON) pytest tests/migration $(FLAGS)
 
 # The independent check of every promise, under random faults. `FLAGS=--help` lists its flags.

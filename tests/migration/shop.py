@@ -165,9 +165,10 @@ class Load:
             )
             assert again["status"] == "committed"
             assert first["status"] == "saved" or again["position"] == first["position"]
+        # They may be more than one transaction can read.
+        rows = [json.loads(line) for line in cluster.run("export", "--prefix", "{w").splitlines()]
         left, right = (
-            set(read(cluster, [f"{{w{tag}}}/{side}/" for tag in range(WRITERS)]).values())
-            for side in (0, 1)
+            {row["value"] for row in rows if f"}}/{side}/" in row["key"]} for side in (0, 1)
         )
         assert left == right >= self.acknowledged.keys()
         assert read(cluster, ["{count}/"]) == {"{count}/all": str(len(left))}

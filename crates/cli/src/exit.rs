@@ -16,7 +16,7 @@ Exit codes:
   5  unknown: it may have taken effect; repeat it with the same --id
   6  the cluster cannot be reached
   7  get: a key does not exist
-  8  verify: some replicas could not be compared
+  8  verify: some replicas could not be compared; status --wait: the time ran out
   9  verify: replicas differ; bench: the final check failed
  10  done, but its output could not be written";
 

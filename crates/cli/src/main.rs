@@ -27,6 +27,7 @@ mod token;
 mod transact;
 mod trial;
 mod up;
+mod upgrade;
 mod verify;
 
 use std::process::ExitCode;
@@ -46,7 +47,7 @@ Examples:
 
 /// A database that puts every transaction in one order, and then runs it.
 #[derive(Parser)]
-#[command(name = "lockstep", version, after_help = format!("{EXAMPLES}\n\n{}", exit::HELP))]
+#[command(name = "lockstep", version = lockstep_platform::build_name(), after_help = format!("{EXAMPLES}\n\n{}", exit::HELP))]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -64,6 +65,7 @@ enum Command {
     Replace(replace::Args),
     Recover(recover::Args),
     Migrate(migrate::Args),
+    Upgrade(upgrade::Args),
     Status(status::Args),
     Targets(targets::Args),
     Verify(verify::Args),
@@ -113,6 +115,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Replace(args) => replace::run(args),
         Command::Recover(args) => block_on(recover::run(args)),
         Command::Migrate(args) => block_on(migrate::run(args)),
+        Command::Upgrade(args) => block_on(upgrade::run(args)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Targets(args) => block_on(targets::run(args)),
         Command::Verify(args) => block_on(verify::run(args)),

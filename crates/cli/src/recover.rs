@@ -16,7 +16,7 @@ use lockstep_client::{
 use lockstep_membership::founding::Holding;
 use lockstep_model::{
     Epoch, NodeId, PartitionId,
-    codec::{self, FORMAT_VERSION},
+    codec::{self, FORMATS},
     store::RecoveryBound,
 };
 use lockstep_sequencer::recovery::{Attendance, Evidence, Judgement, Plan, Voucher, judge};
@@ -167,7 +167,7 @@ async fn gather(client: &Client) -> anyhow::Result<Evidence> {
     let replies = client.gather_evidence(NODE_TIMEOUT).await?;
     let comparable = nodes_of_one_founding(client).await?;
     for api::NodeEvidence { node, format_version, role } in replies {
-        ensure!(format_version == FORMAT_VERSION, "{node} runs another version: use its program");
+        ensure!(FORMATS.contains(&format_version), "{node} runs another version: use its program");
         let node: NodeId = node.parse().map_err(anyhow::Error::msg)?;
         if !comparable.contains(&node) {
             continue;

@@ -48,6 +48,19 @@ impl Client {
         within(CHANGE_TIMEOUT, sequencer.lease_recording(request)).await.map_err(failure)
     }
 
+    /// Has every node promise a format. Use `lockstep upgrade finalise` instead.
+    pub async fn promise_format(&self, format: u32) -> Result<(), Error> {
+        let ask = async |(node, channel): (api::Node, _)| {
+            let mut stub = ConfigurationClient::new(channel);
+            let promised =
+                within(CHANGE_TIMEOUT, stub.promise_format(api::FormatPromise { format })).await;
+            let silent =
+                |status| Error::Unreachable(format!("{}: {}", node.name, explain(&status)));
+            promised.map(drop).map_err(|status| refusal(&status).unwrap_or_else(|| silent(status)))
+        };
+        self.nodes.ask_all(ask).await.into_iter().collect()
+    }
+
     async fn first_with_config(&self) -> Result<(ConfigurationClient<Signed>, api::Config), Error> {
         let nodes = self.nodes.channels().into_iter();
         let sequencers = nodes.filter(|(node, _)| matches!(node.group, Some(Group::Lane(_))));

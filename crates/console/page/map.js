@@ -80,6 +80,6 @@ export function drawMap(overview) {
   const member = members.find(({ name }) => name === selected);
   if (!member) return;
   const notes = overview.notes.filter((note) => note.nodes.includes(selected)).map((note) => note.text);
-  $("selected").replaceChildren(element("strong", "blue", selected), " ", [describe(member), ...notes].join("; "));
+  $("selected").replaceChildren(element("strong", "blue", selected), " ", [describe(member), `on ${member.host}`, member.build, ...notes].filter(Boolean).join("; "));
   $("node-actions").hidden = $("demo").hidden;
 }

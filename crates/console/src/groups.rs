@@ -28,6 +28,9 @@ pub struct Group {
 #[derive(Debug, Serialize)]
 pub struct Member {
     pub name: String,
+    pub host: String,
+    /// Empty if the node did not answer.
+    pub build: String,
     pub state: State,
     pub leader: bool,
     pub lag_epochs: u64,
@@ -81,6 +84,8 @@ impl Member {
             |s: &NodeStatus| if kind == Kind::Lane { s.lane_leader } else { s.epoch_leader };
         Member {
             name: report.node.name.clone(),
+            host: report.node.address.rsplit_once(':').map_or("", |(host, _)| host).into(),
+            build: status.map(|status| status.build.clone()).unwrap_or_default(),
             state: match status {
                 None => State::Unreachable,
                 Some(status) if counter(status, "hash_disputes") > 0 => State::Disputed,

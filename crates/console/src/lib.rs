@@ -4,6 +4,7 @@
 //! same in `lockstep status` and on the console's [`page`]. Nothing here is on a request's path.
 
 mod backup;
+mod builds;
 mod contention;
 mod groups;
 mod limit;

@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use crate::{
     Backup, Group, Member, State,
+    builds::Builds,
     contention::{ContendedSet, contended_sets},
     groups::{Kind, counter},
     limit::limit,
@@ -32,6 +33,7 @@ pub struct Overview {
     pub nodes: usize,
     pub nodes_serving: usize,
     pub epoch: u64,
+    pub builds: Builds,
     /// The longest artificial delay that any node puts on its peer links. Normally 0.
     pub link_delay_us: u64,
     pub traffic: Traffic,
@@ -108,6 +110,7 @@ impl Overview {
             nodes: reports.len(),
             nodes_serving: statuses.iter().filter(|status| status.serving).count(),
             epoch: statuses.iter().map(|status| status.epoch).max().unwrap_or(0),
+            builds: Builds::of(reports),
             link_delay_us: statuses
                 .iter()
                 .map(|it| counter(it, "link_delay_us"))
@@ -143,6 +146,28 @@ impl Overview {
         self.lanes.iter().chain(&self.partitions).flat_map(|group| &group.members)
     }
 
+    /// Whether every node has caught up and votes, so that any one of them may be restarted.
+    pub fn is_whole(&self) -> bool {
+        let all_vote = |group: &Group| group.survives == Some((group.members.len().max(1) - 1) / 2);
+        self.members().all(|member| member.state == State::Serving)
+            && self
+                .lanes
+                .iter()
+                .chain([&self.epoch_log])
+                .all(|it| all_vote(it) && it.leader().is_some())
+    }
+
+    /// The nodes that did not answer, and their machines if those are silent altogether.
+    fn unreachable(&self) -> Option<String> {
+        let (silent, heard): (Vec<_>, Vec<_>) =
+            self.members().partition(|it| it.state == State::Unreachable);
+        let [silent_hosts, heard_hosts] =
+            [&silent, &heard].map(|members| BTreeSet::from_iter(members.iter().map(|it| &it.host)));
+        let dead = list(silent_hosts.difference(&heard_hosts))
+            .map(|hosts| format!(", nor any node on {hosts}"));
+        Some(list(silent.iter().map(|it| &it.name))? + &dead.unwrap_or_default())
+    }
+
     fn outage(&self) -> Option<String> {
         if self.epoch_log.survives.is_none() {
             Some("the epoch log has no majority, so nothing can be ordered".into())
@@ -165,7 +190,7 @@ impl Overview {
         [
             (list(self.hashes.differing.iter()), "state hashes differ in partition"),
             (stopped(&self.lanes), "there is no majority in lane"),
-            (named(State::Unreachable), "no answer from"),
+            (self.unreachable(), "no answer from"),
             (named(State::NotServing), "not serving:"),
             (list(short.map(|report| &report.node.name)), "the disk is nearly full at"),
             (named(State::Lagging), "lagging:"),
@@ -191,7 +216,7 @@ fn stopped(groups: &[Group]) -> Option<String> {
 }
 
 /// A few by name, and a count of the rest.
-fn list(items: impl Iterator<Item = impl ToString>) -> Option<String> {
+pub(crate) fn list(items: impl Iterator<Item = impl ToString>) -> Option<String> {
     match &items.map(|item| item.to_string()).collect::<Vec<_>>()[..] {
         [] => None,
         few @ ([_] | [_, _] | [_, _, _]) => Some(few.join(", ")),

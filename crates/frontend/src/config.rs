@@ -12,7 +12,7 @@ use axum::{
     routing::post,
 };
 use lockstep_api::{self as api, configuration_server::SERVICE_NAME};
-use lockstep_model::{BackupPlan, BadChange, Config, LogTime};
+use lockstep_model::{BackupPlan, BadChange, Config, LogTime, codec::FORMATS};
 use lockstep_sequencer::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer};
 use tokio::{sync::oneshot, time::timeout};
 use tonic::Status;
@@ -41,12 +41,20 @@ async fn call(
         }
         "Change" => {
             let change = |encoded| async move {
-                let api::ConfigChange { if_version, recording, backup } = wire::message(encoded)?;
+                let api::ConfigChange { if_version, recording, backup, format } =
+                    wire::message(encoded)?;
+                let promised = frontend.stamp.as_ref().map(|it| it.get().newest);
+                if format > promised {
+                    return Err(Status::failed_precondition(
+                        "not every node has promised that format: run `lockstep upgrade finalise`",
+                    ));
+                }
                 if let Some(plan) = backup.as_ref().filter(|plan| !plan.target.is_empty()) {
                     BackupPlan::check_target(&plan.target).map_err(Status::invalid_argument)?;
                 }
                 let edit = |current: &Config| {
                     let next = recording.map_or(current.next(), |it| current.with_recording(it));
+                    let next = Config { format: format.unwrap_or(next.format), ..next };
                     let Some(wanted) = &backup else { return next };
                     Config { backup: backup_plan(frontend, current, wanted), ..next }
                 };
@@ -65,8 +73,28 @@ async fn call(
             };
             grpc::unary(request, lease).await
         }
+        "PromiseFormat" => {
+            let promise = |encoded| async move { promise(frontend, wire::message(encoded)?).await };
+            grpc::unary(request, promise).await
+        }
         _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
     }
+}
+
+async fn promise(
+    frontend: &Frontend,
+    promise: api::FormatPromise,
+) -> Result<api::FormatPromise, Status> {
+    let format = promise.format;
+    let stamp = frontend.stamp.clone().filter(|_| FORMATS.contains(&format));
+    let stamp = stamp.ok_or_else(|| {
+        Status::invalid_argument(format!("this build does not speak format {format}"))
+    })?;
+    let stored = tokio::task::spawn_blocking(move || stamp.promise(format)).await;
+    let stored = stored.map_err(std::io::Error::from).flatten();
+    stored
+        .map(|()| promise)
+        .map_err(|error| Status::unavailable(format!("cannot write the identity file: {error}")))
 }
 
 fn backup_plan(

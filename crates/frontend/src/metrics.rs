@@ -150,6 +150,14 @@ impl Collector for Scrape {
         page.put("process_cpu_seconds", "User and system time", ConstCounter::new(cpu))?;
         page.put("process_resident_memory_bytes", "Resident memory", ConstGauge::new(resident))?;
         page.gauge("serving", "1 if the node is caught up and taking part", report.serving)?;
+        let mut builds = page.0.encode_descriptor(
+            "lockstep_build",
+            "1, for the build that the node runs",
+            None,
+            MetricType::Gauge,
+        )?;
+        ConstGauge::new(1_u64)
+            .encode(builds.encode_family(&[("build", lockstep_platform::build_name())])?)?;
         let budget = find(&report.sizes, "memory_budget_bytes").expect("every report has it");
         page.gauge("memory_budget_bytes", "What resident memory is meant to stay below", budget)?;
         let Some(totals) = &report.totals else { return Ok(()) };

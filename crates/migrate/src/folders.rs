@@ -10,9 +10,12 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use lockstep_model::{NodeId, codec::FORMAT_VERSION};
+use lockstep_model::{
+    NodeId,
+    codec::{FORMAT_VERSION, FORMATS},
+};
 use lockstep_platform::{ClusterFile, NodeEntry};
-use lockstep_storage::{files, sealed};
+use lockstep_storage::{Formats, files, sealed};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statvfs, statx};
 
 use crate::{
@@ -89,7 +92,8 @@ pub fn is_old(folder: &Path) -> bool {
 }
 
 fn format_number(identity: &str) -> Option<u32> {
-    identity.lines().next()?.strip_prefix("format version: ")?.parse().ok()
+    let formats = identity.lines().next()?.strip_prefix("format version: ")?.parse().ok();
+    formats.map(|it: Formats| it.newest)
 }
 
 pub fn identity(cluster: &ClusterFile, name: NodeId, format: Format) -> Identity {
@@ -216,7 +220,7 @@ fn examine(folder: &Path, cluster: &ClusterFile, name: NodeId) -> anyhow::Result
         return Ok(State::Switching);
     }
     let number = format_number(&text).context(damaged)?;
-    if number == FORMAT_VERSION {
+    if FORMATS.contains(&number) {
         return Ok(State::Migrated);
     }
     ensure!(
@@ -318,6 +322,8 @@ impl Drop for Host {
             self.nodes.iter().for_each(|node| _ = node.remove_work());
             self.created.iter().for_each(|folder| _ = fs::remove_dir(folder));
         }
+        // Closing is not enough while a child that is being started has a copy of the descriptors.
+        self.locks.iter().for_each(|lock| _ = lock.unlock());
     }
 }
 

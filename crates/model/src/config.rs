@@ -13,10 +13,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackupPlan, LogTime, NodeId, PartitionId, Placement, Topology, Zone,
-    codec::{FORMAT_VERSION, FORMATS},
-    moves::Moves,
-    standby::Standby,
+    BackupPlan, LogTime, NodeId, PartitionId, Placement, Topology, Zone, codec::FORMAT_VERSION,
+    moves::Moves, standby::Standby,
 };
 
 const REGISTRARS_PER_ZONE: u16 = 3;
@@ -106,6 +104,12 @@ impl Config {
         Config { recording, recording_until: None, ..self.next() }
     }
 
+    /// # Panics
+    /// If a node whose newest format is `newest` cannot follow it. Every node promises a format before that is in force.
+    pub fn assert_spoken(&self, newest: u32) {
+        assert!(self.format <= newest, "the cluster has format {}: run a newer build", self.format);
+    }
+
     pub fn check_change(&self, next: &Config) -> Result<(), BadChange> {
         // Without `..`, so that a new field cannot go unchecked.
         let Config {
@@ -121,7 +125,7 @@ impl Config {
         } = next;
         if version.checked_sub(1) != Some(self.version) {
             Err(BadChange::Conflict(self.version))
-        } else if *format < self.format || !FORMATS.contains(format) {
+        } else if !(self.format..=FORMAT_VERSION).contains(format) {
             Err(BadChange::Format)
         } else if *registrars != self.registrars {
             Err(BadChange::Registrars)

@@ -11,8 +11,10 @@
 
 use crate::{Digest, HashKey, LogTime, Position, txn::Request};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Env {
+    /// That of the transaction's epoch. A change to what any transaction does must depend on it.
+    pub format: u32,
     pub position: Position,
     /// Milliseconds since 1970 in UTC: see [`EpochRecord::wall_ms`](crate::log::EpochRecord::wall_ms).
     pub wall_ms: u64,
@@ -40,6 +42,12 @@ pub struct Surroundings {
     rolls: u64,
 }
 
+impl Default for Env {
+    fn default() -> Env {
+        Env::at(Position::default())
+    }
+}
+
 impl Default for Seed {
     fn default() -> Seed {
         Seed::Known(Digest::default())
@@ -49,7 +57,7 @@ impl Default for Seed {
 impl Env {
     /// For a run whose time and rolls do not matter.
     pub fn at(position: Position) -> Env {
-        Env { position, ..Env::default() }
+        Env { format: crate::codec::FORMAT_VERSION, position, wall_ms: 0, seed: Seed::default() }
     }
 
     /// The seed of the transaction with this request. It tells nothing of any other's.
@@ -72,6 +80,10 @@ impl Env {
 }
 
 impl Surroundings {
+    pub fn format(&self) -> u32 {
+        self.env.format
+    }
+
     #[inline]
     pub fn new(env: Env, request: Option<Request>) -> Surroundings {
         Surroundings { env, request, rolls: 0 }

@@ -14,11 +14,13 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, Epoch, HashKey, LogTime, Topology, log::Stamp};
+use crate::{Config, Epoch, HashKey, LogTime, Topology, codec::FORMAT_VERSION, log::Stamp};
 
 /// The default is for tests: its secret is no secret.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Genesis {
+    /// The format in which the history begins. A later build must not take it for its own newest.
+    pub format: u32,
     /// The stores hold the state at this epoch, which is in no log.
     pub epoch: Epoch,
     pub time: LogTime,
@@ -42,15 +44,31 @@ pub struct Parent {
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Secret(pub [u8; 32]);
 
+impl Default for Genesis {
+    fn default() -> Genesis {
+        Genesis::empty(Secret::default())
+    }
+}
+
 impl Genesis {
     /// That of a new, empty cluster.
     pub fn empty(secret: Secret) -> Genesis {
-        Genesis { secret, ..Genesis::default() }
+        let (epoch, time) = Default::default();
+        Genesis {
+            format: FORMAT_VERSION,
+            epoch,
+            time,
+            wall_ms: 0,
+            config: None,
+            parent: None,
+            secret,
+        }
     }
 
     pub fn first_config(&self, topology: Topology) -> Arc<Config> {
-        let config = self.config.clone().unwrap_or_else(|| Config::first(topology).into());
+        let mut config = self.config.clone().unwrap_or_else(|| Config::first(topology).into());
         assert_eq!(config.placement.topology(), topology, "the genesis is of this cluster");
+        Arc::make_mut(&mut config).format = self.format;
         config
     }
 

@@ -17,7 +17,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (15, "f5ae5ae0d4cfcfe5"),
+        (15, "c060e559d90ff0c2"),
         [
             lockstep_model::range::Start, lockstep_model::timer::QueueNews,
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Consensus, Handling, Order, Down, Up, Relayed, Want,

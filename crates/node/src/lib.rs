@@ -12,6 +12,7 @@
 mod backup;
 mod doubted;
 mod drain;
+mod format_watch;
 mod founding;
 mod jobs;
 mod listen;

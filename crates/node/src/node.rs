@@ -156,6 +156,9 @@ pub fn run_node(
     };
     let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
     let mut transport = Transport::new(cluster.clone(), name, membership, peers, &reactor)?;
+    frontend.stamp = Some(folder.stamp());
+    transport.keep_promises_of(folder.stamp());
+    crate::format_watch::start(folder.stamp(), commands.clone());
     if let (Some(tls), Protection::Secure(certs)) = (tls, &options.protection) {
         if let Some(warning) = tls.expiry.warning(SystemTime::now()) {
             tracing::warn!("{name}: {warning}");
@@ -228,9 +231,10 @@ pub fn make_founder(
     ticket: Ticket,
 ) -> Result<PathBuf, NodeError> {
     assert!(charter.has_founder(ticket), "{name} is not in the charter");
-    let data = Folder::open(folder, &identity(cluster, name))?.data_dir();
+    let opened = Folder::open(folder, &identity(cluster, name))?;
+    opened.stamp().settle(charter.genesis.format)?;
     founding::Record::of_founder(folder, charter.clone(), ticket)?;
-    Ok(data)
+    Ok(opened.data_dir())
 }
 
 /// Whether [`run_node`] could have its ports and its folder now. Changes nothing.

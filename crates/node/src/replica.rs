@@ -98,7 +98,8 @@ fn run_core(
                     let status @ Status { time, .. } = core.status(now);
                     let report =
                         uploader.add_to(report(status), time).with_traffic(transport.traffic());
-                    _ = reply.send(vitals.add_to(report, reactor));
+                    let format = core.config().map(|(_, config)| config.format);
+                    _ = reply.send(vitals.add_to(Report { format, ..report }, reactor));
                 }
                 Command::Hash(HashQuery { epoch, scrubbed_since }, reply) => {
                     let scrubbed = match scrubbed_since {

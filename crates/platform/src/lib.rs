@@ -2,12 +2,14 @@
 //! node's credentials, and the operating system's addresses, threads and timers.
 
 pub mod address;
+mod build_name;
 mod cluster_file;
 pub mod membership;
 pub mod reactor;
 pub mod security;
 pub mod threads;
 
+pub use build_name::build_name;
 pub use cluster_file::{ClusterFile, ClusterFileError, NodeEntry, Overrides};
 pub use security::{Certs, CertsError};
 

@@ -41,6 +41,7 @@ mod state_disk;
 mod sweep;
 mod tally;
 mod traffic;
+mod upgrades;
 mod wall_clock;
 mod watch;
 mod workload;

@@ -28,6 +28,7 @@ use crate::{
 pub struct Oracle {
     placement: Placement,
     settings: Settings,
+    format: u32,
     rows: BTreeMap<Blob, Blob>,
     pub ids: IdRules,
     /// By partition: the most memory that the records made so far can take.
@@ -81,6 +82,7 @@ impl Oracle {
         Oracle {
             placement,
             adopted_at: vec![settings.genesis.time; topology.partitions.into()],
+            format: settings.genesis.format,
             ids: IdRules::new(settings.clone()),
             settings,
             rows,
@@ -164,6 +166,7 @@ impl Oracle {
     pub fn run_epoch(&mut self, record: &EpochRecord, contents: &Contents) -> Vec<Run> {
         let Contents { batches } = contents;
         if let Some(change) = &record.config_change {
+            self.format = change.config.format;
             self.follow(&change.config.placement, record.time);
             // A number that is used again begins without the records that were made under it.
             for joining in
@@ -214,7 +217,7 @@ impl Oracle {
                         key: self.settings.hash_key,
                         receipts_since: record.receipts_since,
                     };
-                    let env = Env { position, wall_ms: record.wall_ms, seed };
+                    let env = Env { format: self.format, position, wall_ms: record.wall_ms, seed };
                     self.run(&txn, env, record, time > *deadline || is_misplaced)
                 }
             };

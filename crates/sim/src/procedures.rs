@@ -1,11 +1,11 @@
-//! Native procedures that stand in for WebAssembly. Every result depends on the module's code and
+//! Native procedures that stand in for WebAssembly. Every result depends on the module's code, on the format and
 //! on all that the call read, so a wrong version or a wrong order cannot go unnoticed.
 
 use std::sync::Arc;
 
 use lockstep_model::{
-    AbortCode, Blob, Halt, Runtime, Workspace, catalog::Module, limits, message::fingerprint,
-    range::KeyRange, timer::Timer,
+    AbortCode, Blob, Halt, Runtime, Workspace, catalog::Module, codec::FORMAT_VERSION, limits,
+    message::fingerprint, range::KeyRange, timer::Timer,
 };
 
 use crate::{cost::Meter, workload::MODULE};
@@ -55,7 +55,8 @@ impl Runtime for Procedures {
         args: &[Blob],
         rows: &mut Workspace,
     ) -> Result<Blob, Halt> {
-        let salt = fingerprint(&module.code) % 1000;
+        let salt = (fingerprint(&module.code) % 1000)
+            + u64::from(FORMAT_VERSION - rows.surroundings.format());
         let result = match (&procedure[..], args) {
             (b"transfer", [from, to, amount]) => transfer(rows, from, to, number(amount))?,
             (b"pay", [from, amount, wallets @ ..]) => pay(rows, from, number(amount), wallets)?,

@@ -7,6 +7,7 @@
 mod change_log;
 pub mod files;
 mod folder;
+mod format_stamp;
 mod kept;
 mod log;
 mod manifest;
@@ -19,5 +20,6 @@ mod state;
 
 pub use change_log::ChangeFiles;
 pub use folder::{Folder, FolderError, Identity};
+pub use format_stamp::{FormatStamp, Formats};
 pub use log::LogStore;
 pub use state::RocksStore;

@@ -7,9 +7,10 @@ mod screen;
 
 use std::time::Duration;
 
-use lockstep_client::{NodeReport, api::node::Group};
+use lockstep_client::{Error, NodeReport, api::node::Group};
 use lockstep_console::Overview;
 use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     connect::{Connection, seconds},
@@ -17,27 +18,48 @@ use crate::{
     output::{say, table},
 };
 
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
 /// Show how the cluster is doing, and what limits it
 #[derive(clap::Args)]
 #[command(after_help = "\
 SURVIVES is how many more of a group's nodes can fail before it stops, and a percentage is how busy a
-node's event loop is. Exits 0 whenever the cluster could be found, whatever its health.
+node's event loop is. Exits 0 whenever the cluster could be found, whatever its health, unless
+--wait runs out.
 
 Examples:
+  systemctl restart lockstep@rep-0-1 && lockstep status --wait
   lockstep status --json | jq -r .overview.health
   lockstep status --json | jq -r '.nodes[] | select(.serving | not) | .name'")]
 pub struct Args {
     /// How long to wait for each node
     #[arg(long, value_name = "SECONDS", default_value = "1.5", value_parser = seconds)]
     timeout: Duration,
+    /// First wait until every node has caught up and votes, so that the next may be restarted. Exits 8 after SECONDS [default: 300]
+    #[arg(long, value_name = "SECONDS", num_args = 0..=1, default_missing_value = "300", value_parser = seconds)]
+    wait: Option<Duration>,
     #[command(flatten)]
     connection: Connection,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
-    let client = args.connection.open().await?;
-    let (cluster, reports) = (client.cluster(), client.statuses(args.timeout).await);
-    let overview = Overview::of(cluster, &reports);
+    let began = Instant::now();
+    let is_patient = || args.wait.is_some_and(|wait| began.elapsed() < wait);
+    let client = loop {
+        match args.connection.open().await {
+            Err(Error::Unreachable(_)) if is_patient() => sleep(POLL_INTERVAL).await,
+            opened => break opened?,
+        }
+    };
+    let cluster = client.cluster();
+    let (reports, overview) = loop {
+        let reports = client.statuses(args.timeout).await;
+        let overview = Overview::of(cluster, &reports);
+        if overview.is_whole() || !is_patient() {
+            break (reports, overview);
+        }
+        sleep(POLL_INTERVAL).await;
+    };
     if args.connection.json {
         say(json!({
             "cluster": cluster.id,
@@ -49,7 +71,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     } else {
         table(screen::screen(&overview));
     }
-    Ok(Exit::Done)
+    Ok(if args.wait.is_none() || overview.is_whole() { Exit::Done } else { Exit::Incomplete })
 }
 
 /// Said by `up` and `status` while the links are delayed, so that the delay is not forgotten.
@@ -63,6 +85,8 @@ fn to_json(NodeReport { node, status }: &NodeReport) -> Value {
     let mut object = json!({
         "name": node.name,
         "address": node.address,
+        "host": node.address.rsplit_once(':').map(|(host, _)| host),
+        "build": known.map(|status| &status.build),
         "zone": node.zone,
         "reachable": known.is_some(),
         "error": status.as_ref().err(),

@@ -29,7 +29,10 @@ pub fn screen(overview: &Overview) -> Vec<String> {
     let mut lines = vec![
         format!("{verdict}: {headline}"),
         String::new(),
-        format!("cluster\t{cluster}: {nodes_serving} of {nodes} nodes serving{delay}"),
+        format!(
+            "cluster\t{cluster}: {nodes_serving} of {nodes} nodes serving{}{delay}",
+            builds(overview)
+        ),
         format!("epoch\t{epoch}, led by {leader}"),
         format!("survives\t{}", margins(overview)),
         format!("traffic\t{}", traffic(overview)),
@@ -67,6 +70,10 @@ pub fn screen(overview: &Overview) -> Vec<String> {
     let sets = at_most(SCREEN_LINES - lines.len(), notable.map(contended).collect());
     lines.splice(summary_lines..summary_lines, sets);
     lines
+}
+
+fn builds(Overview { builds, .. }: &Overview) -> String {
+    if builds.summary.is_empty() { String::new() } else { format!("; {}", builds.summary) }
 }
 
 fn survives(margin: Option<usize>) -> String {
@@ -149,7 +156,7 @@ fn row(group: &Group) -> String {
         State::Lagging => format!("LAGGING {}%", member.busy_percent),
         State::NotServing => "NOT SERVING".into(),
         State::Disputed => "HASH DIFFERS".into(),
-        State::Unreachable => "UNREACHABLE".into(),
+        State::Unreachable => format!("UNREACHABLE {}", member.host).trim_end().into(),
     };
     let cells = Vec::from_iter(group.members.iter().map(cell)).join("\t");
     format!("{}\t{}\t{cells}\t{}", group.number, survives(group.survives), group.per_second)

@@ -42,8 +42,11 @@ fn a_rolling_restart_of_every_node_under_load_fails_no_request() {
     for name in TOPOLOGY.nodes().map(|node| node.to_string()) {
         site.signal(&name, Signal::TERM);
         eventually(|| site.has_ended(&name));
+        site.expect(8, "status --wait 0.1");
+        site.expect_error("upgrade finalise", &format!("start {name}"));
         restarted.push(site.spawn(&format!("node --dir shop --name {name}")));
-        eventually(|| site.node(&name)["serving"] == true);
+        let status = site.json(0, "status --wait");
+        assert!(status["nodes"].as_array().unwrap().iter().all(|it| it["serving"] == true));
         let before = paid();
         eventually(|| paid() > before + 100);
     }
@@ -54,6 +57,10 @@ fn a_rolling_restart_of_every_node_under_load_fails_no_request() {
     assert!(failed.is_empty(), "{} of {} failed: {:?}", failed.len(), answers.len(), failed[0]);
     assert_eq!(paid(), answers.len());
     site.expect(0, "verify");
+    assert!(site.expect(0, "upgrade finalise").out.starts_with("nothing to do"));
+    let node = &site.json(0, "status --wait")["nodes"][0];
+    let version = format!("lockstep {}\n", node["build"].as_str().unwrap());
+    assert_eq!((site.expect(0, "--version").out, &node["host"]), (version, &"127.0.0.1".into()));
     // The client would ride out a crash too, so look for the hand-over itself.
     let log = |node| fs::read_to_string(site.path(&format!("shop/logs/{node}.log"))).unwrap();
     assert!(TOPOLOGY.sequencers().any(|node| log(node).contains("handing over")));

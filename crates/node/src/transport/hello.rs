@@ -1,11 +1,14 @@
 //! The first frame in each direction of a connection. It keeps out whoever would compute a
 //! different state from the same messages, or was meant for someone else.
 
+use std::sync::Arc;
+
 use lockstep_membership::founding::Founding;
 use lockstep_model::{
     NodeId, Topology,
     codec::{self, FORMATS},
 };
+use lockstep_storage::FormatStamp;
 use serde::{Deserialize, Serialize};
 
 use lockstep_platform::{ClusterFile, membership::Greeting};
@@ -30,6 +33,9 @@ pub struct Hello {
     pub greeting: Option<Greeting>,
     /// Whether the dialler only wants to know who is at this address.
     pub is_probe: bool,
+    /// A node no longer speaks the formats before the one that its folder has promised.
+    #[serde(skip)]
+    pub stamp: Option<Arc<FormatStamp>>,
 }
 
 impl Hello {
@@ -46,18 +52,23 @@ impl Hello {
             has_charter: false,
             greeting: None,
             is_probe: false,
+            stamp: None,
         }
     }
 
     pub fn addressed_to(&self, to: NodeId, greeting: Option<Greeting>, is_probe: bool) -> Hello {
-        Hello { to, greeting, is_probe, ..self.clone() }
+        Hello { formats: self.spoken(), to, greeting, is_probe, ..self.clone() }
+    }
+
+    fn spoken(&self) -> (u32, u32) {
+        (self.formats.0, self.stamp.as_ref().map_or(self.formats.1, |it| it.get().newest))
     }
 
     /// The hello in `payload`, or why this node will not talk to its sender.
     pub fn check(&self, payload: &[u8]) -> Result<Hello, String> {
         let stranger = |_| "it is not a Lockstep node".to_string();
         let (newest, oldest): (u32, u32) = codec::decode(payload).map_err(stranger)?;
-        let (own_newest, own_oldest) = self.formats;
+        let (own_newest, own_oldest) = self.spoken();
         if newest < own_oldest || oldest > own_newest {
             return Err(format!("it has format version {newest}, and this node {own_newest}"));
         }
@@ -92,6 +103,7 @@ fn a_later_build_is_accepted_as_long_as_it_speaks_one_of_this_builds_formats() {
         from,
         greeting: None,
         is_probe: false,
+        stamp: None,
         to,
         founding: None,
         has_charter: false,

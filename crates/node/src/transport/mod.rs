@@ -89,6 +89,11 @@ pub struct Transport {
 }
 
 impl Transport {
+    /// Refuses new connections with builds that lack a format which this folder has promised.
+    pub fn keep_promises_of(&mut self, stamp: Arc<lockstep_storage::FormatStamp>) {
+        self.hello.stamp = Some(stamp);
+    }
+
     pub fn new(
         cluster: Arc<ClusterFile>,
         me: NodeId,

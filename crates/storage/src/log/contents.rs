@@ -7,10 +7,7 @@
 
 use std::collections::VecDeque;
 
-use lockstep_model::{
-    codec::FORMAT_VERSION,
-    store::{LogId, LogWrite},
-};
+use lockstep_model::store::{LogId, LogWrite};
 
 use super::{
     record::{Opening, Record},
@@ -65,7 +62,7 @@ impl Contents {
             (log.restate(id, log.bytes * CARRY_GAIN < pinned_bytes), log.last)
         });
         let previous_bytes = self.segments.back().map_or(0, |segment| segment.bytes);
-        Opening { format_version: FORMAT_VERSION, previous_bytes, logs }
+        Opening { format_version: Opening::LAYOUT, previous_bytes, logs }
     }
 
     /// How many of the oldest segments hold nothing that is needed.
@@ -91,4 +88,9 @@ impl Contents {
         let highest = &mut self.newest().highest[log];
         *highest = write.entries.last().map_or(0, |entry| entry.index).max(*highest);
     }
+}
+
+impl Opening {
+    /// The format that last changed the layout of a segment. Later formats go on writing this number.
+    pub const LAYOUT: u32 = 15;
 }

@@ -317,7 +317,7 @@ class StatusRequest(_message.Message):
     def __init__(self, time_only: _Optional[bool] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "pid", "serving", "lane_leader", "epoch_leader", "epoch", "durable_epoch", "cpu_seconds", "resident_bytes", "notes", "counters", "lane_voter", "epoch_voter", "lag_epochs", "load", "busiest_keys", "replacements", "stage_times", "contended_sets", "log_time_ms")
+    __slots__ = ("node", "pid", "serving", "lane_leader", "epoch_leader", "epoch", "durable_epoch", "cpu_seconds", "resident_bytes", "notes", "counters", "lane_voter", "epoch_voter", "lag_epochs", "load", "busiest_keys", "replacements", "stage_times", "contended_sets", "log_time_ms", "build", "format", "newest_format", "oldest_stored_format")
     class CountersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -345,6 +345,10 @@ class NodeStatus(_message.Message):
     STAGE_TIMES_FIELD_NUMBER: _ClassVar[int]
     CONTENDED_SETS_FIELD_NUMBER: _ClassVar[int]
     LOG_TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    BUILD_FIELD_NUMBER: _ClassVar[int]
+    FORMAT_FIELD_NUMBER: _ClassVar[int]
+    NEWEST_FORMAT_FIELD_NUMBER: _ClassVar[int]
+    OLDEST_STORED_FORMAT_FIELD_NUMBER: _ClassVar[int]
     node: Node
     pid: int
     serving: bool
@@ -365,7 +369,11 @@ class NodeStatus(_message.Message):
     stage_times: StageTimes
     contended_sets: _containers.RepeatedCompositeFieldContainer[ContendedSet]
     log_time_ms: int
-    def __init__(self, node: _Optional[_Union[Node, _Mapping]] = ..., pid: _Optional[int] = ..., serving: _Optional[bool] = ..., lane_leader: _Optional[bool] = ..., epoch_leader: _Optional[bool] = ..., epoch: _Optional[int] = ..., durable_epoch: _Optional[int] = ..., cpu_seconds: _Optional[float] = ..., resident_bytes: _Optional[int] = ..., notes: _Optional[_Iterable[str]] = ..., counters: _Optional[_Mapping[str, int]] = ..., lane_voter: _Optional[bool] = ..., epoch_voter: _Optional[bool] = ..., lag_epochs: _Optional[int] = ..., load: _Optional[_Union[Load, _Mapping]] = ..., busiest_keys: _Optional[_Iterable[_Union[BusyKey, _Mapping]]] = ..., replacements: _Optional[int] = ..., stage_times: _Optional[_Union[StageTimes, _Mapping]] = ..., contended_sets: _Optional[_Iterable[_Union[ContendedSet, _Mapping]]] = ..., log_time_ms: _Optional[int] = ...) -> None: ...
+    build: str
+    format: int
+    newest_format: int
+    oldest_stored_format: int
+    def __init__(self, node: _Optional[_Union[Node, _Mapping]] = ..., pid: _Optional[int] = ..., serving: _Optional[bool] = ..., lane_leader: _Optional[bool] = ..., epoch_leader: _Optional[bool] = ..., epoch: _Optional[int] = ..., durable_epoch: _Optional[int] = ..., cpu_seconds: _Optional[float] = ..., resident_bytes: _Optional[int] = ..., notes: _Optional[_Iterable[str]] = ..., counters: _Optional[_Mapping[str, int]] = ..., lane_voter: _Optional[bool] = ..., epoch_voter: _Optional[bool] = ..., lag_epochs: _Optional[int] = ..., load: _Optional[_Union[Load, _Mapping]] = ..., busiest_keys: _Optional[_Iterable[_Union[BusyKey, _Mapping]]] = ..., replacements: _Optional[int] = ..., stage_times: _Optional[_Union[StageTimes, _Mapping]] = ..., contended_sets: _Optional[_Iterable[_Union[ContendedSet, _Mapping]]] = ..., log_time_ms: _Optional[int] = ..., build: _Optional[str] = ..., format: _Optional[int] = ..., newest_format: _Optional[int] = ..., oldest_stored_format: _Optional[int] = ...) -> None: ...
 
 class StageTimes(_message.Message):
     __slots__ = ("stages", "groups")
