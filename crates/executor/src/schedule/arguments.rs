@@ -29,7 +29,7 @@ use super::{Queued, Scheduler, TaskId, task::Duty};
 use crate::state::layout;
 
 /// Smaller arguments take no more memory than the locks of a trade.
-const MIN_STORED_BYTES: usize = 1024;
+pub const MIN_STORED_BYTES: usize = 1024;
 
 #[derive(Default)]
 pub struct Arguments {

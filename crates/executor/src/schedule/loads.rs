@@ -18,10 +18,13 @@ use std::collections::{BTreeMap, VecDeque, hash_map::Entry};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Counters, Digest, HashMap, Time, message::Payer, timer, tuning::ExecutorTuning,
+    Counters, Digest, HashMap, Time, message::Payer, tag_of, timer, tuning::ExecutorTuning,
 };
 
-use super::{Scheduler, TaskId, locks::Kind};
+use super::{
+    Scheduler, TaskId,
+    locks::{Kind, Usage},
+};
 use crate::{
     job::Urgency,
     state::{CheckpointNumber, Load, LoadGroup, Loaded, Pin, State},
@@ -224,7 +227,10 @@ impl Scheduler {
     /// Makes room in the cache, keeping what queued tasks need. The cache also gives way to a task
     /// whose loans are larger than the inbox.
     pub fn evict(&mut self, counters: &mut Counters) {
-        let is_locked = |key: &[u8]| self.locks.is_used((Kind::Key, key));
+        let is_locked = |key: &[u8]| match self.locks.usage((Kind::Tag, tag_of(key))) {
+            Usage::Implicit(id) => self.tasks[id.0].task.own_accesses().any(|it| it.covers(key)),
+            _ => self.locks.is_used((Kind::Key, key)),
+        };
         let cache = &mut self.performer.state.cache;
         cache.ceded_bytes = self.performer.exchange.inbox.overdraft_bytes();
         cache.evict(

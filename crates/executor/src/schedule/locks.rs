@@ -35,8 +35,19 @@ pub enum Kind {
 pub type Name<'a> = (Kind, &'a [u8]);
 
 /// Stands for a name for as long as some task holds or awaits its lock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lock(u32);
+
+/// The hash of a name that is [locked implicitly](super::implicit).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct ImplicitLock(u64);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Usage {
+    Unused,
+    Queue,
+    Implicit(TaskId),
+}
 
 /// The locks of one task, each once.
 pub type Claims = SmallVec<[(Lock, Mode); 8]>;
@@ -64,6 +75,7 @@ pub struct Blocked {
 pub struct Locks {
     queues: Slab<Queue>,
     index: HashTable<Lock>,
+    implicit: HashTable<(ImplicitLock, TaskId)>,
     hasher: RandomState,
 }
 
@@ -80,6 +92,8 @@ struct Queue {
     last_writer: Option<TaskId>,
     /// Whether the last task to join asked for something else.
     ends_with_reader: bool,
+    /// The last task to join, until that task releases the lock.
+    last: Option<(TaskId, Mode)>,
     /// How many tasks have asked for more than an intention, as one that names a prefix does of a tag.
     whole_requests: u64,
     /// How many of those have released it.
@@ -137,16 +151,48 @@ impl Locks {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queues.is_empty()
+        self.queues.is_empty() && self.implicit.is_empty()
     }
 
-    /// Whether any task holds or awaits the lock.
+    /// Whether any task holds or awaits the lock. A key that is locked implicitly shows only under its tag.
     #[inline]
     pub fn is_used(&self, name: Name) -> bool {
-        self.queue_of(name).is_some()
+        self.usage(name) != Usage::Unused
     }
 
-    /// Whether a request would be granted at once.
+    #[inline]
+    pub fn usage(&self, name: Name) -> Usage {
+        let hash = self.hash(name);
+        match self.implicit.find(hash, |(lock, _)| lock.0 == hash) {
+            Some(&(_, holder)) => Usage::Implicit(holder),
+            None if self.find(name, hash).is_some() => Usage::Queue,
+            None => Usage::Unused,
+        }
+    }
+
+    /// The name must be unused by other tasks. So two tasks never hold names with the same hash.
+    #[inline]
+    pub fn acquire_implicit(&mut self, name: Name, task: TaskId) -> ImplicitLock {
+        let lock = ImplicitLock(self.hash(name));
+        self.implicit.insert_unique(lock.0, (lock, task), |(lock, _)| lock.0);
+        lock
+    }
+
+    #[inline]
+    pub fn release_implicit(&mut self, lock: ImplicitLock, holder: TaskId) {
+        let entry = self.implicit.find_entry(lock.0, |&entry| entry == (lock, holder));
+        entry.ok().expect("only its holder releases a lock").remove();
+    }
+
+    /// The last task in a queue, if that asked for this mode.
+    #[inline]
+    pub fn last_to_join(&self, name: Name, mode: Mode) -> Option<(Lock, TaskId)> {
+        let lock = self.find(name, self.hash(name))?;
+        let (task, _) = self.queues[lock.index()].last.filter(|last| last.1 == mode)?;
+        Some((lock, task))
+    }
+
+    /// Whether a request would be granted at once, once any implicit lock has been made explicit.
     #[inline]
     pub fn is_free(&self, name: Name, mode: Mode) -> bool {
         self.queue_of(name).is_none_or(|queue| queue.is_open_to(mode))
@@ -172,6 +218,7 @@ impl Locks {
     pub fn acquire(&mut self, lock: Lock, mode: Mode, task: TaskId) -> Result<(), Blocked> {
         let queue = &mut self.queues[lock.index()];
         let (last_writer, is_behind_reader) = (queue.last_writer, queue.ends_with_reader);
+        queue.last = Some((task, mode));
         queue.ends_with_reader = mode != Mode::Exclusive;
         queue.whole_requests += u64::from(mode >= Mode::Shared);
         if mode == Mode::Exclusive {
@@ -199,6 +246,7 @@ impl Locks {
         queue.held[mode as usize] -= 1;
         queue.holders ^= holder.0;
         queue.whole_releases = queue.whole_releases.wrapping_add(u32::from(mode >= Mode::Shared));
+        queue.last.take_if(|last| last.0 == holder);
         queue.last_writer.take_if(|writer| *writer == holder);
         assert!(queue.holders == 0 || queue.held != [0; 4], "only its holder releases a lock");
         while let Some(&(task, mode)) = queue.waiting.front().filter(|next| queue.allows(next.1)) {
@@ -235,6 +283,7 @@ impl Locks {
 
     pub fn pin_of(&self, tag: &[u8]) -> Pin {
         match self.queue_of((Kind::Tag, tag)) {
+            None if self.is_used((Kind::Tag, tag)) => Pin::SomeKeys,
             None => Pin::Nothing,
             Some(queue) if queue.is_open_to(Mode::IntendExclusive) => Pin::SomeKeys,
             Some(queue) => Pin::Prefixes { finished: queue.whole_releases },
@@ -242,8 +291,8 @@ impl Locks {
     }
 
     #[inline]
-    fn hash(&self, (_, name): Name) -> u64 {
-        self.hasher.hash_one(name)
+    fn hash(&self, (kind, name): Name) -> u64 {
+        self.hasher.hash_one(name) ^ kind as u64
     }
 
     #[inline]
@@ -271,6 +320,7 @@ impl Locks {
             waiting: VecDeque::new(),
             last_writer: None,
             ends_with_reader: false,
+            last: None,
             whole_requests: 0,
             whole_releases: 0,
             claimed_at: usize::MAX,

@@ -36,16 +36,31 @@ impl Scheduler {
     }
 
     fn warm_queued(&mut self, ids: &[TaskId]) {
-        let mut cold = SmallVec::<[TaskId; GROUP]>::new();
+        // Each task, and how many of its followers.
+        let (mut cold, mut count) = (SmallVec::<[_; GROUP]>::new(), 0);
         for &id in ids {
             let queued = &mut self.tasks[id.0];
             if !std::mem::replace(&mut queued.is_warm, true) {
                 prefetch(queued);
-                prefetch(&*queued.task);
-                cold.push(id);
+                let followers = queued.chain.as_mut().map_or(0, |chain| {
+                    chain.warm = chain.followers.len().min(GROUP - 1);
+                    chain.warm
+                });
+                cold.push((id, followers));
+                count += 1 + followers;
+            }
+            if count >= GROUP {
+                break;
             }
         }
-        let tasks = || cold.iter().map(|id| &*self.tasks[id.0].task);
+        let mut tasks = SmallVec::<[&Task; 2 * GROUP]>::new();
+        for (id, followers) in cold {
+            let queued = &self.tasks[id.0];
+            tasks.push(&queued.task);
+            queued.followers().take(followers).for_each(|task| tasks.push(task));
+        }
+        let tasks = || tasks.iter().copied();
+        tasks().for_each(prefetch);
         tasks().for_each(prefetch_vectors);
         self.performer.exchange.inbox.warm(tasks().flat_map(Task::needs));
         self.warm(tasks());
