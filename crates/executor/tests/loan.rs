@@ -357,6 +357,7 @@ impl Cluster {
             home: HOME,
             write: true,
             kind: LoanKind::Returned,
+            needs_lock: false,
             users: 1,
             portion: 0,
         };

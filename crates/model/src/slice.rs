@@ -26,7 +26,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Allowance, Blob, Change, Config, Epoch, LogTime, PartitionId, Tenant,
-    codec::{self, Raw, shared::Shared},
+    codec::{self, Malformed, Raw, shared::Shared},
     log::{BatchId, ROUNDS, Section},
     txn::{Access, IdempotencyRecord, Request},
 };
@@ -101,6 +101,12 @@ pub struct EncodedHosted {
     large: Vec<Shared>,
 }
 
+/// What is left of an [`EncodedHosted`] that is being decoded.
+pub struct HostedReader<'a> {
+    run: &'a [u8],
+    large: std::slice::Iter<'a, Shared>,
+}
+
 /// An [`EncodedHosted`] that is being filled.
 #[derive(Default)]
 pub struct HostedDraft {
@@ -119,11 +125,13 @@ pub struct Envelope {
 }
 
 /// Names a loan within its epoch. The numbers have gaps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct LoanNumber(pub u32);
 
 /// An order to send rows to a host when their turn comes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lend<Key = Blob> {
     pub loan: LoanNumber,
     pub host: PartitionId,
@@ -174,6 +182,8 @@ pub struct LoanUse {
     /// Whether this transaction may change the loan.
     pub write: bool,
     pub kind: LoanKind,
+    /// Whether its users take turns through a lock on the loan. They need not if they all write one key of the host's.
+    pub needs_lock: bool,
     /// How many transactions use it. It goes back after the last.
     pub users: u32,
     /// Which of the loan's portions this transaction reads.
@@ -226,13 +236,14 @@ pub enum Inherited {
 impl EncodedLends {
     /// Adds a loan to a buffer, which becomes an `EncodedLends` through `From`.
     #[inline]
-    pub fn append(buffer: &mut Vec<u8>, lend: &Lend<impl Serialize>) {
-        codec::append(buffer, lend);
+    pub fn append(buffer: &mut Vec<u8>, lend: &Lend<impl Serialize + Deref<Target = [u8]>>) {
+        lend.append_to(buffer);
     }
 
+    /// For [`Lend::take_over`].
     #[inline]
-    pub fn iter(&self) -> impl Iterator<Item = Lend> {
-        codec::each(&self.0)
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
     }
 }
 
@@ -242,7 +253,9 @@ impl HostedDraft {
     pub fn add(&mut self, envelope: Envelope, borrowing: &Borrowing, txn: &[u8], buffer: &Bytes) {
         let large = codec::shared::part_of(buffer, txn);
         let copied = if large.is_some() { &[] } else { txn };
-        codec::append(&mut self.run, &(envelope, borrowing, Raw(copied)));
+        envelope.append_to(&mut self.run);
+        borrowing.append_to(&mut self.run);
+        codec::append(&mut self.run, &Raw(copied));
         self.large.extend(large.map(Shared));
     }
 
@@ -251,15 +264,28 @@ impl HostedDraft {
     }
 }
 
-impl EncodedHosted {
-    /// Each transaction is still encoded.
+impl<'a> HostedReader<'a> {
     #[inline]
-    pub fn iter(&self) -> impl Iterator<Item = (Envelope, Borrowing, &[u8])> {
-        let mut large = self.large.iter();
-        codec::each::<(_, _, &[u8])>(&self.run).map(move |(envelope, borrowing, txn)| match txn {
-            [] => (envelope, borrowing, &large.next().expect("one for each that is empty").0[..]),
-            _ => (envelope, borrowing, txn),
+    pub fn is_empty(&self) -> bool {
+        self.run.is_empty()
+    }
+
+    /// Gives the next transaction, still encoded, and decodes its borrowing over an earlier one.
+    #[inline]
+    pub fn take(&mut self, borrowing: &mut Borrowing) -> Result<(Envelope, &'a [u8]), Malformed> {
+        let envelope = Envelope::take(&mut self.run)?;
+        borrowing.take_over(&mut self.run)?;
+        Ok(match codec::take::<&[u8]>(&mut self.run)? {
+            [] => (envelope, &self.large.next().expect("one for each that is empty").0[..]),
+            txn => (envelope, txn),
         })
+    }
+}
+
+impl EncodedHosted {
+    #[inline]
+    pub fn reader(&self) -> HostedReader<'_> {
+        HostedReader { run: &self.run, large: self.large.iter() }
     }
 
     fn bytes(&self) -> usize {

@@ -21,30 +21,31 @@
 //! Invariant: a row set is taken in only while it is awaited, and the first copy wins. So a repeat
 //! can neither undo a write to a loan nor bring back a loan that has been returned.
 
+mod holding;
 mod requests;
 mod room;
 
 use std::collections::BTreeMap;
 
+pub use holding::Holding;
 use indexmap::IndexMap;
 use lockstep_model::{
-    Amount, Blob, Change, Epoch, PartitionId, Pull, PullTimers, Time, Workspace, blob,
-    codec::{self, Raw},
-    deposit,
+    Change, Epoch, PartitionId, Pull, PullTimers, Time, codec,
     message::{Fragment, Offered, Resent},
     slice::{LoanId, LoanUse, RowSet},
-    txn::{Access, IdempotencyRecord},
 };
 pub use requests::{Ask, Route, Wanted};
 use requests::{LastAnswer, LastLate};
 use room::{Offer, Pool, is_small};
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::renewals::Renewals;
 use crate::{prefetch::prefetch, schedule::TaskId};
 
 const ENCODED: &str = "a replica encoded this";
+
+/// Enough for an epoch of a drop. They take under a kilobyte each, which no budget counts.
+const MAX_SPARES: usize = 2048;
 
 /// Iterates in an order that depends only on what was done to it, so that a seed replays.
 type Map<T> = IndexMap<LoanId, T, foldhash::fast::RandomState>;
@@ -60,7 +61,9 @@ pub struct Inbox {
     max_bytes: usize,
     pub timers: PullTimers,
     awaited: Map<Awaited>,
-    here: Map<Holding>,
+    here: Map<Box<Holding>>,
+    #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
+    spares: Vec<Box<Holding>>,
     /// A place in `here`. A transaction asks for its loan about ten times.
     last_used: usize,
     /// Runs of the row sets whose slices have not been admitted.
@@ -98,34 +101,18 @@ struct Awaited {
     offer: Option<Box<Offer>>,
 }
 
-/// A row set's content, with the changes that the transactions hosted here have made to it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Holding {
-    row_set: RowSet,
-    changed_keys: SmallVec<[Blob; 2]>,
-    changed_record: bool,
-    has_deposits: bool,
-    finished_users: u32,
-    /// What the row set took when it arrived.
-    arrived_bytes: usize,
-    /// Whether this is only what finished users have changed, and the rest must be fetched again.
-    is_remnant: bool,
-    /// Its sender, if it is in the pool of bookings. A checkpoint holds no such row set.
-    #[serde(skip)]
-    booked_from: Option<PartitionId>,
-}
-
 impl Inbox {
     pub fn restore(held: Vec<(LoanId, Holding)>, max_bytes: usize, timers: PullTimers) -> Inbox {
         let (remnants, here): (Map<_>, Map<_>) = held.into_iter().partition(|it| it.1.is_remnant);
         let bytes = [here.values().map(|holding| holding.arrived_bytes).sum(), 0];
+        let here = here.into_iter().map(|(id, holding)| (id, Box::new(holding))).collect();
         Inbox { here, remnants, bytes, max_bytes, timers, ..Inbox::default() }
     }
 
     /// What a checkpoint holds. Booked row sets can be many times the inbox's share, so a restart
     /// fetches those again.
     pub fn holdings(&self) -> Vec<(LoanId, Holding)> {
-        let in_use = self.here.iter().chain(&self.remnants);
+        let in_use = self.here.iter().map(|(id, it)| (id, &**it)).chain(&self.remnants);
         let stored = |holding: &Holding| match holding.pool() {
             Pool::Open => Some(holding.clone()),
             Pool::Booked => holding.remnant(),
@@ -163,19 +150,19 @@ impl Inbox {
         oldest_open: Epoch,
         admitted: Epoch,
     ) {
-        for (sent_as, bytes) in codec::each::<(LoanId, &[u8])>(row_sets) {
+        for (sent_as, bytes) in LoanId::each(row_sets) {
             let id = sent_as.renewed().unwrap_or(sent_as);
             if id.epoch > admitted {
                 if self.has_room_early(bytes.len()) {
                     let run = self.early.entry(id.epoch).or_default();
                     let before = run.len();
-                    codec::append(run, &(sent_as, Raw(bytes)));
+                    sent_as.append_to(run, bytes);
                     self.bytes[Pool::Open as usize] += run.len() - before;
                 }
                 continue;
             }
             let has_room = self.has_room(id, bytes.len(), oldest_open);
-            let Some(awaited) = self.awaited.get_mut(&id) else { continue };
+            let Some((place, _, awaited)) = self.awaited.get_full_mut(&id) else { continue };
             if let Some(now) = unasked_at
                 && (awaited.pull.has_asked() || awaited.pull.due() <= now)
             {
@@ -194,7 +181,10 @@ impl Inbox {
                 continue;
             }
             if id == sent_as {
-                self.deliver_as(id, RowSet::decode(bytes).expect(ENCODED), Some(bytes));
+                let mut holding = self.spares.pop().unwrap_or_default();
+                holding.row_set.decode_over(bytes).expect(ENCODED);
+                id.append_to(&mut self.taken, bytes);
+                self.hold(id, holding, Some(place));
             } else {
                 let is_unfinished =
                     |id| self.here.contains_key(&id) || self.awaited.contains_key(&id);
@@ -231,7 +221,7 @@ impl Inbox {
         (oldest_open, admitted): (Epoch, Epoch),
         now: Time,
     ) {
-        for (id, _) in codec::each::<(LoanId, &[u8])>(&row_sets) {
+        for (id, _) in LoanId::each(&row_sets) {
             self.end_request(id, now);
         }
         self.receive(&row_sets, None, oldest_open, admitted);
@@ -279,50 +269,52 @@ impl Inbox {
 
     #[inline]
     fn deliver(&mut self, id: LoanId, row_set: RowSet) {
-        self.deliver_as(id, row_set, None);
+        let place = self.awaited.get_index_of(&id);
+        if place.is_some() {
+            codec::with_encoded(&row_set, |encoded| id.append_to(&mut self.taken, encoded));
+        }
+        let mut holding = self.spares.pop().unwrap_or_default();
+        holding.row_set = row_set;
+        self.hold(id, holding, place);
     }
 
-    /// `encoded` is the same row set, if it is at hand.
+    /// `place` is the row set's in `awaited`, if it has one.
     #[inline]
-    fn deliver_as(&mut self, id: LoanId, row_set: RowSet, encoded: Option<&[u8]>) {
-        let mut booked_from = None;
-        if let Some(awaited) = self.awaited.swap_remove(&id) {
+    fn hold(&mut self, id: LoanId, mut holding: Box<Holding>, place: Option<usize>) {
+        holding.booked_from = None;
+        if let Some((_, awaited)) = place.and_then(|at| self.awaited.swap_remove_index(at)) {
             if let Some((pool, bytes)) = awaited.reservation() {
                 self.bytes[pool as usize] -= bytes;
-                booked_from = (pool == Pool::Booked).then_some(awaited.from);
+                holding.booked_from = (pool == Pool::Booked).then_some(awaited.from);
             }
-            self.woken.extend(awaited.waiters);
-            let mut keep = |encoded: &[u8]| codec::append(&mut self.taken, &(id, Raw(encoded)));
-            match encoded {
-                Some(encoded) => keep(encoded),
-                None => codec::with_encoded(&row_set, keep),
-            }
+            awaited.waiters.iter().for_each(|&task| self.woken.push(task));
         }
-        self.here.entry(id).or_insert_with(|| {
-            let mut holding = Holding {
-                arrived_bytes: size_of::<Holding>() + bytes_of(&row_set),
-                row_set,
-                changed_keys: SmallVec::new(),
-                changed_record: false,
-                has_deposits: false,
-                finished_users: 0,
-                is_remnant: false,
-                booked_from,
-            };
-            self.bytes[holding.pool() as usize] += holding.arrived_bytes;
-            if let Some(remnant) = self.remnants.swap_remove(&id) {
-                holding.catch_up_with(remnant);
-            }
-            holding
-        });
+        holding.arrived_bytes = size_of::<Holding>() + bytes_of(&holding.row_set);
+        self.bytes[holding.pool() as usize] += holding.arrived_bytes;
+        if !self.remnants.is_empty()
+            && let Some(remnant) = self.remnants.swap_remove(&id)
+        {
+            holding.catch_up_with(remnant);
+        }
+        assert!(self.here.insert(id, holding).is_none(), "a row set that is here is not awaited");
     }
 
+    /// Takes a row set that has been used. Its box should come back through [`Inbox::recycle`].
     #[inline]
-    fn remove(&mut self, id: LoanId) -> Holding {
-        let holding = self.here.swap_remove(&id).expect("the row set is here");
+    pub fn remove(&mut self, id: LoanId) -> Box<Holding> {
+        self.get(id).expect("the row set is here");
+        let (_, holding) = self.here.swap_remove_index(self.last_used).expect("it was just used");
         self.bytes[holding.pool() as usize] -= holding.arrived_bytes;
         *self.used_in_open_epochs.entry(id.epoch).or_default() += bytes_of(&holding.row_set);
         holding
+    }
+
+    #[inline]
+    pub fn recycle(&mut self, mut holding: Box<Holding>) {
+        if self.spares.len() < MAX_SPARES {
+            holding.clear();
+            self.spares.push(holding);
+        }
     }
 
     /// Notes that all the tasks of an epoch have finished.
@@ -341,7 +333,7 @@ impl Inbox {
     /// Has the memory of these row sets fetched, if they are here.
     pub fn warm(&self, ids: impl Iterator<Item = LoanId>) {
         let holdings =
-            ids.filter_map(|id| self.here.get(&id)).inspect(|&holding| prefetch(holding));
+            ids.filter_map(|id| self.here.get(&id)).inspect(|&holding| prefetch(&**holding));
         for holding in SmallVec::<[_; 32]>::from_iter(holdings) {
             prefetch(holding.rows());
         }
@@ -356,36 +348,38 @@ impl Inbox {
         }
     }
 
-    pub fn discard(&mut self, id: LoanId) -> RowSet {
-        self.remove(id).row_set
-    }
-
-    /// Notes that one user of a loan has finished. After the last, gives what to return, if
-    /// anything.
+    /// Notes that one user of a loan has finished. Returns whether the loan now goes back, and then leaves its
+    /// return in `encoded`.
     #[inline]
     pub fn finish_use(
         &mut self,
         id: LoanId,
         used: &LoanUse,
         max_renewed_bytes: usize,
-    ) -> Option<RowSet> {
+        encoded: &mut Vec<u8>,
+    ) -> bool {
         let holding = self.get(id).expect("a loan is returned once, after its last user");
         holding.finished_users += 1;
         if holding.finished_users < used.users {
-            return None;
+            return false;
         }
-        let Holding { mut row_set, changed_keys, changed_record, has_deposits, .. } =
-            self.remove(id);
-        if !used.returns() {
-            return None;
+        let mut holding = self.remove(id);
+        if used.returns() {
+            // A row that was left out would pass for one that does not exist.
+            let is_renewable = bytes_of(&holding.row_set) - size_of::<LoanId>()
+                <= max_renewed_bytes
+                && holding.left_out().is_empty();
+            if is_renewable {
+                encode_over(encoded, &holding.row_set);
+            }
+            self.renewals.note_return(id, is_renewable.then_some(encoded));
+            self.deliver_renewed();
+            if holding.keep_only_changes() || !is_renewable {
+                encode_over(encoded, &holding.row_set);
+            }
         }
-        self.renewals.note_return(id, &row_set, max_renewed_bytes);
-        self.deliver_renewed();
-        row_set.rows.retain(|(key, _)| blob::search(&changed_keys, key, |it| it).is_ok());
-        row_set.record.take_if(|_| !changed_record);
-        // The home tells sums from rows by this. Other loans may have come as renewals, which lack it.
-        row_set.left_out.retain(|_| has_deposits);
-        Some(row_set)
+        self.recycle(holding);
+        used.returns()
     }
 
     pub fn has_deferred(&self) -> bool {
@@ -425,119 +419,20 @@ impl Inbox {
     }
 }
 
+#[inline]
+pub fn encode_over(encoded: &mut Vec<u8>, row_set: &RowSet) {
+    encoded.clear();
+    // A buffer that doubled its way up to megabytes would copy them twice.
+    encoded.reserve(bytes_of(row_set) / 8 * 9);
+    row_set.append_to(encoded);
+}
+
 /// About what its sender keeps.
 #[inline]
 fn bytes_of(row_set: &RowSet) -> usize {
     let row = |(key, value): &Change| key.len() + value.as_ref().map_or(0, |value| value.len());
     let record = row_set.record.as_ref().map_or(0, |record| record.outcome.len());
     size_of::<LoanId>() + row_set.rows.iter().map(row).sum::<usize>() + record
-}
-
-impl Holding {
-    #[inline]
-    fn pool(&self) -> Pool {
-        if self.booked_from.is_some() { Pool::Booked } else { Pool::Open }
-    }
-
-    /// The part that its sender cannot supply again, if there is any.
-    fn remnant(&self) -> Option<Holding> {
-        (self.finished_users > 0).then(|| {
-            let is_changed = |(key, _): &&Change| self.changed_keys.binary_search(key).is_ok();
-            let rows = self.rows().iter().filter(is_changed).cloned().collect();
-            let record = self.record().filter(|_| self.changed_record);
-            Holding {
-                row_set: RowSet { rows, record, left_out: Vec::new() },
-                changed_keys: SmallVec::new(),
-                arrived_bytes: 0,
-                is_remnant: true,
-                booked_from: None,
-                ..*self
-            }
-        })
-    }
-
-    fn catch_up_with(&mut self, Holding { row_set, finished_users, has_deposits, .. }: Holding) {
-        row_set.rows.iter().for_each(|(key, value)| self.write(key, value.as_ref()));
-        row_set.record.into_iter().for_each(|record| self.set_record(record));
-        (self.finished_users, self.has_deposits) = (finished_users, has_deposits);
-    }
-
-    /// Puts the rows of one access in the workspace. `portion` is the transaction's.
-    #[inline]
-    pub fn gather(&self, access: &Access, portion: u32, workspace: &mut Workspace) {
-        if self.row_set.left_out.binary_search(&portion).is_ok() {
-            workspace.set_overfull();
-        }
-        if workspace.overfull() {
-            return;
-        }
-        let rows = &self.row_set.rows;
-        let found = self.find(&access.key);
-        if !access.prefix {
-            workspace.declare_key(access, found.ok().and_then(|at| rows[at].1.clone()));
-        } else if let Some(range) = access.range() {
-            let rows = range.among(rows, |(key, _)| key);
-            workspace
-                .declare_range(access, rows.filter_map(|it| Some((it.0.clone(), it.1.clone()?))));
-        } else if workspace.has_prefix(&access.key) {
-            workspace.declare_prefix(access, []);
-        } else {
-            let (Ok(from) | Err(from)) = found;
-            let covered = rows[from..].iter().take_while(|(key, _)| access.covers(key));
-            // One row too many is enough to tell that there are too many.
-            let present = covered.filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
-            workspace.declare_prefix(access, present.take(workspace.allowance().rows() + 1));
-        }
-    }
-
-    #[inline]
-    fn find(&self, key: &Blob) -> Result<usize, usize> {
-        blob::search(self.rows(), key, |(key, _)| key)
-    }
-
-    #[inline]
-    pub fn write(&mut self, key: &Blob, value: Option<&Blob>) {
-        if let Err(at) = blob::search(&self.changed_keys, key, |it| it) {
-            self.changed_keys.insert(at, key.clone());
-        }
-        match self.find(key) {
-            Ok(at) => self.row_set.rows[at].1 = value.cloned(),
-            Err(at) => self.row_set.rows.insert(at, (key.clone(), value.cloned())),
-        }
-    }
-
-    #[inline]
-    pub fn deposit(&mut self, key: &Blob, amount: Amount) {
-        let rows = self.rows();
-        let found = self.find(key).ok();
-        let value = deposit(found.and_then(|at| rows[at].1.as_deref()), amount);
-        self.write(key, Some(&value));
-        self.has_deposits = true;
-    }
-
-    /// The length of a value that its return will hold only if a further user changes it.
-    pub fn unchanged_bytes(&self, key: &Blob) -> usize {
-        let found = self.find(key).ok();
-        let unchanged = found.filter(|_| self.changed_keys.binary_search(key).is_err());
-        unchanged.and_then(|at| self.rows()[at].1.as_ref()).map_or(0, |value| value.len())
-    }
-
-    pub fn left_out(&self) -> &[u32] {
-        &self.row_set.left_out
-    }
-
-    pub fn rows(&self) -> &[Change] {
-        &self.row_set.rows
-    }
-
-    pub fn record(&self) -> Option<IdempotencyRecord> {
-        self.row_set.record.clone()
-    }
-
-    pub fn set_record(&mut self, record: IdempotencyRecord) {
-        self.row_set.record = Some(record);
-        self.changed_record = true;
-    }
 }
 
 #[cfg(test)]
@@ -579,6 +474,6 @@ mod tests {
         assert_eq!([Want::Probe, Want::From(0)].map(|it| hear(&wrong, it)), [from(0), from(1024)]);
         let heard = [1024, 0, 0, 2048, 1024, 2048].map(|offset| hear(&right, Want::From(offset)));
         assert_eq!(heard, [from(0), from(1024), None, None, from(2048), None]);
-        assert_eq!(inbox.discard(id).rows, rows(2));
+        assert_eq!(inbox.remove(id).rows(), rows(2));
     }
 }

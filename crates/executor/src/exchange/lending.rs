@@ -5,14 +5,12 @@
 //! attempted again later.
 
 use lockstep_model::{
-    Allowance, Amount, Blob, Change, PartitionId, Size, StateHash, Tenant, Workspace,
-    codec::{self, Raw},
+    Allowance, Amount, PartitionId, Size, StateHash, Tenant, Workspace,
     message::Leg,
     slice::{Lend, LoanId, LoanUse, RowSet},
 };
-use smallvec::SmallVec;
 
-use super::{Addition, Exchange};
+use super::{Addition, Exchange, inbox::encode_over};
 use crate::{
     schedule::{Amounts, Need, Outgoing, Sent, Task, run_for},
     state::{LoadGroup, State},
@@ -20,6 +18,8 @@ use crate::{
 
 /// About what a row set takes in the sent log besides its rows.
 pub const ROW_SET_OVERHEAD_BYTES: usize = 16;
+
+const ENCODED: &str = "it has just been encoded";
 
 impl Exchange {
     /// Whether the sent log can take `bytes` that `task` would send on behalf of `tenant`.
@@ -71,7 +71,8 @@ impl Exchange {
         workspace: &mut Workspace,
         outgoing: &mut Outgoing,
     ) -> Result<usize, Need> {
-        let (mut row_set, mut portion_bytes) = (RowSet::default(), Vec::new());
+        let (row_set, mut portion_bytes) = (&mut self.loan, Vec::new());
+        row_set.clear();
         if lend.portions.is_empty() {
             workspace.reset(lend.allowance);
             if let Err(load) = lend.accesses.iter().try_for_each(|it| state.gather(it, workspace)) {
@@ -86,25 +87,28 @@ impl Exchange {
                 row_set.rows.extend(workspace.given_rows().map(|(key, value)| (key, Some(value))));
             }
         } else {
-            (row_set, portion_bytes) = state.gather_portions(&lend.portions)?;
+            (*row_set, portion_bytes) = state.gather_portions(&lend.portions)?;
         }
         row_set.record = task.lent_record(lend, &state.records).map_err(LoadGroup::alone)?;
         if !row_set.left_out.is_empty() {
             // Rows that were left out cost time to read, though the row set does not show it.
             outgoing.charge(lend.allowance);
         }
-        let other_bytes =
-            self.encode(&row_set, outgoing).saturating_sub(portion_bytes.iter().sum());
-        let portions = lend.portions.iter().map(|portion| portion.tenant).zip(portion_bytes);
-        let bills = portions.chain([(lend.tenant, other_bytes + ROW_SET_OVERHEAD_BYTES)]);
-        let bills = SmallVec::<[_; 2]>::from_iter(bills);
-        bills
-            .iter()
-            .try_for_each(|&(tenant, bytes)| self.need_room(task, lend.host, tenant, bytes))?;
-        bills.iter().for_each(|&(tenant, bytes)| self.sent_log.bill(lend.host, tenant, bytes));
+        encode_over(&mut self.encoded, row_set);
         let size = Size { rows: row_set.rows.len(), bytes: self.encoded.len() };
-        outgoing.work += Allowance::covering(size, 0).work();
-        Ok(row_set.left_out.len())
+        let (cost, left_out) = (Allowance::covering(size, 0), row_set.left_out.len());
+        row_set.clear();
+        outgoing.charge(cost);
+        let other_bytes = size.bytes.saturating_sub(portion_bytes.iter().sum());
+        let portions =
+            lend.portions.iter().zip(&portion_bytes).map(|(it, &bytes)| (it.tenant, bytes));
+        let bills = portions.chain([(lend.tenant, other_bytes + ROW_SET_OVERHEAD_BYTES)]);
+        bills
+            .clone()
+            .try_for_each(|(tenant, bytes)| self.need_room(task, lend.host, tenant, bytes))?;
+        bills.for_each(|(tenant, bytes)| self.sent_log.bill(lend.host, tenant, bytes));
+        outgoing.work += cost.work();
+        Ok(left_out)
     }
 
     /// At the home: sends the loan that has just been made. After a renewal the host has no use for
@@ -131,15 +135,15 @@ impl Exchange {
     /// sends the return.
     #[inline]
     pub fn finish_use(&mut self, id: LoanId, used: &LoanUse, outgoing: &mut Outgoing) {
-        let Some(mut row_set) = self.inbox.finish_use(id, used, self.tuning.max_renewed_bytes)
-        else {
+        if !self.inbox.finish_use(id, used, self.tuning.max_renewed_bytes, &mut self.encoded) {
             return;
-        };
+        }
         if self.is_pooled(id, used) {
-            let amount = row_set.rows.pop().map(|(_, sum)| amount_of(sum));
+            let sum = RowSet::decode(&self.encoded).expect(ENCODED).rows.pop();
+            let amount = sum.map(|(_, sum)| amount_of(sum.as_deref()));
             self.sent_log.add_to_pool(used.home, id, amount, &self.tuning);
         } else {
-            self.encode(&row_set, outgoing);
+            outgoing.charge(RowSet::cost_of(&self.encoded).expect(ENCODED));
             self.send_encoded(Leg::Returns, used.home, id, outgoing);
         }
     }
@@ -159,23 +163,26 @@ impl Exchange {
         }
         let id = task.row_set(lend.loan);
         let returned = self.inbox.get(id).ok_or(Need::RowSet(id))?;
-        let summed = lend.summed_keys(returned.left_out());
+        let may_have_sums = !lend.portions.is_empty() || lend.is_collection();
+        let summed = may_have_sums.then(|| lend.summed_keys(returned.left_out()));
+        let is_summed = |key: &[u8]| summed.as_ref().is_some_and(|keys| keys.contains(key));
         // The old values must be in the cache, to be subtracted from the hash. Check them all
         // before the first write, so that the return is applied whole or not at all.
-        for (key, _) in returned.rows().iter().filter(|(key, _)| !summed.contains(&**key)) {
+        for (key, _) in returned.rows().iter().filter(|(key, _)| !is_summed(key)) {
             state.cache.need(key).map_err(LoadGroup::alone)?;
         }
-        let RowSet { rows, record, .. } = self.inbox.discard(id);
-        for (key, value) in rows {
-            if summed.contains(&*key) {
-                amounts.push((key, amount_of(value)));
+        let mut returned = self.inbox.remove(id);
+        for (key, value) in returned.rows() {
+            if is_summed(key) {
+                amounts.push((key.clone(), amount_of(value.as_deref())));
             } else {
-                state.cache.write(&key, value.as_deref());
+                state.cache.write(key, value.as_deref());
             }
         }
-        if let Some((request, record)) = lend.request.zip(record) {
+        if let Some((request, record)) = lend.request.zip(returned.take_record()) {
             change += state.records.insert(request, record, task.as_of());
         }
+        self.inbox.recycle(returned);
         Ok(change)
     }
 
@@ -187,27 +194,17 @@ impl Exchange {
         page: &RowSet,
         outgoing: &mut Outgoing,
     ) {
-        self.encode(page, outgoing);
+        encode_over(&mut self.encoded, page);
+        outgoing.charge(RowSet::cost_of(&self.encoded).expect(ENCODED));
         self.send_encoded(Leg::Returns, to, id, outgoing);
     }
 
-    /// Returns the size of the row set.
-    fn encode(&mut self, row_set: &RowSet, outgoing: &mut Outgoing) -> usize {
-        self.encoded.clear();
-        // A buffer that doubled its way up to megabytes would copy them twice.
-        let row_bytes = |(key, value): &Change| key.len() + value.as_deref().map_or(0, <[u8]>::len);
-        self.encoded.reserve(row_set.rows.iter().map(row_bytes).sum::<usize>() / 8 * 9);
-        row_set.append_to(&mut self.encoded);
-        let size = Size { rows: row_set.rows.len(), bytes: self.encoded.len() };
-        outgoing.charge(Allowance::covering(size, 0));
-        size.bytes
-    }
-
+    #[inline]
     fn send_encoded(&mut self, leg: Leg, to: PartitionId, id: LoanId, outgoing: &mut Outgoing) {
         if self.goes_whole(&self.encoded) {
             self.sent_log.keep(to, id, &self.encoded, &self.tuning);
             let runs = if leg == Leg::Loans { &mut outgoing.loans } else { &mut outgoing.returns };
-            codec::append(run_for(runs, to), &(id, Raw(&self.encoded)));
+            id.append_to(run_for(runs, to), &self.encoded);
         } else {
             // The receiver will find it late, and ask for it in fragments.
             self.sent_log.keep_large(to, id, std::mem::take(&mut self.encoded).into());
@@ -220,7 +217,7 @@ impl Exchange {
     }
 }
 
-fn amount_of(sum: Option<Blob>) -> Amount {
-    let amount = sum.and_then(|sum| str::from_utf8(&sum).ok()?.parse().ok());
+fn amount_of(sum: Option<&[u8]>) -> Amount {
+    let amount = sum.and_then(|sum| str::from_utf8(sum).ok()?.parse().ok());
     amount.expect("a host adds up deposits in decimal")
 }

@@ -96,7 +96,7 @@ pub use inbox::{Ask, Holding, Needs, Route, Wanted};
 pub use lending::ROW_SET_OVERHEAD_BYTES;
 use lockstep_model::{
     Settings,
-    slice::LoanId,
+    slice::{LoanId, RowSet},
     tuning::{ExecutorTuning, Tuning},
 };
 pub use reply::Reply;
@@ -113,6 +113,8 @@ pub struct Exchange {
     tuning: ExecutorTuning,
     /// A buffer for the row set that is being sent.
     encoded: Vec<u8>,
+    /// The same for a loan, before it is encoded.
+    loan: RowSet,
 }
 
 impl Exchange {
@@ -130,6 +132,7 @@ impl Exchange {
             max_whole_bytes: max_whole_bytes(settings, &tuning.executor),
             tuning: tuning.executor,
             encoded: Vec::new(),
+            loan: RowSet::default(),
         }
     }
 }

@@ -20,8 +20,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    ByEpoch, Change, HashMap, Time,
-    codec::{self, Raw},
+    ByEpoch, HashMap, Time, codec,
     slice::{Inherited, Lend, LoanId, LoanNumber, Renewal, RowSet},
     txn::Access,
 };
@@ -34,7 +33,7 @@ use crate::{
     state::State,
 };
 
-/// A [`Change`], read without copying it.
+/// A [`Change`](lockstep_model::Change), read without copying it.
 type EncodedRow<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// The host's side.
@@ -94,21 +93,21 @@ impl Renewals {
         self.waiting.insert(Waiting { id, renewal, bytes, is_usable: true });
     }
 
-    /// Remembers the final rows of a returned loan, and passes them to the renewals that wait.
+    /// Remembers the encoded final rows of a returned loan, unless it is too large to have them given, and
+    /// passes them to the renewals that wait.
     #[inline]
-    pub fn note_return(&mut self, id: LoanId, loan: &RowSet, max_bytes: usize) {
-        let RowSet { rows, record, left_out } = loan;
-        let row = |(key, value): &Change| key.len() + value.as_ref().map_or(0, |it| it.len());
-        let bytes = rows.iter().map(row).chain(record.iter().map(|record| record.outcome.len()));
-        // A row that was left out would pass for one that does not exist.
-        let is_kept = bytes.sum::<usize>() <= max_bytes && left_out.is_empty();
-        let left =
-            is_kept.then(|| self.returned.place(id.epoch, Returned::like).add(id.loan, loan));
+    pub fn note_return(&mut self, id: LoanId, left: Option<&[u8]>) {
+        if let Some(left) = left {
+            self.returned.place(id.epoch, Returned::like).add(id.loan, left);
+        }
+        if self.waiting.is_empty() {
+            return;
+        }
         for place in self.heirs.remove(&id).into_iter().flatten() {
             let heir = &mut self.waiting[place];
             inherit(&mut heir.renewal, |earlier| left.filter(|_| earlier == id));
             heir.renewal.inherited.retain(|(_, earlier)| *earlier != id);
-            heir.is_usable &= is_kept;
+            heir.is_usable &= left.is_some();
             if heir.renewal.inherited.is_empty() {
                 let Waiting { id, renewal, bytes, is_usable } = self.waiting.remove(place);
                 self.waiting_bytes -= bytes;
@@ -159,11 +158,9 @@ impl Returned {
     }
 
     #[inline]
-    fn add(&mut self, loan: LoanNumber, row_set: &RowSet) -> &[u8] {
-        let start = self.encoded.len();
-        self.starts.insert(loan, start);
-        row_set.append_to(&mut self.encoded);
-        &self.encoded[start..]
+    fn add(&mut self, loan: LoanNumber, row_set: &[u8]) {
+        self.starts.insert(loan, self.encoded.len());
+        self.encoded.extend_from_slice(row_set);
     }
 }
 
@@ -203,7 +200,7 @@ impl Exchange {
             return false;
         }
         let run = run_for(&mut outgoing.loans, lend.host);
-        codec::append(run, &(task.row_set(lend.loan).renewal(), Raw(&renewal)));
+        task.row_set(lend.loan).renewal().append_to(run, &renewal);
         true
     }
 }

@@ -5,7 +5,6 @@
 
 use bytes::Bytes;
 use lockstep_model::{
-    codec::{self, Raw},
     message::{Fragment, Offered, Resent, Want},
     slice::LoanId,
     tuning::ExecutorTuning,
@@ -34,7 +33,7 @@ impl Reply {
     pub fn add(&mut self, id: LoanId, row_set: &[u8]) {
         if let Some(left) = self.max_bytes.checked_sub(row_set.len()) {
             self.max_bytes = left;
-            codec::append(&mut self.row_sets, &(id, Raw(row_set)));
+            id.append_to(&mut self.row_sets, row_set);
         } else {
             self.rest.offers.push(Offered { id, bytes: row_set.len() as u64, fingerprint: None });
         }

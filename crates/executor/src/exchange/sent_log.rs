@@ -42,8 +42,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Amount, Blob, Epoch, PartitionId, Reclaim, Tenant, Time,
-    codec::{self, Raw},
+    Amount, Blob, Epoch, PartitionId, Reclaim, Tenant, Time, codec,
     message::{Payer, Reclaims, Resent, Want, Watermark, fingerprint},
     quota,
     slice::{LoanId, RowSet},
@@ -211,7 +210,7 @@ impl SentLog {
         let chunks = sealed.chain(open).filter(|c| c.0 <= last.epoch && c.1 >= first.epoch);
 
         let (mut reply, mut found) = (Reply::to(want, tuning), vec![false; wanted.len()]);
-        for (id, row_set) in chunks.flat_map(|chunk| codec::each::<(LoanId, &[u8])>(chunk.2)) {
+        for (id, row_set) in chunks.flat_map(|chunk| LoanId::each(chunk.2)) {
             let Ok(at) = wanted.binary_search(&id) else { continue };
             if !std::mem::replace(&mut found[at], true) {
                 reply.add(id, row_set);
@@ -427,7 +426,7 @@ impl Pile {
         let open = self.open.get_or_insert_with(new);
         (open.first, open.last) = (open.first.min(id.epoch), open.last.max(id.epoch));
         let before = open.row_sets.len();
-        codec::append(&mut open.row_sets, &(id, Raw(row_set)));
+        id.append_to(&mut open.row_sets, row_set);
         let added_bytes = open.row_sets.len() - before;
         if row_set.len() > MAX_LIGHT_BYTES {
             open.heavy_bytes += added_bytes;
@@ -467,7 +466,7 @@ impl Pile {
                 self.sealed.push_back(chunk);
             } else if watermark.open.iter().any(|epoch| (chunk.first..=chunk.last).contains(epoch))
             {
-                let row_sets = codec::each::<(LoanId, &[u8])>(&chunk.row_sets);
+                let row_sets = LoanId::each(&chunk.row_sets);
                 for (id, row_set) in row_sets.filter(|(id, _)| !watermark.covers(id.epoch)) {
                     self.keep(id, row_set, tuning);
                 }

@@ -197,7 +197,7 @@ impl Part {
                 state.records.adopt(record, kept);
             }
         })?;
-        site.exchange.inbox.discard(id);
+        site.exchange.inbox.remove(id);
         self.is_proven = cursor == Cursor::End && hash == hash_of(&of.slots, site.state);
         self.copied = cursor;
         Ok(())

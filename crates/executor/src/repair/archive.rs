@@ -91,7 +91,7 @@ impl Archive {
 
     /// Takes a run of ([`LoanId`], raw row set).
     pub fn keep_row_sets(&mut self, run: &[u8]) {
-        for (id, row_set) in codec::each::<(LoanId, &[u8])>(run) {
+        for (id, row_set) in LoanId::each(run) {
             if id.epoch > self.dropped {
                 self.keep(Input::RowSet(id), Raw(row_set));
             }

@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 
 use bytes::Buf;
 use lockstep_model::{
-    Epoch, LogTime, codec,
-    log::Section,
-    slice::{Borrowing, Envelope, Lend, Round, Slice},
+    Epoch, LaneId, LogTime, NodeId, Zone, codec,
+    log::{BatchId, Section},
+    slice::{Borrowing, Envelope, Lend, Slice},
     txn::{Op, ReadWriteSet, Txn},
 };
 
@@ -21,11 +21,15 @@ const ENCODED: &str = "a sequencer encoded this";
 
 /// Enough for an epoch of a drop. They take about a kilobyte each, which no budget counts.
 const MAX_SPARES: usize = 2048;
+const MAX_SPARE_ACCESSES: usize = 8;
 
 /// Finished tasks, kept for their memory.
 #[derive(Default)]
 #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
-pub struct Spares(Vec<Box<Task>>);
+pub struct Spares {
+    runs: Vec<Box<Task>>,
+    lends: Vec<Box<Task>>,
+}
 
 /// What all the tasks of one slice share.
 #[derive(Clone, Copy, Default)]
@@ -44,24 +48,16 @@ pub struct Locals {
     sections: VecDeque<(Envelope, Section)>,
 }
 
-enum CrossPartition<'a> {
-    Lend(Lend),
-    Hosted((Envelope, Borrowing, &'a [u8])),
-}
-
 /// Gives the slice's loans and hosted transactions. They take their locks in this order, and before the
 /// slice's [`Locals`].
 pub fn cross_partition(slice: &Slice) -> impl FnMut(&mut Spares) -> Option<Box<Task>> {
     let moment = Moment::of(slice);
-    let mut items = slice.rounds.iter().flat_map(|Round { lends, hosted }| {
-        lends.iter().map(CrossPartition::Lend).chain(hosted.iter().map(CrossPartition::Hosted))
-    });
+    let mut rounds = slice.rounds.each_ref().map(|it| (it.lends.bytes(), it.hosted.reader()));
     move |spares| {
-        Some(match items.next()? {
-            CrossPartition::Lend(lend) => spares.place(moment.task(Duty::Lend(lend))),
-            CrossPartition::Hosted((envelope, borrowing, txn)) => {
-                spares.decode(moment, envelope, borrowing, txn)
-            }
+        let (lends, hosted) = rounds.iter_mut().find(|it| !(it.0.is_empty() && it.1.is_empty()))?;
+        Some(match lends.is_empty() {
+            false => spares.decode_lend(moment, lends),
+            true => spares.decode(moment, |borrowing| hosted.take(borrowing).expect(ENCODED)),
         })
     }
 }
@@ -72,7 +68,21 @@ impl Moment {
         Moment { epoch, time, receipts_since, wall_ms }
     }
 
+    /// The last of these spares as a task of this slice, or else a new one.
     #[inline]
+    #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
+    fn reuse(self, spares: &mut Vec<Box<Task>>, new: impl FnOnce() -> Duty) -> Box<Task> {
+        if let [.., next_but_one, _, _] = &spares[..] {
+            prefetch(&**next_but_one);
+        }
+        let Some(mut task) = spares.pop() else { return Box::new(self.task(new())) };
+        let Task { epoch, time, receipts_since, wall_ms, duty: _ } = &mut *task;
+        Moment { epoch: *epoch, time: *time, receipts_since: *receipts_since, wall_ms: *wall_ms } =
+            self;
+        task
+    }
+
+    #[cold]
     fn task(self, duty: Duty) -> Task {
         let Moment { epoch, time, receipts_since, wall_ms } = self;
         Task { epoch, time, receipts_since, wall_ms, duty }
@@ -84,46 +94,50 @@ impl Spares {
     #[inline]
     pub fn keep(&mut self, mut task: Box<Task>) {
         match &mut task.duty {
-            _ if self.0.len() == MAX_SPARES => return,
-            Duty::Run(run) => {
+            Duty::Run(run) if self.runs.len() < MAX_SPARES => {
                 run.txn.clear();
                 run.borrowing = Borrowing::default();
+                self.runs.push(task);
             }
-            Duty::Lend(lend) => (lend.accesses, lend.portions) = Default::default(),
-            Duty::Deposit(_) | Duty::Move(_) => return,
+            Duty::Lend(lend)
+                if self.lends.len() < MAX_SPARES
+                    && lend.accesses.capacity() <= MAX_SPARE_ACCESSES
+                    && lend.portions.is_empty() =>
+            {
+                lend.accesses.clear();
+                self.lends.push(task);
+            }
+            _ => {}
         }
-        self.0.push(task);
     }
 
     #[inline]
-    fn place(&mut self, task: Task) -> Box<Task> {
-        let Some(mut spare) = self.0.pop() else { return Box::new(task) };
-        *spare = task;
-        spare
+    fn decode_lend(&mut self, moment: Moment, bytes: &mut &[u8]) -> Box<Task> {
+        let mut task = moment.reuse(&mut self.lends, || Duty::Lend(Lend::default()));
+        let Duty::Lend(lend) = &mut task.duty else { unreachable!("it was chosen or made as one") };
+        lend.take_over(bytes).expect(ENCODED);
+        task
     }
 
+    /// `read` gives the encoded transaction, and fills in its borrowing if it has one.
     #[inline]
-    fn decode(
+    fn decode<'a>(
         &mut self,
         moment: Moment,
-        envelope: Envelope,
-        borrowing: Borrowing,
-        txn: &[u8],
+        read: impl FnOnce(&mut Borrowing) -> (Envelope, &'a [u8]),
     ) -> Box<Task> {
-        if let [.., next_but_one, _, _] = &self.0[..] {
-            prefetch(&**next_but_one);
-        }
-        let mut task = self.0.pop_if(|it| matches!(it.duty, Duty::Run(_))).unwrap_or_else(|| {
+        let mut task = moment.reuse(&mut self.runs, || {
+            let batch =
+                BatchId { origin: NodeId::Sequencer(LaneId(0), Zone(0)), boot: 0, number: 0 };
+            let envelope = Envelope { index: 0, batch, ordinal: 0, expired: false };
             let (borrowing, stored_arguments) = Default::default();
             let txn = Txn::internal(ReadWriteSet::default(), Op::Read);
-            self.place(moment.task(Duty::Run(Run { envelope, borrowing, txn, stored_arguments })))
+            Duty::Run(Run { envelope, borrowing, txn, stored_arguments })
         });
-        let Task { epoch, time, receipts_since, wall_ms, duty } = &mut *task;
-        Moment { epoch: *epoch, time: *time, receipts_since: *receipts_since, wall_ms: *wall_ms } =
-            moment;
-        let Duty::Run(run) = duty else { unreachable!("it was chosen or made as one") };
+        let Duty::Run(run) = &mut task.duty else { unreachable!("it was chosen or made as one") };
         assert!(run.stored_arguments.is_none(), "a task finishes only with its arguments");
-        (run.envelope, run.borrowing) = (envelope, borrowing);
+        let txn;
+        (run.envelope, txn) = read(&mut run.borrowing);
         run.txn.decode_over(txn).expect(ENCODED);
         task
     }
@@ -149,7 +163,7 @@ impl Locals {
         let (envelope, section) = self.sections.front_mut()?;
         let mut rest = &section.txns[..];
         let txn = codec::take(&mut rest).expect(ENCODED);
-        let task = spares.decode(self.moment, *envelope, Borrowing::default(), txn);
+        let task = spares.decode(self.moment, |_| (*envelope, txn));
         section.txns.advance(section.txns.len() - rest.len());
         (*envelope, section.count) = (envelope.plus(1), section.count - 1);
         self.sections.pop_front_if(|(_, section)| section.count == 0);

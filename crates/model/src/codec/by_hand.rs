@@ -5,7 +5,7 @@
 
 use super::{Malformed, append, take};
 use crate::{
-    Blob, Digest,
+    Allowance, Blob, Digest, Epoch, Position, Size, Slot, Tenant,
     discovery::Discovery,
     slice::RowSet,
     txn::{Access, IdempotencyRecord, Op, ReadWriteSet, Request, Txn},
@@ -23,14 +23,8 @@ impl Txn {
         let ReadWriteSet { allowance, tenant, request, accesses, everywhere } = read_write_set;
         let bytes = &mut bytes;
         (*allowance, *tenant) = take(bytes)?;
-        *request = take_option(bytes, |bytes| {
-            let (slot, id) = (take(bytes)?, Digest(take_array(bytes)?));
-            Ok(Request { slot, id, fingerprint: take_array(bytes)?, kind: take(bytes)? })
-        })?;
-        refill(accesses, bytes, |bytes| {
-            let (key, (prefix, kind)) = (take_string(bytes)?, take(bytes)?);
-            Ok(Access { key: key.into(), prefix, kind })
-        })?;
+        *request = take_option(bytes, take_request)?;
+        refill(accesses, bytes, take_access)?;
         *everywhere = take(bytes)?;
         match (&mut *op, *bytes) {
             (Op::Call { module, procedure, args, discover }, [CALL, rest @ ..]) => {
@@ -60,28 +54,51 @@ impl Txn {
 }
 
 impl RowSet {
+    pub fn decode(bytes: &[u8]) -> Result<RowSet, Malformed> {
+        let mut row_set = RowSet::default();
+        row_set.decode_over(bytes).map(|()| row_set)
+    }
+
+    /// The least allowance that covers an encoded row set.
+    #[inline]
+    pub fn cost_of(encoded: &[u8]) -> Result<Allowance, Malformed> {
+        let rows = take_number(&mut &*encoded)?;
+        Ok(Allowance::covering(Size { rows, bytes: encoded.len() }, 0))
+    }
+
+    /// Frees all but a small buffer.
+    #[inline]
+    pub fn clear(&mut self) {
+        clear(&mut self.rows);
+        (self.record, self.left_out) = (None, Vec::new());
+    }
+
     /// It leaves room for one more row, since a trade or a claim gives its buyer an item.
-    pub fn decode(mut bytes: &[u8]) -> Result<RowSet, Malformed> {
-        let bytes = &mut bytes;
-        let count: usize = take(bytes)?;
-        let mut rows = Vec::with_capacity(count.min(bytes.len()) + 1);
+    #[inline]
+    pub fn decode_over(&mut self, mut bytes: &[u8]) -> Result<(), Malformed> {
+        let (RowSet { rows, record, left_out }, bytes) = (self, &mut bytes);
+        let count: usize = take_number(bytes)?;
+        rows.clear();
+        rows.reserve_exact(count.min(bytes.len()) + 1);
         for _ in 0..count {
             let key = take_string(bytes)?;
             rows.push((key.into(), take_option(bytes, take_string)?.map(Blob::from)));
         }
-        let record = take_option(bytes, |bytes| {
-            let (id, (tenant, slot)) = (Digest(take_array(bytes)?), take(bytes)?);
-            let (fingerprint, position) = (take_array(bytes)?, take(bytes)?);
+        *record = take_option(bytes, |bytes| {
+            let id = Digest(take_array(bytes)?);
+            let (tenant, slot) = (Tenant(take_number(bytes)?), Slot(take_number(bytes)?));
+            let (fingerprint, epoch) = (take_array(bytes)?, Epoch(take_number(bytes)?));
+            let position = Position { epoch, index: take_number(bytes)? };
             let outcome = take_string(bytes)?.into();
             Ok(IdempotencyRecord { id, tenant, slot, fingerprint, position, outcome })
         })?;
-        Ok(RowSet { rows, record, left_out: take(bytes)? })
+        refill(left_out, bytes, take_number)
     }
 
     /// Appends its encoding.
     pub fn append_to(&self, out: &mut Vec<u8>) {
         let RowSet { rows, record, left_out } = self;
-        append(out, &rows.len());
+        append_number(out, rows.len() as u64);
         for (key, value) in rows {
             append_string(out, key);
             out.push(value.is_some().into());
@@ -89,7 +106,8 @@ impl RowSet {
         }
         out.push(record.is_some().into());
         record.iter().for_each(|record| record.append_to(out));
-        append(out, left_out);
+        append_number(out, left_out.len() as u64);
+        left_out.iter().for_each(|&portion| append_number(out, portion));
     }
 }
 
@@ -99,11 +117,50 @@ impl IdempotencyRecord {
     pub fn append_to(&self, out: &mut Vec<u8>) {
         let IdempotencyRecord { id, tenant, slot, fingerprint, position, outcome } = self;
         out.extend_from_slice(&id.0);
-        append(out, &(tenant, slot));
+        append_number(out, tenant.0);
+        append_number(out, slot.0);
         out.extend_from_slice(fingerprint);
-        append(out, position);
+        append_number(out, position.epoch.0);
+        append_number(out, position.index);
         append_string(out, outcome);
     }
+}
+
+#[inline(always)]
+pub(super) fn append_number(out: &mut Vec<u8>, number: impl Into<u64>) {
+    let mut rest: u64 = number.into();
+    while rest >= 0x80 {
+        out.push(rest as u8 | 0x80);
+        rest >>= 7;
+    }
+    out.push(rest as u8);
+}
+
+/// Not for a `u8`, which is encoded as it is.
+#[inline(always)]
+pub(super) fn take_number<T: TryFrom<u64>>(bytes: &mut &[u8]) -> Result<T, Malformed> {
+    let (mut number, mut shift) = (0, 0);
+    while shift < u64::BITS {
+        let [byte] = take_array(bytes)?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok(T::try_from(number).or(Err(postcard::Error::DeserializeBadVarint))?);
+        }
+        shift += 7;
+    }
+    Err(postcard::Error::DeserializeBadVarint.into())
+}
+
+#[inline(always)]
+pub(super) fn take_request(bytes: &mut &[u8]) -> Result<Request, Malformed> {
+    let (slot, id) = (Slot(take_number(bytes)?), Digest(take_array(bytes)?));
+    Ok(Request { slot, id, fingerprint: take_array(bytes)?, kind: take(bytes)? })
+}
+
+#[inline(always)]
+pub(super) fn take_access(bytes: &mut &[u8]) -> Result<Access, Malformed> {
+    let (key, (prefix, kind)) = (take_string(bytes)?, take(bytes)?);
+    Ok(Access { key: key.into(), prefix, kind })
 }
 
 #[inline(always)]
@@ -122,7 +179,7 @@ fn take_array<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N], Malformed> {
 }
 
 #[inline(always)]
-fn take_option<'a, T>(
+pub(super) fn take_option<'a, T>(
     bytes: &mut &'a [u8],
     take_value: impl FnOnce(&mut &'a [u8]) -> Result<T, Malformed>,
 ) -> Result<Option<T>, Malformed> {
@@ -130,7 +187,7 @@ fn take_option<'a, T>(
 }
 
 #[inline(always)]
-fn take_string<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+pub(super) fn take_string<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
     if let [length @ ..0x80, rest @ ..] = *bytes
         && let Some((string, rest)) = rest.split_at_checked(usize::from(*length))
     {
@@ -141,12 +198,12 @@ fn take_string<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
 }
 
 #[inline(always)]
-fn refill<T>(
+pub(super) fn refill<T>(
     items: &mut Vec<T>,
     bytes: &mut &[u8],
     take_item: impl Fn(&mut &[u8]) -> Result<T, Malformed>,
 ) -> Result<(), Malformed> {
-    let count: usize = take(bytes)?;
+    let count: usize = take_number(bytes)?;
     items.clear();
     items.reserve_exact(count.min(bytes.len()));
     for _ in 0..count {
@@ -163,7 +220,7 @@ fn clear<T>(items: &mut Vec<T>) {
 
 #[test]
 fn a_row_set_has_the_bytes_that_the_derived_code_gives() {
-    use crate::{Epoch, Position, Slot, Tenant, codec};
+    use crate::codec;
 
     for length in [0, 1, 31, 32, 127, 128, 300] {
         let string = |byte: u8| Blob::from(vec![byte; length]);

@@ -2,6 +2,7 @@
 //! a process: by the transport and by the stores.
 
 mod by_hand;
+mod loans;
 pub mod shared;
 mod variant;
 

@@ -327,11 +327,13 @@ mod tests {
                 home,
                 write: true,
                 kind: LoanKind::Returned,
+                needs_lock: users > 1,
                 users,
                 portion: 0,
             };
             self.inbox.end_booking(TaskId(task));
-            self.inbox.finish_use(id, &used, 0)
+            let encoded = &mut Vec::new();
+            self.inbox.finish_use(id, &used, 0, encoded).then(|| RowSet::decode(encoded).unwrap())
         }
     }
 
