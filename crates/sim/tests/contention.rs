@@ -199,6 +199,69 @@ fn reads_and_scans_of_the_bots_wallets_do_not_lengthen_a_drops_wait() {
     assert!(p99_us(Some(|bot| Access::read(bot).as_prefix())) < unwatched_us + TRIP_US / 2);
 }
 
+/// Its id is kept with the buyer, so a claim from another partition locks only the drop on its host.
+fn claim(market: &mut Market, drop: &str, buyer: &str) -> Draft {
+    let id = format!("{buyer}{}", market.random.u64(..));
+    Draft { id: Some(id.into()), ..trade([drop, buyer]) }
+}
+
+/// Buyers come back, trade with each other and are read, so chains break and implicit locks are met.
+#[test]
+fn a_drop_keeps_its_order_through_restarts_and_lost_loans() {
+    for (seed, limit_divisor) in [(1, 1), (2, 16), (3, 4096)] {
+        let mut scenario = Scenario { seed, ..scenario() };
+        scenario.settings.limit_divisor = limit_divisor;
+        scenario.settings.checkpoint_interval = Duration::from_millis(20);
+        scenario.weather.lost_per_mille = 5;
+        let mut market = Market::open(scenario);
+        let (drop, buyers) =
+            (market.world.tag_on(PartitionId(0), "drop"), market.players("p", 300));
+        for round in 0..9 {
+            market.run(150 * MS, |market| {
+                for among in [&buyers[..6], &buyers, &buyers] {
+                    let buyer = market.pick(among);
+                    let claim = claim(market, &drop, &buyer);
+                    market.send(Class::Contended, claim);
+                }
+                let read = |accesses| Draft { id: None, accesses, op: Op::Read };
+                let scan = Access::read(market.pick(&buyers)).as_prefix();
+                let other = match market.random.u8(..8) {
+                    0 => read(vec![Access::read(coins(&drop)), scan]),
+                    1 => read(vec![scan]),
+                    _ => market.trade_among(&buyers),
+                };
+                market.send(Class::Other, other);
+            });
+            let victim = NodeId::Replica(PartitionId(round % 2), Zone::ALL[usize::from(round % 3)]);
+            market.world.crash(victim, 30 * MS);
+        }
+        market.drain();
+        assert!(market.count(Event::Chained) > 100 && market.count(Event::RestoredMidEpoch) > 0);
+        market.world.settle();
+    }
+}
+
+#[test]
+fn a_claim_that_waits_for_a_dead_home_holds_back_neither_earlier_claims_nor_their_buyers() {
+    let mut market = Market::open(scenario());
+    market.gateways.truncate(1);
+    let (drop, buyers) = (market.world.tag_on(PartitionId(0), "drop"), market.players("p", 6));
+    kill_partition(&mut market, PartitionId(4), 3 * SECOND);
+    // The first of the chain also locks a wallet of the host's.
+    market.send(Class::Contended, trade([&drop, &buyers[0], &buyers[1]]));
+    for buyer in &buyers[2..] {
+        let claim = claim(&mut market, &drop, buyer);
+        market.send(Class::Contended, claim);
+    }
+    market.run(500 * MS, |_| {});
+    assert_eq!((market.open.len(), market.count(Event::Chained)), (2, 3 * 4));
+    buyers[..4].iter().for_each(|buyer| market.send(Class::Other, trade([buyer])));
+    market.run(500 * MS, |_| {});
+    assert_eq!(market.period.waits_us[Class::Other].len(), 4);
+    market.drain().assert_all_committed();
+    market.world.settle();
+}
+
 #[test]
 fn repeats_of_requests_build_no_queue_in_a_crowd() {
     let mut market = Market::open(scenario());
