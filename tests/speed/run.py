@@ -22,7 +22,8 @@ class Load:
     traffic: str
     """Flags of `lockstep bench`."""
     limits: dict[str, float]
-    """For `cpu`, in CPU-seconds a million commits, and for a class's p99, in ms."""
+    """For `cpu`, in CPU-seconds a million commits, and for a class's p99, in ms. For a replica:
+    `busy %` in its worst minute, `disk GB` at its peak, and `serves s` after a restart."""
     seconds: int = 30
 
 
@@ -49,6 +50,33 @@ LOADS = {
 }
 
 
+def real_size(scale: float) -> dict[str, Load]:
+    """One partition of 10 GB, on replicas of one core and 4 GiB. It takes 60 GB of disk.
+
+    `scale` shrinks the data, the memory, the times and their limits, and no rate.
+    """
+    memory_mb, seconds, outage = max(round(4096 * scale), 512), int(900 * scale), int(1800 * scale)
+    cluster = (
+        "--partitions 1 --lanes 1 --server-cpus 0-3 --client-cpus 4-7 --replica-cores 8,10,12"
+        f" --replica-memory-mb {memory_mb}" + (f" --up=--memory-mb={memory_mb}" * (scale != 1))
+    )
+    players = f"--players {round(200_000 * scale)} --rate 2000 --max-wait 480"
+    large = f"{players} --items 8 --item-bytes 6250"
+    many = f"{players} --items 200 --item-bytes 250"
+    disk, serves = {"disk GB": 20 * scale}, {"serves s": 120 * scale}
+    # The load goes on for longer than a replica may take to serve.
+    recovery = round(150 * scale)
+    return {
+        "large-items": Load(cluster, large, disk | {"busy %": 60}, seconds),
+        "many-items": Load(cluster, many, disk | {"busy %": 60}, seconds),
+        "one-core-drop": Load(cluster, f"{large} --drop-rate 60000", disk | {"busy %": 70}),
+        "behind": Load(
+            f"{cluster} --fault 1:kill:rep-0-2:{outage}", large, disk | serves, outage + recovery
+        ),
+        "empty": Load(f"{cluster} --fault 1:wipe:rep-0-2", many, disk | serves, recovery),
+    }
+
+
 def measure(load: Load, program: Path, more: list[str]) -> dict[str, float]:
     """One run's figures. It has none if the benchmark or its final check failed."""
     with tempfile.TemporaryDirectory() as folder:
@@ -66,6 +94,8 @@ def measure(load: Load, program: Path, more: list[str]) -> dict[str, float]:
         report = json.loads(saved.read_text())
     classes = {name: it for name, it in report["classes"].items() if it["sent"]}
     figures = {name: float(it["p99_ms"]) for name, it in classes.items()}
+    figures |= report.get("usage", {})
+    figures["serves s"] = max((it or NEVER for it in report["served_after_s"]), default=0)
     sent, failed = (sum(it[field] for it in classes.values()) for field in ("sent", "failed"))
     return figures | {"cpu": report["server_cpu_s_per_million"], "failed %": 100 * failed / sent}
 
@@ -82,12 +112,15 @@ def main() -> None:
     )
     parser.add_argument("--program", type=Path, default=ROOT / "target/release/lockstep")
     parser.add_argument("--other", type=Path, help="a program to run in turn with it")
-    parser.add_argument("--loads", default=",".join(LOADS), help="%(default)s")
+    others = ",".join(real_size(1))
+    parser.add_argument("--loads", default=",".join(LOADS), help=f"%(default)s, or {others}")
+    parser.add_argument("--scale", type=float, default=1, help=f"of the data in {others} (1)")
     parser.add_argument("--runs", type=int, default=3, help="of each load (%(default)s)")
     options, more = parser.parse_known_args()
     names = options.loads.split(",")
-    if unknown := set(names) - set(LOADS):
-        parser.error(f"there is no load {unknown.pop()}: choose from {', '.join(LOADS)}")
+    loads = LOADS | real_size(options.scale)
+    if unknown := set(names) - set(loads):
+        parser.error(f"there is no load {unknown.pop()}: choose from {', '.join(loads)}")
     if len(more) % 2 or options.runs < 1:
         parser.error("each flag needs a value, and --runs must be at least 1")
 
@@ -95,7 +128,7 @@ def main() -> None:
     programs["this"] = options.program
     missed = False
     for name in names:
-        load = LOADS[name]
+        load = loads[name]
         runs: dict[str, list[dict[str, float]]] = {label: [] for label in programs}
         for _ in range(options.runs):
             for label, program in programs.items():
