@@ -12,6 +12,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [request ids](request-ids.md) | dated ids and receipts, in place of records that age |
 | [procedure runtime](procedure-runtime.md) | a WebAssembly sandbox with nothing to restore |
 | [storage](storage.md) | checkpoints by ingestion, and why the log is our own |
+| [our own tables](own-tables.md) | the store that replaced RocksDB: tiered merges, a witness for each block, and runs with 10 GB |
 | [packs](packs.md) | a small tag as one record; how the first read finds a tag's form; hashing rows in batches |
 | [bulk stores and hashes by slot](bulk-stores.md) | a builder that writes each byte once; sums for each slot; who may see the rows hash |
 | [change log and snapshots](change-log.md) | entries at the host, pending entries in the checkpoint, and a pause for an exact state |
@@ -19,7 +20,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [absent keys](absent-keys.md) | why a scan pays only for the rows that exist |
 | [reconnaissance](reconnaissance.md) | reconnaissance queries, and validating keys and not values |
 | [driver](driver.md) | sockets, timers and the API's cost |
-| [compaction's pace](compaction-pace.md) | a filter that sleeps by the monotonic clock, in place of RocksDB's rate limiter |
+| [compaction's pace](compaction-pace.md) | a filter that sleeps by the monotonic clock, in place of RocksDB's rate limiter. Superseded |
 | [data of real size](real-size.md) | the base level, state transfers that write once, reads that yield to compaction, and the store's cache |
 | [serving HTTP/2](http2.md) | h2 without hyper, so that small frames can be held back; the libraries' other defaults |
 | [honour or refuse](honour-or-refuse.md) | headers, bodies and protobuf fields that were dropped; secrets and lost output |

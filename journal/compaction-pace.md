@@ -1,5 +1,7 @@
 # Compaction's pace
 
+This is superseded by [our own tables](own-tables.md).
+
 **Problem.** RocksDB's rate limiter pauses until a time of day. With the clock set back an hour during a pause, compaction stopped, and with a small budget the partition took no write after 41 s.
 Its tuning had a second flaw: it gains speed only if over 90% of its intervals were exhausted. On a busy machine they are not, so it stayed near 40 MB/s while writers were refused for 103 of 258 s.
 

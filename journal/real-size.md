@@ -1,5 +1,7 @@
 # Data of real size
 
+What this says of RocksDB's settings and of witnesses is superseded by [our own tables](own-tables.md).
+
 **Problem.** The benchmark's items had five bytes, and its filler never moved. With 8 GB of 6 KB items, one core of `a27f4ec4` managed 1,069 of 2,000 trades/s. Even with small items,
 compaction took 7 to 8 µs of a replica's 20 for each trade. An empty replica wrote 45 GB to fetch 8.
 

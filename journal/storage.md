@@ -1,5 +1,7 @@
 # Storage: checkpoints and the Raft log
 
+The part on checkpoints is superseded by [our own tables](own-tables.md).
+
 All numbers are single runs of `crates/storage/examples/disks.rs` on a 32-core virtual machine with
 ext4, shared with other builds. So they are CPU time where possible, and the waits are noisy.
 

@@ -4,9 +4,6 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 command -v cargo-fuzz >/dev/null || cargo install cargo-fuzz --locked
-# No target reaches RocksDB, so link the copy that `make build` left rather than compile another.
-ROCKSDB_LIB_DIR=$(dirname "$(ls -t "$PWD"/target/release/build/librocksdb-sys-*/out/librocksdb.a | head -1)")
-export ROCKSDB_LIB_DIR ROCKSDB_STATIC=1
 # The crates that are fuzzed have no `unsafe`, so a sanitizer would find little and cost much.
 cargo fuzz build --fuzz-dir tests/fuzz --sanitizer none --codegen-units 16
 programs=tests/fuzz/target/$(rustc --print host-tuple)/release

@@ -15,7 +15,7 @@ ssize_t pread(int file, void *to, size_t count, off_t at) {
     char thread[16] = "";
     ssize_t got = syscall(SYS_pread64, file, to, count, at);
     prctl(PR_GET_NAME, thread);
-    if (got > 0 && !strcmp(thread, "rocksdb:low")) usleep(got);
+    if (got > 0 && !strcmp(thread, "compaction")) usleep(got);
     return got;
 }
 ssize_t pread64(int file, void *to, size_t count, off_t at) { return pread(file, to, count, at); }

@@ -9,7 +9,7 @@
 //! That thread must be able to return nearly all that is free. But mimalloc gives each thread a
 //! page for each size of block, and only that thread can give the page up. For blocks of
 //! [`MEDIUM_BYTES`], those pages add up to 50 MiB a thread, and a node can have a hundred threads.
-//! So such blocks come from the C library, as RocksDB's do, whose free memory any thread can return.
+//! So such blocks come from the C library, whose free memory any thread can return.
 
 #![allow(unsafe_code)]
 

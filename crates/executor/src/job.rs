@@ -29,7 +29,6 @@ use crate::{
     state::{
         CheckpointNumber, LoadGroup, Loaded,
         receipts::{self, ReceiptScan, ReceiptTotals},
-        witness::Witnessed,
     },
 };
 
@@ -190,7 +189,6 @@ impl Job {
     }
 
     pub fn run(self, store: &Arc<dyn StateStore>) -> Result<Done, Fault> {
-        let store: &Arc<dyn StateStore> = &(Arc::new(Witnessed(store.clone())) as _);
         let hash_key = &self.1;
         Ok(Done(match self.0 {
             Work::Restore(settings) => {
@@ -203,12 +201,8 @@ impl Job {
                 Product::Restored(restored.map(Box::new), room, log.holdings())
             }
             Work::Load(groups, ticket) => {
-                let load = |view: &dyn View| -> Result<Vec<Loaded>, Fault> {
-                    groups.iter().flat_map(|group| group.clone().run(view)).collect()
-                };
-                // A checkpoint may have landed between a row and its witness.
-                let loaded = load(&**store).or_else(|_| load(&*store.clone().snapshot()))?;
-                Product::Loaded(loaded, ticket)
+                let loaded = groups.into_iter().flat_map(|group| group.run(&**store));
+                Product::Loaded(loaded.collect::<Result<_, _>>()?, ticket)
             }
             Work::LoadArguments(task, stored) => {
                 Product::ArgumentsLoaded(task, stored.load(&**store)?)
@@ -257,7 +251,7 @@ impl Job {
                 let weighed = if weighs { &writes[..] } else { &[] };
                 let replaced = repair::weight_replaced(weighed, &**store, hash_key)?;
                 if !writes.is_empty() {
-                    store.commit_ranges(&[&Vec::from_iter(writes_of(&writes))])?;
+                    store.commit(&mut writes_of(&writes))?;
                 }
                 let digest_scan = digest_scan
                     .map(|digest_scan| digest_scan.run(&*store.clone().snapshot(), hash_key))

@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use lockstep_executor::{Beginning, BuildError, StoreBuilder, Witnessed, scrub_stored};
+use lockstep_executor::{Beginning, BuildError, StoreBuilder, scrub_stored};
 use lockstep_membership::{
     founding::{Charter, Ticket},
     layout::Site,
@@ -28,7 +28,7 @@ use lockstep_platform::{
     membership::Membership,
     security::{Identity, Keyring, Table, Versioned},
 };
-use lockstep_storage::{RocksStore, files};
+use lockstep_storage::{TableStore, files};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -162,7 +162,7 @@ impl Conversion {
     fn run(self) -> anyhow::Result<Converted> {
         let Conversion { settings, progress, .. } = &self;
         let genesis = &settings.genesis;
-        let open = || RocksStore::open(&self.new).map(Arc::new).map_err(BuildError::from);
+        let open = || TableStore::open(&self.new).map(Arc::new).map_err(BuildError::from);
         let (old, mut builder) =
             (OldStore::open(&self.old, self.format)?, StoreBuilder::new(open()?, settings)?);
         let rest = old.read_rows(|key, value, percent| {
@@ -184,7 +184,7 @@ impl Conversion {
         let built = builder.finish(beginning, code_of)?;
 
         progress.percent.store(VERIFYING, Relaxed);
-        scrub_stored(&Witnessed(open()?), &settings.hash_key).map_err(BuildError::from)?;
+        scrub_stored(&*open()?, &settings.hash_key).map_err(BuildError::from)?;
         Ok(Converted { rows: built.rows, hash: built.state_hash })
     }
 }

@@ -84,17 +84,18 @@ pub fn writes_of(changes: &[Change]) -> impl Iterator<Item = Write<'_>> {
     changes.iter().map(|(key, value)| (&key[..], value.as_deref()))
 }
 
+/// The first bytes at which the *families* of a store's keys begin. Each family is merged apart from the others, so
+/// keys whose values differ in size, or in how long they last, belong in different ones.
+pub const FAMILY_STARTS: [u8; 5] = [0, 0x40, 0x80, 0x81, 0x82];
+
 /// Where a replica keeps its checkpoint.
+///
+/// A read that succeeds gives exactly what was last committed: a row that has vanished, is older or has come back is
+/// a [`Fault::Corrupt`]. The rows that a scan has visited must not be used unless the scan succeeds.
 pub trait StateStore: View {
     /// Applies all of the writes or none, and returns only once they would survive a power cut.
-    /// The keys are strictly ascending.
+    /// The keys are strictly ascending. A store that has nothing within their range need never write them again.
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault>;
-
-    /// One commit of writes that lie in a few narrow ranges of keys, given in ascending order. A store that
-    /// has nothing in those ranges need never write them again, whatever lies between them.
-    fn commit_ranges(&self, ranges: &[&[Write]]) -> Result<(), Fault> {
-        self.commit(&mut ranges.iter().copied().flatten().copied())
-    }
 
     /// How many more bytes of rows fit on the disk, beside what the store needs to go on working.
     fn room(&self) -> Result<u64, Fault>;

@@ -11,7 +11,7 @@ use lockstep_model::{
 };
 use lockstep_platform::threads;
 use lockstep_procedure::{Compilation, Sandbox};
-use lockstep_storage::RocksStore;
+use lockstep_storage::TableStore;
 
 use crate::{
     NodeError,
@@ -57,13 +57,13 @@ fn run_core(
     let genesis = transport.charter().expect("the node has joined").genesis.clone();
     let (topology, settings) = (cluster.topology(), cluster.settings_of(*name).founded_on(genesis));
     let hash_key = settings.hash_key;
-    let rocks = Arc::new(RocksStore::open_within(&folder.data_dir(), &settings.memory)?);
-    let store: Arc<dyn StateStore> = rocks.clone();
+    let tables = Arc::new(TableStore::open_within(&folder.data_dir(), &settings.memory)?);
+    let store: Arc<dyn StateStore> = tables.clone();
     let finished = reactor.inbox();
     let run = move |job: Job| job.run(&store);
     let mut loads = Pool::new(jobs::LOADS, run.clone(), finished.clone());
     let run_bulk = run.clone();
-    let run_bulk = move |job| rocks.yield_to_compaction(|| run_bulk(job));
+    let run_bulk = move |job| tables.yield_to_compaction(|| run_bulk(job));
     let mut bulk = Pool::new(jobs::BULK, run_bulk, finished.clone());
     let mut scans = Pool::new(jobs::SCANS, run.clone(), finished.clone());
     let mut changes = Pool::new(jobs::CHANGES, run.clone(), finished.clone());

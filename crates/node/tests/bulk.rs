@@ -7,24 +7,24 @@ use std::{
 };
 
 use lockstep_executor::{
-    Beginning, BuildError, Built, StoreBuilder, Witnessed, read_slot, row_order, scrub_stored,
+    Beginning, BuildError, Built, StoreBuilder, read_slot, row_order, scrub_stored,
     stored_watermark,
 };
 use lockstep_model::{
     Blob, Epoch, HashKey, Position, Row, Settings, Slot, StateHash,
     catalog::Catalog,
     log::Stamp,
-    store::{Fault, StateStore, View},
+    store::{Fault, StateStore},
     txn::Op,
 };
-use lockstep_storage::RocksStore;
+use lockstep_storage::TableStore;
 
 fn settings() -> Settings {
     Settings { hash_key: HashKey::derive(b"secret"), ..Settings::default() }
 }
 
 fn open(dir: &tempfile::TempDir) -> Arc<dyn StateStore> {
-    Arc::new(RocksStore::open(dir.path()).unwrap())
+    Arc::new(TableStore::open(dir.path()).unwrap())
 }
 
 /// Values on both sides of the size at which they stand apart, and one that looks like a stub.
@@ -67,15 +67,15 @@ fn a_built_store_passes_a_scrub_and_gives_back_its_rows_in_pages_of_any_size() {
     assert_eq!(built.rows, rows.len() as u64);
     assert_eq!(built.rows_hash, rows.iter().map(|(key, value)| hash_key.of_row(key, value)).sum());
 
-    let store = Witnessed(open(&dir));
-    assert_eq!(scrub_stored(&store, &hash_key), Ok(()));
-    assert_eq!(stored_watermark(&store).unwrap().unwrap().through, Epoch(70));
+    let store = open(&dir);
+    assert_eq!(scrub_stored(&*store, &hash_key), Ok(()));
+    assert_eq!(stored_watermark(&*store).unwrap().unwrap().through, Epoch(70));
     for max_bytes in [0, 5000, 100_000, usize::MAX / 2] {
         let mut read = Vec::<Row>::new();
         for slot in (0..Slot::COUNT).map(Slot) {
             let mut after = None::<Blob>;
             loop {
-                let page = read_slot(&store, slot, after.as_deref(), max_bytes).unwrap();
+                let page = read_slot(&*store, slot, after.as_deref(), max_bytes).unwrap();
                 let but_last = page.rows.iter().rev().skip(1);
                 assert!(but_last.map(|it| it.0.len() + it.1.len()).sum::<usize>() <= max_bytes);
                 after = page.rows.last().map(|it| it.0.clone());
@@ -91,23 +91,22 @@ fn a_built_store_passes_a_scrub_and_gives_back_its_rows_in_pages_of_any_size() {
 
 /// The chunks come from four places in turn, as those of a state transfer do.
 #[test]
-fn chunks_of_rows_and_their_witnesses_are_written_once() {
+fn chunks_of_rows_are_written_once() {
     let dir = tempfile::tempdir().unwrap();
-    let store = Witnessed(open(&dir));
+    let store = open(&dir);
     let tables = || {
         let files = std::fs::read_dir(dir.path()).unwrap().map(|it| it.unwrap().path());
         BTreeSet::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "sst")))
     };
-    let mut written = BTreeSet::new();
+    let (mut written, value) = (BTreeSet::new(), vec![7; 32 << 10]);
     // More than may wait to be merged, so some would have to be rewritten if they overlapped.
     for chunk in 0..40 {
         let keys = Vec::from_iter((0..10).map(|row| [chunk % 4, chunk, row]));
-        let writes = Vec::from_iter(keys.iter().map(|key| (&key[..], Some(&b"value"[..]))));
-        store.commit_ranges(&[&writes]).unwrap();
+        store.commit(&mut keys.iter().map(|key| (&key[..], Some(&value[..])))).unwrap();
         written.extend(tables());
     }
-    assert_eq!((written.len(), tables()), (2 * 40, written));
-    assert_eq!(store.get(&[3, 39, 9]), Ok(Some("value".into())));
+    assert_eq!((written.len(), tables()), (40, written));
+    assert_eq!(store.get(&[3, 39, 9]), Ok(Some(value.into())));
 }
 
 #[test]
@@ -148,8 +147,8 @@ fn the_speed_of_building_and_reading() {
     }
     let built = builder.finish(Beginning::default(), |_| unreachable!()).unwrap();
     let building = began.elapsed();
-    let view = Witnessed(store.snapshot());
-    let rows = |slot| read_slot(&view, Slot(slot), None, 1 << 30).unwrap().rows.len() as u64;
+    let view = store.snapshot();
+    let rows = |slot| read_slot(&*view, Slot(slot), None, 1 << 30).unwrap().rows.len() as u64;
     assert_eq!((0..Slot::COUNT).map(rows).sum::<u64>(), built.rows);
     println!(
         "{} rows: built in {building:?}, read in {:?}",

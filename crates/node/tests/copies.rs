@@ -21,7 +21,7 @@ use lockstep_model::{
 };
 use lockstep_procedure::Sandbox;
 use lockstep_sequencer::{Answer, Boot, Caller, Sequencer, Submission, SubmissionId, Wait};
-use lockstep_storage::RocksStore;
+use lockstep_storage::TableStore;
 use tempfile::TempDir;
 
 const TOPOLOGY: Topology = Topology { partitions: 3, lanes: 3 };
@@ -120,7 +120,7 @@ impl Cluster {
                 Core::Sequencer(Sequencer::new(name, TOPOLOGY, settings, boot, now).into())
             } else {
                 let path = folder.path().join(name.to_string());
-                let store = RocksStore::open(&path).unwrap();
+                let store = TableStore::open(&path).unwrap();
                 let sandbox = Box::new(Sandbox::new());
                 let replica = Replica::new(name, TOPOLOGY, settings, sandbox, seed, now);
                 Core::Replica(replica.into(), Arc::new(store))

@@ -4,13 +4,15 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use lockstep_executor::{Beginning, StoreBuilder, row_order};
 use lockstep_model::{
-    Blob, Epoch, LogTime, NodeId, Position, Secret, StateHash, catalog::Catalog, txn::Op,
+    Blob, Epoch, LogTime, NodeId, Position, Secret, StateHash, catalog::Catalog, store::StateStore,
+    txn::Op,
 };
 
 use crate::{
     Scenario,
     dice::Dice,
     state_disk::StateDisk,
+    witness::Witnessed,
     workload::{MODULE, Workload},
     world::World,
 };
@@ -65,7 +67,8 @@ impl World {
         for machine in self.machines.iter_mut().filter(|_| !rows.is_empty()) {
             let NodeId::Replica(partition, _) = machine.id else { continue };
             let disk = Arc::<StateDisk>::default();
-            let mut builder = StoreBuilder::new(disk.clone(), settings).expect("it is empty");
+            let store = Arc::new(Witnessed::<dyn StateStore>(disk.clone()));
+            let mut builder = StoreBuilder::new(store, settings).expect("it is empty");
             for (key, value) in
                 rows.iter().filter(|it| self.placement.partition_of(&it.0) == partition)
             {

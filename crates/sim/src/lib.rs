@@ -44,6 +44,7 @@ mod traffic;
 mod upgrades;
 mod wall_clock;
 mod watch;
+mod witness;
 mod workload;
 mod world;
 

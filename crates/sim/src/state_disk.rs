@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use lockstep_executor::{Witnessed, checksum, pack};
+use lockstep_executor::{checksum, pack};
 use lockstep_model::{
     Blob, Change,
     change_log::{ChangeLog, MemoryChangeLog},
@@ -15,7 +15,7 @@ use lockstep_model::{
     tag_of,
 };
 
-use crate::{cost::Meter, dice::Dice};
+use crate::{cost::Meter, dice::Dice, witness::Witnessed};
 
 /// Shared between the disk, its snapshots and its backups until one of them changes.
 pub type Rows = Arc<BTreeMap<Blob, Blob>>;

@@ -17,7 +17,7 @@ use lockstep_model::{
     Blob,
     store::{Entry, EntryId, LogId, LogWrite, StateStore, View, writes_of},
 };
-use lockstep_storage::{LogStore, RocksStore};
+use lockstep_storage::{LogStore, TableStore};
 
 type Outcome = Result<(), Box<dyn Error>>;
 
@@ -36,7 +36,7 @@ fn main() -> Outcome {
 }
 
 fn state(dir: &Path, item_bytes: usize) -> Outcome {
-    let (store, rng) = (RocksStore::open(dir)?, &mut Rng::with_seed(1));
+    let (store, rng) = (TableStore::open(dir)?, &mut Rng::with_seed(1));
     let item_key = |owner, item| Blob::from(format!("{{p{owner:06}}}/item/{item:07}"));
     let coins_key = |owner| Blob::from(format!("{{p{owner:06}}}/coins"));
     let noise = |rng: &mut Rng, bytes| {

@@ -1,6 +1,6 @@
 //! The real disks behind [`lockstep_model::store`].
 //!
-//! A node owns one [`Folder`]. Inside it a replica keeps a [`RocksStore`] and a sequencer a
+//! A node owns one [`Folder`]. Inside it a replica keeps a [`TableStore`] and a sequencer a
 //! [`LogStore`]. Nothing here knows what the bytes mean. A damaged file gives an error or a state
 //! that was once true, never wrong data and never a panic.
 
@@ -8,18 +8,13 @@ mod change_log;
 pub mod files;
 mod folder;
 mod format_stamp;
-mod kept;
 mod log;
-mod manifest;
-mod pace;
-mod read_limit;
 mod scratch;
 pub mod sealed;
-mod space;
 mod state;
 
 pub use change_log::ChangeFiles;
 pub use folder::{Folder, FolderError, Identity};
 pub use format_stamp::{FormatStamp, Formats};
 pub use log::LogStore;
-pub use state::RocksStore;
+pub use state::TableStore;

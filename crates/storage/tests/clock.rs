@@ -8,9 +8,9 @@ use std::{
 };
 
 use lockstep_model::store::{StateStore, View};
-use lockstep_storage::RocksStore;
+use lockstep_storage::TableStore;
 
-/// Takes the place of the C library's function in RocksDB. Rust's own waits do not use it.
+/// Takes the place of the C library's function. Rust's own waits do not use it.
 #[allow(unsafe_code)]
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pthread_cond_timedwait(
@@ -32,7 +32,7 @@ fn commits_go_on_when_the_clock_is_set_back() {
     let dir = tempfile::tempdir().unwrap();
     let (path, (done, is_done)) = (dir.path().to_owned(), mpsc::channel());
     thread::spawn(move || {
-        let store = RocksStore::open(&path).unwrap();
+        let store = TableStore::open(&path).unwrap();
         for commit in 0..COMMITS {
             let keys = Vec::from_iter((0..8).map(|row| [row, commit]));
             let value = vec![commit; 256 << 10];

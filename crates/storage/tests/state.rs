@@ -7,7 +7,7 @@ use lockstep_model::{
     Blob,
     store::{Direction, Fault, StateStore, View, writes_of},
 };
-use lockstep_storage::RocksStore;
+use lockstep_storage::TableStore;
 use proptest::prelude::*;
 
 type Rows = BTreeMap<Blob, Blob>;
@@ -16,7 +16,7 @@ fn any_key(rng: &mut Rng) -> Blob {
     format!("key{:03}", rng.u32(..300)).into()
 }
 
-fn commit_some(store: &RocksStore, rows: &mut Rows, rng: &mut Rng) {
+fn commit_some(store: &TableStore, rows: &mut Rows, rng: &mut Rng) {
     let mut writes = BTreeMap::new();
     for _ in 0..rng.usize(..100) {
         let bytes = if rng.u8(..50) == 0 { 20_000 } else { rng.usize(..40) };
@@ -81,7 +81,7 @@ proptest! {
         let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(seed));
         let mut rows = Rows::new();
         for _ in 0..3 {
-            let store = Arc::new(RocksStore::open(dir.path()).unwrap());
+            let store = Arc::new(TableStore::open(dir.path()).unwrap());
             let (snapshot, before) = (store.clone().snapshot(), rows.clone());
             for _ in 0..rng.usize(..8) {
                 commit_some(&store, &mut rows, rng);
@@ -97,13 +97,13 @@ proptest! {
         let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(seed));
         let mut rows = Rows::new();
         for _ in 0..2 {
-            let store = RocksStore::open(dir.path()).unwrap();
+            let store = TableStore::open(dir.path()).unwrap();
             for _ in 0..rng.usize(1..7) {
                 commit_some(&store, &mut rows, rng);
             }
         }
         damage_one_file(dir.path(), rng);
-        match RocksStore::open(dir.path()).and_then(|store| read_all(&store)) {
+        match TableStore::open(dir.path()).and_then(|store| read_all(&store)) {
             Ok(found) => prop_assert!(found == rows),
             Err(fault) => prop_assert!(matches!(fault, Fault::Corrupt(_)), "{fault}"),
         }
@@ -113,7 +113,7 @@ proptest! {
 #[test]
 fn several_threads_commit_at_once_and_nobody_sees_half_a_commit() {
     let dir = tempfile::tempdir().unwrap();
-    let store = RocksStore::open(dir.path()).unwrap();
+    let store = TableStore::open(dir.path()).unwrap();
     thread::scope(|scope| {
         for writer in 0..4 {
             let store = &store;
@@ -131,51 +131,45 @@ fn several_threads_commit_at_once_and_nobody_sees_half_a_commit() {
 }
 
 #[test]
-fn damage_to_a_long_manifest_neither_hangs_nor_skips_commits() {
+fn a_damaged_manifest_skips_no_commit_and_costs_no_table() {
     let dir = tempfile::tempdir().unwrap();
-    let store = RocksStore::open(dir.path()).unwrap();
-    // Each edit quotes its table's first and last key, so these span several of the file's blocks.
-    for key in 0..50 {
-        store.commit(&mut writes_of(&[(vec![key; 1000].into(), Some("value".into()))])).unwrap();
-    }
+    let store = TableStore::open(dir.path()).unwrap();
+    (0..50).for_each(|key| put(&store, &key.to_string()).unwrap());
     drop(store);
-    let name = fs::read_to_string(dir.path().join("CURRENT")).unwrap();
-    let path = dir.path().join(name.trim_end());
+    let path = dir.path().join("MANIFEST");
     let good = fs::read(&path).unwrap();
-
-    let (mut flipped, mut zeroed) = (good.clone(), good.clone());
-    let second_record = 7 + usize::from(good[4]);
-    flipped[second_record + 6] ^= 4;
-    zeroed[32 << 10..][..4096].fill(0);
-    for damaged in [flipped, zeroed] {
-        fs::write(&path, damaged).unwrap();
-        assert!(matches!(RocksStore::open(dir.path()), Err(Fault::Corrupt(_))));
+    for at in 0..good.len() {
+        let (mut flipped, mut zeroed) = (good.clone(), good.clone());
+        flipped[at] ^= 4;
+        zeroed[at..].fill(0);
+        for damaged in [flipped, zeroed, good[..at].into()].into_iter().filter(|it| *it != good) {
+            fs::write(&path, damaged).unwrap();
+            assert!(matches!(TableStore::open(dir.path()), Err(Fault::Corrupt(_))));
+        }
     }
     fs::write(&path, good).unwrap();
-    assert_eq!(read_all(&RocksStore::open(dir.path()).unwrap()).unwrap().len(), 50);
+    assert_eq!(read_all(&TableStore::open(dir.path()).unwrap()).unwrap().len(), 50);
 }
 
 #[test]
 fn a_sound_store_that_this_build_cannot_open_is_not_taken_for_a_damaged_one() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut options = rocksdb::Options::default();
-    options.create_if_missing(true);
-    options.set_comparator("another order", Box::new(|a, b| b.cmp(a)));
-    drop(rocksdb::DB::open(&options, dir.path()).unwrap());
-    assert!(matches!(RocksStore::open(dir.path()), Err(Fault::Disk(_))));
+    let (dir, foreign) = (tempfile::tempdir().unwrap(), [0xff; 20]);
+    let manifest = [&crc32fast::hash(&foreign).to_le_bytes(), &foreign[..]].concat();
+    fs::write(dir.path().join("MANIFEST"), manifest).unwrap();
+    assert!(matches!(TableStore::open(dir.path()), Err(Fault::Disk(_))));
 }
 
 #[test]
-fn tables_whose_manifest_nothing_names_are_damaged() {
+fn tables_without_a_manifest_are_damaged() {
     let dir = tempfile::tempdir().unwrap();
-    let store = RocksStore::open(dir.path()).unwrap();
+    let store = TableStore::open(dir.path()).unwrap();
     store.commit(&mut writes_of(&[("key".into(), Some("value".into()))])).unwrap();
     drop(store);
-    fs::remove_file(dir.path().join("CURRENT")).unwrap();
-    assert!(matches!(RocksStore::open(dir.path()), Err(Fault::Corrupt(_))));
+    fs::remove_file(dir.path().join("MANIFEST")).unwrap();
+    assert!(matches!(TableStore::open(dir.path()), Err(Fault::Corrupt(_))));
 }
 
-fn put(store: &RocksStore, key: &str) -> Result<(), Fault> {
+fn put(store: &TableStore, key: &str) -> Result<(), Fault> {
     store.commit(&mut writes_of(&[(key.into(), Some("value".into()))]))
 }
 
@@ -190,7 +184,7 @@ fn tables(dir: &Path) -> Vec<std::path::PathBuf> {
 fn a_sweep_of_empty_folders_does_no_harm_and_a_moved_folder_is_not_damage() {
     let root = tempfile::tempdir().unwrap();
     let (dir, elsewhere) = (root.path().join("data"), root.path().join("elsewhere"));
-    let store = RocksStore::open(&dir).unwrap();
+    let store = TableStore::open(&dir).unwrap();
     put(&store, "a").unwrap();
     fs::read_dir(&dir).unwrap().for_each(|entry| _ = fs::remove_dir(entry.unwrap().path()));
     put(&store, "b").unwrap();
@@ -198,67 +192,43 @@ fn a_sweep_of_empty_folders_does_no_harm_and_a_moved_folder_is_not_damage() {
     fs::rename(&dir, &elsewhere).unwrap();
     assert!(matches!(put(&store, "c"), Err(Fault::Disk(_))));
     drop(store);
-    assert_eq!(read_all(&RocksStore::open(&elsewhere).unwrap()).unwrap().len(), 2);
+    assert_eq!(read_all(&TableStore::open(&elsewhere).unwrap()).unwrap().len(), 2);
 }
 
 #[test]
 fn a_table_that_the_system_refuses_to_open_is_not_damage() {
     let dir = tempfile::tempdir().unwrap();
-    put(&RocksStore::open(dir.path()).unwrap(), "a").unwrap();
+    put(&TableStore::open(dir.path()).unwrap(), "a").unwrap();
     // Permissions would not stop root, but a link to itself does.
     let table = &tables(dir.path())[0];
     fs::remove_file(table).unwrap();
     std::os::unix::fs::symlink(table, table).unwrap();
-    assert!(matches!(RocksStore::open(dir.path()), Err(Fault::Disk(_))));
+    assert!(matches!(TableStore::open(dir.path()), Err(Fault::Disk(_))));
 }
 
 #[test]
-fn a_table_that_rocksdb_removed_is_put_back_and_no_other_passes_for_it() {
+fn no_other_table_passes_for_one_and_what_a_crash_has_left_is_removed() {
     let dir = tempfile::tempdir().unwrap();
-    let store = RocksStore::open(dir.path()).unwrap();
+    let store = TableStore::open(dir.path()).unwrap();
     ["a", "b"].into_iter().for_each(|key| put(&store, key).unwrap());
     drop(store);
     let [first, second] = tables(dir.path()).try_into().unwrap();
-    let (right, kept) = (fs::read(&second).unwrap(), second.with_extension("sst.kept"));
-    fs::remove_file(second).unwrap();
-    fs::copy(first, &kept).unwrap();
-    assert!(matches!(RocksStore::open(dir.path()), Err(Fault::Corrupt(_))));
+    let right = fs::read(&second).unwrap();
+    fs::copy(first, &second).unwrap();
+    assert!(matches!(TableStore::open(dir.path()), Err(Fault::Corrupt(_))));
 
-    fs::write(kept, right).unwrap();
-    fs::write(dir.path().join("table-2.staged"), "half a table").unwrap();
-    for _ in 0..2 {
-        let rows = read_all(&RocksStore::open(dir.path()).unwrap()).unwrap();
-        assert_eq!(Vec::from_iter(rows.into_keys()), ["a".into(), Blob::from("b")]);
-    }
-}
-
-/// RocksDB takes a bad end of its manifest for a torn write, and deletes the tables that it listed.
-#[test]
-fn a_manifest_that_has_lost_its_end_costs_no_commit() {
-    for (kept_percent, is_cut) in [(95, true), (60, true), (95, false), (60, false), (0, false)] {
-        let dir = tempfile::tempdir().unwrap();
-        let store = RocksStore::open(dir.path()).unwrap();
-        ["a", "b", "c"].into_iter().for_each(|key| put(&store, key).unwrap());
-        drop(store);
-        let name = fs::read_to_string(dir.path().join("CURRENT")).unwrap();
-        let path = dir.path().join(name.trim_end());
-        let mut manifest = fs::read(&path).unwrap();
-        let length = manifest.len();
-        manifest.truncate(length * kept_percent / 100);
-        if !is_cut {
-            manifest.resize(length, 0);
-        }
-        fs::write(&path, manifest).unwrap();
-
-        let rows = read_all(&RocksStore::open(dir.path()).unwrap()).unwrap();
-        assert_eq!((rows.len(), tables(dir.path()).len()), (3, 3), "{kept_percent}% were left");
-    }
+    fs::write(second, right).unwrap();
+    fs::write(dir.path().join("000003.sst"), "half a table").unwrap();
+    fs::write(dir.path().join("MANIFEST.new"), "half a manifest").unwrap();
+    put(&TableStore::open(dir.path()).unwrap(), "c").unwrap();
+    let rows = read_all(&TableStore::open(dir.path()).unwrap()).unwrap();
+    assert_eq!(Vec::from_iter(rows.into_keys()), ["a", "b", "c"].map(Blob::from));
 }
 
 #[test]
 fn a_scan_from_either_end_stays_within_its_bounds_and_stops_when_told() {
     let (dir, mut rng, mut rows) = (tempfile::tempdir().unwrap(), Rng::with_seed(1), Rows::new());
-    let store = Arc::new(RocksStore::open(dir.path()).unwrap());
+    let store = Arc::new(TableStore::open(dir.path()).unwrap());
     for _ in 0..10 {
         commit_some(&store, &mut rows, &mut rng);
         for direction in [Direction::Ascending, Direction::Descending].repeat(30) {

@@ -16,12 +16,12 @@ use std::{
 
 use anyhow::{Context, Result};
 use lockstep_backup::restore::{Replay, Sink};
-use lockstep_executor::{Beginning, StoreBuilder, Witnessed, scrub_stored};
+use lockstep_executor::{Beginning, StoreBuilder, scrub_stored};
 use lockstep_model::{
     Blob, LogTime, PartitionId, Placement, Settings, Slot, catalog::Catalog, store::Fault,
     txn::IdempotencyRecord,
 };
-use lockstep_storage::{RocksStore, files};
+use lockstep_storage::{TableStore, files};
 
 /// Each takes up to about 250 MB, and the records of its dated ids.
 const STORES_AT_ONCE: usize = 8;
@@ -112,7 +112,7 @@ fn join_all<T>(threads: Vec<thread::ScopedJoinHandle<Result<T>>>) -> Result<Vec<
 }
 
 fn build(path: &Path, batches: Receiver<Vec<Item>>, settings: &Settings) -> Result<StoreBuilder> {
-    let mut builder = StoreBuilder::new(Arc::new(RocksStore::open(path)?), settings)?;
+    let mut builder = StoreBuilder::new(Arc::new(TableStore::open(path)?), settings)?;
     for item in batches.into_iter().flatten() {
         match item {
             Item::Row(key, value) => builder.row(&key, &value)?,
@@ -124,7 +124,7 @@ fn build(path: &Path, batches: Receiver<Vec<Item>>, settings: &Settings) -> Resu
 }
 
 fn scrub(path: &Path, settings: &Settings) -> Result<(), Fault> {
-    scrub_stored(&Witnessed(Arc::new(RocksStore::open(path)?)), &settings.hash_key)
+    scrub_stored(&TableStore::open(path)?, &settings.hash_key)
 }
 
 fn copy(from: &Path, to: &Path) -> io::Result<()> {

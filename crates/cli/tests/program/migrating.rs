@@ -193,7 +193,7 @@ fn data_on_another_volume_stays_there() {
     migrate_golden(&site, |_| {}).unwrap();
     assert!(site.path("shop/rep-0-0/data").is_symlink());
     assert!(contents(&volume.path().join("rep-0-0/format-13")).into_values().eq(old));
-    let new = ["CURRENT", "migration"].map(|it| volume.path().join("rep-0-0").join(it).exists());
+    let new = ["MANIFEST", "migration"].map(|it| volume.path().join("rep-0-0").join(it).exists());
     assert_eq!(new, [true, false]);
     assert_opens_whole(site, 13);
 }

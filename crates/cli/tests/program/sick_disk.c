@@ -17,29 +17,22 @@ static int fails(int fd, const char *trigger, int error) {
     return 1;
 }
 
-int fsync(int fd) { return fails(fd, "syncs-fail", EIO) ? -1 : syscall(SYS_fsync, fd); }
+// The sync that follows a manifest's renaming decides whether a commit counts.
+static __thread int has_renamed_manifest;
 
-// RocksDB syncs its manifest before and after it links a new table. Only the second sync lists it.
-static __thread int has_linked;
-
-int link(const char *from, const char *to) {
-    has_linked = 1;
-    return syscall(SYS_linkat, AT_FDCWD, from, AT_FDCWD, to, 0);
+int rename(const char *from, const char *to) {
+    has_renamed_manifest = strstr(to, "MANIFEST") != NULL;
+    return renameat(AT_FDCWD, from, AT_FDCWD, to);
 }
 
-static int is_manifest(int fd) {
-    char name[64], path[4096] = {0};
-    snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
-    return readlink(name, path, sizeof path - 1) > 0 && strstr(path, "MANIFEST");
+int fsync(int fd) {
+    int ends_commit = has_renamed_manifest;
+    has_renamed_manifest = 0;
+    if (ends_commit && access("manifest-syncs-fail", F_OK) == 0) return errno = EIO, -1;
+    return fails(fd, "syncs-fail", EIO) ? -1 : syscall(SYS_fsync, fd);
 }
 
-int fdatasync(int fd) {
-    if (has_linked && is_manifest(fd)) {
-        has_linked = 0;
-        if (fails(fd, "manifest-syncs-fail", EIO)) return -1;
-    }
-    return fails(fd, "syncs-fail", EIO) ? -1 : syscall(SYS_fdatasync, fd);
-}
+int fdatasync(int fd) { return fails(fd, "syncs-fail", EIO) ? -1 : syscall(SYS_fdatasync, fd); }
 
 ssize_t write(int fd, const void *bytes, size_t count) {
     return fails(fd, "disk-full", ENOSPC) ? -1 : syscall(SYS_write, fd, bytes, count);

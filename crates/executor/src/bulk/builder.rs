@@ -1,6 +1,6 @@
 //! Makes a complete store from sorted rows, without running a transaction.
 //!
-//! A store keeps rows, large values, receipts and the witnesses of each in six ranges of keys. Sorted rows fill each
+//! A store keeps rows, large values and receipts in three ranges of keys. Sorted rows fill each
 //! range from its start. So the builder commits one *run* of one range at a time, no two commits overlap, and
 //! the store has nothing to compact: each byte is written once.
 //!
@@ -26,11 +26,10 @@ use crate::{
     state::{
         RecordTotals, Records, SlotSums, checksum, layout, pack,
         receipts::{Receipt, ReceiptKey, ReceiptTotals},
-        witness::{Witnessed, digest_of},
     },
 };
 
-/// A run is committed when it has grown to this. It becomes one file of the store.
+/// A run is committed when it has grown to this.
 const RUN_BYTES: usize = 32 << 20;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,13 +61,13 @@ pub struct Built {
     pub state_hash: StateHash,
 }
 
-/// Holds six runs and the idempotency records in memory, however many rows there are.
+/// Holds three runs and the idempotency records in memory, however many rows there are.
 pub struct StoreBuilder {
     store: Arc<dyn StateStore>,
     hash_key: HashKey,
-    rows: Range,
-    large_values: Range,
-    receipts: Range,
+    rows: Run,
+    large_values: Run,
+    receipts: Run,
     last_receipt: Option<ReceiptKey>,
     receipt_totals: ReceiptTotals,
     /// The stored keys of the last row, and of the one that is being added.
@@ -85,14 +84,7 @@ pub struct StoreBuilder {
     records_hash: StateHash,
 }
 
-/// What has yet to be committed of one range of keys, and of its witnesses.
-#[derive(Default)]
-struct Range {
-    entries: Run,
-    witnesses: Run,
-}
-
-/// Keys and values end to end, with their lengths.
+/// What has yet to be committed of one range: keys and values end to end, with their lengths.
 #[derive(Default)]
 struct Run {
     bytes: Vec<u8>,
@@ -113,9 +105,9 @@ impl StoreBuilder {
         Ok(StoreBuilder {
             store,
             hash_key: settings.hash_key,
-            rows: Range::default(),
-            large_values: Range::default(),
-            receipts: Range::default(),
+            rows: Run::default(),
+            large_values: Run::default(),
+            receipts: Run::default(),
             last_receipt: None,
             receipt_totals: ReceiptTotals::default(),
             last_key: Vec::new(),
@@ -213,20 +205,17 @@ impl StoreBuilder {
         mut code_of: impl FnMut(Digest) -> Result<Bytes, Fault>,
     ) -> Result<Built, BuildError> {
         self.end_tag()?;
-        for Range { entries, witnesses } in
-            [&mut self.rows, &mut self.large_values, &mut self.receipts]
-        {
-            entries.commit(&*self.store)?;
-            witnesses.commit(&*self.store)?;
+        let store = self.store;
+        for run in [&mut self.rows, &mut self.large_values, &mut self.receipts] {
+            run.commit(&*store)?;
         }
-        let store = Witnessed(self.store);
         catalog.prune(stamp.epoch);
         let new_builds = catalog.take_build_changes();
         for digest in catalog.stored_builds() {
             let held = new_builds.iter().find(|it| it.0 == digest).and_then(|it| it.1.clone());
             let code = held.map_or_else(|| code_of(digest), Ok)?;
             store.commit(&mut writes_of(&[(layout::build_key(digest), Some(code[..].into()))]))?;
-            checkpoint::read_build(&store, digest)?;
+            checkpoint::read_build(&*store, digest)?;
         }
 
         let rows = self.slot_sums.total();
@@ -245,7 +234,7 @@ impl StoreBuilder {
             ..Summary::default()
         };
         Checkpoint::first(summary, &mut self.records, &mut self.slot_sums).store(
-            &store,
+            &*store,
             &self.hash_key,
             |_| {},
         )?;
@@ -253,24 +242,13 @@ impl StoreBuilder {
     }
 }
 
-impl Range {
-    fn push(&mut self, key: &[u8], value: &[u8], store: &dyn StateStore) -> Result<(), Fault> {
-        let stored = self.entries.push(&[key], &[value, &checksum::of(key, value)]);
-        self.witnesses.push(&[layout::WITNESSES, key], &[&digest_of(key, stored).0]);
-        let runs = [&mut self.entries, &mut self.witnesses].into_iter();
-        runs.filter(|run| run.bytes.len() >= RUN_BYTES).try_for_each(|run| run.commit(store))
-    }
-}
-
 impl Run {
-    /// Takes a key and a value in parts, and gives the whole value.
-    fn push(&mut self, key: &[&[u8]], value: &[&[u8]]) -> &[u8] {
-        let [key_bytes, value_bytes] = [key, value].map(|parts| {
-            parts.iter().for_each(|part| self.bytes.extend_from_slice(part));
-            parts.iter().map(|part| part.len() as u32).sum()
-        });
-        self.lengths.push((key_bytes, value_bytes));
-        &self.bytes[self.bytes.len() - value_bytes as usize..]
+    fn push(&mut self, key: &[u8], value: &[u8], store: &dyn StateStore) -> Result<(), Fault> {
+        for part in [key, value, &checksum::of(key, value)] {
+            self.bytes.extend_from_slice(part);
+        }
+        self.lengths.push((key.len() as u32, (value.len() + checksum::BYTES) as u32));
+        if self.bytes.len() >= RUN_BYTES { self.commit(store) } else { Ok(()) }
     }
 
     fn commit(&mut self, store: &dyn StateStore) -> Result<(), Fault> {

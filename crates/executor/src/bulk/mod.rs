@@ -1,7 +1,7 @@
 //! Whole stores in and out, in *logical rows*: the keys and values that transactions see.
 //!
 //! Migration, backup, restore and the moving of slots all copy much of a store. They do so through this
-//! module, and know nothing of packs, stubs, checksums or witnesses. So the layout can change under them.
+//! module, and know nothing of packs, stubs or checksums. So the layout can change under them.
 //!
 //! - `builder` makes a store that a replica can open.
 //! - `reader` reads a slot of a stored checkpoint, page by page.

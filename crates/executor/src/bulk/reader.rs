@@ -20,7 +20,7 @@ pub struct SlotRows {
 }
 
 /// Reads the slot's rows after the key `after`, until they pass `max_bytes`. `view` must not change from page
-/// to page, and should be [witnessed](crate::Witnessed), or a row that the disk has lost goes unnoticed.
+/// to page.
 pub fn read_slot(
     view: &dyn View,
     slot: Slot,

@@ -18,7 +18,7 @@ use lockstep_model::{
 use super::changed_keys::ChangedKeys;
 use crate::{
     checkpoint::weight_of_build,
-    state::{checksum, hash_of_chunk, layout, pack, receipts::hash_of_receipt, witness::digest_of},
+    state::{checksum, hash_of_chunk, layout, pack, receipts::hash_of_receipt},
 };
 
 /// A scan reads this many times what one message may carry, since most of it is not sent.
@@ -101,6 +101,11 @@ pub fn weight_of(key: &[u8], value: &[u8], hash_key: &HashKey) -> StateHash {
             chunk.and_then(|chunk| hash_of_chunk(chunk, hash_key)).unwrap_or_default()
         }
     }
+}
+
+/// Tells stored rows apart.
+fn digest_of(key: &[u8], value: &[u8]) -> Digest {
+    Digest::of(&[&(key.len() as u32).to_le_bytes(), key, value])
 }
 
 impl DigestScan {

@@ -1,6 +1,6 @@
 //! The keys of the state store. Rows come first, by slot and then by tag, so that one tag's rows
 //! are neighbours. Large values, receipts, idempotency records, the code of modules, the slots' sums, pending entries and the
-//! checkpoint's summary follow, and last come the witnesses of all these.
+//! checkpoint's summary follow. Rows, large values, receipts and records each have a [family](FAMILY_STARTS) of their own.
 //!
 //! A small tag has one entry for all its rows, its [pack](super::pack), under an empty key.
 //!
@@ -8,7 +8,7 @@
 //! wallet would drag its neighbours' bulk through memory, once for each file that it looks in.
 
 pub use lockstep_model::range::after_prefix;
-use lockstep_model::{Blob, Digest, Epoch, LogTime, Position, Slot, tag_of};
+use lockstep_model::{Blob, Digest, Epoch, LogTime, Position, Slot, store::FAMILY_STARTS, tag_of};
 
 /// Set in the first byte of a row's key, it gives the key of the row's large value.
 pub const LARGE: u8 = 0x40;
@@ -26,13 +26,13 @@ pub const FRAGMENTS: &[u8] = &[0x85];
 /// The arguments of stuck transactions. They count as fragments, and follow all the others.
 pub const ARGUMENTS: &[u8] = &[0x85, 0xff];
 pub const SUMMARY: &[u8] = &[0x86];
-/// Comes before any of the other keys, to give the key of its [witness](super::witness).
-pub const WITNESSES: &[u8] = &[0xf0];
 pub const STUB: &[u8] = b"\xff\0large";
 /// A longer value is large.
 pub const MAX_INLINE_BYTES: usize = 1024;
 
 const _: () = assert!(((Slot::COUNT - 1) >> 8) < LARGE as u16);
+const _: () = assert!(FAMILY_STARTS[1] == LARGE && FAMILY_STARTS[2] == RECEIPTS[0]);
+const _: () = assert!(FAMILY_STARTS[3] == RECORDS[0] && FAMILY_STARTS[4] == BUILDS[0]);
 
 /// A value that looks like a stub stands apart too, so that a stub is never mistaken.
 #[inline]
@@ -110,7 +110,7 @@ pub fn entry_key(Position { epoch, index }: Position, part: u16) -> Blob {
     [ENTRIES, &epoch.0.to_be_bytes(), &index.to_be_bytes(), &part.to_be_bytes()].concat().into()
 }
 
-/// Nonsense gives position 0. A damaged key fails its witness, so that is never used.
+/// Nonsense gives position 0. A damaged key fails its scan, so that is never used.
 pub fn entry_position(stored: &[u8]) -> Position {
     let position = stored[ENTRIES.len()..].split_first_chunk().and_then(|(&epoch, rest)| {
         let index = u32::from_be_bytes(*rest.first_chunk()?);

@@ -24,7 +24,6 @@ mod row_hashes;
 mod rows;
 mod slot_sums;
 mod watch;
-pub mod witness;
 mod write_buffer;
 
 use std::{

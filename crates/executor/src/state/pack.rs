@@ -1,7 +1,7 @@
 //! All the rows of a small tag as one run of bytes, a *pack*, both in the cache and in the store.
 //!
 //! The store's work goes by the number of its entries, and hardly by their size. So a tag whose rows fit in
-//! [`pack_bytes`](lockstep_model::Settings::pack_bytes) is one entry, with one checksum and one witness. The
+//! [`pack_bytes`](lockstep_model::Settings::pack_bytes) is one entry, with one checksum. The
 //! pack stands where the tag's empty key would, which no row can have. Any other tag is *loose*: each of its
 //! rows is an entry. A tag without rows counts as packed, and stores nothing.
 //!

@@ -1,8 +1,6 @@
 //! The cache and its store behave like a plain map, whatever form the tags take, however late loads run and
 //! return, and whenever checkpoints land.
 
-use std::sync::Arc;
-
 use lockstep_model::{
     Memory, StateHash,
     store::{StateStore, View},
@@ -10,8 +8,7 @@ use lockstep_model::{
 
 use super::*;
 use crate::{
-    Witnessed, checkpoint::tests::Disk, read_slot, repair::weight_replaced, row_order,
-    state::LoadGroup,
+    checkpoint::tests::Disk, read_slot, repair::weight_replaced, row_order, state::LoadGroup,
 };
 
 type Map = BTreeMap<Blob, Blob>;
@@ -22,7 +19,7 @@ struct Story {
     random: fastrand::Rng,
     settings: Settings,
     cache: Cache,
-    store: Witnessed<dyn StateStore>,
+    store: Disk,
     map: Map,
     /// Loads that have been asked for, that have started, and that have read the store.
     queued: Vec<Load>,
@@ -52,7 +49,7 @@ impl Story {
         };
         Story {
             cache: Cache::of_store(&settings, SlotSums::default(), seed),
-            store: Witnessed(Arc::new(Disk::default())),
+            store: Disk::default(),
             random,
             settings,
             map: Map::new(),

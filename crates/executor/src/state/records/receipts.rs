@@ -29,15 +29,16 @@ use crate::state::{
     layout,
 };
 
-/// What a receipt takes in the store besides its value: its key, its witness and the tables' own bytes.
-const STORED_OVERHEAD_BYTES: u64 = 64;
+/// What a receipt takes in the store besides its value: its key, its checksum and the tables' own bytes.
+const STORED_OVERHEAD_BYTES: u64 = 32;
 /// What it takes in memory besides its outcome.
 const UNSTORED_OVERHEAD_BYTES: usize = size_of::<Write>() + 16;
-/// One job reads this much for a filter, which the executor's thread takes in within a millisecond.
-const SCAN_BYTES: usize = 1 << 20;
+/// One job reads this many for a filter, which the executor's thread takes in within a millisecond.
+const SCANNED_IDS: usize = 12_000;
 /// A checkpoint looks for old receipts among this many times what it adds, and [`SCAN_BYTES`] more. So
 /// about a quarter of the stored receipts are past their retention, at most.
 const PURGE_FACTOR: usize = 4;
+const SCAN_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReceiptKey(pub Slot, pub Digest);
@@ -379,8 +380,15 @@ pub fn scan(
 
 /// The next piece for a filter. No commit may change `snapshot`.
 pub fn scan_ids(snapshot: &dyn View, from: &[u8]) -> Result<ReceiptScan, Fault> {
-    let mut ids = Vec::new();
-    let next = scan(snapshot, (from, layout::RECORDS), SCAN_BYTES, |key, _| ids.push(key.1))?;
+    let (mut ids, mut next) = (Vec::with_capacity(SCANNED_IDS), None);
+    Checked(snapshot).scan(from, layout::RECORDS, &mut |stored_key, _| {
+        let key = ReceiptKey::of_stored(stored_key).expect("its checksum covers the key");
+        match ids.len() < SCANNED_IDS {
+            true => ids.push(key.1),
+            false => next = Some(key),
+        }
+        next.is_none()
+    })?;
     Ok(ReceiptScan { ids, next })
 }
 

@@ -1,19 +1,8 @@
-//! A second entry for every stored key, by which a replica can tell that what it reads is complete
-//! and current.
+//! Makes a simulated disk keep the [store's promise](StateStore), that a read gives what was last committed or fails.
 //!
-//! A [checksum](super::checksum) travels with its row, so it says nothing once the row is gone. One
-//! flipped bit in a key, in an index or in a filter can hide a row, uncover an older version of it, or
-//! undo its deletion, and all that is then read is intact.
-//!
-//! So each commit also writes, or deletes, a *witness* of each of its keys: a digest of the key and the
-//! value. Witnesses follow all the other keys, and so share no bytes with the rows that they vouch for.
-//! Every read of a key or a range reads the witnesses too, and fails unless the two agree. That holds
-//! for whatever is stored: rows, records, code and the checkpoint's summary.
-//!
-//! Witnesses are not sent in a state transfer. The recipient writes its own.
-//!
-//! Invariant: unless a key and its witness are damaged alike, a read that succeeds gives exactly what
-//! was last committed.
+//! The real store has a witness for each block. A [`StateDisk`](crate::state_disk::StateDisk) has no blocks, so each commit
+//! also writes, or deletes, a witness of each of its keys: a digest of the key and the value. Every read of a key or a
+//! range reads the witnesses too, and fails unless the two agree.
 
 use std::sync::Arc;
 
@@ -21,23 +10,20 @@ use bytes::Bytes;
 use lockstep_model::{
     Blob, Digest, StateHash,
     change_log::ChangeLog,
-    store::{Direction, Fault, Scratch, StateStore, View, Visit, Write},
+    store::{Direction, Fault, Scratch, StateStore, View, Visit, Write, writes_of},
 };
 
-use super::layout;
+/// Comes before any other key, to give the key of its witness.
+const WITNESSES: &[u8] = &[0xf0];
 
-/// A store or a snapshot whose reads are checked against witnesses.
-///
-/// A commit that lands between the two reads of a key looks like damage. So only the failure of a
-/// snapshot is proof, if the key may be written meanwhile.
+/// A disk or a snapshot whose reads are checked against witnesses.
 pub struct Witnessed<S: ?Sized>(pub Arc<S>);
 
 fn witness_key(key: &[u8]) -> Vec<u8> {
-    [layout::WITNESSES, key].concat()
+    [WITNESSES, key].concat()
 }
 
-/// Tells stored rows apart.
-pub fn digest_of(key: &[u8], value: &[u8]) -> Digest {
+fn digest_of(key: &[u8], value: &[u8]) -> Digest {
     Digest::of(&[&(key.len() as u32).to_le_bytes(), key, value])
 }
 
@@ -61,12 +47,12 @@ impl<S: View + ?Sized> View for Witnessed<S> {
     ) -> Result<(), Fault> {
         let (mut start, mut end) = (witness_key(from), witness_key(to));
         let mut unwitnessed = StateHash::default();
-        self.0.scan_in(direction, from, to, &mut |key, value| {
+        self.0.scan_in(direction, from, to.min(WITNESSES), &mut |key, value| {
             unwitnessed += digest_of(key, value).into();
             let goes_on = visit(key, value);
             match direction {
                 _ if goes_on => {}
-                Direction::Ascending => end = [layout::WITNESSES, key, &[0]].concat(),
+                Direction::Ascending => end = [WITNESSES, key, &[0]].concat(),
                 Direction::Descending => start = witness_key(key),
             }
             goes_on
@@ -86,43 +72,13 @@ impl<S: View + ?Sized> View for Witnessed<S> {
     }
 }
 
-/// The keys and digests of the witnesses of some writes. They lie end to end, since a checkpoint may have a million.
-struct Witnesses<'a> {
-    writes: &'a [Write<'a>],
-    packed: Vec<u8>,
-}
-
-impl<'a> Witnesses<'a> {
-    fn of(writes: &'a [Write<'a>]) -> Witnesses<'a> {
-        let mut packed = Vec::new();
-        for (key, value) in writes {
-            packed.extend_from_slice(layout::WITNESSES);
-            packed.extend_from_slice(key);
-            packed.extend(value.iter().flat_map(|value| digest_of(key, value).0));
-        }
-        Witnesses { writes, packed }
-    }
-
-    fn iter(&self) -> impl Iterator<Item = Write<'_>> {
-        let mut rest = &self.packed[..];
-        let mut take = move |bytes| rest.split_off(..bytes).expect("it was packed");
-        self.writes.iter().map(move |(key, value)| {
-            (take(layout::WITNESSES.len() + key.len()), value.map(|_| take(size_of::<Digest>())))
-        })
-    }
-}
-
 impl StateStore for Witnessed<dyn StateStore> {
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
         let writes = Vec::from_iter(writes);
-        self.0.commit(&mut writes.iter().copied().chain(Witnesses::of(&writes).iter()))
-    }
-
-    fn commit_ranges(&self, ranges: &[&[Write]]) -> Result<(), Fault> {
-        let witnesses = Vec::from_iter(ranges.iter().map(|range| Witnesses::of(range)));
-        let witnesses = Vec::from_iter(witnesses.iter().map(|it| Vec::from_iter(it.iter())));
-        let all = ranges.iter().copied().chain(witnesses.iter().map(Vec::as_slice));
-        self.0.commit_ranges(&Vec::from_iter(all))
+        let witnesses = Vec::from_iter(writes.iter().map(|(key, value)| {
+            (witness_key(key).into(), value.map(|value| digest_of(key, value).0[..].into()))
+        }));
+        self.0.commit(&mut writes.iter().copied().chain(writes_of(&witnesses)))
     }
 
     fn room(&self) -> Result<u64, Fault> {
@@ -158,7 +114,7 @@ fn disagreement(near: &[u8]) -> Fault {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::checkpoint::tests::Disk;
+    use crate::state_disk::StateDisk;
 
     type Rows = Vec<(Blob, Blob)>;
 
@@ -184,7 +140,7 @@ mod tests {
 
     #[test]
     fn no_read_is_wrong_if_a_row_or_its_witness_vanishes_is_older_or_comes_back() {
-        let disk: Arc<dyn StateStore> = Arc::new(Disk::default());
+        let disk: Arc<dyn StateStore> = Arc::new(StateDisk::default());
         let store = Witnessed(disk.clone());
         let commit = |store: &dyn StateStore, writes: &[(&str, Option<&str>)]| {
             let mut writes = writes.iter().map(|(k, v)| (k.as_bytes(), v.map(str::as_bytes)));

@@ -1,0 +1,119 @@
+//! The thread that merges layers.
+//!
+//! A merge goes in *steps*. Each writes one table and saves a manifest, which lets go of the input tables that the merge
+//! has passed. So a merge needs little room however large it is, gives way to smaller ones, and goes on after a restart.
+//!
+//! Unless it is behind, the thread rests for as long as it works, which leaves the disk to others' syncs.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use lockstep_model::store::{Direction, Fault};
+
+use super::{
+    block,
+    merged::Merged,
+    policy::{self, Backlog},
+    run::Keys,
+    tree::{Task, Tree},
+    version::{Family, MIN_LASTING_BYTES, Merge},
+    writer::RunWriter,
+};
+
+/// That of the threads which store checkpoints. With less, they would outrun compaction on a busy machine.
+/// With more, it would delay trades.
+pub const NICENESS: i32 = 10;
+const BYTES_BETWEEN_RESTS: usize = 512 << 10;
+/// Work that took longer has waited for the disk or the processor, and so has let others have them.
+const MAX_REST: Duration = Duration::from_millis(5);
+/// How often to look whether the readers of a retired table have finished.
+const RETIRED_INTERVAL: Duration = Duration::from_millis(20);
+
+/// It ends when the tree closes. A failure is left for the next commit to report.
+pub fn start(tree: Arc<Tree>) -> JoinHandle<()> {
+    let compact = move || {
+        // On Linux this changes the calling thread alone.
+        _ = rustix::process::nice(NICENESS);
+        while !tree.is_closing.load(Relaxed) {
+            if let Err(fault) = work_or_wait(&tree) {
+                tree.state().failure.get_or_insert(fault);
+                return;
+            }
+        }
+    };
+    let thread = thread::Builder::new().name("compaction".into());
+    thread.spawn(compact).expect("the system has a thread to spare")
+}
+
+fn work_or_wait(tree: &Tree) -> Result<(), Fault> {
+    tree.remove_retired()?;
+    let state = tree.state();
+    tree.is_behind.store(state.backlog(&tree.current()) > Backlog::Usual, Relaxed);
+    let task = state.next_task(&tree.current());
+    let Some(task) = task else {
+        match state.retired_bytes() {
+            _ if tree.is_closing.load(Relaxed) => {}
+            0 => drop(tree.changed.wait(state)),
+            _ => drop(tree.changed.wait_timeout(state, RETIRED_INTERVAL)),
+        }
+        return Ok(());
+    };
+    drop(state);
+    perform(tree, task, policy::table_bytes)
+}
+
+/// Commits only add layers at the newest end, so the task's places stay right.
+pub fn perform(tree: &Tree, task: Task, table_bytes: impl Fn(&Family) -> u64) -> Result<(), Fault> {
+    match task {
+        Task::Begin { family, layers } => {
+            tree.rearrange(|version| version.families[family].begin_merge(layers))
+        }
+        Task::Continue { family, layer } => {
+            let table_bytes = table_bytes(&tree.current().families[family]);
+            step(tree, family, layer, table_bytes)
+        }
+    }
+}
+
+fn step(tree: &Tree, family: usize, layer: usize, table_bytes: u64) -> Result<(), Fault> {
+    let merge = tree.current().families[family].layers[layer].merge.clone().expect("it was begun");
+    // A deletion in the oldest layer has nothing left to hide.
+    let keeps_deletions = layer > 0;
+    let runs = merge.runs().map(|(run, from)| (run, Keys { from, to: None }));
+    let mut entries = Merged::new(runs, Direction::Ascending)?;
+    merge.check()?;
+    let (mut output, mut is_full) = (RunWriter::new(&tree.directory, table_bytes), false);
+    let (mut worked_bytes, mut rested) = (0, Instant::now());
+    while !is_full && let Some(entry) = entries.entry() {
+        if let Some(table) = entries.lone_table()?
+            && table.bytes() >= MIN_LASTING_BYTES
+            && (keeps_deletions || !table.outline.has_deletions)
+        {
+            output.adopt(table.clone())?;
+            entries.skip_table()?;
+            continue;
+        }
+        is_full = (keeps_deletions || entry.1.is_some()) && output.add(entry)?;
+        worked_bytes += block::entry_bytes(entry);
+        entries.advance()?;
+        if worked_bytes >= BYTES_BETWEEN_RESTS {
+            if tree.is_closing.load(Relaxed) {
+                return Ok(());
+            }
+            if !tree.is_behind.load(Relaxed) && !tree.is_short.load(Relaxed) {
+                thread::sleep(rested.elapsed().min(MAX_REST));
+            }
+            (worked_bytes, rested) = (0, Instant::now());
+        }
+    }
+    let rest = entries.entry().map(|(key, _)| Merge::new(&merge.inputs, key)).transpose()?;
+    entries.finish()?;
+    let tables = output.finish()?;
+    tree.change(|version| {
+        version.families[family].advance_merge(layer, tables, rest);
+        Ok(())
+    })
+}

@@ -1,0 +1,261 @@
+//! A replica's checkpoint: a log-structured merge tree of our own files.
+//!
+//! A checkpoint arrives sorted and must be atomic and durable. So a commit writes it as [tables](table), and replaces the
+//! [manifest]. There is no write-ahead log, no memtable and no cache of rows, since the executor has all three.
+//!
+//! - [block], [filter], [table] and [writer] are the files, and the checks that make a read certain.
+//! - [run], [merged] and [version] read many tables as one map.
+//! - [tree] holds the current version, [policy] chooses what to merge, and [compaction] merges it.
+//!
+//! `journal/own-tables.md` compares it with RocksDB.
+//!
+//! Invariant: a read that succeeds gives exactly what was last committed, even if a bit of an entry, an index or a
+//! filter has flipped, on the disk or in memory.
+
+mod block;
+mod compaction;
+mod filter;
+mod manifest;
+mod merged;
+mod policy;
+mod read_limit;
+mod run;
+mod space;
+mod table;
+#[cfg(test)]
+mod tests;
+mod tree;
+mod version;
+mod writer;
+
+use std::{
+    io,
+    path::Path,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use lockstep_model::{
+    Blob, Memory,
+    change_log::ChangeLog,
+    store::{Direction, Fault, Scratch, StateStore, View, Visit, Write},
+};
+use policy::{Backlog, Policy};
+use read_limit::ReadLimit;
+use run::Run;
+use space::Space;
+use table::Directory;
+use tree::Tree;
+use version::family_of;
+use writer::RunWriter;
+
+use crate::{
+    ChangeFiles,
+    files::{self, disk_fault},
+    scratch::ScratchFile,
+};
+
+/// A commit looks up at most this many of each family's keys, to estimate what it replaces.
+const MAX_SAMPLED_KEYS: usize = 96;
+const WAIT_INTERVAL: Duration = Duration::from_millis(10);
+
+pub struct TableStore {
+    tree: Arc<Tree>,
+    compaction: Option<JoinHandle<()>>,
+    read_limit: ReadLimit,
+    change_log: ChangeFiles,
+}
+
+/// The store's use of its disk at one moment.
+struct Usage {
+    /// With those that have been merged away, and are still there.
+    table_bytes: u64,
+    live_bytes: u64,
+    backlog: Backlog,
+    /// Whether room may be freed without another commit.
+    is_compacting: bool,
+}
+
+impl TableStore {
+    /// Opens the store in `dir`, or creates an empty one, with the smallest memory budget.
+    pub fn open(dir: &Path) -> Result<TableStore, Fault> {
+        TableStore::open_within(dir, &Memory::of(Memory::MIN_BUDGET_BYTES))
+    }
+
+    /// Like [`TableStore::open`], for a replica with these shares of memory.
+    pub fn open_within(dir: &Path, memory: &Memory) -> Result<TableStore, Fault> {
+        let mut store = TableStore::without_compaction(dir, memory)?;
+        store.compaction = Some(compaction::start(store.tree.clone()));
+        Ok(store)
+    }
+
+    fn without_compaction(dir: &Path, memory: &Memory) -> Result<TableStore, Fault> {
+        files::create_dir(dir).map_err(disk_fault(dir))?;
+        let spare_page_bytes = memory.store_bytes.into();
+        let directory = Directory { path: dir.into(), next_number: 1.into(), spare_page_bytes };
+        let policy = Policy { checkpoint_bytes: memory.checkpoint_bytes as u64, room_bytes: 0 };
+        let store = TableStore {
+            tree: Arc::new(Tree::open(directory, policy)?),
+            compaction: None,
+            read_limit: ReadLimit::new(),
+            change_log: ChangeFiles::open(&dir.join("changes"))?,
+        };
+        store.fit_to(&store.space()?);
+        Ok(store)
+    }
+
+    /// Runs one of a great many reads. They are [slowed down](read_limit) while compaction is behind.
+    pub fn yield_to_compaction<T>(&self, read: impl FnOnce() -> T) -> T {
+        if self.tree.is_behind.load(Relaxed) { self.read_limit.run(read) } else { read() }
+    }
+
+    fn space(&self) -> Result<Space, Fault> {
+        let dir = &self.tree.directory.path;
+        Space::of(dir).map_err(disk_fault(dir))
+    }
+
+    /// Tells compaction how much room there is. With less, it lets less lie dead, and takes no rest.
+    fn fit_to(&self, space: &Space) -> Usage {
+        let mut state = self.tree.state();
+        let version = self.tree.current();
+        let table_bytes = version.bytes() + state.retired_bytes();
+        state.policy.room_bytes = space.room(table_bytes, table_bytes);
+        self.tree.is_short.store(space.is_short(table_bytes), Relaxed);
+        let backlog = state.backlog(&version);
+        self.tree.is_behind.store(backlog > Backlog::Usual, Relaxed);
+        let has_task = state.next_task(&version).is_some();
+        if has_task {
+            self.tree.changed.notify_one();
+        }
+        let is_compacting = has_task || (state.retired_bytes() > 0 && state.failure.is_none());
+        Usage { table_bytes, live_bytes: version.live_bytes(), backlog, is_compacting }
+    }
+
+    /// Keeps commits from outrunning compaction, and from taking the room that it needs while it can still free some.
+    /// It looks at the disk again and again, since an operator can make room too.
+    fn wait_for_compaction(
+        &self,
+        mut space: impl FnMut() -> Result<Space, Fault>,
+    ) -> Result<(), Fault> {
+        loop {
+            let space = space()?;
+            let Usage { table_bytes, live_bytes, backlog, is_compacting } = self.fit_to(&space);
+            let lacks_room = is_compacting && space.is_overdrawn(table_bytes, live_bytes);
+            if backlog < Backlog::Full && !lacks_room {
+                return Ok(());
+            }
+            thread::sleep(WAIT_INTERVAL);
+        }
+    }
+
+    /// Writes a commit's tables for one family, and estimates their [growth](version::Layer::growth).
+    fn write<'a>(
+        &self,
+        family: usize,
+        writes: impl Iterator<Item = Write<'a>>,
+    ) -> Result<(Run, i64), Fault> {
+        let table_bytes = policy::table_bytes(&self.tree.current().families[family]);
+        let mut writer = RunWriter::new(&self.tree.directory, table_bytes);
+        let (mut sample, mut rng) = (Vec::new(), fastrand::Rng::new());
+        let (mut count, mut deletion_bytes) = (0, 0);
+        for (key, value) in writes {
+            writer.add((key, value))?;
+            deletion_bytes += value.map_or(block::entry_bytes((key, None)), |_| 0);
+            count += 1;
+            if count <= MAX_SAMPLED_KEYS {
+                sample.push(key);
+            } else if let Some(sampled) = sample.get_mut(rng.usize(..count)) {
+                *sampled = key;
+            }
+        }
+        let (run, mut sampled_bytes) = (writer.finish()?, 0);
+        for key in &sample {
+            sampled_bytes += self.get(key)?.map_or(0, |old| block::entry_bytes((key, Some(&old))));
+        }
+        let dead_bytes = deletion_bytes + sampled_bytes * count / sample.len();
+        let growth = run::bytes_of(&run) as i64 - dead_bytes as i64;
+        Ok((run, growth))
+    }
+}
+
+impl Drop for TableStore {
+    fn drop(&mut self) {
+        let state = self.tree.state();
+        self.tree.is_closing.store(true, Relaxed);
+        self.tree.changed.notify_one();
+        drop(state);
+        _ = self.compaction.take().map(JoinHandle::join);
+    }
+}
+
+impl View for TableStore {
+    fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
+        self.tree.current().get(key)
+    }
+
+    fn scan_in(
+        &self,
+        direction: Direction,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut Visit,
+    ) -> Result<(), Fault> {
+        self.tree.current().scan_in(direction, from, to, visit)
+    }
+}
+
+impl StateStore for TableStore {
+    fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
+        let (mut writes, mut runs) = (writes.peekable(), Vec::new());
+        if writes.peek().is_none() {
+            return Ok(());
+        }
+        self.wait_for_compaction(|| self.space())?;
+        while let Some(family) = writes.peek().map(|(key, _)| family_of(key)) {
+            let within = std::iter::from_fn(|| writes.next_if(|(key, _)| family_of(key) == family));
+            runs.push((family, self.write(family, within)?));
+        }
+        self.tree.change(|version| {
+            let mut runs = runs.into_iter();
+            runs.try_for_each(|(family, (run, growth))| version.families[family].add(run, growth))
+        })
+    }
+
+    fn room(&self) -> Result<u64, Fault> {
+        let space = self.space()?;
+        let Usage { table_bytes, live_bytes, .. } = self.fit_to(&space);
+        Ok(space.room(table_bytes, live_bytes))
+    }
+
+    fn tend_compaction(&self) -> Result<bool, Fault> {
+        let space = self.space()?;
+        let Usage { table_bytes, is_compacting, .. } = self.fit_to(&space);
+        Ok(is_compacting && space.is_short(table_bytes))
+    }
+
+    fn overdraft(&self) -> Result<u64, Fault> {
+        Ok(self.space()?.overdraft())
+    }
+
+    fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
+        self.tree.current()
+    }
+
+    fn change_log(&self) -> &dyn ChangeLog {
+        &self.change_log
+    }
+
+    fn scratch(&self, parts: &[Bytes], spare_bytes: usize) -> Result<Arc<dyn Scratch>, Fault> {
+        let (directory, bytes) =
+            (&self.tree.directory, parts.iter().map(Bytes::len).sum::<usize>());
+        // It has a table's name, so that the next start removes it.
+        let path = directory.path_of(directory.next_number.fetch_add(1, Relaxed));
+        let file = match self.room()? >= (bytes + spare_bytes) as u64 {
+            true => ScratchFile::write(&path, parts),
+            false => Err(io::ErrorKind::StorageFull.into()),
+        };
+        Ok(Arc::new(file.map_err(disk_fault(&directory.path))?))
+    }
+}

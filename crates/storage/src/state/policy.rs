@@ -1,0 +1,145 @@
+//! Which layers to merge, and when.
+//!
+//! A checkpoint's keys are spread over the whole store, so merging it into a large run rewrites all of that run. Layers are
+//! therefore merged for two reasons only:
+//!
+//! - **There are many.** Some neighbours of about one size become one. Each byte is then rewritten once for each
+//!   *fan-in* by which the store is larger than a checkpoint.
+//! - **Much is dead.** All of a family's layers become one when its overwritten and deleted entries take two fifths as much
+//!   as the live ones. On a disk that is short of room, a tenth is enough.
+//!
+//! `journal/own-tables.md` has the measurements.
+
+use std::ops::Range;
+
+use super::version::{Family, Layer};
+
+/// A scan reads a block of every layer. Transactions scan only the first family, so the others can have more.
+const FIRST_FAN_IN: usize = 5;
+const FAN_IN: usize = 9;
+/// With this many fan-ins of layers, the cheapest are merged whatever their sizes.
+const CROWDED_FAN_INS: usize = 4;
+/// With this many, commits wait.
+const MAX_FAN_INS: usize = 6;
+/// However small a family is, this many checkpoints of it may be dead while the disk has room.
+const DEAD_CHECKPOINTS: u64 = 4;
+/// However small the disk is, this much of a family may be dead.
+const MIN_DEAD_BYTES: u64 = 2 << 20;
+
+#[derive(Clone, Copy)]
+pub struct Policy {
+    pub checkpoint_bytes: u64,
+    /// How much more the disk could take when it was last measured.
+    pub room_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Backlog {
+    Usual,
+    /// Merges take no rest, and a flood of reads gives way to them.
+    Long,
+    /// Commits wait too.
+    Full,
+}
+
+/// A merge frees its inputs table by table, so this bounds the room that it needs, and the number of files.
+pub fn table_bytes(family: &Family) -> u64 {
+    (family.bytes() / 512).clamp(16 << 20, 256 << 20)
+}
+
+fn fan_in(family_number: usize) -> usize {
+    if family_number == 0 { FIRST_FAN_IN } else { FAN_IN }
+}
+
+impl Policy {
+    /// The layers whose merge should begin now. `is_free` says which may take part.
+    pub fn next_merge(
+        self,
+        family_number: usize,
+        family: &Family,
+        is_free: impl Fn(&Layer) -> bool,
+    ) -> Option<Range<usize>> {
+        let free = family.layers.iter().rev().take_while(|it| it.merge.is_none() && is_free(it));
+        let first = family.layers.len() - free.count();
+        let live = family.live_bytes();
+        let max_dead =
+            self.room_bytes.min(self.usual_dead(live)).max(live / 10).max(MIN_DEAD_BYTES);
+        if family.bytes() - live > max_dead {
+            if first == 0 {
+                return Some(0..family.layers.len());
+            }
+            // Further small merges must not keep the whole one from beginning.
+            if family.layers[0].merge.is_none() && family.layers.iter().all(&is_free) {
+                return None;
+            }
+        }
+        let sizes = Vec::from_iter(family.layers[first..].iter().map(Layer::bytes));
+        alike(&sizes, fan_in(family_number)).map(|it| first + it.start..first + it.end)
+    }
+
+    pub fn backlog(self, family_number: usize, family: &Family) -> Backlog {
+        let (fan_ins, live) = (family.layers.len() / fan_in(family_number), family.live_bytes());
+        let excess = (family.bytes() - live).saturating_sub(self.usual_dead(live));
+        // A merge holds a table of each input beside its output.
+        let slack =
+            (live / 8).max(self.usual_dead(0) + family.layers.len() as u64 * table_bytes(family));
+        if fan_ins >= MAX_FAN_INS || excess > slack {
+            Backlog::Full
+        } else if fan_ins >= CROWDED_FAN_INS || excess > slack / 2 {
+            Backlog::Long
+        } else {
+            Backlog::Usual
+        }
+    }
+
+    /// How much of what has been merged away the snapshots may keep, before merges leave their tables alone.
+    pub fn max_pinned_bytes(self, live_bytes: u64) -> u64 {
+        (live_bytes / 10).max(self.usual_dead(0)).min(self.room_bytes / 2)
+    }
+
+    fn usual_dead(self, live_bytes: u64) -> u64 {
+        (live_bytes / 5 * 2).max(DEAD_CHECKPOINTS * self.checkpoint_bytes)
+    }
+}
+
+/// The most neighbours that together are nearly `fan_in` times their largest.
+fn alike(sizes: &[u64], fan_in: usize) -> Option<Range<usize>> {
+    let windows = |width: usize| (width..=sizes.len()).map(move |end| end - width..end);
+    let sum = |window: &Range<usize>| sizes[window.clone()].iter().sum::<u64>();
+    let is_even = |window: &Range<usize>| {
+        let most = sum(window) / (fan_in as u64 - 1);
+        sizes[window.clone()].iter().all(|&size| size <= most)
+    };
+    let is_crowded = sizes.len() >= CROWDED_FAN_INS * fan_in;
+    let even = (fan_in..=sizes.len()).rev().flat_map(windows).find(is_even);
+    even.or_else(|| windows(fan_in).filter(|_| is_crowded).min_by_key(sum))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn layers_stay_few_and_bytes_are_rewritten_a_few_times_whatever_the_sizes_of_commits() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let patterns: [&mut dyn FnMut(u64) -> u64; 4] = [
+            &mut |_| 1000,
+            &mut |commit| 3000 - commit,
+            &mut |commit| 1 << (30 - commit % 30),
+            &mut |_| 1 << rng.u64(..20),
+        ];
+        for size_of in patterns {
+            let (mut sizes, mut rewritten) = (Vec::new(), 0);
+            for commit in 0..2000 {
+                sizes.push(size_of(commit));
+                while let Some(window) = alike(&sizes, FIRST_FAN_IN) {
+                    let sum: u64 = sizes[window.clone()].iter().sum();
+                    sizes.splice(window, [sum]);
+                    rewritten += sum;
+                }
+                assert!(sizes.len() < CROWDED_FAN_INS * FIRST_FAN_IN);
+            }
+            assert!(rewritten < 6 * sizes.iter().sum::<u64>());
+        }
+    }
+}

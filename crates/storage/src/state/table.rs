@@ -1,0 +1,244 @@
+//! A file of sorted entries that never changes, and how to find a key in it.
+//!
+//! A table is its [blocks](super::block) of entries, its [filter], its index, and its [`Outline`]. The index is a tree
+//! of blocks, whose entries give the first key and the place of each block below.
+//!
+//! Pages of filters and indexes stay in memory from their first use until their table is merged away. Once they
+//! fill their share, further ones are read each time. Entries are left to the kernel's cache.
+
+use std::{
+    borrow::Cow,
+    fs::File,
+    io,
+    num::NonZero,
+    ops::Bound,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use lockstep_model::{Blob, blob, codec, store::Fault};
+use rustix::fs::{Advice, fadvise};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    block::{self, Block, Pointer},
+    filter::{self, LINE_BYTES},
+};
+use crate::files::disk_fault;
+
+pub const EXTENSION: &str = "sst";
+pub const LINES_PER_PAGE: u32 = 64;
+
+/// What the tables of one store share.
+pub struct Directory {
+    pub path: PathBuf,
+    pub next_number: AtomicU64,
+    /// What is left of the memory for pages.
+    pub spare_page_bytes: AtomicUsize,
+}
+
+impl Directory {
+    pub fn path_of(&self, number: u64) -> PathBuf {
+        self.path.join(format!("{number:06}.{EXTENSION}"))
+    }
+}
+
+/// What the manifest says of a table.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TableId {
+    pub number: u64,
+    /// Random, and part of every checksum in the table, so that no other file can pass for it.
+    pub seed: u64,
+    pub outline: Pointer,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Outline {
+    pub first: Blob,
+    pub last: Blob,
+    /// Of those two keys, which decide whether the table is read at all.
+    pub bound_hashes: (u64, u64),
+    pub has_deletions: bool,
+    /// The filter begins here.
+    pub entry_bytes: u64,
+    pub filter_lines: u32,
+    pub root: Pointer,
+    /// With none, the root is the only block of entries.
+    pub index_levels: u8,
+    pub pages: u32,
+}
+
+pub struct Table {
+    pub id: TableId,
+    pub outline: Outline,
+    file: File,
+    pages: Box<[OnceLock<Box<[u8]>>]>,
+    directory: Arc<Directory>,
+}
+
+/// What a table says of a key: a value, or `None` for a deletion.
+pub type Found = Option<Blob>;
+
+impl Table {
+    /// A missing file is damage.
+    pub fn open(directory: &Arc<Directory>, id: TableId) -> Result<Table, Fault> {
+        let path = directory.path_of(id.number);
+        let damaged = |why| Fault::Corrupt(format!("{}: {why}", path.display()));
+        let fault = |error: io::Error| match error.kind() {
+            io::ErrorKind::NotFound => damaged("it is missing"),
+            io::ErrorKind::UnexpectedEof => damaged("it is too short"),
+            _ => disk_fault(&path)(error),
+        };
+        let (file, mut bytes) =
+            (File::open(&path).map_err(fault)?, vec![0; id.outline.bytes as usize]);
+        file.read_exact_at(&mut bytes, id.outline.offset).map_err(fault)?;
+        let outline = Block::parse(&bytes)
+            .filter(|_| block::is_intact(&bytes, id.seed ^ id.outline.offset))
+            .and_then(|block| codec::decode(block.entries().next()?.1?).ok())
+            .ok_or_else(|| damaged("its last block fails its checksum"))?;
+        Ok(Table::new(directory, id, outline, file))
+    }
+
+    pub fn new(directory: &Arc<Directory>, id: TableId, outline: Outline, file: File) -> Table {
+        // The kernel would read ahead by megabytes, with every fsync on the disk waiting behind.
+        _ = fadvise(&file, 0, None, Advice::Random);
+        let pages = (0..outline.pages).map(|_| OnceLock::new()).collect();
+        Table { id, outline, file, pages, directory: directory.clone() }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.id.outline.offset + u64::from(self.id.outline.bytes)
+    }
+
+    pub fn path(&self) -> PathBuf {
+        self.directory.path_of(self.id.number)
+    }
+
+    /// The first key and the last.
+    #[inline]
+    pub fn bounds(&self) -> Result<(&[u8], &[u8]), Fault> {
+        let Outline { first, last, bound_hashes, .. } = &self.outline;
+        match (filter::hash_of(first), filter::hash_of(last)) == *bound_hashes {
+            true => Ok((first, last)),
+            false => Err(self.damaged("its range of keys")),
+        }
+    }
+
+    /// `key` is within the table's bounds, and has this [hash](filter::hash_of).
+    pub fn get(&self, key: &[u8], hash: u64) -> Result<Option<Found>, Fault> {
+        if !self.may_have(hash)? {
+            return Ok(None);
+        }
+        let mut bytes = Vec::new();
+        let offset = self.seek(Bound::Included(key), &mut bytes)?;
+        let mut entries = self.parse(&bytes)?.entries();
+        let found = entries.find(|it| blob::equal(it.0, key)).map(|it| it.1.map(Blob::from));
+        self.check(&bytes, offset).map(|()| found)
+    }
+
+    fn may_have(&self, hash: u64) -> Result<bool, Fault> {
+        let lines = self.outline.filter_lines;
+        let line = filter::line_of(hash, lines);
+        let (page, within) = (line / LINES_PER_PAGE, line % LINES_PER_PAGE);
+        let offset = self.outline.entry_bytes + u64::from(line - within) * LINE_BYTES as u64;
+        let bytes = (lines - (line - within)).min(LINES_PER_PAGE) * LINE_BYTES as u32;
+        let page = self.page(Pointer { offset, bytes, page })?;
+        let line = page.as_chunks().0.get(within as usize);
+        line.and_then(|line| filter::admits(line, hash, lines, self.id.seed))
+            .ok_or_else(|| self.damaged("its filter"))
+    }
+
+    /// Reads the block that holds the last entry up to `end`, of which there must be one, and gives its offset.
+    /// The caller must [check](Table::check) the block.
+    pub fn seek(&self, end: Bound<&[u8]>, bytes: &mut Vec<u8>) -> Result<u64, Fault> {
+        let is_within = |key: &[u8]| match end {
+            Bound::Included(end) => blob::compare(key, end).is_le(),
+            Bound::Excluded(end) => blob::compare(key, end).is_lt(),
+            Bound::Unbounded => true,
+        };
+        let mut pointer = self.outline.root;
+        for _ in 0..self.outline.index_levels {
+            let page = self.page(pointer)?;
+            let entry = self.parse(&page)?.entries().take_while(|it| is_within(it.0)).last();
+            let below = entry.and_then(|(_, value)| codec::decode(value?).ok());
+            pointer = below.ok_or_else(|| self.damaged("its index"))?;
+        }
+        self.read(pointer.offset, pointer.bytes as usize, bytes)?;
+        // The index is not trusted. The block must show that it is the right one.
+        let block = self.parse(bytes)?;
+        let begins_within = block.entries().next().is_some_and(|it| is_within(it.0));
+        let has_entries = pointer.offset < self.outline.entry_bytes;
+        match has_entries && begins_within && !block.next_key.is_some_and(is_within) {
+            true => Ok(pointer.offset),
+            false => Err(self.damaged("its index or a block")),
+        }
+    }
+
+    #[inline]
+    fn page(&self, pointer: Pointer) -> Result<Cow<'_, [u8]>, Fault> {
+        let slot =
+            self.pages.get(pointer.page as usize).ok_or_else(|| self.damaged("its index"))?;
+        if let Some(page) = slot.get() {
+            return Ok(Cow::Borrowed(page));
+        }
+        let (mut page, bytes) = (Vec::new(), pointer.bytes as usize);
+        self.read(pointer.offset, bytes, &mut page)?;
+        let spare = &self.directory.spare_page_bytes;
+        if spare.fetch_update(Relaxed, Relaxed, |spare| spare.checked_sub(bytes)).is_ok()
+            && slot.set(page[..].into()).is_err()
+        {
+            spare.fetch_add(bytes, Relaxed);
+        }
+        Ok(Cow::Owned(page))
+    }
+
+    /// Replaces `bytes` with a part of the file.
+    pub fn read(&self, offset: u64, length: usize, bytes: &mut Vec<u8>) -> Result<(), Fault> {
+        if offset.saturating_add(length as u64) > self.bytes() {
+            return Err(self.damaged("the place of a block"));
+        }
+        bytes.resize(length, 0);
+        self.file.read_exact_at(bytes, offset).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => self.damaged("its length"),
+            _ => disk_fault(&self.path())(error),
+        })
+    }
+
+    /// Has the kernel fetch a part of the file, without waiting for it.
+    pub fn read_ahead(&self, offset: u64, length: usize) {
+        _ = fadvise(&self.file, offset, NonZero::new(length as u64), Advice::WillNeed);
+    }
+
+    pub fn parse<'a>(&self, bytes: &'a [u8]) -> Result<Block<'a>, Fault> {
+        Block::parse(bytes).ok_or_else(|| self.damaged("a block"))
+    }
+
+    /// Fails unless `bytes` are the block that was written at `offset`.
+    pub fn check(&self, bytes: &[u8], offset: u64) -> Result<(), Fault> {
+        let is_intact = block::is_intact(bytes, self.id.seed ^ offset);
+        is_intact.then_some(()).ok_or_else(|| self.damaged("a block"))
+    }
+
+    #[cold]
+    pub fn damaged(&self, part: &str) -> Fault {
+        Fault::Corrupt(format!("{}: {part} has changed", self.path().display()))
+    }
+}
+
+impl Drop for Table {
+    fn drop(&mut self) {
+        let bytes = self.pages.iter().filter_map(OnceLock::get).map(|page| page.len()).sum();
+        self.directory.spare_page_bytes.fetch_add(bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+impl Table {
+    pub fn cached_pages(&mut self) -> impl Iterator<Item = &mut Box<[u8]>> {
+        self.pages.iter_mut().filter_map(OnceLock::get_mut)
+    }
+}

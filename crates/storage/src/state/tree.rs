@@ -1,0 +1,157 @@
+//! What commits, reads and compaction share: the current [version](super::version), and the way to the next.
+//!
+//! Invariant: readers see only tables that a durable manifest has listed. After a failure to save one, nobody knows
+//! which manifest a start would find, so nothing more is changed or removed.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    sync::{Arc, Condvar, Mutex, MutexGuard, RwLock, Weak, atomic::AtomicBool},
+};
+
+use lockstep_model::store::Fault;
+
+use super::{
+    manifest,
+    policy::{Backlog, Policy},
+    run::{self, Run},
+    table::Directory,
+    version::{Layer, Version},
+};
+use crate::files::disk_fault;
+
+pub struct Tree {
+    pub directory: Arc<Directory>,
+    current: RwLock<Arc<Version>>,
+    /// Held while the next version is made and saved. Readers never take it.
+    state: Mutex<State>,
+    /// Wakes compaction.
+    pub changed: Condvar,
+    /// Whether the [backlog](Backlog) is long, and whether the disk is short of room.
+    pub is_behind: AtomicBool,
+    pub is_short: AtomicBool,
+    pub is_closing: AtomicBool,
+}
+
+pub struct State {
+    pub policy: Policy,
+    pub failure: Option<Fault>,
+    /// Tables that have been merged away, and whose files are still there.
+    retired: Run,
+    /// The size of those whose files are being removed.
+    leaving_bytes: u64,
+    earlier: Vec<Weak<Version>>,
+}
+
+/// What compaction should do next.
+pub enum Task {
+    Begin { family: usize, layers: std::ops::Range<usize> },
+    Continue { family: usize, layer: usize },
+}
+
+impl Tree {
+    pub fn open(directory: Directory, policy: Policy) -> Result<Tree, Fault> {
+        let directory = Arc::new(directory);
+        let current = RwLock::new(Arc::new(manifest::load(&directory)?));
+        let (failure, retired, leaving_bytes, earlier) = Default::default();
+        let state = Mutex::new(State { policy, failure, retired, leaving_bytes, earlier });
+        let (changed, is_behind, is_short, is_closing) = Default::default();
+        Ok(Tree { directory, current, state, changed, is_behind, is_short, is_closing })
+    }
+
+    pub fn current(&self) -> Arc<Version> {
+        self.current.read().expect("no thread has panicked").clone()
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no thread has panicked")
+    }
+
+    /// Durably makes the next version.
+    pub fn change(
+        &self,
+        edit: impl FnOnce(&mut Version) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        self.rearrange(|version| {
+            edit(version)?;
+            manifest::save(&self.directory.path, version)
+        })
+    }
+
+    /// Makes the next version without saving it, which will do if it has the same tables.
+    pub fn rearrange(
+        &self,
+        edit: impl FnOnce(&mut Version) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let mut state = self.state();
+        state.failure.clone().map_or(Ok(()), Err)?;
+        let old = self.current();
+        let mut new = Version::clone(&old);
+        edit(&mut new).inspect_err(|fault| state.failure = Some(fault.clone()))?;
+        let kept = BTreeSet::from_iter(new.tables().map(|table| table.id.number));
+        state.retired.extend(old.tables().filter(|it| !kept.contains(&it.id.number)).cloned());
+        state.earlier.retain(|version| version.strong_count() > 0);
+        state.earlier.push(Arc::downgrade(&old));
+        *self.current.write().expect("no thread has panicked") = Arc::new(new);
+        self.changed.notify_one();
+        Ok(())
+    }
+
+    /// Removes the retired tables that nobody reads. The last reader does not, since it may be the replica's own thread.
+    pub fn remove_retired(&self) -> Result<(), Fault> {
+        let mut state = self.state();
+        let unread = Vec::from_iter(state.retired.extract_if(.., |it| Arc::strong_count(it) == 1));
+        state.leaving_bytes = run::bytes_of(&unread);
+        drop(state);
+        let mut paths = unread.into_iter().map(|table| table.path());
+        let removed = paths.try_for_each(|path| fs::remove_file(&path).map_err(disk_fault(&path)));
+        self.state().leaving_bytes = 0;
+        removed
+    }
+}
+
+impl State {
+    /// What tables that have been merged away still take on the disk.
+    pub fn retired_bytes(&self) -> u64 {
+        run::bytes_of(&self.retired) + self.leaving_bytes
+    }
+
+    /// New merges begin at once. Of those under way, the one with the least left goes first, so a long one holds up no other.
+    pub fn next_task(&self, version: &Version) -> Option<Task> {
+        if self.failure.is_some() {
+            return None;
+        }
+        let spared = self.spared_tables(version);
+        let is_free = |layer: &Layer| !layer.tables().any(|it| spared.contains(&it.id.number));
+        let families = version.families.iter().enumerate();
+        let begin = families.clone().find_map(|(family, it)| {
+            Some(Task::Begin { family, layers: self.policy.next_merge(family, it, is_free)? })
+        });
+        let layers = families.flat_map(|(family, it)| {
+            it.layers.iter().enumerate().map(move |(layer, it)| (family, layer, it))
+        });
+        let merges = layers.filter_map(|(family, layer, it)| {
+            let inputs = &it.merge.as_ref().filter(|_| is_free(it))?.inputs;
+            Some((inputs.iter().map(|run| run::bytes_of(run)).sum::<u64>(), family, layer))
+        });
+        begin.or_else(|| merges.min().map(|(_, family, layer)| Task::Continue { family, layer }))
+    }
+
+    /// It is usual whenever compaction can do nothing about it.
+    pub fn backlog(&self, version: &Version) -> Backlog {
+        let families = version.families.iter().enumerate();
+        let longest = families.map(|(number, it)| self.policy.backlog(number, it)).max();
+        longest.filter(|_| self.next_task(version).is_some()).unwrap_or(Backlog::Usual)
+    }
+
+    /// Merging a table that a snapshot holds frees nothing, and could double the store.
+    fn spared_tables(&self, version: &Version) -> BTreeSet<u64> {
+        let mut numbers = BTreeSet::new();
+        if run::bytes_of(&self.retired) > self.policy.max_pinned_bytes(version.live_bytes()) {
+            for snapshot in self.earlier.iter().filter_map(Weak::upgrade) {
+                numbers.extend(snapshot.tables().map(|table| table.id.number));
+            }
+        }
+        numbers
+    }
+}
