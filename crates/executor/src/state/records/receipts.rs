@@ -327,12 +327,16 @@ impl ReceiptChanges {
             let from = totals.purge_cursor.clone().max(layout::RECEIPTS.into());
             let max_bytes =
                 SCAN_BYTES + PURGE_FACTOR * totals.bytes.saturating_sub(bytes_before) as usize;
+            let mut old = Vec::new();
             let next = scan(store, (&from, layout::RECORDS), max_bytes, |key, receipt| {
                 if receipt.made < self.purge_before && new.get(key).is_none() {
-                    totals.retire(key, &receipt, hash_key);
-                    writes.push((key.stored(), None));
+                    old.push((key, receipt));
                 }
             })?;
+            for (key, receipt) in old {
+                totals.retire(key, &receipt, hash_key);
+                writes.push((key.stored(), None));
+            }
             totals.purge_cursor = next.map(ReceiptKey::stored).unwrap_or_default();
             writes.sort_by(|a, b| a.0.cmp(&b.0));
         }
