@@ -80,7 +80,7 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 				if last == nil && request.IdIsRandom {
 					request.Id = freshID(firstKey(request), rs.time.get())
 				}
-				if r := rs.pick(rs.topology.homeLane(request), out, last); r != nil {
+				if r := rs.pick(rs.topology.Load().homeLane(request), out, last); r != nil {
 					out[r], last = true, r
 					go send(ctx, rs, r, copyFor(request, answerBy), replies)
 				}

@@ -16,7 +16,11 @@ const (
 	anyLane = -1
 )
 
-type topology struct{ partitions, lanes uint32 }
+type topology struct {
+	partitions, lanes, version uint32
+	// The slot map, which is empty until the cluster has been resized.
+	owners []uint32
+}
 
 // homeLane gives the lane that feeds the partition on which the request will probably run.
 func (t topology) homeLane(request *pb.Request) int {
@@ -37,7 +41,11 @@ func (t topology) home(request *pb.Request) (partition uint32, known bool) {
 	if len(key) == 0 || t.partitions == 0 {
 		return 0, false
 	}
-	return uint32(xxh3.Hash(tagOf(key))%slots) % t.partitions, true
+	slot := uint32(xxh3.Hash(tagOf(key)) % slots)
+	if len(t.owners) > 0 {
+		return t.owners[int(slot)%len(t.owners)], true
+	}
+	return slot % t.partitions, true
 }
 
 func firstKey(request *pb.Request) []byte {

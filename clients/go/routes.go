@@ -13,6 +13,7 @@ package lockstep
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -45,7 +46,7 @@ type route struct {
 
 type routes struct {
 	dial     dialer
-	topology topology
+	topology atomic.Pointer[topology]
 	time     *recentTime
 	// open is done once the client is closed.
 	open context.Context
@@ -68,7 +69,6 @@ type routes struct {
 
 func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
 	rs := &routes{dial: dial, time: newRecentTime(cluster.RequestTtlS), all: map[string]*route{}}
-	rs.topology = topology{cluster.Partitions, cluster.Lanes}
 	rs.open, rs.stop = context.WithCancel(context.Background())
 	if err := rs.follow(cluster); err != nil {
 		rs.close()
@@ -81,6 +81,9 @@ func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
 func (rs *routes) follow(cluster *pb.Cluster) error {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
+	if known := rs.topology.Load(); known == nil || cluster.ShapeVersion > known.version {
+		rs.topology.Store(&topology{cluster.Partitions, cluster.Lanes, cluster.ShapeVersion, cluster.SlotOwners})
+	}
 	var replacements uint64
 	for _, node := range cluster.Nodes {
 		replacements += uint64(node.Replacements)
@@ -124,7 +127,7 @@ func (rs *routes) watch(r *route) {
 		rs.mu.Lock()
 		r.leader, r.behind = status.GetLaneLeader(), !status.GetServing()
 		r.quiet = r.quiet && err != nil
-		moved := status.GetReplacements() > rs.replacements
+		moved := status.GetReplacements() > rs.replacements || status.GetShapeVersion() > rs.topology.Load().version
 		rs.mu.Unlock()
 		// If this fails, the next status leads here again.
 		if moved {

@@ -59,7 +59,7 @@ func TestRequestsArePlacedAsTheSharedVectorsSay(t *testing.T) {
 		if v.Lane != nil {
 			want = *v.Lane
 		}
-		if got := (topology{v.Partitions, v.Lanes}).homeLane(request); got != want {
+		if got := (topology{partitions: v.Partitions, lanes: v.Lanes}).homeLane(request); got != want {
 			t.Errorf("%s: got lane %d, want %d", v.Name, got, want)
 		}
 	}

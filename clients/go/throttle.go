@@ -38,7 +38,7 @@ func deliverUnlessThrottled(ctx context.Context, rs *routes, request *pb.Request
 	if request.GetCall() == nil {
 		return deliver(ctx, rs, request)
 	}
-	home, _ := rs.topology.home(request)
+	home, _ := rs.topology.Load().home(request)
 	class := callClass{request.GetCall().GetProcedure(), home}
 	if refusal := rs.throttles.takeCredit(class, time.Now()); refusal != nil {
 		return refusal

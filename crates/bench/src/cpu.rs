@@ -44,12 +44,15 @@ pub async fn measure(
     seconds: u32,
     mut observe: impl FnMut(&[NodeReport]),
 ) -> ServerCpu {
-    let nodes = &client.cluster().nodes;
-    let mut meters = vec![Meter::default(); nodes.len()];
+    // By name, since a resize adds and removes nodes. Each says whether it is a replica.
+    let mut meters = std::collections::BTreeMap::<(String, bool), Meter>::new();
     let mut read = async |at_edge: bool| {
         let reports = client.statuses(STATUS_TIMEOUT).await;
         observe(&reports);
-        for (meter, NodeReport { status, .. }) in meters.iter_mut().zip(reports) {
+        for NodeReport { node, status } in reports {
+            let is_replica =
+                matches!(node.group, Some(lockstep_client::api::node::Group::Partition(_)));
+            let meter = meters.entry((node.name, is_replica)).or_default();
             match status {
                 Ok(status) => meter.read(status.pid, status.cpu_seconds),
                 Err(_) => meter.missed |= at_edge,
@@ -64,12 +67,10 @@ pub async fn measure(
     }
 
     let mut cpu = ServerCpu::default();
-    for (node, meter) in nodes.iter().zip(meters) {
-        match node.group {
-            Some(lockstep_client::api::node::Group::Partition(_)) => {
-                cpu.replicas_s += meter.total_s
-            }
-            _ => cpu.sequencers_s += meter.total_s,
+    for ((_, is_replica), meter) in meters {
+        match is_replica {
+            true => cpu.replicas_s += meter.total_s,
+            false => cpu.sequencers_s += meter.total_s,
         }
         cpu.nodes_missed += usize::from(meter.missed);
     }

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use lockstep_model::{Topology, standby::MAX_PARTITIONS};
 use lockstep_platform::{Certs, ClusterFile, security::Issued};
 
 use crate::{
@@ -28,10 +29,21 @@ pub struct Args {
     /// Change to a new CA, and print the steps that bring it in without an outage
     #[arg(long)]
     new_ca: bool,
+    /// Also certify the replicas of a cluster that is resized to N partitions. Name their hosts with --host
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=MAX_PARTITIONS.into()))]
+    partitions: Option<u16>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
-    let (file, certs) = (ClusterFile::load(&args.cluster)?, Certs::beside(&args.cluster));
+    let (mut file, certs) = (ClusterFile::load(&args.cluster)?, Certs::beside(&args.cluster));
+    // Those that have been certified once are renewed without the flag.
+    let wanted = Topology { partitions: args.partitions.unwrap_or(0), ..file.topology() };
+    let possible = Topology { partitions: MAX_PARTITIONS, ..wanted }.replicas();
+    for name in possible.filter(|&it| wanted.contains(it) || certs.node(it).exists()) {
+        if file.node(name).is_none() {
+            file.nodes.push(lockstep_platform::NodeEntry { name, ..file.nodes[0].clone() });
+        }
+    }
     let issue = if args.new_ca { Certs::change_authority } else { Certs::issue };
     let issued = issue(&certs, &file, &args.host)?;
     let (folder, nodes, days) = (certs.0.display(), file.nodes.len(), issued.days);

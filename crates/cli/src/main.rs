@@ -9,6 +9,7 @@ mod exit;
 mod export;
 mod import;
 mod init;
+mod join;
 mod memory;
 mod migrate;
 mod modules;
@@ -18,6 +19,7 @@ mod output;
 mod plan;
 mod recover;
 mod replace;
+mod resize;
 mod restore;
 mod shape;
 mod status;
@@ -63,6 +65,8 @@ enum Command {
     Node(node::Args),
     Init(init::Args),
     Replace(replace::Args),
+    Resize(resize::Args),
+    Join(join::Args),
     Recover(recover::Args),
     Migrate(migrate::Args),
     Upgrade(upgrade::Args),
@@ -113,6 +117,8 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Node(args) => node::run(args),
         Command::Init(args) => block_on(init::run(args)),
         Command::Replace(args) => replace::run(args),
+        Command::Resize(args) => block_on(resize::run(args)),
+        Command::Join(args) => join::run(args),
         Command::Recover(args) => block_on(recover::run(args)),
         Command::Migrate(args) => block_on(migrate::run(args)),
         Command::Upgrade(args) => block_on(upgrade::run(args)),

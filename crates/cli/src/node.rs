@@ -49,6 +49,9 @@ pub struct Args {
     /// How `up` makes sure that it leaves no node behind
     #[arg(long, hide = true)]
     die_with_parent: bool,
+    /// For `up`: a resize is adding the node's partition
+    #[arg(long, hide = true)]
+    joining: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -86,7 +89,7 @@ pub struct Home {
 }
 
 impl Home {
-    fn cluster_path(&self) -> PathBuf {
+    pub fn cluster_path(&self) -> PathBuf {
         self.cluster.clone().unwrap_or(self.dir.join(ClusterFile::NAME))
     }
 
@@ -94,7 +97,7 @@ impl Home {
     pub fn cluster_file(&self) -> anyhow::Result<ClusterFile> {
         let mut file = ClusterFile::load(&self.cluster_path())?;
         file.settings.memory_mb = self.memory_mb.or(file.settings.memory_mb);
-        file.settings.check_memory(file.partitions).map_err(anyhow::Error::msg)?;
+        file.settings.check_memory(file.most_partitions()).map_err(anyhow::Error::msg)?;
         Ok(file)
     }
 
@@ -143,7 +146,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     if args.die_with_parent {
         set_parent_process_death_signal(Some(Signal::KILL))?;
     }
-    let Args { home, name, trust_disk, accept_data_loss, .. } = args;
+    let Args { home, name, trust_disk, accept_data_loss, joining: is_joining, .. } = args;
     ensure!(
         accept_data_loss || !trust_disk,
         "--trust-disk skips every check of this disk, and can lose acknowledged writes. Try \
@@ -151,5 +154,5 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     );
     home.refuse_old(name)?;
     crate::restore::refuse_unfinished(&home.dir)?;
-    home.serve(&home.cluster_file()?, &NodeOptions { trust_disk, ..home.options(name) })
+    home.serve(&home.cluster_file()?, &NodeOptions { trust_disk, is_joining, ..home.options(name) })
 }

@@ -52,7 +52,7 @@ impl Shape {
         ] {
             ensure!(
                 asked.is_none_or(|asked| asked == has),
-                "it holds a cluster made with --{flag} {has}, which cannot change: \
+                "it holds a cluster made with --{flag} {has}, which `up` cannot change: \
                  leave out --{flag} to restart that cluster, or use another --dir"
             );
         }

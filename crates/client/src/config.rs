@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::select_ok;
 use lockstep_api::{self as api, configuration_client::ConfigurationClient, node::Group};
+use lockstep_model::{Config, codec};
 use tonic::{Code, Status};
 
 use crate::{
@@ -59,6 +60,26 @@ impl Client {
             promised.map(drop).map_err(|status| refusal(&status).unwrap_or_else(|| silent(status)))
         };
         self.nodes.ask_all(ask).await.into_iter().collect()
+    }
+
+    /// The whole configuration, in the cluster's own encoding. It needs an admin's token.
+    pub async fn encoded_config(&self) -> Result<api::EncodedConfig, Error> {
+        let (mut sequencer, _) = self.first_with_config().await?;
+        within(GET_TIMEOUT, sequencer.get_encoded(api::GetConfigRequest {})).await.map_err(failure)
+    }
+
+    /// Proposes the moves and partitions of `next`. Returns false if another change has come first.
+    pub async fn propose_resize(&self, next: &Config) -> Result<bool, Error> {
+        let (mut sequencer, _) = self.first_with_config().await?;
+        let (format, config) = (codec::FORMAT_VERSION, codec::encode(next));
+        let proposal = api::EncodedConfig { format, config, ..Default::default() };
+        match within(CHANGE_TIMEOUT, sequencer.resize(proposal)).await {
+            Err(status) if status.code() == Code::Aborted => Ok(false),
+            Err(status) if status.code() == Code::InvalidArgument => Err(Error::NotCommitted(
+                Answer::Refused(reason("invalid", status.message(), false)).into(),
+            )),
+            result => result.map(|_| true).map_err(failure),
+        }
     }
 
     async fn first_with_config(&self) -> Result<(ConfigurationClient<Signed>, api::Config), Error> {

@@ -119,6 +119,8 @@ impl Client {
     /// hash. The time that this takes does not count against `max_wait`. Only an admin may ask
     /// for it, so with another token this just compares the hashes: see [`Comparison::checks_rows`].
     pub async fn verify(&self, max_wait: Duration) -> Result<Comparison, Error> {
+        // The node that described the cluster may not have known of a resize.
+        self.statuses(max_wait.min(Duration::from_millis(500))).await;
         let comparison = self.compare(max_wait, true).await?;
         if comparison.is_denied() { self.compare_hashes(max_wait).await } else { Ok(comparison) }
     }
@@ -217,6 +219,11 @@ impl Client {
             })
         });
         let replicas = join_all(replicas).await;
-        Ok(Comparison { epoch, replicas, checks_rows: scrubs, topology: self.topology() })
+        Ok(Comparison {
+            epoch,
+            replicas,
+            checks_rows: scrubs,
+            topology: self.placement().topology(),
+        })
     }
 }

@@ -3,7 +3,7 @@
 use std::{
     pin::pin,
     sync::{
-        RwLock,
+        Arc, RwLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -11,7 +11,7 @@ use std::{
 
 use futures::future::{join_all, select_ok};
 use lockstep_api::{self as api, lockstep_client::LockstepClient};
-use lockstep_model::Topology;
+use lockstep_model::{PartitionId, Placement, Slot, Topology};
 use tokio::{runtime::Handle, sync::Semaphore};
 use tonic::transport::{Channel, Endpoint};
 
@@ -33,6 +33,8 @@ pub(crate) struct Nodes {
     pub credentials: Credentials,
     /// In the order of `cluster.nodes`, but following nodes to the machines that replace them.
     places: RwLock<Vec<Place>>,
+    /// The description with the newest shape.
+    pub latest: RwLock<(Arc<api::Cluster>, Placement)>,
     /// Where the channels live. One made on a fork's runtime would end with it, for everyone.
     home: Handle,
     /// Whether every node has been asked something, so that most have a connection.
@@ -74,15 +76,14 @@ impl Nodes {
         };
         let (cluster, _) = select_ok(addresses.split(',').map(|one| Box::pin(ask(one)))).await?;
 
-        let count = |number: u32| u16::try_from(number).ok().filter(|&number| number > 0);
-        let (Some(partitions), Some(lanes)) = (count(cluster.partitions), count(cluster.lanes))
-        else {
+        let Some(placement) = placement_of(&cluster) else {
             return Err(Error::Unreachable(format!("{addresses} describes an impossible cluster")));
         };
         let places = cluster.nodes.iter().map(|node| Place::new(node, &credentials));
         let places = RwLock::new(places.collect::<Result<_, _>>()?);
-        let topology = Topology { partitions, lanes };
+        let topology = placement.topology();
         Ok(Nodes {
+            latest: RwLock::new((cluster.clone().into(), placement)),
             cluster,
             topology,
             credentials,
@@ -129,12 +130,23 @@ impl Nodes {
         timeout: Duration,
     ) -> tonic::Result<api::NodeStatus> {
         let status = within(timeout, stub.get_status(api::StatusRequest::default())).await?;
-        if status.replacements > self.replacements()
+        if (status.replacements > self.replacements()
+            || status.shape_version > self.shape_version())
             && let Ok(cluster) = within(timeout, stub.describe(api::DescribeRequest {})).await
             && cluster.id == self.cluster.id
         {
             let _home = self.home.enter();
-            for (place, node) in self.places.write().unwrap().iter_mut().zip(&cluster.nodes) {
+            let mut places = self.places.write().unwrap();
+            if let Some(placement) =
+                placement_of(&cluster).filter(|_| cluster.shape_version > self.shape_version())
+            {
+                // Sequencers come first, and partitions join and retire at the end.
+                places.truncate(cluster.nodes.len());
+                let added = cluster.nodes[places.len()..].iter();
+                places.extend(added.map_while(|node| Place::new(node, &self.credentials).ok()));
+                *self.latest.write().unwrap() = (cluster.clone().into(), placement);
+            }
+            for (place, node) in places.iter_mut().zip(&cluster.nodes) {
                 if node.name == place.node.name
                     && node.replacements > place.node.replacements
                     && let Ok(moved) = Place::new(node, &self.credentials)
@@ -146,23 +158,48 @@ impl Nodes {
         Ok(status)
     }
 
+    fn shape_version(&self) -> u32 {
+        self.latest.read().unwrap().0.shape_version
+    }
+
+    pub fn placement(&self) -> Placement {
+        self.latest.read().unwrap().1.clone()
+    }
+
     /// How many this client has followed.
     pub fn replacements(&self) -> u64 {
         self.places.read().unwrap().iter().map(|place| u64::from(place.node.replacements)).sum()
     }
 }
 
+/// `None` if the description is impossible.
+fn placement_of(cluster: &api::Cluster) -> Option<Placement> {
+    let count = |number: u32| u16::try_from(number).ok().filter(|&number| number > 0);
+    let topology =
+        Topology { partitions: count(cluster.partitions)?, lanes: count(cluster.lanes)? };
+    let owners = &cluster.slot_owners;
+    let is_valid =
+        owners.len() <= Slot::COUNT.into() && owners.iter().all(|&it| it < cluster.partitions);
+    is_valid.then(|| match owners.is_empty() {
+        true => topology.into(),
+        false => Placement::with_owners(
+            topology,
+            owners.iter().map(|&it| PartitionId(it as u16)).collect(),
+        ),
+    })
+}
+
 impl Client {
     /// Asks every node at once, and reports on each in the order of [`Client::cluster`].
     pub async fn statuses(&self, timeout: Duration) -> Vec<NodeReport> {
         loop {
-            let known = self.nodes.replacements();
+            let known = (self.nodes.replacements(), self.nodes.shape_version());
             let ask = async |(node, channel)| {
                 let status = self.nodes.status(&mut Stub::new(channel), timeout).await;
                 NodeReport { node, status: status.map_err(|status| explain(&status)) }
             };
             let reports = self.nodes.ask_all(ask).await;
-            if self.nodes.replacements() == known {
+            if (self.nodes.replacements(), self.nodes.shape_version()) == known {
                 return reports;
             }
         }

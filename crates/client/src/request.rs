@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lockstep_api::{self as api, check::Condition, mutation::Change};
 use lockstep_model::{
-    LaneId, LogTime, PartitionId, Slot, Topology, explicit_tag, message::fingerprint, tag_of,
+    LaneId, LogTime, PartitionId, Placement, Slot, explicit_tag, message::fingerprint, tag_of,
 };
 use prost::{Message, encoding};
 
@@ -172,9 +172,9 @@ impl Request {
 
     /// The lane that feeds the partition on which the request will probably run: that of its id's
     /// `{tag}`, or else of its first key, or else of its id. `docs/api.md` defines the rule.
-    pub(crate) fn home_lane(&self, topology: Topology) -> Option<LaneId> {
-        let chosen = self.lane.map(|lane| LaneId(lane % topology.lanes));
-        chosen.or_else(|| self.home(topology).map(|home| topology.dispatcher_of(home)))
+    pub(crate) fn home_lane(&self, placement: &Placement) -> Option<LaneId> {
+        let chosen = self.lane.map(|lane| LaneId(lane % placement.topology().lanes));
+        chosen.or_else(|| self.home(placement).map(|home| placement.dispatcher_of(home)))
     }
 
     /// Sends it first to this lane, modulo their number, and not to the one that is nearest to its keys.
@@ -183,8 +183,8 @@ impl Request {
         Request { lane: Some(lane), ..self }
     }
 
-    pub(crate) fn class(&self, topology: Topology) -> Option<CallClass> {
-        Some((self.procedure?, self.home(topology)?))
+    pub(crate) fn class(&self, placement: &Placement) -> Option<CallClass> {
+        Some((self.procedure?, self.home(placement)?))
     }
 
     /// Sends it even while the cluster asks for fewer calls of its procedure.
@@ -192,10 +192,10 @@ impl Request {
         Request { procedure: None, ..self }
     }
 
-    fn home(&self, topology: Topology) -> Option<PartitionId> {
+    fn home(&self, placement: &Placement) -> Option<PartitionId> {
         let candidates = [explicit_tag(&self.id).unwrap_or_default(), &self.tag, &self.id];
         let tag = candidates.into_iter().find(|tag| !tag.is_empty())?;
-        Some(topology.partition_of_slot(Slot::of_tag(tag)))
+        Some(placement.partition_of_slot(Slot::of_tag(tag)))
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
@@ -482,9 +482,12 @@ mod tests {
             let request = request.id(fields["id"].as_str().unwrap_or_default());
             let number = |name: &str| vector[name].as_u64().map(|number| number as u16);
             let (partitions, lanes) = (number("partitions").unwrap(), number("lanes").unwrap());
-            let chosen = request.clone().via_lane(7).home_lane(Topology { partitions, lanes });
+            let chosen = request
+                .clone()
+                .via_lane(7)
+                .home_lane(&lockstep_model::Topology { partitions, lanes }.into());
             assert_eq!(chosen, Some(LaneId(7 % lanes)));
-            let lane = request.home_lane(Topology { partitions, lanes });
+            let lane = request.home_lane(&lockstep_model::Topology { partitions, lanes }.into());
             assert_eq!(lane, number("lane").map(LaneId), "{vector}");
         }
     }

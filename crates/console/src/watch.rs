@@ -106,7 +106,7 @@ impl Round {
     async fn ask(client: Client) -> Round {
         let stale_at = Instant::now() + FRESH_FOR;
         let reports = client.statuses(NODE_TIMEOUT).await;
-        let json = serde_json::to_vec(&Overview::of(client.cluster(), &reports));
+        let json = serde_json::to_vec(&Overview::of(&client.latest_cluster(), &reports));
         let denied =
             reports.iter().any(|report| report.status.as_ref().is_err_and(|why| why == BAD_TOKEN));
         Round { client, json: json.expect("an overview is plain data").into(), stale_at, denied }

@@ -12,7 +12,10 @@ use axum::{
     routing::post,
 };
 use lockstep_api::{self as api, configuration_server::SERVICE_NAME};
-use lockstep_model::{BackupPlan, BadChange, Config, LogTime, codec::FORMATS};
+use lockstep_model::{
+    BackupPlan, BadChange, Config, LogTime,
+    codec::{self, FORMAT_VERSION, FORMATS},
+};
 use lockstep_sequencer::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer};
 use tokio::{sync::oneshot, time::timeout};
 use tonic::Status;
@@ -61,6 +64,34 @@ async fn call(
                 change(frontend, if_version, edit).await
             };
             grpc::unary(request, change).await
+        }
+        "GetEncoded" => {
+            let get = |encoded| async move {
+                let api::GetConfigRequest {} = wire::message(encoded)?;
+                Ok(api::EncodedConfig {
+                    format: FORMAT_VERSION,
+                    config: codec::encode(&current(frontend).await?),
+                    epoch: frontend.history.head().0,
+                    cluster_file: frontend.cluster.to_text(),
+                })
+            };
+            grpc::unary(request, get).await
+        }
+        "Resize" => {
+            let resize = |encoded| async move {
+                let api::EncodedConfig { format, config, .. } = wire::message(encoded)?;
+                let wanted =
+                    codec::decode::<Config>(&config).ok().filter(|_| format == FORMAT_VERSION);
+                let wanted = wanted.ok_or_else(|| {
+                    Status::invalid_argument("use the program that the cluster runs")
+                })?;
+                let edit = |current: &Config| {
+                    let Config { placement, moves, standby, .. } = wanted.clone();
+                    Config { placement, moves, standby, ..current.next() }
+                };
+                change(frontend, Some(wanted.version.wrapping_sub(1)), edit).await
+            };
+            grpc::unary(request, resize).await
         }
         "LeaseRecording" => {
             let lease = |encoded| async move {

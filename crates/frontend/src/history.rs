@@ -61,6 +61,10 @@ impl History {
         HistoryPublisher { history: self, lineage, head: Epoch(0) }
     }
 
+    pub(crate) fn head(&self) -> Epoch {
+        Epoch(self.head.load(Relaxed))
+    }
+
     fn replace(&self, lineage: &Lineage, head: Epoch) {
         let mut shared = self.lineage.write().unwrap();
         *shared = Some(lineage.clone());

@@ -456,8 +456,11 @@ async fn ready(frontend: Shared, known: Option<Extension<Client>>) -> (StatusCod
 
 async fn scrape(Caller { frontend, client }: Caller) -> impl IntoResponse {
     let report = frontend.report(&client.tenancy).await;
-    let text =
-        metrics::render(report, frontend.is_sequencer(), frontend.cluster.topology().partitions);
+    let text = metrics::render(
+        report,
+        frontend.is_sequencer(),
+        frontend.shape.get().placement.topology().partitions,
+    );
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 

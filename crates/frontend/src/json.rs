@@ -382,7 +382,7 @@ fn node(node: &api::Node) -> Value {
 }
 
 pub fn cluster(
-    api::Cluster { id, partitions, lanes, nodes, request_ttl_s, log_time_ms: _ }: &api::Cluster,
+    api::Cluster { id, partitions, lanes, nodes, request_ttl_s, .. }: &api::Cluster,
 ) -> Value {
     let nodes: Vec<_> = nodes.iter().map(node).collect();
     json!({

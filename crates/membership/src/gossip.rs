@@ -82,6 +82,10 @@ impl Gossip {
         message: Tokens,
         copy: &mut TableCopy<Table>,
     ) -> Result<(), Table::Error> {
+        // A replica that has been added since the founding makes itself known by asking.
+        if matches!(from, NodeId::Replica(..)) && !self.replicas.contains(&from) {
+            self.replicas.push(from);
+        }
         let held = copy.stamp();
         match message {
             Tokens::Have(theirs) => {

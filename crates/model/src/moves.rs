@@ -43,6 +43,8 @@ pub struct Moves {
     pub begun: u32,
     /// It stays after that move has ended, so that an operator can learn the cause.
     pub last_cancelled: Option<(MoveId, Cause)>,
+    /// Keeps operators apart: a random name for the `lockstep resize` that is running, and a count that it keeps raising.
+    pub operator: Option<(u64, u32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -182,6 +184,7 @@ impl Config {
     /// An operator may only begin moves, and cancel those that have not switched.
     pub(crate) fn check_moves(&self, next: &Config) -> Result<(), BadChange> {
         let mut expected = self.next();
+        expected.moves.operator = next.moves.operator;
         for proposed in &next.moves.active {
             if proposed.id.0 >= self.moves.begun {
                 expected.check_new_move(proposed, next)?;

@@ -27,7 +27,7 @@ use crate::{
     replica, sequencer,
     transport::Transport,
 };
-use lockstep_frontend::{Commands, Frontend, History, LeaderHint, LogClock, Server};
+use lockstep_frontend::{Commands, Frontend, History, LeaderHint, LogClock, Server, Shape};
 use lockstep_platform::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
     membership::{Membership, MembershipError, Replacements},
@@ -46,6 +46,8 @@ pub struct NodeOptions {
     /// The operator's word that no machine has taken part under this name since the folder's logs
     /// were written.
     pub adopt_log: bool,
+    /// Whether the cluster has just said that the node's partition is [joining](lockstep_model::standby).
+    pub is_joining: bool,
     pub protection: Protection,
     /// `None` listens on the addresses that others dial.
     pub listen: Option<Listen>,
@@ -54,7 +56,15 @@ pub struct NodeOptions {
 impl NodeOptions {
     /// The options of a node for whose disk no operator has vouched.
     pub fn new(name: NodeId, folder: PathBuf, protection: Protection) -> NodeOptions {
-        NodeOptions { name, folder, trust_disk: false, adopt_log: false, protection, listen: None }
+        NodeOptions {
+            name,
+            folder,
+            trust_disk: false,
+            adopt_log: false,
+            is_joining: false,
+            protection,
+            listen: None,
+        }
     }
 }
 
@@ -124,6 +134,7 @@ pub struct Node {
     pub leader_hint: Arc<LeaderHint>,
     pub log_clock: Arc<LogClock>,
     pub history: Arc<History>,
+    pub shape: Arc<Shape>,
 }
 
 /// Runs a node on the calling thread, until SIGINT or SIGTERM or until it fails. It logs through
@@ -178,7 +189,7 @@ pub fn run_node(
     let publish = |news| drop(standing.send_replace(Some(news)));
     publish(record.standing(cluster.founding));
     let (leader_hint, log_clock) = (frontend.leader_hint.clone(), frontend.log_clock.clone());
-    let history = frontend.history.clone();
+    let (history, shape) = (frontend.history.clone(), frontend.shape.clone());
     let server = Server::start(api, started, frontend)?;
     server.stop_on_signals()?;
 
@@ -194,8 +205,10 @@ pub fn run_node(
         leader_hint,
         log_clock,
         history,
+        shape,
     };
-    let Some(founding) = founding::join(&mut node, record, cluster_path, provenance, publish)?
+    let Some(founding) =
+        founding::join(&mut node, record, cluster_path, (provenance, options.is_joining), publish)?
     else {
         tracing::info!("{name} stops, as it was asked to");
         return Ok(());
@@ -316,10 +329,10 @@ fn membership(cluster: &ClusterFile, options: &NodeOptions) -> Result<Membership
 /// Gives the addresses to listen on. If the node is running already, the folder gives a clearer error than they would.
 fn check_folder(cluster: &ClusterFile, options: &NodeOptions) -> Result<NodeEntry, NodeError> {
     let name = options.name;
-    let listed = cluster.node(name).ok_or(NodeError::UnknownNode(name))?;
     Folder::check(&options.folder, &identity(cluster, name))?;
     let membership = membership(cluster, options)?;
-    Ok(local_addresses(&membership.known.locate(listed), options.listen))
+    let node = membership.known.find(name, cluster).ok_or(NodeError::UnknownNode(name))?;
+    Ok(local_addresses(&node, options.listen))
 }
 
 fn identity(cluster: &ClusterFile, name: NodeId) -> Identity {

@@ -53,7 +53,7 @@ fn run_core(
     inspected: &mut Option<Epoch>,
 ) -> Result<(), NodeError> {
     let failed = *inspected;
-    let Node { name, cluster, folder, reactor, transport, commands, .. } = node;
+    let Node { name, cluster, folder, reactor, transport, commands, shape, .. } = node;
     let genesis = transport.charter().expect("the node has joined").genesis.clone();
     let (topology, settings) = (cluster.topology(), cluster.settings_of(*name).founded_on(genesis));
     let hash_key = settings.hash_key;
@@ -147,6 +147,7 @@ fn run_core(
         if let Some(registrar) = &mut registrar {
             registrar.poll(now, &mut effects.messages, &mut deadline);
         }
+        core.config().into_iter().for_each(|(_, config)| shape.publish(config));
         transport.send(now, effects.messages.drain(..));
         for (id, answer) in effects.answers.drain(..) {
             _ = askers.remove(&id).map(|reply| reply.send(answer));

@@ -1,7 +1,8 @@
 //! The file that describes a cluster. Every node reads its own copy, and the copies must agree.
 //!
 //! A [`ClusterFile`] that was loaded or generated is whole: it lists each node of its topology
-//! exactly once, and no address twice.
+//! exactly once, and no address twice. After a resize it may list other replicas. A replica that has been added
+//! [claims](crate::membership) its name, so no other node's file need list it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,7 +26,11 @@ pub struct ClusterFile {
     /// The pin: which founding this file belongs to. No node runs its core without it.
     #[serde(default, skip_serializing_if = "Option::is_none", with = "pin")]
     pub founding: Option<Founding>,
+    /// How many the cluster was founded with. Its configuration says how many it has now.
     pub partitions: u16,
+    /// The size that `lockstep resize` last aimed at. With it, the file may list other replicas than the founders.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resized_to: Option<u16>,
     pub lanes: u16,
     #[serde(default)]
     pub settings: Overrides,
@@ -183,7 +188,15 @@ impl ClusterFile {
         let Topology { partitions, lanes } = topology;
         let id = format!("{:016x}", crate::entropy());
         let settings = Overrides::default();
-        let file = ClusterFile { id, founding: None, partitions, lanes, settings, nodes };
+        let file = ClusterFile {
+            id,
+            founding: None,
+            partitions,
+            resized_to: None,
+            lanes,
+            settings,
+            nodes,
+        };
         file.validate().map_err(ClusterFileError::Layout)?;
         Ok(file)
     }
@@ -192,16 +205,14 @@ impl ClusterFile {
         let unreadable = |cause| ClusterFileError::Io { verb: "read", path: path.into(), cause };
         let invalid = |problem| ClusterFileError::Invalid { path: path.into(), problem };
         let text = fs::read(path).and_then(|saved| text::decode(&saved)).map_err(unreadable)?;
-        let file: ClusterFile = toml::from_str(&text).map_err(|e| invalid(explain(&e)))?;
-        file.validate().map_err(invalid)?;
-        Ok(file)
+        ClusterFile::of_text(&text).map_err(invalid)
     }
 
     /// Writes the whole file or nothing, durably: without it the nodes' folders are of no use.
     pub fn save(&self, path: &Path) -> Result<(), ClusterFileError> {
         let invalid = |problem| ClusterFileError::Invalid { path: path.into(), problem };
         self.validate().map_err(invalid)?;
-        let text = toml::to_string(self).expect("every field is plain TOML");
+        let text = self.to_text();
         files::replace(&files::target_of(path), "tmp", files::USUAL_MODE, text.as_bytes())
             .map_err(|cause| ClusterFileError::Io { verb: "write", path: path.into(), cause })
     }
@@ -229,6 +240,21 @@ impl ClusterFile {
         write().map_err(|cause| ClusterFileError::Io { verb: "write", path: path.into(), cause })
     }
 
+    /// The most that the file knows the cluster to have, or to have had at its founding.
+    pub fn most_partitions(&self) -> u16 {
+        self.partitions.max(self.resized_to.unwrap_or(0))
+    }
+
+    pub fn to_text(&self) -> String {
+        toml::to_string(self).expect("every field is plain TOML")
+    }
+
+    pub fn of_text(text: &str) -> Result<ClusterFile, String> {
+        let file: ClusterFile = toml::from_str(text).map_err(|error| explain(&error))?;
+        file.validate().map(|()| file)
+    }
+
+    /// That of the founding.
     pub fn topology(&self) -> Topology {
         Topology { partitions: self.partitions, lanes: self.lanes }
     }
@@ -243,7 +269,7 @@ impl ClusterFile {
             NodeId::Sequencer(..) => {
                 self.settings.sequencer_memory().with_wards(self.topology().deputies())
             }
-            NodeId::Replica(..) => self.settings.replica_memory(self.partitions),
+            NodeId::Replica(..) => self.settings.replica_memory(self.most_partitions()),
         };
         Settings { memory, ..self.settings() }
     }
@@ -281,7 +307,7 @@ impl ClusterFile {
             disks_never_restored: overrides
                 .disks_never_restored
                 .unwrap_or(default.disks_never_restored),
-            memory: overrides.replica_memory(self.partitions),
+            memory: overrides.replica_memory(self.most_partitions()),
             ..default
         }
     }
@@ -294,7 +320,7 @@ impl ClusterFile {
         within("`epoch_interval_ms`", overrides.epoch_interval_ms, 1..=1000)?;
         within("`election_timeout_ms`", overrides.election_timeout_ms, 10..=60_000)?;
         within("`link_delay_us`", overrides.link_delay_us, 0..=Overrides::MAX_LINK_DELAY_US)?;
-        overrides.check_memory(self.partitions)?;
+        overrides.check_memory(self.most_partitions())?;
         Tuning::derive(&self.settings()).map_err(|broken| broken.to_string())?;
         within("`checkpoint_interval_s`", overrides.checkpoint_interval_s, 1..=3600)?;
         within("`request_ttl_s`", overrides.request_ttl_s, 1..=7 * 86_400)?;
@@ -303,9 +329,11 @@ impl ClusterFile {
         within("`change_log_mb`", overrides.change_log_mb, 1..=1 << 20)?;
         within("`receipt_retention_s`", overrides.receipt_retention_s, retentions)?;
 
+        let may_come_or_go =
+            |name: &NodeId| self.resized_to.is_some() && matches!(name, NodeId::Replica(..));
         let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
         for NodeEntry { name, api, peer } in &self.nodes {
-            if !self.topology().contains(*name) {
+            if !self.topology().contains(*name) && !may_come_or_go(name) {
                 return Err(format!(
                     "there is no {name} among {} partitions and {} lanes: numbers start at 0",
                     self.partitions, self.lanes
@@ -321,7 +349,7 @@ impl ClusterFile {
                 }
             }
         }
-        match self.topology().nodes().find(|name| !names.contains(name)) {
+        match self.topology().nodes().find(|name| !names.contains(name) && !may_come_or_go(name)) {
             Some(name) => Err(format!("{name} is missing: add a [[node]] for it")),
             None => Ok(()),
         }

@@ -25,7 +25,7 @@ use lockstep_model::{NodeId, store::Fault};
 use lockstep_storage::{files::disk_fault, sealed};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeEntry;
+use crate::{ClusterFile, NodeEntry};
 
 #[derive(Debug, thiserror::Error)]
 pub enum MembershipError {
@@ -132,6 +132,16 @@ impl Replacements {
     /// Where the node that the cluster file lists as `listed` is now.
     pub fn locate(&self, listed: &NodeEntry) -> NodeEntry {
         self.of(listed.name).map_or_else(|| listed.clone(), |latest| latest.node)
+    }
+
+    /// Where a node is, as far as the claims and the cluster file say.
+    pub fn find(&self, name: NodeId, cluster: &ClusterFile) -> Option<NodeEntry> {
+        self.of(name).map(|latest| latest.node).or_else(|| cluster.node(name).cloned())
+    }
+
+    /// Where to dial a node. One that has been added leads nowhere until its claim is known.
+    pub fn peer_address(&self, name: NodeId, cluster: &ClusterFile) -> String {
+        self.find(name, cluster).map_or(HIDDEN_ADDRESS.into(), |node| node.peer)
     }
 
     /// `None` until the folder has joined a cluster or claimed a name.

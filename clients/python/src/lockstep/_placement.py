@@ -1,5 +1,7 @@
 """Where a request will probably run. docs/api.md defines the rule, under Routing."""
 
+from collections.abc import Sequence
+
 from xxhash import xxh3_64_intdigest
 
 from .v1 import lockstep_pb2 as pb
@@ -7,17 +9,21 @@ from .v1 import lockstep_pb2 as pb
 SLOTS = 16_384
 
 
-def home_lane(request: pb.Request, partitions: int, lanes: int) -> int | None:
+def home_lane(
+    request: pb.Request, partitions: int, lanes: int, owners: Sequence[int] = ()
+) -> int | None:
     """The lane that feeds the partition on which the request will probably run."""
-    partition = home_partition(request, partitions)
+    partition = home_partition(request, partitions, owners)
     return partition % lanes if lanes and partition is not None else None
 
 
-def home_partition(request: pb.Request, partitions: int) -> int | None:
+def home_partition(request: pb.Request, partitions: int, owners: Sequence[int] = ()) -> int | None:
+    """`owners` is the slot map, which is empty until the cluster has been resized."""
     tag = explicit_tag(request.id) or tag_of(first_key(request)) or request.id
     if not (tag and partitions):
         return None
-    return xxh3_64_intdigest(tag) % SLOTS % partitions
+    slot = xxh3_64_intdigest(tag) % SLOTS
+    return owners[slot % len(owners)] if owners else slot % partitions
 
 
 def first_key(request: pb.Request) -> bytes:

@@ -56,6 +56,7 @@ class Routes:
     def __init__(self, cluster: pb.Cluster, access: Access) -> None:
         self._access, self._loop = access, asyncio.get_running_loop()
         self._partitions, self._lanes = cluster.partitions, cluster.lanes
+        self._owners, self._shape_version = list(cluster.slot_owners), cluster.shape_version
         self._all: dict[str, Route] = {}
         self._watchers: set[asyncio.Task[None]] = set()
         # How many replacements of machines have been followed.
@@ -83,6 +84,9 @@ class Routes:
     def _follow(self, cluster: pb.Cluster) -> None:
         """Connects to each sequencer that is new, or has passed to another machine."""
         self._replacements = sum(info.replacements for info in cluster.nodes)
+        if cluster.shape_version > self._shape_version:
+            self._partitions, self._owners = cluster.partitions, list(cluster.slot_owners)
+            self._shape_version = cluster.shape_version
         # Ties go to the first, so clients that are mostly idle would all choose the same lane.
         for info in random.sample(list(cluster.nodes), len(cluster.nodes)):
             old = self._all.get(info.name)
@@ -100,7 +104,8 @@ class Routes:
                 route.quiet = False
                 if status.serving:
                     self.time.hear(status.log_time_ms, asked)
-                if status.replacements > self._replacements:
+                is_resized = status.shape_version > self._shape_version
+                if is_resized or status.replacements > self._replacements:
                     self._follow(await route.node.describe(STATUS_TIMEOUT_S))
             except grpc.aio.AioRpcError:
                 route.leader, route.behind = False, True
@@ -112,10 +117,10 @@ class Routes:
         return min(max(2 * self._usual_wait_s, QUIET_MIN_S), QUIET_MAX_S)
 
     def home_lane(self, request: pb.Request) -> int | None:
-        return home_lane(request, self._partitions, self._lanes)
+        return home_lane(request, self._partitions, self._lanes, self._owners)
 
     def class_of(self, request: pb.Request) -> CallClass:
-        return request.call.procedure, home_partition(request, self._partitions)
+        return request.call.procedure, home_partition(request, self._partitions, self._owners)
 
     def pick(self, home: int | None, out: Collection[Route], last: Route | None) -> Route | None:
         """The route for the next copy. While others are out, only one that may rescue it."""

@@ -51,15 +51,15 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             opened => break opened?,
         }
     };
-    let cluster = client.cluster();
     let (reports, overview) = loop {
         let reports = client.statuses(args.timeout).await;
-        let overview = Overview::of(cluster, &reports);
+        let overview = Overview::of(&client.latest_cluster(), &reports);
         if overview.is_whole() || !is_patient() {
             break (reports, overview);
         }
         sleep(POLL_INTERVAL).await;
     };
+    let cluster = &*client.latest_cluster();
     if args.connection.json {
         say(json!({
             "cluster": cluster.id,

@@ -11,6 +11,7 @@ mod processes;
 mod sale;
 
 use std::{
+    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
     time::Duration,
@@ -21,7 +22,7 @@ use clap::value_parser;
 use futures::future::join_all;
 use lockstep_client::{Client, Credentials, Error, Options};
 use lockstep_membership::founding::Founding;
-use lockstep_model::{NodeId, text};
+use lockstep_model::{NodeId, Topology, text};
 use lockstep_platform::{Certs, ClusterFile, NodeEntry, Overrides};
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -30,6 +31,7 @@ use tokio::{
 };
 
 pub use self::prepare::lock;
+pub use self::prepare::{front_door_port, nodes_from, runs_in};
 use self::{front_door::Targets, prepare::Prepared, processes::Processes};
 use crate::{
     exit::Exit,
@@ -119,7 +121,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
                 crate::certs::exports(certs)
             ));
         }
-        look_after(&mut processes, inbox).await
+        look_after(&mut processes, (&file, &args.dir), inbox).await
     };
     tokio::select! {
         // Ctrl-C reaches the nodes too, and their deaths are then no news.
@@ -167,11 +169,36 @@ async fn start(
         let probes = waiting.iter().map(|node| timeout(PROBE_TIMEOUT, health::probe(&node.api)));
         let mut answers = join_all(probes).await.into_iter();
         waiting.retain(|_| is_new || !matches!(answers.next(), Some(Ok(Ok(true)))));
+        if let Some(active) = active(file, certs).await {
+            waiting.retain(|node| active.contains(node.name));
+        }
         if let Some((node, status)) = processes.reap().first() {
             bail!("{node} ended while starting ({status}). {}", last_words(processes, *node));
         }
     }
     Ok(())
+}
+
+/// Connects as the cluster's admin. The inner error is the connection's.
+pub async fn connect(
+    file: &ClusterFile,
+    certs: Option<&Certs>,
+) -> anyhow::Result<Result<Client, Error>> {
+    let sequencers = file.nodes.iter().filter(|node| matches!(node.name, NodeId::Sequencer(..)));
+    let endpoints = Vec::from_iter(sequencers.map(|node| node.api.as_str())).join(",");
+    Ok(Client::connect_as(&endpoints, credentials(certs)?, Options::default()).await)
+}
+
+fn credentials(certs: Option<&Certs>) -> anyhow::Result<Credentials> {
+    let Some(certs) = certs else { return Ok(Credentials::default()) };
+    Ok(Credentials::new(&certs.ca(), &text::decode(&fs::read(certs.root_token())?)?)?)
+}
+
+/// The nodes of a resized cluster that are active, once its sequencers can say. No others need serve.
+async fn active(file: &ClusterFile, certs: Option<&Certs>) -> Option<Topology> {
+    file.resized_to?;
+    let config = connect(file, certs).await.ok()?.ok()?.config().await.ok()?;
+    Some(Topology { partitions: config.partition_lanes.len() as u16, lanes: file.lanes })
 }
 
 /// Tries to do what `lockstep init` does, and returns the founding to pin.
@@ -181,13 +208,7 @@ async fn found(
     client: &mut Option<Client>,
 ) -> anyhow::Result<Option<Founding>> {
     if client.is_none() {
-        let credentials = match certs {
-            Some(certs) => {
-                Credentials::new(&certs.ca(), &text::decode(&fs::read(certs.root_token())?)?)?
-            }
-            None => Credentials::default(),
-        };
-        match Client::connect_as(endpoint, credentials, Options::default()).await {
+        match Client::connect_as(endpoint, credentials(certs)?, Options::default()).await {
             Err(Error::Unreachable(_)) => {}
             result => *client = Some(result?),
         }
@@ -199,18 +220,34 @@ async fn found(
     })
 }
 
-/// Reports deaths, and carries out the orders of the demo's console.
+/// Reports deaths, starts and stops the nodes that a resize adds and removes, and carries out the orders of the demo's console.
 async fn look_after(
     processes: &mut Processes,
+    (file, dir): (&ClusterFile, &Path),
     mut orders: mpsc::Receiver<demo::Order>,
 ) -> anyhow::Result<()> {
     let mut child_changed = signal(SignalKind::child())?;
+    let names = |file: &ClusterFile| BTreeSet::from_iter(file.nodes.iter().map(|node| node.name));
+    let (path, mut listed, mut text) = (dir.join(ClusterFile::NAME), names(file), None);
     loop {
         for (node, status) in processes.reap() {
             note(format_args!("{node} ended ({status}); `lockstep node` restarts it"));
         }
+        let latest = fs::read(&path).ok();
+        if latest != text
+            && let Ok(file) = ClusterFile::load(&path)
+        {
+            let wanted = names(&file);
+            listed.difference(&wanted).for_each(|&node| processes.remove(node));
+            for error in wanted.difference(&listed).filter_map(|&node| processes.add(node).err()) {
+                note(format_args!("{error:#}"));
+            }
+            listed = wanted;
+        }
+        text = latest;
         tokio::select! {
             _ = child_changed.recv() => {}
+            () = sleep(PROBE_INTERVAL) => {}
             Some(order) = orders.recv() => order.carry_out(processes),
         }
     }

@@ -9,9 +9,9 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use lockstep_model::NodeId;
+use lockstep_model::{NodeId, Slot, Topology};
 use lockstep_node::{NodeError, NodeOptions, Protection, check_node, claimed_address};
-use lockstep_platform::{Certs, ClusterFile};
+use lockstep_platform::{Certs, ClusterFile, NodeEntry};
 use tokio::net::{TcpListener, TcpSocket};
 
 use super::Args;
@@ -83,7 +83,7 @@ fn claim_ports(
 }
 
 fn check_nodes(file: &ClusterFile, dir: &Path) -> Result<(), NodeError> {
-    file.topology().nodes().try_for_each(|name| check_node(file, &options(dir, name)))
+    file.nodes.iter().try_for_each(|node| check_node(file, &options(dir, node.name)))
 }
 
 /// Tries the blocks of [`ANY_PORTS`], first the cluster's last one. The nodes listen only later, but the front
@@ -117,21 +117,46 @@ fn lay_out(
         Some(existing) => (existing.topology(), front_door_port(existing)?),
         None => (args.shape.topology(), DEFAULT_PORT),
     };
-    args.shape.agree_with(topology)?;
+    let resized =
+        existing.and_then(|it| it.resized_to).map(|partitions| Topology { partitions, ..topology });
+    args.shape
+        .agree_with(topology)
+        .or_else(|_| args.shape.agree_with(resized.unwrap_or(topology)))?;
     let port = port.unwrap_or(usual_port);
     let mut file = ClusterFile::local(topology, port + 1)?;
     if let Some(existing) = existing {
-        file = ClusterFile { nodes: file.nodes, ..existing.clone() };
+        let nodes = nodes_from(port + 1, topology.lanes, |name| existing.node(name).is_some())?;
+        file = ClusterFile { nodes, ..existing.clone() };
     }
     args.shape.tune(&mut file)?;
     file.settings.link_delay_us = args.link_delay_us;
     Ok((file, port))
 }
 
-fn front_door_port(file: &ClusterFile) -> anyhow::Result<u16> {
+/// Each node's ports follow from its name, so that a resize changes no other node's.
+pub fn nodes_from(
+    first_port: u16,
+    lanes: u16,
+    is_wanted: impl Fn(NodeId) -> bool,
+) -> anyhow::Result<Vec<NodeEntry>> {
+    let all =
+        Topology { partitions: Slot::COUNT, lanes }.nodes().zip((first_port.into()..).step_by(2));
+    let nodes = all
+        .filter(|&(name, _)| is_wanted(name))
+        .map(|(name, port)| NodeEntry::at(name, "127.0.0.1", port));
+    nodes.collect::<Result<_, _>>().map_err(anyhow::Error::msg)
+}
+
+/// Whether an `up` holds the folder.
+pub fn runs_in(dir: &Path) -> bool {
+    lock(dir).is_err()
+}
+
+pub fn front_door_port(file: &ClusterFile) -> anyhow::Result<u16> {
     let first_port = file.nodes[0].api.parse().map_or(0, |first: SocketAddr| first.port());
     ensure!(
-        ClusterFile::local(file.topology(), first_port).is_ok_and(|ours| ours.nodes == file.nodes),
+        nodes_from(first_port, file.lanes, |name| file.node(name).is_some())
+            .is_ok_and(|ours| ours == file.nodes),
         "the addresses in its cluster file were not chosen by `up`: \
          start each of those nodes with `lockstep node`"
     );

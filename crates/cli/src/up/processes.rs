@@ -39,6 +39,22 @@ impl Processes {
     }
 
     pub fn start(&mut self, node: NodeId) -> anyhow::Result<()> {
+        self.start_with(node, &[])
+    }
+
+    /// For a replica that a resize has added.
+    pub fn add(&mut self, node: NodeId) -> anyhow::Result<()> {
+        self.start_with(node, &["--joining"])
+    }
+
+    /// For a replica that a resize has removed, which has nothing to keep.
+    pub fn remove(&mut self, node: NodeId) {
+        for (_, mut child) in self.running.extract_if(.., |(running, _)| *running == node) {
+            _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+
+    fn start_with(&mut self, node: NodeId, flags: &[&str]) -> anyhow::Result<()> {
         let spawn = || {
             fs::create_dir_all(self.logs())?;
             let log = File::options().create(true).append(true).open(self.log_of(node))?;
@@ -46,6 +62,7 @@ impl Processes {
                 .args(["node", "--dir"])
                 .arg(&self.dir)
                 .args(["--name", &node.to_string(), "--die-with-parent"])
+                .args(flags)
                 .env_remove("LOCKSTEP_TOKEN")
                 .stdin(Stdio::null())
                 .stdout(log.try_clone()?)

@@ -26,6 +26,7 @@ mod ports;
 mod procedures;
 mod recovering;
 mod replacing;
+mod resizing;
 mod restores;
 mod rolling;
 mod rows;

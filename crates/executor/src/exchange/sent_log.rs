@@ -248,6 +248,11 @@ impl SentLog {
         self.bytes
     }
 
+    /// For each receiver, the last epoch of which a row set is kept.
+    pub fn last_epochs(&self) -> impl Iterator<Item = (PartitionId, Epoch)> {
+        self.piles.iter().filter_map(|(&to, pile)| Some((to, pile.pieces().max()?.0)))
+    }
+
     /// What the log asks of its receivers. It has asked for all that it takes to bring an account
     /// back within its quota before that account is [full](SentLog::full).
     pub fn reclaims(&mut self, share: usize, now: Time, tuning: &ExecutorTuning) -> Reclaims {

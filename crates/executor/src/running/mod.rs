@@ -550,8 +550,9 @@ impl Running {
         self.next_reclaim = context.now + context.settings.report_interval;
         let (sent_log, memory) =
             (&mut self.scheduler.exchange_mut().sent_log, &context.settings.memory);
-        let reclaims =
+        let mut reclaims =
             sent_log.reclaims(memory.sent_log_bytes, context.now, &context.tuning.executor);
+        reclaims.add(self.reclaims_for_retirement(context));
         if !reclaims.is_empty() {
             context.send(self.subscription.dispatcher(), Up::Reclaims(reclaims));
             context.wake_by(self.next_reclaim);

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use lockstep_model::{
-    Epoch, NodeId,
+    Epoch, NodeId, PartitionId, Reclaim,
     message::{DiskState, Relayed, SeedPart, Up},
     moves::{Cause, Move, Next, Phase, Wish, Wishes},
     standby::Stage,
@@ -61,6 +61,17 @@ impl Running {
             context.send(self.subscription.dispatcher(), Up::Wishes(wishes.clone()));
             self.wished = (wishes, context.now);
         }
+    }
+
+    /// A retiring partition has drained once all the others have checkpoints that need none of its row sets.
+    pub(super) fn reclaims_for_retirement(
+        &self,
+        context: &Context,
+    ) -> impl Iterator<Item = (PartitionId, Reclaim)> {
+        let standby = self.scheduler.config().standby_of(context.partition);
+        let is_retiring = standby.is_some_and(|it| it.stage == Stage::Retiring);
+        let kept = is_retiring.then(|| self.scheduler.exchange().sent_log.last_epochs());
+        kept.into_iter().flatten().map(|(to, wanted)| (to, Reclaim { wanted, needed: Epoch(0) }))
     }
 
     pub(super) fn give_seed(&mut self, route: Route, part: SeedPart, context: &mut Context) {

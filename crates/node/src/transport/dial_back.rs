@@ -115,8 +115,7 @@ impl Transport {
         self.to_read.push(key);
         self.chores_at = self.chores_at.min(now + REFUSAL_PAUSE);
         self.traffic.connections_refused += 1;
-        let listed = self.cluster.node(name).expect("a node of this cluster");
-        let address = self.membership.known.locate(listed).peer;
+        let address = self.membership.known.peer_address(name, &self.cluster);
         self.complain(
             now,
             format_args!(

@@ -7,6 +7,7 @@ use lockstep_membership::founding::Founding;
 use lockstep_model::{
     NodeId, Topology,
     codec::{self, FORMATS},
+    standby::MAX_PARTITIONS,
 };
 use lockstep_storage::FormatStamp;
 use serde::{Deserialize, Serialize};
@@ -81,7 +82,8 @@ impl Hello {
         } else if to != self.from {
             Err(format!("{from} expects {to} at this address: compare the cluster files"))
         } else if from == to
-            || !topology.contains(from)
+            || !(Topology { partitions: topology.partitions.max(MAX_PARTITIONS), ..topology })
+                .contains(from)
             || hello.greeting.iter().any(|it| it.name != from)
         {
             Err(format!("it claims to be {from}"))

@@ -42,9 +42,7 @@ pub fn peer_entry<'a>(
     name: NodeId,
 ) -> &'a mut Peer {
     peers.entry(name).or_insert_with(|| Peer {
-        address: Address::new(
-            &membership.known.locate(cluster.node(name).expect("a node of this cluster")).peer,
-        ),
+        address: Address::new(&membership.known.peer_address(name, cluster)),
         active: None,
         accepted: None,
         waiting: Outbox::default(),

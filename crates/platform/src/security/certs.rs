@@ -75,7 +75,7 @@ impl Certs {
     }
 
     /// Its certificate, its key and its [`Seal`](super::Seal).
-    pub(super) fn node(&self, name: NodeId) -> PathBuf {
+    pub fn node(&self, name: NodeId) -> PathBuf {
         self.0.join(format!("{name}.pem"))
     }
 

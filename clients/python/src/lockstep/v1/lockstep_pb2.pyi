@@ -279,20 +279,24 @@ class DescribeRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Cluster(_message.Message):
-    __slots__ = ("id", "partitions", "lanes", "nodes", "request_ttl_s", "log_time_ms")
+    __slots__ = ("id", "partitions", "lanes", "nodes", "request_ttl_s", "log_time_ms", "slot_owners", "shape_version")
     ID_FIELD_NUMBER: _ClassVar[int]
     PARTITIONS_FIELD_NUMBER: _ClassVar[int]
     LANES_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     REQUEST_TTL_S_FIELD_NUMBER: _ClassVar[int]
     LOG_TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    SLOT_OWNERS_FIELD_NUMBER: _ClassVar[int]
+    SHAPE_VERSION_FIELD_NUMBER: _ClassVar[int]
     id: str
     partitions: int
     lanes: int
     nodes: _containers.RepeatedCompositeFieldContainer[Node]
     request_ttl_s: int
     log_time_ms: int
-    def __init__(self, id: _Optional[str] = ..., partitions: _Optional[int] = ..., lanes: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., request_ttl_s: _Optional[int] = ..., log_time_ms: _Optional[int] = ...) -> None: ...
+    slot_owners: _containers.RepeatedScalarFieldContainer[int]
+    shape_version: int
+    def __init__(self, id: _Optional[str] = ..., partitions: _Optional[int] = ..., lanes: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., request_ttl_s: _Optional[int] = ..., log_time_ms: _Optional[int] = ..., slot_owners: _Optional[_Iterable[int]] = ..., shape_version: _Optional[int] = ...) -> None: ...
 
 class Node(_message.Message):
     __slots__ = ("name", "address", "lane", "partition", "zone", "replacements")
@@ -317,7 +321,7 @@ class StatusRequest(_message.Message):
     def __init__(self, time_only: _Optional[bool] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "pid", "serving", "lane_leader", "epoch_leader", "epoch", "durable_epoch", "cpu_seconds", "resident_bytes", "notes", "counters", "lane_voter", "epoch_voter", "lag_epochs", "load", "busiest_keys", "replacements", "stage_times", "contended_sets", "log_time_ms", "build", "format", "newest_format", "oldest_stored_format")
+    __slots__ = ("node", "pid", "serving", "lane_leader", "epoch_leader", "epoch", "durable_epoch", "cpu_seconds", "resident_bytes", "notes", "counters", "lane_voter", "epoch_voter", "lag_epochs", "load", "busiest_keys", "replacements", "stage_times", "contended_sets", "log_time_ms", "build", "format", "newest_format", "oldest_stored_format", "shape_version")
     class CountersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -349,6 +353,7 @@ class NodeStatus(_message.Message):
     FORMAT_FIELD_NUMBER: _ClassVar[int]
     NEWEST_FORMAT_FIELD_NUMBER: _ClassVar[int]
     OLDEST_STORED_FORMAT_FIELD_NUMBER: _ClassVar[int]
+    SHAPE_VERSION_FIELD_NUMBER: _ClassVar[int]
     node: Node
     pid: int
     serving: bool
@@ -373,7 +378,8 @@ class NodeStatus(_message.Message):
     format: int
     newest_format: int
     oldest_stored_format: int
-    def __init__(self, node: _Optional[_Union[Node, _Mapping]] = ..., pid: _Optional[int] = ..., serving: _Optional[bool] = ..., lane_leader: _Optional[bool] = ..., epoch_leader: _Optional[bool] = ..., epoch: _Optional[int] = ..., durable_epoch: _Optional[int] = ..., cpu_seconds: _Optional[float] = ..., resident_bytes: _Optional[int] = ..., notes: _Optional[_Iterable[str]] = ..., counters: _Optional[_Mapping[str, int]] = ..., lane_voter: _Optional[bool] = ..., epoch_voter: _Optional[bool] = ..., lag_epochs: _Optional[int] = ..., load: _Optional[_Union[Load, _Mapping]] = ..., busiest_keys: _Optional[_Iterable[_Union[BusyKey, _Mapping]]] = ..., replacements: _Optional[int] = ..., stage_times: _Optional[_Union[StageTimes, _Mapping]] = ..., contended_sets: _Optional[_Iterable[_Union[ContendedSet, _Mapping]]] = ..., log_time_ms: _Optional[int] = ..., build: _Optional[str] = ..., format: _Optional[int] = ..., newest_format: _Optional[int] = ..., oldest_stored_format: _Optional[int] = ...) -> None: ...
+    shape_version: int
+    def __init__(self, node: _Optional[_Union[Node, _Mapping]] = ..., pid: _Optional[int] = ..., serving: _Optional[bool] = ..., lane_leader: _Optional[bool] = ..., epoch_leader: _Optional[bool] = ..., epoch: _Optional[int] = ..., durable_epoch: _Optional[int] = ..., cpu_seconds: _Optional[float] = ..., resident_bytes: _Optional[int] = ..., notes: _Optional[_Iterable[str]] = ..., counters: _Optional[_Mapping[str, int]] = ..., lane_voter: _Optional[bool] = ..., epoch_voter: _Optional[bool] = ..., lag_epochs: _Optional[int] = ..., load: _Optional[_Union[Load, _Mapping]] = ..., busiest_keys: _Optional[_Iterable[_Union[BusyKey, _Mapping]]] = ..., replacements: _Optional[int] = ..., stage_times: _Optional[_Union[StageTimes, _Mapping]] = ..., contended_sets: _Optional[_Iterable[_Union[ContendedSet, _Mapping]]] = ..., log_time_ms: _Optional[int] = ..., build: _Optional[str] = ..., format: _Optional[int] = ..., newest_format: _Optional[int] = ..., oldest_stored_format: _Optional[int] = ..., shape_version: _Optional[int] = ...) -> None: ...
 
 class StageTimes(_message.Message):
     __slots__ = ("stages", "groups")

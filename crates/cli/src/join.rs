@@ -1,0 +1,113 @@
+//! `lockstep join`: starts a replica of a partition that `lockstep resize` is adding.
+//!
+//! The replica claims its name as a replacement does. So every node learns its address, and no cluster file changes.
+
+use std::{fs, time::Duration};
+
+use anyhow::{Context, bail, ensure};
+use lockstep_client::Client;
+use lockstep_membership::{founding::Founding, layout::Site};
+use lockstep_model::{NodeId, codec};
+use lockstep_node::{NodeOptions, claim_name, claimed_address};
+use lockstep_platform::{ClusterFile, NodeEntry};
+
+use crate::{exit::Exit, node::Home, resize::read_config, shape::DEFAULT_PORT};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Start a replica of a partition that `lockstep resize` is adding
+#[derive(clap::Args)]
+#[command(after_help = "\
+Run it on the new machine while `lockstep resize` waits. It fetches the cluster file into DIR, tells the
+cluster this machine's address, and runs the replica. Restart the replica with `lockstep node`.
+
+In a secure cluster, first run `lockstep certs --partitions N --host HOST`. Copy ca.pem, root.hash
+and the replica's certificate to DIR/certs, and set LOCKSTEP_CA and LOCKSTEP_TOKEN. The token must be an admin's.
+
+Example:
+  lockstep join rep-4-0 --endpoint a1:7400 --host a5 --dir /var/lib/lockstep")]
+pub struct Args {
+    /// The replica, such as rep-4-0
+    name: NodeId,
+    /// Any node of the cluster
+    #[arg(long, value_name = "HOST:PORT", env = "LOCKSTEP_ENDPOINT")]
+    endpoint: String,
+    /// This machine's name or address, as the other nodes and the clients reach it
+    #[arg(long)]
+    host: String,
+    /// The port for clients. Peers use the next
+    #[arg(long, value_name = "P", default_value_t = DEFAULT_PORT)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..65_535))]
+    port: u16,
+    #[command(flatten)]
+    home: Home,
+}
+
+/// What a folder must know of the cluster to claim a name in it.
+pub struct Claims {
+    standings: Vec<lockstep_client::api::Standing>,
+    site: Site,
+}
+
+pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Exit> {
+    let NodeId::Replica(partition, _) = name else { bail!("only a replica can join") };
+    let node = NodeEntry::at(name, &host, port.into()).map_err(anyhow::Error::msg)?;
+    let (mut file, config, claims) = crate::block_on(async {
+        let client = Client::connect(&endpoint).await?;
+        let text = client.encoded_config().await?.cluster_file;
+        let mut file = ClusterFile::of_text(&text).map_err(anyhow::Error::msg)?;
+        file.founding = Some(founding_of(&client).await?);
+        Ok((file, read_config(&client).await?.0, Claims::ask(&client).await?))
+    })?;
+    ensure!(
+        config.is_joining(partition),
+        "partition {partition} is not joining. To add it, run `lockstep resize` first. To restart \
+         {name} use `lockstep node`, and to move it here use `lockstep replace`"
+    );
+    let path = home.cluster_path();
+    if !path.exists() {
+        file.resized_to = Some(config.topology().partitions);
+        path.parent().map(fs::create_dir_all).transpose()?;
+        file.save(&path)?;
+    }
+    let own = home.cluster_file()?;
+    ensure!(
+        (&own.id, own.founding) == (&file.id, file.founding),
+        "{} is another cluster's",
+        path.display()
+    );
+    let options = NodeOptions { is_joining: true, ..home.options(name) };
+    claims.claim(&own, &options, node)?;
+    home.serve(&own, &options)
+}
+
+/// A node that was started before `lockstep init` has read its cluster file without the pin.
+async fn founding_of(client: &Client) -> anyhow::Result<Founding> {
+    let standings = crate::init::standings(client).await?;
+    standings.values().find_map(|it| it.pin).context("the cluster has not been founded")
+}
+
+impl Claims {
+    pub async fn ask(client: &Client) -> anyhow::Result<Claims> {
+        let standings = client.standings(TIMEOUT).await?;
+        let site = standings.iter().filter_map(|it| codec::decode(&it.site).ok()).max();
+        Ok(Claims { site: site.context("no node answers")?, standings })
+    }
+
+    /// Gives the name to the folder, unless that has the latest claim to it already.
+    pub fn claim(
+        &self,
+        file: &ClusterFile,
+        options: &NodeOptions,
+        node: NodeEntry,
+    ) -> anyhow::Result<()> {
+        let counts =
+            self.standings.iter().filter_map(|it| it.replacements.get(&node.name.to_string()));
+        let earlier = counts.copied().max().unwrap_or(0);
+        if claimed_address(file, options)?.is_none_or(|(at, number)| at != node || number < earlier)
+        {
+            claim_name(file, options, node, (self.site, earlier))?;
+        }
+        Ok(())
+    }
+}

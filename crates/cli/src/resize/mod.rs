@@ -1,0 +1,399 @@
+//! `lockstep resize`: drives the [mover](lockstep_model::resize) against a running cluster.
+//!
+//! The command holds no state of its own, so running it again resumes. While it runs it keeps raising a count in
+//! the configuration, by which a second command tells that it is not alone.
+
+mod local;
+
+use std::{
+    collections::BTreeMap,
+    io::{IsTerminal, stdin},
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::{Context, bail, ensure};
+use lockstep_client::{Client, Error, api::node::Group};
+use lockstep_model::{
+    Config, Epoch, PartitionId, Slot,
+    codec::{self, FORMAT_VERSION},
+    resize::{Goal, Mover, Pace, Step},
+    standby::{MAX_PARTITIONS, Stage},
+};
+use lockstep_platform::ClusterFile;
+use tokio::time::{Instant, sleep};
+
+use self::local::LocalCluster;
+use crate::{
+    connect::Connection,
+    exit::Exit,
+    output::{at_most, note, say},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(40);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const BEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A resize that has missed this many beats is taken for dead. It stops if it comes back.
+const MAX_MISSED_BEATS: u32 = 4;
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// For how long the cluster may be out of reach.
+const MAX_OUTAGE: Duration = Duration::from_secs(120);
+/// Readers of the feed get this long to finish a drained partition's change log.
+const DRAINED_GRACE: Duration = Duration::from_secs(3);
+
+/// Grow or shrink a running cluster
+#[derive(clap::Args)]
+#[command(after_help = "\
+Prints its plan, moves slots until every partition has an equal share, and returns when that is done.
+Transactions go on meanwhile. If the command is killed, run it again to resume.
+
+With --dir it resizes a cluster of `lockstep up`, which starts and stops the nodes. Otherwise it waits
+for you to run `lockstep join` on each new machine, and says which machines you may stop.
+
+Examples:
+  lockstep resize --dir /tmp/shop --partitions 8
+  lockstep resize --endpoint a1:7400 --partitions 12 --isolate drop-7
+  lockstep resize --dir /tmp/shop --cancel")]
+pub struct Args {
+    /// The folder of a running `lockstep up`. It takes the place of --endpoint and the credentials
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// How many partitions the cluster should have
+    #[arg(long, value_name = "N", required_unless_present = "cancel")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_PARTITIONS.into()))]
+    partitions: Option<u16>,
+    /// How many lanes it should have. This must be the number that it has
+    #[arg(long, value_name = "L")]
+    lanes: Option<u16>,
+    /// Give the slot of this tag a partition of its own. It can be repeated
+    #[arg(long, value_name = "TAG")]
+    isolate: Vec<String>,
+    /// Give up on new partitions whose replicas do not all serve after this many seconds [default: 600, or 60 with --dir]
+    #[arg(long, value_name = "SECONDS")]
+    join_timeout: Option<u32>,
+    /// Stop a resize, wherever it runs. Slots that have moved stay where they are
+    #[arg(long, conflicts_with_all = ["partitions", "lanes", "isolate"])]
+    cancel: bool,
+    /// Do not ask for confirmation on a terminal
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// One run of the command.
+struct Operator {
+    client: Client,
+    name: u64,
+    local: Option<LocalCluster>,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<Exit> {
+    let local = args.dir.as_deref().map(LocalCluster::open).transpose()?;
+    let client = match &local {
+        Some(local) => local.connect().await?,
+        None => args.connection.open().await?,
+    };
+    let mut operator = Operator { client, name: lockstep_platform::entropy(), local };
+    let Some(partitions) = args.partitions else {
+        let config = operator.cancel().await?;
+        say(format_args!(
+            "cancelled: the cluster has {} partitions",
+            config.placement.topology().partitions
+        ));
+        return Ok(Exit::Done);
+    };
+
+    let before = operator.await_turn().await?;
+    operator.check(&before, partitions, args.lanes).await?;
+    let goal = goal(&before, partitions, &args.isolate)?;
+    show_plan(&before, &goal);
+    if !args.yes && stdin().is_terminal() {
+        note("go on? [y/N]");
+        let answer = stdin().lines().next().transpose()?.unwrap_or_default();
+        ensure!(answer.trim().eq_ignore_ascii_case("y"), "nothing was changed");
+    }
+    operator.take_turn(before.moves.operator).await?;
+    let default_s = if operator.local.is_some() { 60 } else { 600 };
+    let join_timeout = Duration::from_secs(args.join_timeout.unwrap_or(default_s).into());
+    operator.drive(Mover::new(goal, Pace::default(), &before), join_timeout).await?;
+    let after = operator.finish().await?;
+    say(format_args!("done: the cluster has {partitions} partitions"));
+    if operator.local.is_none() {
+        show_spare_machines(&before, &after);
+    }
+    Ok(Exit::Done)
+}
+
+/// The configuration, and an epoch that is no earlier than its first. It waits out a short outage.
+pub async fn read_config(client: &Client) -> anyhow::Result<(Config, Epoch)> {
+    let deadline = Instant::now() + MAX_OUTAGE;
+    let encoded = loop {
+        match client.encoded_config().await {
+            Err(error) if may_pass(&error) && Instant::now() < deadline => {
+                sleep(POLL_INTERVAL).await
+            }
+            result => break result?,
+        }
+    };
+    ensure!(encoded.format == FORMAT_VERSION, "the cluster runs another release: use its program");
+    Ok((
+        codec::decode(&encoded.config).context("the configuration cannot be read")?,
+        Epoch(encoded.epoch),
+    ))
+}
+
+fn may_pass(error: &Error) -> bool {
+    match error {
+        Error::Unreachable(_) => true,
+        Error::NotCommitted(answer) => Exit::of(answer) == Exit::Unknown,
+        Error::Credentials(_) => false,
+    }
+}
+
+fn goal(config: &Config, partitions: u16, isolated: &[String]) -> anyhow::Result<Goal> {
+    let slots = isolated.iter().map(|tag| Slot::of_key(tag.as_bytes()));
+    let pinned = BTreeMap::from_iter(slots.zip((0..partitions).rev().map(PartitionId)));
+    ensure!(
+        isolated.len() < partitions.into(),
+        "--isolate must leave a partition for the other slots"
+    );
+    let share = u64::from(Slot::COUNT).div_ceil(u64::from(partitions) - pinned.len() as u64);
+    let weight = |slot| if pinned.contains_key(&slot) { share } else { 1 };
+    Ok(Goal::even(config, partitions, weight, &pinned))
+}
+
+fn show_plan(config: &Config, goal: &Goal) {
+    let (left, from) = (goal.left(config), config.placement.topology().partitions);
+    let (slots, to) = (left.values().map(Vec::len).sum::<usize>(), goal.partitions);
+    say(format_args!(
+        "plan: from {from} to {to} partitions, moving {slots} of {} slots",
+        Slot::COUNT
+    ));
+    let lines = left.iter().map(|((source, target), slots)| {
+        format!("{} slots from partition {source} to {target}", slots.len())
+    });
+    at_most(20, lines.collect()).iter().for_each(|line| say(format_args!("  {line}")));
+}
+
+fn show_spare_machines(before: &Config, after: &Config) {
+    let removed = before.topology().replicas().filter(|&it| !after.topology().contains(it));
+    let (registrars, spare): (Vec<_>, Vec<_>) =
+        removed.partition(|it| after.registrars.contains(it));
+    for (advice, nodes) in [
+        ("you may stop and erase", spare),
+        ("these hold no rows, but are registrars and must keep running:", registrars),
+    ] {
+        if !nodes.is_empty() {
+            say(format_args!(
+                "{advice} {}",
+                Vec::from_iter(nodes.iter().map(ToString::to_string)).join(" ")
+            ));
+        }
+    }
+}
+
+impl Operator {
+    /// Fails if another resize is running.
+    async fn await_turn(&self) -> anyhow::Result<Config> {
+        let (first, _) = read_config(&self.client).await?;
+        let deadline = Instant::now() + MAX_MISSED_BEATS * BEAT_INTERVAL;
+        loop {
+            let (config, _) = read_config(&self.client).await?;
+            check_alone(&config, first.moves.operator)?;
+            if config.moves.operator.is_none() || Instant::now() >= deadline {
+                return Ok(config);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn check(
+        &self,
+        config: &Config,
+        partitions: u16,
+        lanes: Option<u16>,
+    ) -> anyhow::Result<()> {
+        let has = config.topology().lanes;
+        ensure!(
+            lanes.is_none_or(|lanes| lanes == has),
+            "the cluster has {has} lanes, and that number cannot change: leave out --lanes"
+        );
+        let text = self.client.encoded_config().await?.cluster_file;
+        let checked =
+            ClusterFile::of_text(&text).and_then(|it| it.settings.check_memory(partitions));
+        checked.map_err(anyhow::Error::msg)?;
+        let reports = self.client.statuses(STATUS_TIMEOUT).await;
+        for partition in config.placement.topology().all_partitions() {
+            let own = reports
+                .iter()
+                .filter(|it| it.node.group == Some(Group::Partition(partition.0.into())));
+            ensure!(
+                own.filter(|it| it.status.is_ok()).count() >= 2,
+                "most replicas of partition {partition} cannot be reached: start them, and try again"
+            );
+        }
+        self.local.iter().try_for_each(|local| local.check(config, partitions))
+    }
+
+    /// Takes the place of `dead`, the resize that was last seen to be running.
+    async fn take_turn(&self, dead: Option<(u64, u32)>) -> anyhow::Result<()> {
+        let take = |config: &Config| {
+            if !self.has_turn(config) {
+                check_alone(config, dead)?;
+            }
+            Ok((!self.has_turn(config)).then(|| self.beat(config.next())))
+        };
+        self.change(take).await.map(drop)
+    }
+
+    fn has_turn(&self, config: &Config) -> bool {
+        config.moves.operator.is_some_and(|(name, _)| name == self.name)
+    }
+
+    fn beat(&self, mut next: Config) -> Config {
+        next.moves.operator = Some((self.name, next.version));
+        next
+    }
+
+    /// Proposes what `edit` makes of the configuration, until that is nothing.
+    async fn change(
+        &self,
+        edit: impl Fn(&Config) -> anyhow::Result<Option<Config>>,
+    ) -> anyhow::Result<Config> {
+        loop {
+            let (config, _) = read_config(&self.client).await?;
+            let Some(next) = edit(&config)? else { return Ok(config) };
+            self.propose(&next).await?;
+        }
+    }
+
+    /// Says whether the change is known to have been made.
+    async fn propose(&self, next: &Config) -> anyhow::Result<bool> {
+        match self.client.propose_resize(next).await {
+            Err(error) if may_pass(&error) => Ok(false),
+            result => Ok(result?),
+        }
+    }
+
+    async fn drive(&mut self, mut mover: Mover, join_timeout: Duration) -> anyhow::Result<()> {
+        let (mut beat_at, mut reported_at) = (Instant::now(), Instant::now());
+        // What is on standby, and the time and the epoch at which that was first seen.
+        let mut standby = (Vec::new(), Instant::now(), Epoch(0));
+        let mut newest = 0;
+        loop {
+            let (config, epoch) = read_config(&self.client).await?;
+            // Each answer may come from another sequencer.
+            if config.version < newest
+                || (newest == 0 && !self.has_turn(&config) && beat_at.elapsed() < BEAT_INTERVAL)
+            {
+                continue;
+            }
+            newest = config.version;
+            ensure!(self.has_turn(&config), "the resize was cancelled, or another has taken over");
+            if config.standby != standby.0 {
+                standby = (config.standby.clone(), Instant::now(), epoch);
+                self.call_for_machines(&config).await?;
+            }
+            let is_at = |stage| config.standby.first().is_some_and(|it| it.stage == stage);
+            let is_held = is_at(Stage::Drained)
+                && config.records()
+                && (standby.1.elapsed() < DRAINED_GRACE
+                    || !self.is_backed_up(&config, standby.2).await);
+            let next = match if is_held { Step::Wait } else { mover.next(&config) } {
+                _ if is_at(Stage::Joining) && standby.1.elapsed() > join_timeout => {
+                    let partition = self.cancel().await?.placement.topology().partitions;
+                    bail!(
+                        "not all replicas of partition {partition} came to serve, so the cluster stays at {partition} partitions. See their logs"
+                    );
+                }
+                Step::Failed(cause) => {
+                    self.cancel().await?;
+                    bail!("the resize has stopped, because a move was cancelled: {cause}");
+                }
+                Step::Done => return Ok(()),
+                Step::Propose(next) => Some(*next),
+                Step::Wait => (beat_at.elapsed() >= BEAT_INTERVAL).then(|| config.next()),
+            };
+            match next {
+                Some(next) if self.propose(&self.beat(next.clone())).await? => {
+                    beat_at = Instant::now()
+                }
+                Some(_) => {}
+                None => sleep(POLL_INTERVAL).await,
+            }
+            if reported_at.elapsed() >= REPORT_INTERVAL {
+                reported_at = Instant::now();
+                let left: usize = mover.goal().left(&config).values().map(Vec::len).sum();
+                let (moves, standby) = (config.moves.active.len(), config.standby.len());
+                let verb = if is_at(Stage::Joining) { "joining" } else { "retiring" };
+                note(format_args!(
+                    "{left} slots left, {moves} moves under way, {standby} partitions {verb}"
+                ));
+            }
+        }
+    }
+
+    async fn call_for_machines(&mut self, config: &Config) -> anyhow::Result<()> {
+        let (active, all) = (config.placement.topology().partitions, config.topology().partitions);
+        match &mut self.local {
+            _ if !config.is_joining(PartitionId(active)) => {}
+            Some(local) => local.add_nodes(&self.client, config).await?,
+            None => note(format_args!(
+                "waiting for rep-{active}-0 to rep-{}-2. Start each on a machine in its zone:\n  \
+                 lockstep join rep-{active}-0 --endpoint {} --host HOST --dir DIR",
+                all - 1,
+                self.client.cluster().nodes[0].address
+            )),
+        }
+        Ok(())
+    }
+
+    /// Whether any backup has the change logs of the partitions on standby, up to an epoch.
+    async fn is_backed_up(&self, config: &Config, epoch: Epoch) -> bool {
+        let reports = self.client.statuses(STATUS_TIMEOUT).await;
+        let mut retired =
+            config.topology().all_partitions().filter(|&it| config.standby_of(it).is_some());
+        config.backup.is_none()
+            || retired.all(|partition| {
+                let own = reports
+                    .iter()
+                    .filter(|it| it.node.group == Some(Group::Partition(partition.0.into())));
+                own.flat_map(|it| &it.status)
+                    .any(|it| it.counters.get("backup_epoch") >= Some(&epoch.0))
+            })
+    }
+
+    /// Stops any resize, without waiting for the purges.
+    async fn cancel(&mut self) -> anyhow::Result<Config> {
+        let stop = |config: &Config| {
+            let mut next = Mover::cancel(config).unwrap_or(config.next());
+            next.moves.operator = None;
+            Ok(Some(next).filter(|next| *next != config.next()))
+        };
+        self.change(stop).await?;
+        self.finish().await
+    }
+
+    async fn finish(&mut self) -> anyhow::Result<Config> {
+        // A change that this command has made itself is sure to be the newest, unlike one that it has read.
+        let config = loop {
+            let mut next = read_config(&self.client).await?.0.next();
+            next.moves.operator.take_if(|(name, _)| *name == self.name);
+            if self.propose(&next).await? {
+                break next;
+            }
+        };
+        self.local.iter_mut().try_for_each(|local| local.remove_nodes(&config))?;
+        Ok(config)
+    }
+}
+
+/// Fails if a resize has been at work since the configuration said `seen`.
+fn check_alone(config: &Config, seen: Option<(u64, u32)>) -> anyhow::Result<()> {
+    ensure!(
+        [None, seen].contains(&config.moves.operator),
+        "another `lockstep resize` is running: wait for it, or stop it with `lockstep resize --cancel`"
+    );
+    Ok(())
+}

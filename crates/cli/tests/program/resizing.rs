@@ -1,0 +1,91 @@
+//! `lockstep resize` and `lockstep join`, on running clusters.
+
+use std::collections::BTreeSet;
+
+use rustix::process::Signal;
+
+use crate::{
+    harness::{Site, eventually},
+    load::under_load,
+};
+
+fn partitions(site: &Site, flags: &str) -> usize {
+    let status = site.json(0, &format!("status{flags}"));
+    let nodes = status["nodes"].as_array().unwrap().iter();
+    BTreeSet::from_iter(nodes.filter_map(|node| node["partition"].as_u64())).len()
+}
+
+fn rows(site: &Site) -> BTreeSet<String> {
+    site.expect(0, "export").out.lines().map(String::from).collect()
+}
+
+#[test]
+fn a_cluster_grows_and_shrinks_under_load_and_restarts_at_its_new_size() {
+    let site = Site::new();
+    let up = site.up("up --dir D --partitions 2 --lanes 1 --port PORT");
+    let orders =
+        || Vec::from_iter((0..12).map(|n| site.json(0, &format!("add k{n} 1 --id order-{n}"))));
+    let first_answers = orders();
+
+    under_load(&site, || site.expect(0, "resize --dir D --partitions 4 --lanes 1 --yes"));
+    assert_eq!((partitions(&site, ""), orders()), (4, first_answers.clone()));
+    let before = rows(&site);
+
+    assert!(up.stop(Signal::TERM));
+    let _up = site.up("up --dir D --partitions 4");
+    for size in [1, 3] {
+        site.expect(0, &format!("resize --dir D --partitions {size} --yes"));
+        eventually(|| partitions(&site, "") == size);
+        assert_eq!((orders(), rows(&site)), (first_answers.clone(), before.clone()));
+        assert!(!site.path("D/rep-3-0").exists());
+    }
+    site.expect(0, "verify --timeout 120");
+}
+
+#[test]
+fn machines_join_with_one_address_and_a_killed_resize_resumes() {
+    let site = Site::new();
+    let _up = site.up("up --dir D --partitions 1 --lanes 1 --port PORT");
+    (0..12).for_each(|n| drop(site.expect(0, &format!("put k{n} {n}"))));
+    let before = rows(&site);
+    let join = |zone: u16| {
+        format!(
+            "join rep-1-{zone} --host 127.0.0.1 --port {} --dir host-{zone}",
+            site.port + 21 + 2 * zone
+        )
+    };
+    site.expect_error(&join(0), "is not joining");
+    site.expect_error("resize --partitions 2 --lanes 2", "cannot change");
+    site.expect(2, "resize --partitions 0");
+    let lonely = site.expect(1, "resize --partitions 2 --join-timeout 1 --yes");
+    assert!(lonely.err.contains("stays at 1 partitions"), "{}", lonely.err);
+
+    let version = || site.json(0, "config")["version"].as_u64().unwrap();
+    let (idle, first) = (version(), site.spawn("resize --partitions 2 --yes"));
+    eventually(|| version() >= idle + 2);
+    site.expect_error("resize --partitions 3 --yes", "another `lockstep resize` is running");
+    first.stop(Signal::KILL);
+
+    let [restarted, _second, _third] = [0, 1, 2].map(|zone| site.spawn(&join(zone)));
+    site.expect(0, "resize --partitions 2 --yes");
+    assert_eq!((partitions(&site, ""), rows(&site)), (2, before));
+    restarted.stop(Signal::KILL);
+    let _restarted = site.spawn("node --dir host-0 --name rep-1-0");
+    site.await_serving("rep-1-0");
+    site.expect(0, "verify --timeout 120");
+}
+
+#[test]
+fn a_secure_cluster_gives_a_hot_tag_a_partition_of_its_own() {
+    let site = Site::new();
+    let _up = site.up("up --dir D --partitions 1 --lanes 1 --secure --port PORT");
+    let admin = " --ca D/certs/ca.pem --token-file D/certs/root.token";
+    site.expect(0, &format!("put {{drop}}/stock 7{admin}"));
+    site.expect(0, "resize --dir D --partitions 2 --isolate drop --yes");
+    let config = site.json(0, &format!("config{admin}"));
+    let owners = config["slot_owners"].as_array().unwrap();
+    let slot = usize::from(lockstep_model::Slot::of_tag(b"drop").0);
+    assert!(owners.iter().enumerate().all(|(at, owner)| (*owner == 1) == (at == slot)));
+    assert!(site.expect(0, &format!("get {{drop}}/stock{admin}")).out.contains('7'));
+    site.expect(0, &format!("verify --timeout 120{admin}"));
+}

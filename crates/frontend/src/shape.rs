@@ -1,0 +1,49 @@
+//! The cluster's partitions and slot map, as this node's core last knew them.
+//!
+//! The API's threads route requests by it, and describe it to clients. If it is out of date, the core routes again.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, Ordering::Relaxed},
+};
+
+use arc_swap::{ArcSwap, Guard};
+use lockstep_model::{Config, NodeId, Topology};
+
+pub struct Shape {
+    /// The first configuration that was seen with the present shape.
+    config: ArcSwap<Config>,
+    seen_version: AtomicU32,
+}
+
+impl Shape {
+    pub(crate) fn new(founded: Topology) -> Shape {
+        Shape { config: ArcSwap::from_pointee(Config::first(founded)), seen_version: 0.into() }
+    }
+
+    /// The core's thread calls this in every turn.
+    #[inline]
+    pub fn publish(&self, config: &Arc<Config>) {
+        if config.version > self.seen_version.load(Relaxed) {
+            self.seen_version.store(config.version, Relaxed);
+            let old = self.get();
+            if (old.placement.version(), &old.standby)
+                != (config.placement.version(), &config.standby)
+            {
+                self.config.store(config.clone());
+            }
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get(&self) -> Guard<Arc<Config>> {
+        self.config.load()
+    }
+}
+
+/// The nodes that clients are told of. Those of a joining partition may not have been started yet.
+pub(crate) fn listed_nodes(config: &Config) -> impl Iterator<Item = NodeId> {
+    let is_joining =
+        |node: &NodeId| matches!(*node, NodeId::Replica(of, _) if config.is_joining(of));
+    config.topology().nodes().filter(move |node| !is_joining(node))
+}
