@@ -29,8 +29,8 @@ placement, encodes in a few bytes, and stays in the first-level cache. A look-up
 
 Alone in a loop with 200 partitions, both the remainder and the look-up take 1.20 ns (AMD EPYC, best of 300 runs of 100,000). Whole trades were not compared, since the machine was busy.
 
-A third of the simulator's seeds begin with an uneven map, which would find a core that still divides. The frontend and the clients still assume a new cluster's map, so a real node
-refuses a genesis with any other, and no change may move a slot.
+A third of the simulator's seeds begin with an uneven map, which would find a core that still divides. A real node refuses a genesis with any
+other map than a new cluster's. [Moves](moves.md) change it later.
 
 **Wrong guess.** That the look-up was equivalent to the remainder. A hint may name a partition that does not exist. `partition % lanes` gave that one a lane, and the table panicked. Forty seeds
 passed, and the next batch found it in seed 6.

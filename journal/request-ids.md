@@ -30,7 +30,7 @@ Either the id stops being runnable before its record goes, or the record never g
 - **The horizon is in the epoch record.** Computed from each node's setting, it would fork replicas while the setting is being changed.
 - **Large outcomes spill** beyond a quota, which replaces the windows. We first spilled only when the whole share was full. One token's
   burst could then have filled the share, and shut out the others for ten minutes.
-- **A slot's records** are in eight of the index's 256 shards, so listing them costs nothing while they are added.
+- **A slot's records** are in eight of the index's 256 shards, so listing them costs nothing while they are added. [Moves](moves.md) superseded that.
 - **A token that may not write** leaves no receipt, because it may not give a read an id. We built a fourth kind of id for such tokens before
   we found that rule, and removed it. An application token can leave receipts with any procedure that it may call.
 

@@ -24,7 +24,7 @@ fn a_cluster_grows_and_shrinks_under_load_and_restarts_at_its_new_size() {
     let site = Site::new();
     let up = site.up("up --dir D --partitions 2 --lanes 1 --port PORT");
     let orders =
-        || Vec::from_iter((0..12).map(|n| site.json(0, &format!("add k{n} 1 --id order-{n}"))));
+        || Vec::from_iter((0..12).map(|n| site.json(0, &format!("put k{n} 1 --id order-{n}"))));
     let first_answers = orders();
 
     under_load(&site, || site.expect(0, "resize --dir D --partitions 4 --lanes 1 --yes"));

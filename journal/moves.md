@@ -1,0 +1,58 @@
+# Moving slots
+
+**Problem.** Partitions were fixed for a cluster's life, so an owner had to buy the last year's fleet on the first day.
+
+## Who carries the rows
+
+| Option | Verdict |
+|---|---|
+| Lock the slots, and send them whole | A slot of Kestrel's has 122 MB, so the pause would be seconds. Argued only |
+| A client reads a settled snapshot, and installs it by transactions | The first design. Every byte passes the operator's machine, and nine sequencers' disks beside checkout's. It needs a new operation at the gateways, pauses of a replica, rounds to catch up, and a client that is trusted with the switch. Not built |
+| Replicas copy outside the log | A replica that replays the switch would need its own copy again, and an old disk has none. Argued only |
+| **Pages are row sets, and steps are in the epoch log** | Built. Replay, archives and state transfer needed no change |
+
+The operator only adds a move to the configuration. Replicas ask for each step, and the epoch leader orders it when majorities of both partitions have. So a move goes at the pace of the
+second-slowest replica, finishes without its operator, and is all in the simulated cores. A wish that is false or late can only cost time: a handover sends whatever is left, and the end of a move purges whatever is left.
+
+## Equal pages without a lock
+
+Row sets must be the same from every replica. Locking the slots for each page would give that, but would keep 1% of all traffic waiting for disk reads throughout a resize. A partition that died with
+a loan out would also take those slots with it, at any moment and not only at a switch.
+
+So a page is the slots *as of* the step before. The source notes each write with its epoch and the value that it replaced, and undoes the later ones in what it reads from the store. Three things needed care:
+
+- **Sums of deposits** are carried across epochs, differently on each replica. None may now pass a step.
+- **A receipt** can be replaced once the horizon has passed it, and nothing has its old value then. Freezing the horizon during a move was not enough, since a slow replica may make a page after a
+  cancellation. So a slice that moves the horizon locks the slots, on just those replicas that still owe a page.
+- **Records** were to be listed from the index in memory, where a slot's had been kept in eight shards for that purpose. That reads a thirtieth of the index for each slot, on the core's thread.
+  A job now scans the stored chunks once for each move, and the sharding is gone.
+
+**Wrong guess.** That writes could be noted when their task finishes. A task that installs a page writes in several attempts. In a replay, those rows were noted under the next task to finish, as writes of a later
+move of the same slots. Seed 65 found that, the only failure in the first 200.
+
+## Requests that were routed by the old map
+
+The first design had gateways plan everything that names a moving slot, and expire older batches. But a look-up must run at its id's home, and the planner may bundle it elsewhere. Instead the assembler makes a
+misplaced local transaction a no-op, and its gateway sends another copy. That extra trip overlaps the pause, and gateways need not know that anything is moving.
+
+## Joining
+
+A new partition needs the catalog. As a row set, it would have had to be byte for byte the same from replicas that keep different builds, and later deploys would have had to wait for it. A joining partition has no other
+state, so each replica takes any later checkpoint's catalog from partition 0.
+
+The design never used a number twice, so that an old folder could not pass for a new one. But every client and tool assumes partitions from 0 up. A returning number has a new first watermark, so an old folder is just an old disk.
+Half of the simulator's removed replicas keep their folders. Watermarks were judged for a lane's partitions together, which is unsafe once one writer knows of more partitions than another. Each now rests on its own.
+
+Addresses are not in the configuration, which goes to every partition at each change. A new replica claims its name as a replacement does, which also fences an earlier machine of that name.
+
+Registrars cannot change, so those of a retired partition keep running. Changing them is a change of quorum that a sequencer on an old disk would not know of.
+
+## The slot map
+
+A flat map takes 16 KB or more, and a resize changes it several times a second. It is encoded as runs, in the order in which the first map dealt the slots. From 2 partitions to 16, then 4, then 1, the whole
+configuration stays under 1,000 bytes.
+
+## The pause
+
+[The guide](../docs/resizing.md#what-it-costs) has the simulator's figures. The longest wait grows by 10 to 15 ms with 1 ms between nodes, which is a loan, its return and the handover. With 512 slots
+in a move, p99 over trades and claims together rose from 21 to 33 ms. So the default is 128, at which trades' p99 is 23 ms and claims' 30 ms.
