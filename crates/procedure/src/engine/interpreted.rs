@@ -3,7 +3,7 @@
 use wasmi::{
     Caller, CompilationMode, Config, Engine, Error, Linker, Memory, ResourceLimiter, Store,
     TrapCode, TypedFunc,
-    errors::{ErrorKind, LimiterError, MemoryError, TableError},
+    errors::{ErrorKind, InstantiationError, LimiterError, MemoryError, TableError},
 };
 
 use super::{Entries, Trap};
@@ -60,8 +60,14 @@ impl Module {
         let exports = exports.map_err(|error| {
             host.growth.assert_has_memory();
             assert_has_memory(&error);
-            // The API refuses to deploy such a module, so no outcome has the interpreter's words.
-            host.stop.take().unwrap_or_else(|| Stop::trap(error))
+            host.stop.take().unwrap_or_else(|| match error.kind() {
+                // The interpreter's words for this differ from one process to the next.
+                ErrorKind::Instantiation(InstantiationError::ElementSegmentDoesNotFit {
+                    ..
+                }) => Stop::trap("out of bounds table access"),
+                // The API refuses to deploy such a module, so no outcome has these words.
+                _ => Stop::trap(error),
+            })
         })?;
         store.data_mut().1 = exports.get_memory(&store, meter::MEMORY);
         Ok(Instance { store, exports, entries: Entries(Vec::new()) })

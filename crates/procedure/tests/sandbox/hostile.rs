@@ -28,6 +28,7 @@ fn what_cannot_be_run_safely_is_refused_with_the_reason() {
             format!(r#"(import "lockstep/meter" "pay" (func (param i32))) {F}"#),
             "not a host function",
         ),
+        (format!("{F} (table 0 funcref) (elem (i32.const 0) 0)"), "out of bounds table access"),
         (format!("{F} (func (return_call 0))"), "tail calls"),
         (format!("{F} (func (result i32 i32) unreachable)"), "multi-value"),
         (format!("{F} (func (local v128))"), "SIMD"),
