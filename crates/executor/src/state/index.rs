@@ -3,68 +3,148 @@
 //! It is split into shards and keeps each entry's hash, so that growing it moves a small part at a
 //! time and touches nothing else: a table of millions must not pause checkout to rehash. The shards
 //! differ in size, or they would all grow at the same moment, and on all three replicas.
+//!
+//! A table of millions is not in the processor's cache, so a shard is laid out for one miss, at an address
+//! that can be [prefetched](Index::prefetch). It is an ordered hash table. An entry's *rank* is its
+//! scrambled hash, and its *home* is the place in proportion to that rank.
+//!
+//! Invariant: a shard's entries ascend by rank. Each is at or after its home, with no free place between.
 
-use hashbrown::HashTable;
+use crate::prefetch::prefetch;
 
 const SHARDS: usize = 256;
+/// The rank of a free place. It is above all others, so it ends every search.
+const FREE: u32 = u32::MAX;
+/// Most searches and insertions stay within this many places of the home.
+const NEARBY: usize = 6;
 
 pub struct Index<T> {
-    shards: Vec<HashTable<(u32, T)>>,
+    shards: Box<[Shard<T>; SHARDS]>,
+    /// Odd, and unknown to callers, who could otherwise choose ids that all have nearby homes.
+    scrambler: u32,
 }
 
-impl<T: Copy + Eq> Index<T> {
-    pub fn new() -> Index<T> {
-        Index { shards: (0..SHARDS).map(|_| HashTable::new()).collect() }
+#[derive(Default)]
+struct Shard<T> {
+    /// Ranks and values. The last entries may have been pushed beyond the homes.
+    places: Vec<(u32, T)>,
+    homes: u32,
+    len: u32,
+}
+
+impl<T: Copy + Default + Eq> Index<T> {
+    pub fn new(seed: u64) -> Index<T> {
+        let scrambler = lockstep_model::message::fingerprint(&seed.to_le_bytes()) as u32 | 1;
+        Index { shards: Box::new(std::array::from_fn(|_| Shard::default())), scrambler }
+    }
+
+    /// Starts fetching the memory that finding or inserting this hash will use.
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        let (shard, rank) = self.split(hash);
+        let shard = &self.shards[shard];
+        if let Some(nearby) = shard.places[shard.home(rank)..].first_chunk::<NEARBY>() {
+            prefetch(nearby);
+        }
     }
 
     #[inline]
-    pub fn find(&self, hash: u64, mut is_it: impl FnMut(T) -> bool) -> Option<T> {
-        let (shard, short) = split(hash);
-        let found =
-            self.shards[shard].find(spread(short), |&(s, value)| s == short && is_it(value));
-        found.map(|&(_, value)| value)
+    pub fn find(&self, hash: u64, is_it: impl FnMut(T) -> bool) -> Option<T> {
+        let (shard, rank) = self.split(hash);
+        self.shards[shard].find(rank, is_it).map(|(_, value)| value)
     }
 
     #[inline]
     pub fn insert(&mut self, hash: u64, value: T) {
-        let (shard, short) = split(hash);
-        let table = &mut self.shards[shard];
-        if table.len() == table.capacity() {
-            rebuild(table);
-        }
-        table.insert_unique(spread(short), (short, value), |entry| spread(entry.0));
+        let (shard, rank) = self.split(hash);
+        self.shards[shard].insert(rank, value);
     }
 
     /// Removes the entry, and says whether it was there.
     #[inline]
     pub fn remove(&mut self, hash: u64, value: T) -> bool {
-        let (shard, short) = split(hash);
-        let entry = self.shards[shard].find_entry(spread(short), |e| *e == (short, value));
-        entry.map(|entry| entry.remove()).is_ok()
+        let (shard, rank) = self.split(hash);
+        let shard = &mut self.shards[shard];
+        shard.find(rank, |it| it == value).map(|(at, _)| shard.remove(at)).is_some()
+    }
+
+    /// A hash's shard and rank. The first shard gets twice the share of the last.
+    #[inline]
+    fn split(&self, hash: u64) -> (usize, u32) {
+        let even = (hash >> 48) as usize;
+        let bent = (2 * even + ((even * even) >> 16)) / 3;
+        ((bent * SHARDS) >> 16, (hash as u32).wrapping_mul(self.scrambler).min(FREE - 1))
     }
 }
 
-/// Removals leave marks that fill a table too. By itself it would then double, even if half empty.
-#[cold]
-fn rebuild<T>(table: &mut HashTable<(u32, T)>) {
-    let room = table.len() + table.len() / 8 + 8;
-    for entry in std::mem::replace(table, HashTable::with_capacity(room)) {
-        table.insert_unique(spread(entry.0), entry, |entry| spread(entry.0));
+impl<T: Copy + Default> Shard<T> {
+    #[inline]
+    fn home(&self, rank: u32) -> usize {
+        ((u64::from(rank) * u64::from(self.homes)) >> 32) as usize
     }
-}
 
-/// The first shard gets twice the share of the last.
-#[inline]
-fn split(hash: u64) -> (usize, u32) {
-    let even = (hash >> 48) as usize;
-    let bent = (2 * even + ((even * even) >> 16)) / 3;
-    ((bent * SHARDS) >> 16, hash as u32)
-}
+    #[inline]
+    fn find(&self, rank: u32, mut is_it: impl FnMut(T) -> bool) -> Option<(usize, T)> {
+        let mut at = self.home(rank);
+        loop {
+            let &(other, value) = self.places.get(at).filter(|(other, _)| *other <= rank)?;
+            if other == rank && is_it(value) {
+                return Some((at, value));
+            }
+            at += 1;
+        }
+    }
 
-/// The table takes its bucket from the low bits and its tag from the high ones.
-#[inline]
-pub fn spread(short: u32) -> u64 {
-    u64::from(short) << 32 | u64::from(short)
+    #[inline]
+    fn insert(&mut self, rank: u32, value: T) {
+        if self.len >= self.homes / 4 * 3 {
+            self.grow();
+        }
+        self.len += 1;
+        let (home, mut carried) = (self.home(rank), (rank, value));
+        for place in self.places[home..].iter_mut().skip_while(|(other, _)| *other <= rank) {
+            carried = std::mem::replace(place, carried);
+            if carried.0 == FREE {
+                return;
+            }
+        }
+        self.push(carried);
+    }
+
+    /// Closes the gap, so that removals leave no marks and churn never makes a shard grow.
+    fn remove(&mut self, mut at: usize) {
+        while let Some(&next) = self.places.get(at + 1)
+            && next.0 != FREE
+            && self.home(next.0) <= at
+        {
+            (self.places[at], at) = (next, at + 1);
+        }
+        self.places[at].0 = FREE;
+        self.len -= 1;
+    }
+
+    /// Leaves it half full. The entries keep their order, so this is one pass over both tables.
+    #[cold]
+    fn grow(&mut self) {
+        self.homes = 2 * self.len + 8;
+        let free = vec![(FREE, T::default()); self.homes as usize + NEARBY];
+        let (old, mut at) = (std::mem::replace(&mut self.places, free), 0);
+        for entry in old.into_iter().filter(|(rank, _)| *rank != FREE) {
+            at = self.home(entry.0).max(at);
+            match self.places.get_mut(at) {
+                Some(place) => *place = entry,
+                None => self.push(entry),
+            }
+            at += 1;
+        }
+    }
+
+    #[cold]
+    fn push(&mut self, entry: (u32, T)) {
+        // By itself the vector would double.
+        self.places.reserve_exact(1);
+        self.places.push(entry);
+    }
 }
 
 #[cfg(test)]
@@ -72,16 +152,36 @@ mod tests {
     use super::*;
 
     #[test]
+    fn it_agrees_with_a_set_when_hashes_collide_and_crowd_the_end_of_a_shard() {
+        let (mut rng, mut set) = (fastrand::Rng::with_seed(1), std::collections::BTreeSet::new());
+        let mut index = Index { scrambler: 1, ..Index::new(0) };
+        let hash = |value: u32| match value % 3 {
+            0 => u64::from(u32::MAX - value / 9),
+            1 => u64::from(value / 9),
+            _ => u64::from(value.wrapping_mul(0x9e37_79b9)),
+        };
+        for _ in 0..50_000 {
+            let (value, sought) = (rng.u32(..600), rng.u32(..600));
+            if rng.bool() {
+                assert_eq!(index.remove(hash(value), value), set.remove(&value));
+            } else if set.insert(value) {
+                index.insert(hash(value), value);
+            }
+            assert_eq!(index.find(hash(sought), |it| it == sought), set.get(&sought).copied());
+        }
+    }
+
+    #[test]
     fn it_grows_a_little_at_a_time_and_not_at_all_under_churn() {
         const LIVE: u32 = 400_000;
         let hash = |number: u32| lockstep_model::message::fingerprint(&number.to_le_bytes());
-        let bytes = |index: &Index<u32>| index.shards.iter().map(HashTable::allocation_size).sum();
-        let (mut index, mut sizes) = (Index::new(), Vec::<usize>::new());
+        let places = |index: &Index<u32>| index.shards.iter().map(|it| it.places.capacity()).sum();
+        let (mut index, mut sizes) = (Index::new(1), Vec::<usize>::new());
         for number in 0..10 * LIVE {
             index.insert(hash(number), number);
             number.checked_sub(LIVE).inspect(|&old| _ = index.remove(hash(old), old));
             if number % (LIVE / 40) == 0 {
-                sizes.push(bytes(&index));
+                sizes.push(places(&index));
             }
         }
         assert!(sizes[20..].windows(2).all(|pair| pair[1] < pair[0] * 11 / 10), "{sizes:?}");

@@ -123,7 +123,7 @@ impl Cache {
     pub fn new(limit: usize, seed: u64) -> Cache {
         Cache {
             groups: Slab::new(),
-            index: Index::new(),
+            index: Index::new(seed),
             hasher: foldhash::fast::FixedState::with_seed(seed),
             bytes: 0,
             limit,
@@ -173,6 +173,7 @@ impl Cache {
     /// chain of cache misses; in separate passes over many tags, the processor overlaps them.
     pub fn warm<'a>(&self, tags: impl Iterator<Item = &'a [u8]>) {
         let hashes: SmallVec<[u64; 128]> = tags.map(|tag| self.hasher.hash_one(tag)).collect();
+        hashes.iter().for_each(|&hash| self.index.prefetch(hash));
         let places: SmallVec<[u32; 128]> =
             hashes.iter().filter_map(|&hash| self.index.find(hash, |_| true)).collect();
         let groups = || places.iter().map(|&at| &self.groups[at as usize]);

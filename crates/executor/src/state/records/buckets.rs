@@ -56,7 +56,7 @@ pub struct Buckets {
     encoded: Vec<u8>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Place {
     page: u32,
     offset: u32,
@@ -90,7 +90,7 @@ impl Buckets {
             page_bytes: settings.fragment_bytes,
             buckets: BTreeMap::new(),
             pages: Slab::new(),
-            index: Index::new(),
+            index: Index::new(settings.hash_key.of_record(&[]).0 as u64),
             open_from: LogTime::default(),
             forgotten_before: LogTime::default(),
             retired: StateHash::default(),
@@ -133,10 +133,9 @@ impl Buckets {
             .any(|(of, percent)| percent >= 100 && [Tenant::ANYONE, tenant].contains(&of))
     }
 
-    /// Whether the index has an entry like this id's. It only has that memory fetched.
     #[inline]
-    pub fn warm(&self, id: Digest) -> bool {
-        self.index.find(id.short(), |_| true).is_some()
+    pub fn prefetch(&self, id: Digest) {
+        self.index.prefetch(id.short());
     }
 
     /// The record of an id, and the last time at which it counts.

@@ -145,8 +145,8 @@ impl Records {
     /// Has the memory for these ids fetched, all at once.
     pub fn warm(&self, requests: impl Iterator<Item = Request>) {
         let warm = |it: &Request| {
-            self.buckets.warm(it.id)
-                | (it.kind.is_chosen() && self.receipts.may_have(ReceiptKey(it.slot, it.id)))
+            self.buckets.prefetch(it.id);
+            it.kind.is_chosen() && self.receipts.may_have(ReceiptKey(it.slot, it.id))
         };
         std::hint::black_box(requests.filter(warm).count());
     }

@@ -25,7 +25,6 @@ use super::filter::Filter;
 use crate::state::{
     CheckpointNumber, Load,
     checksum::{self, Checked},
-    index::spread,
     layout,
 };
 
@@ -399,4 +398,10 @@ pub fn scan_ids(snapshot: &dyn View, from: &[u8]) -> Result<ReceiptScan, Fault> 
 /// What a stored receipt adds to the state hash, or `None` if it is no receipt.
 pub fn hash_of_receipt(stored_key: &[u8], value: &[u8], hash_key: &HashKey) -> Option<StateHash> {
     Some(Receipt::decode(value).ok()?.hash(ReceiptKey::of_stored(stored_key)?, hash_key))
+}
+
+/// The table takes its bucket from the low bits and its tag from the high ones.
+#[inline]
+fn spread(short: u32) -> u64 {
+    u64::from(short) << 32 | u64::from(short)
 }
