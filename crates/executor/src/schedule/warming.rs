@@ -14,13 +14,14 @@ use crate::{prefetch::prefetch, state::State};
 /// How many tasks are warmed together.
 pub const GROUP: usize = 32;
 
-/// Warms the rows and records of these tasks.
-pub fn warm<'a>(state: &mut State, tasks: impl Iterator<Item = &'a Task> + Clone) {
-    state.records.warm(tasks.clone().filter_map(Task::own_request));
-    state.cache.warm(tasks.flat_map(Task::own_tags));
-}
-
 impl Scheduler {
+    /// Warms the rows and records of these tasks.
+    pub(super) fn warm<'a>(&self, tasks: impl Iterator<Item = &'a Task> + Clone) {
+        let State { cache, records, .. } = &self.performer.state;
+        cache.warm(tasks.clone().flat_map(Task::own_tags));
+        records.warm(tasks.filter_map(Task::own_request));
+    }
+
     /// Warms a queued task that is about to be attempted, unless that has been done, and with it the
     /// next ones. Those are the ready tasks, and then the ones behind it: of a drop's claims, only one is
     /// ready at a time.
@@ -62,7 +63,7 @@ impl Scheduler {
         tasks().for_each(prefetch);
         tasks().for_each(prefetch_vectors);
         self.performer.exchange.inbox.warm(tasks().flat_map(Task::needs));
-        warm(&mut self.performer.state, tasks());
+        self.warm(tasks());
     }
 }
 

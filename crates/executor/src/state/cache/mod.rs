@@ -16,16 +16,13 @@
 //! when no load, running or yet to start, can bring back an older value. A tag that has changed its form
 //! stays whole in the cache for as long as a load can find the old form.
 
-mod groups;
-mod lookahead;
-
 use std::{collections::BTreeMap, hash::BuildHasher};
 
-use groups::Groups;
 use lockstep_model::{
     Blob, Counters, Event, HashKey, Settings, Slot, blob, range::KeyRange, tag_of,
 };
-use lookahead::Lookahead;
+use slab::Slab;
+use smallvec::SmallVec;
 
 use super::{
     Load, Loaded, RowHashes, SlotSums, WriteBuffer,
@@ -36,6 +33,7 @@ use super::{
     loose::Loose,
     pack::{self, Pack, ShortKey},
 };
+use crate::prefetch::prefetch;
 
 /// In one turn, give or take a chapter of rows.
 const MAX_RELOCATED_BYTES: isize = 1 << 20;
@@ -56,7 +54,7 @@ pub enum Pin {
 }
 
 pub struct Cache {
-    groups: Groups,
+    groups: Slab<Group>,
     index: Index<u32>,
     hasher: foldhash::fast::FixedState,
     bytes: usize,
@@ -67,7 +65,6 @@ pub struct Cache {
     pub ceded_bytes: usize,
     /// A tag's keys tend to be used one after another.
     last_used: usize,
-    lookahead: Lookahead,
     /// Where eviction looks next.
     hand: usize,
     relocation: Relocation,
@@ -120,10 +117,12 @@ enum Contents {
     Loose(Box<Loose>),
 }
 
+const _: () = assert!(size_of::<Group>() <= 72, "a group is hardly more than a cache line");
+
 impl Cache {
     pub fn new(limit: usize, seed: u64) -> Cache {
         Cache {
-            groups: Groups::default(),
+            groups: Slab::new(),
             index: Index::new(seed),
             hasher: foldhash::fast::FixedState::with_seed(seed),
             bytes: 0,
@@ -131,7 +130,6 @@ impl Cache {
             pack_bytes: 0,
             ceded_bytes: 0,
             last_used: 0,
-            lookahead: Lookahead::default(),
             hand: 0,
             relocation: Relocation::default(),
             current: CheckpointNumber(1),
@@ -169,6 +167,21 @@ impl Cache {
 
     pub fn replaced_bytes(&self) -> usize {
         self.replaced_bytes
+    }
+
+    /// Has the memory of these tags fetched, all at once. One by one, each trade would wait for a
+    /// chain of cache misses; in separate passes over many tags, the processor overlaps them.
+    pub fn warm<'a>(&self, tags: impl Iterator<Item = &'a [u8]>) {
+        let hashes: SmallVec<[u64; 128]> = tags.map(|tag| self.hasher.hash_one(tag)).collect();
+        hashes.iter().for_each(|&hash| self.index.prefetch(hash));
+        let places: SmallVec<[u32; 128]> =
+            hashes.iter().filter_map(|&hash| self.index.find(hash, |_| true)).collect();
+        let groups = || places.iter().map(|&at| &self.groups[at as usize]);
+        groups().for_each(prefetch);
+        groups().for_each(|group| match &group.contents {
+            Contents::Packed(pack) => pack.prefetch(),
+            Contents::Loose(loose) => loose.rows.prefetch(),
+        });
     }
 
     #[inline]
@@ -402,11 +415,11 @@ impl Cache {
         counters.add(Event::Unpacked, std::mem::take(&mut self.unpacked));
         counters.add(Event::Repacked, std::mem::take(&mut self.repacked));
         let (settled, shed_above) = (self.settled(), self.shed_above());
-        for _ in 0..self.groups.places().min(max_steps) {
+        for _ in 0..self.groups.capacity().min(max_steps) {
             if self.bytes + self.ceded_bytes <= self.limit {
                 return;
             }
-            self.hand = (self.hand + 1) % self.groups.places();
+            self.hand = (self.hand + 1) % self.groups.capacity();
             let Some(group) = self.groups.get_mut(self.hand) else { continue };
             // The clock algorithm: a tag that was used since the hand last passed is spared once.
             let (recent, pin) = (std::mem::take(&mut group.recent), pin_of(&group.tag));
@@ -465,7 +478,7 @@ impl Cache {
                 group.tag = group.tag.relocated();
                 *owed_bytes -= (group.bytes() - group.contents.bytes()) as isize;
             }
-            (*at, *chapter, *last_covered) = ((*at + 1) % self.groups.places(), 0, None);
+            (*at, *chapter, *last_covered) = ((*at + 1) % self.groups.capacity(), 0, None);
         }
     }
 
@@ -490,7 +503,6 @@ impl Cache {
     #[inline]
     fn touch(&mut self, tag: &[u8]) -> Option<usize> {
         if self.groups.get(self.last_used).is_none_or(|group| !blob::equal(&group.tag, tag)) {
-            self.look_ahead();
             self.last_used = self.find(tag)?;
         }
         self.groups[self.last_used].recent = true;
