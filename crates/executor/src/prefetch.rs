@@ -1,5 +1,7 @@
 //! Asks the processor for memory ahead of its use.
 
+use smallvec::SmallVec;
+
 const LINE_BYTES: usize = 64;
 /// The processor notices a longer read by itself.
 const MAX_BYTES: usize = 8 * LINE_BYTES;
@@ -7,10 +9,43 @@ const MAX_BYTES: usize = 8 * LINE_BYTES;
 /// Starts fetching the beginning of `value` into the processor's cache, and does not wait for it.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let (start, bytes) =
-        (std::ptr::from_ref(value).cast::<i8>(), size_of_val(value).min(MAX_BYTES));
-    for offset in (0..bytes).step_by(LINE_BYTES).chain(bytes.checked_sub(1)) {
-        fetch_line(start.wrapping_add(offset));
+    if let (start, bytes @ 1..) = (std::ptr::from_ref(value).cast(), size_of_val(value)) {
+        fetch_line(start);
+        fetch_rest(start, bytes);
+    }
+}
+
+/// Fetches the lines after the first.
+#[inline(always)]
+fn fetch_rest(start: *const i8, bytes: usize) {
+    let last = bytes.min(MAX_BYTES).saturating_sub(1);
+    (1..last.div_ceil(LINE_BYTES))
+        .for_each(|line| fetch_line(start.wrapping_add(line * LINE_BYTES)));
+    fetch_line(start.wrapping_add(last));
+}
+
+/// Many values to be fetched together.
+///
+/// A prefetch does wait if its page is not in the TLB, and in a virtual machine that takes longer than the
+/// fetch. Only prefetches that are a few instructions apart wait at the same time. So the addresses are
+/// worked out first, and then one short loop touches each value's page.
+pub struct Burst(SmallVec<[(*const i8, usize); 128]>);
+
+impl Burst {
+    #[inline]
+    pub fn new() -> Burst {
+        Burst(SmallVec::new())
+    }
+
+    #[inline(always)]
+    pub fn add<T: ?Sized>(&mut self, value: &T) {
+        self.0.push((std::ptr::from_ref(value).cast(), size_of_val(value)));
+    }
+
+    pub fn fetch(&mut self) {
+        self.0.iter().for_each(|&(start, _)| fetch_line(start));
+        self.0.iter().for_each(|&(start, bytes)| fetch_rest(start, bytes));
+        self.0.clear();
     }
 }
 

@@ -5,12 +5,10 @@
 //! differ in size, or they would all grow at the same moment, and on all three replicas.
 //!
 //! A table of millions is not in the processor's cache, so a shard is laid out for one miss, at an address
-//! that can be [prefetched](Index::prefetch). It is an ordered hash table. An entry's *rank* is its
+//! that can be [prefetched](Index::nearby). It is an ordered hash table. An entry's *rank* is its
 //! scrambled hash, and its *home* is the place in proportion to that rank.
 //!
 //! Invariant: a shard's entries ascend by rank. Each is at or after its home, with no free place between.
-
-use crate::prefetch::prefetch;
 
 const SHARDS: usize = 256;
 /// The rank of a free place. It is above all others, so it ends every search.
@@ -38,14 +36,12 @@ impl<T: Copy + Default + Eq> Index<T> {
         Index { shards: Box::new(std::array::from_fn(|_| Shard::default())), scrambler }
     }
 
-    /// Starts fetching the memory that finding or inserting this hash will use.
+    /// The memory that finding or inserting this hash is likely to use.
     #[inline]
-    pub fn prefetch(&self, hash: u64) {
+    pub fn nearby(&self, hash: u64) -> &[(u32, T)] {
         let (shard, rank) = self.split(hash);
         let shard = &self.shards[shard];
-        if let Some(nearby) = shard.places[shard.home(rank)..].first_chunk::<NEARBY>() {
-            prefetch(nearby);
-        }
+        shard.places[shard.home(rank)..].get(..NEARBY).unwrap_or_default()
     }
 
     #[inline]

@@ -21,7 +21,7 @@ use super::{
     guarded::{Checksum, changed, check, checksum},
     layout,
 };
-use crate::prefetch::prefetch;
+use crate::prefetch::Burst;
 
 const HEADER_BYTES: usize = 3;
 const VALUE_LENGTH_BITS: u32 = 14;
@@ -149,8 +149,8 @@ impl Pack {
     }
 
     #[inline]
-    pub fn prefetch(&self) {
-        prefetch(&*self.memory);
+    pub fn prefetch(&self, burst: &mut Burst) {
+        burst.add(&*self.memory);
     }
 
     /// Moves the same bytes and checksum to new memory.

@@ -16,12 +16,14 @@
 //! when no load, running or yet to start, can bring back an older value. A tag that has changed its form
 //! stays whole in the cache for as long as a load can find the old form.
 
+mod groups;
+
 use std::{collections::BTreeMap, hash::BuildHasher};
 
+use groups::Groups;
 use lockstep_model::{
     Blob, Counters, Event, HashKey, Settings, Slot, blob, range::KeyRange, tag_of,
 };
-use slab::Slab;
 use smallvec::SmallVec;
 
 use super::{
@@ -33,7 +35,7 @@ use super::{
     loose::Loose,
     pack::{self, Pack, ShortKey},
 };
-use crate::prefetch::prefetch;
+use crate::prefetch::Burst;
 
 /// In one turn, give or take a chapter of rows.
 const MAX_RELOCATED_BYTES: isize = 1 << 20;
@@ -54,7 +56,7 @@ pub enum Pin {
 }
 
 pub struct Cache {
-    groups: Slab<Group>,
+    groups: Groups,
     index: Index<u32>,
     hasher: foldhash::fast::FixedState,
     bytes: usize,
@@ -117,12 +119,10 @@ enum Contents {
     Loose(Box<Loose>),
 }
 
-const _: () = assert!(size_of::<Group>() <= 72, "a group is hardly more than a cache line");
-
 impl Cache {
     pub fn new(limit: usize, seed: u64) -> Cache {
         Cache {
-            groups: Slab::new(),
+            groups: Groups::default(),
             index: Index::new(seed),
             hasher: foldhash::fast::FixedState::with_seed(seed),
             bytes: 0,
@@ -173,15 +173,18 @@ impl Cache {
     /// chain of cache misses; in separate passes over many tags, the processor overlaps them.
     pub fn warm<'a>(&self, tags: impl Iterator<Item = &'a [u8]>) {
         let hashes: SmallVec<[u64; 128]> = tags.map(|tag| self.hasher.hash_one(tag)).collect();
-        hashes.iter().for_each(|&hash| self.index.prefetch(hash));
+        let mut burst = Burst::new();
+        hashes.iter().for_each(|&hash| burst.add(self.index.nearby(hash)));
+        burst.fetch();
         let places: SmallVec<[u32; 128]> =
             hashes.iter().filter_map(|&hash| self.index.find(hash, |_| true)).collect();
-        let groups = || places.iter().map(|&at| &self.groups[at as usize]);
-        groups().for_each(prefetch);
-        groups().for_each(|group| match &group.contents {
-            Contents::Packed(pack) => pack.prefetch(),
+        places.iter().for_each(|&at| burst.add(self.groups.place(at as usize)));
+        burst.fetch();
+        places.iter().for_each(|&at| match &self.groups[at as usize].contents {
+            Contents::Packed(pack) => pack.prefetch(&mut burst),
             Contents::Loose(loose) => loose.rows.prefetch(),
         });
+        burst.fetch();
     }
 
     #[inline]
@@ -415,11 +418,11 @@ impl Cache {
         counters.add(Event::Unpacked, std::mem::take(&mut self.unpacked));
         counters.add(Event::Repacked, std::mem::take(&mut self.repacked));
         let (settled, shed_above) = (self.settled(), self.shed_above());
-        for _ in 0..self.groups.capacity().min(max_steps) {
+        for _ in 0..self.groups.places().min(max_steps) {
             if self.bytes + self.ceded_bytes <= self.limit {
                 return;
             }
-            self.hand = (self.hand + 1) % self.groups.capacity();
+            self.hand = (self.hand + 1) % self.groups.places();
             let Some(group) = self.groups.get_mut(self.hand) else { continue };
             // The clock algorithm: a tag that was used since the hand last passed is spared once.
             let (recent, pin) = (std::mem::take(&mut group.recent), pin_of(&group.tag));
@@ -478,7 +481,7 @@ impl Cache {
                 group.tag = group.tag.relocated();
                 *owed_bytes -= (group.bytes() - group.contents.bytes()) as isize;
             }
-            (*at, *chapter, *last_covered) = ((*at + 1) % self.groups.capacity(), 0, None);
+            (*at, *chapter, *last_covered) = ((*at + 1) % self.groups.places(), 0, None);
         }
     }
 

@@ -23,7 +23,10 @@ use lockstep_model::{
 use slab::Slab;
 use smallvec::SmallVec;
 
-use crate::state::{index::Index, layout};
+use crate::{
+    prefetch::Burst,
+    state::{index::Index, layout},
+};
 
 /// An index entry, at the table's average load.
 const INDEX_BYTES: usize = 24;
@@ -134,8 +137,8 @@ impl Buckets {
     }
 
     #[inline]
-    pub fn prefetch(&self, id: Digest) {
-        self.index.prefetch(id.short());
+    pub fn prefetch(&self, id: Digest, burst: &mut Burst) {
+        burst.add(self.index.nearby(id.short()));
     }
 
     /// The record of an id, and the last time at which it counts.

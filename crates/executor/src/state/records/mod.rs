@@ -31,6 +31,7 @@ use receipts::{Receipt, ReceiptKey, ReceiptTotals, Receipts};
 use serde::{Deserialize, Serialize};
 
 use super::{Load, Watch, checksum::Checked, layout};
+use crate::prefetch::Burst;
 
 /// A smaller outcome takes less memory than its way to the disk would.
 const MIN_SPILLED_BYTES: usize = 256;
@@ -144,11 +145,13 @@ impl Records {
 
     /// Has the memory for these ids fetched, all at once.
     pub fn warm(&self, requests: impl Iterator<Item = Request>) {
+        let mut burst = Burst::new();
         let warm = |it: &Request| {
-            self.buckets.prefetch(it.id);
+            self.buckets.prefetch(it.id, &mut burst);
             it.kind.is_chosen() && self.receipts.may_have(ReceiptKey(it.slot, it.id))
         };
         std::hint::black_box(requests.filter(warm).count());
+        burst.fetch();
     }
 
     /// The request's record, if it has one that counts for a task. The task must hold the id's lock.
