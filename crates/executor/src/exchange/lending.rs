@@ -75,7 +75,7 @@ impl Exchange {
         row_set.clear();
         if lend.portions.is_empty() {
             workspace.reset(lend.allowance);
-            if let Err(load) = lend.accesses.iter().try_for_each(|it| state.gather(it, workspace)) {
+            if let Err(load) = state.gather_all(&lend.accesses, workspace) {
                 return Err(state
                     .cold_rows(Some(load), lend.accesses.iter(), lend.allowance)
                     .into());

@@ -59,13 +59,39 @@ impl State {
     /// Puts the rows of one access in the workspace, or says what must be loaded first.
     #[inline]
     pub fn gather(&mut self, access: &Access, workspace: &mut Workspace) -> Result<(), Load> {
-        if workspace.overfull() {
-            return Ok(());
+        self.gather_all(std::slice::from_ref(access), workspace)
+    }
+
+    /// The same for each of these.
+    #[inline]
+    pub fn gather_all(
+        &mut self,
+        accesses: &[Access],
+        workspace: &mut Workspace,
+    ) -> Result<(), Load> {
+        let mut last = None::<cache::TagRows>;
+        for access in accesses {
+            let key = &access.key[..];
+            if access.is_deposit() {
+                workspace.declare_key(access, None);
+            } else if workspace.overfull() {
+                continue;
+            } else if access.prefix {
+                last = None;
+                self.gather_prefix(access, workspace)?;
+            } else {
+                let rows = match last {
+                    Some(rows) if rows.covers(key) => rows,
+                    _ => self.cache.rows_of(key)?,
+                };
+                workspace.declare_key(access, rows.get(key)?.map(Blob::from));
+                last = Some(rows);
+            }
         }
-        if !access.prefix {
-            workspace.declare_key(access, self.cache.get(&access.key)?.map(Blob::from));
-            return Ok(());
-        }
+        Ok(())
+    }
+
+    fn gather_prefix(&mut self, access: &Access, workspace: &mut Workspace) -> Result<(), Load> {
         if let Some(range) = access.range() {
             return self.gather_page(access, range, workspace);
         }

@@ -10,7 +10,7 @@
 //! with whole keys, so replicas need not agree on a tag's form.
 //!
 //! Invariants: a tag that has a stored pack has no other stored row, and is cached whole or not at all. A
-//! cached pack is checked before each use.
+//! cached pack is checked whenever a transaction turns to it, to read or to write.
 
 use std::{cmp::Ordering, ops::Range};
 
@@ -92,6 +92,12 @@ pub fn rows<'a>(
 }
 
 #[inline]
+pub fn get<'a>(pack: &'a [u8], key: ShortKey) -> Option<&'a [u8]> {
+    let is_it = |other: ShortKey| blob::equal(other.bytes, key.bytes) && other.side == key.side;
+    short_rows(pack).find(|row| is_it(row.0)).map(|row| row.1)
+}
+
+#[inline]
 fn short_rows(mut pack: &[u8]) -> impl Iterator<Item = (ShortKey<'_>, &[u8])> {
     std::iter::from_fn(move || {
         let (&[key_bytes, word @ ..], rest) = pack.split_first_chunk::<HEADER_BYTES>()?;
@@ -158,10 +164,28 @@ impl Pack {
         self.memory = Box::from(&self.memory[..]);
     }
 
+    /// Checks the pack once for any number of writes.
     #[inline]
-    pub fn get(&self, key: ShortKey) -> Option<&[u8]> {
-        let is_it = |other: ShortKey| blob::equal(other.bytes, key.bytes) && other.side == key.side;
-        short_rows(self.bytes()).find(|row| is_it(row.0)).map(|row| row.1)
+    pub fn edit(&mut self) -> Edit<'_> {
+        self.bytes();
+        Edit(self)
+    }
+}
+
+/// A pack that has just been checked. It gets its new checksum when this is dropped.
+pub struct Edit<'a>(&'a mut Pack);
+
+impl Drop for Edit<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        self.0.checksum = checksum(self.bytes());
+    }
+}
+
+impl Edit<'_> {
+    #[inline]
+    fn bytes(&self) -> &[u8] {
+        &self.0.memory[..self.0.len()]
     }
 
     /// Also gives the key's value.
@@ -179,7 +203,7 @@ impl Pack {
         (Place(start..start), None)
     }
 
-    /// Whether [`Pack::set`] can take this write. One that does not grow the pack always can, so a
+    /// Whether [`Edit::set`] can take this write. One that does not grow the pack always can, so a
     /// pack that was stored under a higher limit stays as it is.
     #[inline]
     pub fn can_set(
@@ -190,27 +214,27 @@ impl Pack {
         limit: usize,
     ) -> bool {
         let bytes = value.map_or(Some(0), |value| key.row_bytes(value));
-        bytes.is_some_and(|bytes| self.len() - place.0.len() + bytes <= limit.max(self.len()))
+        bytes.is_some_and(|bytes| self.0.len() - place.0.len() + bytes <= limit.max(self.0.len()))
     }
 
     /// Puts a row in the place that has just been located, or with `None` removes the one there.
     #[inline]
     pub fn set(&mut self, Place(old): Place, key: ShortKey, value: Option<&[u8]>) {
         let end = old.start + value.map_or(0, |value| HEADER_BYTES + key.bytes.len() + value.len());
-        let (old_length, length) = (self.len(), self.len() + end - old.end);
+        let (old_length, length) = (self.0.len(), self.0.len() + end - old.end);
         if end != old.end {
-            if length > self.memory.len() {
-                self.memory = copy(&self.memory[..old_length], room_for(length));
+            if length > self.0.memory.len() {
+                self.0.memory = copy(&self.0.memory[..old_length], room_for(length));
             }
-            self.memory.copy_within(old.end..old_length, end);
-            if self.memory.len() > 2 * room_for(length) {
-                self.memory = copy(&self.memory[..length], room_for(length));
+            self.0.memory.copy_within(old.end..old_length, end);
+            if self.0.memory.len() > 2 * room_for(length) {
+                self.0.memory = copy(&self.0.memory[..length], room_for(length));
             }
         }
         if let Some(value) = value {
-            write_row(&mut self.memory[old.start..end], key, value);
+            write_row(&mut self.0.memory[old.start..end], key, value);
         }
-        (self.length, self.checksum) = (length as u32, checksum(&self.memory[..length]));
+        self.0.length = length as u32;
     }
 }
 
@@ -241,7 +265,8 @@ mod tests {
             for key in keys.iter().rev().map(|key| key.as_bytes()) {
                 assert_eq!(tag_of(key), tag);
                 let short = ShortKey::of(tag, key);
-                pack.set(pack.locate(short).0, short, Some(key));
+                let mut edit = pack.edit();
+                edit.set(edit.locate(short).0, short, Some(key));
             }
             let found = rows(tag, pack.bytes()).map(|(key, value)| [key.to_vec(), value.to_vec()]);
             assert!(found.eq(keys.iter().map(|key| [key.as_bytes(); 2])));
@@ -262,8 +287,10 @@ mod tests {
                 Some(bit) => pack.length ^= 1 << bit,
             }
             pack.relocate();
-            assert!(unless_cache_changes(|| _ = pack.get(short(b"{ann}/coins"))).is_none());
-            assert!(unless_cache_changes(|| _ = pack.locate(short(b"{ann}/new"))).is_none());
+            assert!(
+                unless_cache_changes(|| _ = get(pack.bytes(), short(b"{ann}/coins"))).is_none()
+            );
+            assert!(unless_cache_changes(|| _ = pack.edit().locate(short(b"{ann}/new"))).is_none());
         }
     }
 }

@@ -16,14 +16,14 @@
 //! when no load, running or yet to start, can bring back an older value. A tag that has changed its form
 //! stays whole in the cache for as long as a load can find the old form.
 
+mod by_tag;
 mod groups;
 
 use std::{collections::BTreeMap, hash::BuildHasher};
 
+pub use by_tag::TagRows;
 use groups::Groups;
-use lockstep_model::{
-    Blob, Counters, Event, HashKey, Settings, Slot, blob, range::KeyRange, tag_of,
-};
+use lockstep_model::{Blob, Counters, Event, HashKey, Settings, Slot, range::KeyRange, tag_of};
 use smallvec::SmallVec;
 
 use super::{
@@ -33,7 +33,7 @@ use super::{
     index::Index,
     layout,
     loose::Loose,
-    pack::{self, Pack, ShortKey},
+    pack::{self, Pack},
 };
 use crate::prefetch::Burst;
 
@@ -65,8 +65,6 @@ pub struct Cache {
     pack_bytes: usize,
     /// The part of the limit that eviction keeps free for others.
     pub ceded_bytes: usize,
-    /// A tag's keys tend to be used one after another.
-    last_used: usize,
     /// Where eviction looks next.
     hand: usize,
     relocation: Relocation,
@@ -129,7 +127,6 @@ impl Cache {
             limit,
             pack_bytes: 0,
             ceded_bytes: 0,
-            last_used: 0,
             hand: 0,
             relocation: Relocation::default(),
             current: CheckpointNumber(1),
@@ -189,11 +186,14 @@ impl Cache {
 
     #[inline]
     pub fn get(&mut self, key: &[u8]) -> Result<Option<&[u8]>, Load> {
+        self.rows_of(key)?.get(key)
+    }
+
+    /// Finds and checks a key's tag once, for reading several of its keys.
+    #[inline]
+    pub fn rows_of<'key>(&mut self, key: &'key [u8]) -> Result<TagRows<'_, 'key>, Load> {
         let tag = tag_of(key);
-        match self.contents_of(tag, key)? {
-            Contents::Packed(pack) => Ok(pack.get(ShortKey::of(tag, key))),
-            Contents::Loose(loose) => loose.get(key),
-        }
+        Ok(TagRows::new(tag, self.contents_of(tag, key)?))
     }
 
     /// Fails as [`Cache::get`] would, but is quicker.
@@ -256,52 +256,6 @@ impl Cache {
             }
             Contents::Loose(loose) => loose.walk(range, visit),
         }
-    }
-
-    /// Changes a key that is in the cache. [`RowHashes::take_change`] gives what that does to the hashes.
-    #[inline]
-    pub fn write(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let tag = tag_of(key);
-        let at = self.touch(tag).expect("a key is gathered before it is written");
-        let slot = match self.open_pack {
-            Some((open, slot)) if open == at => slot,
-            _ => Slot::of_tag(tag),
-        };
-        self.groups[at].checkpoint_number = self.current;
-        if !self.write_packed(at, slot, (tag, key), value) {
-            self.write_loose(at, slot, key, value);
-        }
-    }
-
-    /// Changes nothing, and returns false, if the tag is loose or must become so.
-    #[inline]
-    fn write_packed(
-        &mut self,
-        at: usize,
-        slot: Slot,
-        (tag, key): (&[u8], &[u8]),
-        value: Option<&[u8]>,
-    ) -> bool {
-        let Contents::Packed(pack) = &mut self.groups[at].contents else { return false };
-        let short = ShortKey::of(tag, key);
-        let (place, old) = pack.locate(short);
-        if !pack.can_set(&place, short, value, self.pack_bytes) {
-            return false;
-        }
-        self.hashes.replace(slot, key, old, value);
-        let (old_length, before) = (pack.len(), pack.memory_bytes());
-        pack.set(place, short, value);
-        let after = pack.memory_bytes();
-        if after != before {
-            self.bytes = self.bytes + after - before;
-            self.relocation.note_allocated(after);
-        }
-        if self.open_pack.is_none_or(|(open, _)| open != at) {
-            self.close_pack();
-            self.open_pack = Some((at, slot));
-            self.replaced_bytes += old_length;
-        }
-        true
     }
 
     #[inline]
@@ -497,19 +451,16 @@ impl Cache {
 
     #[inline]
     fn find(&self, tag: &[u8]) -> Option<usize> {
-        let found = self
-            .index
-            .find(self.hasher.hash_one(tag), |at| blob::equal(&self.groups[at as usize].tag, tag));
+        let is_it = |at: u32| self.groups[at as usize].tag.is(tag);
+        let found = self.index.find(self.hasher.hash_one(tag), is_it);
         found.map(|at| at as usize)
     }
 
     #[inline]
     fn touch(&mut self, tag: &[u8]) -> Option<usize> {
-        if self.groups.get(self.last_used).is_none_or(|group| !blob::equal(&group.tag, tag)) {
-            self.last_used = self.find(tag)?;
-        }
-        self.groups[self.last_used].recent = true;
-        Some(self.last_used)
+        let at = self.find(tag)?;
+        self.groups[at].recent = true;
+        Some(at)
     }
 
     /// `key` is the key or prefix that is wanted from the tag.
