@@ -4,7 +4,7 @@
 //! for the last. A processor's vector registers can run sixteen such chains side by side. The `blake3` crate
 //! does that only for whole blocks of long inputs, so its compression function is repeated here.
 
-use crate::{HashKey, StateHash};
+use crate::{HashKey, StateHash, blob};
 
 const LANES: usize = 16;
 const BLOCK_BYTES: usize = 64;
@@ -34,19 +34,34 @@ impl<Label> HashBatch<Label> {
         &mut self,
         (key, value): (&[u8], &[u8]),
         label: Label,
+        done: impl FnMut(Label, StateHash),
+    ) {
+        self.push_parts([&HashKey::row_head(key), key, value], label, done);
+    }
+
+    /// The same for the hash of [`HashKey::of_record`].
+    #[inline]
+    pub fn push_record(&mut self, record: &[u8], label: Label, done: impl FnMut(Label, StateHash)) {
+        self.push_parts([HashKey::RECORD_HEAD, record], label, done);
+    }
+
+    #[inline(always)]
+    fn push_parts<const N: usize>(
+        &mut self,
+        parts: [&[u8]; N],
+        label: Label,
         mut done: impl FnMut(Label, StateHash),
     ) {
-        let head = HashKey::row_head(key);
-        let length = head.len() + key.len() + value.len();
-        if length > BLOCK_BYTES {
-            return done(label, self.key.of_row(key, value));
+        if parts.iter().map(|part| part.len()).sum::<usize>() > BLOCK_BYTES {
+            return done(label, self.key.hash(&parts));
         }
-        let lane = self.labels.len();
+        let (lane, mut length) = (self.labels.len(), 0);
         let block = &mut self.blocks[lane];
         *block = [0; BLOCK_BYTES];
-        block[..head.len()].copy_from_slice(&head);
-        block[head.len()..][..key.len()].copy_from_slice(key);
-        block[head.len() + key.len()..length].copy_from_slice(value);
+        for part in parts {
+            blob::copy(part, &mut block[length..]);
+            length += part.len();
+        }
         self.lengths[lane] = length as u32;
         self.labels.push(label);
         if self.labels.len() == LANES {

@@ -117,8 +117,8 @@ fn write_row(row: &mut [u8], ShortKey { side, bytes: key }: ShortKey, value: &[u
     let word = (side as u16) << VALUE_LENGTH_BITS | value.len() as u16;
     header[0] = key.len() as u8;
     header[1..].copy_from_slice(&word.to_le_bytes());
-    rest[..key.len()].copy_from_slice(key);
-    rest[key.len()..].copy_from_slice(value);
+    blob::copy(key, rest);
+    blob::copy(value, &mut rest[key.len()..]);
 }
 
 /// A cached pack.
@@ -279,7 +279,7 @@ mod tests {
         assert!(push(&mut bytes, b"{ann}/coins", b"12", 99));
         assert!(push(&mut bytes, b"{ann}/i/axe", b"sharp", 99));
         let short = |key| ShortKey::of(b"ann", key);
-        assert_eq!(Pack::new(&bytes).get(short(b"{ann}/i/axe")), Some(&b"sharp"[..]));
+        assert_eq!(get(Pack::new(&bytes).bytes(), short(b"{ann}/i/axe")), Some(&b"sharp"[..]));
         for bit in 0..8 * (bytes.len() + 4) {
             let mut pack = Pack::new(&bytes);
             match bit.checked_sub(8 * bytes.len()) {

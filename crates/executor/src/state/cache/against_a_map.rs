@@ -196,7 +196,9 @@ impl Story {
         self.queued.extend(cold.filter(|_| self.queued.len() < 6));
         assert_eq!(
             self.cache.bytes(),
-            self.cache.groups.iter().map(|it| it.1.bytes()).sum::<usize>()
+            (0..self.cache.groups.places())
+                .filter_map(|at| Some(self.cache.groups.get(at)?.bytes()))
+                .sum::<usize>()
         );
     }
 }

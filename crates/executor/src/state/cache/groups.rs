@@ -21,8 +21,8 @@ impl Groups {
         self.places.len()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.free.len() == self.places.len()
+    pub fn len(&self) -> usize {
+        self.places.len() - self.free.len()
     }
 
     #[inline]

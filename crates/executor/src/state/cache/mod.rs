@@ -384,7 +384,7 @@ impl Cache {
                 let group = self.groups.remove(self.hand);
                 self.index.remove(self.hasher.hash_one(&group.tag[..]), self.hand as u32);
                 self.bytes -= group.bytes();
-                assert!(self.bytes == 0 || !self.groups.is_empty(), "an empty cache has no bytes");
+                assert!(self.bytes == 0 || self.groups.len() > 0, "an empty cache has no bytes");
                 counters.count(Event::Evicted);
             } else if let Contents::Loose(loose) = &mut group.contents
                 && loose.outgrows(shed_above)

@@ -15,7 +15,7 @@
 use std::{collections::BTreeMap, ops::RangeBounds, time::Duration};
 
 use lockstep_model::{
-    Blob, Change, Digest, HashKey, LogTime, Settings, Slot, StateHash, Tenant,
+    Blob, Change, Digest, HashBatch, HashKey, LogTime, Settings, Slot, StateHash, Tenant,
     codec::{self, Raw},
     quota,
     txn::IdempotencyRecord,
@@ -57,6 +57,9 @@ pub struct Buckets {
     /// The last time at which one of those counts.
     pub slotless_until: Option<LogTime>,
     encoded: Vec<u8>,
+    /// Records whose hashes have yet to be added to their buckets, and to `change`.
+    unhashed: HashBatch<LogTime>,
+    pub change: StateHash,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -105,6 +108,8 @@ impl Buckets {
             slotless: 0,
             slotless_until: None,
             encoded: Vec::new(),
+            unhashed: HashBatch::new(settings.hash_key),
+            change: StateHash::default(),
         }
     }
 
@@ -149,13 +154,15 @@ impl Buckets {
         Some((decode(self.at(place)), self.pages[place.page as usize].until))
     }
 
-    /// Adds a record that counts through `until`, and returns its hash.
+    /// Adds a record that counts through `until`. [`Buckets::take_change`] gives its hash.
     #[inline]
-    pub fn insert(&mut self, record: &IdempotencyRecord, until: LogTime) -> StateHash {
+    pub fn insert(&mut self, record: &IdempotencyRecord, until: LogTime) {
         let mut encoded = std::mem::take(&mut self.encoded);
         encoded.clear();
         record.append_to(&mut encoded);
-        let (before, hash) = (self.buckets.len(), self.append(until, &encoded));
+        let before = self.buckets.len();
+        self.append(until, &encoded);
+        self.unhashed.push_record(&encoded, until, add_hash(&mut self.buckets, &mut self.change));
         // Left for the checkpoint, all the copying would fall in one long turn. The few buckets before a
         // new one still fill, since clients' dates trail the log's time.
         if self.buckets.len() > before
@@ -165,13 +172,25 @@ impl Buckets {
         }
         self.unstored_bytes += encoded.len();
         self.encoded = encoded;
-        hash
+    }
+
+    /// The hash of the records that have been inserted since the last call.
+    #[inline]
+    pub fn take_change(&mut self) -> StateHash {
+        self.finish_hashing();
+        std::mem::take(&mut self.change)
+    }
+
+    #[inline]
+    fn finish_hashing(&mut self) {
+        self.unhashed.flush(add_hash(&mut self.buckets, &mut self.change));
     }
 
     /// Adds a stored chunk. They must come in the order of their keys.
     pub fn restore(&mut self, until: LogTime, chunk: &[u8]) {
         for record in codec::each(chunk) {
-            self.append(until, record);
+            let hash = self.hash_key.of_record(record);
+            self.append(until, record).hash += hash;
         }
         let bucket = self.buckets.get_mut(&until).expect("no chunk is empty");
         bucket.chunks.push(bucket.chunked_bytes);
@@ -199,6 +218,7 @@ impl Buckets {
         is_locked: impl Fn((Digest, Tenant, Slot)) -> bool,
         mut on_dropped: impl FnMut(&[u8]),
     ) -> usize {
+        self.finish_hashing();
         let (mut from, mut count) = (LogTime::default(), 0);
         while self.closed_bytes > max_bytes
             && let Some((&until, bucket)) = self.buckets.range(from..self.open_from).next()
@@ -241,7 +261,8 @@ impl Buckets {
         self.changes.extend(bucket.chunks.iter().map(|&at| (layout::chunk_key(until, at), None)));
 
         for record in codec::each(&held) {
-            let hash = self.append(until, record);
+            let hash = self.hash_key.of_record(record);
+            self.append(until, record).hash += hash;
             self.retired -= hash;
         }
         self.unstored_bytes += held.len();
@@ -285,9 +306,10 @@ impl Buckets {
         }
     }
 
+    /// The caller adds the record's hash to the bucket.
     #[inline]
-    fn append(&mut self, until: LogTime, record: &[u8]) -> StateHash {
-        let ((id, tenant, slot), hash) = (head_of(record), self.hash_key.of_record(record));
+    fn append(&mut self, until: LogTime, record: &[u8]) -> &mut Bucket {
+        let (id, tenant, slot) = head_of(record);
         if let Some(older) = self.find(slot, id) {
             self.index.remove(id.short(), older);
         }
@@ -303,7 +325,6 @@ impl Buckets {
         let offset = u32::try_from(data.len()).expect("the page has room");
         codec::append(data, &Raw(record));
         bucket.bytes = *start + data.len();
-        bucket.hash += hash;
         self.index.insert(id.short(), Place { page, offset });
         if slot == IdempotencyRecord::NO_SLOT {
             self.slotless += 1;
@@ -313,7 +334,7 @@ impl Buckets {
         let bytes = record.len() + INDEX_BYTES;
         if until < self.open_from {
             self.closed_bytes += bytes;
-            return hash;
+            return bucket;
         }
         self.open_bytes += bytes;
         *self.tenant_bytes.entry(tenant).or_default() += bytes;
@@ -321,7 +342,7 @@ impl Buckets {
             Some((_, sum)) => *sum += bytes,
             None => bucket.tenant_bytes.push((tenant, bytes)),
         }
-        hash
+        bucket
     }
 
     #[inline]
@@ -333,6 +354,17 @@ impl Buckets {
     fn at(&self, Place { page, offset }: Place) -> &[u8] {
         codec::decode(&self.pages[page as usize].data[offset as usize..])
             .expect("an indexed record")
+    }
+}
+
+#[inline]
+fn add_hash(
+    buckets: &mut BTreeMap<LogTime, Bucket>,
+    change: &mut StateHash,
+) -> impl FnMut(LogTime, StateHash) {
+    |until, hash| {
+        buckets.get_mut(&until).expect("records are hashed before any eviction").hash += hash;
+        *change += hash;
     }
 }
 

@@ -205,7 +205,8 @@ impl Records {
                 && ends().is_none_or(|it| !(from..to).contains(&it)))
     }
 
-    /// Adds the record that a task has made, and returns its hash.
+    /// Adds the record that a task has made. Its hash is the sum of what this returns, and of what it adds
+    /// to the next [`Records::take_change`].
     #[inline]
     pub fn insert(
         &mut self,
@@ -228,7 +229,7 @@ impl Records {
     pub fn adopt(&mut self, record: IdempotencyRecord, kept: Kept) {
         let known = self.buckets.get(record.slot, record.id).map(|(_, until)| until);
         if !matches!(kept, Kept::Until(until) if known >= Some(until)) {
-            let hash = self.keep(record, kept, true);
+            let hash = self.whole_hash(|records| records.keep(record, kept, true));
             self.buckets.retired -= hash;
         }
     }
@@ -258,13 +259,31 @@ impl Records {
         if record.outcome.len() >= MIN_SPILLED_BYTES && is_full() {
             return self.spill(record, until);
         }
-        self.insert_until(&record, until)
+        self.buckets.insert(&record, self.settings.bucket_of(until));
+        StateHash::default()
+    }
+
+    /// The hash of the records that have been put aside since the last call, to be hashed together.
+    #[inline]
+    pub fn take_change(&mut self) -> StateHash {
+        self.buckets.take_change()
     }
 
     /// Adds a record that counts at least through `until`, and returns its hash.
     #[inline]
     pub fn insert_until(&mut self, record: &IdempotencyRecord, until: LogTime) -> StateHash {
-        self.buckets.insert(record, self.settings.bucket_of(until))
+        self.whole_hash(|Records { buckets, settings, .. }| {
+            buckets.insert(record, settings.bucket_of(until));
+            StateHash::default()
+        })
+    }
+
+    /// The hash of what `add` adds, of which nothing is left for [`Records::take_change`].
+    fn whole_hash(&mut self, add: impl FnOnce(&mut Records) -> StateHash) -> StateHash {
+        let earlier = self.take_change();
+        let hash = add(self) + self.take_change();
+        self.buckets.change = earlier;
+        hash
     }
 
     #[cold]

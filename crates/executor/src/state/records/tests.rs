@@ -34,6 +34,7 @@ fn flood(mut settings: Settings, count: u32, outcome_bytes: usize) {
     let (mut hash, mut stored) = (StateHash::default(), Vec::new());
     for half in [0..count / 2, count / 2..count] {
         half.map(request).for_each(|it| hash += records.insert(it, record(it, &outcome), at(0)));
+        hash += records.take_change();
         stored.extend(records.take_changes());
     }
     assert!(stored.is_sorted_by(|a, b| a.0 < b.0));
@@ -101,6 +102,7 @@ fn a_spilled_outcome_leaves_the_disk_with_its_stub() {
     let (outcome, mut hash) = (Blob::from(vec![7; 5000]), StateHash::default());
     let requests = (0..10).map(|number| request(number, IdKind::Dated(LogTime::default())));
     requests.clone().for_each(|it| hash += records.insert(it, record(it, &outcome), at(0)));
+    hash += records.take_change();
     assert!(records.bytes() < 11_000);
     assert!(
         requests.into_iter().all(|it| records.get(it, at(1)) == Ok(Some(record(it, &outcome))))
