@@ -66,7 +66,7 @@ fn generate(seed: u64) -> (Vec<u8>, u32) {
             None => format!("{ty}.const {} ", rng.i32(..) >> rng.u32(..32)),
         });
         format!(
-            r#"(func (export "f{number}") (param i32) (result i32) {} call {} {} call $checksum)"#,
+            r#"(func (export "procedure_{number}") (param i32) (result i32) {} call {} {} call $checksum)"#,
             arguments.collect::<String>(),
             number + 1,
             ty.results().iter().map(add).collect::<String>(),
@@ -142,7 +142,7 @@ fn random_modules_do_what_they_did_unmetered_for_no_more_fuel() {
         let (code, procedures) = generate(seed);
         let mut world = World::new(&code);
         compiled += u64::from(world.is_compiled());
-        for procedure in (0..procedures).map(|number| format!("f{number}")) {
+        for procedure in (0..procedures).map(|number| format!("procedure_{number}")) {
             let outcome = world.run(&procedure, "").map_err(|halt| match halt {
                 Halt::Abort(abort) => abort,
                 Halt::Undeclared(_) => unreachable!(),
