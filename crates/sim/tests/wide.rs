@@ -147,3 +147,21 @@ fn after_a_power_cut_of_everything_service_is_normal_again_while_the_load_goes_o
         market.world.settle();
     }
 }
+
+/// Replies are small and links are long here, so that the replay outlasts the wait for a stand-in.
+#[test]
+fn leaders_that_replay_a_long_log_do_not_stand_in_for_each_other() {
+    let mut scenario = Scenario::calm(1, Topology { lanes: 4, partitions: 4 });
+    let nodes = Vec::from_iter(scenario.topology.nodes());
+    scenario.settings = Settings { limit_divisor: 256, ..Settings::default() };
+    scenario.distance_us = 4 * MS;
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(12 * SECOND);
+    let stood_in = |world: &World| world.tally().counters.get(Event::StoodIn);
+    let before = stood_in(&world);
+    nodes.iter().for_each(|&node| world.crash(node, SECOND));
+    world.run_for(SECOND + MS);
+    world.demand_serving();
+    assert_eq!(stood_in(&world), before);
+}
