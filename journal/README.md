@@ -48,6 +48,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [simulated costs](simulated-costs.md) | work takes time in the simulator; bounds on memory; service during a fault; the crowd's collapse |
 | [hot keys](hot-keys.md) | bundles, renewals, direct loans, floods |
 | [contention](contention.md) | gateways name a contended set's host; two rounds; a cadence for bridges; what took a backlog for a failure |
+| [skew](skew.md) | busy players stay home and their crossings keep a cadence; a summary beside each crossing trade |
+| [states that feed themselves](self-feeding-states.md) | work that grew with an outage or a replay; where a power cut's seconds go |
 | [adds that commute](commuting-adds.md) | deposits: a fee wallet that joins no bundle, and a sum that cannot fail |
 | [stragglers](stragglers.md) | the epoch log against waiting for every lane; throttling; timeouts; coming back |
 | [overload](overload.md) | a window that follows the answers, and cheap refusals (superseded by gates) |

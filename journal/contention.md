@@ -1,5 +1,7 @@
 # Contention without a cliff
 
+[Skew](skew.md) supersedes what this says of Zipf loads, and of what each sequencer reads.
+
 ## The problem
 
 A lent key must go home before it can go to another host, and that trip is six hops. If the key is wanted in a different place more often than that, its queue grows
