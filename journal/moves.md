@@ -30,6 +30,9 @@ So a page is the slots *as of* the step before. The source notes each write with
 **Wrong guess.** That writes could be noted when their task finishes. A task that installs a page writes in several attempts. In a replay, those rows were noted under the next task to finish, as writes of a later
 move of the same slots. Seed 65 found that, the only failure in the first 200.
 
+Records whose window has ended stay behind, so the target must not say that such an id never ran. It first raised its one time for evicted records, for all its slots. A look-up of an earlier epoch that was still
+queued then got *unknown* too, in about one seed of 300. The time is now kept for each set of adopted slots.
+
 ## Requests that were routed by the old map
 
 The first design had gateways plan everything that names a moving slot, and expire older batches. But a look-up must run at its id's home, and the planner may bundle it elsewhere. Instead the assembler makes a

@@ -33,10 +33,10 @@ pub struct Oracle {
     pub ids: IdRules,
     /// By partition: the most memory that the records made so far can take.
     record_bytes: Vec<usize>,
-    /// By partition: when it last got slots, by a move or at the genesis.
+    /// By slot: when it last moved, or else the time of the genesis.
     adopted_at: Vec<LogTime>,
     /// The look-ups and recalls that came after their id's window, each with the id's partition. It is
-    /// `None` if the window ended before that last got slots, which bring no such records.
+    /// `None` if the window ended before the id's slot came there, which brings no such records.
     late_asks: HashMap<(NodeId, u64, u64, u32), Option<PartitionId>>,
     catalog: Catalog,
     /// Kept only for a world with backups.
@@ -81,7 +81,7 @@ impl Oracle {
         let current = Vec::from_iter(current_rows.iter().map(|&rows| rows + catalog.hash()));
         Oracle {
             placement,
-            adopted_at: vec![settings.genesis.time; topology.partitions.into()],
+            adopted_at: vec![settings.genesis.time; Slot::COUNT.into()],
             format: settings.genesis.format,
             ids: IdRules::new(settings.clone()),
             settings,
@@ -158,7 +158,9 @@ impl Oracle {
             BTreeSet::from_iter(Slot::all().map(owners).filter(|[old, new]| old != new))
         {
             self.record_bytes[new] = self.record_bytes[new].saturating_add(self.record_bytes[old]);
-            self.adopted_at[new] = time;
+        }
+        for slot in Slot::all().filter(|&slot| matches!(owners(slot), [old, new] if old != new)) {
+            self.adopted_at[usize::from(slot.0)] = time;
         }
         self.placement = placement.clone();
     }
@@ -228,7 +230,7 @@ impl Oracle {
                 (is_late, &txn.op, txn.read_write_set.request)
             {
                 let home = self.placement.partition_of_slot(it.slot);
-                let adopted_at = self.adopted_at[home.index()];
+                let adopted_at = self.adopted_at[usize::from(it.slot.0)];
                 let is_inherited = self.ids.window(&txn).is_some_and(|it| it.1 < adopted_at.millis);
                 self.late_asks.insert(copy, (!is_inherited).then_some(home));
             }

@@ -108,7 +108,7 @@ impl Part {
                 if !self.is_proven {
                     return Err(Pending::BetterPage);
                 }
-                site.state.records.forget_before(site.as_of.time);
+                site.state.records.forget_before(&of.slots, site.as_of.time);
                 site.counters.add(Event::SlotsAdopted, of.slots.len());
             }
             Action::Forget => self.notes = None,

@@ -22,8 +22,8 @@ mod tests;
 use buckets::Buckets;
 pub use buckets::{hash_of_chunk, slot_of_record};
 use lockstep_model::{
-    Blob, Change, Digest, ExecResult, IdKind, LogTime, Settings, Slot, StateHash, Tenant, Window,
-    Zone, codec,
+    Blob, Change, Digest, ExecResult, IdKind, LogTime, Settings, Slot, SlotSet, StateHash, Tenant,
+    Window, Zone, codec,
     store::{Fault, View},
     txn::{IdempotencyRecord, Op, Request},
 };
@@ -43,6 +43,7 @@ pub struct Records {
     settings: Settings,
     buckets: Buckets,
     pub receipts: Receipts,
+    adopted: Vec<(SlotSet, LogTime)>,
     pub watch: Watch<(IdempotencyRecord, Kept)>,
 }
 
@@ -66,6 +67,8 @@ pub struct RecordTotals {
     pub retired: StateHash,
     /// A dated id whose window ends before this may have run, though it has no record.
     pub forgotten_before: LogTime,
+    /// The same for the ids of some slots, which a move has brought at that time. No slot is here twice.
+    pub adopted: Vec<(SlotSet, LogTime)>,
     pub receipts: ReceiptTotals,
 }
 
@@ -105,7 +108,13 @@ impl Records {
         (buckets.retired, buckets.forgotten_before) = (totals.retired, totals.forgotten_before);
         let filter_bytes = settings.memory.receipt_filter_bytes;
         let receipts = Receipts::new(totals.receipts, filter_bytes, settings.hash_key);
-        Records { settings: settings.clone(), buckets, receipts, watch: Watch::NOTHING }
+        Records {
+            settings: settings.clone(),
+            buckets,
+            receipts,
+            adopted: totals.adopted,
+            watch: Watch::NOTHING,
+        }
     }
 
     /// Reads those of a stored checkpoint, whose log time is `now`.
@@ -126,7 +135,12 @@ impl Records {
 
     pub fn totals(&self) -> RecordTotals {
         let Buckets { retired, forgotten_before, .. } = self.buckets;
-        RecordTotals { retired, forgotten_before, receipts: self.receipts.totals().clone() }
+        RecordTotals {
+            retired,
+            forgotten_before,
+            adopted: self.adopted.clone(),
+            receipts: self.receipts.totals().clone(),
+        }
     }
 
     /// The memory of the records that cannot be evicted.
@@ -189,8 +203,10 @@ impl Records {
                 None
             }
             (Window::Ended(date), true) => {
-                let is_kept =
-                    self.settings.bucket_of(date + request_ttl) >= self.buckets.forgotten_before;
+                let adopted = self.adopted.iter().find(|(slots, _)| slots.contains(request.slot));
+                let until = self.settings.bucket_of(date + request_ttl);
+                let is_kept = until >= self.buckets.forgotten_before
+                    && adopted.is_none_or(|(_, at)| until >= *at);
                 Some(if is_kept { ExecResult::NeverRan } else { ExecResult::Evicted })
             }
         }
@@ -235,8 +251,12 @@ impl Records {
     }
 
     /// To be called when slots arrive at `time`. They bring no record that had stopped counting by then.
-    pub fn forget_before(&mut self, time: LogTime) {
-        self.buckets.forgotten_before = self.buckets.forgotten_before.max(time);
+    pub fn forget_before(&mut self, slots: &SlotSet, time: LogTime) {
+        for (earlier, _) in self.adopted.iter_mut().filter(|(earlier, _)| slots.overlaps(earlier)) {
+            *earlier = earlier.iter().filter(|&slot| !slots.contains(slot)).collect();
+        }
+        self.adopted.retain(|(slots, at)| !slots.is_empty() && *at > self.buckets.forgotten_before);
+        self.adopted.push((slots.clone(), time));
     }
 
     /// Whether a record that has [no slot](IdempotencyRecord::NO_SLOT), and so cannot move, still counts.
