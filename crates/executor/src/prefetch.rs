@@ -42,6 +42,12 @@ impl Burst {
         self.0.push((std::ptr::from_ref(value).cast(), size_of_val(value)));
     }
 
+    /// Its spare capacity too, since that may be about to be filled.
+    #[inline(always)]
+    pub fn add_buffer<T>(&mut self, items: &Vec<T>) {
+        self.0.push((items.as_ptr().cast(), items.capacity() * size_of::<T>()));
+    }
+
     pub fn fetch(&mut self) {
         self.0.iter().for_each(|&(start, _)| fetch_line(start));
         self.0.iter().for_each(|&(start, bytes)| fetch_rest(start, bytes));

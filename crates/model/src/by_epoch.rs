@@ -25,11 +25,16 @@ impl<T: Default> ByEpoch<T> {
     /// made by `sized_like` from that of the epoch before, so that it need not grow step by step.
     #[inline]
     pub fn place(&mut self, epoch: Epoch, sized_like: impl FnOnce(&T) -> T) -> &mut T {
-        if !self.tables.contains_key(&epoch) {
+        let is_newest = self.tables.last_key_value().is_some_and(|(&newest, _)| newest == epoch);
+        if !is_newest && !self.tables.contains_key(&epoch) {
             let table = self.get(epoch.back(1)).map(sized_like).unwrap_or_default();
             self.tables.insert(epoch, (self.period, table));
         }
-        let (written, table) = self.tables.get_mut(&epoch).expect("it is there now");
+        let entry = match is_newest {
+            true => self.tables.last_entry().map(|entry| entry.into_mut()),
+            false => self.tables.get_mut(&epoch),
+        };
+        let (written, table) = entry.expect("it is there now");
         *written = self.period;
         table
     }

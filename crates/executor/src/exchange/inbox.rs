@@ -40,12 +40,14 @@ use room::{Offer, Pool, is_small};
 use smallvec::SmallVec;
 
 use super::renewals::Renewals;
-use crate::{prefetch::prefetch, schedule::TaskId};
+use crate::{prefetch::Burst, schedule::TaskId};
 
 const ENCODED: &str = "a replica encoded this";
 
 /// Enough for an epoch of a drop. They take under a kilobyte each, which no budget counts.
 const MAX_SPARES: usize = 2048;
+/// How many are fetched into the processor's cache together.
+const WARM_SPARES: usize = 8;
 
 /// Iterates in an order that depends only on what was done to it, so that a seed replays.
 type Map<T> = IndexMap<LoanId, T, foldhash::fast::RandomState>;
@@ -181,7 +183,7 @@ impl Inbox {
                 continue;
             }
             if id == sent_as {
-                let mut holding = self.spares.pop().unwrap_or_default();
+                let mut holding = self.spare();
                 holding.row_set.decode_over(bytes).expect(ENCODED);
                 id.append_to(&mut self.taken, bytes);
                 self.hold(id, holding, Some(place));
@@ -273,9 +275,20 @@ impl Inbox {
         if place.is_some() {
             codec::with_encoded(&row_set, |encoded| id.append_to(&mut self.taken, encoded));
         }
-        let mut holding = self.spares.pop().unwrap_or_default();
+        let mut holding = self.spare();
         holding.row_set = row_set;
         self.hold(id, holding, place);
+    }
+
+    #[inline]
+    fn spare(&mut self) -> Box<Holding> {
+        if self.spares.len().is_multiple_of(WARM_SPARES) {
+            let (mut burst, mut next) = (Burst::new(), self.spares.rchunks(WARM_SPARES));
+            next.next().into_iter().flatten().for_each(|it| burst.add_buffer(&it.row_set.rows));
+            next.next().into_iter().flatten().for_each(|it| burst.add(&**it));
+            burst.fetch();
+        }
+        self.spares.pop().unwrap_or_default()
     }
 
     /// `place` is the row set's in `awaited`, if it has one.
@@ -332,11 +345,12 @@ impl Inbox {
 
     /// Has the memory of these row sets fetched, if they are here.
     pub fn warm(&self, ids: impl Iterator<Item = LoanId>) {
-        let holdings =
-            ids.filter_map(|id| self.here.get(&id)).inspect(|&holding| prefetch(&**holding));
-        for holding in SmallVec::<[_; 32]>::from_iter(holdings) {
-            prefetch(holding.rows());
-        }
+        let holdings = SmallVec::<[_; 64]>::from_iter(ids.filter_map(|id| self.here.get(&id)));
+        let mut burst = Burst::new();
+        holdings.iter().for_each(|holding| burst.add(&***holding));
+        burst.fetch();
+        holdings.iter().for_each(|holding| burst.add_buffer(&holding.row_set.rows));
+        burst.fetch();
     }
 
     /// Makes sure that a collection is here. It starts as a loan with no rows, so that its return

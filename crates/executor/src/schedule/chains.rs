@@ -20,6 +20,10 @@ use super::{
     task::Duty,
 };
 
+/// So many light tasks of a chain count as one against a turn's limit. Each turn of a drop's host sends a
+/// message to every lane and home, and no other partition is idle until those arrive.
+pub const FOLLOWERS_PER_TASK: usize = 4;
+
 /// The followers of one queued task. They are of its epoch, and there is at least one.
 pub struct Chain {
     /// Those of the task's locks that each follower needs.

@@ -15,12 +15,14 @@ use lockstep_model::{
 };
 
 use super::task::{Duty, Run, Task};
-use crate::prefetch::prefetch;
+use crate::prefetch::Burst;
 
 const ENCODED: &str = "a sequencer encoded this";
 
 /// Enough for an epoch of a drop. They take about a kilobyte each, which no budget counts.
 const MAX_SPARES: usize = 2048;
+/// How many are fetched into the processor's cache together.
+const WARM_SPARES: usize = 8;
 const MAX_SPARE_ACCESSES: usize = 8;
 
 /// Finished tasks, kept for their memory.
@@ -72,8 +74,11 @@ impl Moment {
     #[inline]
     #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
     fn reuse(self, spares: &mut Vec<Box<Task>>, new: impl FnOnce() -> Duty) -> Box<Task> {
-        if let [.., next_but_one, _, _] = &spares[..] {
-            prefetch(&**next_but_one);
+        if spares.len().is_multiple_of(WARM_SPARES) {
+            let (mut burst, mut next) = (Burst::new(), spares.rchunks(WARM_SPARES));
+            next.next().into_iter().flatten().for_each(|task| task.add_vectors_to(&mut burst));
+            next.next().into_iter().flatten().for_each(|task| burst.add(&**task));
+            burst.fetch();
         }
         let Some(mut task) = spares.pop() else { return Box::new(self.task(new())) };
         let Task { epoch, time, receipts_since, wall_ms, duty: _ } = &mut *task;

@@ -9,7 +9,10 @@ use lockstep_model::txn::Op;
 use smallvec::SmallVec;
 
 use super::{Scheduler, Task, TaskId, task::Duty};
-use crate::{prefetch::prefetch, state::State};
+use crate::{
+    prefetch::{Burst, prefetch},
+    state::State,
+};
 
 /// How many tasks are warmed together.
 pub const GROUP: usize = 32;
@@ -60,23 +63,28 @@ impl Scheduler {
             queued.followers().take(followers).for_each(|task| tasks.push(task));
         }
         let tasks = || tasks.iter().copied();
-        tasks().for_each(prefetch);
-        tasks().for_each(prefetch_vectors);
+        let mut burst = Burst::new();
+        tasks().for_each(|task| burst.add(task));
+        burst.fetch();
+        tasks().for_each(|task| task.add_vectors_to(&mut burst));
+        burst.fetch();
         self.performer.exchange.inbox.warm(tasks().flat_map(Task::needs));
         self.warm(tasks());
     }
 }
 
-#[inline]
-fn prefetch_vectors(task: &Task) {
-    match &task.duty {
-        Duty::Run(run) => {
-            prefetch(&run.txn.read_write_set.accesses[..]);
-            if let Op::Call { args, .. } = &run.txn.op {
-                prefetch(&args[..]);
+impl Task {
+    #[inline]
+    pub(super) fn add_vectors_to(&self, burst: &mut Burst) {
+        match &self.duty {
+            Duty::Run(run) => {
+                burst.add_buffer(&run.txn.read_write_set.accesses);
+                if let Op::Call { args, .. } = &run.txn.op {
+                    burst.add_buffer(args);
+                }
             }
+            Duty::Lend(lend) => burst.add_buffer(&lend.accesses),
+            Duty::Deposit(_) | Duty::Move(_) => {}
         }
-        Duty::Lend(lend) => prefetch(&lend.accesses[..]),
-        Duty::Deposit(_) | Duty::Move(_) => {}
     }
 }
