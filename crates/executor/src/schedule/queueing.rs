@@ -1,0 +1,216 @@
+//! What becomes of a task as it is admitted.
+//!
+//! It runs at once if it can. Otherwise it joins a [chain](super::chains), or takes [implicit](super::implicit)
+//! locks, or joins its lock queues. A loan that must queue behind another to the same host is renewed.
+
+use lockstep_model::{
+    Counters, Event, StateHash, Time,
+    slice::{Inherited, LoanId},
+};
+use smallvec::SmallVec;
+
+use super::{
+    Need, Queued, Scheduler, Sent, Task, TaskId, Turn,
+    decoding::Spares,
+    implicit::ImplicitLocks,
+    locks::{Blocked, Claims, Kind},
+    perform::Performer,
+    task::Duty,
+    warming,
+};
+
+impl Scheduler {
+    /// Takes up to `max` tasks of one epoch from `next`, runs those that can run now, and queues the
+    /// others. The hash history has counted them.
+    pub(super) fn take_in(
+        &mut self,
+        max: usize,
+        mut next: impl FnMut(&mut Spares) -> Option<Box<Task>>,
+        turn: &mut Turn,
+    ) -> usize {
+        let (mut group, mut count) = (std::mem::take(&mut self.group), 0);
+        loop {
+            let tasks = std::iter::from_fn(|| next(&mut self.spares));
+            group.extend(tasks.take(warming::GROUP.min(max - count)));
+            let Some(epoch) = group.first().map(|task| task.epoch) else { break };
+            count += group.len();
+            self.warm(group.iter().map(|task| &**task));
+            let (mut change, mut finished) = (StateHash::default(), 0);
+            for done in group.drain(..).filter_map(|task| self.run_or_queue(task, turn)) {
+                (change, finished) = (change + done, finished + 1);
+            }
+            self.count_finished(epoch, finished, change);
+        }
+        self.group = group;
+        count
+    }
+
+    /// Gives the task's change to the state hash, if it has finished.
+    fn run_or_queue(&mut self, task: Box<Task>, turn: &mut Turn) -> Option<StateHash> {
+        if let Some(ahead) = self.open_chain_for(&task) {
+            self.follow(ahead, task, turn);
+            return None;
+        }
+        let mut sent = Sent::Nothing;
+        let has_competitors = self.reveal_competitors(&task);
+        let is_free = (!has_competitors || self.would_get_locks(&task))
+            && !self.move_tasks.locks_any(|| task.own_slots());
+        // Changes to the catalog take no locks, so only running them at once keeps them in
+        // order. Reads of it must not wait for a checkpoint either: an operator needs them.
+        let attempt = ((self.can_run() || task.is_on_catalog()) && is_free)
+            .then(|| self.performer.attempt(&task, &mut sent, turn.runtime, turn.counters));
+        if let Some(Ok(change)) = attempt {
+            if !self.performer.deposits.is_empty() {
+                self.deposit_on_admission(&task, turn);
+            }
+            self.spares.keep(task);
+            return Some(change);
+        }
+        if has_competitors && let Some(ahead) = self.open_chain_before(&task) {
+            self.follow(ahead, task, turn);
+            return None;
+        }
+        turn.counters.count(Event::Queued);
+        let id = if is_free && !has_competitors && task.may_lock_implicitly() {
+            let implicit = self.lock_implicitly(TaskId(self.tasks.vacant_key()), &task);
+            let id = self.insert(task, sent, turn.now, turn.replaying);
+            self.tasks[id.0].implicit = implicit;
+            self.ready.push_back(id);
+            id
+        } else {
+            self.enqueue(task, sent, turn.now, turn.replaying, turn.counters)
+        };
+        // Another attempt would only find the same.
+        if let Some(Err(Need::RowSet(row_set))) = attempt
+            && self.ready.pop_back_if(|last| *last == id).is_some()
+        {
+            self.await_row_set(id, row_set);
+        }
+        None
+    }
+
+    #[inline]
+    fn would_get_locks(&self, task: &Task) -> bool {
+        let mut free = true;
+        task.for_each_lock(|name, mode| free = free && self.locks.is_free(name, mode));
+        free
+    }
+
+    /// Puts a task in its lock queues. None of its locks may be held implicitly.
+    pub(super) fn enqueue(
+        &mut self,
+        task: Box<Task>,
+        mut sent: Sent,
+        now: Time,
+        replaying: bool,
+        counters: &mut Counters,
+    ) -> TaskId {
+        self.chains.open = None;
+        let (id, mut locks) = (TaskId(self.tasks.vacant_key()), Claims::new());
+        task.for_each_lock(|name, mode| self.locks.claim(name, mode, &mut locks));
+        self.claim_slots(id, &task, &mut locks, counters);
+        let acquired = locks.iter().map(|&(lock, mode)| self.locks.acquire(lock, mode, id));
+        let blocked: SmallVec<[Blocked; 4]> = acquired.filter_map(Result::err).collect();
+        if sent == Sent::Nothing && self.renew(&task, &blocked) {
+            sent = Sent::Renewal;
+            counters.count(Event::Renewed);
+            let passes_reader = blocked.iter().any(|blocked| blocked.is_behind_reader);
+            counters.add(Event::RenewedPastReader, usize::from(passes_reader));
+        }
+        let (is_sum, deposit_keys) = (task.is_sum(), task.deposit_keys());
+        self.insert(task, sent, now, replaying);
+        let queued = &mut self.tasks[id.0];
+        (queued.locks, queued.ungranted) = (locks, blocked.len());
+        for key in deposit_keys {
+            self.expect_amount(id, key, now, counters);
+        }
+        if blocked.is_empty() && !is_sum {
+            self.ready.push_back(id);
+        }
+        id
+    }
+
+    /// Gives a task the vacant place, as yet with no locks.
+    #[inline]
+    fn insert(&mut self, task: Box<Task>, sent: Sent, now: Time, replaying: bool) -> TaskId {
+        self.expect_row_sets(&task, now, replaying);
+        self.performer.stopwatch.queued(&task, now);
+        // A sum's work has been counted with its depositors.
+        let (bytes, work) = (task.bytes(), if task.is_sum() { 0 } else { task.allowance().work() });
+        self.task_bytes += bytes;
+        self.task_work += u64::from(work);
+        self.queued_so_far += 1;
+        let id = TaskId(self.tasks.insert(Queued {
+            task,
+            bytes,
+            work,
+            order: self.queued_so_far,
+            locks: Claims::new(),
+            implicit: ImplicitLocks::new(),
+            chain: None,
+            ungranted: 0,
+            sums: SmallVec::new(),
+            granted: None,
+            sent,
+            stuck: false,
+            is_warm: false,
+            storable_bytes: 0,
+        }));
+        self.stuck.watch(id, self.queued_so_far, now);
+        if sent != Sent::Loan {
+            self.prefetch(id);
+        }
+        id
+    }
+
+    /// Row sets are expected from a task's admission, and not from when its locks are granted, so that
+    /// a lost one is asked for again while the task waits anyway.
+    #[inline]
+    pub(super) fn expect_row_sets(&mut self, task: &Task, now: Time, replaying: bool) {
+        let inbox = &mut self.performer.exchange.inbox;
+        let mut expect = |loan, from| inbox.expect(task.row_set(loan), from, now, replaying);
+        match &task.duty {
+            Duty::Run(run) => run.borrowing.awaited().for_each(|used| expect(used.loan, used.home)),
+            Duty::Lend(lend) if lend.returns() => expect(lend.loan, lend.host),
+            Duty::Move(it) if it.action.awaits_page() => {
+                expect(it.of.id.page(task.epoch).loan, it.of.source)
+            }
+            Duty::Lend(_) | Duty::Deposit(_) | Duty::Move(_) => {}
+        }
+    }
+
+    #[inline]
+    pub(super) fn await_row_set(&mut self, id: TaskId, row_set: LoanId) {
+        self.performer.stopwatch.awaits_loan(&self.tasks[id.0].task);
+        self.performer.exchange.inbox.wake_when_here(row_set, id);
+        self.let_arguments_be_stored(id);
+    }
+
+    /// Renews a loan that has to wait, if the last writer ahead of it on each of its locks is a loan
+    /// of that key to the same host. Readers in between change nothing.
+    fn renew(&mut self, task: &Task, blocked: &[Blocked]) -> bool {
+        let Some(lend) = task.renewable().filter(|_| !blocked.is_empty()) else { return false };
+        let written = blocked.iter().filter_map(|it| Some((it.lock, it.last_writer?)));
+        let inherited = written.map(|(lock, writer)| {
+            let ahead = &self.tasks[writer.0].task;
+            let earlier = ahead.renewable().filter(|earlier| earlier.host == lend.host)?;
+            let what = match self.locks.name_of(lock) {
+                (Kind::Key, key) => Inherited::Key(key.clone()),
+                (Kind::Request, _) if self.keeps_record(ahead, task) => Inherited::Record,
+                _ => return None,
+            };
+            Some((what, ahead.row_set(earlier.loan)))
+        });
+        let Some(inherited) = inherited.collect() else { return false };
+        let Performer { state, exchange, outgoing, .. } = &mut self.performer;
+        exchange.send_renewal(task, lend, inherited, state, outgoing)
+    }
+
+    /// Whether any record of its id that an unfinished task has, or makes, counts for `task` if it does
+    /// for the task `ahead` of it.
+    fn keeps_record(&self, ahead: &Task, task: &Task) -> bool {
+        let (_, oldest) = self.hash_history.sums().open().next().expect("a task is unfinished");
+        let lasts = |request| self.performer.state.records.lasts(request, oldest, task.time);
+        ahead.receipts_since == task.receipts_since && task.own_request().is_some_and(lasts)
+    }
+}
