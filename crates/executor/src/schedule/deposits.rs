@@ -32,7 +32,7 @@
 //! - Replicas may merge differently, so nothing that they send depends on it.
 
 use lockstep_model::{
-    Allowance, Amount, Blob, Counters, Epoch, Event, LogTime, Size, Slot, Tenant, Time, deposit,
+    Allowance, Amount, Blob, Counters, Epoch, Event, LogTime, Size, Tenant, Time, deposit,
     slice::{LoanId, Pooling, Slice},
     tag_of,
     txn::Access,
@@ -128,7 +128,6 @@ impl Scheduler {
             let cache = &mut self.performer.state.cache;
             if self.locks.is_free((Kind::Tag, tag_of(&key)), Mode::IntendExclusive)
                 && self.locks.is_free((Kind::Key, &key), Mode::Exclusive)
-                && !self.move_tasks.locks_any(|| [Slot::of_key(&key)].into_iter())
                 && let Ok(old) = cache.get(&key)
                 && !old.is_some_and(layout::is_large)
             {
