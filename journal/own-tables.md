@@ -15,7 +15,8 @@ A checkpoint's keys are random, so levels rewrite each entry about ten times, an
 - **A witness for each block.** The block ends with the next block's first key, so it proves absence by itself, and the index need not be trusted. Each line of a filter and each table's bounds have checksums that are checked at every use.
   A block is checked after use too, and its checksum is computed from a second copy. Tests flip bits in all of these. A cursor's own few variables are guarded only by checks of key order, where a witness for each key covered them too.
 - **The manifest is replaced whole.** That removed the copy of RocksDB's manifest tail, the second names of tables, and the compaction filter that slept.
-- **Snapshots hold files,** not versions of rows. Once they hold a tenth of the store, merges leave their tables alone.
+- **Snapshots hold files,** not versions of rows. Once they hold a tenth of the store, merges leave their tables alone. What is overwritten then stays until they end,
+  so a long snapshot costs as much disk as is written meanwhile. A starved donor with 600 MB of data reached 1.7 GB.
 
 ## The trial
 
@@ -65,7 +66,15 @@ One run on 32 cores, with one partition of 10 GB and 2,000 trades/s. Each replic
 
 Loading many items left the replica on the disk too far behind, and it had to fetch state. Admission follows the quickest replica, and an archive holds 2 GB.
 
-## Receipts
+### A replica that is behind
+
+- With large items nearly every row differed. Each reply ended early, so the recipient scanned its rows up to four times. Replacing them wrote 32 GB, where an empty replica wrote 11.
+  A recipient now empties its store if most of its first rows differ.
+- With many items few differed, and the comparison took 102 s with both sides about 60% busy, since two streams waited for each other's scans. Rows now have four streams, and a loose row's
+  weight serves as its digest, which halves the recipient's hashing.
+
+**Neither change was run at full size.** With 600 MB of large items, on an overloaded machine, the replica served after 10 s, and its transfer threads took 1.3 CPU-seconds. Without them it had not served after 34 s and 5.0 CPU-seconds,
+though a sibling was fetching too in that run. A donor that dies still makes the comparison begin again.
 
 160,000 trades/s on one partition of 200,000 players, in memory, with one run of each. Both were at the executor's limit, and refused 1% and 4%.
 

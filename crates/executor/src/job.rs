@@ -27,7 +27,7 @@ use crate::{
     running,
     schedule::{LoadTicket, StoredArguments, TaskId},
     state::{
-        CheckpointNumber, LoadGroup, Loaded,
+        CheckpointNumber, LoadGroup, Loaded, layout,
         receipts::{self, ReceiptScan, ReceiptTotals},
     },
 };
@@ -101,6 +101,8 @@ pub(crate) enum Work {
         weighs: bool,
         digest_scan: Option<DigestScan>,
     },
+    /// For a state transfer too: delete all but the mark that it is in progress.
+    Empty,
     Donate(Donation),
     Shelve(Shelving),
     Retrieve(Box<Retrieval>),
@@ -258,7 +260,11 @@ impl Job {
                     .transpose()?;
                 Product::Patched { stream, replaced, digest_scan }
             }
-            Work::Donate(donation) => Product::Donated(donation.to, donation.run()?),
+            Work::Empty => {
+                store.reset(layout::SUMMARY, checkpoint::TRANSFER_IN_PROGRESS)?;
+                Product::Patched { stream: 0, replaced: StateHash::default(), digest_scan: None }
+            }
+            Work::Donate(donation) => Product::Donated(donation.to, donation.run(hash_key)?),
             Work::Shelve(shelving) => Product::Shelved(shelving.run(&**store)),
             Work::Retrieve(retrieval) => Product::Retrieved(retrieval.run()),
             Work::Scrub(summary, view) => {

@@ -97,6 +97,16 @@ pub trait StateStore: View {
     /// The keys are strictly ascending. A store that has nothing within their range need never write them again.
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault>;
 
+    /// One commit that deletes everything, and writes this entry. No other commit may be under way.
+    fn reset(&self, key: &[u8], value: &[u8]) -> Result<(), Fault> {
+        let mut writes = BTreeMap::from([(Blob::from(key), Some(value))]);
+        self.scan(&[], &[u8::MAX], &mut |key, _| {
+            writes.entry(key.into()).or_default();
+            true
+        })?;
+        self.commit(&mut writes.iter().map(|(key, value)| (&key[..], *value)))
+    }
+
     /// How many more bytes of rows fit on the disk, beside what the store needs to go on working.
     fn room(&self) -> Result<u64, Fault>;
 

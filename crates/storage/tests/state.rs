@@ -169,6 +169,22 @@ fn tables_without_a_manifest_are_damaged() {
     assert!(matches!(TableStore::open(dir.path()), Err(Fault::Corrupt(_))));
 }
 
+#[test]
+fn a_reset_leaves_one_row_whatever_is_being_merged_and_leaves_snapshots_alone() {
+    let (dir, rng, mut rows) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(1), Rows::new());
+    let store = Arc::new(TableStore::open(dir.path()).unwrap());
+    for commits in 0..40 {
+        (0..commits).for_each(|_| commit_some(&store, &mut rows, rng));
+        let snapshot = store.clone().snapshot();
+        store.reset(b"only", b"this").unwrap();
+        assert_holds(&*snapshot, &rows, rng);
+        rows = Rows::from([("only".into(), "this".into())]);
+        assert_holds(&*store, &rows, rng);
+    }
+    drop(store);
+    assert_holds(&TableStore::open(dir.path()).unwrap(), &rows, rng);
+}
+
 fn put(store: &TableStore, key: &str) -> Result<(), Fault> {
     store.commit(&mut writes_of(&[(key.into(), Some("value".into()))]))
 }

@@ -103,9 +103,16 @@ pub fn weight_of(key: &[u8], value: &[u8], hash_key: &HashKey) -> StateHash {
     }
 }
 
-/// Tells stored rows apart.
-fn digest_of(key: &[u8], value: &[u8]) -> Digest {
-    Digest::of(&[&(key.len() as u32).to_le_bytes(), key, value])
+/// A digest that tells stored rows apart, and the row's weight if that has served as the digest. Only a loose row's
+/// can: a pack weighs as much as its rows would in the other form.
+fn digest_of(key: &[u8], value: &[u8], hash_key: &HashKey) -> (Digest, Option<StateHash>) {
+    let is_loose = layout::user_key(key).is_some_and(|it| !it.is_empty());
+    match is_loose.then(|| weight_of(key, value, hash_key)) {
+        Some(weight) if weight != StateHash::default() => {
+            (Digest(weight.0.to_le_bytes()), Some(weight))
+        }
+        _ => (Digest::of(&[&(key.len() as u32).to_le_bytes(), key, value]), None),
+    }
 }
 
 impl DigestScan {
@@ -117,7 +124,8 @@ impl DigestScan {
                 return false;
             }
             scanned += key.len() + value.len() + ROW_OVERHEAD_BYTES;
-            let (digest, weight) = (digest_of(key, value), weight_of(key, value, hash_key));
+            let (digest, weight) = digest_of(key, value, hash_key);
+            let weight = weight.unwrap_or_else(|| weight_of(key, value, hash_key));
             self.rows.push(Digests { key: key.into(), digest, weight });
             true
         })?;
@@ -126,7 +134,7 @@ impl DigestScan {
 }
 
 impl Donation {
-    pub fn run(self) -> Result<Rows, Fault> {
+    pub fn run(self, hash_key: &HashKey) -> Result<Rows, Fault> {
         let Donation { view, range, selection, chunk_bytes, mut reply, .. } = self;
         let mut sent = 0;
         match selection {
@@ -138,7 +146,7 @@ impl Donation {
                         reply.until = key.into();
                         return false;
                     }
-                    let digest = (!have.is_empty()).then(|| digest_of(key, value));
+                    let digest = (!have.is_empty()).then(|| digest_of(key, value, hash_key).0);
                     match digest.and_then(|digest| places.get(&digest)) {
                         Some(&place) => reply.kept[place] = true,
                         None => {

@@ -3,7 +3,8 @@
 //!
 //! The recipient turns its own store into the donor's, range by range, and receives only the rows
 //! that differ. So an old disk is cheaper to repair than an empty one, and if the donor dies, a
-//! transfer from the other sibling keeps what has been copied.
+//! transfer from the other sibling keeps what has been copied. But replacing a row costs more than copying
+//! it, and leaves a dead one to be merged away. So if most of the first rows differ, the recipient empties its store.
 //!
 //! Under load not even an archive lasts as long as a large copy takes, so the checkpoint that was
 //! offered may be useless by the end. A transfer therefore goes in *rounds*, each to a newer
@@ -16,7 +17,7 @@
 //! Invariant: a mixture of two states is never executed on. The store is marked unusable before the
 //! first change, and gets the donor's summary only once its rows add up to the donor's state hash.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use lockstep_model::{
@@ -33,12 +34,16 @@ use crate::{
 };
 
 /// Ranges that are copied side by side. Each has one request or job at a time.
-pub const STREAMS: usize = 9;
-/// Four of them are of rows, one of receipts, and the others of idempotency records.
-const ROW_BOUNDS: [&[u8]; 6] = [b"", &[0x20], &[0x40], &[0x60], layout::RECEIPTS, layout::RECORDS];
+pub const STREAMS: usize = 11;
+/// Four of them are of rows, two of large values, one of receipts, and the others of idempotency records.
+const ROW_BOUNDS: [&[u8]; 8] =
+    [b"", &[0x10], &[0x20], &[0x30], &[0x40], &[0x60], layout::RECEIPTS, layout::RECORDS];
 
 /// New rows from this many replies are committed together, since each commit leaves files that may last for good.
 const REPLIES_PER_COMMIT: usize = 4;
+
+/// A recipient empties its store only while it has received about this many replies: enough to judge by, and little to lose.
+const REPLIES_TO_JUDGE: Range<u64> = 8..64;
 
 /// Asks both siblings for a checkpoint, until one makes an offer.
 pub struct DonorSearch {
@@ -62,6 +67,8 @@ pub struct StateTransfer {
     hash: StateHash,
     streams: [Stream; STREAMS],
     stage: Stage,
+    /// Whether the streams are stopping, so that the store can be emptied.
+    starts_over: bool,
     /// Numbers the requests for rows. It starts at random, since replies can outlive a transfer.
     last_request: u64,
     /// When the donor last replied. On a slow link one reply waits behind all the others.
@@ -115,6 +122,8 @@ struct Stream {
     /// The last rows that were copied, while they are too few for a table. Only a stream that goes on copying has any.
     unstored: Vec<Change>,
     unstored_bytes: usize,
+    /// How many more of its own rows have differed from the donor's than have not.
+    surplus_differing: i64,
     step: Step,
 }
 
@@ -178,9 +187,11 @@ impl DonorSearch {
                 refreshed_at: context.now,
                 unstored: Vec::new(),
                 unstored_bytes: 0,
+                surplus_differing: 0,
                 step: Step::AtDisk,
             }),
             stage: Stage::Marking,
+            starts_over: false,
             last_request: session,
             heard: context.now,
             patched_at: context.now,
@@ -293,8 +304,7 @@ impl StateTransfer {
                 self.round = Round { may_end_early: knows_changes, ..round };
                 context.counters.add(Event::TransferFollowed, usize::from(knows_changes));
                 if !knows_changes {
-                    self.hash = StateHash::default();
-                    self.streams.iter_mut().for_each(|it| it.copied = it.start.clone());
+                    self.forget_copied();
                 }
                 self.begin_round(context);
             }
@@ -387,6 +397,7 @@ impl StateTransfer {
         let is_new_range = digest_scan.rows.is_empty();
         for (own, kept) in digest_scan.rows.into_iter().zip(kept).filter(|(own, _)| own.key < until)
         {
+            stream.surplus_differing += if kept { -1 } else { 1 };
             if kept {
                 self.hash += own.weight;
                 context.counters.count(Event::TransferReusedRows);
@@ -404,7 +415,8 @@ impl StateTransfer {
         let stops = has_many_changes && may_end_early && has_copied_enough;
         stream.unstored_bytes += bytes + writes.len() * size_of::<Change>();
         stream.unstored.append(&mut writes);
-        let goes_on = !stops || self.is_on_last_range();
+        self.starts_over |= self.mostly_differs(context.settings.fetch_chunk_bytes);
+        let goes_on = !self.starts_over && (!stops || self.is_on_last_range());
         // No checkpoint is taken during a transfer, so the streams have its memory.
         let Settings { fetch_chunk_bytes, memory, .. } = &context.settings;
         let max_bytes =
@@ -415,6 +427,15 @@ impl StateTransfer {
             (writes, stream.unstored_bytes) = (std::mem::take(&mut stream.unstored), 0);
         }
         self.patch(index, writes, false, goes_on, context);
+    }
+
+    /// Whether most rows have differed in every range that is left. Records say nothing of the rest, since they soon expire.
+    fn mostly_differs(&self, chunk_bytes: usize) -> bool {
+        let streams = self.streams[..ROW_BOUNDS.len() - 1].iter();
+        let left = streams.filter(|stream| stream.copied < stream.end);
+        self.round.number == 0
+            && REPLIES_TO_JUDGE.contains(&(self.received_bytes / chunk_bytes as u64))
+            && left.map(|stream| stream.surplus_differing).min() > Some(0)
     }
 
     /// Each newer checkpoint has new records at the end of the last range. Rounds that ended early
@@ -447,6 +468,13 @@ impl StateTransfer {
         }
     }
 
+    fn forget_copied(&mut self) {
+        self.hash = StateHash::default();
+        for stream in &mut self.streams {
+            (stream.copied, stream.surplus_differing) = (stream.start.clone(), 0);
+        }
+    }
+
     fn begin_round(&mut self, context: &mut Context) {
         self.stage = Stage::Copying;
         for stream in &mut self.streams {
@@ -459,6 +487,13 @@ impl StateTransfer {
     /// A long round is followed by another even if its checkpoint can still be replayed, because the
     /// restore takes time too. That stops once rounds no longer get much shorter.
     fn end_round(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.starts_over) {
+            context.counters.count(Event::TransferStartedOver);
+            self.forget_copied();
+            self.stage = Stage::Marking;
+            self.streams.iter_mut().for_each(|stream| stream.step = Step::AtDisk);
+            return context.start(Work::Empty);
+        }
         self.stage = Stage::AwaitingNewer(Pull::AT_ONCE, context.now);
         let Round { number, is_outdated, .. } = self.round;
         tracing::info!(number, is_outdated, "a round of the state transfer has ended");

@@ -32,12 +32,12 @@ const MAX_REST: Duration = Duration::from_millis(5);
 /// How often to look whether the readers of a retired table have finished.
 const RETIRED_INTERVAL: Duration = Duration::from_millis(20);
 
-/// It ends when the tree closes. A failure is left for the next commit to report.
+/// It ends once the tree says that it is stopping. A failure is left for the next commit to report.
 pub fn start(tree: Arc<Tree>) -> JoinHandle<()> {
     let compact = move || {
         // On Linux this changes the calling thread alone.
         _ = rustix::process::nice(NICENESS);
-        while !tree.is_closing.load(Relaxed) {
+        while !tree.is_stopping.load(Relaxed) {
             if let Err(fault) = work_or_wait(&tree) {
                 tree.state().failure.get_or_insert(fault);
                 return;
@@ -55,7 +55,7 @@ fn work_or_wait(tree: &Tree) -> Result<(), Fault> {
     let task = state.next_task(&tree.current());
     let Some(task) = task else {
         match state.retired_bytes() {
-            _ if tree.is_closing.load(Relaxed) => {}
+            _ if tree.is_stopping.load(Relaxed) => {}
             0 => drop(tree.changed.wait(state)),
             _ => drop(tree.changed.wait_timeout(state, RETIRED_INTERVAL)),
         }
@@ -100,7 +100,7 @@ fn step(tree: &Tree, family: usize, layer: usize, table_bytes: u64) -> Result<()
         worked_bytes += block::entry_bytes(entry);
         entries.advance()?;
         if worked_bytes >= BYTES_BETWEEN_RESTS {
-            if tree.is_closing.load(Relaxed) {
+            if tree.is_stopping.load(Relaxed) {
                 return Ok(());
             }
             if !tree.is_behind.load(Relaxed) && !tree.is_short.load(Relaxed) {

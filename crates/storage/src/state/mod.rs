@@ -31,7 +31,7 @@ mod writer;
 use std::{
     io,
     path::Path,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     thread::{self, JoinHandle},
     time::Duration,
 };
@@ -63,7 +63,7 @@ const WAIT_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct TableStore {
     tree: Arc<Tree>,
-    compaction: Option<JoinHandle<()>>,
+    compaction: Mutex<Option<JoinHandle<()>>>,
     read_limit: ReadLimit,
     change_log: ChangeFiles,
 }
@@ -86,8 +86,8 @@ impl TableStore {
 
     /// Like [`TableStore::open`], for a replica with these shares of memory.
     pub fn open_within(dir: &Path, memory: &Memory) -> Result<TableStore, Fault> {
-        let mut store = TableStore::without_compaction(dir, memory)?;
-        store.compaction = Some(compaction::start(store.tree.clone()));
+        let store = TableStore::without_compaction(dir, memory)?;
+        store.start_compaction();
         Ok(store)
     }
 
@@ -98,7 +98,7 @@ impl TableStore {
         let policy = Policy { checkpoint_bytes: memory.checkpoint_bytes as u64, room_bytes: 0 };
         let store = TableStore {
             tree: Arc::new(Tree::open(directory, policy)?),
-            compaction: None,
+            compaction: Mutex::default(),
             read_limit: ReadLimit::new(),
             change_log: ChangeFiles::open(&dir.join("changes"))?,
         };
@@ -109,6 +109,20 @@ impl TableStore {
     /// Runs one of a great many reads. They are [slowed down](read_limit) while compaction is behind.
     pub fn yield_to_compaction<T>(&self, read: impl FnOnce() -> T) -> T {
         if self.tree.is_behind.load(Relaxed) { self.read_limit.run(read) } else { read() }
+    }
+
+    fn start_compaction(&self) {
+        self.tree.is_stopping.store(false, Relaxed);
+        let thread = compaction::start(self.tree.clone());
+        *self.compaction.lock().expect("no thread has panicked") = Some(thread);
+    }
+
+    fn stop_compaction(&self) {
+        let state = self.tree.state();
+        self.tree.is_stopping.store(true, Relaxed);
+        self.tree.changed.notify_one();
+        drop(state);
+        _ = self.compaction.lock().expect("no thread has panicked").take().map(JoinHandle::join);
     }
 
     fn space(&self) -> Result<Space, Fault> {
@@ -182,11 +196,7 @@ impl TableStore {
 
 impl Drop for TableStore {
     fn drop(&mut self) {
-        let state = self.tree.state();
-        self.tree.is_closing.store(true, Relaxed);
-        self.tree.changed.notify_one();
-        drop(state);
-        _ = self.compaction.take().map(JoinHandle::join);
+        self.stop_compaction();
     }
 }
 
@@ -221,6 +231,19 @@ impl StateStore for TableStore {
             let mut runs = runs.into_iter();
             runs.try_for_each(|(family, (run, growth))| version.families[family].add(run, growth))
         })
+    }
+
+    fn reset(&self, key: &[u8], value: &[u8]) -> Result<(), Fault> {
+        let (run, _) = self.write(family_of(key), [(key, Some(value))].into_iter())?;
+        let growth = run::bytes_of(&run) as i64;
+        // A merge under way would bring its rows back.
+        self.stop_compaction();
+        let result = self.tree.change(|version| {
+            *version = Default::default();
+            version.families[family_of(key)].add(run, growth)
+        });
+        self.start_compaction();
+        result
     }
 
     fn room(&self) -> Result<u64, Fault> {

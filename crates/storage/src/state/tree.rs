@@ -30,7 +30,7 @@ pub struct Tree {
     /// Whether the [backlog](Backlog) is long, and whether the disk is short of room.
     pub is_behind: AtomicBool,
     pub is_short: AtomicBool,
-    pub is_closing: AtomicBool,
+    pub is_stopping: AtomicBool,
 }
 
 pub struct State {
@@ -55,8 +55,8 @@ impl Tree {
         let current = RwLock::new(Arc::new(manifest::load(&directory)?));
         let (failure, retired, leaving_bytes, earlier) = Default::default();
         let state = Mutex::new(State { policy, failure, retired, leaving_bytes, earlier });
-        let (changed, is_behind, is_short, is_closing) = Default::default();
-        Ok(Tree { directory, current, state, changed, is_behind, is_short, is_closing })
+        let (changed, is_behind, is_short, is_stopping) = Default::default();
+        Ok(Tree { directory, current, state, changed, is_behind, is_short, is_stopping })
     }
 
     pub fn current(&self) -> Arc<Version> {
