@@ -67,4 +67,5 @@ A mark is in the very transaction that repeats. Its price is that a key's writes
 - We expected mostly crossing traffic to be short only of cores. It was unstable too: the market was split over several hosts, and players too quiet to be seen joined those bundles in nearly every epoch.
 - **One market at Zipf 0.99 and 95% crossing is unsolved.** Its host would run 337,000 of the 400,000 trades, where the hottest key has 45,000. With four markets a host runs 88,000, against 37,000.
   Most such trades are linked through shared keys within one trip, and a key has one host in a round. More hosts need more trips for each beat.
+- Raising a host's capacity from 70,000 to 100,000 a second failed two tests of clustering, and was reverted.
 - A skewed load that starts at full rate with loans of 20 ms waits 0.6 s in its first second, and 0.35 s in its next.

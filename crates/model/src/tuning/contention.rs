@@ -27,7 +27,7 @@ impl ContentionTuning {
             max_sightings: base.limit(1 << 17, 256),
             remembered_keys: base.limit(1 << 18, 256),
             regroup_interval: base.report_interval * 5,
-            host_capacity: base.limit(100_000, 100) as u32,
+            host_capacity: base.limit(70_000, 100) as u32,
             max_cadence_wait: base.round_trip * 40 + base.epoch_interval * 3,
         }
     }
