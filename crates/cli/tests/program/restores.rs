@@ -18,6 +18,16 @@ use crate::{
     secure_shop::{MODULE, Shop},
 };
 
+const LOAD: &str = "--players 500 --rate 500 --cross 0.5 --fee 0.5 --warmup 0";
+
+/// Trades flow until this is dropped.
+fn trade(site: &Site) -> impl Sized + use<> {
+    let mut bench = site.watch(site.command(&format!("bench {LOAD} --seconds 600")));
+    let mut progress = BufReader::new(bench.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(progress.any(|line| line.starts_with("measuring")), "the benchmark did not start");
+    (bench, progress)
+}
+
 pub fn rows(site: &Site) -> Rows {
     parse(&site.expect(0, "export").out)
 }
@@ -44,10 +54,7 @@ fn coins(rows: &Rows) -> i64 {
 async fn a_cluster_that_loses_every_node_and_disk_under_load_serves_again() {
     let site = Site::new();
     let up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
-    let flags = "--players 500 --rate 500 --cross 0.5 --fee 0.5 --warmup 0";
-    let mut bench = site.watch(site.command(&format!("bench {flags} --seconds 600")));
-    let mut progress = BufReader::new(bench.0.stderr.take().unwrap()).lines().map(Result::unwrap);
-    assert!(progress.any(|line| line.starts_with("measuring")), "the benchmark did not start");
+    let bench = trade(&site);
     let all_coins = coins(&rows(&site));
     site.expect(0, "backup --to vault");
 
@@ -83,7 +90,7 @@ async fn a_cluster_that_loses_every_node_and_disk_under_load_serves_again() {
     let _up = site.up("up --dir shop --port PORT");
     let restored = rows(&site);
     assert_eq!((coins(&restored), &restored[&b"last"[..]][..]), (all_coins, &b"word"[..]));
-    assert_eq!(site.json(0, &format!("bench {flags} --seconds 1"))["checked"], true);
+    assert_eq!(site.json(0, &format!("bench {LOAD} --seconds 1"))["checked"], true);
 }
 
 #[tokio::test]
@@ -269,4 +276,32 @@ fn hosts_that_restore_in_turn_from_a_growing_backup_form_one_cluster() {
     site.expect(0, "put only here");
     old.expect(7, "get only");
     site.expect_error(&restore(&hosts[1]).replace("--dir ", "--dir new-"), "something runs at");
+}
+
+#[test]
+fn a_backup_and_exports_go_on_while_the_cluster_grows_and_shrinks() {
+    let site = Site::new();
+    let up = site.up("up --dir shop --partitions 1 --lanes 1 --port PORT");
+    let bench = trade(&site);
+    let all_coins = coins(&rows(&site));
+    let first = site.json(0, "backup --to vault")["epoch"].as_u64().unwrap();
+    for partitions in [3, 1, 2] {
+        let mut resize = site.spawn(&format!("resize --dir shop --partitions {partitions}"));
+        while resize.0.try_wait().unwrap().is_none() {
+            assert_eq!(coins(&rows(&site)), all_coins);
+        }
+        assert!(resize.0.wait().unwrap().success());
+    }
+    let last = site.json(0, "backup --to vault")["epoch"].as_u64().unwrap();
+    lose(&site, up, "shop");
+    drop(bench);
+
+    assert_eq!(site.json(0, "backup --check vault")["gaps"], Value::Array(Vec::new()));
+    for epoch in (0..8).map(|_| fastrand::u64(first..last)) {
+        site.expect(0, &format!("restore --from vault --dir shop --at {epoch}"));
+        fs::remove_dir_all(site.path("shop")).unwrap();
+    }
+    assert_eq!(site.json(0, "restore --from vault --dir shop")["partitions"], 2);
+    let _up = site.up("up --dir shop --port PORT");
+    assert_eq!(coins(&rows(&site)), all_coins);
 }

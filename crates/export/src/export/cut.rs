@@ -10,10 +10,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, future::join_all};
 use lockstep_client::{Answer, BackupError, ChangeReader, Client, Error, Snapshot};
-use lockstep_model::{Epoch, HashKey, NodeId, PartitionId, Placement, Slot, StateHash, Zone};
-use lockstep_portable::{SnapshotHead, blocks, entry::Kind, hash_from, unpack};
+use lockstep_model::{Epoch, HashKey, NodeId, PartitionId, Slot, StateHash, Zone};
+use lockstep_portable::{Shape, SnapshotHead, blocks, entry::Kind, hash_from, unpack};
 use tokio::time::{Instant, sleep};
 
 use super::{Opened, RENEWAL_PERIOD};
@@ -47,10 +47,26 @@ pub struct Base {
     pub snapshot: Arc<Snapshot>,
     pub hash_key: HashKey,
     pub slot_hashes: BTreeMap<Slot, StateHash>,
+    shape: Shape,
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("a partition has joined or retired")]
+struct Resized;
 
 /// Of the whole cluster, or `only` of one slot.
 pub async fn take(client: &Client, only: Option<Slot>, opened: &Opened) -> Result<Cut> {
+    loop {
+        match attempt(client, only, opened).await {
+            Err(error) if error.is::<Resized>() => {}
+            cut => return cut,
+        }
+        let useless = std::mem::take(&mut *opened.lock().unwrap());
+        join_all(useless.iter().map(|snapshot| snapshot.close())).await;
+    }
+}
+
+async fn attempt(client: &Client, only: Option<Slot>, opened: &Opened) -> Result<Cut> {
     let deadline = Instant::now() + PATIENCE;
     let leased = loop {
         match client.lease_recording().await {
@@ -58,9 +74,9 @@ pub async fn take(client: &Client, only: Option<Slot>, opened: &Opened) -> Resul
             leased => break leased?,
         }
     };
-    let owners = leased.config.unwrap_or_default().slot_owners.into_iter();
-    let owners = owners.map(|owner| PartitionId(owner as u16)).collect();
-    let placement = Placement::with_owners(client.topology(), owners);
+    let config = leased.config.unwrap_or_default();
+    let partitions = (0..config.partition_lanes.len() as u32).collect();
+    let shape = Shape { slot_owners: config.slot_owners, partitions, ..Shape::default() };
     let renew = async {
         loop {
             sleep(RENEWAL_PERIOD).await;
@@ -71,7 +87,7 @@ pub async fn take(client: &Client, only: Option<Slot>, opened: &Opened) -> Resul
         }
     };
     tokio::select! {
-        cut = take_since(client, Epoch(leased.epoch), &placement, only, opened) => cut,
+        cut = take_since(client, Epoch(leased.epoch), shape, only, opened) => cut,
         never = renew => never,
     }
 }
@@ -83,7 +99,7 @@ fn is_passing(error: &Error) -> bool {
 async fn take_since(
     client: &Client,
     since: Epoch,
-    placement: &Placement,
+    mut shape: Shape,
     only: Option<Slot>,
     opened: &Opened,
 ) -> Result<Cut> {
@@ -91,32 +107,40 @@ async fn take_since(
     let reports = client.statuses(STATUS_TIMEOUT).await.into_iter();
     let silent =
         BTreeSet::from_iter(reports.filter(|it| it.status.is_err()).map(|it| it.node.name));
-    let partitions = placement.topology().all_partitions();
-    // One after another, since each pause delays the loans of a zone.
-    for partition in
-        partitions.filter(|&it| only.is_none_or(|slot| placement.partition_of_slot(slot) == it))
-    {
+    let all = (0..Slot::COUNT).map(Slot);
+    let mut lacking = Vec::from_iter(all.filter(|&slot| only.is_none_or(|it| it == slot)));
+    // The proof needs a hash from each, even if it has no slots.
+    let mut unopened = Vec::from_iter(shape.hosts().filter(|_| only.is_none())).into_iter();
+    // One after another, since each pause delays the loans of a zone. A slot may meanwhile move to a partition that
+    // has had its turn, which then gives a second source.
+    while let Some(partition) = unopened.next().or_else(|| shape.owner(*lacking.first()?)) {
         let bases = open_bases(client, replicas(partition, &silent), since, opened).await;
         let bases =
             bases.with_context(|| format!("partition {} gives no snapshot", partition.0))?;
         for base in &bases {
+            ensure!(base.shape.partitions == shape.partitions, Resized);
+            shape.clone_from(&base.shape);
             let hash = base.slot_hashes.values().copied().sum();
             hashes.note(partition, base.snapshot.epoch(), Some(hash));
         }
-        sources.push(Source { partition, bases, slots: Vec::new() });
+        let is_owned =
+            |slot: &mut Slot| bases.iter().all(|it| it.shape.owner(*slot) == Some(partition));
+        let slots = lacking.extract_if(.., is_owned).collect();
+        sources.push(Source { partition, bases, slots });
     }
 
     let snapshots = || sources.iter().flat_map(|it| &it.bases).map(|base| &base.snapshot);
     let oldest = snapshots().min_by_key(|it| it.epoch()).expect("there is a partition").cursor();
     let mut epoch = snapshots().map(|it| it.epoch()).max().expect("there is a partition");
-    let partitions = placement.topology().all_partitions();
+    let partitions = shape.hosts();
     let mut logs = Vec::from_iter(partitions.map(|it| (it, client.changes(it, oldest.clone()))));
     logs.iter_mut().for_each(|(partition, log)| log.zone = replicas(*partition, &silent)[0].zone());
     let sorter = Sorter::new(CHANGES_IN_MEMORY_BYTES, &std::env::temp_dir());
     let found = Mutex::new((Changes::new(sorter), hashes));
     let mut deadline = None;
     let rows_hash = loop {
-        let reads = logs.iter_mut().map(|(partition, log)| follow(*partition, log, epoch, &found));
+        let reads =
+            logs.iter_mut().map(|(partition, log)| follow(*partition, log, epoch, &shape, &found));
         futures::stream::iter(reads).buffer_unordered(LOGS_AT_ONCE).try_collect::<()>().await?;
         let rows_hash = found.lock().unwrap().1.at(epoch).filter(|_| only.is_none());
         if rows_hash.is_some() || only.is_some() {
@@ -131,12 +155,8 @@ async fn take_since(
     let (changes, _) = found.into_inner().unwrap();
     for source in &mut sources {
         let stored = source.bases.iter().flat_map(|base| base.slot_hashes.keys().copied());
-        let is_wanted = |&slot: &Slot| {
-            placement.partition_of_slot(slot) == source.partition
-                && only.is_none_or(|it| it == slot)
-        };
-        let slots: BTreeSet<_> = stored.chain(changes.slots()).filter(is_wanted).collect();
-        source.slots = slots.into_iter().collect();
+        let filled = BTreeSet::from_iter(stored.chain(changes.slots()));
+        source.slots.retain(|slot| filled.contains(slot));
     }
     Ok(Cut { epoch, rows_hash, changes, sources })
 }
@@ -192,7 +212,8 @@ async fn open_base(
     let slot_hashes = head.slot_hashes.iter();
     let slot_hashes = slot_hashes.map(|it| Ok((Slot(it.slot.try_into()?), hash_from(&it.hash)?)));
     let slot_hashes = slot_hashes.collect::<Result<_>>()?;
-    Ok(Base { snapshot, hash_key: HashKey::of_reader(key), slot_hashes })
+    let shape = head.config.and_then(|it| it.shape).context("the snapshot has no slot map")?;
+    Ok(Base { snapshot, hash_key: HashKey::of_reader(key), slot_hashes, shape })
 }
 
 /// Whether another replica, or the same one later, may do better.
@@ -205,6 +226,7 @@ async fn follow(
     partition: PartitionId,
     log: &mut ChangeReader,
     last: Epoch,
+    shape: &Shape,
     found: &Mutex<(Changes, RowsHashes)>,
 ) -> Result<()> {
     let failed = || format!("cannot read the change log of partition {}", partition.0);
@@ -225,7 +247,12 @@ async fn follow(
         for block in page {
             for entry in blocks::entries(&block.data)? {
                 changes.add(&entry, |_| true)?;
-                if let Some(Kind::EpochEnd(end)) = &entry.kind {
+                if let Some(Kind::Config(config)) = &entry.kind {
+                    ensure!(
+                        config.shape.iter().all(|it| it.partitions == shape.partitions),
+                        Resized
+                    );
+                } else if let Some(Kind::EpochEnd(end)) = &entry.kind {
                     let hash = end.rows_hash.as_deref().map(hash_from).transpose()?;
                     hashes.note(partition, Epoch(entry.epoch), hash);
                 }
