@@ -214,7 +214,7 @@ fn no_damaged_missing_or_foreign_object_goes_unnoticed() {
         fs::remove_file(&path).unwrap();
         let notices_loss = is_refused("incomplete");
         if fs::copy(site.path("theirs").join(name), &path).is_ok() {
-            assert!(is_refused("another cluster"), "{name:?}");
+            assert_eq!(is_refused("another cluster"), notices_damage, "{name:?}");
         }
         fs::write(&path, whole).unwrap();
         let may_be_spare = name.starts_with("changes") || name.starts_with("shapes");

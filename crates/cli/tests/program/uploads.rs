@@ -152,3 +152,32 @@ fn old_bases_and_segments_go_with_the_retention_and_the_end_stays() {
     );
     assert_eq!(site.json(0, "restore --from vault --dir shop")["rows"], 1);
 }
+
+#[test]
+fn a_copy_of_the_clusters_folders_cannot_write_its_own_history_into_the_backup() {
+    let (site, drill) = (Site::new(), Site::new());
+    let up = site.up("up --dir shop --port PORT");
+    site.expect(0, "backup --to vault");
+    assert!(up.stop(Signal::INT));
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .args([site.path("shop"), drill.path("")])
+            .status()
+            .unwrap()
+            .success()
+    );
+    let up = site.up("up --dir shop");
+    site.expect(0, "put key original");
+    site.expect(0, "backup --to vault");
+    assert!(up.stop(Signal::INT));
+    let sound = site.json(0, "backup --check vault");
+
+    let _copy = drill.up("up --dir shop --port PORT");
+    eventually(|| {
+        drill.json(0, "put key copy")["position"]["epoch"].as_u64() > sound["last_epoch"].as_u64()
+    });
+    let again = format!("backup --to {}", site.path("vault").display());
+    drill.expect_error(&again, "holds epochs that this cluster does not have");
+    assert_eq!(site.json(0, "backup --check vault"), sound);
+}
