@@ -36,6 +36,9 @@ pub enum Start {
     BelowKey,
 }
 
+const _: () =
+    assert!(size_of::<Access>() <= size_of::<Blob>() + 8, "it fits in an access's padding");
+
 /// A range, as callers and procedures give it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct KeyRange<'a> {

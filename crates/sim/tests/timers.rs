@@ -1,0 +1,64 @@
+//! Timers through particular faults. The simulator checks that none rings early or twice.
+
+use lockstep_model::{
+    Blob, NodeId, Output, PartitionId, Placement, Topology, Zone,
+    timer::Timer,
+    txn::{Access, Draft, Op},
+};
+use lockstep_sequencer::{Answer, Wait};
+use lockstep_sim::{MS, SECOND, Scenario, World};
+
+const TOPOLOGY: Topology = Topology { lanes: 1, partitions: 3 };
+
+fn commit(world: &mut World, accesses: Vec<Access>, op: Op) -> Output {
+    let txn = world.seal(Draft { id: None, accesses, op });
+    let id = world.submit(TOPOLOGY.sequencers().next().unwrap(), &txn, Wait::Outcome, 5 * SECOND);
+    world.demand("it is answered", |world| world.answer(id).is_some());
+    match world.answer(id) {
+        Some(Answer::Decided(_, Ok(output))) => output.clone(),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn arm(world: &mut World, alarm: &Blob, due_ms: u64) {
+    let args = vec![alarm.clone(), due_ms.saturating_sub(world.true_wall_ms()).to_string().into()];
+    let op = Op::Call { module: "shop".into(), procedure: "arm".into(), args, discover: true };
+    commit(world, vec![Access::write(alarm.clone())], op);
+}
+
+fn have_rung(world: &mut World, alarms: &[Blob]) -> bool {
+    let accesses = alarms.iter().cloned().map(Access::read).collect();
+    commit(world, accesses, Op::Read) == Output::Rows(Vec::new())
+}
+
+#[test]
+fn timers_that_wait_for_a_dead_partition_hold_up_no_others_in_their_queues() {
+    let placement = Placement::from(TOPOLOGY);
+    let dead = PartitionId((placement.partition_of(b"{t0}").0 + 1) % TOPOLOGY.partitions);
+    let is_lost = |key: &Blob| placement.partition_of(key) == dead;
+    let alarms = (0..90).map(|number| Blob::from(format!("{{bell{number}}}!alarm/")));
+    let alarms = alarms.filter(|it| !is_lost(&Timer::new(b"shop", b"ring", it).unwrap().key()));
+    let (stuck, free): (Vec<_>, Vec<_>) = alarms.partition(is_lost);
+
+    let mut world =
+        World::new(Scenario { request_gap_us: 1000 * SECOND, ..Scenario::calm(1, TOPOLOGY) });
+    world.demand_serving();
+    commit(
+        &mut world,
+        Vec::new(),
+        Op::Deploy { name: "shop".into(), version: 1, code: "code".into() },
+    );
+    world.set_wall_clocks(Zone(0), 3_600_000);
+    let due_ms = world.true_wall_ms() + 5000;
+    stuck.iter().for_each(|alarm| arm(&mut world, alarm, due_ms));
+    // They fire before anyone knows of the outage, and so wait with their locks held.
+    world.run_for((due_ms - world.true_wall_ms()) * MS);
+    Zone::ALL.into_iter().for_each(|zone| world.crash(NodeId::Replica(dead, zone), 60 * SECOND));
+    world.run_for(SECOND);
+
+    free.iter().for_each(|alarm| arm(&mut world, alarm, 0));
+    world.run_for(5 * SECOND);
+    assert!(have_rung(&mut world, &free));
+    world.settle();
+    world.demand("the others have rung", |world| have_rung(world, &stuck));
+}
