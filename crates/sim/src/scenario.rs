@@ -83,6 +83,7 @@ impl Scenario {
     pub fn as_found(seed: u64) -> Scenario {
         let mut scenario = Scenario::draw(seed);
         (scenario.kinds[Kind::Page], scenario.kinds[Kind::Alarm]) = (0, 0);
+        scenario.batch_percent = 0;
         scenario
     }
 
