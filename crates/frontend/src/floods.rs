@@ -14,9 +14,7 @@ use std::sync::{
 
 use lockstep_api as api;
 use lockstep_model::{
-    PartitionId, Placement, Tenant, explicit_tag,
-    message::{GateId, fingerprint},
-    txn::AccessKind,
+    PartitionId, Placement, Tenant, explicit_tag, message::fingerprint, txn::AccessKind,
 };
 use lockstep_sequencer::{Answer, Flood, Submission};
 use prost::Message;
@@ -135,11 +133,7 @@ impl FloodList {
         let kind = Submission::kind_of_call(&name[..dot], &name[dot + 1..]);
         let home = (!head.id.is_empty()).then(|| self.placement.partition_of(head.id));
         partitions.extend(home);
-        let floods = of_tenant.filter(|Entry { flood, .. }| {
-            flood.kind == kind
-                && partition_behind(flood.gate).is_none_or(|it| partitions.contains(&it))
-                && (flood.keys.is_empty() || flood.keys.iter().any(|key| written.contains(key)))
-        });
+        let floods = of_tenant.filter(|it| it.flood.includes(kind, &partitions, &written));
         let Some(Entry { flood, refusals, answers, .. }) =
             floods.clone().find(|it| it.room.load(Relaxed) <= 0)
         else {
@@ -149,21 +143,15 @@ impl FloodList {
         refusals.fetch_add(1, Relaxed);
         // A client can tell its calls apart only by their procedure and the tag of their id.
         let is_at_home = |it| Some(it) == home && explicit_tag(head.id).is_some();
-        let slow_down =
-            flood.keys.is_empty() && partition_behind(flood.gate).is_none_or(is_at_home);
+        let slow_down = flood.keys.is_empty() && flood.partition().is_none_or(is_at_home);
         Some((head.sequence, &answers[usize::from(slow_down)]))
     }
-}
-
-fn partition_behind(gate: GateId) -> Option<PartitionId> {
-    let (GateId::Partition(partition) | GateId::Locks(partition)) = gate else { return None };
-    Some(partition)
 }
 
 #[cfg(test)]
 mod tests {
     use futures::{FutureExt, StreamExt, stream};
-    use lockstep_model::Topology;
+    use lockstep_model::{Topology, message::GateId};
     use lockstep_platform::reactor::Reactor;
     use lockstep_sequencer::Refusal;
 

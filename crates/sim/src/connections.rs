@@ -18,7 +18,7 @@ use lockstep_model::{
     clock::LastEmpty,
     tuning::{IntakeTuning, Tuning},
 };
-use lockstep_sequencer::{Answer, Submission, SubmissionId};
+use lockstep_sequencer::{Answer, Flood, Submission, SubmissionId};
 
 use crate::{
     Micros, Scenario, Seen,
@@ -68,6 +68,16 @@ impl Connections {
         }
         connection
     }
+}
+
+/// Takes a place from each flood that includes the request, or refuses it if one has none left.
+pub fn take_room(floods: &mut [(Flood, u64)], submission: &Submission) -> Result<(), Answer> {
+    let own = Vec::from_iter(floods.iter_mut().filter(|(flood, _)| submission.is_in(flood)));
+    if let Some((flood, _)) = own.iter().find(|(_, room)| *room == 0) {
+        return Err(Answer::Refused(flood.refusal));
+    }
+    own.into_iter().for_each(|(_, room)| *room -= 1);
+    Ok(())
 }
 
 impl World {

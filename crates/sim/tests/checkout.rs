@@ -885,3 +885,28 @@ fn honest_calls_that_take_many_hops_are_not_left_to_find_their_keys_by_stale_run
     assert_eq!(walks.refused.first(), None);
     assert!(count(&world, Event::StaleRun) < 300, "{}", count(&world, Event::StaleRun));
 }
+
+#[test]
+fn five_times_capacity_is_refused_before_the_gateway_and_commits_level_off() {
+    let (mut world, mut number) = (running(TOPOLOGY, CRAWLING), 0);
+    let mut offer = |world: &mut World, per_ms, run_ms| {
+        let (mut flood, before) = (Class::default(), count(world, Event::Committed));
+        let beside = |world: &mut World, _| {
+            for _ in 0..per_ms {
+                number += 1;
+                flood.send(world, OTHER, VIA, spin(&format!("{{guest{number}}}"), 1));
+            }
+            flood.collect(world);
+        };
+        assert!(checkout(world, run_ms, beside) < 100 * MS);
+        (count(world, Event::Committed) - before, flood.refused)
+    };
+    offer(&mut world, 5, 500);
+    let (capacity, _) = offer(&mut world, 5, 1000);
+    let (committed, refused) = offer(&mut world, 25, 1000);
+    assert!(committed > capacity * 95 / 100, "{committed} of {capacity}");
+    assert!(refused.iter().all(|it| matches!(it.0, Refusal::OverShare { .. })));
+    assert!(refused.len() > 19_000 && count(&world, Event::PartitionGateFull) < 1000);
+    offer(&mut world, 2, 1000);
+    assert_eq!(offer(&mut world, 2, 500).1, []);
+}

@@ -20,12 +20,12 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Tenant, Time,
+    PartitionId, Tenant, Time,
     message::{Class, Flow, GateId},
 };
 use smallvec::SmallVec;
 
-use super::{Charge, Gateway, Refusal, ThrottleReason};
+use super::{Charge, Gateway, Refusal, Submission, ThrottleReason};
 use crate::context::Context;
 
 /// A flow with fewer refusals costs little, and its repeats are better off with a recall.
@@ -53,6 +53,34 @@ pub struct FullLine {
     work_per_request: u64,
     refusals: usize,
     long_at: Time,
+}
+
+impl Flood {
+    /// Whether it includes its tenant's call of this kind, which names these partitions and writes these keys.
+    #[inline]
+    pub fn includes(&self, kind: u8, partitions: &[PartitionId], written: &[u64]) -> bool {
+        self.kind == kind
+            && self.partition().is_none_or(|it| partitions.contains(&it))
+            && (self.keys.is_empty() || self.keys.iter().any(|key| written.contains(key)))
+    }
+
+    /// The one behind its gate, unless that is the sequencer's.
+    #[inline]
+    pub fn partition(&self) -> Option<PartitionId> {
+        let (GateId::Partition(partition) | GateId::Locks(partition)) = self.gate else {
+            return None;
+        };
+        Some(partition)
+    }
+}
+
+impl Submission {
+    /// For a driver whose requests are decoded already.
+    pub fn is_in(&self, flood: &Flood) -> bool {
+        self.caller.tenant == flood.tenant
+            && self.is_ordinary()
+            && flood.includes(self.kind, &self.partitions, &self.written)
+    }
 }
 
 impl Gateway {
