@@ -1,6 +1,6 @@
 //! Refuses the excess of a [`Flood`] before it is decoded.
 //!
-//! After each turn, the core publishes its floods and the room that each has. A call is recognised as
+//! After each turn, the core's thread publishes the floods at its gates and in its [queues](crate::queue), and the room that each has. A call is recognised as
 //! part of a flood by a look at its bytes, which allocates nothing. It takes one place from each flood that
 //! it belongs to, and is refused if one of them has none left. The refusal is the one that the gateway
 //! gave, and is encoded only once.
@@ -14,9 +14,10 @@ use std::sync::{
 
 use lockstep_api as api;
 use lockstep_model::{
-    PartitionId, Placement, Tenant, explicit_tag, message::fingerprint, txn::AccessKind,
+    DatedId, IdKind, LogTime, PartitionId, Placement, Tenant, explicit_tag, message::fingerprint,
+    txn::AccessKind,
 };
-use lockstep_sequencer::{Answer, Flood, Submission};
+use lockstep_sequencer::{Answer, Flood, FloodRoom, Submission};
 use prost::Message;
 use smallvec::SmallVec;
 
@@ -40,7 +41,9 @@ pub(crate) struct FloodList {
 
 struct Entry {
     flood: Flood,
+    /// Requests that may be repeats take it below zero, by up to `room_for_recalls`.
     room: AtomicI64,
+    room_for_recalls: AtomicI64,
     /// Since the core last counted them.
     refusals: AtomicU64,
     /// Without `slow_down`, and with it.
@@ -55,10 +58,10 @@ pub(crate) struct EarlyRefusal {
 
 impl Floods {
     /// Only the core's thread calls this.
-    pub fn publish<'a>(
+    pub(crate) fn publish<'a>(
         &self,
         placement: &Placement,
-        floods: impl Iterator<Item = (&'a Flood, u64)> + Clone,
+        floods: impl Iterator<Item = (&'a Flood, FloodRoom)> + Clone,
     ) {
         let is_same = |list: &FloodList| {
             let known = list.entries.iter().map(|it| &it.flood);
@@ -67,11 +70,9 @@ impl Floods {
         };
         match self.current() {
             None if floods.clone().next().is_none() => {}
-            Some(list) if is_same(&list) => list
-                .entries
-                .iter()
-                .zip(floods)
-                .for_each(|(it, (_, room))| it.room.store(room as i64, Relaxed)),
+            Some(list) if is_same(&list) => {
+                list.entries.iter().zip(floods).for_each(|(it, (_, room))| it.set_room(room))
+            }
             _ => {
                 let list = FloodList {
                     placement: placement.clone(),
@@ -100,20 +101,38 @@ impl Floods {
 }
 
 impl Entry {
-    fn new((flood, room): (&Flood, u64)) -> Entry {
+    fn new((flood, room): (&Flood, FloodRoom)) -> Entry {
         let answers = [false, true].map(|slow_down| {
             let answer =
                 api::Answer { slow_down, ..convert::answer(Answer::Refused(flood.refusal)) };
             EarlyRefusal { encoded: answer.encode_to_vec(), answer }
         });
-        Entry { flood: flood.clone(), room: (room as i64).into(), refusals: 0.into(), answers }
+        let entry = Entry {
+            flood: flood.clone(),
+            room: 0.into(),
+            room_for_recalls: 0.into(),
+            refusals: 0.into(),
+            answers,
+        };
+        entry.set_room(room);
+        entry
+    }
+
+    fn set_room(&self, room: FloodRoom) {
+        self.room.store(room.in_line as i64, Relaxed);
+        self.room_for_recalls.store(room.for_recalls as i64, Relaxed);
     }
 }
 
 impl FloodList {
     /// Takes an encoded `Request`. If it is to be refused, gives its sequence and the refusal.
     #[inline]
-    pub fn refusal_of(&self, request: &[u8], tenant: Tenant) -> Option<(u64, &EarlyRefusal)> {
+    pub fn refusal_of(
+        &self,
+        request: &[u8],
+        tenant: Tenant,
+        log_time: LogTime,
+    ) -> Option<(u64, &EarlyRefusal)> {
         let of_tenant = self.entries.iter().filter(|it| it.flood.tenant == tenant);
         of_tenant.clone().next().filter(|_| request.len() <= MAX_CALL_BYTES)?;
         let has_keys = of_tenant.clone().any(|it| !it.flood.keys.is_empty());
@@ -134,9 +153,15 @@ impl FloodList {
         let home = (!head.id.is_empty()).then(|| self.placement.partition_of(head.id));
         partitions.extend(home);
         let floods = of_tenant.filter(|it| it.flood.includes(kind, &partitions, &written));
-        let Some(Entry { flood, refusals, answers, .. }) =
-            floods.clone().find(|it| it.room.load(Relaxed) <= 0)
-        else {
+        let may_be_repeat = || {
+            let kind = DatedId::parse(head.id).map_or(IdKind::Chosen, |it| IdKind::Dated(it.date));
+            !head.id.is_empty() && Flood::may_be_repeat(kind, log_time)
+        };
+        let is_full = |it: &&Entry| match it.room.load(Relaxed) {
+            1.. => false,
+            room => room + it.room_for_recalls.load(Relaxed) <= 0 || !may_be_repeat(),
+        };
+        let Some(Entry { flood, refusals, answers, .. }) = floods.clone().find(is_full) else {
             floods.for_each(|it| _ = it.room.fetch_sub(1, Relaxed));
             return None;
         };
@@ -189,11 +214,14 @@ mod tests {
     /// Sends the requests on a pipeline. Gives each refusal's sequence, code and `slow_down`.
     fn refusals(
         flood: Flood,
-        room: u64,
+        [in_line, for_recalls]: [u64; 2],
         mut requests: Vec<api::Request>,
     ) -> Vec<(u64, String, bool)> {
         let frontend = Arc::new(frontend("seq-0-0", &Reactor::new().unwrap()));
-        frontend.commands.floods.publish(&TOPOLOGY.into(), [(&flood, room)].into_iter());
+        frontend
+            .commands
+            .floods
+            .publish(&TOPOLOGY.into(), [(&flood, FloodRoom { in_line, for_recalls })].into_iter());
         requests.iter_mut().zip(0..).for_each(|(request, sequence)| request.sequence = sequence);
         let count = requests.len();
         let input = stream::iter([Ok(api::Requests { requests }.encode_to_vec().into())]);
@@ -216,9 +244,19 @@ mod tests {
             call("shop.view", &[(0, 2)]),
             call("shop.trade", &[(1, 1), (0, 3)]),
         ];
-        assert_eq!(refusals(flood(Tenant(5)), 0, requests.clone()), []);
+        assert_eq!(refusals(flood(Tenant(5)), [0, 0], requests.clone()), []);
         let expected = [(1, "overloaded".into(), true), (4, "overloaded".into(), false)];
-        assert_eq!(refusals(flood(Tenant::ANYONE), 1, requests), expected);
+        assert_eq!(refusals(flood(Tenant::ANYONE), [1, 0], requests), expected);
+    }
+
+    #[test]
+    fn the_room_for_recalls_is_only_for_calls_that_may_be_repeats() {
+        let chosen = call("shop.trade", &[(0, 0)]);
+        let young = DatedId { prefix: &chosen.id, date: LogTime::default(), random: 7 }.text();
+        let with_id = |id: &[u8]| api::Request { id: id.to_vec().into(), ..chosen.clone() };
+        let requests = vec![with_id(&young), with_id(b""), chosen.clone(), chosen.clone()];
+        let refusals = refusals(flood(Tenant::ANYONE), [0, 1], requests);
+        assert_eq!(Vec::from_iter(refusals.iter().map(|it| it.0)), [0, 1, 3]);
     }
 
     #[test]
@@ -230,6 +268,6 @@ mod tests {
             ..flood(Tenant::ANYONE)
         };
         let requests = vec![call("shop.trade", &[(0, 1)]), call("shop.trade", &[(0, 1), (0, 0)])];
-        assert_eq!(refusals(flood, 0, requests), [(1, "hot_key".into(), false)]);
+        assert_eq!(refusals(flood, [0, 0], requests), [(1, "hot_key".into(), false)]);
     }
 }

@@ -14,11 +14,11 @@ use std::{
 };
 
 use lockstep_model::{
-    NodeId, Time,
+    LogTime, NodeId, Time,
     clock::LastEmpty,
     tuning::{IntakeTuning, Tuning},
 };
-use lockstep_sequencer::{Answer, Flood, Submission, SubmissionId};
+use lockstep_sequencer::{Answer, Flood, FloodRoom, Submission, SubmissionId};
 
 use crate::{
     Micros, Scenario, Seen,
@@ -71,12 +71,20 @@ impl Connections {
 }
 
 /// Takes a place from each flood that includes the request, or refuses it if one has none left.
-pub fn take_room(floods: &mut [(Flood, u64)], submission: &Submission) -> Result<(), Answer> {
+pub fn take_room(
+    floods: &mut [(Flood, FloodRoom)],
+    submission: &Submission,
+    log_time: LogTime,
+) -> Result<(), Answer> {
+    let may_be_repeat = submission.id_kind().is_some_and(|it| Flood::may_be_repeat(it, log_time));
+    let is_full = |room: &FloodRoom| room.in_line == 0 && (room.for_recalls == 0 || !may_be_repeat);
     let own = Vec::from_iter(floods.iter_mut().filter(|(flood, _)| submission.is_in(flood)));
-    if let Some((flood, _)) = own.iter().find(|(_, room)| *room == 0) {
+    if let Some((flood, _)) = own.iter().find(|(_, room)| is_full(room)) {
         return Err(Answer::Refused(flood.refusal));
     }
-    own.into_iter().for_each(|(_, room)| *room -= 1);
+    for (_, room) in own {
+        *(if room.in_line > 0 { &mut room.in_line } else { &mut room.for_recalls }) -= 1;
+    }
     Ok(())
 }
 

@@ -43,12 +43,16 @@ fn a_burst_that_must_wait_at_gates_stays_in_convoys() {
     let trade = |number: usize| {
         add(&mut world, &[(0, 2 * number), (number as u16 % 2, 2 * number + 1)], 5 * SECOND)
     };
-    let sent = Vec::from_iter((0..6000).map(trade));
-    world.demand("most wait", |world| world.sequencer_status(VIA).unwrap().throttled > 1000);
+    let sent = Vec::from_iter((0..9000).map(trade));
+    let waiting = (0..100).map(|_| {
+        world.run_for(MS);
+        world.sequencer_status(VIA).unwrap().throttled
+    });
+    assert!(waiting.max() > Some(1000));
     world.run_for(SECOND);
     assert!(sent.iter().all(|&it| has_committed(&world, it)));
     let count = |event| world.tally().counters.get(event) - before.get(event);
-    assert!(count(Event::InConvoy) > 5900);
+    assert!(count(Event::InConvoy) > 8900);
     assert_eq!([Event::LeftUnsentConvoy, Event::LeftSentConvoy].map(count), [0, 0]);
 }
 

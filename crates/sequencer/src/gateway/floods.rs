@@ -20,8 +20,8 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    PartitionId, Tenant, Time,
-    message::{Class, Flow, GateId},
+    IdKind, LogTime, PartitionId, Tenant, Time,
+    message::{Class, Flow, GateId, Payer},
 };
 use smallvec::SmallVec;
 
@@ -33,6 +33,8 @@ const MIN_REFUSALS: usize = 256;
 /// The frontend compares each request with this many floods, and each of its keys with this many.
 const MAX_FLOODS: usize = 64;
 const MAX_KEYS: usize = 16;
+/// If a younger id is sent twice, the answer to its first copy is probably still on the way.
+const MIN_AGE_OF_REPEAT: Duration = Duration::from_secs(1);
 
 /// Calls of one procedure that have filled their line at a gate.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +48,14 @@ pub struct Flood {
     pub refusal: Refusal,
 }
 
+/// How many more of a flood's requests may go on to the gateway.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FloodRoom {
+    pub in_line: u64,
+    /// Beyond those, for requests that [may be repeats](Flood::may_be_repeat). They get a recall.
+    pub for_recalls: u64,
+}
+
 /// A flow that has lately found a gate full.
 pub struct FullLine {
     flood: Flood,
@@ -56,6 +66,16 @@ pub struct FullLine {
 }
 
 impl Flood {
+    /// Whether the caller of a request with such an id may be asking for an outcome that it has missed.
+    #[inline]
+    pub fn may_be_repeat(id: IdKind, log_time: LogTime) -> bool {
+        match id {
+            IdKind::Dated(date) => date + MIN_AGE_OF_REPEAT < log_time,
+            IdKind::Chosen => true,
+            IdKind::Anonymous => false,
+        }
+    }
+
     /// Whether it includes its tenant's call of this kind, which names these partitions and writes these keys.
     #[inline]
     pub fn includes(&self, kind: u8, partitions: &[PartitionId], written: &[u64]) -> bool {
@@ -75,6 +95,10 @@ impl Flood {
 }
 
 impl Submission {
+    pub fn id_kind(&self) -> Option<IdKind> {
+        self.id_kind
+    }
+
     /// For a driver whose requests are decoded already.
     pub fn is_in(&self, flood: &Flood) -> bool {
         self.caller.tenant == flood.tenant
@@ -124,10 +148,15 @@ impl Gateway {
     pub fn floods<'a>(
         &'a self,
         context: &'a Context,
-    ) -> impl Iterator<Item = (&'a Flood, u64)> + Clone {
+    ) -> impl Iterator<Item = (&'a Flood, FloodRoom)> + Clone {
         let lines =
             self.full_lines.iter().filter(|it| it.refusals >= MIN_REFUSALS && !self.draining);
-        lines.map(|line| (&line.flood, line.room(self, context).0.div_ceil(line.work_per_request)))
+        lines.map(|line| {
+            let in_line = line.room(self, context).0.div_ceil(line.work_per_request);
+            let for_recalls =
+                self.room_to_recall(Payer { tenant: line.flow.tenant, heavy: false }) as u64;
+            (&line.flood, FloodRoom { in_line, for_recalls })
+        })
     }
 
     /// Call it a few times a second.

@@ -15,7 +15,7 @@
 //!
 //! Invariant: a recall has no effect, and takes over only from a request that has no live copy.
 
-use lockstep_model::Time;
+use lockstep_model::{Time, message::Payer};
 
 use super::{Answer, Gateway, Refusal, Request, Stage};
 use crate::context::Context;
@@ -85,7 +85,12 @@ impl Gateway {
     }
 
     pub(super) fn has_room_to_recall(&self, slot: usize, refusal: Refusal) -> bool {
-        !refusal.is_shed() || self.requests.shed_recalls(slot) < MAX_SHED_RECALLS
+        !refusal.is_shed() || self.room_to_recall(self.requests[slot].payer) > 0
+    }
+
+    /// How many more of the payer's requests that are shed can be recalled.
+    pub(super) fn room_to_recall(&self, payer: Payer) -> usize {
+        MAX_SHED_RECALLS.saturating_sub(self.requests.shed_recalls(payer))
     }
 }
 

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use lockstep_model::{Event, message::Payer};
 
-use super::{Answer, Gateway, Handle, Outlook, Patience, Refusal, Stage, ThrottleReason, throttle_queue::Queue};
+use super::{
+    Answer, Gateway, Handle, Outlook, Patience, Refusal, Stage, ThrottleReason,
+    throttle_queue::Queue,
+};
 use crate::context::Context;
 
 impl Gateway {
@@ -125,5 +128,4 @@ impl Gateway {
             context.now,
         );
     }
-
 }

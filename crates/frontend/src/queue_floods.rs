@@ -1,0 +1,99 @@
+//! Finds the floods in a tenant's [queue](crate::queue), when the core itself is what cannot keep up.
+//!
+//! No gate is full then. The API's threads would go on decoding requests that can only become overdue, and
+//! take from the core the processor time that it needs to catch up. So once a queue holds more than
+//! the core can take in [`MAX_WAIT`], each large class of its requests becomes a [`Flood`]. A class is
+//! a procedure's calls, or those among them that write one busy key. It may fill its [`quota`] of the queue,
+//! so a smaller class beside a flood always has room.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::{Duration, Instant},
+};
+
+use lockstep_model::{HashMap, Tenant, message::GateId, quota};
+use lockstep_sequencer::{Flood, FloodRoom, Submission};
+
+use crate::{
+    Command,
+    queue::{JUDGED_KEYS, MAX_WAIT, REFUSAL},
+};
+
+/// The core's pace is the median of at least so many turns, so that a stall does not count.
+const MIN_TURNS: usize = 3;
+const REMEMBERED_TURNS: usize = 9;
+const SAMPLES: usize = 64;
+/// A class or a key is large from this fraction of the queue.
+const LARGE_DIVISOR: usize = 5;
+
+/// How quickly a queue has been served since it was last empty.
+#[derive(Default)]
+pub struct Service {
+    last_turn: Option<Instant>,
+    turn_times: VecDeque<Duration>,
+    /// The weight that the core takes in [`MAX_WAIT`], once the queue has held more.
+    pub capacity: Option<usize>,
+}
+
+impl Service {
+    /// The turn may take `part` of weight, and finds so many requests.
+    pub fn note_turn(&mut self, part: usize, requests: usize, now: Instant) {
+        self.turn_times.truncate(REMEMBERED_TURNS - 1);
+        self.last_turn.replace(now).inspect(|&last| self.turn_times.push_front(now - last));
+        if self.turn_times.len() < MIN_TURNS {
+            return;
+        }
+        let mut times = Vec::from(self.turn_times.clone());
+        let median = *times.select_nth_unstable((self.turn_times.len() - 1) / 2).1;
+        let turns = MAX_WAIT.as_micros() / median.as_micros().max(1);
+        let capacity = part * (turns as usize).max(MIN_TURNS);
+        if self.capacity.is_some() || requests > capacity {
+            self.capacity = Some(capacity);
+        }
+    }
+}
+
+/// The floods among `commands`, which hold so many `requests`.
+pub fn find(
+    tenant: Tenant,
+    commands: &VecDeque<Command>,
+    requests: usize,
+    capacity: usize,
+) -> Vec<(Flood, FloodRoom)> {
+    let batches =
+        commands.iter().step_by(commands.len().div_ceil(SAMPLES)).filter_map(|it| match it {
+            Command::Submit(batch) if !batch.submissions.is_empty() => Some(&batch.submissions),
+            _ => None,
+        });
+    // Each sample stands for its whole batch.
+    let samples =
+        Vec::from_iter(batches.map(|all| (&all[fastrand::usize(..all.len())].1, all.len())));
+    let total: usize = samples.iter().map(|(_, count)| count).sum();
+    let is_large = |count: usize| count * LARGE_DIVISOR >= total;
+
+    let mut writers = HashMap::<u64, usize>::default();
+    for &(submission, count) in &samples {
+        judged_keys(submission).for_each(|key| *writers.entry(key).or_default() += count);
+    }
+    let mut classes = BTreeMap::<(u8, Option<u64>), usize>::new();
+    for &(submission, count) in &samples {
+        let is_busy = |key: &u64| is_large(writers[key]) && writers[key] > count;
+        *classes.entry((submission.kind(), judged_keys(submission).find(is_busy))).or_default() +=
+            count;
+    }
+    let flood = |((kind, key), count): ((u8, Option<u64>), usize)| {
+        let held = requests * count / total;
+        let in_line =
+            quota(capacity, (requests - held).min(capacity / 2)).saturating_sub(held) as u64;
+        let (gate, keys) = (GateId::Sequencer, key.into_iter().collect());
+        (
+            Flood { tenant, kind, gate, keys, refusal: REFUSAL },
+            FloodRoom { in_line, for_recalls: 0 },
+        )
+    };
+    classes.into_iter().filter(|&(_, count)| is_large(count)).map(flood).collect()
+}
+
+fn judged_keys(submission: &Submission) -> impl Iterator<Item = u64> {
+    submission.written().iter().take(JUDGED_KEYS).copied()
+}
