@@ -85,6 +85,10 @@ though a sibling was fetching too in that run. A donor that dies still makes the
 
 That is **1.16 times**, and 1.25 on a replica alone. Receipts kept their keys, so a slot's are still one range. The scan that rebuilds their filter no longer decodes them or reads witnesses. It was not timed again.
 
+## Small disks
+
+The scripts of H15 and H19 are all clear, in one or two runs each, and that includes the two that showed H19. `burst_fills_small_disks.py` read RocksDB's log. It now watches for checkpoints that stop, and so still finds the bug with RocksDB.
+
 ## Wrong guesses
 
 - An index block has the format of any other, and so passed for a block of rows once a bit of the index's depth had flipped. The test that flips bits in memory found it.
@@ -92,5 +96,6 @@ That is **1.16 times**, and 1.25 on a replica alone. Receipts kept their keys, s
 
 ## Not tried
 
+- Measuring a sequencer's syncs beside checkpoints on one disk. A writer has at most 1 MiB on its way there, but that size is a guess.
 - Stubs that name a body by its digest, so that a trade writes no body at all. Storing and merging are now 24 of that trade's 181 µs.
 - Another `pack_bytes`. An entry is now cheaper beside a byte, so the best limit can only have fallen, and checkout's packs are far below it.

@@ -38,7 +38,10 @@ def write(caller):
 
 
 def lacks_room_to_compact(name):
-    return "Compaction too large" in open(f"{cluster.dir}/{name}/data/LOG").read()
+    """Its checkpoints, which are due every second, then stop."""
+    durable = status(cluster, name).get("durable_epoch")
+    time.sleep(3)
+    return status(cluster, name).get("durable_epoch") == durable
 
 
 cluster = SmallDisks({"checkpoint_interval_s": 1})
