@@ -11,7 +11,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [ranges](ranges.md) | pages of a prefix; what a shared loan must hold; deleted rows at the front |
 | [timers](timers.md) | rows in 16 queues, keys that do not depend on the time, and reads without locks |
 | [request ids](request-ids.md) | dated ids and receipts, in place of records that age |
-| [procedure runtime](procedure-runtime.md) | a WebAssembly sandbox with nothing to restore |
+| [procedure runtime](procedure-runtime.md) | a WebAssembly sandbox with nothing to restore (its choice of engine is superseded by compiled procedures) |
 | [storage](storage.md) | checkpoints by ingestion, and why the log is our own |
 | [our own tables](own-tables.md) | the store that replaced RocksDB: tiered merges, a witness for each block, and runs with 10 GB |
 | [packs](packs.md) | a small tag as one record; how the first read finds a tag's form; hashing rows in batches |
@@ -63,6 +63,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [honest mixes](mixes.md) | a test that the limits spare honest users, and what it took to make it see each defect |
 | [timers and limits](tuning.md) | one validated place for them, and what seeds found when they shrank the limits |
 | [speed](speed.md) | each bottleneck, epochs and lanes, and where the design ends |
+| [compiled procedures](compiled-procedures.md) | modules that count their own fuel, on an interpreter and on Winch; an index for one cache miss; why a trade gained so little |
 | [the replica's path](replica-path.md) | what one trade or claim costs the core thread; why there is no second, quick path; a design for a bundle as one task |
 | [the fleet](fleet.md) | 630 processes on real machines, where messages cost more than trades; three sizes, and the relevance filter |
 | [the message path](message-path.md) | a common tick, one frame a phase, learners, and routing around slow machines |
