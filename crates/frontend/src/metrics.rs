@@ -173,6 +173,11 @@ impl Collector for Scrape {
                 page.gauge(name, help, size)?;
             }
         }
+        for (name, size, help) in TIMES {
+            if let Some(micros) = find(&report.sizes, size) {
+                page.put(&format!("lockstep_{name}"), help, ConstGauge::new(micros as f64 / 1e6))?;
+            }
+        }
         let own = if self.is_sequencer { &SEQUENCER_COUNTS[..] } else { &REPLICA_COUNTS[..] };
         for (name, count, help) in own.iter().chain(&COUNTS) {
             page.counter(name, help, self.count(count) as f64)?;
@@ -227,11 +232,6 @@ impl Scrape {
         self.encode_contention(page)?;
         page.counter("log_syncs", "Writes to the log, each with one fsync", totals.syncs as f64)?;
         page.counter("log_sync_seconds", "Time spent in them", totals.syncing.as_secs_f64())?;
-        for (name, size, help) in TIMES {
-            if let Some(micros) = find(&report.sizes, size) {
-                page.put(&format!("lockstep_{name}"), help, ConstGauge::new(micros as f64 / 1e6))?;
-            }
-        }
 
         let answers = STATUSES.map(|status| (status, self.count(status)));
         page.family("answers", "Answers given to clients", "status", answers)?;
