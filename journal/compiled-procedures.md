@@ -74,6 +74,8 @@ allowance can make up to twice the backlog that it could before.
 Compiling, measured in the same way, gave −6%, −5% and 0% for a trade, and −5%, −2% and 0% for a claim on one partition. With the cache's changes, the totals were −15%, −11% and −9%
 for a trade, and −11%, −10% and −7% for a claim. Those runs offered 50,000 a second, and the busy machine refused up to 28% of that. An idle machine was not measured.
 
+One run of 250,000 trades a second on eight cores (`ac2b0d86`, no recorded profile, an AVX2 host that was short of CPU) refused 35%. It took 41 CPU-seconds a million, and 8.3 µs of a core for each trade.
+
 ## What is left
 
 The profile is flat. The procedure with its host functions and workspace is about a fifth, the cache with its checksums and write buffer about a third, and the kernel a tenth.
