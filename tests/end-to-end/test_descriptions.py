@@ -128,6 +128,7 @@ def test_every_operation_answers_as_described(cluster: Cluster) -> None:
         answer = answer if kind == "application/json" else answer.decode()
         validate(answer, response["content"][kind]["schema"])
 
+    cursor = http(cluster, "GET", "/v1/changes")[2]["cursor"]
     expect(404, "get_key", b"{ann}/coins")
     expect(200, "put_key", b"{ann}/coins", "?id=first", b"100")
     expect(422, "put_key", b"{ann}/coins", "?id=first", b"200")
@@ -158,6 +159,8 @@ def test_every_operation_answers_as_described(cluster: Cluster) -> None:
     expect(200, "list_modules")
     expect(200, "enable", b"marketplace.view", "?version=5")
     expect(200, "call")
+    expect(200, "changes", query=f"?from={cursor}")
+    expect(410, "changes", query="?from=1.0")
     expect(200, "get_hash", node="rep-0-0")
     expect(421, "get_hash")
     expect(504, "get_hash", query="?epoch=99999999999", node="rep-0-0")

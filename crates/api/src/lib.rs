@@ -17,6 +17,15 @@ pub const HISTORY_HEADER: &str = "lockstep-history";
 /// The proto files as an encoded `FileDescriptorSet`, for reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 
+impl FeedTransaction {
+    /// The cursor that resumes just after this transaction, given that of its page.
+    pub fn cursor_after(&self, page_cursor: &str) -> String {
+        let Position { epoch, index } = self.position.unwrap_or_default();
+        let (_, history) = page_cursor.split_once('@').unwrap_or_default();
+        format!("{epoch}.{}@{history}", index + 1)
+    }
+}
+
 impl node::Group {
     /// The words that JSON and metrics use: its members' role, its own kind, and its number.
     pub fn labels(self) -> (&'static str, &'static str, u32) {

@@ -3,9 +3,11 @@
 mod backup;
 mod bench;
 mod certs;
+mod changes;
 mod config;
 mod connect;
 mod exit;
+mod explain;
 mod export;
 mod import;
 mod init;
@@ -87,6 +89,8 @@ enum Command {
     Backup(backup::Args),
     Restore(restore::Args),
     Timers(timers::Args),
+    Changes(changes::Args),
+    Explain(explain::Args),
     Export(export::Args),
     Import(import::Args),
     Bench(bench::Args),
@@ -139,6 +143,8 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Backup(args) => block_on(backup::run(args)),
         Command::Restore(args) => block_on(restore::run(args)),
         Command::Timers(args) => block_on(timers::run(args)),
+        Command::Changes(args) => block_on(changes::run(args)),
+        Command::Explain(args) => block_on(explain::run(args)),
         Command::Export(args) => block_on(export::run(args)),
         Command::Import(args) => block_on(import::run(args)),
         Command::Bench(args) => block_on(bench::run(args)),

@@ -41,8 +41,8 @@ enum Action {
         /// Whose it is
         name: String,
         /// An admin may do anything, and an application only what --allow and --read say. A backup may
-        /// read, also change logs and snapshots
-        #[arg(long, value_parser = ["admin", "application", "read-only", "backup"])]
+        /// read, also change logs and snapshots. The last two may read, and use `changes` or `explain`
+        #[arg(long, value_parser = ["admin", "application", "read-only", "backup", "feed", "explain"])]
         role: String,
         /// A procedure that the application may call, or MODULE.* for all of a module's
         #[arg(long, value_name = "MODULE.PROCEDURE", value_delimiter = ',')]

@@ -6,7 +6,10 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use lockstep_api::{self as api, backup_client::BackupClient, snapshot_request::Part};
+use futures::{StreamExt, stream::FuturesUnordered};
+use lockstep_api::{
+    self as api, backup_client::BackupClient, feed_client::FeedClient, snapshot_request::Part,
+};
 use lockstep_model::{Digest, Epoch, NodeId, PartitionId, Position, Slot, Zone};
 use tonic::{Code, Status};
 
@@ -100,12 +103,51 @@ impl Client {
         Err(self.all_failed(failures).await)
     }
 
+    /// All that is recorded of the transaction at a position, from whichever partition ran it. The token needs the
+    /// role `explain` or `admin`.
+    pub async fn transaction_record(
+        &self,
+        position: Position,
+    ) -> Result<Option<api::TransactionRecord>, BackupError> {
+        let request = api::Position { epoch: position.epoch.0, index: position.index };
+        let ask = async |partition| {
+            let mut failures = Vec::new();
+            for replica in replicas(partition, Zone(0)) {
+                let mut stub = FeedClient::new(self.channel_to(replica)?)
+                    .max_decoding_message_size(api::MAX_MESSAGE_BYTES);
+                match within(CHANGES_TIMEOUT, stub.get_record(request)).await {
+                    Ok(record) => return Ok(record),
+                    Err(status) => failures.push((replica, unless_refused(status)?)),
+                }
+            }
+            Err(self.all_failed(failures).await)
+        };
+        let mut asked =
+            FuturesUnordered::from_iter(self.placement().topology().all_partitions().map(ask));
+        let mut unless_found = Ok(None);
+        while let Some(answer) = asked.next().await {
+            match answer {
+                Ok(record) if record.transaction.is_empty() => {}
+                Ok(record) => return Ok(Some(record)),
+                // The partition that cannot answer may yet have it.
+                Err(_) if matches!(unless_found, Err(BackupError::Unavailable(_))) => {}
+                Err(error) => unless_found = Err(error),
+            }
+        }
+        unless_found
+    }
+
     fn backup_stub(&self, replica: NodeId) -> Result<BackupClient<Signed>, BackupError> {
+        Ok(BackupClient::new(self.channel_to(replica)?)
+            .max_decoding_message_size(api::MAX_MESSAGE_BYTES))
+    }
+
+    fn channel_to(&self, replica: NodeId) -> Result<Signed, BackupError> {
         let name = replica.to_string();
         let found = self.nodes.channels().into_iter().find(|(node, _)| node.name == name);
         let (_, channel) =
             found.ok_or_else(|| BackupError::Refused(format!("there is no {name}")))?;
-        Ok(BackupClient::new(channel).max_decoding_message_size(api::MAX_MESSAGE_BYTES))
+        Ok(channel)
     }
 
     async fn all_failed(&self, failures: Vec<(NodeId, Status)>) -> BackupError {

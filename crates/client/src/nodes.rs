@@ -221,6 +221,13 @@ async fn join_paced<Task: Future>(tasks: Vec<Task>, patience: Duration) -> Vec<T
     join_all(tasks.into_iter().map(run)).await
 }
 
+impl Credentials {
+    /// A channel to one node, which connects when it is first used. It does not send the token.
+    pub fn channel(&self, address: &str) -> Result<Channel, Error> {
+        Ok(endpoint(address, self)?.connect_lazy())
+    }
+}
+
 fn endpoint(address: &str, credentials: &Credentials) -> Result<Endpoint, Error> {
     Ok(credentials
         .endpoint(address)?

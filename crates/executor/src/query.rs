@@ -60,6 +60,7 @@ pub struct Standing {
     /// Where recording was last switched on.
     pub recorded_since: Position,
     pub is_serving: bool,
+    pub hosts: crate::changes::Hosts,
     pub active_partitions: u16,
     /// Those, and the ones that have retired and are still running.
     pub unremoved_partitions: u16,

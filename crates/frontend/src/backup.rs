@@ -31,11 +31,10 @@ async fn call(
     grpc::Method(method): grpc::Method,
     request: Request,
 ) -> Response {
-    let NodeId::Replica(partition, _) = frontend.me else {
-        let message = format!("{} is a sequencer and holds no state: ask a replica", frontend.me);
-        return Status::unimplemented(message).into_http();
+    let call = &match Call::new(&frontend, &client) {
+        Ok(call) => call,
+        Err(status) => return status.into_http(),
     };
-    let call = &Call { frontend: &frontend, client: &client, partition };
     match method.as_str() {
         "ReadChanges" => {
             grpc::unary(request, |it| async { call.changes(wire::message(it)?).await }).await
@@ -53,13 +52,22 @@ async fn call(
     }
 }
 
-struct Call<'a> {
-    frontend: &'a Frontend,
-    client: &'a Client,
-    partition: PartitionId,
+pub struct Call<'a> {
+    pub frontend: &'a Frontend,
+    pub client: &'a Client,
+    pub partition: PartitionId,
 }
 
-impl Call<'_> {
+impl<'a> Call<'a> {
+    pub fn new(frontend: &'a Frontend, client: &'a Client) -> Result<Self, Status> {
+        let NodeId::Replica(partition, _) = frontend.me else {
+            let message =
+                format!("{} is a sequencer and holds no state: ask a replica", frontend.me);
+            return Err(Status::unimplemented(message));
+        };
+        Ok(Call { frontend, client, partition })
+    }
+
     async fn changes(&self, request: api::ChangesRequest) -> Result<api::ChangePage, Status> {
         let [from, to] = [request.from, request.to].map(|it| {
             it.map_or(Position::MAX, |it| Position { epoch: Epoch(it.epoch), index: it.index })
@@ -133,7 +141,7 @@ impl Call<'_> {
         }
     }
 
-    async fn ask(&self, query: Query) -> Result<Reply, Status> {
+    pub async fn ask(&self, query: Query) -> Result<Reply, Status> {
         // The caller's token may have been revoked while this node was down.
         if guard::doubt_about_tokens(self.frontend).is_some() {
             return Err(Denial::unconfirmed().into());

@@ -96,11 +96,7 @@ async fn call(
         "LeaseRecording" => {
             let lease = |encoded| async move {
                 let api::LeaseRecordingRequest {} = wire::message(encoded)?;
-                let edit = |current: &Config| {
-                    let millis = frontend.log_clock.millis() + RECORDING_LEASE.as_millis() as u64;
-                    current.with_recording_lease(LogTime { millis })
-                };
-                change(frontend, None, edit).await
+                lease_recording(frontend, RECORDING_LEASE).await
             };
             grpc::unary(request, lease).await
         }
@@ -110,6 +106,17 @@ async fn call(
         }
         _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
     }
+}
+
+pub async fn lease_recording(
+    frontend: &Frontend,
+    period: Duration,
+) -> Result<api::ChangedConfig, Status> {
+    let edit = |current: &Config| {
+        let millis = frontend.log_clock.millis() + period.as_millis() as u64;
+        current.with_recording_lease(LogTime { millis })
+    };
+    change(frontend, None, edit).await
 }
 
 async fn promise(

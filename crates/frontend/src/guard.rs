@@ -46,6 +46,8 @@ enum Need {
     AnyToken,
     Reader,
     Backup,
+    Feed,
+    Explain,
     Admin,
 }
 
@@ -68,6 +70,8 @@ fn need(path: &str) -> Need {
         // Even `GetStanding`, because the key of the state hash is derived from the charter.
         ("lockstep.v1.Recovery", _) => Need::Admin,
         ("lockstep.v1.Backup", _) => Need::Backup,
+        ("lockstep.v1.Feed", Some("GetRecord")) => Need::Explain,
+        ("v1", Some("changes")) | ("lockstep.v1.Feed", _) => Need::Feed,
         _ => Need::Reader,
     }
 }
@@ -160,6 +164,12 @@ pub fn authorize(frontend: &Frontend, grant: &Grant, call: &Parts) -> Result<(),
                 "forbidden",
                 grant.may_not("read change logs or snapshots, or the configuration"),
             ));
+        }
+        Need::Feed if !matches!(grant.rights.role, Role::Admin | Role::Feed) => {
+            return Err(denial("forbidden", grant.may_not("read the change feed")));
+        }
+        Need::Explain if !matches!(grant.rights.role, Role::Admin | Role::Explain) => {
+            return Err(denial("forbidden", grant.may_not("explain transactions")));
         }
         Need::Admin if grant.rights.role != Role::Admin => {
             return Err(denial("forbidden", grant.may_not("manage tokens or the cluster")));

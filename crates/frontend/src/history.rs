@@ -81,7 +81,24 @@ impl History {
         self.read(Lineage::mark).flatten().map(|mark| mark.to_string()).unwrap_or_default()
     }
 
-    fn judge(&self, mark: Mark) -> Verdict {
+    /// The mark of any epoch, even one whose branch has been forgotten.
+    pub(crate) fn mark_at(&self, epoch: Epoch) -> Option<Mark> {
+        let mark = |lineage: &Lineage, head| {
+            lineage.mark(head)?;
+            Some(lineage.mark(epoch).unwrap_or(Mark::new(epoch, 0, lineage.founding)))
+        };
+        self.read(mark).flatten()
+    }
+
+    /// The first epoch after this one that is of another branch, or is not known here yet.
+    pub(crate) fn end_of_branch(&self, epoch: Epoch) -> Epoch {
+        let end = |lineage: &Lineage, head: Epoch| {
+            lineage.branches.iter().map(|it| it.epoch).find(|&it| it > epoch).unwrap_or(head.next())
+        };
+        self.read(end).unwrap_or_default()
+    }
+
+    pub(crate) fn judge(&self, mark: Mark) -> Verdict {
         self.read(|lineage, head| lineage.judge(mark, head)).unwrap_or(Verdict::Ahead)
     }
 }
@@ -122,6 +139,10 @@ impl Frontend {
     pub(crate) async fn check_history(&self, headers: &HeaderMap) -> Result<(), Denial> {
         // A replica refuses the transaction itself, and names a sequencer.
         let Some(mark) = presented(headers)?.filter(|_| self.is_sequencer()) else { return Ok(()) };
+        self.check_mark(mark).await
+    }
+
+    pub(crate) async fn check_mark(&self, mark: Mark) -> Result<(), Denial> {
         let verdict = match self.history.judge(mark) {
             Verdict::Ahead => Box::pin(self.judge_mark_ahead(mark)).await,
             verdict => verdict,

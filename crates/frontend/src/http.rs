@@ -45,6 +45,7 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
         .route("/v1/procedures/{name}/enable", post(enable))
         .route("/v1/requests/{*id}", get(look_up))
         .route_layer(from_fn_with_state(frontend.clone(), follow_history))
+        .route("/v1/changes", get(crate::feed::over_http))
         .route("/v1/cluster", get(cluster))
         .route("/v1/status", get(status))
         .route("/v1/hash", get(hash))

@@ -318,13 +318,18 @@ pub fn parse_row(text: &[u8]) -> serde_json::Result<api::Row> {
 pub fn write_row(out: &mut Vec<u8>, key: &[u8], value: &[u8]) {
     for (before, bytes) in [(r#"{"key":"#, key), (r#","value":"#, value)] {
         out.extend_from_slice(before.as_bytes());
-        let written = match str::from_utf8(bytes) {
-            Ok(text) => serde_json::to_writer(&mut *out, text),
-            Err(_) => serde_json::to_writer(&mut *out, &data(bytes)),
-        };
-        written.expect("a vector takes any bytes");
+        write_data(out, bytes);
     }
     out.push(b'}');
+}
+
+/// Appends what [`data`] gives.
+pub fn write_data(out: &mut Vec<u8>, bytes: &[u8]) {
+    let written = match str::from_utf8(bytes) {
+        Ok(text) => serde_json::to_writer(out, text),
+        Err(_) => serde_json::to_writer(out, &data(bytes)),
+    };
+    written.expect("a vector takes any bytes");
 }
 
 /// Leaves out what is absent or empty.

@@ -62,6 +62,7 @@ impl Server {
         let router = router.merge(recovery::routes(frontend.clone()));
         let router = router.merge(crate::backup::routes(frontend.clone()));
         let router = router.merge(crate::config::routes(frontend.clone()));
+        let router = router.merge(crate::feed::routes(frontend.clone()));
         let router = router.merge(standard::routes(frontend.clone()));
         let site = Arc::new(Site { frontend: frontend.clone(), router, limits, workers });
 

@@ -51,8 +51,7 @@ struct Worker {
 
 impl Workers {
     pub fn new(threads_per_crew: usize) -> Workers {
-        let crew =
-            || Crew { max_threads: threads_per_crew, running: Some(Running::default()).into() };
+        let crew = || Crew::new(threads_per_crew);
         Workers { lobby: crew(), crews: std::array::from_fn(|_| crew().into()) }
     }
 
@@ -79,6 +78,10 @@ impl Workers {
 }
 
 impl Crew {
+    pub fn new(max_threads: usize) -> Crew {
+        Crew { max_threads, running: Some(Running::default()).into() }
+    }
+
     /// The runtime for one more connection. The crew's threads take turns.
     pub fn next_worker(&self) -> io::Result<Handle> {
         let mut running = self.running.lock().unwrap();

@@ -39,6 +39,12 @@ pub enum Verdict {
     Changed,
 }
 
+impl Mark {
+    pub fn new(epoch: Epoch, lot: u64, founding: u64) -> Mark {
+        Mark { epoch, lot, founding }
+    }
+}
+
 impl Lineage {
     /// The mark of the newest epoch, `head`. There is none before the first epoch.
     pub fn mark(&self, head: Epoch) -> Option<Mark> {

@@ -122,6 +122,21 @@ impl fmt::Display for Position {
     }
 }
 
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("write a position as EPOCH.INDEX")]
+pub struct NoPosition;
+
+/// An epoch alone stands for its first position.
+impl std::str::FromStr for Position {
+    type Err = NoPosition;
+
+    fn from_str(text: &str) -> Result<Position, NoPosition> {
+        let (epoch, index) = text.split_once('.').unwrap_or((text, "0"));
+        let (epoch, index) = epoch.parse().ok().zip(index.parse().ok()).ok_or(NoPosition)?;
+        Ok(Position { epoch: Epoch(epoch), index })
+    }
+}
+
 /// Orders the machines that have held one node's name. The machine in the cluster file has the
 /// default, which is the lowest. A machine that gets a name back gets a new incarnation.
 #[derive(

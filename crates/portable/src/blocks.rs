@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use lockstep_model::{Epoch, LogTime, Position, change_log::Block};
 use prost::{Message, encoding::decode_varint};
 
 use crate::{
-    Entries, Entry, Malformed, Shape, compress, decompress, entry::Kind, unpack,
+    Entries, Entry, Malformed, Shape, Transaction, compress, decompress, entry::Kind, unpack,
     write::CONFIG_INDEX,
 };
 
@@ -44,6 +45,14 @@ pub fn outline(data: &[u8]) -> Result<Outline, Malformed> {
 /// The entries of a block's data.
 pub fn entries(data: &[u8]) -> Result<Vec<Entry>, Malformed> {
     Ok(unpack::<Entries>(data)?.entries)
+}
+
+/// Decodes one of the entries that [`split`] gives, if it is a transaction.
+pub fn transaction(entry: Bytes) -> Result<Option<Transaction>, Malformed> {
+    match Entries::decode(entry).map_err(Malformed::of)?.entries.pop().and_then(|it| it.kind) {
+        Some(Kind::Transaction(transaction)) => Ok(Some(transaction)),
+        _ => Ok(None),
+    }
 }
 
 /// Divides what [`write`](crate::write) has appended into its entries, each with its position.

@@ -12,6 +12,7 @@ mod disks;
 #[cfg(target_arch = "x86_64")]
 mod engines;
 mod exports;
+mod feeds;
 mod founding;
 mod harness;
 mod imports;

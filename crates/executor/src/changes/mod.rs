@@ -19,11 +19,13 @@
 //!   lies in a gap. A restore cuts the log back to that checkpoint, so replay makes no entry twice.
 //! - No transaction waits for a reader, nor fails because the log cannot be written.
 
+mod hosts;
 mod jobs;
 mod keeper;
 mod pending;
 mod recorder;
 
+pub use hosts::Hosts;
 pub use jobs::{Reading, Writing, Written};
 pub use keeper::{Keeper, Situation};
 pub use pending::PendingEntries;

@@ -11,7 +11,7 @@ use lockstep_model::{
 use lockstep_portable::write::{self, Ran};
 use serde::{Deserialize, Serialize};
 
-use super::PendingEntries;
+use super::{Hosts, PendingEntries};
 
 /// What a checkpoint holds of the recorder. Only the latest stretch of recording counts.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +26,7 @@ pub struct Recording {
     pub logged: Position,
     /// That of the last slice, even if recording is off.
     pub wall_ms: u64,
+    pub hosts: Hosts,
     /// The last epoch of which the store may have pending entries, and about how much those take.
     stored_through: Epoch,
     stored_bytes: u64,
@@ -88,6 +89,7 @@ impl Recorder {
         let mut recorder = Recorder { recording, records_catalog, ..Recorder::default() };
         // A history may begin with recording on.
         recorder.switch(next, config.records());
+        recorder.recording.hosts.follow(next, config);
         recorder
     }
 
@@ -103,6 +105,7 @@ impl Recorder {
     /// Follows a configuration that begins with `epoch`, before any task of that is admitted.
     pub fn configure(&mut self, epoch: Epoch, config: &Config) {
         self.switch(epoch, config.records());
+        self.recording.hosts.follow(epoch, config);
         if self.records_catalog {
             self.add(epoch, |out, _| write::config(out, epoch, config));
         }

@@ -54,6 +54,7 @@ impl Running {
             wall_ms: recording.wall_ms,
             branch: self.branch(),
             recorded_since: recording.start,
+            hosts: recording.hosts,
             is_serving: self.impediment(now).is_none(),
             active_partitions: config.placement.topology().partitions,
             unremoved_partitions: unremoved.count() as u16,

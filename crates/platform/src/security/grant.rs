@@ -20,6 +20,10 @@ pub enum Role {
     ReadOnly,
     /// May also read change logs and snapshots, which hold all data and the table of tokens.
     Backup,
+    /// May also read the change feed.
+    Feed,
+    /// May also read all that is recorded of a transaction, and the code that it called.
+    Explain,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +48,8 @@ pub struct Grant {
 }
 
 impl Role {
-    const ALL: [Role; 4] = [Role::Admin, Role::Application, Role::ReadOnly, Role::Backup];
+    const ALL: [Role; 6] =
+        [Role::Admin, Role::Application, Role::ReadOnly, Role::Backup, Role::Feed, Role::Explain];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -52,6 +57,8 @@ impl Role {
             Role::Application => "application",
             Role::ReadOnly => "read-only",
             Role::Backup => "backup",
+            Role::Feed => "feed",
+            Role::Explain => "explain",
         }
     }
 }
@@ -61,20 +68,17 @@ impl Rights {
 
     pub fn new(role: &str, procedures: Vec<String>, read: bool) -> Result<Rights, String> {
         let role = Role::ALL.into_iter().find(|known| known.name() == role);
-        let role =
-            role.ok_or("the role must be `admin`, `application`, `read-only` or `backup`")?;
+        let role = role.ok_or(
+            "the role must be `admin`, `application`, `read-only`, `backup`, `feed` or `explain`",
+        )?;
         if role != Role::Application && (read || !procedures.is_empty()) {
             return Err("only an application's token names procedures, or adds reading".into());
         }
         if role == Role::Application && !(1..=MAX_PROCEDURES).contains(&procedures.len()) {
             return Err(format!("name 1 to {MAX_PROCEDURES} procedures that it may call"));
         }
-        let is_name = |name: &str| validate_name(&name.into()).is_ok();
-        let is_pattern = |(module, name)| is_name(module) && (name == "*" || is_name(name));
-        match procedures.iter().find(|pattern| !pattern.split_once('.').is_some_and(is_pattern)) {
-            Some(bad) => Err(format!("write {bad:?} as MODULE.PROCEDURE or MODULE.*")),
-            None => Ok(Rights { role, procedures, read }),
-        }
+        check_procedure_patterns(&procedures)?;
+        Ok(Rights { role, procedures, read })
     }
 
     pub fn may_read(&self) -> bool {
@@ -84,11 +88,7 @@ impl Rights {
     /// The [objection](Rights::objection) to a call of this procedure.
     #[inline]
     pub fn objection_to_call(&self, procedure: &str) -> Option<&'static str> {
-        let names = |pattern: &String| match pattern.strip_suffix('*') {
-            Some(module) => procedure.starts_with(module),
-            None => pattern == procedure,
-        };
-        let is_allowed = self.role == Role::Admin || self.procedures.iter().any(names);
+        let is_allowed = self.role == Role::Admin || names_procedure(&self.procedures, procedure);
         (!is_allowed).then_some("call this procedure")
     }
 
@@ -110,6 +110,23 @@ impl Rights {
             }
         }
     }
+}
+
+pub fn check_procedure_patterns(patterns: &[String]) -> Result<(), String> {
+    let is_name = |name: &str| validate_name(&name.into()).is_ok();
+    let is_pattern = |(module, name)| is_name(module) && (name == "*" || is_name(name));
+    match patterns.iter().find(|pattern| !pattern.split_once('.').is_some_and(is_pattern)) {
+        Some(bad) => Err(format!("write {bad:?} as MODULE.PROCEDURE or MODULE.*")),
+        None => Ok(()),
+    }
+}
+
+#[inline]
+pub fn names_procedure(patterns: &[String], procedure: &str) -> bool {
+    patterns.iter().any(|pattern| match pattern.strip_suffix('*') {
+        Some(module) => procedure.starts_with(module),
+        None => pattern == procedure,
+    })
 }
 
 impl Grant {

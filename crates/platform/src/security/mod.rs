@@ -23,7 +23,7 @@ use std::{
 
 pub use certs::{Certs, Issued};
 pub use gossip::Gossip;
-pub use grant::{Grant, Rights, Role};
+pub use grant::{Grant, Rights, Role, check_procedure_patterns, names_procedure};
 pub use identity::{Expiry, Identity, certified_name};
 pub use keyring::Keyring;
 pub use lockstep_membership::copy::Versioned;

@@ -1,0 +1,265 @@
+//! The change feed, on running clusters.
+
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    io::{BufRead, BufReader, Write, read_to_string},
+    net::TcpStream,
+    time::Duration,
+};
+
+use futures::future::join_all;
+use lockstep_client::{
+    Answer, Client, Feed, FeedError, Request, Update,
+    api::{FeedFilter, FeedPage, FeedTransaction},
+};
+use lockstep_model::{Epoch, Position};
+use rustix::process::{Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::{
+    exports::{Rows, connect},
+    harness::{Site, eventually},
+    restores::{lose, rows},
+    secure_shop::Shop,
+};
+
+async fn page(feed: &mut Feed) -> Result<FeedPage, FeedError> {
+    for _ in 0..300 {
+        match feed.next().await {
+            Err(FeedError::Unavailable(why)) => eprintln!("the feed waits: {why}"),
+            page => return page,
+        }
+    }
+    panic!("the feed stands still")
+}
+
+async fn now(client: &Client) -> String {
+    page(&mut client.feed("", FeedFilter::default())).await.unwrap().cursor
+}
+
+/// Up to the write of the key `end`. Each page is read by a new reader, at any sequencer.
+async fn follow(client: &Client, mut cursor: String) -> Vec<FeedTransaction> {
+    let mut all = Vec::<FeedTransaction>::new();
+    while all.pop_if(|it| it.writes[0].key == "end").is_none() {
+        let page = page(&mut client.feed(cursor, FeedFilter::default())).await.unwrap();
+        all.extend(page.transactions);
+        cursor = page.cursor;
+    }
+    all
+}
+
+/// Each write must find the value that it replaced.
+fn replay(transactions: &[FeedTransaction]) -> Rows {
+    let mut rows = Rows::new();
+    for write in transactions.iter().flat_map(|it| &it.writes) {
+        let before = rows.remove(&write.key[..]);
+        let after = match &write.deposit {
+            Some(amount) => {
+                let held = before.map_or(0, |it| str::from_utf8(&it).unwrap().parse().unwrap());
+                Some((held + amount.parse::<i64>().unwrap()).to_string().into())
+            }
+            None => {
+                assert!(before.as_deref() == write.before.as_deref(), "{:?}", write.key);
+                write.after.as_ref().map(|it| it.to_vec())
+            }
+        };
+        rows.extend(after.map(|value| (write.key.to_vec(), value)));
+    }
+    rows
+}
+
+pub fn changes(site: &Site, flags: &str) -> Vec<Value> {
+    let printed = site.expect(0, &format!("changes --json {flags}")).out;
+    printed.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+pub fn position(object: &Value) -> String {
+    format!("{}.{}", object["position"]["epoch"], object["position"]["index"])
+}
+
+#[tokio::test]
+async fn the_feed_equals_what_clients_were_told_through_kills_and_resizes() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
+    let (client, is_over) = (&connect(&site).await, &Cell::new(false));
+    let start = now(client).await;
+
+    let pay = async |caller: u32| {
+        let mut told = Vec::new();
+        for order in (0..).take_while(|_| !is_over.get()) {
+            let [payer, payee] =
+                [0, 20].map(|it| format!("{{p{}}}/coins", it + fastrand::u8(..20)));
+            let mut update =
+                Update::new().add(&payer, -3).add(&payee, 2).deposit("{house}/fees", 1);
+            if order % 10 == 0 {
+                update = update.exists("nothing");
+            }
+            let id = format!("order-{caller}-{order}");
+            let request = Request::from(update).id(&id).timeout(Duration::from_secs(120));
+            match client.execute(request).await {
+                Answer::Committed(done) => told.push((done.position, id.into_bytes())),
+                Answer::Aborted(..) if order % 10 == 0 => {}
+                other => panic!("{other:?}"),
+            }
+        }
+        told
+    };
+    let load = async {
+        let told = join_all((0..4).map(pay)).await;
+        client.put("end", "").await.committed().unwrap();
+        BTreeMap::from_iter(told.into_iter().flatten())
+    };
+    let faults = tokio::task::spawn_blocking(move || {
+        let mut nodes = Vec::new();
+        for (name, loses_disk) in [("rep-0-0", false), ("rep-1-1", true), ("seq-0-0", false)] {
+            site.signal(name, Signal::KILL);
+            eventually(|| site.has_ended(name));
+            if loses_disk {
+                std::fs::remove_dir_all(site.path("shop").join(name)).unwrap();
+            }
+            nodes.push(site.spawn(&format!("node --dir shop --name {name}")));
+            site.await_serving(name);
+        }
+        let frozen = site.pid("rep-0-2");
+        kill_process(frozen, Signal::STOP).unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+        kill_process(frozen, Signal::CONT).unwrap();
+        // The last uses a partition's number again.
+        for size in [4, 2, 3] {
+            site.expect(0, &format!("resize --dir shop --partitions {size} --yes"));
+        }
+        (nodes, site)
+    });
+    let faults = async { (faults.await.unwrap(), is_over.set(true)).0 };
+    let (told, fed, (_nodes, site)) = tokio::join!(load, follow(client, start.clone()), faults);
+
+    let place = |it: &FeedTransaction| {
+        let position = it.position.unwrap();
+        (Position { epoch: Epoch(position.epoch), index: position.index }, it.id.to_vec())
+    };
+    assert!(told.len() > 100 && fed.iter().map(place).eq(told));
+    let mut stored = rows(&site);
+    stored.remove(&b"end"[..]);
+    assert_eq!(replay(&fed), stored);
+    site.expect_error(&format!("changes --from {start}"), "a resize has removed a partition");
+}
+
+#[tokio::test]
+async fn a_reader_that_is_far_behind_gets_large_transactions_whole() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --partitions 3 --lanes 1 --port PORT");
+    let client = connect(&site).await;
+    let start = now(&client).await;
+    for number in 0..40u8 {
+        let key = |row| format!("{{album{}}}/{row}", number % 7);
+        let keys = (0..if number % 3 == 0 { 14 } else { 1 }).map(key);
+        let update = keys.fold(Update::new(), |it, key| it.put(key, vec![number; 200_000]));
+        client
+            .execute(Request::from(update).timeout(Duration::from_secs(120)))
+            .await
+            .committed()
+            .unwrap();
+    }
+    let stored = rows(&site);
+    client.put("end", "").await.committed().unwrap();
+    let fed = follow(&client, start).await;
+    assert!(fed.len() == 40 && replay(&fed) == stored);
+}
+
+#[test]
+fn the_program_follows_filters_shares_and_resumes_with_a_right_of_its_own() {
+    let shop = Shop::open(2);
+    let (site, token) = (&shop.site, shop.token("history", "--role feed"));
+    for role in ["read-only", "backup", "explain"] {
+        assert_eq!(
+            shop.https("seq-0-0", &shop.token(role, &format!("--role {role}")), "GET /v1/changes"),
+            403
+        );
+        site.expect_error(&format!("changes --token-file {role}"), "may not read the change feed");
+    }
+    let mut reader = site.watch(site.command("changes --json --token-file history"));
+    let mut notes = BufReader::new(reader.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(notes.any(|line| line.starts_with("following")));
+
+    site.expect(0, "call marketplace.create_player cy 0 axe sharp");
+    site.expect(3, "call marketplace.transfer bob ann 5");
+    site.expect(0, "call marketplace.view ann");
+    shop.token("secret", "--role admin");
+    let [traded, _repeat] =
+        [(); 2].map(|()| site.json(0, "call marketplace.trade cy ann axe 10 house 1 --id sale"));
+    site.expect(0, "put {bob}/motto hi");
+    let lines = BufReader::new(reader.0.stdout.take().unwrap()).lines().take(3);
+    let all: Vec<Value> = lines.map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
+    let trade = json!({
+        "position": traded["position"], "time_ms": all[1]["time_ms"], "cursor": all[1]["cursor"],
+        "id": "sale", "procedure": "marketplace.trade", "module_version": 1, "result": "",
+        "args": ["cy", "ann", "axe", "10", "house", "1"],
+        "writes": [
+            {"key": "{ann}/coins", "before": "1000000", "after": "999990"},
+            {"key": "{ann}/i/axe", "before": null, "after": "sharp"},
+            {"key": "{cy}/coins", "before": "0", "after": "9"},
+            {"key": "{cy}/i/axe", "before": "sharp", "after": null},
+            {"key": "{house}/coins", "deposit": 1},
+        ],
+    });
+    assert_eq!((&all[1], &all[2]["writes"][0]["after"]), (&trade, &json!("hi")));
+
+    let first = position(&all[0]);
+    let since = |flags: &str| {
+        changes(site, &format!("--token-file history --from {first} --to now{flags}"))
+    };
+    assert_eq!(since(""), all);
+    assert_eq!(since(" --prefix {house} --prefix {bob}/"), all[1..]);
+    assert_eq!(since(" --procedure marketplace.*"), all[..2]);
+    assert_eq!(since(" --procedure marketplace.trade --prefix {cy}"), all[1..2]);
+    let mut shared = [0, 1, 2].map(|share| since(&format!(" --share {share}/3"))).concat();
+    shared.sort_by_key(|it| it["position"]["epoch"].as_u64());
+    assert_eq!(shared, all);
+    let (cursor, last) = (all[0]["cursor"].as_str().unwrap(), position(&all[2]));
+    assert_eq!(changes(site, &format!("--from {cursor} --to {last}")), all[1..2]);
+
+    for (query, code) in
+        [("from=1.0", 410), ("from=x", 400), ("share=2&shares=2", 400), ("from=99999999999", 412)]
+    {
+        assert_eq!(
+            shop.https("seq-0-0", &token, &format!("GET /v1/changes?{query}")),
+            code,
+            "{query}"
+        );
+    }
+    assert_eq!(shop.https("rep-0-0", &token, "GET /v1/changes"), 421);
+    site.expect_error("explain sale --token-file history", "may not explain");
+    site.expect(4, "export --token-file history");
+    assert_eq!(site.json(0, "explain sale --token-file explain")["writes"], trade["writes"]);
+}
+
+#[test]
+fn a_cursor_outlasts_a_restart_and_is_refused_once_its_changes_or_its_history_are_gone() {
+    let site = Site::new();
+    let up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
+    let get = |query: &str| {
+        let mut socket = TcpStream::connect(("127.0.0.1", site.port)).unwrap();
+        write!(socket, "GET /v1/changes{query} HTTP/1.0\r\n\r\n").unwrap();
+        let reply = read_to_string(socket).unwrap();
+        serde_json::from_str::<Value>(reply.split_once("\r\n\r\n").unwrap().1).unwrap()
+    };
+    let start = get("")["cursor"].as_str().unwrap().to_owned();
+    site.expect(0, "put a 1");
+    drop(up);
+    eventually(|| site.ports_are_free());
+    let up = site.up("up --dir shop");
+    site.expect(0, "put b 2");
+    let all = changes(&site, &format!("--from {start} --to now"));
+    assert_eq!(Vec::from_iter(all.iter().map(|it| &it["writes"][0]["key"])), ["a", "b"]);
+    let page = get(&format!("?from={}&prefix=b", position(&all[1])));
+    assert_eq!(page["transactions"][0]["writes"], all[1]["writes"]);
+
+    site.expect(0, "config --recording off");
+    site.expect(0, "put c 3");
+    site.expect(0, "config --recording on");
+    site.expect_error(&format!("changes --from {start}"), "are gone");
+    lose(&site, up, "shop");
+    let _up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
+    site.expect_error(&format!("changes --from {start}"), "another history");
+}

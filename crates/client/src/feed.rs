@@ -1,0 +1,88 @@
+//! Reading the change feed. The token needs the role `feed` or `admin`.
+
+use std::time::Duration;
+
+use lockstep_api::{self as api, FeedFilter, FeedPage, feed_client::FeedClient, node::Group};
+use tokio::time::{Instant, sleep_until};
+use tonic::Code;
+
+use crate::{
+    Client,
+    nodes::{explain, within},
+};
+
+/// A sequencer itself waits for a second if there is nothing new, and longer for a silent partition.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(8);
+/// Each page costs a call to every partition, so a reader that keeps up does not ask more often.
+const MIN_PAGE_INTERVAL: Duration = Duration::from_millis(15);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FeedError {
+    /// Nothing is lost. Ask again: the reader pauses by itself.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The changes at the cursor are no longer kept, or were never recorded.
+    #[error("{0}")]
+    Gone(String),
+    /// The cursor is of a history that this cluster does not have.
+    #[error("{0}")]
+    HistoryChanged(String),
+    /// The token may not, or the cursor or the filter is invalid.
+    #[error("{0}")]
+    Refused(String),
+}
+
+pub struct Feed {
+    client: Client,
+    request: api::FeedRequest,
+    /// Counts through the sequencers.
+    turn: usize,
+    next_call: Instant,
+}
+
+impl Client {
+    /// Follows the committed transactions from a page's cursor, or from a position. If `from` is empty, the feed
+    /// begins with the first call of [`Feed::next`], which then gives only a cursor.
+    pub fn feed(&self, from: impl Into<String>, filter: FeedFilter) -> Feed {
+        let request = api::FeedRequest { cursor: from.into(), filter: Some(filter) };
+        let turn = fastrand::u16(..).into();
+        Feed { client: self.clone(), request, turn, next_call: Instant::now() }
+    }
+}
+
+impl Feed {
+    /// The next page, which is empty if nothing has happened for a second. If this fails or is cancelled, the reader
+    /// stays where it was.
+    pub async fn next(&mut self) -> Result<FeedPage, FeedError> {
+        sleep_until(self.next_call).await;
+        self.next_call = Instant::now() + MIN_PAGE_INTERVAL;
+        let mut sequencers = self.client.nodes.channels();
+        sequencers.retain(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
+        let mut reasons = Vec::new();
+        for _ in 0..sequencers.len().min(3) {
+            let (node, channel) = &sequencers[self.turn % sequencers.len()];
+            let mut stub =
+                FeedClient::new(channel.clone()).max_decoding_message_size(api::MAX_MESSAGE_BYTES);
+            let status = match within(PAGE_TIMEOUT, stub.read_feed(self.request.clone())).await {
+                Ok(page) => {
+                    self.request.cursor.clone_from(&page.cursor);
+                    return Ok(page);
+                }
+                Err(status) => status,
+            };
+            let reason = explain(&status);
+            match status.code() {
+                Code::OutOfRange => return Err(FeedError::Gone(reason)),
+                Code::FailedPrecondition => return Err(FeedError::HistoryChanged(reason)),
+                Code::Unauthenticated | Code::PermissionDenied | Code::InvalidArgument => {
+                    return Err(FeedError::Refused(reason));
+                }
+                _ => reasons.push(format!("{}: {reason}", node.name)),
+            }
+            self.turn += 1;
+        }
+        self.next_call = Instant::now() + RETRY_PAUSE;
+        Err(FeedError::Unavailable(reasons.join("; ")))
+    }
+}

@@ -1,0 +1,217 @@
+//! A sequencer's part: merges the partitions' transactions by position.
+//!
+//! Partition 0 is asked first, since it never retires. Its page says how far the round can go, and which partitions
+//! may have run transactions up to there. The others are then asked for that range. The merged page ends where the
+//! shortest of theirs does, so no transaction before its cursor can turn up later.
+
+use std::{
+    ops::Range,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use axum::http::{HeaderMap, header::AUTHORIZATION};
+use bytes::Bytes;
+use futures::future::try_join_all;
+use lockstep_api::{FeedFilter, FeedRequest, PartitionFeedRequest, partition_feed_page::Item};
+use lockstep_model::{Epoch, PartitionId, Position};
+use tokio::{task::JoinSet, time::sleep};
+use tonic::{Code, Status};
+
+use super::{
+    cursor::{Cursor, from_api, last_epoch_before, to_api},
+    filter,
+    replicas::{Replicas, Routes},
+};
+use crate::{
+    Client, Frontend,
+    budget::{Purpose, Reservation},
+    config,
+    guard::{self, Denial},
+    workers::Crew,
+};
+
+/// A page is larger only by its first transaction.
+pub const PAGE_BYTES: usize = 2 << 20;
+const MAX_WAIT: Duration = Duration::from_secs(1);
+/// The pause after a round that found nothing.
+const IDLE_PAUSE: Duration = Duration::from_millis(20);
+/// Recording goes on for at least this long after the last read.
+const READER_ABSENCE: Duration = Duration::from_secs(3600);
+const RENEWAL_PERIOD: Duration = Duration::from_secs(300);
+
+pub struct Merger {
+    pub(super) routes: Routes,
+    /// Merging has a thread of its own, so that it delays no request on the API's.
+    crew: Crew,
+    /// When this sequencer last asked for a lease on recording, unless that failed.
+    leased_at: Mutex<Option<Instant>>,
+}
+
+/// A `FeedPage` whose transactions are still encoded.
+#[derive(prost::Message)]
+pub struct Page {
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    pub transactions: Vec<Bytes>,
+    #[prost(string, tag = "2")]
+    pub cursor: String,
+}
+
+impl Default for Merger {
+    fn default() -> Merger {
+        Merger { routes: Routes::default(), crew: Crew::new(1), leased_at: Mutex::default() }
+    }
+}
+
+pub async fn read(
+    frontend: &Arc<Frontend>,
+    client: &Client,
+    headers: &HeaderMap,
+    FeedRequest { cursor, filter }: FeedRequest,
+) -> Result<(Page, Reservation), Status> {
+    if !frontend.is_sequencer() {
+        return Err(Status::unimplemented(format!(
+            "{} is a replica: ask a sequencer",
+            frontend.me
+        )));
+    }
+    guard::permit(frontend, &client.grant, None)?;
+    let filter = filter.unwrap_or_default();
+    filter::check(&filter)?;
+    let held =
+        client.account.reserve(Purpose::Large, 2 * PAGE_BYTES).ok_or_else(Denial::no_room)?;
+    if cursor.is_empty() {
+        // The lease's epoch is later than every transaction that has been answered.
+        let start = lease(frontend.clone()).await?.start();
+        check(frontend, &Cursor { next: start, mark: None }).await?;
+        return Ok((page(frontend, Vec::new(), start)?, held));
+    }
+    let cursor: Cursor = cursor.parse()?;
+    check(frontend, &cursor).await?;
+
+    let authorization = headers.get(AUTHORIZATION).filter(|_| frontend.keyring.is_some());
+    let authorization = authorization.and_then(|it| it.as_bytes().try_into().ok());
+    let replicas =
+        Replicas { frontend: frontend.clone(), tenant: client.grant.tenant, authorization };
+    // The set ends the task if the caller goes away.
+    let mut task = JoinSet::new();
+    let merge = async move { await_page(&replicas, &filter, cursor.next).await };
+    let thread = frontend.merger.crew.next_worker();
+    task.spawn_on(merge, &thread.map_err(|error| Status::unavailable(error.to_string()))?);
+    let page = task.join_next().await.and_then(Result::ok);
+    Ok((page.ok_or_else(|| Status::unavailable("the node is stopping"))??, held))
+}
+
+/// Fails unless all that comes before the cursor is part of this history.
+async fn check(frontend: &Frontend, Cursor { next, mark }: &Cursor) -> Result<(), Status> {
+    if let Some(mark) = *mark {
+        frontend.check_mark(mark).await.map_err(|denial| match denial.grpc {
+            Code::FailedPrecondition => Status::failed_precondition(
+                "the cursor is of another history: the cluster was restored or founded anew, or is \
+                 another one. Transactions that this reader was given may be gone",
+            ),
+            _ => denial.into(),
+        })?;
+    }
+    let own = frontend.history.mark_at(last_epoch_before(*next)).ok_or_else(out_of_touch)?;
+    frontend.check_mark(own).await.map_err(|denial| match denial.grpc {
+        Code::FailedPrecondition => Status::failed_precondition(format!(
+            "the position {next} is of another history: this one has only reached epoch {}",
+            frontend.history.head()
+        )),
+        _ => denial.into(),
+    })
+}
+
+async fn lease(frontend: Arc<Frontend>) -> Result<Epoch, Status> {
+    let leased = config::lease_recording(&frontend, READER_ABSENCE + RENEWAL_PERIOD).await;
+    *frontend.merger.leased_at.lock().unwrap() = leased.is_ok().then(Instant::now);
+    leased.map(|it| Epoch(it.epoch)).map_err(|status| Status::unavailable(status.message()))
+}
+
+fn renew_lease(frontend: &Arc<Frontend>) {
+    let mut leased_at = frontend.merger.leased_at.lock().unwrap();
+    if leased_at.is_none_or(|it| it.elapsed() >= RENEWAL_PERIOD) {
+        *leased_at = Some(Instant::now());
+        tokio::spawn(lease(frontend.clone()));
+    }
+}
+
+async fn await_page(
+    replicas: &Replicas,
+    filter: &FeedFilter,
+    start: Position,
+) -> Result<Page, Status> {
+    let (frontend, called, mut next) = (&replicas.frontend, Instant::now(), start);
+    loop {
+        frontend.log_clock.present_millis(Instant::now()).ok_or_else(out_of_touch)?;
+        let (transactions, end) = round(replicas, filter, next).await?;
+        if !transactions.is_empty() || called.elapsed() >= MAX_WAIT {
+            renew_lease(frontend);
+            return page(frontend, transactions, end);
+        }
+        next = end;
+        sleep(IDLE_PAUSE).await;
+    }
+}
+
+/// The transactions from `start` on, and the position up to which those are all.
+async fn round(
+    replicas: &Replicas,
+    filter: &FeedFilter,
+    start: Position,
+) -> Result<(Vec<Bytes>, Position), Status> {
+    let read = |partition: usize, range: Range<Position>, max_bytes: usize| {
+        let request = PartitionFeedRequest {
+            start: to_api(range.start),
+            end: to_api(range.end),
+            filter: Some(filter.clone()),
+            max_bytes: max_bytes as u32,
+            // Only one partition can have a transaction there.
+            may_exceed: range.start == start,
+        };
+        replicas.read(PartitionId(partition as u16), request)
+    };
+    let first = read(0, start..Position::MAX, PAGE_BYTES / 4).await?;
+    // A page keeps to one branch, so that its cursor names the history of each of its transactions.
+    let goal = from_api(first.end)
+        .min(replicas.frontend.history.end_of_branch(start.epoch).start())
+        .max(start);
+    let (mut items, mut ends) = (first.items, vec![goal]);
+    ends.resize(first.hosts.max(1) as usize, start);
+    let room = |items: &[Item]| {
+        PAGE_BYTES.saturating_sub(items.iter().map(|it| it.transaction.len()).sum())
+    };
+    let mut end = start;
+    // A busy partition gets the room that the others have left.
+    while end < goal && (end == start || room(&items) >= PAGE_BYTES / 4) {
+        let short = Vec::from_iter((0..ends.len()).filter(|&it| ends[it] < goal));
+        let max_bytes = room(&items) / short.len().max(1);
+        let pages =
+            try_join_all(short.iter().map(|&it| read(it, ends[it]..goal, max_bytes))).await?;
+        for (partition, page) in short.into_iter().zip(pages) {
+            ends[partition] = from_api(page.end);
+            // A partition ran nothing before it joined. But after `known_epoch`, its log may have begun anew.
+            if page.begins_later && last_epoch_before(ends[partition]).0 >= first.known_epoch {
+                return Err(Status::unavailable("the feed waits for partition 0, which is behind"));
+            }
+            items.extend(page.items);
+        }
+        let shortest = ends.iter().copied().fold(goal, Position::min);
+        if std::mem::replace(&mut end, shortest) == shortest {
+            break;
+        }
+    }
+    items.retain(|it| from_api(it.position) < end);
+    items.sort_by_key(|it| from_api(it.position));
+    Ok((items.into_iter().map(|it| it.transaction).collect(), end))
+}
+
+fn page(frontend: &Frontend, transactions: Vec<Bytes>, next: Position) -> Result<Page, Status> {
+    let mark = frontend.history.mark_at(last_epoch_before(next)).ok_or_else(out_of_touch)?;
+    Ok(Page { transactions, cursor: Cursor { next, mark: Some(mark) }.to_string() })
+}
+
+fn out_of_touch() -> Status {
+    Status::unavailable("no epochs are arriving here: try another sequencer")
+}

@@ -1,0 +1,103 @@
+//! The change feed: every committed transaction, once and in order.
+//!
+//! A transaction is in the change log of the one partition that ran it. A replica filters its log
+//! (`partition.rs`), and a sequencer merges the partitions' pages by position (`merge.rs`). The sequencer asks with
+//! its caller's token, so raw entries never leave a replica for a reader of the feed.
+//!
+//! Invariant: no node keeps anything for a reader between two calls. The reader's cursor is all the state, so any
+//! sequencer can go on from it, and a slow reader costs nothing.
+
+mod cursor;
+mod filter;
+pub mod json;
+mod merge;
+mod partition;
+mod replicas;
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Router,
+    extract::{Request, State},
+    http::{HeaderMap, StatusCode, header::CONTENT_TYPE},
+    response::{IntoResponse, Response},
+    routing::post,
+};
+pub use filter::feed_writes;
+use lockstep_api::feed_server::SERVICE_NAME;
+pub use merge::Merger;
+use tonic::{Code, Status};
+
+use crate::{
+    Client, Frontend, backup, budget::Purpose, grpc, guard::Denial, http::Params, wire,
+    workers::on_helper,
+};
+
+/// JSON can be six times the size of the bytes that it stands for.
+const JSON_GROWTH: usize = 6;
+
+pub fn routes(frontend: Arc<Frontend>) -> Router {
+    Router::new().route(&format!("/{SERVICE_NAME}/{{method}}"), post(call)).with_state(frontend)
+}
+
+async fn call(
+    State(frontend): State<Arc<Frontend>>,
+    Extension(client): Extension<Client>,
+    grpc::Method(method): grpc::Method,
+    headers: HeaderMap,
+    request: Request,
+) -> Response {
+    let (frontend, client, headers) = (&frontend, &client, &headers);
+    match method.as_str() {
+        "ReadFeed" => {
+            let read = |encoded| async move {
+                Ok(merge::read(frontend, client, headers, wire::message(encoded)?).await?.0)
+            };
+            grpc::unary(request, read).await
+        }
+        "ReadPartition" => {
+            let read = |encoded| async move {
+                partition::read(backup::Call::new(frontend, client)?, wire::message(encoded)?).await
+            };
+            grpc::unary(request, read).await
+        }
+        "GetRecord" => {
+            let get = |encoded| async move {
+                partition::record(backup::Call::new(frontend, client)?, wire::message(encoded)?)
+                    .await
+            };
+            grpc::unary(request, get).await
+        }
+        _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
+    }
+}
+
+/// `GET /v1/changes`.
+pub async fn over_http(
+    State(frontend): State<Arc<Frontend>>,
+    Extension(client): Extension<Client>,
+    headers: HeaderMap,
+    Params(params): Params<Vec<(String, String)>>,
+) -> Result<Response, Denial> {
+    let request =
+        json::request(params).map_err(|why| Denial::invalid(StatusCode::BAD_REQUEST, why))?;
+    let (page, _held) = merge::read(&frontend, &client, &headers, request).await.map_err(denial)?;
+    let bytes: usize = page.transactions.iter().map(|it| it.len()).sum();
+    let _text =
+        client.account.reserve(Purpose::Large, JSON_GROWTH * bytes).ok_or_else(Denial::no_room)?;
+    let text = on_helper(move || json::page(&page)).await;
+    let text = text.map_err(|error| denial(Status::unavailable(error.to_string())))?;
+    Ok(([(CONTENT_TYPE, "application/json")], text).into_response())
+}
+
+fn denial(status: Status) -> Denial {
+    let (http, code) = match status.code() {
+        Code::InvalidArgument => (StatusCode::BAD_REQUEST, "invalid"),
+        Code::OutOfRange => (StatusCode::GONE, "changes_gone"),
+        Code::FailedPrecondition => (StatusCode::PRECONDITION_FAILED, "history_changed"),
+        Code::Unimplemented => (StatusCode::MISDIRECTED_REQUEST, "not_a_sequencer"),
+        Code::ResourceExhausted => return Denial::no_room(),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, "not_serving"),
+    };
+    Denial { http, grpc: status.code(), code, message: status.message().into() }
+}

@@ -1,0 +1,138 @@
+//! A replica's part: the transactions that its partition ran.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use lockstep_api::{
+    self as api, PartitionFeedPage, PartitionFeedRequest, partition_feed_page::Item,
+};
+use lockstep_executor::query::{Query, Reply, SnapshotPart, Standing};
+use lockstep_model::{Digest, Position, change_log::Block, history::Mark};
+use lockstep_portable::{Malformed, blocks, decompress, transaction::Operation};
+use prost::Message;
+use tonic::{Code, Status};
+
+use super::{
+    cursor::{from_api, to_api},
+    filter,
+    merge::PAGE_BYTES,
+};
+use crate::{backup::Call, budget::Purpose, guard::Denial, workers::on_helper};
+
+pub async fn read(
+    call: Call<'_>,
+    request: PartitionFeedRequest,
+) -> Result<PartitionFeedPage, Status> {
+    request.filter.iter().try_for_each(filter::check)?;
+    let start = from_api(request.start);
+    let max_bytes = PAGE_BYTES.min(request.max_bytes as usize);
+    let page = with_blocks(&call, start..from_api(request.end), max_bytes, move |blocks| {
+        select(blocks, request, max_bytes)
+    });
+    let page = page.await;
+    // Asked second, so that it covers the page.
+    let Reply::Standing(Standing { admitted, branch, recorded_since, hosts, .. }) =
+        call.ask(Query::Standing).await?
+    else {
+        unreachable!("the core answers in kind")
+    };
+    let is_first = call.partition.0 == 0;
+    let page = match page {
+        Err(status)
+            if status.code() == Code::FailedPrecondition && start < recorded_since && !is_first =>
+        {
+            PartitionFeedPage {
+                end: to_api(recorded_since),
+                begins_later: true,
+                ..Default::default()
+            }
+        }
+        page => page?,
+    };
+    let Some(count) = hosts.since(start).or((!is_first).then_some(0)) else {
+        return Err(Status::failed_precondition(format!(
+            "a resize has removed a partition, and its change log: the feed begins at {}",
+            hosts.complete_from
+        )));
+    };
+    let founding = call.frontend.standing.borrow().as_ref().and_then(|standing| standing.pin);
+    let founding = founding.ok_or_else(|| Status::unavailable("the replica knows no founding"))?;
+    let history = Mark::new(branch.epoch, branch.lot, founding.into()).to_string();
+    Ok(PartitionFeedPage { history, hosts: count.into(), known_epoch: admitted.0, ..page })
+}
+
+fn select(
+    blocks: &[Block],
+    request: PartitionFeedRequest,
+    max_bytes: usize,
+) -> Result<PartitionFeedPage, Malformed> {
+    let (wanted, mut bytes) = (request.filter.unwrap_or_default(), 0);
+    let mut page = PartitionFeedPage { end: request.start, ..Default::default() };
+    for block in blocks {
+        let run = decompress(&block.data)?;
+        for (at, entry) in blocks::split(&run).filter(|it| filter::is_in_share(&wanted, it.0)) {
+            let ran = blocks::transaction(run.slice_ref(entry))?;
+            let Some(shown) = ran.and_then(|it| filter::show(&wanted, at, it)) else { continue };
+            let item = Item { position: shown.position, transaction: shown.encode_to_vec().into() };
+            bytes += item.transaction.len();
+            if bytes > max_bytes && !(request.may_exceed && item.position == request.start) {
+                return Ok(PartitionFeedPage { end: item.position, ..page });
+            }
+            page.items.push(item);
+        }
+        page.end = to_api(block.to);
+    }
+    Ok(page)
+}
+
+pub async fn record(call: Call<'_>, at: api::Position) -> Result<api::TransactionRecord, Status> {
+    let start = from_api(Some(at));
+    let end = Position { index: start.index.saturating_add(1), ..start };
+    let found = with_blocks(&call, start..end, 0, |blocks| {
+        blocks.first().map(|it| blocks::transaction(decompress(&it.data)?)).transpose()
+    });
+    let behind = || Status::unavailable("its change log has not reached that position");
+    let Some(ran) = found.await?.ok_or_else(behind)? else { return Ok(Default::default()) };
+    let code = match &ran.operation {
+        Some(Operation::Call(called)) => match called.digest[..].try_into() {
+            Ok(digest) => code(&call, Digest(digest)).await?,
+            Err(_) => Bytes::new(),
+        },
+        _ => Bytes::new(),
+    };
+    Ok(api::TransactionRecord { transaction: ran.encode_to_vec().into(), code })
+}
+
+/// Empty if the build is no longer kept.
+async fn code(call: &Call<'_>, digest: Digest) -> Result<Bytes, Status> {
+    let Reply::Snapshot { lease, .. } = call.ask(Query::OpenSnapshot).await? else {
+        unreachable!("the core answers in kind")
+    };
+    let build = call.ask(Query::ReadSnapshot(lease, SnapshotPart::Build(digest))).await;
+    _ = call.ask(Query::CloseSnapshot(lease)).await;
+    match build {
+        Ok(Reply::SnapshotPage(page)) => decompress(&page.data).map_err(damaged),
+        Ok(_) => unreachable!("the core answers in kind"),
+        Err(status) if status.code() == Code::InvalidArgument => Ok(Bytes::new()),
+        Err(status) => Err(status),
+    }
+}
+
+/// Reads the first blocks of a range, and opens them on the helper thread. `open` makes about `made_bytes`.
+async fn with_blocks<T: Send + 'static>(
+    call: &Call<'_>,
+    range: Range<Position>,
+    made_bytes: usize,
+    open: impl FnOnce(&[Block]) -> Result<T, Malformed> + Send + 'static,
+) -> Result<T, Status> {
+    let Reply::Changes(page) = call.ask(Query::Changes(range)).await? else {
+        unreachable!("the core answers in kind")
+    };
+    let bytes = page.blocks.iter().map(|it| it.data.len()).sum::<usize>() + made_bytes;
+    let held = call.client.account.reserve(Purpose::Large, bytes).ok_or_else(Denial::no_room)?;
+    on_helper(move || (open(&page.blocks), held)).await.0.map_err(damaged)
+}
+
+fn damaged(error: Malformed) -> Status {
+    Status::data_loss(error.to_string())
+}

@@ -1,0 +1,112 @@
+//! How a sequencer gets a partition's page from whichever replica can give it.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use lockstep_api::{self as api, PartitionFeedPage, PartitionFeedRequest, feed_client::FeedClient};
+use lockstep_client::Credentials;
+use lockstep_model::{NodeId, PartitionId, Tenant, Zone, history::Verdict};
+use tokio::time::timeout;
+use tonic::{Code, Request, Status, metadata::AsciiMetadataValue, transport::Channel};
+
+use super::cursor::from_api;
+use crate::Frontend;
+
+/// A log grows even while the cluster is idle. So after this silence, a sibling is asked too.
+const HEDGE_AFTER: Duration = Duration::from_millis(200);
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_CHANNEL_IDLE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Routes {
+    /// With when each was last used. A replica charges a connection to one token, so tokens share none.
+    channels: Mutex<BTreeMap<(Tenant, String), (Channel, Instant)>>,
+    /// Whose replica answered last.
+    zones: Mutex<BTreeMap<PartitionId, Zone>>,
+}
+
+/// Asks for one caller.
+pub struct Replicas {
+    pub frontend: Arc<Frontend>,
+    pub tenant: Tenant,
+    pub authorization: Option<AsciiMetadataValue>,
+}
+
+impl Replicas {
+    /// It fails with `OUT_OF_RANGE` if no replica will ever give the page, and otherwise with `UNAVAILABLE`.
+    pub async fn read(
+        &self,
+        partition: PartitionId,
+        request: PartitionFeedRequest,
+    ) -> Result<PartitionFeedPage, Status> {
+        let zones = &self.frontend.merger.routes.zones;
+        let first = *zones.lock().unwrap().entry(partition).or_insert(self.frontend.me.zone());
+        let mut unasked = (0..3).map(|steps| NodeId::Replica(partition, first.plus(steps)));
+        let (mut asked, mut failures) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            if let Some(replica) = unasked.next() {
+                let request = request.clone();
+                asked.push(async move { (replica, self.ask(replica, request).await) });
+            }
+            match timeout(HEDGE_AFTER, asked.next()).await {
+                Ok(Some((replica, Ok(page)))) => {
+                    zones.lock().unwrap().insert(partition, replica.zone());
+                    return Ok(page);
+                }
+                Ok(Some((replica, Err(status)))) => failures.push((replica, status)),
+                Ok(None) => break,
+                Err(_) => {}
+            }
+        }
+        // Replicas agree on what was recorded, so one's word is enough. Each trims by itself.
+        let unrecorded = failures.iter().find(|it| it.1.code() == Code::FailedPrecondition);
+        let is_lost =
+            failures.iter().all(|it| matches!(it.1.code(), Code::OutOfRange | Code::DataLoss));
+        let reasons = failures.iter().map(|(node, status)| format!("{node}: {}", status.message()));
+        let reasons =
+            unrecorded.map_or(Vec::from_iter(reasons).join("; "), |it| it.1.message().into());
+        Err(if unrecorded.is_some() || is_lost {
+            let start = from_api(request.start);
+            Status::out_of_range(format!("the changes from {start} are gone: {reasons}"))
+        } else {
+            Status::unavailable(format!("the feed waits for partition {partition}: {reasons}"))
+        })
+    }
+
+    async fn ask(
+        &self,
+        replica: NodeId,
+        request: PartitionFeedRequest,
+    ) -> Result<PartitionFeedPage, Status> {
+        let channel = self.channel(replica).map_err(|it| Status::unavailable(it.to_string()))?;
+        let mut stub = FeedClient::new(channel).max_decoding_message_size(api::MAX_MESSAGE_BYTES);
+        let mut request = Request::new(request);
+        if let Some(header) = &self.authorization {
+            request.metadata_mut().insert("authorization", header.clone());
+        }
+        let page = timeout(REPLICA_TIMEOUT, stub.read_partition(request)).await;
+        let page = page.map_err(|_| Status::unavailable("it does not answer"))??.into_inner();
+        match page.history.parse().map(|mark| self.frontend.history.judge(mark)) {
+            Ok(Verdict::Fits) => Ok(page),
+            _ => Err(Status::unavailable("it is not on this sequencer's history")),
+        }
+    }
+
+    fn channel(&self, replica: NodeId) -> Result<Channel, lockstep_client::Error> {
+        let key = (self.tenant, self.frontend.node(replica).address);
+        let mut channels = self.frontend.merger.routes.channels.lock().unwrap();
+        if let Some((channel, used_at)) = channels.get_mut(&key) {
+            *used_at = Instant::now();
+            return Ok(channel.clone());
+        }
+        channels.retain(|_, (_, used_at)| used_at.elapsed() < MAX_CHANNEL_IDLE);
+        let trust = self.frontend.ca.as_ref().map(|ca| Credentials::new(ca, "")).transpose()?;
+        let channel = trust.unwrap_or_default().channel(&key.1)?;
+        channels.insert(key, (channel.clone(), Instant::now()));
+        Ok(channel)
+    }
+}
