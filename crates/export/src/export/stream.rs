@@ -102,7 +102,11 @@ impl Stream {
             while slots.get(self.finished).is_some_and(|&it| it < slot) {
                 self.finish_slot(base)?;
             }
-            ensure!(slots.get(self.finished) == Some(&slot), "slot {} has no hash", slot.0);
+            if slots.get(self.finished) != Some(&slot) {
+                // It moved while the snapshots were being taken, and comes from another source.
+                ensure!(base.slot_hashes.contains_key(&slot), "slot {} has no hash", slot.0);
+                continue;
+            }
             if self.merge.is_none() {
                 self.merge = Some(self.begin_slot(base)?);
             }
