@@ -58,7 +58,9 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [tenants in the API](api-tenants.md) | one memory budget, a share for each token, and threads for each token |
 | [admission by cost](admission.md) | binding allowances, fair shares between tokens, and the hostile-tenant run |
 | [gates](gates.md) | one fair queue for each partition, paced by measured waits; what hostile tenants found in it |
-| [what a trade costs a sequencer](intake-cost.md) | decoding once, answers in batches, and a design for convoys |
+| [what a trade costs a sequencer](intake-cost.md) | decoding once, and answers in batches |
+| [convoys](convoys.md) | admitting alike requests as one, and what is left of a leader's work |
+| [floods](floods.md) | refusing before decoding, and clients that slow down |
 | [large requests](large-requests.md) | sharing bytes instead of copying them, and what still stalls a lane |
 | [the sent log](sent-log.md) | who is stopped when a partition keeps too many loans, and what enforces the bound |
 | [honest mixes](mixes.md) | a test that the limits spare honest users, and what it took to make it see each defect |

@@ -58,7 +58,7 @@ That machine's cores were shared between many threads, which empties their cache
 
 ## Not built
 
-In order of the expected gain. The gains are estimates.
+In order of the expected gain. The gains are estimates. The first two are superseded by [convoys](convoys.md).
 
 1. **Convoys, about 2 µs.** The API thread appends a message's calls to one buffer for each home partition, already in a section's form, with a summary for each
    flow: its count, bytes and work at each gate. The core then charges each gate once, reserves memory once, and copies each buffer with one `memcpy`.
