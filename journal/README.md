@@ -70,7 +70,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [the replica's path](replica-path.md) | what one trade or claim costs the core thread; why there is no second, quick path; a design for a bundle as one task |
 | [the fleet](fleet.md) | 630 processes on real machines, where messages cost more than trades; three sizes, and the relevance filter |
 | [the message path](message-path.md) | a common tick, one frame a phase, learners, and routing around slow machines |
-| [the fixed cost of an epoch](epoch-cost.md) | the frames, wake-ups and syncs of one tick, and why a write still takes two syncs |
+| [the fixed cost of an epoch](epoch-cost.md) | the frames, wake-ups and syncs of one tick |
+| [one sync for a lane's entries](one-sync.md) | why a lane needs no note of its end, and what a restarted member must doubt |
 | [words, layout and the edit loop](renovation.md) | the rename, the crates, and `make quick` |
 | [a quicker suite](suite.md) | parts side by side, compiling once, and what stalled |
 | [delays and stages](stages.md) | a delay on every link, and timing requests without comparing clocks |

@@ -70,7 +70,7 @@ The rest of the target must come from the replicas, which take 40%, and from the
 
 ## One sync for a write
 
-A write still takes two syncs, for its record and for [its end](bugs/l5-blank-block.md). One sync for lanes' and wards' entries would save at least 12 syncs a tick on four lanes, and up to two of the six in a row.
+At that time a write took two syncs, for its record and for [its end](bugs/l5-blank-block.md). One sync for lanes' and wards' entries would save at least 12 syncs a tick on four lanes, and up to two of the six in a row.
 
 **No format can do it alone.** Two of the log's block tests make the same disk: one damages every block that the last write changed, and the other cuts the power while those blocks are being written. The first must report damage, and the
 second must open. Only something that is written after the record's sync tells them apart. A second copy, parity or padding in the same sync does not.
@@ -78,12 +78,4 @@ second must open. Only something that is written after the record's sync tells t
 **"A lost tail is only an old disk" is not enough.** Recovery from peers is safe while a minority of the disks is old, and today a damaged log does not use up that allowance: it is known, and counts as silent. Without the note,
 a damaged tail beside one restored disk, or two damaged tails, would let a lane go on without an entry that an epoch covers. An operator could also set `disks_never_restored` after the power cut.
 
-**A design that should be safe,** but is neither built nor checked:
-
-1. The epoch log and all votes keep both syncs. Other records are padded to a block's end and have no note. Small ones keep the note, so that padding cannot swell a log.
-2. A lane's member that starts without the rollback guard's word *doubts its tail* until it is a voter. It then acts as a member that has lost its data: its response to a probe bounds nothing, no operator's word but `--trust-disk` vouches
-   for it, and it takes its floor from a quorum of voters or from the epoch log's fence. That floor is every entry that a client can have been told of.
-3. The doubt is a flag in memory, and not the stored mark of an intact log. Otherwise `lockstep recover` would lose the lanes' evidence of old disks.
-4. Wards need nothing. A damaged log loses their whole copy today, and their entries are picked by hashes.
-
-Every power cut would then cost each lane a fence. The model check and the simulator need the new fault, on any number of members at once. And for lanes' entries, the two block tests would have to give way to tests of the whole cluster.
+So a lane's member must also [doubt its tail](one-sync.md), which has since been built.

@@ -1,5 +1,7 @@
 # L5. One blank block at a log's end passed for a torn write
 
+Lanes' and wards' entries have since gone back to [one sync](../one-sync.md).
+
 **How it showed.** After a power cut, the 4 KiB block that a sequencer had been writing came back blank, with many synced records in it. With one peer lagging and one away,
 14 of 30 payments were lost, with `disks_never_restored` and through `recover` (`tests/bugs/damaged_log_tail.py`).
 

@@ -74,14 +74,25 @@
 //! A new group is no exception. Its logs are marked as intact when the cluster is founded (see
 //! `lockstep_membership::founding`), so an empty log without that mark has been lost, and no number
 //! of such logs begins a history.
+//!
+//! # A lane's member doubts its tail
+//!
+//! A lane's entries are stored with one sync, so damage to the last of them looks like a torn write.
+//! That may befall any number of members at once. So until a lane's member is a voter again, it
+//! *doubts its tail*: its response bounds nothing, and it takes its own floor only from the rollback
+//! guard, a quorum of voters or the epoch log's fence. Votes and rosters are never lost in this way,
+//! so the member still counts when a peer enrols. After a power cut every member doubts its tail,
+//! and asks for the fence as soon as it has heard from its peers.
 
 #[cfg(test)]
 mod model_check;
 
 use lockstep_model::{
     message::{Consensus, RecoveryResponse, Registry},
-    store::{RecoveryBound, Roster},
+    store::{RecoveryBound, Roster, Vote},
 };
+
+use crate::Provenance;
 
 /// The term and index of a log's last entry. Raft calls a log with a higher rank more up to date.
 pub type Rank = (u64, u64);
@@ -166,12 +177,14 @@ impl Status {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OwnLog {
     Intact,
+    /// The log is lost, or its tail may be.
     Lost,
 }
 
 impl OwnLog {
-    pub fn of(intact: bool) -> OwnLog {
-        if intact { OwnLog::Intact } else { OwnLog::Lost }
+    pub fn of(provenance: &Provenance, vote: Vote) -> OwnLog {
+        let is_whole = provenance.is_intact(vote) && !provenance.doubts_tail(vote);
+        if is_whole { OwnLog::Intact } else { OwnLog::Lost }
     }
 }
 
@@ -264,6 +277,14 @@ impl RecoveryRound {
         (0..self.responses.len()).filter(move |&peer| test(self.responses[peer]))
     }
 
+    /// Whether every peer has responded with its log, and only a doubted tail keeps the round open.
+    pub fn is_held_up_by_doubt(&self) -> bool {
+        self.recalled.is_none()
+            && !self.is_vouched_for()
+            && self.intact_responses() == self.responses.len()
+            && self.responses.iter().flatten().any(|response| response.doubts_tail)
+    }
+
     pub fn probe(&self, roster: Roster) -> Consensus {
         let RecoveryRound { boot, round, fence, .. } = *self;
         Consensus::Probe { boot, round, fence, roster: Box::new(roster) }
@@ -354,7 +375,8 @@ impl RecoveryRound {
             }
             return Outcome::Pending;
         };
-        let peers_are_intact = all.iter().all(|response| response.intact);
+        let peers_are_intact =
+            all.iter().all(|response| response.intact) && !all.iter().any(|it| it.doubts_tail);
         let may_rely_on_peers = own_log == OwnLog::Intact || self.voter_quorum().is_some();
         if !(peers_are_intact && may_rely_on_peers) {
             if must_enrol && self.voter_quorum().is_some() {

@@ -16,6 +16,9 @@
 //!
 //! A member whose log is lost catches up from voters, and until then counts as a silent member.
 //!
+//! A lane's log may also have [lost its tail](crate::recovery) with nobody the wiser. It keeps its mark,
+//! but only `--trust-disk` vouches for it.
+//!
 //! # Enrolment
 //!
 //! A name can leave a folder and return with no command given, as when a volume fails to mount for
@@ -76,6 +79,9 @@ pub struct Provenance {
     pub trust_disk: bool,
     /// An operator's word that no machine has taken part under this name since the log was written.
     pub adopt_log: bool,
+    /// Whether the log's last entries [may be lost unseen](lockstep_model::store::LogWrite::may_be_lost_unseen).
+    /// A group sets this for its own log.
+    pub may_lose_tail: bool,
 }
 
 /// What a member concludes from its own disk, before it has asked any peer.
@@ -121,6 +127,12 @@ impl Provenance {
         self.is_intact(vote) && !vote.is_outdated
     }
 
+    /// Whether a member that is not yet a voter may lack entries that it has acknowledged, although its
+    /// disk is no old copy. An elected term is stored before any entry, and is never lost unseen.
+    pub fn doubts_tail(&self, vote: Vote) -> bool {
+        self.may_lose_tail && vote.term > Vote::of_founder(self.incarnation).term
+    }
+
     /// The marks of a log that holds all that its name has acknowledged.
     pub fn caught_up(&self, vote: Vote) -> Vote {
         Vote { intact_for: Some(self.incarnation), is_outdated: false, ..vote }
@@ -158,7 +170,8 @@ impl Provenance {
         }
 
         // With an empty log the group may still be new, and must then wait for all of its members.
-        let is_vouched_for = self.trust_disk || (self.disks_never_restored && last > EMPTY);
+        let is_current = self.disks_never_restored && last > EMPTY && !self.doubts_tail(vote);
+        let is_vouched_for = self.trust_disk || is_current;
         let vouched = (self.is_trusted(vote) && is_vouched_for)
             .then_some(RecoveryBound { term, floor: last });
         Verdict { vote, proved_old, recalled: guard.map(|guard| guard.bound), vouched }

@@ -292,6 +292,15 @@ pub struct LogWrite {
     pub entries: Vec<Entry>,
 }
 
+impl LogWrite {
+    /// Whether a store may lose this write to damage without reporting that, along with all later
+    /// writes of the same kind. To report it would take a second sync. The epoch log knows which of
+    /// these entries matter, so a restarted member can find out what it lacks.
+    pub fn may_be_lost_unseen(&self) -> bool {
+        self.log != LogId::Epochs && self.vote.is_none() && self.base.is_none()
+    }
+}
+
 impl StoredLog {
     /// A log of a cluster that has just been founded.
     pub fn of_founder() -> StoredLog {

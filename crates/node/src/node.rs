@@ -164,6 +164,7 @@ pub fn run_node(
         disks_never_restored: cluster.settings().disks_never_restored,
         trust_disk: options.trust_disk,
         adopt_log: options.adopt_log,
+        ..Provenance::default()
     };
     let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
     let mut transport = Transport::new(cluster.clone(), name, membership, peers, &reactor)?;

@@ -183,6 +183,20 @@ impl World {
         machine.damage = Some(Damage::Open);
     }
 
+    /// Damages the last `entries` of a stopped sequencer's lane and wards, which passes for a torn write.
+    /// Any number of nodes may suffer this, but service is owed only if some member has each entry.
+    pub fn lose_tail(&mut self, node: NodeId, entries: usize) {
+        assert!(self.machine(node).process.is_none(), "{node} is running");
+        if self.machine_mut(node).log_disk.lose_tails(entries) {
+            let _tracing = self.tracing_as(node);
+            info!("loses the tails of its logs");
+            self.tally.saw(Seen::LostTail);
+            let machine = self.machine_mut(node);
+            (machine.flag, machine.seems_current) = (None, false);
+            machine.damage = Some(Damage::Open);
+        }
+    }
+
     /// Restarts a sequencer on an empty folder, as if its volume had failed to mount, and returns
     /// the volume. Any number of nodes may suffer this, but service is owed only after
     /// [`World::mount`].

@@ -28,6 +28,8 @@ pub struct Image {
 pub struct Chain {
     base: EntryId,
     ids: VecDeque<EntryId>,
+    /// The last index after the latest write that cannot be lost unseen.
+    noted: u64,
 }
 
 impl LogDisk {
@@ -61,7 +63,24 @@ impl LogDisk {
             let chain = &mut self.durable.chains[write.log as usize];
             chain.make_room(&write);
             chain.ids.extend(ids);
+            if !write.may_be_lost_unseen() {
+                chain.noted = chain.last().index;
+            }
         }
+    }
+
+    /// Drops up to `entries` of each log's last entries, as far as they may be lost unseen. This is harsher
+    /// than the real store, where a note for one log covers the others. Returns whether any was dropped.
+    pub fn lose_tails(&mut self, entries: usize) -> bool {
+        let (mut image, mut has_lost) = (self.durable.clone(), false);
+        for (log, chain) in image.logs.iter_mut().zip(&mut image.chains) {
+            let lost = entries.min(chain.last().index.saturating_sub(chain.noted) as usize);
+            chain.ids.truncate(chain.ids.len() - lost);
+            log.entries.truncate(chain.ids.len());
+            has_lost |= lost > 0;
+        }
+        self.replace(image);
+        has_lost
     }
 
     /// Loses every write that is not durable.
@@ -97,8 +116,12 @@ impl Image {
         self.chains[log as usize].holds(id)
     }
 
+    pub fn last(&self, log: LogId) -> EntryId {
+        self.chains[log as usize].last()
+    }
+
     pub fn has_entries(&self, log: LogId) -> bool {
-        self.chains[log as usize].last().index > 0
+        self.last(log).index > 0
     }
 
     /// The disk of a member that has forgotten nothing of either machine's life: for each log, the

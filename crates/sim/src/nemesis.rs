@@ -1,7 +1,7 @@
 //! Draws faults from the seed, with a taste for leaders and for the worst moment.
 
 use enum_map::Enum;
-use lockstep_model::{LaneId, NodeId, PartitionId, Zone};
+use lockstep_model::{LaneId, NodeId, PartitionId, Zone, store::LogId};
 use tracing::info;
 
 use crate::{
@@ -203,6 +203,7 @@ impl World {
             Incident::PowerCut => {
                 self.crash_all(everyone, span_us / 2);
                 self.scenario.topology.nodes().for_each(|node| self.reboot(node));
+                self.damage_tails();
             }
             Incident::ZoneDown => {
                 self.crash_all(everyone.filter(|other| other.zone() == node.zone()), span_us);
@@ -210,6 +211,7 @@ impl World {
             Incident::MajorityDown => {
                 let (majority, _) = self.divide_group(node);
                 self.crash_all(majority, span_us);
+                self.damage_tails();
             }
             Incident::PartitionDown => {
                 let span_us = self.dice.between(span_us, 5 * SECOND);
@@ -447,6 +449,28 @@ impl World {
             // A restart empties the cache, which may still hold the right value.
             if self.dice.percent(70) {
                 self.after_on(0, node, Local::Crash { down_us: span_us / 20 });
+            }
+        }
+    }
+
+    /// Happens in half of the seeds. `recover` needs a majority of undamaged disks, so none is taken
+    /// from an epoch log that may need that command.
+    fn damage_tails(&mut self) {
+        if self.scenario.seed % 4 < 2 && self.epoch_members.iter().all(|&it| self.is_whole(it)) {
+            self.scenario.topology.all_lanes().for_each(|lane| self.damage_tails_of(lane));
+        }
+    }
+
+    /// The stopped members may all lose their tails, but for the one with the best log.
+    fn damage_tails_of(&mut self, lane: LaneId) {
+        let mut members = group_of(NodeId::Sequencer(lane, Zone(0)));
+        members.sort_by_key(|&node| self.machine(node).log_disk.durable.last(LogId::Lane).rank());
+        if members.iter().all(|&node| self.is_whole(node)) {
+            for node in [members[0], members[1]] {
+                if self.machine(node).process.is_none() && self.dice.percent(70) {
+                    let entries = self.dice.spread(1, 100) as usize;
+                    self.lose_tail(node, entries);
+                }
             }
         }
     }

@@ -33,7 +33,13 @@ impl World {
         let machine = self.machine(node);
         let (incarnation, flag) = (machine.identity.incarnation(), machine.flag);
         let (trust_disk, adopt_log) = (flag == Some(Flag::TrustDisk), flag == Some(Flag::AdoptLog));
-        Provenance { incarnation, disks_never_restored, trust_disk, adopt_log }
+        Provenance {
+            incarnation,
+            disks_never_restored,
+            trust_disk,
+            adopt_log,
+            ..Provenance::default()
+        }
     }
 
     /// Uses an override although nothing may be waiting for it, where its assumption is true.

@@ -24,6 +24,7 @@ pub enum Seen {
     MessageHeld,
     HintsSpoiled,
     TornTail,
+    LostTail,
     DiskFailed,
     CorruptionFound,
     RotRepaired,

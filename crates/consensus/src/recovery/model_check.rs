@@ -2,7 +2,8 @@
 //!
 //! The search starts from a healthy group with one committed entry, and tries every order of
 //! proposals, elections, syncs, restarts and deliveries. A restart may find the member's own disk,
-//! a copy of the disk from any earlier moment, or an empty disk. An operator may give a name to an
+//! a copy of the disk from any earlier moment, an empty disk or, in a lane, its own disk without any
+//! number of its last entries. An operator may give a name to an
 //! empty folder or to any folder that it has had, and may use each of the overrides in
 //! [`crate::trust`], whenever what that override asks them to confirm is true. A name may also move
 //! with no command at all: to an empty folder, to a copy of its folder, or back to a folder that it
@@ -38,9 +39,11 @@
 //!   `lockstep replace` never waits, as with `--accept-data-loss`.
 //! - **Registrars** are described in `model_check/registrars.rs`.
 //! - **`lockstep recover`** asks the members in one step, and looks for no proof of an old disk.
+//! - **The epoch log's fence of a lane** is one step, and enrols nobody. Epochs cover each entry as
+//!   soon as it is committed.
 //!
-//! Not covered: trimming and snapshots, a group's first election, the epoch log's fence of a lane,
-//! and liveness. The simulator covers those, but not exhaustively.
+//! Not covered: trimming and snapshots, a group's first election, and liveness.
+//! The simulator covers those, but not exhaustively.
 //!
 //! Each test gives its bound as a [`Budget`]. The larger bounds, and the group of five, are ignored
 //! by default. `make model-check` runs them.
@@ -255,6 +258,9 @@ struct Budget {
     crashes: u8,
     old_disks: u8,
     empty_disks: u8,
+    /// Whether the group is a lane. Its members may lose their tails, and the epoch log fences it.
+    is_lane: bool,
+    lost_tails: u8,
     fences: u8,
     replacements: u8,
     /// Moves of a name without `lockstep replace`.
@@ -290,7 +296,7 @@ struct Budget {
 impl Budget {
     /// How often a member may still lose data.
     fn losses(self) -> u8 {
-        self.old_disks + self.empty_disks + self.replacements + self.moves
+        self.old_disks + self.empty_disks + self.lost_tails + self.replacements + self.moves
     }
 }
 
@@ -301,6 +307,8 @@ struct State {
     leaderships: Vec<Leadership>,
     ballots: Vec<Ballot>,
     registrars: Vec<Registrar>,
+    /// The first term after the epoch log's last fence. No client is told of what earlier terms commit.
+    fenced_below: Term,
     left: Budget,
 }
 
@@ -337,6 +345,7 @@ enum Step {
     TimeOutRound {
         may_fence: bool,
     },
+    BeFencedByEpochLog,
     Register {
         registrar: usize,
     },
@@ -353,6 +362,9 @@ enum FoundDisk {
     Current,
     Old,
     Empty,
+    WithoutTail {
+        kept: u8,
+    },
     /// `lockstep replace`, on a new machine, on the same one, or on a former one.
     ReplacedByEmpty,
     ReplacedInPlace,
@@ -381,6 +393,8 @@ enum Without {
     TermBound,
     /// A member that has lost its data responds that its log is intact.
     IntactFlag,
+    /// A lane's member takes its tail for granted, as the epoch log's does.
+    Doubt,
     /// The first round's responses are played again as the second round's.
     SecondRound,
     /// A peer responds to a fence with the new term, but stays in its old term.
@@ -446,7 +460,7 @@ impl State {
 
     /// Counts an acknowledgement. As in Raft, a leader commits only entries of its own term.
     fn acknowledge(&mut self, id: u8, term: Term, entries: u8) {
-        let size = self.members.len();
+        let (size, is_fenced) = (self.members.len(), term < self.fenced_below);
         let roster = self.member(id).disk.roster;
         for leader in 0..size as u8 {
             if is_behind(roster, self.member(leader).disk.roster, id) {
@@ -455,7 +469,7 @@ impl State {
             let Some(it) = self.leadership(leader).filter(|it| it.term == term) else { continue };
             it.acknowledged[usize::from(id)] = it.acknowledged[usize::from(id)].max(entries);
             let holders = it.acknowledged.iter().filter(|&&held| held >= entries).count();
-            if holders > size / 2 && it.log[usize::from(entries - 1)] == term {
+            if holders > size / 2 && it.log[usize::from(entries - 1)] == term && !is_fenced {
                 it.committed = it.committed.max(entries);
             }
         }
@@ -466,7 +480,8 @@ impl State {
         let (size, Member { disk, role, endorsed_in, .. }) =
             (self.members.len(), self.member(id).clone());
         let may_report = role == Role::Leader || endorsed_in == Some(disk.term);
-        let is_current = disk.log.rank().0 == real_term(disk.term);
+        let is_current =
+            disk.log.rank().0 == real_term(disk.term) && disk.term >= self.fenced_below;
         let it = self.leaderships.iter_mut().find(|it| it.term == disk.term)?;
         (may_report && is_current).then(|| {
             it.reported[usize::from(id)] = it.reported[usize::from(id)].max(disk.log.len());
@@ -594,6 +609,9 @@ impl Search {
             Current => (&mut left.crashes, member.disk),
             Old => (&mut left.old_disks, member.copy.take().expect("there is a copy")),
             Empty => (&mut left.empty_disks, Disk::default()),
+            WithoutTail { kept } => {
+                (&mut left.lost_tails, Disk { log: member.disk.log.prefix(kept), ..member.disk })
+            }
             ReplacedByEmpty => (&mut left.replacements, Disk::default()),
             ReplacedInPlace => (&mut left.replacements, member.disk),
             ReplacedByFormer(at) => (&mut left.replacements, member.former.remove(at).0),
@@ -608,7 +626,7 @@ impl Search {
         };
         *count -= 1;
         member.disk = disk;
-        if !matches!(found, Current | Old | Empty | ReplacedInPlace) {
+        if !matches!(found, Current | Old | Empty | WithoutTail { .. } | ReplacedInPlace) {
             member.former.push(abandoned);
         }
         let is_claim = matches!(found, ReplacedByEmpty | ReplacedInPlace | ReplacedByFormer(_));
@@ -643,6 +661,7 @@ impl Search {
             disks_never_restored: self.budget.disks_never_restored,
             trust_disk: member.flag == Some(Flag::TrustDisk),
             adopt_log: member.flag == Some(Flag::AdoptLog),
+            may_lose_tail: self.budget.is_lane && self.without != Some(Without::Doubt),
         }
     }
 
@@ -764,6 +783,9 @@ impl Search {
         if left.empty_disks > 0 {
             restart(FoundDisk::Empty, Disk::default(), &[false]);
         }
+        for kept in (0..member.disk.log.len()).filter(|_| left.lost_tails > 0) {
+            restart(FoundDisk::WithoutTail { kept }, member.disk, &[false, true]);
+        }
         if left.replacements > 0 {
             restart(FoundDisk::ReplacedByEmpty, Disk::default(), &[false]);
             restart(FoundDisk::ReplacedInPlace, member.disk, &[false]);
@@ -801,6 +823,17 @@ impl Search {
         state.member(id).status = state.member(id).status.with_floor(bound.floor);
     }
 
+    /// Mirrors `Lane::observe`, for an epoch that grants this member a fence.
+    fn fence_by_epoch_log(&self, state: &mut State, id: u8) {
+        state.left.fences -= 1;
+        let term = first_term_of(generation_of(real_term(state.fenced_below)) + 1);
+        state.fenced_below = small_term(term);
+        let cuts = state.leaderships.iter().map(|it| Log(it.log).prefix(it.committed).rank());
+        let floor = cuts.max().expect("there has been a leader");
+        state.enter_term(id, state.fenced_below);
+        self.accept(state, id, RecoveryBound { term, floor });
+    }
+
     /// Mirrors `Group::answer_probe`.
     fn answer_probe(&self, state: &mut State, id: u8, fence: Option<u64>) -> RecoveryResponse {
         let fence = fence.unwrap_or(0);
@@ -816,6 +849,8 @@ impl Search {
             last: disk.log.rank(),
             voter: status == Status::Voter,
             intact: member.is_intact() || self.without == Some(Without::IntactFlag),
+            doubts_tail: status != Status::Voter
+                && self.provenance(member).doubts_tail(disk.marks()),
         }
     }
 
@@ -833,7 +868,7 @@ impl Search {
         }
         let member = state.member(id);
         let status = member.status;
-        let own_log = OwnLog::of(member.is_intact());
+        let own_log = OwnLog::of(&self.provenance(member), member.disk.marks());
         let round = Arc::make_mut(member.round.as_mut().expect("the member is recovering"));
         let (peer, responses) = (usize::from(peer - u8::from(peer > id)), round.responses.clone());
         let mut outcome = round.receive(peer, (round.boot, round.round), response, own_log, status);
@@ -908,9 +943,12 @@ impl Search {
             if round.fence.is_some() || (round.is_vouched_for() && round.has_majority()) {
                 add(Step::TimeOutRound { may_fence: false });
             }
-            if left.fences > 0 && round.voter_quorum().is_some() {
+            if left.fences > 0 && !left.is_lane && round.voter_quorum().is_some() {
                 add(Step::TimeOutRound { may_fence: true });
             }
+        }
+        if left.fences > 0 && left.is_lane && status != Status::Voter {
+            add(Step::BeFencedByEpochLog);
         }
 
         if state.members[usize::from(id)].former.iter().any(|(folder, _)| folder.is_backup) {
@@ -935,12 +973,14 @@ impl Model for Search {
     /// Member 0 leads. The followers are alike, so it is enough to choose whether the leader is
     /// among the members whose disks will be restored.
     fn init_states(&self) -> Vec<State> {
-        let log = Log::default().with(1);
-        let disk = Disk { term: 1, vote: Some(0), intact_for: Some(0), log, ..Disk::default() };
+        // A member in the founders' term has never had a tail to doubt.
+        let term = Vote::of_founder(real_incarnation(0)).term as Term + 1;
+        let log = Log::default().with(term);
+        let disk = Disk { term, vote: Some(0), intact_for: Some(0), log, ..Disk::default() };
         let mut acknowledged = [0; MAX_MEMBERS];
         acknowledged[..usize::from(self.members)].fill(1);
         let first = Leadership {
-            term: 1,
+            term,
             leader: 0,
             log: disk.log.0,
             roster: disk.roster,
@@ -959,7 +999,7 @@ impl Model for Search {
                 flag: None,
                 has_skipped_a_peer: false,
                 role: if id == 0 { Role::Leader } else { Role::Follower },
-                endorsed_in: (self.budget.has_learner && id != 0).then_some(1),
+                endorsed_in: (self.budget.has_learner && id != 0).then_some(term),
                 status: Status::Voter,
                 round: None,
             };
@@ -969,6 +1009,7 @@ impl Model for Search {
                 leaderships: vec![first],
                 ballots: Vec::new(),
                 registrars: self.budget.registrars(),
+                fenced_below: 0,
                 left: self.budget,
             }
         };
@@ -1039,6 +1080,7 @@ impl Model for Search {
             Step::RecoverTheOthers => self.recover(&mut state, id)?,
             Step::Tell { peer } => _ = self.hear(&mut state, peer, id, disk.roster),
             Step::Probe { peer } => self.probe(&mut state, id, peer),
+            Step::BeFencedByEpochLog => self.fence_by_epoch_log(&mut state, id),
             Step::Register { registrar } => self.register(&mut state, id, registrar),
             Step::TellRegistrar { registrar } => state.tell_registrar(id, registrar),
             Step::EmptyRegistrar { registrar } => state.empty_registrar(registrar),
@@ -1124,6 +1166,8 @@ const OLD_DISK: Budget = Budget {
     crashes: 0,
     old_disks: 1,
     empty_disks: 0,
+    is_lane: false,
+    lost_tails: 0,
     fences: 0,
     replacements: 0,
     moves: 0,
@@ -1154,6 +1198,8 @@ const OLD_AND_EMPTY_DISKS: Budget = Budget { empty_disks: 1, ..NARROW };
 const OLD_DISK_AND_FENCE: Budget = Budget { fences: 1, silences_a_peer: true, ..NARROW };
 const TWO_REPLACEMENTS: Budget = Budget { old_disks: 0, replacements: 2, ..NARROW };
 const TWO_MOVES: Budget = Budget { old_disks: 0, moves: 2, ..NARROW };
+const LOST_TAIL: Budget =
+    Budget { old_disks: 0, is_lane: true, lost_tails: 1, fences: 1, ..NARROW };
 
 #[test]
 fn a_member_with_an_old_disk_must_not_vote_at_once() {
@@ -1182,6 +1228,26 @@ fn an_empty_member_must_not_count_as_a_recovery_peer() {
 #[test]
 fn a_group_whose_disks_are_all_empty_does_not_begin_again() {
     assert_safe(3, Budget { proposals: 0, old_disks: 0, empty_disks: 3, ..NARROW });
+}
+
+#[test]
+fn a_lanes_member_must_doubt_its_tail() {
+    for budget in [
+        Budget { lost_tails: 2, fences: 2, ..LOST_TAIL },
+        Budget { old_disks: 1, ..LOST_TAIL },
+        Budget { disks_never_restored: true, ..LOST_TAIL },
+    ] {
+        assert_safe(3, budget);
+        assert_broken(3, budget, Without::Doubt, NOTHING_LOST);
+    }
+}
+
+#[test]
+#[ignore = "searches millions of states"]
+fn a_lane_survives_lost_tails_on_every_member_or_with_every_kind_of_step() {
+    assert_safe(3, Budget { lost_tails: 3, fences: 2, ..LOST_TAIL });
+    assert_safe(3, Budget { lost_tails: 2, has_learner: true, ..LOST_TAIL });
+    assert_safe(3, Budget { old_disks: 0, is_lane: true, lost_tails: 1, fences: 1, ..OLD_DISK });
 }
 
 #[test]

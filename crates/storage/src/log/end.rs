@@ -8,16 +8,21 @@
 //! usually begins in the block where earlier ones end. So the note also holds the acknowledged bytes of
 //! that block, its *tail*, and recovery puts them back. Notes go to two slots in turn.
 //!
-//! A slot is written only once the record that it describes is synced. So a torn slot always has a record
-//! to show for it, beyond the other slot's end. A bad slot without one is damage, which may have taken
-//! the last record too.
+//! A record that [may be lost unseen](lockstep_model::store::LogWrite::may_be_lost_unseen) skips the second
+//! step. It is padded to a block's end instead, so it needs no copy of its tail. If such records are the
+//! log's last, damage to them passes for a torn write. The next note covers them too.
+//!
+//! A slot is written only once the record that it describes is synced. So a torn slot always has an
+//! unpadded record to show for it, beyond the other slot's end. A bad slot without one is damage, which
+//! may have taken the last record too.
 //!
 //! Invariant: no write touches a block that holds the only copy of an acknowledged byte, or the only
-//! note of where the records before the last one end.
+//! note of where the earlier noted records end.
 
 use std::{
     fs::{self, File},
     io,
+    ops::Range,
     os::unix::fs::FileExt,
     path::Path,
 };
@@ -49,8 +54,8 @@ pub struct EndFile {
 
 impl End {
     /// Puts the tail back into what was read of a segment, unless that ends before the tail's block.
-    /// Returns whether that changed anything.
-    pub fn mend(&self, segment: u64, file: &mut Vec<u8>) -> bool {
+    /// Returns the tail's place if that changed anything.
+    pub fn mend(&self, segment: u64, file: &mut Vec<u8>) -> Option<Range<usize>> {
         let end = self.offset as usize;
         let start = end - self.tail.len();
         let differs = segment == self.segment
@@ -59,7 +64,7 @@ impl End {
             file.resize(file.len().max(end), 0);
             file[start..end].copy_from_slice(&self.tail);
         }
-        differs
+        differs.then_some(start..end)
     }
 
     fn encode(&self) -> Vec<u8> {

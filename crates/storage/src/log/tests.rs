@@ -90,6 +90,15 @@ fn used_store(rng: &mut Rng) -> (TempDir, Vec<Logs>) {
     (dir, history)
 }
 
+/// Whether this is a state that the store has been in, with the last one's epochs, votes and bases.
+fn lacks_at_most_lanes_tails(found: &Logs, history: &[Logs]) -> bool {
+    let noted = |logs: &Logs| {
+        (logs[LogId::Epochs as usize].clone(), logs.each_ref().map(|log| (log.vote, log.base)))
+    };
+    let last = noted(history.last().unwrap());
+    history.iter().rev().take_while(|logs| noted(logs) == last).any(|logs| logs == found)
+}
+
 proptest! {
     #![proptest_config(ProptestConfig {
         cases: 64, max_shrink_iters: 0, failure_persistence: None, ..Default::default()
@@ -146,7 +155,7 @@ proptest! {
         bytes[at] ^= 1 << rng.u8(..8);
         fs::write(path, bytes).unwrap();
         match open(dir.path()) {
-            Ok((_, found)) => prop_assert_eq!(&found, history.last().unwrap()),
+            Ok((_, found)) => prop_assert!(lacks_at_most_lanes_tails(&found, &history)),
             Err(fault) => prop_assert!(matches!(fault, Fault::Corrupt(_)), "{fault}"),
         }
     }
@@ -164,7 +173,7 @@ proptest! {
         }
         .unwrap();
         match open(dir.path()) {
-            Ok((_, found)) => prop_assert_eq!(&found, history.last().unwrap()),
+            Ok((_, found)) => prop_assert!(lacks_at_most_lanes_tails(&found, &history)),
             Err(fault) => prop_assert!(matches!(fault, Fault::Corrupt(_)), "{fault}"),
         }
     }
