@@ -38,8 +38,9 @@ const MAX_MISSED_BEATS: u32 = 4;
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// For how long the cluster may be out of reach.
 const MAX_OUTAGE: Duration = Duration::from_secs(120);
-/// Readers of the feed get this long to finish a drained partition's change log.
+/// Readers get this long to finish a drained partition's change log, and those of the feed up to the second.
 const DRAINED_GRACE: Duration = Duration::from_secs(3);
+const MAX_FEED_GRACE: Duration = Duration::from_secs(3600);
 
 /// Grow or shrink a running cluster
 #[derive(clap::Args)]
@@ -299,7 +300,7 @@ impl Operator {
             let is_held = is_at(Stage::Drained)
                 && config.records()
                 && (standby.1.elapsed() < DRAINED_GRACE
-                    || !self.is_backed_up(&config, standby.2).await);
+                    || !self.logs_are_read(&config, standby.2, standby.1).await);
             let next = match if is_held { Step::Wait } else { mover.next(&config) } {
                 _ if is_at(Stage::Joining) && standby.1.elapsed() > join_timeout => {
                     let partition = self.cancel().await?.placement.topology().partitions;
@@ -349,9 +350,14 @@ impl Operator {
         Ok(())
     }
 
-    /// Whether any backup has the change logs of the partitions on standby, up to an epoch.
-    async fn is_backed_up(&self, config: &Config, epoch: Epoch) -> bool {
+    /// Whether any backup, and the feed's readers, have the change logs of the partitions on standby, up to an epoch.
+    async fn logs_are_read(&self, config: &Config, epoch: Epoch, drained_at: Instant) -> bool {
         let reports = self.client.statuses(STATUS_TIMEOUT).await;
+        let statuses = reports.iter().flat_map(|it| &it.status);
+        let mut readers = statuses.filter_map(|it| it.counters.get("feed_epoch"));
+        if readers.any(|&it| it <= epoch.0) && drained_at.elapsed() < MAX_FEED_GRACE {
+            return false;
+        }
         let mut retired =
             config.topology().all_partitions().filter(|&it| config.standby_of(it).is_some());
         config.backup.is_none()

@@ -167,6 +167,27 @@ async fn a_reader_that_is_far_behind_gets_large_transactions_whole() {
     assert!(fed.len() == 40 && replay(&fed) == stored);
 }
 
+#[tokio::test]
+async fn a_shrinking_cluster_waits_for_a_reader_that_is_behind() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
+    let client = connect(&site).await;
+    let start = now(&client).await;
+    for key in ["a", "b", "c", "d", "e", "f", "end"] {
+        client.put(key, "1").await.committed().unwrap();
+    }
+    let mut resize = site.spawn("resize --dir shop --partitions 1 --yes");
+    // For twice as long as a resize waits for readers that it does not know of.
+    let mut reads_since_retiring = 0;
+    while reads_since_retiring < 60 {
+        page(&mut client.feed(&start, FeedFilter::default())).await.unwrap();
+        reads_since_retiring += usize::from(client.placement().topology().partitions == 1);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(follow(&client, start).await.len(), 6);
+    assert!(resize.0.wait().unwrap().success());
+}
+
 #[test]
 fn the_program_follows_filters_shares_and_resumes_with_a_right_of_its_own() {
     let shop = Shop::open(2);

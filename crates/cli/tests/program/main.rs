@@ -11,6 +11,7 @@ mod delay;
 mod disks;
 #[cfg(target_arch = "x86_64")]
 mod engines;
+mod explaining;
 mod exports;
 mod feeds;
 mod founding;

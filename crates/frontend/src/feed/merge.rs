@@ -21,6 +21,7 @@ use tonic::{Code, Status};
 use super::{
     cursor::{Cursor, from_api, last_epoch_before, to_api},
     filter,
+    laggards::Laggards,
     replicas::{Replicas, Routes},
 };
 use crate::{
@@ -42,6 +43,7 @@ const RENEWAL_PERIOD: Duration = Duration::from_secs(300);
 
 pub struct Merger {
     pub(super) routes: Routes,
+    pub laggards: Laggards,
     /// Merging has a thread of its own, so that it delays no request on the API's.
     crew: Crew,
     /// When this sequencer last asked for a lease on recording, unless that failed.
@@ -59,7 +61,12 @@ pub struct Page {
 
 impl Default for Merger {
     fn default() -> Merger {
-        Merger { routes: Routes::default(), crew: Crew::new(1), leased_at: Mutex::default() }
+        Merger {
+            routes: Routes::default(),
+            laggards: Laggards::default(),
+            crew: Crew::new(1),
+            leased_at: Mutex::default(),
+        }
     }
 }
 
@@ -148,6 +155,7 @@ async fn await_page(
         let (transactions, end) = round(replicas, filter, next).await?;
         if !transactions.is_empty() || called.elapsed() >= MAX_WAIT {
             renew_lease(frontend);
+            frontend.merger.laggards.note(end.epoch, Instant::now());
             return page(frontend, transactions, end);
         }
         next = end;

@@ -10,6 +10,7 @@
 mod cursor;
 mod filter;
 pub mod json;
+mod laggards;
 mod merge;
 mod partition;
 mod replicas;
