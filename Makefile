@@ -32,7 +32,7 @@ checker:
 # The bugs' scripts come after them: with all those clusters starting at once, a slow disk stalls them all.
 TEST_PARTS := test-rust test-clients test-checker test-console lint
 test:
-	@tools/setup.sh rustfmt clippy chromium curl dpkg go go1.24 node openssl prometheus python
+	@tools/setup.sh rustfmt clippy chromium curl dpkg go go1.24 node openssl postgres prometheus python
 	@$(MAKE) --no-print-directory all-targets
 	sync --file-system target # or the nodes' first syncs wait for the compiler's gigabytes
 	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $$(( ($$(nproc) + 4) / 5 )) $(TEST_PARTS)
@@ -59,7 +59,7 @@ test-rust: all-targets
 
 # The three clients, the API's descriptions and the documents' examples, against real clusters.
 test-clients: all-targets
-	@tools/setup.sh curl dpkg go node python
+	@tools/setup.sh curl dpkg go node postgres python
 	examples/marketplace/check-build.sh
 	clients/generate.sh --check
 	cd clients/go && go test ./...

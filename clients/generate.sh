@@ -1,5 +1,5 @@
 #!/bin/sh
-# Regenerates the Go and Python code of proto/lockstep/v1/lockstep.proto. With --check, changes
+# Regenerates the Go and Python code of proto/lockstep/v1/{lockstep,feed}.proto. With --check, changes
 # nothing, and fails unless the committed code is what it would write.
 set -eu
 cd "$(dirname "$0")/.."
@@ -16,12 +16,12 @@ if [ "${1:-}" = --check ]; then
     trap 'rm -r "$out"' EXIT
     mkdir -p "$out/go" "$out/python/src"
 fi
-proto=lockstep/v1/lockstep.proto
-go_options="module=lockstep,M$proto=lockstep/internal/pb"
-PATH="$GOBIN:$PATH" target/python/bin/python -m grpc_tools.protoc -I proto $proto \
+proto=lockstep/v1/lockstep.proto feed=lockstep/v1/feed.proto
+go_options="module=lockstep,M$proto=lockstep/internal/pb,M$feed=lockstep/internal/pb"
+PATH="$GOBIN:$PATH" target/python/bin/python -m grpc_tools.protoc -I proto $proto $feed \
     --go_out="$go_options:$out/go" --go-grpc_out="$go_options:$out/go" \
     --python_out="$out/python/src" --pyi_out="$out/python/src"
 
-for file in $(cd "$out" && find . -name 'lockstep*.pb.go' -o -name 'lockstep_pb2.py*' ! -name '*.pyc'); do
+for file in $(cd "$out" && find . -name '*.pb.go' -o -name '*_pb2.py*' ! -name '*.pyc'); do
     cmp -s "$out/$file" "clients/$file" || { echo "$file is out of date: run $0" >&2; exit 1; }
 done

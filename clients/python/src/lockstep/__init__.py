@@ -7,6 +7,7 @@ to have, raises an `Error`.
 
 from ._answer import Aborted, Committed, Error, Module, Position, Refused, Saved, Unknown
 from ._client import Client, connect
+from ._feed import FeedPage, FeedTransaction, FeedWrite
 from ._operation import Call, Data, Operation, Range, Read, Update, new_id
 
 __all__ = [
@@ -16,6 +17,9 @@ __all__ = [
     "Committed",
     "Data",
     "Error",
+    "FeedPage",
+    "FeedTransaction",
+    "FeedWrite",
     "Module",
     "Operation",
     "Position",

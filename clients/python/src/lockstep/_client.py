@@ -1,5 +1,6 @@
 """The client's methods."""
 
+from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Self
@@ -19,10 +20,12 @@ from ._answer import (
     verdict,
 )
 from ._deliver import deliver
+from ._feed import FeedPage, pages
 from ._ids import fresh_id, now
 from ._node import Access, describe
 from ._operation import Data, Operation, Read, Update, build, encode
 from ._routes import Routes
+from .v1 import feed_pb2 as feed_pb
 from .v1 import lockstep_pb2 as pb
 
 TIMEOUT_S = 10.0
@@ -137,6 +140,28 @@ class Client:
         if answer.found.status == pb.STATUS_COMMITTED:
             return committed(answer.found)
         return failure(answer.found, encode(id))
+
+    def feed(
+        self,
+        cursor: str = "",
+        *,
+        prefixes: Sequence[Data] = (),
+        procedures: Sequence[str] = (),
+        share: int = 0,
+        shares: int = 1,
+    ) -> AsyncIterator[FeedPage]:
+        """Each committed transaction, once and in order, from a page's cursor or a position.
+
+        Without one, the feed begins with the first page, which has only a cursor. A page is also
+        empty if nothing has happened for a second. It waits out failures, and raises `Refused`
+        with `changes_gone` or `history_changed` if it cannot go on. docs/feed.md has the filters.
+        """
+        if isinstance(prefixes, str | bytes) or isinstance(procedures, str):
+            raise TypeError("give the prefixes and the procedures as lists")
+        wanted = feed_pb.FeedFilter(
+            prefixes=map(encode, prefixes), procedures=procedures, share=share, shares=shares
+        )
+        return pages(self._routes, feed_pb.FeedRequest(cursor=cursor, filter=wanted))
 
     async def modules(self, *, timeout: float = TIMEOUT_S) -> dict[str, Module]:
         """The current version of each module, by name."""

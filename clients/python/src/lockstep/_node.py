@@ -10,6 +10,7 @@ import grpc
 from . import _fork
 from ._answer import failure, verdict
 from ._names import resolve
+from .v1 import feed_pb2 as feed_pb
 from .v1 import lockstep_pb2 as pb
 
 MAX_MESSAGE_BYTES = 32 << 20
@@ -87,6 +88,11 @@ class Node:
         self._status = channel.unary_unary(
             f"{service}/GetStatus", pb.StatusRequest.SerializeToString, pb.NodeStatus.FromString
         )
+        self._read_feed = channel.unary_unary(
+            "/lockstep.v1.Feed/ReadFeed",
+            feed_pb.FeedRequest.SerializeToString,
+            feed_pb.FeedPage.FromString,
+        )
 
     @property
     def connected(self) -> bool:
@@ -108,6 +114,9 @@ class Node:
         status = await self._status(pb.StatusRequest(), timeout=timeout_s, metadata=self._metadata)
         self._has_answered = True
         return status
+
+    async def read_feed(self, request: feed_pb.FeedRequest, timeout_s: float) -> feed_pb.FeedPage:
+        return await self._read_feed(request, timeout=timeout_s, metadata=self._metadata)
 
     async def close(self) -> None:
         self.is_closed = True
