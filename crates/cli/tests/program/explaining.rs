@@ -68,7 +68,6 @@ fn a_bad_deploy_is_undone_by_listing_its_wallets_and_restoring_to_before_it() {
         assert!(explained["module_version"] == version && explained["rerun"]["same"] == true);
     }
     let fixed = site.expect(9, "explain minted --module marketplace.wasm").out;
-    println!("{fixed}");
     assert!(fixed.contains("differs") && fixed.contains("{ann}/coins"), "{fixed}");
 
     let epoch = deployed["position"]["epoch"].as_u64().unwrap() - 1;
