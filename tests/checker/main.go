@@ -57,11 +57,15 @@ func runCommand(args []string) error {
 	deck := flags.String("faults", strings.Join(faults.Names(), ","), "the faults to deal")
 	delayMs := flags.Float64("delay-ms", 0, "a one-way delay on every peer link, as in lockstep up")
 	requiresContention := flags.Bool("require-contention", false, "fail a hand that does not reach hints, the early round, cadences, renewals past readers and deposits; needs --delay-ms")
+	movesSlots := flags.Bool("move-slots", false, "move slots between the partitions all the time")
 	keep := flags.Bool("keep", false, "keep the history, logs and data of a run that passes")
 	_ = flags.Parse(args) // It exits on an error.
 
 	if *lanes < 1 || *partitions < 1 || cluster.Zones*(*lanes+*partitions) > cluster.MostNodes {
 		return fmt.Errorf("give at least one lane and one partition, and at most %d nodes", cluster.MostNodes)
+	}
+	if *movesSlots && *partitions < 2 {
+		return errors.New("--move-slots needs at least two partitions")
 	}
 	if !(*delayMs >= 0 && *delayMs <= 1000) {
 		return errors.New("give --delay-ms from 0 to 1000")
@@ -101,7 +105,12 @@ func runCommand(args []string) error {
 			if err != nil {
 				return err
 			}
+			finishMoving := func() {}
+			if *movesSlots {
+				finishMoving = nodes.MoveSlots(load.Deadline)
+			}
 			faults.Run(nodes, clients, recorder, hand, *requiresContention)
+			finishMoving()
 			clients.Finish()
 			nodes.Verify()
 			return nil
