@@ -3,7 +3,7 @@
 //! It knows nothing of slices, locks, loans, caches or checkpoints. Partitions appear only as the
 //! buckets in which it adds up hashes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lockstep_model::{
     Blob, Env, Epoch, ExecResult, HashMap, LogTime, NodeId, PartitionId, Placement, Position, Seed,
@@ -11,6 +11,7 @@ use lockstep_model::{
     catalog::Catalog,
     codec, evaluate,
     log::{self, Batch, EpochRecord},
+    moves::{Move, Phase},
     timer,
     txn::{Op, ReadWriteSet, Txn},
 };
@@ -31,8 +32,10 @@ pub struct Oracle {
     format: u32,
     rows: BTreeMap<Blob, Blob>,
     pub ids: IdRules,
-    /// By partition: the most memory that the records made so far can take.
+    /// By partition: the most memory that the records can take which were made there or copied there so far.
     record_bytes: Vec<usize>,
+    slot_record_bytes: Vec<usize>,
+    copying: Vec<Move>,
     /// By slot: when it last moved, or else the time of the genesis.
     adopted_at: Vec<LogTime>,
     /// The look-ups and recalls that came after their id's window, each with the id's partition. It is
@@ -81,6 +84,8 @@ impl Oracle {
         let current = Vec::from_iter(current_rows.iter().map(|&rows| rows + catalog.hash()));
         Oracle {
             placement,
+            slot_record_bytes: vec![0; Slot::COUNT.into()],
+            copying: Vec::new(),
             adopted_at: vec![settings.genesis.time; Slot::COUNT.into()],
             format: settings.genesis.format,
             ids: IdRules::new(settings.clone()),
@@ -154,15 +159,21 @@ impl Oracle {
                 hashes[new] += self.settings.hash_key.of_row(key, value);
             }
         }
-        for [old, new] in
-            BTreeSet::from_iter(Slot::all().map(owners).filter(|[old, new]| old != new))
-        {
-            self.record_bytes[new] = self.record_bytes[new].saturating_add(self.record_bytes[old]);
-        }
         for slot in Slot::all().filter(|&slot| matches!(owners(slot), [old, new] if old != new)) {
             self.adopted_at[usize::from(slot.0)] = time;
         }
         self.placement = placement.clone();
+    }
+
+    /// A target has to keep a move's records from when it begins, even if it is then cancelled.
+    fn count_copied_records(&mut self, active: &[Move]) {
+        let copying =
+            Vec::from_iter(active.iter().filter(|it| it.phase == Phase::Copying).cloned());
+        for begun in copying.iter().filter(|it| self.copying.iter().all(|old| old.id != it.id)) {
+            let bytes = begun.slots.iter().map(|slot| self.slot_record_bytes[usize::from(slot.0)]);
+            self.record_bytes[begun.target.index()] += bytes.sum::<usize>();
+        }
+        self.copying = copying;
     }
 
     pub fn run_epoch(&mut self, record: &EpochRecord, contents: &Contents) -> Vec<Run> {
@@ -170,6 +181,7 @@ impl Oracle {
         if let Some(change) = &record.config_change {
             self.format = change.config.format;
             self.follow(&change.config.placement, record.time);
+            self.count_copied_records(&change.config.moves.active);
             // A number that is used again begins without the records that were made under it.
             for joining in
                 change.config.topology().all_partitions().filter(|&it| change.config.is_joining(it))
@@ -311,7 +323,13 @@ impl Oracle {
                 self.settings.hash_key.of_record(&codec::encode(&record));
             let bytes = codec::encoded_len(&record) + 24;
             let is_receipt = self.ids.keep(txn, record, epoch.time);
-            self.record_bytes[partition.index()] += if is_receipt { 0 } else { bytes };
+            if !is_receipt {
+                let copying = self.copying.iter().filter(|it| it.slots.contains(request.slot));
+                for holder in copying.map(|it| it.target).chain([partition]) {
+                    self.record_bytes[holder.index()] += bytes;
+                }
+                self.slot_record_bytes[usize::from(request.slot.0)] += bytes;
+            }
         }
         (exec_result, took_effect)
     }

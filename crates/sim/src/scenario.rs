@@ -79,9 +79,9 @@ pub struct Weather {
 }
 
 impl Scenario {
-    /// A seed's scenario without ranges and timers, for the seeds that showed a bug under that workload.
+    /// A seed's scenario without ranges, timers and moves, for the seeds that showed a bug under that workload.
     pub fn as_found(seed: u64) -> Scenario {
-        let mut scenario = Scenario::draw(seed);
+        let mut scenario = Scenario { moves_slots: false, ..Scenario::draw(seed) };
         (scenario.kinds[Kind::Page], scenario.kinds[Kind::Alarm]) = (0, 0);
         scenario.batch_percent = 0;
         scenario
