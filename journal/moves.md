@@ -59,3 +59,19 @@ configuration stays under 1,000 bytes.
 
 [The guide](../docs/resizing.md#what-it-costs) has the simulator's figures. The longest wait grows by 10 to 15 ms with 1 ms between nodes, which is a loan, its return and the handover. With 512 slots
 in a move, p99 over trades and claims together rose from 21 to 33 ms. So the default is 128, at which trades' p99 is 23 ms and claims' 30 ms.
+
+## The size of a page
+
+It was first a constant of the replicas. Seed 306 then put a page of 180 KB into a sent log whose share was 4 KB. No real budget has a share under 32 MiB, but a replica could not have adapted,
+since its siblings must make the same page. Two releases with different constants would have diverged for the same reason. So the size is now part of the move, and whoever proposes it chooses.
+
+## With real processes
+
+On four cores of a busy machine, so these show only that it works:
+
+| Load | Resize | Took | Failed | Worst second's p99 |
+|---|---|---|---|---|
+| 1,000 trades/s and 500 claims/s | 2 to 5, then to 3 | 15 s and 20 s | 0 | 40 ms |
+| 1,000 trades/s on 1 GB | 2 to 4 | 37 s, about 7 MB/s from each source | 0 | 30 ms |
+
+`tools/experiment --partitions 2 --fault 5:resize:16,4` runs such a test. `checker run --move-slots` passed 40 faults in two runs, with nine resizes.

@@ -29,6 +29,8 @@ use crate::{
 /// Each makes the configuration longer, and takes a part of its replicas' memory.
 pub const MAX_MOVES: usize = 256;
 pub const MAX_MOVES_PER_PARTITION: usize = 4;
+/// Far less than the sent log's share of the smallest memory budget.
+pub const MAX_PAGE_BYTES: usize = 256 << 10;
 
 /// Moves are numbered in the order in which they began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +55,8 @@ pub struct Move {
     pub source: PartitionId,
     pub target: PartitionId,
     pub slots: SlotSet,
+    /// About what one step copies or purges. All replicas must make the same pages, whatever their own memory.
+    pub page_bytes: usize,
     pub phase: Phase,
     /// The version of the configuration with which that phase began.
     pub since: u32,
@@ -153,10 +157,10 @@ impl Moves {
 /// These edit a configuration that is the [next](Config::next) version already.
 impl Config {
     /// The slots must all have one owner.
-    pub fn begin_move(&mut self, slots: SlotSet, target: PartitionId) -> MoveId {
+    pub fn begin_move(&mut self, slots: SlotSet, target: PartitionId, page_bytes: usize) -> MoveId {
         let source = self.placement.partition_of_slot(slots.iter().next().unwrap_or(Slot(0)));
         let (id, phase, since) = (MoveId(self.moves.begun), Phase::Copying, self.version);
-        self.moves.active.push(Move { id, source, target, slots, phase, since });
+        self.moves.active.push(Move { id, source, target, slots, page_bytes, phase, since });
         self.moves.begun += 1;
         id
     }
@@ -188,7 +192,7 @@ impl Config {
         for proposed in &next.moves.active {
             if proposed.id.0 >= self.moves.begun {
                 expected.check_new_move(proposed, next)?;
-                expected.begin_move(proposed.slots.clone(), proposed.target);
+                expected.begin_move(proposed.slots.clone(), proposed.target, proposed.page_bytes);
             } else if proposed.phase == Phase::Cancelled {
                 expected.cancel_move(proposed.id, Cause::Operator);
             }
@@ -206,6 +210,8 @@ impl Config {
             "a move needs slots that its target does not own"
         } else if slots.iter().any(|slot| self.placement.partition_of_slot(slot) != *source) {
             "the slots of one move must have one owner"
+        } else if !(1..=MAX_PAGE_BYTES).contains(&new.page_bytes) {
+            "a move's pages must take from 1 byte to 256 KiB"
         } else if !exists(self) || !exists(next) {
             "the target of a move must be an active partition"
         } else if active().any(|other| other.slots.overlaps(slots)) {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use crate::{
     Config, PartitionId, Slot,
-    moves::{Cause, MAX_MOVES, MAX_MOVES_PER_PARTITION, MoveId, Phase},
+    moves::{Cause, MAX_MOVES, MAX_MOVES_PER_PARTITION, MAX_PAGE_BYTES, MoveId, Phase},
     standby::Stage,
 };
 
@@ -29,6 +29,7 @@ pub struct Pace {
     /// All the slots of a move pause together at its switch.
     pub slots_per_move: usize,
     pub moves_per_partition: usize,
+    pub page_bytes: usize,
 }
 
 pub struct Mover {
@@ -108,7 +109,7 @@ impl Goal {
 
 impl Default for Pace {
     fn default() -> Pace {
-        Pace { slots_per_move: 128, moves_per_partition: 2 }
+        Pace { slots_per_move: 128, moves_per_partition: 2, page_bytes: MAX_PAGE_BYTES }
     }
 }
 
@@ -190,7 +191,7 @@ impl Mover {
                 break;
             };
             let count = slots.len().min(self.pace.slots_per_move);
-            next.begin_move(slots.drain(..count).collect(), *target);
+            next.begin_move(slots.drain(..count).collect(), *target, self.pace.page_bytes);
         }
     }
 }

@@ -93,7 +93,7 @@ fn no_proposal_can_lose_a_slot() {
         numbers.iter().copied().map(Slot).collect()
     }
     let mut config = cluster(3).next();
-    config.begin_move(slots(&[0, 3]), PartitionId(1));
+    config.begin_move(slots(&[0, 3]), PartitionId(1), 512);
     config.add_partition();
     let refusal = |edit: fn(&mut Config)| {
         let mut next = config.next();
@@ -102,10 +102,17 @@ fn no_proposal_can_lose_a_slot() {
     };
     assert!(refusal(|it| it.advance_move(it.moves.active[0].id)).contains("only by a move"));
     assert!(refusal(|it| it.moves.active.clear()).contains("only be begun"));
-    assert!(refusal(|it| _ = it.begin_move(slots(&[3, 6]), PartitionId(2))).contains("already"));
-    assert!(refusal(|it| _ = it.begin_move(slots(&[6, 7]), PartitionId(2))).contains("one owner"));
-    assert!(refusal(|it| _ = it.begin_move(slots(&[6]), PartitionId(3))).contains("active"));
-    assert!(refusal(|it| _ = it.begin_move(slots(&[]), PartitionId(2))).contains("needs slots"));
+    assert!(
+        refusal(|it| _ = it.begin_move(slots(&[3, 6]), PartitionId(2), 512)).contains("already")
+    );
+    assert!(
+        refusal(|it| _ = it.begin_move(slots(&[6, 7]), PartitionId(2), 512)).contains("one owner")
+    );
+    assert!(refusal(|it| _ = it.begin_move(slots(&[6]), PartitionId(3), 512)).contains("active"));
+    assert!(
+        refusal(|it| _ = it.begin_move(slots(&[]), PartitionId(2), 512)).contains("needs slots")
+    );
+    assert!(refusal(|it| _ = it.begin_move(slots(&[6]), PartitionId(2), 0)).contains("pages"));
     assert!(refusal(Config::retire_partition).contains("moved away"));
     assert_eq!(
         refusal(|it| it.advance_partition(PartitionId(3))),

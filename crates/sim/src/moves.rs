@@ -9,7 +9,7 @@ use lockstep_model::{
     Config, NodeId, PartitionId, Slot, SlotSet, Zone,
     log::EpochRecord,
     message::Watermark,
-    moves::{Cause, Move, Phase},
+    moves::{Cause, MAX_PAGE_BYTES, Move, Phase},
     resize::{Goal, Mover, Pace, Step},
     slice::LoanId,
 };
@@ -39,7 +39,15 @@ impl Movers {
 impl World {
     /// Asks a sequencer to begin a move. Nothing happens if it cannot.
     pub fn move_slots(&mut self, via: NodeId, slots: SlotSet, target: PartitionId) {
-        self.edit_config(via, |next| _ = next.begin_move(slots, target));
+        let page_bytes = self.max_page_bytes();
+        self.edit_config(via, |next| _ = next.begin_move(slots, target, page_bytes));
+    }
+
+    /// Pages shrink with a seed's limits, and with its share of memory for the row sets that carry them.
+    fn max_page_bytes(&self) -> usize {
+        let settings = &self.scenario.settings;
+        let by_limits = (MAX_PAGE_BYTES / settings.limit_divisor as usize).max(512);
+        by_limits.min((settings.memory.sent_log_bytes / 2).max(16 << 10))
     }
 
     fn edit_config(&mut self, via: NodeId, edit: impl FnOnce(&mut Config)) {
@@ -53,6 +61,7 @@ impl World {
     /// Starts the real mover, in place of any other. It proposes through any sequencer.
     pub fn resize(&mut self, partitions: u16, pace: Pace) {
         let goal = Goal::even(self.config(), partitions, |_| 1, &Default::default());
+        let pace = Pace { page_bytes: pace.page_bytes.min(self.max_page_bytes()), ..pace };
         let mover = Mover::new(goal, pace, self.config());
         self.movers.ended = None;
         if self.movers.mover.replace(mover).is_none() {
@@ -86,7 +95,10 @@ impl World {
             let (moves_per_partition, gap_us) =
                 (dice.between(1, 4) as usize, dice.spread(300 * MS, 5 * SECOND));
             self.movers.has_resized = true;
-            self.resize(partitions, Pace { slots_per_move, moves_per_partition });
+            self.resize(
+                partitions,
+                Pace { slots_per_move, moves_per_partition, ..Pace::default() },
+            );
             self.after(gap_us, Event::Resize);
         }
     }
@@ -95,7 +107,7 @@ impl World {
     pub(crate) fn demand_full_size(&mut self) {
         let (topology, pace) = (
             self.scenario.topology,
-            Pace { slots_per_move: Slot::COUNT.into(), moves_per_partition: 4 },
+            Pace { slots_per_move: Slot::COUNT.into(), moves_per_partition: 4, ..Pace::default() },
         );
         if self.movers.has_resized {
             // This voids any proposal that is still on its way.

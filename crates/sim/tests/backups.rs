@@ -186,7 +186,10 @@ fn a_target_that_is_down_for_longer_than_the_change_log_lasts_gets_a_gap_and_new
 }
 
 fn resize(world: &mut World, partitions: u16) {
-    world.resize(partitions, Pace { slots_per_move: 4000, moves_per_partition: 4 });
+    world.resize(
+        partitions,
+        Pace { slots_per_move: 4000, moves_per_partition: 4, ..Pace::default() },
+    );
     world.demand("the resize has ended", |world| world.resize_result() == Some(&Step::Done));
 }
 

@@ -95,7 +95,7 @@ impl Moving {
 
 impl Part {
     fn work(&mut self, of: &Move, action: Action, site: &mut Site) -> Result<(), Pending> {
-        let page_bytes = site.tuning.move_page_bytes;
+        let page_bytes = of.page_bytes;
         match action {
             Action::Send { as_of } => self.send(of, as_of, page_bytes, site)?,
             Action::HandOver => {

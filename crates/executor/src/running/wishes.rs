@@ -119,7 +119,7 @@ impl Running {
                 return None;
             }
             None => {
-                let is_short = part.unsent_bytes() <= context.tuning.executor.move_page_bytes;
+                let is_short = part.unsent_bytes() <= of.page_bytes;
                 part.copied == Cursor::End && (is_short || part.catch_ups >= MAX_CATCH_UPS)
             }
         };
