@@ -1,9 +1,9 @@
-//! The values that a node decodes or encodes for nearly every task, written by hand.
+//! The two values that a replica decodes or encodes for nearly every task, written by hand.
 //!
 //! The bytes are those of the derived code, which the tests here check. But that code goes through an id
 //! a byte at a time, copies each short string with `memcpy`, and cannot reuse a vector.
 
-use super::{Malformed, Raw, append, take};
+use super::{Malformed, append, take};
 use crate::{
     Allowance, Blob, Digest, Epoch, Position, Size, Slot, Tenant,
     discovery::Discovery,
@@ -20,8 +20,12 @@ impl Txn {
     /// Becomes the transaction that is encoded in `bytes`.
     pub fn decode_over(&mut self, mut bytes: &[u8]) -> Result<(), Malformed> {
         let Txn { read_write_set, op, discovery, packed_id } = self;
+        let ReadWriteSet { allowance, tenant, request, accesses, everywhere } = read_write_set;
         let bytes = &mut bytes;
-        read_write_set.take_over(bytes)?;
+        (*allowance, *tenant) = take(bytes)?;
+        *request = take_option(bytes, take_request)?;
+        refill(accesses, bytes, take_access)?;
+        *everywhere = take(bytes)?;
         match (&mut *op, *bytes) {
             (Op::Call { module, procedure, args, discover }, [CALL, rest @ ..]) => {
                 *bytes = rest;
@@ -46,27 +50,6 @@ impl Txn {
             op => *op = Op::Read,
         }
         self.discovery = Discovery::Declared;
-    }
-}
-
-impl<'a> ReadWriteSet<Raw<'a>> {
-    /// That of an encoded transaction.
-    #[inline]
-    pub fn of(mut txn: &'a [u8]) -> Result<Self, Malformed> {
-        let mut read_write_set = ReadWriteSet::default();
-        read_write_set.take_over(&mut txn).map(|()| read_write_set)
-    }
-}
-
-impl<'a, Key: From<&'a [u8]>> ReadWriteSet<Key> {
-    #[inline(always)]
-    fn take_over(&mut self, bytes: &mut &'a [u8]) -> Result<(), Malformed> {
-        let ReadWriteSet { allowance, tenant, request, accesses, everywhere } = self;
-        (*allowance, tenant.0) = (take(bytes)?, take_number(bytes)?);
-        *request = take_option(bytes, take_request)?;
-        refill(accesses, bytes, take_access)?;
-        *everywhere = take(bytes)?;
-        Ok(())
     }
 }
 
@@ -175,9 +158,7 @@ pub(super) fn take_request(bytes: &mut &[u8]) -> Result<Request, Malformed> {
 }
 
 #[inline(always)]
-pub(super) fn take_access<'a, Key: From<&'a [u8]>>(
-    bytes: &mut &'a [u8],
-) -> Result<Access<Key>, Malformed> {
+pub(super) fn take_access(bytes: &mut &[u8]) -> Result<Access, Malformed> {
     let (key, (prefix, kind)) = (take_string(bytes)?, take(bytes)?);
     Ok(Access { key: key.into(), prefix, kind })
 }
@@ -217,10 +198,10 @@ pub(super) fn take_string<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malforme
 }
 
 #[inline(always)]
-pub(super) fn refill<'a, T>(
+pub(super) fn refill<T>(
     items: &mut Vec<T>,
-    bytes: &mut &'a [u8],
-    take_item: impl Fn(&mut &'a [u8]) -> Result<T, Malformed>,
+    bytes: &mut &[u8],
+    take_item: impl Fn(&mut &[u8]) -> Result<T, Malformed>,
 ) -> Result<(), Malformed> {
     let count: usize = take_number(bytes)?;
     items.clear();

@@ -113,13 +113,6 @@ pub fn each<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item =
 #[serde(transparent)]
 pub struct Raw<'a>(pub &'a [u8]);
 
-impl<'a> From<&'a [u8]> for Raw<'a> {
-    #[inline]
-    fn from(bytes: &'a [u8]) -> Raw<'a> {
-        Raw(bytes)
-    }
-}
-
 impl Deref for Raw<'_> {
     type Target = [u8];
     #[inline]
