@@ -342,9 +342,11 @@ impl Running {
                 // End the turn, so that the loans leave before the many local transactions run.
                 break;
             } else if left > 0 {
+                // Other keys must not wait until long queues have been worked off.
+                let queued = self.scheduler.unfinished();
                 is_holding = self.pileup.holds(
-                    self.scheduler.unfinished(),
-                    self.scheduler.has_short_ready(),
+                    queued,
+                    self.scheduler.has_short_ready() && queued <= tuning.long_queue_tasks,
                     self.subscription.has_backlog(),
                     *now,
                 );
