@@ -14,7 +14,7 @@ pub struct Shape {
     /// Shares of the keys, each held by three replicas [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=Slot::COUNT.into()))]
     partitions: Option<u16>,
-    /// Groups of three sequencers [default: 1 for one partition, else N/20 and at least 2]
+    /// Groups of three sequencers [default: 1 for one partition, else N/20, and at least 3 (`up`: 2)]
     #[arg(long, value_name = "L", value_parser = value_parser!(u16).range(1..=256))]
     lanes: Option<u16>,
     /// The least time between two epochs: less is quicker, more is cheaper
@@ -29,14 +29,25 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// The topology of a new cluster.
+    /// The topology of a new cluster on one machine.
     pub fn topology(&self) -> Topology {
+        self.topology_with(2)
+    }
+
+    /// The same for several machines. With three lanes, none holds a majority of the epoch log.
+    pub fn planned_topology(&self) -> Topology {
+        self.topology_with(3)
+    }
+
+    /// A lone partition stops with the lane that feeds it, so further lanes would not keep it up.
+    fn topology_with(&self, min_lanes: u16) -> Topology {
         let partitions = self.partitions.unwrap_or(1);
-        let lanes = if partitions == 1 { 1 } else { (partitions / PARTITIONS_PER_LANE).max(2) };
+        let lanes =
+            if partitions == 1 { 1 } else { (partitions / PARTITIONS_PER_LANE).max(min_lanes) };
         Topology { partitions, lanes: self.lanes.unwrap_or(lanes) }
     }
 
-    /// The same, but without `--partitions` it keeps the shape of an `earlier` cluster.
+    /// As [`Shape::topology`], but without `--partitions` it keeps the shape of an `earlier` cluster.
     pub fn topology_or(&self, earlier: Topology) -> Topology {
         match self.partitions {
             Some(_) => self.topology(),
@@ -83,5 +94,7 @@ mod tests {
         };
         let lanes = [1, 2, 59, 200].map(|partitions| shape(Some(partitions)).topology().lanes);
         assert_eq!(lanes, [1, 2, 2, 10]);
+        let planned = [1, 2, 59, 200].map(|count| shape(Some(count)).planned_topology().lanes);
+        assert_eq!(planned, [1, 3, 3, 10]);
     }
 }

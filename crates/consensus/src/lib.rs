@@ -41,7 +41,8 @@
 //! - **The rollback guard.** Before the driver sends a promise, it records [`Group::promised`] in
 //!   the machine's shared memory, which a restore of the disk does not touch. If only the process
 //!   has died, [`Group::recall`] takes that record as the bound, and a majority is enough. A reboot
-//!   loses the record, which is safe, because the member then asks all of its peers.
+//!   loses the record, which is safe, because the member then asks all of its peers. A member that is
+//!   told to stop while a peer is missing leaves the record with another peer (`custody.rs`).
 //! - **An operator,** who knows that a disk was not restored: `lockstep recover`, `--trust-disk`
 //!   or the setting `disks_never_restored`. `trust.rs` has the one rule that all three obey.
 //!
@@ -81,6 +82,7 @@
 //! `recovery/model_check.rs` searches all orders of crashes, restores, messages and operators'
 //! commands within a bound, and shows that each safeguard is needed.
 
+mod custody;
 mod durable;
 mod environment;
 mod group;

@@ -412,6 +412,7 @@ fn describe(message: &Consensus) -> Option<String> {
             let successor = successor.map_or('-', |member| name(member.into()));
             format!("Resign term={} successor={successor}", term(*resigned))
         }
+        Consensus::Custody(_) => unreachable!("no script hands a note over"),
         Consensus::Registry(_) => unreachable!("only the registrar gets these"),
         Consensus::Raft(message) => {
             let RaftMessage { kind, log_term, index, commit, reject, .. } = *message;

@@ -181,6 +181,9 @@ pub struct Entry {
 /// shows that it only goes on with its last run. `lockstep_consensus` explains it, in `trust.rs`.
 pub type Enrolment = u64;
 
+/// Names one run of a member: its enrolment, and its count of resumptions.
+pub type Start = (Enrolment, u32);
+
 /// By member index: the latest that is known of each member of a Raft group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Roster {
@@ -202,6 +205,10 @@ impl Roster {
             enrolments: std::array::from_fn(|it| self.enrolments[it].max(other.enrolments[it])),
             resumptions: std::array::from_fn(resumptions),
         }
+    }
+
+    pub fn start_of(&self, member: usize) -> Start {
+        (self.enrolments[member], self.resumptions[member])
     }
 
     /// Whether `other` knows of a later start of this member.
@@ -272,11 +279,24 @@ pub struct Promise {
     pub roster: Roster,
 }
 
+/// The promise of a peer that has stopped, which a member keeps for that peer's next process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeptNote {
+    pub promise: Promise,
+    /// The boot number of the only process that may have it.
+    pub returned_to: Option<u64>,
+}
+
+/// By member index.
+pub type KeptNotes = [Option<KeptNote>; Roster::MAX_MEMBERS];
+
 /// What a sequencer has promised in each of its groups, if it knows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Promises {
     pub lane: Option<Promise>,
     pub epochs: Option<Promise>,
+    /// What it keeps for other members of the epoch log.
+    pub kept: KeptNotes,
 }
 
 /// One atomic change to a Raft log. Its parts apply in the order of the fields.

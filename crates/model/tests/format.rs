@@ -6,8 +6,9 @@ use lockstep_model::{
     discovery::Discovery,
     log::{EpochRecord, LaneEntry},
     message::{
-        Addressed, Class, Consensus, DepositRoom, DiskState, Down, GateId, Handling, HealthIssue,
-        Hot, Leg, Message, Order, RaftKind, Registry, Relayed, Sibling, Tokens, Trip, Up, Want,
+        Addressed, Class, Consensus, Custody, DepositRoom, DiskState, Down, GateId, Handling,
+        HealthIssue, Hot, Leg, Message, Order, RaftKind, Registry, Relayed, Sibling, Tokens, Trip,
+        Up, Want,
     },
     slice::{Borrowing, Inherited, Lend, LoanKind, Renewal, Slice},
     store::LogId,
@@ -20,7 +21,7 @@ fn a_change_to_any_format_comes_with_a_new_version() {
         (15, "c060e559d90ff0c2"),
         [
             lockstep_model::range::Start, lockstep_model::timer::QueueNews,
-            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Consensus, Handling, Order, Down, Up, Relayed, Want,
+            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Custody, Consensus, Handling, Order, Down, Up, Relayed, Want,
             Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, IdKind, Txn, Lend, LoanKind, Borrowing,
             Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed, lockstep_model::moves::Phase, lockstep_model::moves::Cause, lockstep_model::moves::Next, lockstep_model::standby::Stage, lockstep_model::message::SeedPart, Config, EpochRecord, Slice, lockstep_model::change_log::Block
         ],

@@ -194,6 +194,7 @@ mod tests {
             },
         }),
         epochs: None,
+        kept: [None; Roster::MAX_MEMBERS],
     };
 
     fn shop(ticket: u64) -> (&'static str, Founding) {

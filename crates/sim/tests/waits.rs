@@ -1,13 +1,15 @@
 //! Two waits for an operator that remain on purpose, each beside its twin: a run that looks the same
-//! to the members that could end the wait, and in which ending it would lose an acknowledged write.
+//! to the members that could end the wait, and in which ending it would lose an acknowledged write. Then the waits
+//! that a member avoids by handing its note over, with their twins.
 
 use lockstep_model::{
-    LaneId, NodeId, Output, PartitionId, Topology, Zone,
+    Event, LaneId, NodeId, Output, PartitionId, Topology, Zone,
     txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Wait};
 use lockstep_sim::{MS, SECOND, Scenario, World};
 
+const FOR_GOOD: u64 = 3600 * SECOND;
 const ONE_LANE: Topology = Topology { lanes: 1, partitions: 2 };
 const THREE_LANES: Topology = Topology { lanes: 3, partitions: 3 };
 /// With three lanes, the members of the epoch log in each.
@@ -92,7 +94,7 @@ fn a_voter_and_an_empty_disk_do_not_vouch_for_an_old_disk() {
 #[should_panic = "cannot tell whether its disk is old"]
 fn known_issue_h11_two_members_of_one_lane_that_reboot_beside_a_dead_one_vote_again() {
     let mut world = running(THREE_LANES);
-    world.kill(OF_LANE_1, 3600 * SECOND);
+    world.kill(OF_LANE_1, FOR_GOOD);
     OF_LANE_0.into_iter().for_each(|node| reboot(&mut world, node));
     assert_waits(&mut world, OF_LANE_0[0], false);
 }
@@ -112,4 +114,83 @@ fn two_old_disks_of_one_lane_do_not_vouch_for_each_other() {
     }
     assert_waits(&mut world, OF_LANE_0[0], true);
     demand_bob(world, OF_LANE_1);
+}
+
+/// Tells a sequencer to stop. Its machine's memory is gone afterwards, as a container's is.
+fn evict(world: &mut World, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| world.drain(node, 2 * SECOND, FOR_GOOD));
+    world.run_for(2 * SECOND + MS);
+    nodes.iter().for_each(|&node| world.reboot(node));
+}
+
+#[test]
+fn members_that_are_told_to_stop_beside_a_dead_one_vote_again_without_their_memory() {
+    for dead in 0..3 {
+        let mut world = running(ONE_LANE);
+        let [dead, first, second] = [0, 1, 2].map(|step| sequencer(0, (dead + step) % 3));
+        world.kill(dead, FOR_GOOD);
+        for node in [first, second, first] {
+            evict(&mut world, &[node]);
+            world.revive(node);
+            assert_waits(&mut world, node, false);
+            give_sword_to_bob(&mut world, node);
+        }
+        world.revive(dead);
+        demand_bob(world, first);
+    }
+}
+
+#[test]
+fn a_keeper_that_restarts_still_has_the_note() {
+    let mut world = running(ONE_LANE);
+    let [keeper, evicted, dead] = [0, 1, 2].map(|zone| sequencer(0, zone));
+    world.kill(dead, FOR_GOOD);
+    evict(&mut world, &[evicted]);
+    world.kill(keeper, MS);
+    world.revive(evicted);
+    assert_waits(&mut world, evicted, false);
+    give_sword_to_bob(&mut world, evicted);
+}
+
+#[test]
+fn with_three_lanes_one_member_may_reboot_beside_a_dead_one_and_two_may_be_told_to_stop() {
+    let mut world = running(THREE_LANES);
+    world.kill(OF_LANE_2[0], FOR_GOOD);
+    reboot(&mut world, OF_LANE_2[1]);
+    assert_waits(&mut world, OF_LANE_2[1], false);
+    evict(&mut world, &OF_LANE_0);
+    OF_LANE_0.into_iter().for_each(|node| world.revive(node));
+    OF_LANE_0.into_iter().for_each(|node| assert_waits(&mut world, node, false));
+    give_sword_to_bob(&mut world, OF_LANE_2[1]);
+}
+
+#[test]
+fn a_note_that_was_handed_over_does_not_vouch_for_a_copy_from_before_or_after_the_stop() {
+    for is_copied_at_the_stop in [false, true] {
+        let mut world = running(ONE_LANE);
+        let [keeper, restored, paused] = [0, 1, 2].map(|zone| sequencer(0, zone));
+        let mut copy = world.back_up(restored);
+        if is_copied_at_the_stop {
+            world.pause(paused, 3 * SECOND);
+            evict(&mut world, &[restored]);
+            copy = world.back_up(restored);
+            world.revive(restored);
+            assert_waits(&mut world, restored, false);
+        }
+        world.isolate(keeper, 2 * SECOND);
+        world.run_for(SECOND);
+        give_sword_to_bob(&mut world, restored);
+        world.pause(paused, 10 * SECOND);
+        if !is_copied_at_the_stop {
+            world.run_for(SECOND / 2);
+            evict(&mut world, &[restored]);
+        }
+
+        world.restore(restored, copy, MS);
+        world.reboot(restored);
+        world.revive(restored);
+        assert_waits(&mut world, restored, true);
+        assert_eq!(world.tally().counters.get(Event::NoteReturned), 1);
+        demand_bob(world, restored);
+    }
 }

@@ -371,3 +371,22 @@ fn a_log_whose_end_is_blank_does_not_vote_even_if_disks_are_never_restored() {
     cluster.start(C);
     assert!(cluster.owner() == bob);
 }
+
+#[test]
+fn containers_that_are_replaced_beside_a_dead_peer_serve_again_if_they_got_sigterm() {
+    let mut cluster = Cluster::new(ONE_LANE, |_, _| {});
+    cluster.cut_power(C);
+    for (name, before, after) in [(A, "alice", "bob"), (B, "bob", "carol")] {
+        assert!(cluster.nodes.remove(name).unwrap().stop(Signal::TERM));
+        cluster.cut_power(name);
+        cluster.start(name);
+        assert_eq!(cluster.owner(), before);
+        cluster.put(after);
+    }
+
+    // Each is stopped in turn, and only the second machine keeps its memory.
+    [A, B].into_iter().for_each(|it| assert!(cluster.nodes.remove(it).unwrap().stop(Signal::TERM)));
+    cluster.cut_power(A);
+    [A, B].into_iter().for_each(|name| cluster.start(name));
+    assert_eq!(cluster.owner(), "carol");
+}

@@ -37,7 +37,8 @@
 //!   every member. A living leader may endorse a follower at any moment.
 //! - **A replaced process stops at once,** which is how fencing makes it look to the others.
 //!   `lockstep replace` never waits, as with `--accept-data-loss`.
-//! - **Registrars** are described in `model_check/registrars.rs`.
+//! - **Registrars** are described in `model_check/registrars.rs`, and **notes that are handed over** in
+//!   `model_check/notes.rs`.
 //! - **`lockstep recover`** asks the members in one step, and looks for no proof of an old disk.
 //! - **The epoch log's fence of a lane** is one step, and enrols nobody. Epochs cover each entry as
 //!   soon as it is committed.
@@ -48,6 +49,7 @@
 //! Each test gives its bound as a [`Budget`]. The larger bounds, and the group of five, are ignored
 //! by default. `make model-check` runs them.
 
+mod notes;
 mod registrars;
 
 use std::sync::Arc;
@@ -198,6 +200,7 @@ struct Member {
     endorsed_in: Option<Term>,
     status: Status,
     round: Option<Arc<RecoveryRound>>,
+    notes: notes::Notes,
 }
 
 impl Member {
@@ -262,6 +265,8 @@ struct Budget {
     is_lane: bool,
     lost_tails: u8,
     fences: u8,
+    /// Stops at which a member hands its note to a peer.
+    handovers: u8,
     replacements: u8,
     /// Moves of a name without `lockstep replace`.
     moves: u8,
@@ -328,6 +333,7 @@ enum Step {
     },
     Win,
     CopyDisk,
+    Note(notes::NoteStep),
     Restart {
         found: FoundDisk,
         keeps_guard: bool,
@@ -419,6 +425,14 @@ enum Without {
     Abstention,
     /// A member asks the registrars before any peer has stored its start.
     PeersFirst,
+    /// A member goes on after it has handed its note over.
+    Sealing,
+    /// A member that hands its note over also leaves it on its machine.
+    RemovingTheNote,
+    /// A keeper takes a repeated deposit for a new one.
+    DepositOnce,
+    /// A keeper returns a note to every process that asks.
+    ReturnOnce,
 }
 
 impl Without {
@@ -603,8 +617,8 @@ impl Search {
         let (member, left) = (&mut state.members[usize::from(id)], &mut state.left);
         // A guard stays with its machine, where the next process overwrites it.
         let leaves_guard = left.moves > 0 && !matches!(found, RemountedFormer(_) | CopiedInPlace);
-        let abandoned = (member.disk, Search::promised(member).filter(|_| leaves_guard));
-        let mut guard = Search::promised(member);
+        let abandoned = (member.disk, self.own_note(member).filter(|_| leaves_guard));
+        let mut guard = self.own_note(member);
         let (count, disk) = match found {
             Current => (&mut left.crashes, member.disk),
             Old => (&mut left.old_disks, member.copy.take().expect("there is a copy")),
@@ -897,6 +911,10 @@ impl Search {
     fn steps_of(&self, state: &State, id: u8, mut add: impl FnMut(Step)) {
         let Member { disk, copy, role, status, ref round, .. } = state.members[usize::from(id)];
         let left = state.left;
+        self.note_steps(state, id, &mut add);
+        if state.members[usize::from(id)].notes.is_sealed {
+            return self.restarts_of(state, id, &mut add);
+        }
         if role == Role::Leader {
             add(Step::Sync);
             if left.proposals > 0 {
@@ -1002,6 +1020,7 @@ impl Model for Search {
                 endorsed_in: (self.budget.has_learner && id != 0).then_some(term),
                 status: Status::Voter,
                 round: None,
+                notes: Default::default(),
             };
             let members = (0..self.members).map(member).collect();
             State {
@@ -1072,13 +1091,16 @@ impl Model for Search {
                 });
             }
             Step::CopyDisk => state.member(id).copy = Some(disk),
+            Step::Note(step) => self.take_note_step(&mut state, id, step)?,
             Step::Restart { found, keeps_guard, flag } => {
                 state.stop_leading(id);
                 let guard = self.change_disk(&mut state, id, found).filter(|_| keeps_guard);
+                state.member(id).notes.restart(keeps_guard);
                 self.start(&mut state, id, guard, flag);
             }
             Step::RecoverTheOthers => self.recover(&mut state, id)?,
             Step::Tell { peer } => _ = self.hear(&mut state, peer, id, disk.roster),
+            Step::Probe { peer } if state.member(peer).notes.is_sealed => return None,
             Step::Probe { peer } => self.probe(&mut state, id, peer),
             Step::BeFencedByEpochLog => self.fence_by_epoch_log(&mut state, id),
             Step::Register { registrar } => self.register(&mut state, id, registrar),
@@ -1169,6 +1191,7 @@ const OLD_DISK: Budget = Budget {
     is_lane: false,
     lost_tails: 0,
     fences: 0,
+    handovers: 0,
     replacements: 0,
     moves: 0,
     moves_to_copies: false,
