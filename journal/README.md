@@ -37,6 +37,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [dead lanes](dead-lanes.md) | silence is not health; a deputy that keeps the logs trimmed; long epochs |
 | [old disks](old-disks.md) | recovery peers, and the one case that no protocol can tell apart |
 | [lost data and recovery](lost-data.md) | why an empty machine is no recovery peer, and `lockstep recover` |
+| [announced stops](announced-stops.md) | a sequencer hands its note to a peer; nine members of the epoch log against five |
 | [registrars](registrars.md) | replicas remember the sequencers' starts, and clients notice a history that went back |
 | [the model check](model-check.md) | consensus as a crate, and an exhaustive search of the old-disk rule |
 | [replacing machines](replacing-machines.md) | one name, one live process |

@@ -4,6 +4,8 @@ Both arguments were checked. Each stall is forced by a promise, though each argu
 
 ## A reboot beside a dead sequencer
 
+The argument covers only a stop without warning. One after SIGTERM [now heals](../announced-stops.md).
+
 `reboot_waits.py`: A runs, C is dead, and B reboots on its own disk.
 
 [The argument](../old-disks.md) holds, and needs only this. B and C are a majority with their disks, so any protocol must let them acknowledge a trade while they are cut off from A. If C is then paused and B reboots on

@@ -267,6 +267,8 @@ struct Budget {
     fences: u8,
     /// Stops at which a member hands its note to a peer.
     handovers: u8,
+    /// Whether only a member that has handed its note over may restart.
+    restarts_after_handover: bool,
     replacements: u8,
     /// Moves of a name without `lockstep replace`.
     moves: u8,
@@ -769,6 +771,9 @@ impl Search {
     /// Each way in which the member may be started again, with each flag that would be truthful.
     fn restarts_of(&self, state: &State, id: u8, add: &mut impl FnMut(Step)) {
         let (member, left) = (&state.members[usize::from(id)], state.left);
+        if left.restarts_after_handover && !member.notes.has_sent() {
+            return;
+        }
         let mut restart = |found, disk: Disk, guards: &[bool]| {
             if disk.is_backup && left.disks_never_restored {
                 return;
@@ -1192,6 +1197,7 @@ const OLD_DISK: Budget = Budget {
     lost_tails: 0,
     fences: 0,
     handovers: 0,
+    restarts_after_handover: false,
     replacements: 0,
     moves: 0,
     moves_to_copies: false,

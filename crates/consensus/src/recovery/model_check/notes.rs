@@ -32,13 +32,13 @@ impl Search {
         let may_hand_over = state.left.handovers > 0
             && member.status == Status::Voter
             && !member.notes.is_sealed
-            && peers().all(|(_, peer)| peer.notes.sent.is_empty());
+            && peers().all(|(_, peer)| !peer.notes.has_sent());
         let wants = member.status == Status::Recovering && member.recalled().is_none();
         for (keeper, peer) in peers() {
             if may_hand_over {
                 add(Step::Note(NoteStep::HandOver { keeper }));
             }
-            if wants && member.is_intact() && !member.notes.sent.is_empty() {
+            if wants && member.is_intact() && member.notes.has_sent() {
                 peer.notes.kept.iter().for_each(|_| add(Step::Note(NoteStep::TakeBack { keeper })));
             }
         }
@@ -87,13 +87,18 @@ impl Search {
 }
 
 impl Notes {
+    pub(super) fn has_sent(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
     pub(super) fn restart(&mut self, keeps_memory: bool) {
         self.is_sealed = false;
         self.kept.take_if(|_| !keeps_memory);
     }
 }
 
-const HANDOVER: Budget = Budget { handovers: 1, ..OLD_DISK_AND_CRASH };
+const HANDOVER: Budget =
+    Budget { handovers: 1, restarts_after_handover: true, ..OLD_DISK_AND_CRASH };
 
 #[test]
 fn a_note_that_is_handed_over_must_be_final_and_serve_one_process() {
@@ -107,14 +112,16 @@ fn a_note_that_is_handed_over_must_be_final_and_serve_one_process() {
 
 #[test]
 fn a_note_that_is_handed_over_serves_only_one_of_a_folder_and_its_copy() {
-    let budget = Budget { handovers: 1, moves_to_copies: true, ..TWO_MOVES };
+    let budget =
+        Budget { handovers: 1, restarts_after_handover: true, moves_to_copies: true, ..TWO_MOVES };
     assert_safe(3, budget);
     assert_broken(3, budget, Without::ReturnOnce, NOTHING_LOST);
 }
 
 #[test]
 #[ignore = "searches millions of states"]
-fn a_note_may_be_handed_over_twice_or_beside_a_fence() {
+fn a_note_may_be_handed_over_twice_or_beside_a_fence_or_a_keepers_crash() {
+    assert_safe(3, Budget { restarts_after_handover: false, ..HANDOVER });
     assert_safe(3, Budget { handovers: 2, ..HANDOVER });
     assert_safe(3, Budget { handovers: 1, ..OLD_DISK_AND_FENCE });
 }

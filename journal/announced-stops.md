@@ -1,0 +1,27 @@
+# Announced stops
+
+**The problem.** A new container has an empty `/dev/shm`, so its sequencer counts as rebooted. Beside a dead peer it then [waited for an operator](bugs/h11-two-stalls.md), after an ordinary eviction.
+The proof that the wait is forced assumes that the member stops without warning.
+
+## The choice
+
+A member that gets SIGTERM stops voting, removes its note, and deposits it with one peer, which returns it to one process. The essay is in `consensus/src/custody.rs`.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Does the note also stay on the machine? | yes, and a start on the peer's copy enrols as on an operator's word | tempting, since nothing is given up. But B can restart on its own note while the keeper is cut off, acknowledge with C, and have its zone rolled back. The keeper's copy then vouches for the old disk |
+| | **no** | a note is in one place at a time, and promise 7 is as it was |
+| When is it handed over? | always, in a container | needs a guess at what a container is, and misses a planned reboot. Stopping a whole cluster would lose every note |
+| | **when the peers that stay could not recover the member without it** | a healthy group keeps its notes. It costs a round trip, or 250 ms beside a silent peer |
+| Which promises? | the lane's and the epoch log's | two keepers |
+| | **the epoch log's** | a working epoch log fences the lane, which takes 500 ms more |
+| Where does the keeper hold it? | in its process | restarting both survivors, which worked before, would then wait |
+| | **in its own note** | a reboot of the keeper loses it, but that would wait anyway |
+
+**What it costs.** If B deposits with A, A is lost for good and C returns, then B waits even on its own machine. The first row shows why no design has both: the two cases that should serve are the two halves of one loss.
+A peer that dies after the member has stopped is not covered either.
+
+With real processes, one lane and a dead member, a replaced container voted in the epoch log 80 ms after its start, and its lane had a leader after 550 ms.
+
+**Tests.** The model check finds a loss without each of four safeguards: stopping first, removing the local note, ignoring a repeated deposit, and returning a note once.
+`sim/tests/waits.rs` has the evictions, and copies of the disk from before the stop and from the stop itself.
