@@ -177,7 +177,7 @@ fn open_private(path: &Path) -> io::Result<File> {
 mod tests {
     use lockstep_model::{
         Topology,
-        store::{Promise, RecoveryBound, Roster},
+        store::{KeptNote, Promise, RecoveryBound, Roster},
     };
 
     use super::*;
@@ -235,7 +235,9 @@ mod tests {
     #[test]
     fn a_change_to_the_notes_format_comes_with_a_new_version() {
         let replacement = Replacement { incarnation: Default::default(), node: nodes().remove(0) };
-        let promises = Promises { epochs: PROMISED.lane, ..PROMISED };
+        let kept = PROMISED.lane.map(|promise| KeptNote { promise, returned_to: Some(1) });
+        let promises =
+            Promises { epochs: PROMISED.lane, kept: [kept; Roster::MAX_MEMBERS], ..PROMISED };
         let note = Note { writer: String::new(), replacements: vec![replacement], promises };
         lockstep_model::assert_formats!((15, "2d36113fbbe76a91"), [lockstep_model::NodeId], note);
     }
