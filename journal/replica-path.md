@@ -1,7 +1,7 @@
 # The replica's path for one transaction
 
 **The one path was made quicker, and no second path was added. A trade costs the core thread about 8% less, and a claim about 28% less.
-A bundle as one task is designed below, and not built.**
+[Chains and implicit locks](chains.md) supersede the design for a bundle as one task below.**
 
 ## The problem
 
