@@ -2,15 +2,19 @@
 
 use std::{
     ffi::OsString,
-    io::{ErrorKind, Write, stdout},
+    io::{self, ErrorKind, Write, stdout},
 };
 
 use anyhow::Context;
 use lockstep_client::{
-    FeedError, Request,
-    api::{FeedFilter, FeedTransaction, FeedWrite},
+    Feed, FeedError, Request,
+    api::{FeedFilter, FeedPage, FeedTransaction, FeedWrite},
 };
 use lockstep_model::{Epoch, Position};
+use tokio::{
+    sync::mpsc::{self, Receiver, Sender},
+    task::spawn_blocking,
+};
 
 use crate::{
     connect::Connection,
@@ -65,10 +69,27 @@ pub async fn run(
     };
     let prefixes = prefix.into_iter().map(|it| it.into_encoded_bytes().into()).collect();
     let (share, shares) = share.unwrap_or_default();
-    let mut must_announce = from.is_none();
+    let must_announce = from.is_none();
     let filter = FeedFilter { prefixes, procedures: procedure, share, shares };
-    let mut feed = client.feed(from.unwrap_or_default(), filter);
-    let (mut text, mut is_waiting) = (Vec::new(), false);
+    let feed = client.feed(from.unwrap_or_default(), filter);
+    // One page is printed while the next is fetched.
+    let (fetched, pages) = mpsc::channel(1);
+    let printer = spawn_blocking(move || print(pages, end, connection.json));
+    let followed = follow(feed, end, must_announce, fetched).await;
+    match printer.await? {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => {}
+        printed => printed.context("cannot write to standard output")?,
+    }
+    Ok(followed.map(|()| Exit::Done)?)
+}
+
+async fn follow(
+    mut feed: Feed,
+    end: Position,
+    mut must_announce: bool,
+    pages: Sender<FeedPage>,
+) -> Result<(), FeedError> {
+    let mut is_waiting = false;
     loop {
         let page = match feed.next().await {
             Err(FeedError::Unavailable(why)) => {
@@ -82,23 +103,28 @@ pub async fn run(
         if std::mem::take(&mut must_announce) | std::mem::take(&mut is_waiting) {
             note(format_args!("following at {}", page.cursor));
         }
+        let is_last = page.cursor.split('@').next().and_then(|it| it.parse().ok()) >= Some(end);
+        if pages.send(page).await.is_err() || is_last {
+            return Ok(());
+        }
+    }
+}
+
+fn print(mut pages: Receiver<FeedPage>, end: Position, json: bool) -> io::Result<()> {
+    let mut text = Vec::new();
+    while let Some(page) = pages.blocking_recv() {
         text.clear();
         for transaction in page.transactions.iter().take_while(|it| position_of(it) < end) {
-            if connection.json {
+            if json {
                 lockstep_frontend::write_transaction_json(&mut text, transaction, &page.cursor);
             } else {
                 text.extend_from_slice(describe(transaction).as_bytes());
             }
             text.push(b'\n');
         }
-        match stdout().write_all(&text) {
-            Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(Exit::Done),
-            written => written.context("cannot write to standard output")?,
-        }
-        if page.cursor.split('@').next().and_then(|it| it.parse().ok()) >= Some(end) {
-            return Ok(Exit::Done);
-        }
+        stdout().write_all(&text)?;
     }
+    Ok(())
 }
 
 fn position_of(transaction: &FeedTransaction) -> Position {

@@ -33,7 +33,7 @@ use crate::{
 };
 
 /// A page is larger only by its first transaction.
-pub const PAGE_BYTES: usize = 2 << 20;
+pub const PAGE_BYTES: usize = 3 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(1);
 /// The pause after a round that found nothing.
 const IDLE_PAUSE: Duration = Duration::from_millis(20);
@@ -180,7 +180,8 @@ async fn round(
         };
         replicas.read(PartitionId(partition as u16), request)
     };
-    let first = read(0, start..Position::MAX, PAGE_BYTES / 4).await?;
+    let partitions = replicas.frontend.shape.get().placement.topology().partitions;
+    let first = read(0, start..Position::MAX, PAGE_BYTES / usize::from(partitions.min(4))).await?;
     // A page keeps to one branch, so that its cursor names the history of each of its transactions.
     let goal = from_api(first.end)
         .min(replicas.frontend.history.end_of_branch(start.epoch).start())

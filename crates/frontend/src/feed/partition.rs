@@ -17,7 +17,7 @@ use super::{
     filter,
     merge::PAGE_BYTES,
 };
-use crate::{backup::Call, budget::Purpose, guard::Denial, workers::on_helper};
+use crate::{backup::Call, budget::Purpose, guard::Denial};
 
 pub async fn read(
     call: Call<'_>,
@@ -118,19 +118,22 @@ async fn code(call: &Call<'_>, digest: Digest) -> Result<Bytes, Status> {
     }
 }
 
-/// Reads the first blocks of a range, and opens them on the helper thread. `open` makes about `made_bytes`.
-async fn with_blocks<T: Send + 'static>(
+/// Reads the first blocks of a range, and opens them. `open` makes about `made_bytes`.
+///
+/// That takes the token's own thread for some milliseconds. No transaction passes through a replica's API, and the
+/// helper's low priority would leave the feed seconds behind on a busy machine.
+async fn with_blocks<T>(
     call: &Call<'_>,
     range: Range<Position>,
     made_bytes: usize,
-    open: impl FnOnce(&[Block]) -> Result<T, Malformed> + Send + 'static,
+    open: impl FnOnce(&[Block]) -> Result<T, Malformed>,
 ) -> Result<T, Status> {
     let Reply::Changes(page) = call.ask(Query::Changes(range)).await? else {
         unreachable!("the core answers in kind")
     };
     let bytes = page.blocks.iter().map(|it| it.data.len()).sum::<usize>() + made_bytes;
-    let held = call.client.account.reserve(Purpose::Large, bytes).ok_or_else(Denial::no_room)?;
-    on_helper(move || (open(&page.blocks), held)).await.0.map_err(damaged)
+    let _held = call.client.account.reserve(Purpose::Large, bytes).ok_or_else(Denial::no_room)?;
+    open(&page.blocks).map_err(damaged)
 }
 
 fn damaged(error: Malformed) -> Status {
