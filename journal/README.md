@@ -18,6 +18,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [bulk stores and hashes by slot](bulk-stores.md) | a builder that writes each byte once; sums for each slot; who may see the rows hash |
 | [change log and snapshots](change-log.md) | entries at the host, pending entries in the checkpoint, and a pause for an exact state |
 | [export and import](export.md) | a lease on recording, a spare snapshot, and receipts as the record of progress |
+| [the change feed](feed.md) | replicas filter, a sequencer merges, and the cursor is the only state |
 | [backup and restore](backup.md) | replicas upload without an election, every hole must be explained, and hosts restore from one deed |
 | [absent keys](absent-keys.md) | why a scan pays only for the rows that exist |
 | [reconnaissance](reconnaissance.md) | reconnaissance queries, and validating keys and not values |

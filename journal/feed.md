@@ -1,0 +1,57 @@
+# The change feed, and explain
+
+A bad deploy minted coins, and nothing could say which wallets it had changed. [The change logs](change-log.md) have that, but each holds one partition's transactions, and their entries show tokens' hashes and seeds.
+
+## Who merges
+
+These were weighed on paper, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| each client | Every language would need Zstandard, the failover between replicas, and the rules of a resize. |
+| a replica, with a stream and buffers for each reader | A slow reader holds memory. A replica also knows only its last branch, so it cannot judge an old cursor. |
+| a node that fetches raw logs | A node has no token, so this needs a new message between peers. A filter would save no traffic. |
+| **replicas filter, and a sequencer merges one page a call** | Chosen. The sequencer asks with its caller's token, and only sorts encoded transactions. It knows every branch, and can lease recording. |
+
+The price is a call to every partition for every page, and that pages beyond the shortest are fetched again. Nothing was measured beyond two partitions.
+
+Shares go by position, so that a transaction comes to exactly one reader. Shares by slot would keep each key's order, but would give a trade to two readers, or cut it in two.
+
+## Resizes
+
+A bare position does not say how many partitions there were. So partition 0 checkpoints when partitions last retired, and whether they have since been removed. A reader from before that is refused, and never given a feed with a hole.
+A partition that has joined since says where its log begins.
+
+A resize first gave readers a fixed 3 s. A reader that was steadily a little behind would have had to start again. So sequencers now report the oldest epoch that was read lately, and the resize waits for that.
+A reader that is down throughout still loses its place. To mend that, a retiring partition would have to hand its log to another.
+
+## Rate and lag
+
+Two partitions and one lane, with a backup, the benchmark and `lockstep changes --json` all on four cores. 100,000 players, 8 s a run, folders in memory. The machine's load average was 110 to 140, and checkout's own p99 was 15 to 170 ms
+with nothing recording, so these show large effects only. The last four rows ran at niceness -10. The lag is from a transaction's epoch to its line of JSON. Every run passed its final check.
+
+| Build, each with the changes above it | Trades/s | Lag in ms, p50 / p99 | Catching up, thousands a second |
+|---|---|---|---|
+| replicas open blocks on the API's helper thread | 20,000 | 2,731 / 3,049; 1,347 / 1,714 | 45, 98 |
+| on the token's own thread | 20,000 | 95 / 288; 79 / 245; 39 / 102 | 101, 86, 93 |
+| the same | 40,000 | 462 / 603; 1,405 / 3,629 | 105, 78 |
+| the program prints while it fetches | 40,000 | 1,601 / 1,982; 170 / 447 | 119, 120 |
+| a round takes up to 3 MB, and not 1 MB | 40,000 | 76 / 225 | 138 |
+| the same | 15,000 | 35 / 88; 35 / 68 | 162 |
+
+The helper thread was a wrong guess. Its low priority was to protect checkout, but no trade passes through a replica's API, and on busy cores it starved.
+The second wrong guess was that CPU limited the rate. A round waits for about six turns of replicas' cores, which are slow under load, so the size of a round did.
+
+| µs of CPU a trade, all nodes | Nothing recording | A backup | A backup and the feed |
+|---|---|---|---|
+| 15,000 trades/s | 92, 102 | | 133, 134 |
+| 20,000 | 75, 76, 87 | 89, 91 | 95, 110, 109 |
+| 40,000 | 50, 53, 40, 56, 39, 53 | 60, 66 | 66, 63, 63, 64, 67 |
+
+Both together cost 1.3 to 1.4 times. At 40,000 trades/s the feed's own threads take 3 to 4 µs a trade on replicas, and about 1 µs on the sequencer. A replica decodes each entry whole and encodes it again.
+Copying the fields undecoded should save most of that. That has not been tried.
+
+## Explain
+
+The second run happens in the program, so no node runs old code at a caller's request. The replica gets the code through a snapshot, which pauses it for a moment. That is acceptable for a command that a person types.
+Code that the catalog has dropped is still in partition 0's log, but finding it would mean scanning that, so the user gives the file.
