@@ -1,6 +1,12 @@
 //! `lockstep-sim`: plays seeds, and says what they reached or how to replay the one that failed.
 
-use std::{num::NonZero, ops::Range, process::ExitCode, time::Instant};
+use std::{
+    num::NonZero,
+    ops::Range,
+    process::ExitCode,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Instant,
+};
 
 use clap::Parser;
 use lockstep_sim::{SECOND, Sweep, sweep};
@@ -50,10 +56,12 @@ fn main() -> ExitCode {
     }
 
     let (started, total) = (Instant::now(), seeds.end - seeds.start);
+    let shown = AtomicUsize::new(0);
     let Sweep { passed, replayed, failures, tally, digest } =
         sweep(seeds, threads, failures.get(), |sweep| {
             let done = sweep.passed + sweep.failures.len() as u64;
-            if done.is_multiple_of(5000) {
+            let has_failed = shown.swap(sweep.failures.len(), Relaxed) < sweep.failures.len();
+            if has_failed || done.is_multiple_of(5000) {
                 let failed: Vec<u64> = sweep.failures.iter().map(|failure| failure.seed).collect();
                 eprintln!("{done} of {total} seeds played; failed: {failed:?}");
             }
