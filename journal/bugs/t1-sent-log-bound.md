@@ -28,6 +28,19 @@ can lend a row of 40 KB several times. With three tokens, 2 of about 500 redraws
 **Cost.** If an outage finds the log full, a row set that is larger than its token's part waits up to 4 s, with its locks held: 3 s until its receiver counts as stalled, and then for the next watermarks. Those for other receivers already did.
 In 25 simulated outages, with 28 MB stuck in a share of 32 MiB, another token's read of 5 MB for the same host took 2 to 3.25 s. Before, it took at most 0.25 s.
 
+## A move's pages
+
+**How it showed.** With moves, about one seed in 200 failed by this bound, where it had been one in 1,500. In seed 80409 a restarted replica kept three pages of 40 KB, of three epochs, with a share of 6 KB.
+
+**Cause.** A page asked for no room, since a replica asks for a step only if it has some. But one replica's wish puts the step in the log for all three. A sibling that catches up gets many steps
+before the watermarks that made room for them. The first guess, that batches put more large loans in one epoch, was not borne out by any seed.
+
+**Fix.** A page waits while earlier epochs fill the room (`SentLog::has_room_for_page`). Billing it to a token was rejected, since that token's requests would be throttled for a move.
+
+**Test.** `a_source_replica_that_catches_up…` in `crates/sim/tests/moves.rs`. Without the fix it keeps 364 KB with a share of 32 KB.
+
+**Cost.** A handover that finds the log full waits for a round of checkpoints, and its slots stay locked at the target meanwhile.
+
 ## Still open
 
 Three ways past the bound remain, each with an expected failure in `sent_log.rs`. A seed shows any of them as "holds … bytes of row sets kept for replay".

@@ -2,7 +2,7 @@
 
 use enum_map::EnumMap;
 use lockstep_model::{
-    LaneId, NodeId, PartitionId, Slot, Topology, Zone,
+    Event, LaneId, NodeId, PartitionId, Slot, Topology, Zone,
     moves::{Cause, Phase},
     resize::{Pace, Step},
     txn::{Draft, Mutation, Op, Txn},
@@ -214,4 +214,33 @@ fn a_move_to_a_dead_partition_lapses_and_costs_its_slots_nothing() {
     let config = shop.world.config();
     assert_eq!(config.moves.last_cancelled.map(|it| it.1), Some(Cause::Lapsed));
     assert_eq!(config.placement.version(), 0);
+}
+
+/// Its siblings have asked for the steps, and it gets those before the watermarks that made room for them.
+#[test]
+fn a_source_replica_that_catches_up_keeps_its_pages_within_the_sent_logs_share() {
+    // Watermarks are sent every 200 ms.
+    [3000, 3050, 3100, 3150]
+        .into_iter()
+        .for_each(|ms| move_large_rows_without_one_replica(ms * MS));
+}
+
+fn move_large_rows_without_one_replica(away_us: Micros) {
+    let mut scenario = scenario(2);
+    scenario.settings.memory.sent_log_bytes = 32 << 10;
+    scenario.settings.replay_epochs = 10_000;
+    let mut shop = Shop::open(scenario);
+    for row in 0..80 {
+        let put = Mutation::Put(format!("{{p{row}}}/map").into(), vec![b'x'; 40_000].into());
+        let op = Op::Update { checks: Vec::new(), mutations: vec![put] };
+        let txn = shop.world.seal(Draft { id: None, accesses: Vec::new(), op });
+        assert!(matches!(shop.ask(&txn), Answer::Decided(_, Ok(_))));
+    }
+    shop.move_half(0, 1);
+    shop.run_while(|shop| shop.world.tally().counters.get(Event::MovePageSent) < 3);
+    shop.world.crash(NodeId::Replica(PartitionId(0), Zone(2)), away_us);
+    shop.run_for(away_us + SECOND, |_| {});
+    shop.run_while(|shop| shop.phase().is_some());
+    assert!(shop.world.tally().counters.get(Event::SlotsAdopted) > 0);
+    shop.world.settle();
 }

@@ -5,7 +5,7 @@
 //! attempted again later.
 
 use lockstep_model::{
-    Allowance, Amount, PartitionId, Size, StateHash, Tenant, Workspace,
+    Allowance, Amount, Epoch, PartitionId, Size, StateHash, Tenant, Workspace,
     message::Leg,
     slice::{Lend, LoanId, LoanUse, RowSet},
 };
@@ -186,7 +186,12 @@ impl Exchange {
         Ok(change)
     }
 
-    /// Sends a page of a [move](crate::moves). It needs no room, since the replica asks for a step only if it has some.
+    /// The replica that asked for the step had room. One that catches up may not have the watermarks that made it.
+    pub fn has_room_for_page(&self, epoch: Epoch) -> bool {
+        self.sent_log.has_room_for_page(epoch, self.sent_log_bytes, &self.tuning)
+    }
+
+    /// Sends a page of a [move](crate::moves).
     pub fn send_page(
         &mut self,
         to: PartitionId,

@@ -327,6 +327,12 @@ impl SentLog {
         billed + bytes <= reserved || (!is_spent && self.soon_freed(epoch) < room.bytes)
     }
 
+    /// The same for a move's page. It is billed to no account, and so never waits for a stalled receiver.
+    pub fn has_room_for_page(&self, epoch: Epoch, share: usize, tuning: &ExecutorTuning) -> bool {
+        let room = self.room_for(true, share, tuning);
+        room.taken_bytes < room.bytes || self.soon_freed(epoch) < room.bytes
+    }
+
     /// The bytes for receivers that can checkpoint, and need nothing of `epoch` to free some.
     fn soon_freed(&self, epoch: Epoch) -> usize {
         let piles = self.piles.values().filter(|it| !it.is_stalled && it.keeps_before(epoch));

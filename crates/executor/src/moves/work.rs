@@ -59,6 +59,7 @@ pub enum Pending {
     Page,
     /// The slots do not have the hash that their handover states. Another replica's page may be better.
     BetterPage,
+    SentLogRoom,
     Turn,
 }
 
@@ -126,6 +127,9 @@ impl Part {
         max_bytes: usize,
         site: &mut Site,
     ) -> Result<(), Pending> {
+        if !site.exchange.has_room_for_page(site.epoch) {
+            return Err(Pending::SentLogRoom);
+        }
         self.catch_ups += u32::from(self.copied == Cursor::End);
         let mut items = Vec::new();
         if self.copied != Cursor::End {

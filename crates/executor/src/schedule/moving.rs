@@ -4,8 +4,8 @@
 //! its slots by looking through the queue, and waits for the last of them. That holds up nobody. Only a task
 //! that [must come first](crate::moves::Action::locks_slots) gets a lock, which every later task on those slots shares.
 //!
-//! Invariant: a move's task waits only for earlier epochs, for its own disk, or for a page of its own epoch. A page
-//! waits for no page of the same epoch. So there is no deadlock.
+//! Invariant: a move's task waits only for earlier epochs, for the checkpoints that free their row sets, for its own
+//! disk, or for a page of its own epoch. A page waits for no page of the same epoch. So there is no deadlock.
 
 use std::collections::BTreeMap;
 
@@ -44,6 +44,8 @@ enum Wait {
     /// For the task with this id and order.
     Task(TaskId, u64),
     Checkpoint(Epoch),
+    /// For a page of this epoch.
+    SentLogRoom(Epoch),
     Turn,
 }
 
@@ -200,6 +202,10 @@ impl Scheduler {
             Err(Pending::Checkpoint(epoch)) => {
                 move_tasks.waiting.push((id, Wait::Checkpoint(epoch)))
             }
+            Err(Pending::SentLogRoom) => {
+                turn.counters.count(Event::AwaitedSentLog);
+                move_tasks.waiting.push((id, Wait::SentLogRoom(epoch)))
+            }
             Err(Pending::Turn) => move_tasks.waiting.push((id, Wait::Turn)),
         }
         Err(Need::Move)
@@ -228,6 +234,7 @@ impl Scheduler {
         let woken = waiting.extract_if(.., |(_, wait)| match *wait {
             Wait::Task(id, order) => self.tasks.get(id.0).is_none_or(|it| it.order != order),
             Wait::Checkpoint(epoch) => *stored >= epoch,
+            Wait::SentLogRoom(epoch) => self.performer.exchange.has_room_for_page(epoch),
             Wait::Turn => true,
         });
         self.ready.extend(woken.map(|(id, _)| id));
