@@ -182,6 +182,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [T1. A fetch of state chased the newest records for ever](bugs/t1-fetch-chased-records.md)
 - [T1. A follower's log passed its bound](bugs/t1-followers-log.md)
 - [T1. A sent log passed its share](bugs/t1-sent-log-bound.md)
+- [T1. A replica with a wrong copy of moved slots was never repaired](bugs/t1-wrong-copy-never-repaired.md)
 - [T1. More tests that passed by their draw](bugs/t1-stories-by-draw.md)
 - [T2. Tests that were eased](bugs/t2-eased-tests.md)
 - [T2. A mix raced its own outage](bugs/t2-mix-raced-its-outage.md)

@@ -244,3 +244,26 @@ fn move_large_rows_without_one_replica(away_us: Micros) {
     assert!(shop.world.tally().counters.get(Event::SlotsAdopted) > 0);
     shop.world.settle();
 }
+
+/// Each replica of the target takes the pages of its own zone. The objection of the one that has been misled is lost.
+#[test]
+fn a_target_replica_that_has_copied_a_rotten_row_fetches_its_siblings_state() {
+    let [rotten, misled] = [0, 1].map(|it| NodeId::Replica(PartitionId(it), Zone(2)));
+    let mut shop = Shop::open(scenario(2));
+    let key = shop.world.tag_on(PartitionId(0), "coins").to_string();
+    shop.send(&[&key]);
+    shop.run_for(SECOND, |_| {});
+    let world = &mut shop.world;
+    world.rot_row(rotten, key.as_bytes());
+    for zone in Zone::ALL {
+        world.cut(misled, NodeId::Sequencer(LaneId(1), zone), 300 * MS);
+    }
+    world.move_slots(GATEWAY, [Slot::of_key(key.as_bytes())].into_iter().collect(), PartitionId(1));
+    world.demand("it has found its copy wrong", |world| {
+        world.replica_status(misled).unwrap().notes.iter().any(|it| it.contains("source's hash"))
+    });
+    world.demand("it has fetched state", |world| {
+        world.replica_status(misled).unwrap().counters.get(Event::TransferFinished) == 1
+    });
+    world.settle();
+}

@@ -555,6 +555,7 @@ impl Running {
         let mut reclaims =
             sent_log.reclaims(memory.sent_log_bytes, context.now, &context.tuning.executor);
         reclaims.add(self.reclaims_for_retirement(context));
+        reclaims.add(self.reclaims_for_wrong_copies(context));
         if !reclaims.is_empty() {
             context.send(self.subscription.dispatcher(), Up::Reclaims(reclaims));
             context.wake_by(self.next_reclaim);

@@ -74,6 +74,16 @@ impl Running {
         kept.into_iter().flatten().map(|(to, wanted)| (to, Reclaim { wanted, needed: Epoch(0) }))
     }
 
+    /// A replica with a wrong copy of some slots fetches state once the watermark has passed their adoption. So the
+    /// watermark must not wait for this replica to finish that epoch.
+    pub(super) fn reclaims_for_wrong_copies(
+        &self,
+        context: &Context,
+    ) -> impl Iterator<Item = (PartitionId, Reclaim)> {
+        let adoptions = self.scheduler.move_tasks.unproven.values();
+        adoptions.map(|&epoch| (context.partition, Reclaim { wanted: epoch, needed: epoch }))
+    }
+
     pub(super) fn give_seed(&mut self, route: Route, part: SeedPart, context: &mut Context) {
         let NodeId::Replica(partition, _) = route.0 else { return };
         let is_busy = self.seeding.len() >= MAX_SEED_READS || self.seeding.contains(&route.0);
