@@ -30,10 +30,10 @@ In 25 simulated outages, with 28 MB stuck in a share of 32 MiB, another token's 
 
 ## A move's pages
 
-**How it showed.** With moves, about one seed in 200 failed by this bound, where it had been one in 1,500. In seed 80409 a restarted replica kept three pages of 40 KB, of three epochs, with a share of 6 KB.
+**How it showed.** With moves, more seeds failed by this bound. In seed 80409 a restarted replica kept three pages of 40 KB, of three epochs, with a share of 6 KB.
 
 **Cause.** A page asked for no room, since a replica asks for a step only if it has some. But one replica's wish puts the step in the log for all three. A sibling that catches up gets many steps
-before the watermarks that made room for them. The first guess, that batches put more large loans in one epoch, was not borne out by any seed.
+before the watermarks that made room for them. The first guess, that batches put more large loans in one epoch, did not explain this seed, and was not measured.
 
 **Fix.** A page waits while earlier epochs fill the room (`SentLog::has_room_for_page`). Billing it to a token was rejected, since that token's requests would be throttled for a move.
 
@@ -45,7 +45,7 @@ before the watermarks that made room for them. The first guess, that batches put
 
 Three ways past the bound remain, each with an expected failure in `sent_log.rs`. A seed shows any of them as "holds … bytes of row sets kept for replay".
 
-- **One epoch's row sets.** The receiver can free none of them until it has them all, so a task that waited would wait for ever.
+- **One epoch's row sets.** The receiver can free none of them until it has them all, so a task that waited would wait for ever. Of 1,500 seeds on `825f7a10`, one failed so: 71101, with three loans of 37 KB.
 - **Epochs that run out of order.** A task cannot wait for a later epoch either. Seed 504249 kept 73 KB for one receiver, and 37 KB of a later epoch for another.
 - **A receiver that cannot checkpoint,** or whose checkpoints leave stuck epochs open. Each account may add one row set beyond its part. Waiting instead would let one dead partition stop the loans between all the others.
 

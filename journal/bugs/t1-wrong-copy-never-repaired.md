@@ -1,6 +1,6 @@
 # T1. A replica with a wrong copy of moved slots was never repaired
 
-**How it showed.** In seeds 70832 and 81882, a row had silently changed on one replica of a move's source. The target's replica in that zone took its page, and a sibling with a sound copy asked for the switch.
+**How it showed.** In seeds 70832 and 81882, a row had silently changed on one replica of a move's source. The target's replica in that zone took its page, and its two siblings, with sound copies, asked for the switch.
 The misled replica rightly kept the slots locked, but stayed so for good, and finished no further epoch. No answer was wrong.
 
 **Cause.** It may fetch state only once the watermark covers the adoption, since its checkpoint may be needed until then. But the watermark leaves the third replica's open epochs open, until somebody needs the room. Each waited for the other.
@@ -9,4 +9,4 @@ The misled replica rightly kept the slots locked, but stayed so for good, and fi
 
 **Test.** `a_target_replica_that_has_copied_a_rotten_row…` in `crates/sim/tests/moves.rs`, which fails without the fix.
 
-**Still open,** by reasoning, and not seen in a seed: if two replicas of the target take the wrong page, the watermark cannot pass the adoption. Both stay locked with an alarm, and the third serves the slots alone.
+**A wrong guess.** It seemed that two misled replicas would stay locked, since the watermark needs two checkpoints. But a switch needs two proven copies, so such a move is cancelled.
