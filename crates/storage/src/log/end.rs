@@ -23,15 +23,14 @@ use std::{
     fs::{self, File},
     io,
     ops::Range,
-    os::unix::fs::FileExt,
     path::Path,
 };
 
 use lockstep_model::store::Fault;
 
+use super::blocks::{self, BLOCK_BYTES, BlockWriter};
 use crate::files::{self, disk_fault};
 
-pub const BLOCK_BYTES: usize = 4096;
 /// A slot holds a CRC-32 of the rest, the segment's number, the offset, and the tail.
 pub const SLOT_BYTES: usize = 2 * BLOCK_BYTES;
 pub const NAME: &str = "end";
@@ -46,6 +45,7 @@ pub struct End {
 
 pub struct EndFile {
     file: File,
+    writer: BlockWriter,
     pub(super) newest_slot: usize,
     pub end: End,
     /// Whether one of the slots was unreadable when the file was opened.
@@ -65,6 +65,15 @@ impl End {
             file[start..end].copy_from_slice(&self.tail);
         }
         differs.then_some(start..end)
+    }
+
+    /// The bytes that precede the log's next record in its block.
+    pub fn tail_before(&self, offset: u64) -> &[u8] {
+        if offset.is_multiple_of(BLOCK_BYTES as u64) {
+            return &[];
+        }
+        assert_eq!(offset, self.offset, "a record that ends within a block has a note");
+        &self.tail
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -108,7 +117,8 @@ impl EndFile {
             .max_by_key(|(_, end)| (end.segment, end.offset))
             .ok_or_else(corrupt)?;
         let file = File::options().write(true).open(&path).map_err(disk_fault(&path))?;
-        Ok(EndFile { file, newest_slot, end, had_bad_slot })
+        blocks::bypass_cache(&file);
+        Ok(EndFile { file, writer: BlockWriter::default(), newest_slot, end, had_bad_slot })
     }
 
     /// Durably notes that the log now ends with `bytes`, which are at `offset` and have been synced.
@@ -128,7 +138,6 @@ impl EndFile {
         if former != (end.segment, end.offset) {
             self.newest_slot = 1 - self.newest_slot;
         }
-        self.file.write_all_at(&end.encode(), (self.newest_slot * SLOT_BYTES) as u64)?;
-        self.file.sync_data()
+        self.writer.write(&self.file, (self.newest_slot * SLOT_BYTES) as u64, &end.encode())
     }
 }

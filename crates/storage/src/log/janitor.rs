@@ -13,6 +13,8 @@ use std::{
     thread::{self, JoinHandle},
 };
 
+use rustix::fs::{Advice, fadvise};
+
 use crate::files;
 
 /// Chores waiting. Beyond it the writer keeps its dead segments, and offers them again later.
@@ -91,6 +93,8 @@ fn perform(dir: &Path, segment_bytes: u64, chore: Chore) -> io::Result<Option<Fi
                 file.write_all(&zeros)?;
                 file.sync_data()?;
             }
+            // Or the writer's direct writes would have to evict these pages.
+            fadvise(&file, 0, None, Advice::DontNeed)?;
             Some(file)
         }
         Chore::Delete(number) => {

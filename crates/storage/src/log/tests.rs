@@ -1,6 +1,6 @@
 //! The log store against [`StoredLog::apply`], with tiny segments so that they turn over often.
 
-use std::fs;
+use std::{fs, os::unix::fs::FileExt};
 
 use fastrand::Rng;
 use lockstep_model::{
