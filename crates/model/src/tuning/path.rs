@@ -20,6 +20,8 @@ pub struct PathTuning {
     pub budget_period: Duration,
     /// A link with no frame for this long has none for a message to ride in.
     pub quiet_after: Duration,
+    /// Followers take several epochs at a time once no sequencer has been disturbed for this long.
+    pub calm_after: Duration,
 
     /// A sequencer or replica that owes something, and has said nothing for this long, is routed
     /// around.
@@ -52,6 +54,7 @@ impl PathTuning {
             budget_period,
             spare_frames: base.limit(32, 2) as u32,
             quiet_after: budget_period * 2,
+            calm_after: base.report_interval * 5,
             silent_after,
             lease: base.report_interval * 7 / 2,
             resend: Retention { max_age: silent_after * 4, max_bytes: base.limit(2 << 20, 1024) },

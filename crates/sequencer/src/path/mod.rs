@@ -24,6 +24,7 @@
 //! - `frames` holds messages back so that they share frames.
 //! - `syncs` holds writes back so that they share syncs.
 //! - `routes` sorts the sequencers into three *pipelines*, each with one member of every lane.
+//! - `strides` lets the followers' pipelines take several epochs at a time.
 //! - `detours` takes row sets and results round a cut between two sequencers.
 //! - `speed` finds the slow machines, which then neither lead nor share a pipeline with the leaders.
 //!
@@ -34,6 +35,7 @@ mod detours;
 mod frames;
 mod routes;
 mod speed;
+mod strides;
 mod syncs;
 mod tick;
 
@@ -41,6 +43,7 @@ pub use detours::Detours;
 pub use frames::{Frames, Urgency};
 pub use routes::Routes;
 pub use speed::Speed;
+pub use strides::Strides;
 pub use syncs::Syncs;
 pub use tick::{Pacer, Tick};
 

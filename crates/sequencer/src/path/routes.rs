@@ -24,6 +24,7 @@ pub struct Routes {
     zone: Zone,
     /// By lane.
     routes: Vec<Route>,
+    calm_rank: Option<u32>,
 }
 
 struct Route {
@@ -53,11 +54,16 @@ impl Routes {
         members[zone.index()].subscribed_until = now + tuning.lease;
         let routes =
             (0..lanes).map(|_| Route { members, source: zone, awaited_since: None, led_at: now });
-        Routes { lane, zone, routes: routes.collect() }
+        Routes { lane, zone, routes: routes.collect(), calm_rank: None }
     }
 
     pub fn source(&self, lane: LaneId) -> Zone {
         self.routes[lane.index()].source
+    }
+
+    /// This sequencer's rank, if every sequencer was in touch and calm when the sources were chosen.
+    pub fn calm_rank(&self) -> Option<u32> {
+        self.calm_rank
     }
 
     /// The leader of `lane`, or while it has none that is in touch, its next best member.
@@ -152,6 +158,9 @@ impl Routes {
                 changed.push(NodeId::Sequencer(lane, best));
             }
         }
+        let mut members = self.routes.iter().flat_map(|route| &route.members);
+        let are_calm = members.all(|it| it.standing(now, status).is_some_and(|it| it.is_calm));
+        self.calm_rank = are_calm.then_some(rank as u32);
         changed
     }
 }
