@@ -66,7 +66,7 @@ The rest of the target must come from the replicas, which take 40%, and from the
 
 - **Pings that ride too.** A follower sends to its leader just after hearing from it, so those samples would miss a leader that stutters.
 - **Acknowledgements that ride.** The epoch leader counts the majority itself, so it would be safe, and save a frame for each follower. But most batches have a timed request, whose `lane_commit` stage would be wrong.
-- **`O_DIRECT`.** In a C loop, a record of 13 KB and its note took 282 µs of CPU in place of 365, and 615 µs of waiting in place of 703. That is about 3% of the whole, and needs aligned buffers and a way for file systems that refuse it.
+- **`O_DIRECT`.** In a C loop, a record of 13 KB and its note took 282 µs of CPU in place of 365, and 615 µs of waiting in place of 703. That is about 3% of the whole, and needs aligned buffers and a way for file systems that refuse it. It was [built later](one-sync.md#results).
 
 ## One sync for a write
 

@@ -22,6 +22,24 @@ so the epoch log knows exactly what each lane must hold.
 | acknowledge first, and write the note afterwards | it gained 0.2 ms in an earlier trial, because the note delays the next write. It needs the same doubt |
 | one sync for the epoch log too | nothing else knows which epochs were released. Damage to the last write of a majority would lose one silently |
 
+## Results
+
+Writes also bypass the page cache now. In a C loop, 12 KiB and a sync took 147 to 177 µs of CPU with `O_DIRECT`, against 201 to 234. `O_DSYNC` saved 8 to 11 µs more, and was left out.
+Every way slept nearly three times, on a device without forced writes. Segments were already written in full beforehand, so a sync has no metadata to flush.
+
+Both changes were measured together, on 32 idle cores with one disk: 12 partitions, 4 lanes, 600,000 players and 24,000 trades/s, in two runs of 12 s each. The host was noisy, most of all in the run whose p99 was 23.8.
+
+| | Two syncs | One, direct |
+|---|---|---|
+| median of trades, ms | 9.0, 9.1 | 7.8, 8.8 |
+| their p99 | 13.3, 17.1 | 11.9, 23.8 |
+| the log threads' CPU, in cores | 1.13, 1.14 | 0.71, 0.77 |
+| their sleeps a second | 25,000 | 17,600 |
+| beside the drop: p99 of trades | 21.8, 25.2 | 19.2, 26.5 |
+| and of claims | 25.0, 28.8 | 23.1, 31.3 |
+
+**The drop's tail did not measurably improve, and still misses 15 and 20 ms.** We had guessed that it was mostly syncs. On this disk it was not.
+
 ## What it costs
 
 - Padding adds 2 KiB to a record on average.

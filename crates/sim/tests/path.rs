@@ -433,6 +433,38 @@ fn a_dead_replica_is_made_up_for_by_one_change_of_route() {
 }
 
 #[test]
+fn followers_take_strides_only_while_no_node_is_failing() {
+    let victims: [fn(&Market) -> NodeId; 3] = [
+        leaders_replica,
+        |market| market.leader(1),
+        |market| NodeId::Sequencer(LaneId(1), market.leader(1).zone().plus(1)),
+    ];
+    for victim in victims {
+        let [plain, striding] = [false, true].map(|takes_strides| {
+            let mut market = Market::open(scenario());
+            // The background load also enters at followers, and so prevents strides.
+            for node in TOPOLOGY.sequencers().filter(|_| takes_strides) {
+                market.world.reserve(node, FOR_GOOD);
+            }
+            market.trade(SECOND);
+            let healthy = market.trade(SECOND);
+            // Six followers end a stride in every fourth of 200 ticks.
+            let strides = healthy.count(Event::StrideEnded);
+            assert_eq!((250..350).contains(&strides), takes_strides, "{strides} strides");
+            market.world.kill(victim(&market), FOR_GOOD);
+            let (failing, after) = (market.trade(300 * MS), market.trade(SECOND));
+            println!("{strides} strides: {healthy}\n  while failing: {failing}");
+            assert_eq!(after.count(Event::StrideEnded), 0);
+            after.assert_as_quick_as(&healthy);
+            failing
+        });
+        // A leader takes its callers' answers with it, and these callers do not retry.
+        assert!(striding.uncommitted <= 2 * plain.uncommitted, "{striding}");
+        assert!(striding.percentile_us(99) <= plain.percentile_us(99) + 5 * MS, "{striding}");
+    }
+}
+
+#[test]
 fn a_slow_replica_costs_the_other_pipelines_little() {
     for slowness in SLOWNESSES {
         let mut market = Market::open(scenario());
