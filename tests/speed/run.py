@@ -22,7 +22,8 @@ class Load:
     traffic: str
     """Flags of `lockstep bench`."""
     limits: dict[str, float]
-    """For `cpu`, in CPU-seconds a million commits, and for a class's p99, in ms. For a replica:
+    """For `cpu`, in CPU-seconds a million commits, and for a class's p99, in ms.
+    `worst s` is the highest p99 of any class in any second. For a replica:
     `busy %` in its worst minute, `disk GB` at its peak, and `serves s` after a restart."""
     seconds: int = 30
 
@@ -47,6 +48,17 @@ LOADS = {
         {"trade": 25},
         seconds=720,
     ),
+}
+
+VICTIMS = ["epoch-leader", "hot-leader", "lane-leader", "lane-follower", "hot-replica", "replica"]
+# Each is paused for 2 s beside the drop, and later killed and restarted.
+FAILURES = {
+    f"fail-{victim}": Load(
+        f"{TWELVE} --fault 5:pause:{victim}:2 --fault 15:kill:{victim}:2",
+        LOADS["drop"].traffic,
+        {"worst s": 40},
+    )
+    for victim in VICTIMS
 }
 
 
@@ -94,6 +106,7 @@ def measure(load: Load, program: Path, more: list[str]) -> dict[str, float]:
         report = json.loads(saved.read_text())
     classes = {name: it for name, it in report["classes"].items() if it["sent"]}
     figures = {name: float(it["p99_ms"]) for name, it in classes.items()}
+    figures["worst s"] = max(float(it["worst_second_p99_ms"]) for it in classes.values())
     figures |= report.get("usage", {})
     figures["serves s"] = max((it or NEVER for it in report["served_after_s"]), default=0)
     sent, failed = (sum(it[field] for it in classes.values()) for field in ("sent", "failed"))
@@ -113,12 +126,13 @@ def main() -> None:
     parser.add_argument("--program", type=Path, default=ROOT / "target/release/lockstep")
     parser.add_argument("--other", type=Path, help="a program to run in turn with it")
     others = ",".join(real_size(1))
-    parser.add_argument("--loads", default=",".join(LOADS), help=f"%(default)s, or {others}")
+    rest = ",".join([others, *FAILURES])
+    parser.add_argument("--loads", default=",".join(LOADS), help=f"%(default)s, or {rest}")
     parser.add_argument("--scale", type=float, default=1, help=f"of the data in {others} (1)")
     parser.add_argument("--runs", type=int, default=3, help="of each load (%(default)s)")
     options, more = parser.parse_known_args()
     names = options.loads.split(",")
-    loads = LOADS | real_size(options.scale)
+    loads = LOADS | FAILURES | real_size(options.scale)
     if unknown := set(names) - set(loads):
         parser.error(f"there is no load {unknown.pop()}: choose from {', '.join(loads)}")
     if len(more) % 2 or options.runs < 1:

@@ -16,6 +16,10 @@
 //!   least a multiple of the longest recent silence.
 //! - A group with no work is *idle*. Its heartbeats and timeouts are all slower by one factor.
 //!
+//! **Starting early.** A takeover costs only a few round trips and syncs, so nearly all that callers notice is
+//! the timeout. A follower in a *calm* group therefore waits as little as half of it. A group is calm if it has had
+//! no election for seconds, and its leader has long been punctual. So a false alarm is rare, and is not repeated.
+//!
 //! Nothing here affects safety. A wrong timeout costs only an election, or a longer wait for one.
 
 use std::time::Duration;
@@ -34,6 +38,8 @@ pub struct ElectionTimer {
     pub idle: bool,
     backoff_ends_at: Time,
     silence_fades_at: Time,
+    /// The same, for the longer memory by which a group is judged to be calm.
+    unrest_fades_at: Time,
     leading_since: Time,
 }
 
@@ -57,6 +63,7 @@ impl ElectionTimer {
             idle: false,
             backoff_ends_at: now,
             silence_fades_at: now,
+            unrest_fades_at: now,
             leading_since: now,
         }
     }
@@ -72,6 +79,16 @@ impl ElectionTimer {
             * self.idle_factor()
     }
 
+    /// How long a follower waits for a leader that it has been hearing from: the timeout, or less if the
+    /// group is calm.
+    fn patience(&self, now: Time) -> Duration {
+        if self.idle || now < self.backoff_ends_at {
+            return self.timeout(now);
+        }
+        let silence = (self.unrest_fades_at - now) / self.tuning.unrest_memory_factor;
+        (silence * 5 / 2).max(self.tuning.calm_timeout).min(self.timeout(now))
+    }
+
     /// The time within which every member has had its turn to campaign.
     pub fn longest_wait(&self, now: Time) -> Duration {
         self.timeout(now) + self.timeout(now) / 3 * self.group_size as u32
@@ -83,6 +100,9 @@ impl ElectionTimer {
         if !self.idle && silence < self.timeout(now) {
             self.silence_fades_at =
                 self.silence_fades_at.max(now + silence * self.tuning.silence_memory_factor);
+            let unrest =
+                silence.min(self.tuning.election_timeout) * self.tuning.unrest_memory_factor;
+            self.unrest_fades_at = self.unrest_fades_at.max(now + unrest);
         }
     }
 
@@ -95,23 +115,23 @@ impl ElectionTimer {
             self.record_silence(now - heard, now);
         }
         (self.leader, self.idle, self.leader_heard_at) = (member_index, idle, Some(now));
-        self.reset(now);
+        self.campaign_at = now + self.patience(now) + self.stagger(self.patience(now));
     }
 
     /// Whether the leader is too recently heard from for a challenger to be right.
     pub fn trusts_leader(&self, now: Time) -> bool {
-        self.leader_heard_at.is_some_and(|heard| now - heard < self.timeout(now) * 2 / 3)
+        self.leader_heard_at.is_some_and(|heard| now - heard < self.patience(now) * 2 / 3)
     }
 
     /// The leader is known to be gone, so this member waits only for its turn to campaign.
     pub fn leader_lost(&mut self, now: Time) {
         (self.leader_heard_at, self.idle) = (None, false);
-        self.campaign_at = self.campaign_at.min(now + self.stagger(now));
+        self.campaign_at = self.campaign_at.min(now + self.stagger(self.timeout(now)));
     }
 
     /// Restarts the timeout, to give the leader, or an election that is under way, its time.
     pub fn reset(&mut self, now: Time) {
-        self.campaign_at = now + self.timeout(now) + self.stagger(now);
+        self.campaign_at = now + self.timeout(now) + self.stagger(self.timeout(now));
     }
 
     pub fn became_leader(&mut self, now: Time) {
@@ -132,9 +152,9 @@ impl ElectionTimer {
     }
 
     /// How much longer this member waits than the first member after the last leader.
-    fn stagger(&self, now: Time) -> Duration {
+    fn stagger(&self, timeout: Duration) -> Duration {
         let place = (self.member_index + self.group_size - self.leader - 1) % self.group_size;
-        self.timeout(now) / 3 * place as u32
+        timeout / 3 * place as u32
     }
 
     fn idle_factor(&self) -> u32 {

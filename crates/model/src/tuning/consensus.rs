@@ -6,8 +6,10 @@ use super::{Base, Inconsistent, Tuning, require};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ConsensusTuning {
-    /// How long a leader may be silent before its first follower campaigns, when all is calm.
+    /// How long a leader may be silent before its first follower campaigns.
     pub election_timeout: Duration,
+    /// The same in a calm group, at the least.
+    pub calm_timeout: Duration,
     pub heartbeat_interval: Duration,
     /// A group that has had no work for this long becomes idle.
     pub idle_after: Duration,
@@ -21,6 +23,8 @@ pub struct ConsensusTuning {
     pub max_timeout_doublings: u32,
     /// A live leader's silence is forgotten gradually, over this many times its length.
     pub silence_memory_factor: u32,
+    /// The same, for judging whether a group is calm.
+    pub unrest_memory_factor: u32,
     /// The longest that a live leader's silences can make the timeout.
     pub max_stretched_timeout: Duration,
     /// A disk has *stalled* once a write has waited this long for it. A leader then resigns, and a
@@ -46,6 +50,7 @@ impl ConsensusTuning {
     pub(super) fn derive(base: &Base) -> ConsensusTuning {
         ConsensusTuning {
             election_timeout: base.election_timeout,
+            calm_timeout: (base.election_timeout / 2).max(base.round_trip * 4),
             heartbeat_interval: base.election_timeout / 4,
             idle_after: base.report_interval * 10,
             idle_factor: 8,
@@ -53,6 +58,7 @@ impl ConsensusTuning {
             free_elections: 2,
             max_timeout_doublings: 5,
             silence_memory_factor: 50,
+            unrest_memory_factor: 200,
             max_stretched_timeout: base.election_timeout * 8,
             max_disk_delay: base.report_interval * 10,
             max_unsynced_bytes: (base.log_bytes / 2).max(4 << 20),
