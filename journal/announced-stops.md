@@ -25,3 +25,23 @@ With real processes, one lane and a dead member, a replaced container voted in t
 
 **Tests.** The model check finds a loss without each of four safeguards: stopping first, removing the local note, ignoring a repeated deposit, and returning a note once. With all four, 14.9M states with an old disk and a crash are safe, and 4.1M with a copied folder.
 `sim/tests/waits.rs` has the evictions, and copies of the disk from before the stop and from the stop itself.
+
+## Nine members of the epoch log against five
+
+In the simulator, on 12 partitions and 4 lanes, with 3,000 trades and 1,000 claims a second. An epoch costs the same at any rate. The trial changed only `epoch_members` and `Roster::MAX_MEMBERS`.
+
+| | Five | Nine |
+|---|---|---|
+| sequencers' frames a second | 44,700 | 48,800 |
+| sequencers' syncs a second | 4,700 | 5,510 |
+| all cores' modelled CPU, without the syncs | 0.616 | 0.648 |
+| p99 of trades and of claims | 10 and 11 ms | 10 and 11 ms |
+| one dead and one reboots without warning | serves | serves |
+| one dead and two reboot without warning; a zone dead and one does | waits | serves |
+| the same after SIGTERM | serves | serves |
+| one dead and all reboot | waits | waits |
+
+The outages for nine follow from the quorums: a recovery needs five of eight peers, where it now needs three of four.
+
+**Five stay.** Nine cost 9% more frames and 17% more syncs in every epoch, which is the fixed cost that limits a lightly loaded cluster. With the handover they help only when several machines fail without warning at once,
+and they would change the membership of every stored epoch log.
