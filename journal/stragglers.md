@@ -35,7 +35,7 @@ would rather wait 2 s must try again.
 
 ## Timeouts
 
-The first follower in rank waits 40 ms, each later one a third more, and repeated elections double it. The lane
+The first follower in rank waits 40 ms ([now 20 in a calm group](early-takeover.md)), each later one a third more, and repeated elections double it. The lane
 leader that could send but not hear was the worst case: followers still get heartbeats, so it must notice for itself and
 resign, and its callers hear nothing meanwhile.
 
