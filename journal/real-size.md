@@ -84,3 +84,8 @@ A few still get `partition_unavailable` while two replicas replay.
 | read calls for a trade's rows | 4.4 | **1.0** |
 | bytes in them | 17,400 | 3,900 |
 | their CPU, in µs | 71 | 43 |
+
+## No second round for a small copy
+
+A usable round was always followed by another if it was the first and took over a second. In the simulator's seed 208, with chunks of 205 bytes, the load had rewritten the small state by then, and the second round
+outlasted the run. A usable copy that is no larger than the writes between two checkpoints now ends the transfer. Ending every usable round would make a 10 GB replica replay a minute of trades.
