@@ -256,6 +256,7 @@ fn a_cluster_that_is_built_again_as_init_advises_ignores_a_former_process_at_its
     cluster.unmount(rest);
     cluster.start(rest);
     cluster.site.expect_error("init", "remove the line `founding` from every cluster file");
+    eventually(|| rest.iter().all(|name| cluster.site.path("shop").join(name).exists()));
 
     cluster.nodes.retain(|name, _| forgotten.contains(name));
     rest.iter().for_each(|name| fs::remove_dir_all(cluster.site.path("shop").join(name)).unwrap());
