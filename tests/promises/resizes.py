@@ -1,0 +1,789 @@
+"""Resizes a real cluster under load and faults, beside a backup and a reader of the feed.
+
+    python3 tests/promises/resizes.py run target/release/lockstep [--seed N] [--seconds S]
+    python3 tests/promises/resizes.py check RECORD
+
+`run` records all that clients send and get back. The record is replayed by position on one map,
+which must give every answer, every line of the feed, every export and every restore. The check
+must then reject doctored copies of the record. A failed run keeps its folder, and says where.
+"""
+
+import argparse
+import contextlib
+import glob
+import http.client
+import json
+import os
+import random
+import re
+import secrets
+import select
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import tomllib
+import urllib.parse
+import zlib
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+PATIENCE_S = 90
+WALLETS = 300
+FAR_MS = 10**9
+TIMER_ROWS = "{lockstep/timers/"
+OUTCOMES = ("committed", "aborted")
+# The benchmark checks its own answers. Its writes are taken from the feed.
+BENCHMARK_KEY = re.compile(r"\{(?![wfqnt]\d+\})")
+
+
+def alarm_module():
+    """`arm ring KEY COUNTER DELAY` and `disarm ring KEY COUNTER` add 1 to COUNTER.
+
+    `arm` returns the due time, at which `ring` adds 1 to KEY.
+    """
+
+    def sized(data):
+        size = len(data)
+        return (bytes([size]) if size < 128 else bytes([size & 127 | 128, size >> 7])) + data
+
+    def section(kind, items):
+        return bytes([kind]) + sized(bytes([len(items)]) + b"".join(items))
+
+    i32, i64 = b"\x7f", b"\x7e"
+    imports = {
+        b"add": (i32 + i64, i64),
+        b"now": (b"", i64),
+        b"parse_number": (i32, i64),
+        b"print_number": (i64, i32),
+        b"timer_set": (i32 + i32 + i64, b""),
+        b"timer_cancel": (i32 + i32, b""),
+    }
+    count, due, name = "4103 4201 1000 1a", "1001 4104 1002 7c", "4101 4102"
+    code = {
+        b"arm": f"{count} {name} {due} 1004 {due} 1003",
+        b"disarm": f"{count} {name} 1005 4100",
+        b"ring": "4101 4201 1000 1a 4100",
+    }
+    first = len(imports)
+    return (
+        b"\0asm\1\0\0\0"
+        + section(1, [b"\x60" + sized(a) + sized(b) for a, b in [*imports.values(), (i32, i32)]])
+        + section(2, [b"\x08lockstep" + sized(n) + bytes([0, i]) for i, n in enumerate(imports)])
+        + section(3, [bytes([first])] * len(code))
+        + section(7, [sized(n) + bytes([0, first + i]) for i, n in enumerate(code)])
+        + section(10, [sized(bytes.fromhex(f"00 {body} 0b")) for body in code.values()])
+    )
+
+
+def ask(address, path, body=None, patience=6):
+    """Gives the answer's text and its log time."""
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=patience)) as link:
+        try:
+            link.request("POST" if body else "GET", path, body and json.dumps(body))
+            reply = link.getresponse()
+            return reply.read().decode(), int(reply.getheader("lockstep-log-time-ms") or 0)
+        except (OSError, http.client.HTTPException):
+            return '{"status": "unknown"}', 0
+
+
+def wait_for(condition, what):
+    end = time.monotonic() + PATIENCE_S
+    while not (value := condition()):
+        if time.monotonic() > end:
+            raise TimeoutError(f"waited {PATIENCE_S} s for {what}")
+        time.sleep(0.2)
+    return value
+
+
+class Cluster:
+    """A cluster of `lockstep up`, whose killed nodes are started again by `lockstep node`."""
+
+    def __init__(self, program, folder, port):
+        self.program, self.folder, self.port = program, folder, port
+        self.supervisor, self.by_hand, self.commands = None, {}, []
+
+    def spawn(self, log, *arguments):
+        with open(f"{self.folder}.{log}", "a") as out, open(f"{self.folder}.{log}.err", "a") as err:
+            command = [self.program, *map(str, arguments)]
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=out, stderr=err)
+        self.commands.append(process)
+        return process
+
+    def output(self, log):
+        return Path(f"{self.folder}.{log}").read_text()
+
+    def command(self, *arguments, check=True):
+        command = [self.program, *map(str, arguments), "--json"]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE_S)
+        if check and done.returncode:
+            raise RuntimeError(f"{command[1:]}: {done.stdout[-500:]} {done.stderr[-500:]}")
+        return done
+
+    def up(self, *flags):
+        Path(f"{self.folder}.up").write_text("")
+        self.supervisor = self.spawn("up", "up", "--dir", self.folder, "--port", self.port, *flags)
+        wait_for(lambda: "ready" in self.output("up") or self.supervisor.poll(), "`up`")
+        if self.supervisor.poll():
+            raise RuntimeError(f"`up` failed: {self.output('up.err')[-500:]}")
+
+    def file(self):
+        return tomllib.loads((self.folder / "cluster.toml").read_text())
+
+    def addresses(self, role=""):
+        return {n["name"]: n["api"] for n in self.file()["node"] if n["name"].startswith(role)}
+
+    def endpoint(self):
+        return "--endpoint=" + ",".join(self.addresses("seq").values())
+
+    def pids(self):
+        command = ["ps", "-ww", "-o", "pid=,args=", "--ppid", str(self.supervisor.pid)]
+        children = subprocess.run(command, capture_output=True, text=True).stdout
+        pids = {name: int(pid) for pid, name in re.findall(r"(\d+) .*--name (\S+)", children)}
+        return pids | {n: p.pid for n, p in list(self.by_hand.items()) if p.poll() is None}
+
+    def signal(self, names, number):
+        for name, pid in self.pids().items():
+            if name in names:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, number)
+
+    def kill(self, names):
+        """Returns once their last threads have ended, and so have freed their folders."""
+        handles = []
+        for name, pid in self.pids().items():
+            if name in names:
+                with contextlib.suppress(ProcessLookupError):
+                    handles.append(os.pidfd_open(pid))
+                    os.kill(pid, signal.SIGKILL)
+        for handle in handles:
+            select.select([handle], [], [], PATIENCE_S)
+            os.close(handle)
+
+    def start(self, names):
+        for name in set(names) & set(self.addresses()) - set(self.pids()):
+            self.by_hand[name] = self.spawn(name, "node", "--dir", self.folder, "--name", name)
+
+    def kill_all(self):
+        self.supervisor.send_signal(signal.SIGSTOP)
+        self.kill(self.pids())
+        self.supervisor.kill()
+        self.supervisor.wait()
+
+    def members(self):
+        shape = json.loads(ask(self.addresses()["seq-0-0"], "/v1/cluster")[0])
+        return [n for n in shape.get("nodes", []) if n.get("partition", 0) < shape["partitions"]]
+
+    def is_whole(self):
+        """Every node serves, and no change log has a gap, so that another zone may fail."""
+        addresses = [node["address"] for node in self.members()]
+        return addresses and all(
+            address
+            and json.loads(ask(address, "/v1/status")[0]).get("serving")
+            and not re.search(r"change_log_has_gap\S* 1", ask(address, "/metrics")[0])
+            for address in addresses
+        )
+
+    def export(self):
+        done = self.command("export", self.endpoint(), check=False)
+        if done.returncode:
+            return None
+        rows = [json.loads(line) for line in done.stdout.splitlines()]
+        return {"epoch": json.loads(done.stderr.splitlines()[-1])["epoch"], "rows": rows}
+
+    def export_after_timers(self):
+        def settled():
+            export, soon = self.export(), time.time() * 1000 + FAR_MS / 2
+            return export and all(due > soon for due in timers_of(export).values()) and export
+
+        return wait_for(settled, "an export in which the due timers have run")
+
+    def close(self):
+        if self.supervisor:
+            self.kill_all()
+            for note in glob.glob(f"/dev/shm/lockstep-{self.file()['id']}-*"):
+                os.remove(note)
+        for process in self.commands:
+            process.kill()
+            process.wait()
+
+
+class Client:
+    def __init__(self, cluster):
+        self.sequencers = list(cluster.addresses("seq").values())
+        self.attempts, self.with_ids, self.log_time = [], [], 0
+
+    def send(self, request, look_up=False):
+        kind = "call" if "procedure" in request else "update" if "mutations" in request else "read"
+        path, body = f"/v1/{kind}", request | {"timeout_ms": 3000}
+        if look_up:
+            path, body = f"/v1/requests/{urllib.parse.quote(request['id'])}?timeout_ms=3000", None
+        attempt = {"request": request, "look_up": look_up, "sent": time.monotonic()}
+        text, log_time = ask(random.choice(self.sequencers), path, body, patience=4)
+        self.log_time = max(self.log_time, log_time)
+        attempt |= {"got": time.monotonic(), "answer": json.loads(text), "log_time": self.log_time}
+        self.attempts.append(attempt)
+        return attempt["answer"]
+
+    def settle(self, requests, look_up=False):
+        def is_final(request):
+            answer = self.send(request | {"saved_only": False}, look_up)
+            return answer["status"] in OUTCOMES or code_of(answer) in ("expired", "forgotten")
+
+        with ThreadPoolExecutor(32) as pool:
+            list(pool.map(lambda r: wait_for(lambda: is_final(r), f"an answer to {r}"), requests))
+
+    def step(self, rng):
+        a, b = rng.sample(range(rng.choice([4, WALLETS, WALLETS])), 2)
+        payer, payee, amount = f"{{w{a}}}/coins", f"{{w{b}}}/coins", rng.randint(1, 60)
+        fee, queue = f"{{f{rng.randrange(24)}}}/sum", f"{{q{rng.randrange(60)}}}/"
+        alarm, unique = f"{{t{rng.randrange(400)}}}/rings", secrets.token_hex(12)
+        page = {"prefix": queue, "limit": rng.randint(1, 9), "reverse": rng.random() < 0.5}
+        page |= rng.choice([{}, {"after": queue + unique[:2]}])
+        if rng.random() < 0.2:
+            return self.send(rng.choice([{"keys": [payer, payee, fee, alarm]}, {"ranges": [page]}]))
+        if self.with_ids and rng.random() < 0.3:
+            old = rng.choice(self.with_ids[rng.choice([0, -30]) :])
+            return self.send(old, look_up=rng.random() < 0.3)
+        deposit = {"key": fee, "deposit": amount}
+        if rng.random() < 0.08:
+            return self.send({"mutations": [{"key": f"{{n{a}}}/{unique}", "add": 1}, deposit]})
+        payment = [{"key": payer, "add": -amount}, {"key": payee, "add": amount}, deposit]
+        transfer = {"procedure": "marketplace.transfer", "args": [f"w{a}", f"w{b}", str(amount)]}
+        timer, delay = ["ring", alarm, f"{{w{a}}}/calls"], rng.choice([0, 300, 2000, 8000, FAR_MS])
+        request = rng.choice(
+            [
+                {"checks": [{"key": payer, "at_least": amount}], "mutations": payment},
+                transfer | rng.choice([{"writes": [payer, payee]}, {"discover": True}]),
+                {"mutations": [deposit]},
+                {"mutations": [{"key": payer, "add": 1}]},
+                {"mutations": [{"key": queue + unique[i:], "put": unique * 4} for i in range(3)]},
+                {"mutations": [{"key": queue, "delete_first": 2}, deposit]},
+                {"procedure": "alarm.arm", "args": [*timer, str(delay)]}
+                if rng.random() < 0.85
+                else {"procedure": "alarm.disarm", "args": timer},
+            ]
+        )
+        home = request.get("mutations", payment)[0]["key"].split("/")[0]
+        request["id"] = rng.choice([home, home, ""])
+        if rng.random() < 0.5:
+            request["id"] += f"@t{self.log_time:012x}{unique}"
+            request["id"] += f"{zlib.crc32(request['id'].encode()):08x}"
+            request |= {"id_is_random": True, "saved_only": rng.random() < 0.25}
+        else:
+            request["id"] += f"order-{unique}"
+        self.with_ids.append(request)
+        return self.send(request)
+
+
+class Run:
+    def __init__(self, options, folder):
+        self.options, self.folder, self.began = options, folder, time.monotonic()
+        self.cluster = Cluster(options.path.resolve(), folder / "live", options.port)
+        self.stopping, self.resize, self.target = threading.Event(), None, options.partitions
+        self.record = {"ttl_s": options.ttl, "events": [], "incidents": [], "attempts": []}
+        self.record |= {"feed": [], "exports": [], "restores": []}
+
+    def note(self, *event):
+        self.record["events"].append(event)
+        print(time.strftime("%T"), *event, flush=True)
+
+    def repeat(self, step, number):
+        rng = random.Random(f"{self.options.seed}/{number}")
+        try:
+            while not self.stopping.is_set():
+                step(rng)
+                time.sleep(0.02)
+        finally:
+            self.stopping.set()
+
+    def resize_once(self, rng):
+        cluster = self.cluster
+        self.target = rng.choice([n for n in range(1, 6) if n != self.target])
+        flags = ["--dir", cluster.folder, "--partitions", self.target]
+        if self.target > 2 and rng.random() < 0.25:
+            flags += ["--isolate", "w0"]
+        for _ in range(30):
+            self.resize = cluster.spawn("resize", "resize", *flags)
+            code = self.resize.wait(3 * PATIENCE_S)
+            self.note("resize ended" if code else "resized", *flags[2:], f"exit {code}")
+            if not code:
+                return cluster.kill(set(cluster.by_hand) - set(cluster.addresses()))
+            time.sleep(2)
+        raise RuntimeError("`resize` failed 30 times in a row")
+
+    def has_recovered(self):
+        """A member that exits fails the run. It is replaced, so that the rest is still checked."""
+        cluster = self.cluster
+        for node in cluster.members():
+            name, (host, _, port) = node["name"], node["address"].partition(":")
+            if (process := cluster.by_hand.get(name)) and (process.poll() or 0) > 0:
+                self.record["incidents"].append(cluster.output(f"{name}.err").splitlines()[-1])
+                self.note("exited", name)
+                flags = ["--host", host, "--port", port, "--dir", cluster.folder]
+                del cluster.by_hand[name]
+                if name not in cluster.pids():
+                    cluster.by_hand[name] = cluster.spawn(name, "replace", name, *flags)
+        return cluster.is_whole()
+
+    def fail_once(self, rng):
+        cluster, zone = self.cluster, rng.randrange(3)
+        fault = rng.choice(self.options.faults.split(","))
+        names = [n for n in sorted(cluster.pids()) if n.endswith(f"-{zone}") and rng.random() < 0.7]
+        self.note(fault, *([] if fault in ("kill-all", "kill-resize") else names))
+        if fault == "kill-all":
+            cluster.kill_all()
+            cluster.up()
+        elif fault == "kill-resize":
+            wait_for(lambda: self.resize, "a resize").kill()
+        elif fault == "pause":
+            cluster.signal(names, signal.SIGSTOP)
+            time.sleep(rng.uniform(0.1, 4))
+            cluster.signal(names, signal.SIGCONT)
+        else:
+            cluster.kill(names)
+            for name in names:
+                old = self.folder / "old" / name
+                if fault == "wipe" or fault == "roll-back" and old.exists():
+                    shutil.rmtree(cluster.folder / name, ignore_errors=True)
+                    if fault == "roll-back":
+                        old.rename(cluster.folder / name)
+                        self.note("old folder", name)
+            time.sleep(rng.uniform(0, 3))
+            cluster.start(names)
+        wait_for(self.has_recovered, f"every node to serve after {fault}")
+        for name in cluster.pids():
+            old = self.folder / "old" / name
+            if not old.exists() or rng.random() < 0.1:
+                shutil.rmtree(old, ignore_errors=True)
+                cluster.signal([name], signal.SIGSTOP)
+                try:
+                    shutil.copytree(cluster.folder / name, old)
+                except OSError:  # It has just been retired.
+                    shutil.rmtree(old, ignore_errors=True)
+                cluster.signal([name], signal.SIGCONT)
+        time.sleep(rng.uniform(0, 2))
+
+    def export_once(self, rng):
+        if export := self.cluster.export():
+            self.record["exports"].append(export)
+        self.stopping.wait(rng.uniform(2, 8))
+
+    def restore(self, epoch, partitions, requests):
+        copy = Cluster(self.cluster.program, self.folder / f"at-{epoch}", self.options.port + 100)
+        flags = ["--at", epoch] if epoch else []
+        flags += ["--partitions", partitions] if partitions else []
+        with contextlib.closing(copy):
+            flags += ["--from", self.folder / "backup", "--dir", copy.folder]
+            reached = json.loads(copy.command("restore", *flags).stdout)["epoch"]
+            copy.up()
+            client = Client(copy)
+            ran = {line["id"]: line["position"]["epoch"] for line in self.record["feed"]}
+            nearest = sorted(requests, key=lambda r: abs(ran.get(r["id"], 0) - reached))[:100]
+            wait_for(lambda: client.send({"keys": ["{w0}/coins"]}).get("position"), "a read")
+            sample = nearest + random.sample(requests, min(500, len(requests)))
+            sample = [r for r in sample if date_of(r) <= client.log_time]
+            client.settle(sample, look_up=True)
+            client.settle([r for r in sample if ran.get(r["id"], reached + 1) <= reached])
+            restored = {"epoch": epoch or reached, "attempts": client.attempts}
+            self.record["restores"].append(copy.export_after_timers() | restored)
+            self.note("restored", reached, partitions)
+        shutil.rmtree(copy.folder)
+
+    def found(self):
+        options, cluster = self.options, self.cluster
+        text = f'id = "{secrets.token_hex(8)}"\npartitions = {options.partitions}\n'
+        text += f"lanes = {options.lanes}\n[settings]\nrequest_ttl_s = {options.ttl}\n"
+        text += "checkpoint_interval_s = 3\ncache_mb = 1\n" if options.seed % 2 else ""
+        groups = [f"seq-{lane}" for lane in range(options.lanes)]
+        groups += [f"rep-{partition}" for partition in range(options.partitions)]
+        for at, name in enumerate(f"{group}-{zone}" for group in groups for zone in range(3)):
+            port = options.port + 1 + 2 * at
+            text += f'[[node]]\nname = "{name}"\napi = "127.0.0.1:{port}"\n'
+            text += f'peer = "127.0.0.1:{port + 1}"\n'
+        cluster.folder.mkdir()
+        (cluster.folder / "cluster.toml").write_text(text)
+        cluster.up()
+        (self.folder / "alarm.wasm").write_bytes(alarm_module())
+        for module in (self.folder / "alarm.wasm", ROOT / "examples/marketplace/marketplace.wasm"):
+            cluster.command("deploy", module, cluster.endpoint())
+
+    def drive(self):
+        options, cluster, record = self.options, self.cluster, self.record
+        self.found()
+        endpoint, client = cluster.endpoint(), Client(cluster)
+        record["attempts"] = client.attempts
+        backup = ("backup", "--to", self.folder / "backup", endpoint)
+        first = json.loads(cluster.command(*backup).stdout)["epoch"]
+        reader = cluster.spawn("feed", "changes", "--json", "--from", f"{first}.0", endpoint)
+        coins = [{"key": f"{{w{n}}}/coins", "put": "100"} for n in range(WALLETS)]
+        client.settle([{"id": "first", "mutations": coins}])
+        load = f"--players 5000 --rate {options.rate} --drop-rate {options.rate // 2} --zipf 0.5"
+        load += f" --seconds {options.seconds} --seed {options.seed} --json"
+        bench = cluster.spawn("bench", "bench", *load.split(), endpoint)
+        wait_for(lambda: "measuring" in cluster.output("bench.err"), "the benchmark")
+        steps = [self.resize_once, self.fail_once, self.export_once] + [client.step] * 16
+        with ThreadPoolExecutor(len(steps)) as pool:
+            jobs = [pool.submit(self.repeat, step, n) for n, step in enumerate(steps)]
+            try:
+                self.stopping.wait(options.seconds)
+            finally:
+                self.stopping.set()
+        record["incidents"] += [repr(job.exception()) for job in jobs if job.exception()]
+        bench.wait(2 * PATIENCE_S)
+        if not re.search(r'"checked": ?true', cluster.output("bench")):
+            why = re.findall(r'"problems".*?]', cluster.output("bench"))
+            record["incidents"].append(f"the benchmark: {why} {cluster.output('bench.err')[-400:]}")
+
+        # Ids without an outcome are only looked up, since a repeat would hide a loss.
+        known = {a["request"].get("id") for a in client.attempts if outcome_of(a)}
+        client.settle([r for r in client.with_ids if r["id"] not in known], look_up=True)
+        client.settle([r for r in client.with_ids if r["id"] in known])
+        cluster.export_after_timers()
+        client.settle([{"id": "the-last", "mutations": [{"key": "{w0}/coins", "add": 1}]}])
+        record["exports"].append(cluster.export_after_timers())
+        wait_for(lambda: '"the-last"' in cluster.output("feed") or reader.poll(), "the feed")
+        if reader.poll():
+            raise RuntimeError(f"the feed ended: {cluster.output('feed.err')[-400:]}")
+        record["feed"] = [json.loads(line) for line in cluster.output("feed").splitlines()]
+        cluster.command("verify", endpoint)
+        cluster.command(*backup)
+        cluster.kill_all()
+
+        checked = json.loads(cluster.command("backup", "--check", self.folder / "backup").stdout)
+        if checked["gaps"] or checked["last_epoch"] < record["feed"][-1]["position"]["epoch"]:
+            record["incidents"].append(f"the backup is not whole: {checked}")
+        rng = random.Random(options.seed)
+        self.restore(None, None, client.with_ids)
+        for line in rng.sample(record["feed"], options.restores):
+            self.restore(line["position"]["epoch"], rng.choice([None, 1, 2, 3]), client.with_ids)
+
+
+def code_of(answer):
+    return answer.get("reason", {}).get("code")
+
+
+def position_of(answer):
+    return answer["position"]["epoch"], answer["position"]["index"]
+
+
+def date_of(request):
+    return int(request["id"][-44:-32], 16) if request.get("id_is_random") else 0
+
+
+def name_of(request):
+    """A write's id, or else the key that it alone writes. A read has no name."""
+    return request.get("id") or request.get("mutations", [{}])[0].get("key")
+
+
+def outcome_of(attempt):
+    answer = attempt["answer"].get("found") if attempt["look_up"] else attempt["answer"]
+    if answer and answer["status"] in OUTCOMES:
+        return position_of(answer), code_of(answer), answer.get("result", "")
+    return None
+
+
+def timers_of(export):
+    rows = [row for row in export["rows"] if "/call/alarm.ring/" in row["key"]]
+    return {row["key"].split("alarm.ring/")[1]: int(row["value"].split()[0]) for row in rows}
+
+
+class Model:
+    """The database as one map."""
+
+    def __init__(self):
+        self.rows, self.timers, self.queues = {}, {}, defaultdict(set)
+
+    def apply(self, writes):
+        for write in writes:
+            key, value = write["key"], write.get("after")
+            if "deposit" in write:
+                value = str(int(self.rows.get(key, 0)) + write["deposit"])
+            queue = self.queues[key[: key.find("/") + 1]]
+            if value is None:
+                self.rows.pop(key, None)
+                queue.discard(key)
+            else:
+                self.rows[key] = value
+                queue.add(key)
+
+    def read(self, request):
+        keys = sorted(key for key in request.get("keys", []) if key in self.rows)
+        for page in request.get("ranges", []):
+            keys = sorted(self.queues[page["prefix"]], reverse=page["reverse"])
+            if after := page.get("after"):
+                keys = [key for key in keys if (key < after if page["reverse"] else key > after)]
+            keys = keys[: page["limit"]]
+        return [{"key": key, "value": self.rows[key]} for key in keys]
+
+    def plus(self, key, amount):
+        return {key: str(int(self.rows.get(key, 0)) + amount)}
+
+    def run(self, request, now_ms):
+        """Gives the abort's code, the result and the new values. Only timers are changed."""
+        match request.get("procedure"), request.get("args"):
+            case "alarm.arm", [_, key, counter, delay]:
+                self.timers[key] = now_ms + int(delay)
+                return None, str(self.timers[key]), self.plus(counter, 1)
+            case "alarm.disarm", [_, key, counter]:
+                self.timers.pop(key, None)
+                return None, "", self.plus(counter, 1)
+            case "marketplace.transfer", [payer, payee, amount]:
+                payer, payee, amount = f"{{{payer}}}/coins", f"{{{payee}}}/coins", int(amount)
+                if int(self.rows.get(payer, 0)) < amount:
+                    return "rejected", "", {}
+                return None, "", self.plus(payer, -amount) | self.plus(payee, amount)
+        if any(int(self.rows.get(c["key"], 0)) < c["at_least"] for c in request.get("checks", [])):
+            return "check_failed", "", {}
+        result, values = "", {}
+        for change in request["mutations"]:
+            if "put" in change:
+                values[change["key"]] = change["put"]
+            elif "delete_first" in change:
+                keys = sorted(self.queues[change["key"]])[: change["delete_first"]]
+                result, values = str(len(keys)), values | dict.fromkeys(keys)
+            else:
+                values |= self.plus(change["key"], change.get("add") or change["deposit"])
+        return None, result, values
+
+    def differences(self, export, ring_before=0):
+        rows, timers = dict(self.rows), dict(self.timers)
+        for key in [key for key, due in timers.items() if due < ring_before]:
+            rows |= self.plus(key, 1)
+            del timers[key]
+        found = {row["key"]: row["value"] for row in export["rows"]}
+        if len(found) != len(export["rows"]):
+            yield "a key comes twice"
+        for key in rows.keys() | found.keys():
+            if rows.get(key) != found.get(key) and not key.startswith(TIMER_ROWS):
+                yield f"{key} is {found.get(key)}, not {rows.get(key)}"
+        if odd := timers.items() ^ timers_of(export).items():
+            yield f"the timers differ: {odd}"
+
+
+def judge_ids(record, attempts, outcomes, promise):
+    for attempt in attempts:
+        request, answer = attempt["request"], attempt["answer"]
+        if not name_of(request):
+            continue
+        first, told, code = outcomes.get(name_of(request)), outcome_of(attempt), code_of(answer)
+        # A sequencer's log time may trail the answer that it passes on.
+        is_late = attempt["log_time"] + 1000 >= date_of(request) + record["ttl_s"] * 1000
+        if told and told != first or code == "expired" and first:
+            yield promise, f"{attempt}, but the first outcome is {first}"
+        elif code in ("expired", "forgotten"):
+            if not (date_of(request) and is_late):
+                yield promise, f"its window has not ended: {attempt}"
+        elif answer["status"] == "refused" and not answer["reason"]["retryable"]:
+            yield promise, f"refused for good: {attempt}"
+        elif answer["status"] == "saved" and not (first and first[0] <= position_of(answer)):
+            yield "saved", f"{attempt}, but its outcome is {first}"
+        elif answer["status"] in OUTCOMES and not told and first and first[0] < position_of(answer):
+            yield promise, f"a look-up missed {first}: {attempt}"
+
+
+def judge_times(attempts, outcomes):
+    """Nothing is ordered before what was acknowledged before it was first sent."""
+    events, seen = [], set()
+    for attempt in sorted(attempts, key=lambda attempt: attempt["sent"]):
+        name, answer = name_of(attempt["request"]), attempt["answer"]
+        if "position" in answer:
+            events.append((attempt["got"], "ack", position_of(answer)))
+        if not name or attempt["look_up"]:
+            if "position" in answer:
+                events.append((attempt["sent"], "send", position_of(answer)))
+        elif name in outcomes and name not in seen and answer["status"] != "refused":
+            seen.add(name)
+            events.append((attempt["sent"], "send", outcomes[name][0]))
+    for name in outcomes.keys() - seen:
+        yield "refused", f"{name} ran, though every attempt was refused"
+    latest = (0, 0)
+    for _, kind, position in sorted(events):
+        if kind == "ack":
+            latest = max(latest, position)
+        elif position <= latest:
+            yield "order", f"{position} was sent after {latest} had been acknowledged"
+
+
+def judge(record):
+    """Yields each broken promise, with the evidence."""
+    attempts, feed = record["attempts"], record["feed"]
+    yield from (("service", incident) for incident in record["incidents"])
+    requests = {name_of(a["request"]): a["request"] for a in attempts if name_of(a["request"])}
+    outcomes, lines, steps = {}, {position_of(line): line for line in feed}, []
+    for attempt in attempts:
+        if outcome := outcome_of(attempt):
+            if name := name_of(attempt["request"]):
+                outcomes.setdefault(name, outcome)
+            else:
+                steps.append((outcome[0], "read", attempt))
+    if [position_of(line) for line in feed] != sorted(lines):
+        yield "feed", "its positions do not rise"
+    for position, line in lines.items():
+        for name in requests.keys() & {line["id"], *(write["key"] for write in line["writes"])}:
+            told = (position, None, line.get("result"))
+            if outcomes.setdefault(name, told)[:2] != told[:2]:
+                yield "feed", f"{line}, but the caller was told {outcomes[name]}"
+    yield from judge_ids(record, attempts, outcomes, "ids")
+    yield from judge_times(attempts, outcomes)
+    if not feed:
+        yield "feed", "it was not read to its end, so nothing is replayed"
+        return
+
+    steps += [(outcome[0], "write", name) for name, outcome in outcomes.items()]
+    others = lines.keys() - {outcome[0] for outcome in outcomes.values()}
+    steps += [(position, "other", None) for position in others]
+    if len({step[0] for step in steps}) != len(steps):
+        yield "order", "two transactions share a position"
+    for kind in ("exports", "restores"):
+        steps += [((export["epoch"], 2**64), kind, export) for export in record[kind]]
+    model = Model()
+    for position, kind, subject in sorted(steps, key=lambda step: step[0]):
+        line, values = lines.get(position, {}), None
+        if kind == "read":
+            if (rows := model.read(subject["request"])) != subject["answer"].get("rows", []):
+                yield "reads", f"{subject}, not {rows}"
+        elif kind == "exports":
+            yield from ((kind, f"at {position[0]}, {text}") for text in model.differences(subject))
+        elif kind == "restores":
+            for text in model.differences(subject, feed[-1]["time_ms"] + FAR_MS / 2):
+                yield kind, f"at {position[0]}, {text}"
+            kept = {name: outcome for name, outcome in outcomes.items() if outcome[0] < position}
+            yield from judge_ids(record, subject["attempts"], kept, "restored ids")
+        elif kind == "write":
+            code, result, values = model.run(requests[subject], line.get("time_ms", 0))
+            if outcomes[subject][1:] not in ((code, result), (code, None)):
+                yield "outcomes", f"{requests[subject]}: {outcomes[subject]}, not {code, result}"
+            outcomes[subject] = (position, code, result)
+            if not code and not line:
+                yield "feed", f"it lacks {subject} at {position}"
+                model.apply({"key": key, "after": value} for key, value in values.items())
+            if line and any(line.get(f) != requests[subject].get(f) for f in ("id", "args")):
+                yield "feed", f"{line} is not {requests[subject]}"
+        elif line.get("timer"):
+            values = model.plus(line["args"][0], 1)
+            if model.timers.pop(line["args"][0], 2**64) > line["time_ms"]:
+                yield "timers", f"it ran early, twice or after it was cancelled: {line}"
+        elif not all(BENCHMARK_KEY.match(write["key"]) for write in line["writes"]):
+            yield "feed", f"nobody sent {line}"
+        if line:
+            if any(w["before"] != model.rows.get(w["key"]) for w in line["writes"] if "after" in w):
+                yield "feed", f"a value before is wrong in {line}"
+            model.apply(line["writes"])
+            if values not in (None, {w["key"]: model.rows.get(w["key"]) for w in line["writes"]}):
+                yield "feed", f"{line} should write {values}"
+
+
+def doctored(record):
+    """Yields copies of the record, each with one lie and the promise that it breaks."""
+
+    def edit(part, suits, change):
+        items = record[part]
+        at = max(at for at, item in enumerate(items) if suits(item))
+        return record | {part: items[:at] + change(items[at]) + items[at + 1 :]}
+
+    def answer(suits, **fields):
+        return edit("attempts", suits, lambda a: [a | {"answer": a["answer"] | fields}])
+
+    def without(part, text):
+        def drop(export):
+            row = next(row for row in export["rows"] if text in row["key"])
+            return [export | {"rows": [other for other in export["rows"] if other is not row]}]
+
+        return edit(part, lambda export: any(text in row["key"] for row in export["rows"]), drop)
+
+    def again(line):
+        return [line, line | {"position": line["position"] | {"index": 2**40}}]
+
+    def is_found(attempt):
+        return "found" in attempt["answer"]
+
+    def is_payment(line):
+        return len(line["writes"]) == 3 and any(w["key"][:2] == "{f" for w in line["writes"])
+
+    def is_nameless(attempt):
+        return outcome_of(attempt) and attempt["request"].keys() == {"mutations"}
+
+    def forget(restore):
+        attempts = [a | {"answer": a["answer"] | {"found": None}} for a in restore["attempts"]]
+        return [restore | {"attempts": attempts}]
+
+    early, expired = {"epoch": 1, "index": 0}, {"code": "expired"}
+    yield "ids", answer(is_found, found=None)
+    yield "ids", answer(is_found, found=None, status="refused", reason=expired)
+    yield "saved", answer(lambda a: a["answer"]["status"] == "saved", position=early)
+    yield "refused", answer(is_nameless, status="refused", reason={"retryable": True})
+    yield "order", answer(lambda a: "rows" in a["answer"], position=early)
+    yield "reads", answer(lambda a: "rows" in a["answer"] and "ranges" in a["request"], rows=[])
+    yield "outcomes", answer(is_nameless, result="1")
+    yield "feed", edit("feed", is_payment, lambda line: [])
+    yield "feed", edit("feed", is_payment, lambda line: [line, line])
+    yield "feed", edit("feed", is_payment, again)
+    yield "feed", edit("feed", is_payment, lambda line: [line | {"writes": line["writes"][1:]}])
+    yield "timers", edit("feed", lambda line: line.get("timer"), again)
+    for part in ("exports", "restores"):
+        yield part, without(part, "/sum")
+        yield part, without(part, "/call/alarm")
+    yield "restored ids", edit("restores", lambda r: any(map(is_found, r["attempts"])), forget)
+
+
+def passes(record):
+    counts = Counter(event[0] for event in record["events"])
+    counts.update(a["answer"]["status"] for a in record["attempts"])
+    counts.update(code for a in record["attempts"] if (code := code_of(a["answer"])))
+    counts.update({part: len(record[part]) for part in ("attempts", "feed", "exports")})
+    print(dict(counts), "timers:", sum("timer" in line for line in record["feed"]), flush=True)
+    broken = Counter()
+    for promise, evidence in judge(record):
+        broken[promise] += 1
+        if broken[promise] <= 4:
+            print(f"BROKEN, {promise}: {evidence[:900]}")
+    if broken:
+        print("FAILED:", dict(broken))
+        return False
+    caught = [any(found == lie for found, _ in judge(copy)) for lie, copy in doctored(record)]
+    print(f"every promise held, and {sum(caught)} of {len(caught)} doctored records were rejected")
+    return all(caught)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("action", choices=["run", "check"])
+    parser.add_argument("path", type=Path, help="the program to run, or the record to check")
+    parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
+    parser.add_argument("--seconds", type=int, default=60)
+    parser.add_argument("--partitions", type=int, default=2)
+    parser.add_argument("--lanes", type=int, default=2)
+    parser.add_argument("--rate", type=int, default=400, help="the benchmark's trades a second")
+    parser.add_argument("--ttl", type=int, default=600, help="a dated id's window, in seconds")
+    parser.add_argument("--restores", type=int, default=3, help="how many, to random epochs")
+    parser.add_argument("--faults", default="kill,pause,wipe,roll-back,kill-all,kill-resize")
+    parser.add_argument("--port", type=int, default=12000, help="the first of 200")
+    options = parser.parse_args()
+    if options.action == "check":
+        return passes(json.loads(options.path.read_text()))
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    folder = Path(tempfile.mkdtemp(prefix=f"resizes-{options.seed}-"))
+    print(options, "in", folder, flush=True)
+    run = Run(options, folder)
+    with contextlib.closing(run.cluster):
+        try:
+            run.drive()
+        except (TimeoutError, RuntimeError, subprocess.TimeoutExpired) as error:
+            run.record["incidents"].append(str(error))
+    for log in [*folder.glob("*.err"), *folder.glob("*/logs/*")]:
+        if "panicked" in log.read_text():
+            run.record["incidents"].append(f"a panic in {log}")
+    (folder / "record.json").write_text(json.dumps(run.record))
+    if passed := passes(run.record):
+        shutil.rmtree(folder)
+    return passed
+
+
+if __name__ == "__main__":
+    sys.exit(not main())
