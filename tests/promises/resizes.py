@@ -214,7 +214,8 @@ class Cluster:
 
 
 class Client:
-    def __init__(self, cluster):
+    def __init__(self, cluster, large_slots=False):
+        self.queues, self.padding = (3, 400) if large_slots else (60, 4)
         self.sequencers = list(cluster.addresses("seq").values())
         self.attempts, self.with_ids, self.log_time = [], [], 0
 
@@ -241,7 +242,7 @@ class Client:
     def step(self, rng):
         a, b = rng.sample(range(rng.choice([4, WALLETS, WALLETS])), 2)
         payer, payee, amount = f"{{w{a}}}/coins", f"{{w{b}}}/coins", rng.randint(1, 60)
-        fee, queue = f"{{f{rng.randrange(24)}}}/sum", f"{{q{rng.randrange(60)}}}/"
+        fee, queue = f"{{f{rng.randrange(24)}}}/sum", f"{{q{rng.randrange(self.queues)}}}/"
         alarm, unique = f"{{t{rng.randrange(400)}}}/rings", secrets.token_hex(12)
         page = {"prefix": queue, "limit": rng.randint(1, 9), "reverse": rng.random() < 0.5}
         page |= rng.choice([{}, {"after": queue + unique[:2]}])
@@ -256,13 +257,14 @@ class Client:
         payment = [{"key": payer, "add": -amount}, {"key": payee, "add": amount}, deposit]
         transfer = {"procedure": "marketplace.transfer", "args": [f"w{a}", f"w{b}", str(amount)]}
         timer, delay = ["ring", alarm, f"{{w{a}}}/calls"], rng.choice([0, 300, 2000, 8000, FAR_MS])
+        job = unique * self.padding
         request = rng.choice(
             [
                 {"checks": [{"key": payer, "at_least": amount}], "mutations": payment},
                 transfer | rng.choice([{"writes": [payer, payee]}, {"discover": True}]),
                 {"mutations": [deposit]},
                 {"mutations": [{"key": payer, "add": 1}]},
-                {"mutations": [{"key": queue + unique[i:], "put": unique * 4} for i in range(3)]},
+                {"mutations": [{"key": queue + unique[i:], "put": job} for i in range(3)]},
                 {"mutations": [{"key": queue, "delete_first": 2}, deposit]},
                 {"procedure": "alarm.arm", "args": [*timer, str(delay)]}
                 if rng.random() < 0.85
@@ -335,12 +337,17 @@ class Run:
         cluster, zone = self.cluster, rng.randrange(3)
         fault = rng.choice(self.options.faults.split(","))
         names = [n for n in sorted(cluster.pids()) if n.endswith(f"-{zone}") and rng.random() < 0.7]
-        self.note(fault, *([] if fault in ("kill-all", "kill-resize") else names))
+        if fault == "kill-partition":
+            group = rng.choice(sorted(cluster.addresses("rep")))[:-1]
+            names = [group + zone for zone in "012"]
+        self.note(fault, *([] if fault in ("kill-all", "kill-resize", "cancel") else names))
         if fault == "kill-all":
             cluster.kill_all()
             cluster.up()
         elif fault == "kill-resize":
             wait_for(lambda: self.resize, "a resize").kill()
+        elif fault == "cancel":
+            cluster.command("resize", "--dir", cluster.folder, "--cancel")
         elif fault == "pause":
             cluster.signal(names, signal.SIGSTOP)
             time.sleep(rng.uniform(0.1, 4))
@@ -416,7 +423,7 @@ class Run:
     def drive(self):
         options, cluster, record = self.options, self.cluster, self.record
         self.found()
-        endpoint, client = cluster.endpoint(), Client(cluster)
+        endpoint, client = cluster.endpoint(), Client(cluster, options.large_slots)
         record["attempts"] = client.attempts
         backup = ("backup", "--to", self.folder / "backup", endpoint)
         first = json.loads(cluster.command(*backup).stdout)["epoch"]
@@ -424,7 +431,8 @@ class Run:
         coins = [{"key": f"{{w{n}}}/coins", "put": "100"} for n in range(WALLETS)]
         client.settle([{"id": "first", "mutations": coins}])
         load = f"--players 5000 --rate {options.rate} --drop-rate {options.rate // 2} --zipf 0.5"
-        load += f" --seconds {options.seconds} --seed {options.seed} --json"
+        # Its own check needs every replica, so it must outlast the last fault.
+        load += f" --seconds {options.seconds + 15} --seed {options.seed} --json"
         bench = cluster.spawn("bench", "bench", *load.split(), endpoint)
         wait_for(lambda: "measuring" in cluster.output("bench.err"), "the benchmark")
         steps = [self.resize_once, self.fail_once, self.export_once] + [client.step] * 16
@@ -562,6 +570,11 @@ class Model:
         for key in rows.keys() | found.keys():
             if rows.get(key) != found.get(key) and not key.startswith(TIMER_ROWS):
                 yield f"{key} is {found.get(key)}, not {rows.get(key)}"
+        # A timer that met a dead partition has been postponed, which the feed does not show.
+        failed = [row for row in export["rows"] if "partition_unavailable" in row["value"]]
+        for key, due in timers_of({"rows": failed}).items():
+            if due > timers.get(key, due):
+                timers[key] = due
         if odd := timers.items() ^ timers_of(export).items():
             yield f"the timers differ: {odd}"
 
@@ -581,7 +594,7 @@ def judge_ids(record, attempts, outcomes, promise):
                 yield promise, f"its window has not ended: {attempt}"
         elif answer["status"] == "refused" and not answer["reason"]["retryable"]:
             yield promise, f"refused for good: {attempt}"
-        elif answer["status"] == "saved" and not (first and first[0] <= position_of(answer)):
+        elif answer["status"] == "saved" and first and first[0] > position_of(answer):
             yield "saved", f"{attempt}, but its outcome is {first}"
         elif answer["status"] in OUTCOMES and not told and first and first[0] < position_of(answer):
             yield promise, f"a look-up missed {first}: {attempt}"
@@ -642,8 +655,16 @@ def judge(record):
         yield "order", "two transactions share a position"
     for kind in ("exports", "restores"):
         steps += [((export["epoch"], 2**64), kind, export) for export in record[kind]]
+    # The feed has no aborts, so a forgotten id may have no outcome. The model must then abort it.
+    forgotten = {name_of(a["request"]) for a in attempts if code_of(a["answer"]) == "forgotten"}
+    saved = {name_of(a["request"]): a for a in attempts[::-1] if a["answer"]["status"] == "saved"}
+    steps += [(position_of(saved[n]["answer"]), "saved", n) for n in saved.keys() - outcomes.keys()]
     model = Model()
     for position, kind, subject in sorted(steps, key=lambda step: step[0]):
+        if kind == "saved":
+            if subject not in forgotten or not model.run(requests[subject], 0)[0]:
+                yield kind, f"it never ran: {saved[subject]}"
+            continue
         line, values = lines.get(position, {}), None
         if kind == "read":
             if (rows := model.read(subject["request"])) != subject["answer"].get("rows", []):
@@ -713,10 +734,15 @@ def doctored(record):
         attempts = [a | {"answer": a["answer"] | {"found": None}} for a in restore["attempts"]]
         return [restore | {"attempts": attempts}]
 
+    def lose(attempt):
+        lost = attempt | {"request": {"id": "lost", "mutations": [{"key": "{w0}/x", "add": 1}]}}
+        return [lost, lost | {"answer": {"status": "unknown", "reason": {"code": "forgotten"}}}]
+
     early, expired = {"epoch": 1, "index": 0}, {"code": "expired"}
     yield "ids", answer(is_found, found=None)
     yield "ids", answer(is_found, found=None, status="refused", reason=expired)
     yield "saved", answer(lambda a: a["answer"]["status"] == "saved", position=early)
+    yield "saved", edit("attempts", lambda a: a["answer"]["status"] == "saved", lose)
     yield "refused", answer(is_nameless, status="refused", reason={"retryable": True})
     yield "order", answer(lambda a: "rows" in a["answer"], position=early)
     yield "reads", answer(lambda a: "rows" in a["answer"] and "ranges" in a["request"], rows=[])
@@ -762,7 +788,12 @@ def main():
     parser.add_argument("--rate", type=int, default=400, help="the benchmark's trades a second")
     parser.add_argument("--ttl", type=int, default=600, help="a dated id's window, in seconds")
     parser.add_argument("--restores", type=int, default=3, help="how many, to random epochs")
-    parser.add_argument("--faults", default="kill,pause,wipe,roll-back,kill-all,kill-resize")
+    parser.add_argument(
+        "--faults",
+        default="kill,pause,wipe,roll-back,kill-all,kill-resize",
+        help="there are also kill-partition and cancel",
+    )
+    parser.add_argument("--large-slots", action="store_true", help="grow three slots to many pages")
     parser.add_argument("--port", type=int, default=12000, help="the first of 200")
     options = parser.parse_args()
     if options.action == "check":
