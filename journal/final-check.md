@@ -125,3 +125,49 @@ overload on one; an id's last seconds; the Go and Python clients. No cluster in 
 - On `545b221`, **an id ran twice** (seeds 580 and 582), which has been fixed. On `95d4610`, `f91bebb` and `6ae4376` the promises held.
 - On `2c6cf32`, the benchmark's check **failed** on separate machines: it took a replaced replica for dead.
 - On `e5baa7a`, **seed 108 failed:** with two zones killed and one back, nothing committed for 90 s. On `a10c793`, **seed 202 found a stale note that lost writes.** Both have been fixed.
+
+## Resizes, backups and the feed
+
+[resizes.py](../tests/promises/resizes.py) was written from the documents, by someone who wrote none of these features. Sixteen clients and the benchmark load a cluster that is resized without a break, between one and five partitions.
+Meanwhile one zone's nodes are killed, paused, wiped or put back on old folders, everything is killed at once, and `lockstep resize` is killed and run again.
+Each run ends with a restore to the end, and three to random epochs and shapes.
+
+| Promise | Judged as |
+|---|---|
+| Rows and deposits move with their slots, none lost or doubled, and the order stays strictly serializable | `outcomes`, `reads`, `order` |
+| A range gives exactly its page, and `delete_first` removes exactly the first rows | `reads`, `outcomes` |
+| Receipts and dated ids' records move too, so a repeat or look-up gets the first answer | `ids` |
+| `expired` means that no copy ran. Neither it nor `forgotten` comes inside the window, to within a second | `ids` |
+| What is saved runs, and what is only refused does not | `saved`, `refused` |
+| A timer runs once, never early, and not after it was cancelled | `timers`, `exports` |
+| The feed has each commit once, whole, in order and at its caller's position, and nothing else | `feed` |
+| An export that exits 0 is the state at one epoch, also during a move | `exports` |
+| A restore has exactly its epoch's rows and timers on any shape, and the due timers then run once | `restores` |
+| It has the records of the ids up to its epoch, and of no later ones | `restored ids` |
+| A killed resize resumes, the backup has no gap, the feed goes on, hashes agree, and an old or empty disk catches up by itself | `service` |
+
+These are all the runs, on four cores of a busy machine. **None lost an acknowledged write or gave a wrong answer.** After each pass, the check also rejected all of its 17 or 18 doctored records.
+
+| Build | Seed | Flags | Attempts, resizes | Result |
+|---|---|---|---|---|
+| `0.1.0+66074174` | 799320 | 30 s | 21,024, 2 | **failed:** two added replicas exited. Not restored |
+| | 546447, 851961 | as below | | **void:** the script restarted `up` before the killed nodes had ended |
+| | 546447 | 60 s, `--ttl 8`, no wipes | 22,279, 2 | **failed** by the first mistake below. The same record then passed |
+| | 851961 | 75 s, 3 partitions | 35,536, 1 | passed |
+| | 174592 | 150 s, `--rate 1000` | 70,039, 5 | **failed:** added replicas exited seven times. All else held |
+| | 974073 | 150 s, one lane and partition, `--ttl 15`, dead partitions and cancellations | 79,045, 4 | **failed** by the second mistake. The same record then passed |
+| | 414622 | 100 s, `--large-slots`, no wipes | 37,429, 2 | **failed** by the third mistake. All else held |
+| | 194415 | 80 s, 3 lanes, 5 partitions, `--rate 2000`, disks and pauses | 18,631, 1 | passed |
+| `0.1.0+9f59b05a` | 756611 | 100 s | 36,828, 2 | **failed:** added replicas exited four times. All else held |
+| | 414622 | as above | 38,512, 2 | passed |
+
+**An open defect.** A replica that a resize added does not come back on an empty folder, or on one from before its last claim to its name. `lockstep node` exits, saying that it has been replaced by the machine at its own address.
+`lockstep replace` brings it back. The script does that so as to check the rest, and still fails the run.
+
+**The script's mistakes.** Nobody else has yet checked these corrections, or the wait for killed nodes.
+
+1. It wanted an outcome for a saved id that had aborted and been forgotten. The model must now abort such a request at its position.
+2. It did not know that a timer is postponed while its partition is down. A later time now passes only if the timer's row gives that reason.
+3. The benchmark compared its hashes during the last fault, and found replicas dead. It now runs 15 s longer than the faults.
+
+**Not covered:** network cuts, real power cuts, `lockstep join`, S3, TLS, gRPC's answers beyond the benchmark's check, the feed's filters and shares, restores by time or on several hosts, retention, and `explain`.
