@@ -46,3 +46,19 @@ The host kept the first two runs of `a27f4ec4` and the first of `7b07a064` waiti
 [real size](real-size.md), [intake](intake-cost.md) and [epochs](epoch-cost.md).
 
 **The drop did not improve,** although a claim costs its host 28% less in a harness. Nobody has looked at why. Its stages are the place to start.
+
+## Checkout on `7b07a064`
+
+On the quiet machine, with `make speed`. A cell lists all its runs, and waits are p99s.
+
+| Load | Measured | Target |
+|---|---|---|
+| 8 cores, 1M players, 15% crossing, 120,000 trades/s | **27, 39, 39 ms** | 25 ms at 250,000/s |
+| its CPU-seconds a million | **48, 45, 45** | 25 at 250,000/s |
+| the same at 180,000/s; at 250,000/s | **118 ms with 0.04% failed; 15% failed**, for **40; 36** CPU-seconds a million | |
+| at Zipf 0.99, 120,000/s; 250,000/s | **34 ms; 37% failed** | 25 ms at 250,000/s |
+| claims on one key, with buyers on 12 partitions, 100,000/s; 200,000/s | **6% failed; 50% failed** | 25 ms at 200,000/s |
+| 12 partitions, 4 lanes, 24,000 trades/s | 13, 13, 14 ms | 15 ms |
+| its CPU-seconds a million | **290, 278, 290** | 175 |
+| beside a drop of 60,000/s with bots: trades | **42, 60, 69 ms** | 15 ms |
+| its claims | **51, 82, 92 ms** | 20 ms |
