@@ -155,7 +155,7 @@ async fn await_page(
         let (transactions, end) = round(replicas, filter, next).await?;
         if !transactions.is_empty() || called.elapsed() >= MAX_WAIT {
             renew_lease(frontend);
-            frontend.merger.laggards.note(end.epoch, Instant::now());
+            frontend.merger.laggards.note(next.epoch, Instant::now());
             return page(frontend, transactions, end);
         }
         next = end;
