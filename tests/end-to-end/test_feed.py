@@ -43,7 +43,9 @@ class Postgres:
 
     def control(self, *arguments: str) -> None:
         command = [str(self.bin / "pg_ctl"), "-D", "data", "-s", *arguments]
-        subprocess.run(command, cwd=self.folder, user=self.user, check=True)
+        # With `user=`, Python would fork this process, which grpcio does not survive.
+        switch = ["setpriv", "--reuid", self.user] if self.user else []
+        subprocess.run(switch + command, cwd=self.folder, check=True)
 
     def start(self) -> None:
         self.control("start", "-l", "log", "-o", f"-h '' -p 5432 -k {self.folder}")
