@@ -88,4 +88,4 @@ A few still get `partition_unavailable` while two replicas replay.
 ## No second round for a small copy
 
 A usable round was always followed by another if it was the first and took over a second. In the simulator's seed 208, with chunks of 205 bytes, the load had rewritten the small state by then, and the second round
-outlasted the run. A usable copy that is no larger than the writes between two checkpoints, nor than the donor's archive, now ends the transfer. Without the second bound, two stories failed: a replica whose donor had no archive never caught up. Ending every usable round would make a 10 GB replica replay a minute of trades.
+outlasted the run. A usable copy that is no larger than the writes between two checkpoints, nor than a sixteenth of the donor's archive in memory, now ends the transfer. Without the second bound, two stories failed: a replica whose donor had no archive never caught up. The sixteenth was chosen by hand, so that the rule stays narrow. A donor that said how many keys a refresh has would need no guess. Ending every usable round would make a 10 GB replica replay a minute of trades.

@@ -512,10 +512,13 @@ impl StateTransfer {
         let before = std::mem::replace(&mut self.last_whole_took, took);
         self.whole_rounds = self.whole_rounds.saturating_add(1);
         // The load may write this much between two checkpoints, so a refresh could be as large as the copy.
-        // The replay that takes its place must fit in the donor's archive.
+        // The replay that takes its place is many times larger, and must fit in the donor's archive.
         let memory = &context.settings.memory;
         let is_small = self.received_bytes as usize
-            <= memory.checkpoint_bytes.min(memory.archive_bytes).min(memory.archive_disk_bytes);
+            <= memory
+                .checkpoint_bytes
+                .min(memory.archive_bytes / 16)
+                .min(memory.archive_disk_bytes);
         let could_be_shorter =
             !is_small && took > context.tuning.pull.short_round && took < before / 2;
         if !self.round.is_outdated && !could_be_shorter {
