@@ -171,3 +171,10 @@ These are all the runs, on four cores of a busy machine. **None lost an acknowle
 3. The benchmark compared its hashes during the last fault, and found replicas dead. It now runs 15 s longer than the faults.
 
 **Not covered:** network cuts, real power cuts, `lockstep join`, S3, TLS, gRPC's answers beyond the benchmark's check, the feed's filters and shares, restores by time or on several hosts, retention, and `explain`.
+
+## After the new store and one sync
+
+- `make promises` passed on `cfab8341`: 111 rows held, A27 among them. That build lacked direct log writes, strides and the early takeover.
+- `tests/power/cuts.py`, which drops unsynced writes, passed on `fdbed409`, and its control failed.
+- The suite then showed that a resize took a reader of the feed for caught up once a page had been sent to it. It now counts the page's start.
+- Nobody has reviewed that the seeds no longer have to reach `note_returned`, which a story demands.
