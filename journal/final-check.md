@@ -178,3 +178,5 @@ These are all the runs, on four cores of a busy machine. **None lost an acknowle
 - `tests/power/cuts.py`, which drops unsynced writes, passed on `fdbed409`, and its control failed.
 - The suite then showed that a resize took a reader of the feed for caught up once a page had been sent to it. It now counts the page's start.
 - Nobody has reviewed that the seeds no longer have to reach `note_returned`, which a story demands.
+- **`checker run --seed 88117` failed** on `fdbed409`, with every answer right. A sequencer refused to start after a bit of `membership` was flipped. That is documented, but the checker demands self-repair.
+- Three of the store's tests were found looser than before: `rows.rs` no longer loses a whole row, `state.rs` accepts a fetch after a truncated manifest, and `bulk.rs` has only large chunks.
