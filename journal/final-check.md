@@ -180,3 +180,5 @@ These are all the runs, on four cores of a busy machine. **None lost an acknowle
 - Nobody has reviewed that the seeds no longer have to reach `note_returned`, which a story demands.
 - **`checker run --seed 88117` failed** on `fdbed409`, with every answer right. A sequencer refused to start after a bit of `membership` was flipped. That is documented, but the checker demands self-repair.
 - Three of the store's tests were found looser than before: `rows.rs` no longer loses a whole row, `state.rs` accepts a fetch after a truncated manifest, and `bulk.rs` has only large chunks.
+- **`damaged_log_tail.py` is stricter on loss than before, and looser on recovery.** It runs `recover` again once the third sequencer is back. Without that, the cluster stayed down after a blank last block, with nothing lost.
+  `dee9371f` recovered from a blank tail at the first `recover`, so this is probably a cost of one sync. It is open.
