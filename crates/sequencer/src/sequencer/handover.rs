@@ -1,0 +1,99 @@
+//! A sequencer hands over what it leads when it is told to stop, is slow, or has fallen behind.
+
+use std::time::Duration;
+
+use lockstep_model::{NodeId, Zone, store::LogId};
+
+use super::Sequencer;
+use crate::context::Context;
+
+/// Half of the time that a driver gives a drain, so that the rest is left for handing over the note.
+const LEAVE_AFTER: Duration = Duration::from_secs(1);
+
+impl Sequencer {
+    /// Prepares to stop: hands over what it leads, and refuses new requests. Until it does stop it
+    /// follows, votes and feeds as before, which its successors and its own requests need.
+    pub fn drain(&mut self) {
+        self.gateway.draining = true;
+        self.leave_at.get_or_insert(self.context.now + LEAVE_AFTER);
+        self.lane.group.retire();
+        self.epoch_member.iter_mut().for_each(|epoch_member| epoch_member.group.retire());
+    }
+
+    /// Whether it may stop: it has finished its work, and its note is where its next process needs it.
+    pub fn is_drained(&self) -> bool {
+        self.has_finished() && self.epoch_member.as_ref().is_none_or(|it| it.group.has_left())
+    }
+
+    /// Whether it is draining, owes no answer, and has successors. Without a majority, never.
+    pub(super) fn has_finished(&self) -> bool {
+        let mut groups = self
+            .epoch_member
+            .iter()
+            .map(|epoch_member| &epoch_member.group)
+            .chain([&self.lane.group]);
+        self.gateway.draining
+            && !self.gateway.owes_answers()
+            && groups.all(|group| group.leader().is_some() && !group.is_leader())
+    }
+
+    /// Compares this machine with the other members of its groups, and gives up the lead of a group
+    /// in which another is much quicker.
+    pub(super) fn give_way_if_slow(&mut self) {
+        let Sequencer { context, speed, lane, epoch_member, .. } = self;
+        let (now, path, status) =
+            (context.now, context.tuning.path, context.tuning.sequencer.status);
+        let quickest = |members: &[NodeId], context: &Context| {
+            let latency =
+                |&node| Some((context.routes.standing(node, now, &status)?.latency?, node));
+            members.iter().filter(|&&node| node != context.me).filter_map(latency).min()
+        };
+        let sibling =
+            quickest(&Zone::ALL.map(|zone| NodeId::Sequencer(context.lane, zone)), context);
+        if let Some((latency, _)) = sibling {
+            speed.compare_with_sibling(latency, now, &path);
+        }
+        // A leader's `is_slow` would not do here, since the costs that others advertise excuse it.
+        let measured_latency = |leader: Option<NodeId>| {
+            let leader = leader.filter(|&node| node != context.me)?;
+            let standing = context.routes.standing(leader, now, &status)?;
+            Some(standing.round_trip? + standing.sync_time?)
+        };
+        let epoch_leader = epoch_member.as_ref().and_then(|member| member.group.leader());
+        for (log, leader) in [(LogId::Lane, lane.group.leader()), (LogId::Epochs, epoch_leader)] {
+            speed.compare_with_leader(log, measured_latency(leader), now, &path);
+        }
+        if let Some(member) = epoch_member
+            && let rival = quickest(&context.topology.epoch_members(), context)
+            && let Some(successor) = speed.successor(LogId::Epochs, rival, now, &path)
+            && member.group.hand_over(successor, context)
+        {
+            speed.gave_way(LogId::Epochs, now, &path);
+        }
+        if let Some(successor) = speed.successor(LogId::Lane, sibling, now, &path)
+            && context.routes.standing(successor, now, &status).is_some_and(|it| it.is_level)
+            && lane.hand_over(successor, context)
+        {
+            speed.gave_way(LogId::Lane, now, &path);
+        }
+    }
+
+    /// Only a leader that is level with the newest epoch writes watermarks. One that has not been for
+    /// a long while, unlike a sibling, would let every lane's log fill up.
+    pub(super) fn give_way_if_behind(&mut self) {
+        let context = &mut self.context;
+        let (now, status) = (context.now, context.tuning.sequencer.status);
+        if now - self.level_at < 2 * status.stand_in_after {
+            return;
+        }
+        let siblings = [1, 2].map(|steps| context.me.zone().plus(steps));
+        for sibling in siblings.map(|zone| NodeId::Sequencer(context.lane, zone)) {
+            let standing = context.routes.standing(sibling, now, &status);
+            if standing.is_some_and(|it| it.is_level && it.latency.is_some())
+                && self.lane.hand_over(sibling, context)
+            {
+                return;
+            }
+        }
+    }
+}

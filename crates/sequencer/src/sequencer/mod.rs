@@ -1,0 +1,465 @@
+//! One sequencer: its parts, and the routing of messages among them.
+//!
+//! The parts are written as if each ran on its own machine. The gateway sends a batch to the lane's
+//! leader by message even when that leader is this sequencer, and the message comes back through a
+//! loopback queue. So there is one code path, and [`Sequencer::poll`] takes *turns* until the queue
+//! is empty. In a turn each part acts once, in the order in which a request passes through them.
+//!
+//! Invariant: every submission gets exactly one answer, and is pending in the gateway until then.
+
+mod broadcast;
+mod handover;
+mod receive;
+mod status;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use lockstep_model::{
+    Config, Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Placement, Settings, Time,
+    Topology,
+    log::{Batch, Branch, EpochRecord},
+    message::{HealthIssue, Order, Standing},
+    store::{Fault, LogId, Promises},
+};
+
+use crate::{
+    Boot, Effects,
+    assemble::{Assembled, Assembler},
+    catch_up::CatchUp,
+    context::Context,
+    deputy::Deputy,
+    dispatch::{Dispatcher, Router},
+    epochs::{Chain, ConfigChanges, EpochMember},
+    gateway::{Flood, FloodRoom, Gates, Gateway, Leader, Outlook, Submission, SubmissionId},
+    lane::Lane,
+    path::{Speed, Syncs},
+    recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
+    stand_in::{self, StandIn},
+    timers::Timers,
+};
+
+pub struct Sequencer {
+    context: Context,
+    gateway: Gateway,
+    gates: Gates,
+    lane: Lane,
+    epoch_member: Option<EpochMember>,
+    chain: Chain,
+    config_changes: ConfigChanges,
+    assembler: Assembler,
+    dispatcher: Dispatcher,
+    /// One for each ward.
+    deputies: Vec<Deputy>,
+    stand_ins: Vec<StandIn>,
+    router: Router,
+    speed: Speed,
+    syncs: Syncs,
+    timers: Timers,
+    /// Epochs whose slices are on their way. Looking for contention in them waits for the next poll,
+    /// so that it does not delay those.
+    unobserved: Vec<(LogTime, Vec<Batch>)>,
+    /// Submissions whose answer has not been handed to the driver yet.
+    unanswered: usize,
+    next_broadcast: Time,
+    next_health_issue_check: Time,
+    /// What the last status broadcast said.
+    health_issues: Vec<(PartitionId, HealthIssue)>,
+    standing: Standing,
+    /// Whether a status broadcast has come since the sources were last chosen.
+    has_new_standing: bool,
+    /// By lane: the most of the log that its partitions are known to have released.
+    releasable: Vec<Epoch>,
+    /// Each sequencer's share for the log, as last heard. All keep to the smallest, since one must hold
+    /// whatever its leader and its wards accept.
+    log_shares: BTreeMap<NodeId, usize>,
+    /// When this sequencer had last assembled the newest epoch, or when it started.
+    level_at: Time,
+    catch_up: CatchUp,
+    /// Once it is draining: when it leaves the epoch log at the latest.
+    leave_at: Option<Time>,
+}
+
+impl Sequencer {
+    pub fn new(me: NodeId, topology: Topology, settings: Settings, boot: Boot, now: Time) -> Self {
+        let log_shares = BTreeMap::from([(me, settings.memory.log_bytes)]);
+        let mut context = Context::new(me, topology, settings, boot.seed, now);
+        context.provenance = boot.provenance;
+        let mut lane = Lane::new(boot.lane_log, &mut context);
+        lane.group.recall(boot.promised.lane, &mut context);
+        let mut epoch_member = EpochMember::new(boot.epoch_log, &context);
+        if let Some(epoch_member) = &mut epoch_member {
+            epoch_member.group.recall(boot.promised.epochs, &mut context);
+            epoch_member.group.resume_custody(boot.promised.kept);
+        }
+        let wards = topology.wards_of(context.lane).zip(LogId::WARDS).zip(boot.ward_logs);
+        let deputies = wards.map(|((ward, log), stored)| Deputy::new(ward, log, stored)).collect();
+        Sequencer {
+            gateway: Gateway::new(&context),
+            gates: Gates::default(),
+            lane,
+            epoch_member,
+            chain: Chain::new(&context),
+            config_changes: ConfigChanges::default(),
+            assembler: Assembler::new(context.lane, &context),
+            dispatcher: Dispatcher::new(context.lane, &context),
+            deputies,
+            stand_ins: Vec::new(),
+            router: Router::default(),
+            speed: Speed::new(now),
+            syncs: Syncs::default(),
+            timers: Timers::default(),
+            unobserved: Vec::new(),
+            unanswered: 0,
+            next_broadcast: now,
+            next_health_issue_check: now,
+            health_issues: Vec::new(),
+            standing: Standing::default(),
+            has_new_standing: false,
+            releasable: vec![Epoch(0); topology.lanes.into()],
+            log_shares,
+            level_at: now,
+            catch_up: CatchUp::default(),
+            leave_at: None,
+            context,
+        }
+    }
+
+    /// `waited` is how long the driver may have left it unread.
+    #[inline]
+    pub fn submit(
+        &mut self,
+        now: Time,
+        submission_id: SubmissionId,
+        submission: Submission,
+        waited: Duration,
+    ) {
+        self.context.now = now;
+        self.unanswered += 1;
+        self.gateway.submit(
+            submission_id,
+            submission,
+            waited,
+            self.chain.head().time,
+            &mut self.context,
+        );
+    }
+
+    /// The driver calls this before each poll, with the milliseconds since 1970 in UTC.
+    pub fn set_wall_clock(&mut self, wall_ms: u64) {
+        self.context.wall_ms = wall_ms;
+    }
+
+    /// The configuration in force, if epochs are arriving.
+    pub fn config(&self, now: Time) -> Option<&Arc<Config>> {
+        self.chain.config_of(self.chain.head()).filter(|_| self.chain.is_in_touch(now))
+    }
+
+    /// Proposes the next version of the configuration. Returns the nonce under which the answer will come.
+    pub fn configure(&mut self, now: Time, config: Config) -> u64 {
+        self.context.now = now;
+        self.config_changes.propose(config, &self.chain, &mut self.context)
+    }
+
+    /// The oldest `writes` outstanding writes are now durable.
+    pub fn synced(&mut self, now: Time, writes: usize) {
+        self.context.now = now;
+        let mut done = self.context.unsynced.iter().take(writes);
+        if let Some(&(_, began)) = done.find(|(log, _)| *log == LogId::Lane) {
+            self.speed.synced(now - began);
+        }
+        for _ in 0..writes {
+            let (log, _) = self.context.unsynced.pop_front().expect("a write was outstanding");
+            let group = match log {
+                LogId::Lane => &mut self.lane.group,
+                LogId::Epochs => {
+                    &mut self.epoch_member.as_mut().expect("only members write it").group
+                }
+                LogId::FirstWard | LogId::SecondWard => continue,
+            };
+            group.synced(&mut self.context);
+        }
+    }
+
+    /// Adds to `effects` what is to be done, and returns when to poll again at the latest.
+    pub fn poll(&mut self, now: Time, effects: &mut Effects) -> Result<Time, Fault> {
+        (self.context.now, self.context.wake) =
+            (now, now + self.context.tuning.sequencer.status.heartbeat_interval);
+        self.gateway.offer_convoys(&mut self.context);
+        for (time, batches) in std::mem::take(&mut self.unobserved) {
+            let is_recent = !self.is_replaying();
+            self.gateway.observe(time, &batches, is_recent, &mut self.context);
+            self.router.has_contention = self.gateway.contention.is_marked(&self.context);
+        }
+        loop {
+            while let Some(message) = self.context.loopback.pop_front() {
+                self.receive(now, self.context.me, message);
+            }
+            self.turn();
+            self.timers.poll(&mut self.gateway, &self.chain, &mut self.context);
+            if let Some(fault) = &self.context.fault {
+                return Err(fault.clone());
+            }
+            if self.context.loopback.is_empty() {
+                break;
+            }
+        }
+        if self.leave_at.is_some_and(|at| self.has_finished() || self.context.is_due(at)) {
+            self.epoch_member.iter_mut().for_each(|it| it.group.leave(&mut self.context));
+        }
+        self.gateway.arrival.end_turn(self.chain.head().time, now);
+        self.context.end_turn();
+        if self.unobserved.iter().any(|(_, batches)| !batches.is_empty()) {
+            self.context.wake_by(now);
+        }
+        let unanswered = self.unanswered.checked_sub(self.context.effects.answers.len());
+        self.unanswered = unanswered.expect("a submission is answered only once");
+        assert!(self.unanswered <= self.gateway.pending(), "a submission is dropped unanswered");
+        effects.messages.append(&mut self.context.effects.messages);
+        self.release_writes(effects);
+        effects.answers.append(&mut self.context.effects.answers);
+        effects.config_answers.append(&mut self.context.effects.config_answers);
+        effects.stage_times.append(&mut self.context.effects.stage_times);
+        Ok(self.context.wake)
+    }
+
+    /// Hands the writes to the driver, unless they wait to share a sync.
+    fn release_writes(&mut self, effects: &mut Effects) {
+        let context = &mut self.context;
+        let copies_may_wait = self.lane.group.leader().is_some_and(|leader| leader != context.me)
+            && self.deputies.iter().all(|it| it.is_spare(context));
+        let writes = &mut context.effects.writes;
+        match self.syncs.hold(writes, copies_may_wait, context.now, &context.tuning.path) {
+            Some(until) => context.wake_by(until),
+            None => effects.writes.append(writes),
+        }
+    }
+
+    /// A bound on what the effects so far promise. A driver that can keep it where no restore of a
+    /// disk reaches does so after every poll, before it sends any message or answer.
+    pub fn promised(&self) -> Promises {
+        let epochs = self.epoch_member.as_ref().map(|epoch_member| &epoch_member.group);
+        Promises {
+            lane: self.lane.group.promised(),
+            epochs: epochs.and_then(|group| group.promised()),
+            kept: epochs.map(|group| group.kept_notes()).unwrap_or_default(),
+        }
+    }
+
+    /// Whether the driver may keep a few requests until the time that the last poll gave. They would
+    /// only join a batch that leaves no sooner. One that discovers its keys should not wait.
+    pub fn awaits_tick(&self) -> bool {
+        self.gateway.awaits_tick(&self.context)
+    }
+
+    /// The driver may refuse the requests of each flood beyond its room, until the next poll. The
+    /// placement says which keys are behind a flood's gate.
+    pub fn floods(&self) -> (&Placement, impl Iterator<Item = (&Flood, FloodRoom)> + Clone) {
+        (&self.context.placement, self.gateway.floods(&self.context))
+    }
+
+    /// The driver has refused so many requests of floods.
+    pub fn count_refusals(&mut self, count: u64) {
+        self.context.counters.add(Event::Refused, count as usize);
+    }
+
+    /// The leader of this sequencer's lane, as far as it knows.
+    pub fn lane_leader(&self) -> Option<NodeId> {
+        self.lane.group.leader()
+    }
+
+    /// The time of the newest epoch known. Whatever is sent from now on runs no earlier.
+    pub fn log_time(&self) -> LogTime {
+        self.chain.head().time
+    }
+
+    /// The newest epoch known, and its branches.
+    pub fn history(&self) -> (Epoch, &[Branch]) {
+        (self.chain.head().epoch, &self.chain.head().branches)
+    }
+
+    /// Whether epochs are arriving as they are cut, so that [`Sequencer::log_time`] is the present.
+    pub fn is_in_touch(&self, now: Time) -> bool {
+        self.chain.is_in_touch(now)
+    }
+
+    /// What this sequencer knows, for [`recovery::judge`](crate::recovery::judge).
+    pub fn evidence(&self) -> SequencerEvidence {
+        let epoch_log = self.epoch_member.as_ref().map(|epoch_member| EpochLogEvidence {
+            log: epoch_member.group.evidence(),
+            newest: epoch_member.newest_record().as_deref().cloned(),
+        });
+        SequencerEvidence {
+            boot: self.context.boot,
+            lane: self.lane.group.evidence(),
+            epoch_log,
+            committed: EpochRecord::clone(self.chain.head()),
+        }
+    }
+
+    /// Takes an operator's word in place of the epoch log's recovery peers. Returns false, and does
+    /// nothing, unless this is the process whose evidence was judged and its log is trusted.
+    pub fn vouch(&mut self, now: Time, Voucher { boot, bound }: Voucher) -> bool {
+        self.context.now = now;
+        let Some(EpochMember { group, .. }) = &mut self.epoch_member else { return false };
+        let applies = boot == self.context.boot && group.is_trusted();
+        if applies {
+            tracing::warn!(?bound, "an operator vouches for this disk");
+            self.context.counters.count(Event::Recovered);
+            group.vouch(bound);
+        }
+        applies
+    }
+
+    /// Lets each part act, in the order in which a transaction passes through them.
+    fn turn(&mut self) {
+        // This comes before the gateway acts, because a handover would lose that turn's batch.
+        if self.context.is_due(self.next_broadcast) {
+            self.give_way_if_slow();
+            self.give_way_if_behind();
+        }
+        self.follow_strides();
+        let Sequencer { context, chain, assembler, dispatcher, lane, .. } = self;
+        if let Some(config) = chain.config_of(chain.head())
+            && config.placement.version() != context.placement.version()
+        {
+            context.placement = config.placement.clone();
+            self.gateway.follow_placement(context);
+        }
+        lane.poll(chain, context);
+        self.config_changes.poll(chain, context);
+        for deputy in &mut self.deputies {
+            deputy.store(chain, context);
+            deputy.report_held(lane, chain, context);
+        }
+        if let Some(epoch_member) = &mut self.epoch_member {
+            let health = &self.gateway.admission.health;
+            let has_deputy = |lane, context: &Context| {
+                let mut deputies = context.topology.deputies_of(lane);
+                deputies.any(|it| {
+                    !health.is_silent(it)
+                        && context.routes.is_feeding(
+                            it,
+                            context.now,
+                            &context.tuning.sequencer.status,
+                        )
+                })
+            };
+            epoch_member.advance_cuts(has_deputy, context);
+            let releasable = self.releasable.iter().copied().min().expect("there is a lane");
+            epoch_member.oldest_watermark = dispatcher.oldest_watermark();
+            epoch_member.poll(chain, releasable, context);
+        }
+
+        dispatcher.assemble(assembler, chain, context, |assembled, context| {
+            let Assembled { epoch, time, loan_counts, batches, own_batches, .. } = assembled;
+            let locals: u64 = batches.iter().map(|batch| u64::from(batch.local_count)).sum();
+            let partitions = u64::from(context.placement.topology().partitions);
+            context.strides.note_load(locals / partitions, context.now);
+            self.router.plan(epoch, &loan_counts, context);
+            self.gateway.hear_epoch((epoch, time), own_batches, context);
+            if assembled.changes_catalog {
+                self.gateway.unread_change = Some(epoch);
+            }
+            self.unobserved.push((time, batches));
+        });
+        let in_touch = chain.is_in_touch(context.now) && !assembler.is_stalled(context.now);
+        let head = in_touch.then(|| chain.head().epoch);
+        self.catch_up.follow(assembler, chain, context);
+        if self.catch_up.holds_slices(context) {
+            dispatcher.forget_guests(context.me.zone());
+        } else {
+            dispatcher.feed(chain, assembler.done(), head, context);
+        }
+        // A new watermark builds on the last one, which may be in any epoch up to the head.
+        if head == Some(assembler.done()) {
+            self.level_at = context.now;
+            dispatcher.release_log(lane, assembler, chain, context);
+        }
+        let memory = &context.settings.memory;
+        let shares = self.deputies.len() * memory.max_log_bytes() + memory.log_bytes;
+        let copy_bytes: usize = self.deputies.iter().map(Deputy::copy_bytes).sum();
+        let room = shares.saturating_sub(copy_bytes + dispatcher.slice_bytes());
+        stand_in::poll(&mut self.stand_ins, room, assembler, lane, chain, context);
+        context.ward_stuck_at = self.stand_ins.iter().filter_map(StandIn::stuck_at).min();
+
+        self.gateway.leads = lane.group.is_leader();
+        self.gateway.receipts_expire = chain.head().receipts_since > LogTime::default();
+        self.gateway.successor_due = lane.group.successor_due();
+        self.gates.poll(context);
+        // What a trim frees may be needed for the next copy, and throttled requests would take it at once.
+        if self.lane.copies.reckoned_at != self.chain.oldest().epoch {
+            self.reckon_copies();
+        }
+        if self.gateway.is_due(&mut self.context) {
+            let outlook = self.outlook();
+            self.gateway.poll(&outlook, &mut self.context);
+        }
+        self.gateway.ask(&mut self.context);
+        self.speed.poll(&mut self.context);
+        self.broadcast();
+        self.choose_sources();
+        // What this turn has learnt must end the strides at once, here and elsewhere.
+        let Context { strides, routes, now, tuning, .. } = &self.context;
+        if (self.standing.is_calm && !strides.is_calm(*now, &tuning.path))
+            || (strides.ends_by().is_some() && routes.calm_rank().is_none())
+        {
+            self.context.wake_by(*now);
+        }
+    }
+
+    fn follow_strides(&mut self) {
+        let (context, leader) = (&mut self.context, self.lane.group.leader());
+        let follows = leader != Some(context.me);
+        if leader.is_none()
+            || (follows && self.unanswered > 0)
+            || self.router.has_contention
+            || self.standing.is_slow
+            || self.gateway.draining
+            || !self.health_issues.is_empty()
+        {
+            context.strides.disturb(context.now);
+        }
+        context.follow_strides(self.chain.head().epoch, follows);
+    }
+
+    fn choose_sources(&mut self) {
+        let context = &mut self.context;
+        let deadline = context.routes.deadline(&context.tuning.path);
+        if deadline.is_some_and(|at| context.is_due(at))
+            | std::mem::take(&mut self.has_new_standing)
+        {
+            let (path, status) = (&context.tuning.path, &context.tuning.sequencer.status);
+            for source in context.routes.choose(context.now, path, status) {
+                context.counters.count(Event::SourceChanged);
+                context.strides.disturb(context.now);
+                context.send(source, Order::Subscribe);
+            }
+        }
+    }
+
+    /// Its own lane's leader is known from Raft, the others' from the cuts that they report.
+    fn outlook(&self) -> Outlook {
+        let (head, group) = (self.chain.head(), &self.lane.group);
+        let leader = |lane: LaneId| match head.cuts[lane.index()] {
+            _ if lane == self.context.lane => {
+                group.leader().map(|node| Leader { node, term: group.term() })
+            }
+            // A dead lane's last cut names its leader for ever.
+            _ if self.gateway.admission.health.is_silent(lane) => None,
+            cut => {
+                let (node, term) = (NodeId::Sequencer(lane, cut.leader), cut.entry.term);
+                (term > 0).then_some(Leader { node, term })
+            }
+        };
+        let assembled = self.chain.get(self.assembler.done()).unwrap_or(self.chain.oldest());
+        Outlook {
+            assembled_terms: assembled.cuts.iter().map(|cut| cut.entry.term).collect(),
+            leaders: self.context.topology.all_lanes().map(leader).collect(),
+            log_time: self.chain.is_in_touch(self.context.now).then_some(head.time),
+            head: head.epoch,
+            log_bytes: self.lane.log_bytes(&self.context),
+            epoch_bytes: self.lane.epoch_bytes(&self.chain, &self.context),
+            handed_over: group.handed_over_in().map(|term| (self.context.lane, term)),
+        }
+    }
+}
