@@ -179,6 +179,7 @@ These are all the runs, on four cores of a busy machine. **None lost an acknowle
 - The suite then showed that a resize took a reader of the feed for caught up once a page had been sent to it. It now counts the page's start.
 - Nobody has reviewed that the seeds no longer have to reach `note_returned`, which a story demands.
 - **`checker run --seed 88117` failed** on `fdbed409`, with every answer right. A sequencer refused to start after a bit of `membership` was flipped. That is documented, but the checker demands self-repair.
+  The file now holds its text twice. Peers cannot restore it: they do not know whether the folder is a replaced machine's, or a copy.
 - Three of the store's tests were found looser than before: `rows.rs` no longer loses a whole row, `state.rs` accepts a fetch after a truncated manifest, and `bulk.rs` has only large chunks.
-- **`damaged_log_tail.py` is stricter on loss than before, and looser on recovery.** It runs `recover` again once the third sequencer is back. Without that, the cluster stayed down after a blank last block, with nothing lost.
-  `dee9371f` recovered from a blank tail at the first `recover`, so this is probably a cost of one sync. It is open.
+- **`damaged_log_tail.py` seemed to show that a blank last block now needs a second `recover`,** and we blamed one sync. That was wrong. The script blanked the end of the log's *first* segment, which a new log soon leaves.
+  That is damage in the middle of a log, so the log was rightly set aside. The script now blanks the newest segment, and allows a second `recover` only if it has blanked more than one block. The unchanged program passes.
