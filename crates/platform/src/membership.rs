@@ -7,6 +7,8 @@
 //! threads.
 //!
 //! The same file keeps the folder's [`Layout`], since a move of the whole cluster changes both.
+//! No peer can say which machine or which copy of the cluster a folder belongs to, so the file holds its
+//! text twice, and a start mends a damaged half.
 
 use std::{
     collections::BTreeMap,
@@ -193,7 +195,7 @@ pub struct Membership {
     pub known: Replacements,
     /// `None` until the folder has joined a cluster or claimed a name.
     place: Option<(Layout, DialBack)>,
-    /// What the file holds, so that an ordinary start need not write it.
+    /// What the file holds, unless it needs mending, so that an ordinary start need not write it.
     stored_layout: Option<Layout>,
     process: u64,
     path: PathBuf,
@@ -217,15 +219,18 @@ pub struct Announcement {
 impl Membership {
     pub fn load(folder: &Path, me: NodeId) -> Result<Membership, MembershipError> {
         let path = folder.join(FILE);
-        let parse = |text: String| toml::from_str(&text).map_err(io::Error::other);
-        let Stored { record, layout } = sealed::read(&path)
-            .and_then(|text| text.map_or(Ok(Stored::default()), parse))
+        let parse = |(text, is_whole): (String, bool)| {
+            Ok((toml::from_str(&text).map_err(io::Error::other)?, is_whole))
+        };
+        // The folder may not be locked yet, so it is `settle` that mends the file.
+        let (Stored { record, layout }, is_whole) = sealed::inspect_doubled(&path)
+            .and_then(|found| found.map_or(Ok((Stored::default(), true)), parse))
             .map_err(|cause| MembershipError::Unreadable { path: path.clone(), cause })?;
         let mut membership = Membership {
             fence: Fence::restore(me, record),
             known: Replacements::default(),
             place: None,
-            stored_layout: layout.clone(),
+            stored_layout: layout.clone().filter(|_| is_whole),
             process: crate::entropy(),
             path,
         };
@@ -312,7 +317,7 @@ impl Membership {
 
     fn store(&mut self) -> Result<(), MembershipError> {
         let stored = Stored { record: self.fence.record(), layout: self.layout().cloned() };
-        sealed::write(&self.path, &toml::to_string(&stored).expect("it is plain TOML"))
+        sealed::write_doubled(&self.path, &toml::to_string(&stored).expect("it is plain TOML"))
             .map_err(disk_fault(&self.path))?;
         self.stored_layout = stored.layout;
         Ok(())
@@ -358,27 +363,40 @@ mod tests {
     }
 
     #[test]
-    fn no_flipped_bit_goes_unnoticed() {
+    fn a_flipped_bit_is_mended_unless_the_other_copy_has_one_too() {
         let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(FILE);
         let (name, whole) = stored_after_a_claim(folder.path());
-        for bit in 0..8 * whole.len() {
+        let load_flipped = |bits: &[usize]| {
             let mut damaged = whole.clone();
-            damaged[bit / 8] ^= 1 << (bit % 8);
-            fs::write(folder.path().join(FILE), damaged).unwrap();
-            let loaded = Membership::load(folder.path(), name);
+            bits.iter().for_each(|bit| damaged[bit / 8] ^= 1 << (bit % 8));
+            fs::write(&path, damaged).unwrap();
+            Membership::load(folder.path(), name)
+        };
+        let (sound, copy_bits) = (load_flipped(&[]).unwrap(), 4 * whole.len());
+        for bit in 0..2 * copy_bits {
+            let loaded = load_flipped(&[bit]).unwrap();
+            assert!(loaded.fence == sound.fence && loaded.layout() == sound.layout(), "bit {bit}");
+        }
+        for bit in 0..copy_bits {
+            let loaded = load_flipped(&[bit, bit + copy_bits]);
             assert!(matches!(loaded, Err(MembershipError::Unreadable { .. })), "bit {bit}");
         }
+        load_flipped(&[9]).unwrap().settle(Site::default(), &[]).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), whole);
     }
 
     #[test]
     fn a_change_to_the_files_format_comes_with_a_new_version() {
         let (_, stored) = stored_after_a_claim(tempfile::tempdir().unwrap().path());
+        let (stored, copy) = stored.split_at(stored.len() / 2);
+        assert_eq!(stored, copy);
         let pinned = "[mine]\nnumber = 3\nlot = 77\n\n[[replacements]]\n\n\
             [replacements.incarnation]\nnumber = 3\nlot = 77\n\n\
             [replacements.node]\nname = \"seq-0-1\"\napi = \"b:1\"\npeer = \"b:2\"\n\
             \n[layout]\nown = [\"a:2\", \"b:2\"]\n\n[layout.site]\nmoves = 0\nfiles = [0, 0, 0]\n\n\
             [layout.listed]\nseq-0-1 = \"a:2\"\n\
             checksum: e1aa3baf\n";
-        assert_eq!((FORMAT_VERSION, str::from_utf8(&stored).unwrap()), (15, pinned));
+        assert_eq!((FORMAT_VERSION, str::from_utf8(stored).unwrap()), (15, pinned));
     }
 }

@@ -33,17 +33,23 @@ pub fn write_doubled(path: &Path, text: &str) -> io::Result<()> {
 
 /// Reads what [`write_doubled`] wrote, and mends a damaged half.
 pub fn read_doubled(path: &Path) -> io::Result<Option<String>> {
+    let Some((text, is_whole)) = inspect_doubled(path)? else { return Ok(None) };
+    if !is_whole {
+        write_doubled(path, &text)?;
+    }
+    Ok(Some(text))
+}
+
+/// The text that [`write_doubled`] wrote, and whether the file still has both copies. Changes nothing.
+pub fn inspect_doubled(path: &Path) -> io::Result<Option<(String, bool)>> {
     let stored = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result?,
     };
     let (first, second) = stored.split_at(stored.len() / 2);
     let damaged = || io::Error::new(io::ErrorKind::InvalidData, "it fails its checksum");
-    let text = unseal(first).or(unseal(second)).ok_or_else(damaged)?;
-    if first != second {
-        write_doubled(path, text)?;
-    }
-    Ok(Some(text.into()))
+    let text = [first, second, &stored].into_iter().find_map(unseal).ok_or_else(damaged)?;
+    Ok(Some((text.into(), first == second)))
 }
 
 pub fn seal(text: &str) -> String {
