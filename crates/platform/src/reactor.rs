@@ -69,8 +69,13 @@ impl Reactor {
         Arc::new(Inbox { items: Mutex::default(), waker: self.waker.clone() })
     }
 
-    /// Returns the time and the ready sockets, at the latest at `deadline`.
-    pub fn wait(&mut self, deadline: Time) -> io::Result<(Time, &Events)> {
+    /// What the last wait found ready.
+    pub fn events(&self) -> &Events {
+        &self.events
+    }
+
+    /// Returns the time, at the latest at `deadline`.
+    pub fn wait(&mut self, deadline: Time) -> io::Result<Time> {
         let now = self.now();
         let sleep = (deadline - now).min(MAX_SLEEP);
         if now < deadline && (deadline < self.timer_due || self.timer_due <= now + sleep / 2) {
@@ -90,7 +95,7 @@ impl Reactor {
         }
         let woken = self.now();
         self.slept += woken - now;
-        Ok((woken, &self.events))
+        Ok(woken)
     }
 }
 
@@ -147,7 +152,7 @@ mod tests {
 
         for _ in 0..3 {
             let deadline = reactor.now() + Duration::from_micros(2500);
-            assert!(reactor.wait(deadline).unwrap().0 >= deadline);
+            assert!(reactor.wait(deadline).unwrap() >= deadline);
         }
     }
 
@@ -157,6 +162,6 @@ mod tests {
         reactor.inbox().post(());
         reactor.wait(reactor.now() + Duration::from_millis(20)).unwrap();
         let deadline = reactor.now() + Duration::from_millis(100);
-        assert!(reactor.wait(deadline).unwrap().0 >= deadline);
+        assert!(reactor.wait(deadline).unwrap() >= deadline);
     }
 }

@@ -1,10 +1,11 @@
 //! One TCP connection to a peer: a hello, then frames of messages, in both directions. Every byte
-//! to or from a peer passes through this file. In a secure cluster all of it is inside TLS, and a hello
+//! from a peer passes through this file. In a secure cluster all of it is inside TLS, and a hello
 //! counts only if it comes with the certificate of the node that it names.
 
 use std::{
     io::{self, ErrorKind, Read},
     net::SocketAddr,
+    sync::Arc,
     time::Duration,
 };
 
@@ -18,9 +19,9 @@ use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 
 use super::{
-    delay::DelayLine,
-    frame::{self, BadFrame, Outbox, Partial},
+    frame::{self, BadFrame, Partial},
     hello::{self, Hello},
+    link::Link,
     tls::Tls,
 };
 use lockstep_platform::membership::{Greeting, Membership, Rejection, Replacement};
@@ -103,8 +104,9 @@ enum Stage {
 }
 
 pub struct Connection {
-    pub stream: TcpStream,
-    pub tls: Option<Tls>,
+    pub link: Arc<Link>,
+    /// Reading needs the link's lock only for TLS.
+    pub has_tls: bool,
     pub remote: SocketAddr,
     /// Who was dialled, or who said hello.
     pub peer: Option<NodeId>,
@@ -121,14 +123,11 @@ pub struct Connection {
     /// The other side's charter, kept while this node has none.
     pub offered: Option<Charter>,
     pub dialled: bool,
-    pub outbox: Outbox,
-    pub delayed: DelayLine,
     pub heard_at: Option<Time>,
     /// Whether the other side has closed, so that a short read does not mean there is no more.
     pub closing: bool,
     stage: Stage,
     opened_at: Time,
-    writable: bool,
     partial: Partial,
 }
 
@@ -164,8 +163,8 @@ impl Connection {
         let probes = TcpKeepalive::new().with_time(IDLE_BEFORE_PROBE);
         socket.set_tcp_keepalive(&probes.with_interval(UNACKNOWLEDGED_TIMEOUT))?;
         Ok(Connection {
-            stream,
-            tls: None,
+            link: Arc::new(Link::new(stream)),
+            has_tls: false,
             remote,
             peer: None,
             greeting: None,
@@ -176,26 +175,24 @@ impl Connection {
             kinship: Kinship::Unknown,
             offered: None,
             dialled: false,
-            outbox: Outbox::default(),
-            delayed: DelayLine::default(),
             heard_at: None,
             closing: false,
             stage: Stage::AwaitingHello,
             opened_at: now,
-            writable: false,
             partial: Partial::default(),
         })
     }
 
     fn say_hello(&mut self, to: NodeId, me: &Hello, membership: &Membership) {
-        self.outbox.push(&me.addressed_to(to, membership.greeting(to), self.is_probe));
-        self.outbox.close_frame();
+        let outbox = &mut self.link.lock().outbox;
+        outbox.push(&me.addressed_to(to, membership.greeting(to), self.is_probe));
+        outbox.close_frame();
     }
 
     /// Opens the connection for messages. The news goes ahead of them.
     pub fn admit(&mut self, membership: &Membership) {
         self.check = Check::Passed;
-        self.outbox.push(&Item::Replacements(membership.fence.replacements()));
+        self.push(&Item::Replacements(membership.fence.replacements()));
     }
 
     /// `None` unless both sides have the same charter.
@@ -227,35 +224,15 @@ impl Connection {
     }
 
     pub fn became_writable(&mut self) {
-        self.writable = true;
+        self.link.lock().is_writable = true;
         if self.stage == Stage::Dialling {
             self.stage = Stage::AwaitingHello;
         }
     }
 
-    pub fn has_unsent(&self) -> bool {
-        !self.outbox.is_empty() || self.tls.as_ref().is_some_and(Tls::has_unsent)
-    }
-
-    pub fn flush(&mut self) -> io::Result<()> {
-        if !self.writable {
-            return Ok(());
-        }
-        let (outbox, stream) = (&mut self.outbox, &mut self.stream);
-        let held_bytes = self.delayed.held_bytes();
-        let written = match &mut self.tls {
-            None => outbox.write_all_but(held_bytes, stream),
-            Some(tls) if tls.is_established() => {
-                let taken = outbox.write_all_but(held_bytes, &mut tls.onto(stream));
-                taken.and_then(|()| tls.flush(stream))
-            }
-            Some(tls) => tls.flush(stream),
-        };
-        match written {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
-            result => result?,
-        }
-        Ok(())
+    /// Returns false if the item was dropped.
+    pub fn push(&self, item: &Item) -> bool {
+        self.link.lock().outbox.push(item)
     }
 
     /// Delivers the messages that have arrived, and returns whether more may be waiting.
@@ -268,7 +245,7 @@ impl Connection {
         deliver: &mut impl FnMut(NodeId, Message),
     ) -> Result<bool, Ended> {
         let (scratch, plain) =
-            if self.tls.is_some() { Tls::split(scratch) } else { (scratch, &mut [][..]) };
+            if self.has_tls { Tls::split(scratch) } else { (scratch, &mut [][..]) };
         if self.is_greeted() && self.heard_at.is_none() && !self.is_pending() {
             self.heard_at = Some(now);
             for item in std::mem::take(&mut self.held) {
@@ -279,15 +256,17 @@ impl Connection {
             if self.is_pending() {
                 return Ok(false);
             }
-            let count = match self.stream.read(scratch) {
+            let count = match (&self.link.stream).read(scratch) {
                 Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 result => result?,
             };
-            let fresh = match &mut self.tls {
-                Some(tls) => tls.decrypt(&scratch[..count], plain, &mut self.stream)?,
-                None => &scratch[..count],
-            };
+            let mut fresh = &scratch[..count];
+            if self.has_tls
+                && let Some(tls) = &mut self.link.lock().tls
+            {
+                fresh = tls.decrypt(fresh, plain, &mut &self.link.stream)?;
+            }
             let mut partial = std::mem::take(&mut self.partial);
             partial.feed(fresh, |bytes| self.consume(now, me, membership, bytes, deliver))?;
             self.partial = partial;
@@ -315,7 +294,7 @@ impl Connection {
             };
             let Hello { from, founding, has_charter, greeting, is_probe, .. } =
                 me.check(payload).map_err(Ended::Refused)?;
-            if self.tls.as_ref().is_some_and(|tls| !tls.is_of(from)) {
+            if self.link.lock().tls.as_ref().is_some_and(|tls| !tls.is_of(from)) {
                 return Err(Ended::Refused(format!("it is not {from}, by its certificate")));
             }
             if *self.peer.get_or_insert(from) != from {

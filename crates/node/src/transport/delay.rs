@@ -16,7 +16,7 @@ use std::{
 use lockstep_model::Time;
 use lockstep_platform::reactor::Reactor;
 
-use super::{NEVER, Transport, frame::Outbox};
+use super::{NEVER, Transport, frame::Outbox, link::LinkState};
 
 /// The delay of all of a node's links.
 pub struct Delay {
@@ -43,8 +43,9 @@ pub struct DelayLine {
 }
 
 impl DelayLine {
-    pub fn held_bytes(&self) -> usize {
-        self.held_bytes
+    /// That includes what the present turn has queued so far.
+    pub fn held_bytes(&self, outbox: &Outbox) -> usize {
+        self.held_bytes + (outbox.queued_bytes() - self.seen_bytes) as usize
     }
 
     /// Holds back what has been queued since the last call, and returns whether any bytes fell due.
@@ -72,11 +73,14 @@ impl Transport {
         let Some(Delay { one_way, origin }) = self.delay else { return };
         let now = origin.0 + origin.1.elapsed();
         self.release_at = NEVER;
-        for (key, connection) in &mut self.connections {
-            if connection.delayed.advance(now, one_way, &mut connection.outbox) {
+        for (key, connection) in &self.connections {
+            let LinkState { outbox, delayed: Some(line), .. } = &mut *connection.link.lock() else {
+                continue;
+            };
+            if line.advance(now, one_way, outbox) {
                 self.to_write.push(key);
             }
-            if let Some(&(due, _)) = connection.delayed.turns.front() {
+            if let Some(&(due, _)) = line.turns.front() {
                 self.release_at = self.release_at.min(due);
             }
         }
@@ -94,7 +98,7 @@ mod tests {
             value.map(|value| outbox.push(&value));
             line.advance(Time { micros }, Duration::from_micros(2500), &mut outbox);
             let mut wire = Vec::new();
-            outbox.write_all_but(line.held_bytes(), &mut wire).unwrap();
+            outbox.write_all_but(line.held_bytes(&outbox), &mut wire).unwrap();
             let mut wire = &wire[..];
             let frames = std::iter::from_fn(|| frame::take(&mut wire, 1).unwrap());
             (frames.map(|payload| payload[0]).collect::<Vec<_>>(), outbox.unsent_bytes())

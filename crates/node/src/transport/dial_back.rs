@@ -110,7 +110,7 @@ impl Transport {
         let connection = &mut self.connections[key];
         let (name, remote) = (connection.peer.expect("it has said hello"), connection.remote);
         connection.check = Check::Failed { until: now + REFUSAL_PAUSE };
-        connection.outbox.push(&Item::NotAtYourAddress);
+        connection.push(&Item::NotAtYourAddress);
         self.to_write.push(key);
         self.to_read.push(key);
         self.chores_at = self.chores_at.min(now + REFUSAL_PAUSE);

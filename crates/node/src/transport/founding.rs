@@ -66,7 +66,7 @@ impl Transport {
     pub fn call_on(&mut self, name: NodeId) {
         let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, name);
         if peer.active.is_none() && peer.waiting.is_empty() {
-            self.outbox_to(name).push(&Item::Replacements(Vec::new()));
+            self.with_outbox(name, |outbox| outbox.push(&Item::Replacements(Vec::new())));
         }
     }
 
@@ -82,7 +82,7 @@ impl Transport {
         let Some(from) = connection.peer.filter(|_| !connection.is_probe) else { return };
         match (connection.kinship, &self.charter) {
             (Kinship::PeerIsEmpty, Some(charter)) if !was_greeted => {
-                connection.outbox.push(&Item::Charter(charter.clone()));
+                connection.push(&Item::Charter(charter.clone()));
             }
             (Kinship::OtherFounding(its), _) if !was_greeted => {
                 let (mine, remote) =

@@ -1,4 +1,4 @@
-//! Messages between nodes, over TCP, on the core's own thread.
+//! Messages between nodes, over TCP. The core's own thread reads and writes, and `writers` help it under load.
 //!
 //! System calls and wake-ups are what messages cost, so a turn's messages to one peer leave in one
 //! write, and both directions share a connection, which lets acknowledgements ride on replies.
@@ -18,25 +18,28 @@ mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod hello;
+mod link;
 mod news;
 mod peer;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod writers;
 
-use std::{io, mem, sync::Arc, time::Duration};
+use std::{io, mem, os::fd::AsRawFd, sync::Arc, thread, time::Duration};
 
 use connection::{Connection, Ended, Item};
-use delay::Delay;
+use delay::{Delay, DelayLine};
 use frame::Outbox;
 use hello::Hello;
 use lockstep_frontend::Traffic;
 use lockstep_membership::founding::Charter;
 use lockstep_model::{HashMap, NodeId, Time, message::Message};
-use mio::{Interest, Registry, Token, net::TcpListener};
+use mio::{Interest, Registry, Token, net::TcpListener, unix::SourceFd};
 use peer::{MAX_BACKOFF, Peer, peer_entry};
 use slab::Slab;
 use tls::Tls;
+use writers::Writers;
 
 use crate::NodeError;
 use lockstep_platform::{
@@ -72,6 +75,7 @@ pub struct Transport {
     /// Connections with something to write this turn, and those not read to the end last turn.
     to_write: Vec<usize>,
     to_read: Vec<usize>,
+    writers: Writers,
     /// No dial is due and no connection overdue before this.
     chores_at: Time,
     delay: Option<Delay>,
@@ -117,6 +121,7 @@ impl Transport {
             peers: HashMap::default(),
             to_write: Vec::new(),
             to_read: Vec::new(),
+            writers: Writers::new(thread::available_parallelism().map_or(1, usize::from)),
             chores_at: NEVER,
             ask_at: Time::default(),
             complain_at: Time::default(),
@@ -141,9 +146,8 @@ impl Transport {
     }
 
     fn backlog_bytes(&self) -> usize {
-        let connected = self.connections.iter().map(|(_, connection)| &connection.outbox);
-        let waiting = self.peers.values().map(|peer| &peer.waiting);
-        connected.chain(waiting).map(Outbox::unsent_bytes).sum()
+        let connected = self.connections.iter().map(|(_, it)| it.link.lock().outbox.unsent_bytes());
+        connected.chain(self.peers.values().map(|peer| peer.waiting.unsent_bytes())).sum()
     }
 
     /// Sleeps until there is something to do, at the latest until `deadline`. Then delivers what
@@ -157,9 +161,10 @@ impl Transport {
         let deadline = if self.to_read.is_empty() { deadline } else { Time::default() };
         let gossip = self.gossip.as_ref().filter(|_| self.charter.is_some());
         let deadline = deadline.min(gossip.map_or(NEVER, Gossip::deadline));
-        let (now, events) = reactor.wait(deadline.min(self.chores_at).min(self.release_at))?;
+        let now = self.wait(reactor, deadline.min(self.chores_at).min(self.release_at))?;
+        self.writers.note_load(now, || reactor.busy());
         let mut called = false;
-        for event in events.iter().filter(|event| event.token() != reactor::WAKE) {
+        for event in reactor.events().iter().filter(|event| event.token() != reactor::WAKE) {
             called |= event.token() == LISTENER;
             let key = event.token().0;
             let Some(connection) = self.connections.get_mut(key) else { continue };
@@ -169,7 +174,7 @@ impl Transport {
             }
             if event.is_writable() {
                 connection.became_writable();
-                if connection.has_unsent() {
+                if connection.link.has_unsent() {
                     self.to_write.push(key);
                 }
             }
@@ -185,6 +190,19 @@ impl Transport {
         Ok(now)
     }
 
+    /// Helps the writers before it sleeps.
+    fn wait(&self, reactor: &mut Reactor, deadline: Time) -> io::Result<Time> {
+        self.writers.write_overdue();
+        while self.writers.has_queued() {
+            let now = reactor.wait(Time::default())?;
+            if now >= deadline || !reactor.events().is_empty() {
+                return Ok(now);
+            }
+            self.writers.write_next();
+        }
+        reactor.wait(deadline)
+    }
+
     /// Ends a turn: queues `messages`, and writes once to each connection that has something.
     pub fn send(&mut self, now: Time, messages: impl Iterator<Item = (NodeId, Message)>) {
         let gossip = self.gossip.as_mut().filter(|_| self.charter.is_some());
@@ -192,53 +210,61 @@ impl Transport {
         // Adding up the backlogs visits every peer, so it is done only in a turn that finds a long one.
         let mut total_bytes = None;
         for (to, message) in messages.chain(gossip.into_iter().flatten()) {
-            let mut outbox = self.outbox_to(to);
-            let unsent_bytes = outbox.unsent_bytes();
-            if unsent_bytes >= MIN_BACKLOG_BYTES {
-                let total_bytes = *total_bytes.get_or_insert_with(|| self.backlog_bytes());
-                if unsent_bytes + total_bytes >= self.max_backlog_bytes {
-                    self.traffic.messages_dropped += 1;
-                    continue;
-                }
-                outbox = self.outbox_to(to);
+            let (kind, item) = (message.kind(), Item::Message(message));
+            let (mut unsent_bytes, mut opens_frame) = (0, false);
+            let mut added_bytes = self.with_outbox(to, |outbox| {
+                (unsent_bytes, opens_frame) = (outbox.unsent_bytes(), !outbox.has_open_frame());
+                (unsent_bytes < MIN_BACKLOG_BYTES).then(|| push(outbox, &item)).flatten()
+            });
+            if unsent_bytes >= MIN_BACKLOG_BYTES
+                && unsent_bytes + *total_bytes.get_or_insert_with(|| self.backlog_bytes())
+                    < self.max_backlog_bytes
+            {
+                added_bytes = self.with_outbox(to, |outbox| push(outbox, &item));
             }
-            let (kind, opens_frame) = (message.kind(), !outbox.has_open_frame());
-            let queued = outbox.push(&Item::Message(message));
-            if let Some(total_bytes) = &mut total_bytes {
-                *total_bytes += outbox.unsent_bytes() - unsent_bytes;
-            }
-            match queued {
-                true => {
+            match added_bytes {
+                Some(added_bytes) => {
+                    total_bytes = total_bytes.map(|bytes| bytes + added_bytes);
                     self.traffic.messages_sent += 1;
                     self.traffic.sent_by_kind.count(kind, opens_frame);
                 }
-                false => self.traffic.messages_dropped += 1,
+                None => self.traffic.messages_dropped += 1,
             }
         }
         self.delay_links();
-        // In the order of the messages, so that the core decides who hears first.
-        for key in mem::take(&mut self.to_write) {
-            if let Some(Err(error)) = self.connections.get_mut(key).map(Connection::flush) {
-                self.close(now, key, error.into());
-            }
-        }
+        self.write(now);
         if now >= self.chores_at {
             self.do_chores(now);
         }
     }
 
-    /// Where a message to this peer goes. Arranges for the write, or for the dial.
-    fn outbox_to(&mut self, to: NodeId) -> &mut Outbox {
+    /// Writes in the order of the messages, so that the core decides who hears first.
+    fn write(&mut self, now: Time) {
+        let mut keys = mem::take(&mut self.to_write);
+        if let writers @ 1.. = self.writers.wanted_for(keys.len()) {
+            // The first frame leaves from here while the writers wake.
+            let rest = keys.drain(1..).filter_map(|key| self.connections.get(key));
+            self.writers.hand_over(rest.map(|connection| connection.link.clone()), writers);
+        }
+        for key in keys {
+            if let Some(Err(error)) = self.connections.get(key).map(|it| it.link.flush()) {
+                self.close(now, key, error.into());
+            }
+        }
+    }
+
+    /// Gives `queue` the outbox for messages to this peer. Arranges for the write, or for the dial.
+    fn with_outbox<T>(&mut self, to: NodeId, queue: impl FnOnce(&mut Outbox) -> T) -> T {
         let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, to);
         let Some(key) = peer.active else {
             self.chores_at = self.chores_at.min(peer.dial_at);
-            return &mut peer.waiting;
+            return queue(&mut peer.waiting);
         };
-        let outbox = &mut self.connections[key].outbox;
+        let outbox = &mut self.connections[key].link.lock().outbox;
         if outbox.is_empty() {
             self.to_write.push(key);
         }
-        outbox
+        queue(outbox)
     }
 
     fn read(
@@ -272,7 +298,7 @@ impl Transport {
         self.check_callers(now, key, was_greeted);
         let Some(connection) = self.connections.get(key) else { return Ok(()) };
         let is_heard = connection.is_heard(&self.membership);
-        if (!is_heard || connection.tls.is_some()) && connection.has_unsent() {
+        if (!is_heard || connection.has_tls) && connection.link.has_unsent() {
             self.to_write.push(key);
         }
         if let Some(from) = connection.peer
@@ -307,7 +333,7 @@ impl Transport {
             peer.active = Some(key);
         }
         if !peer.waiting.is_empty() {
-            self.connections[key].outbox.append(mem::take(&mut peer.waiting));
+            self.connections[key].link.lock().outbox.append(mem::take(&mut peer.waiting));
             self.to_write.push(key);
         }
     }
@@ -345,14 +371,21 @@ impl Transport {
     }
 
     fn register(&mut self, mut connection: Connection) -> io::Result<usize> {
-        connection.tls = match (&self.identity, connection.peer) {
+        let tls = match (&self.identity, connection.peer) {
             (Some(identity), Some(dialled)) => Some(Tls::dial(&identity.current(), dialled)?),
             (Some(identity), None) => Some(Tls::accept(&identity.current())?),
             (None, _) => None,
         };
+        connection.has_tls = tls.is_some();
+        connection.link.lock().tls = tls;
+        connection.link.lock().delayed = self.delay.as_ref().map(|_| DelayLine::default());
         let token = Token(self.connections.vacant_key());
         let interest = Interest::READABLE | Interest::WRITABLE;
-        self.registry.register(&mut connection.stream, token, interest)?;
+        self.registry.register(
+            &mut SourceFd(&connection.link.stream.as_raw_fd()),
+            token,
+            interest,
+        )?;
         self.chores_at = self.chores_at.min(connection.deadline().unwrap_or(NEVER));
         Ok(self.connections.insert(connection))
     }
@@ -367,7 +400,7 @@ impl Transport {
         match dialled {
             Some(Ok(key)) => {
                 peer.active = Some(key);
-                self.connections[key].outbox.append(mem::take(&mut peer.waiting));
+                self.connections[key].link.lock().outbox.append(mem::take(&mut peer.waiting));
             }
             Some(Err(error)) => {
                 tracing::debug!("cannot dial {to}: {error}");
@@ -380,7 +413,10 @@ impl Transport {
     }
 
     fn close(&mut self, now: Time, key: usize, ended: Ended) {
-        let Connection { peer, remote, heard_at, is_probe, .. } = self.connections.remove(key);
+        let Connection { peer, remote, heard_at, is_probe, link, .. } =
+            self.connections.remove(key);
+        // A writer may keep the socket open for a moment, while another connection gets its key.
+        _ = self.registry.deregister(&mut SourceFd(&link.stream.as_raw_fd()));
         if is_probe {
             self.probe_ended(now, key);
         }
@@ -440,4 +476,10 @@ impl Transport {
             tracing::warn!("{complaint}");
         }
     }
+}
+
+/// Gives the bytes that were added, unless the item was dropped.
+fn push(outbox: &mut Outbox, item: &Item) -> Option<usize> {
+    let before = outbox.unsent_bytes();
+    outbox.push(item).then(|| outbox.unsent_bytes() - before)
 }

@@ -59,7 +59,7 @@ impl Transport {
         for (key, connection) in
             self.connections.iter_mut().filter(|(_, it)| it.check == Check::Passed)
         {
-            match connection.outbox.push(&news) {
+            match connection.push(&news) {
                 true => self.to_write.push(key),
                 false => clogged.push(key),
             }

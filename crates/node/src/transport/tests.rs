@@ -78,7 +78,11 @@ impl End {
 
 /// A cluster whose first `N` nodes have listeners. The second is known by a host name.
 fn cluster<const N: usize>() -> (ClusterFile, [net::TcpListener; N]) {
-    let mut cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
+    cluster_of(1)
+}
+
+fn cluster_of<const N: usize>(partitions: u16) -> (ClusterFile, [net::TcpListener; N]) {
+    let mut cluster = ClusterFile::local(Topology { partitions, lanes: 1 }, 7000).unwrap();
     let listeners = std::array::from_fn(|index| {
         let listener = address::listen_anywhere();
         let host = if index == 1 { "localhost" } else { "127.0.0.1" };
@@ -208,6 +212,43 @@ fn certs(cluster: &ClusterFile) -> (Certs, tempfile::TempDir) {
     let certs = Certs(folder.path().into());
     certs.issue(cluster, &[]).unwrap();
     (certs, folder)
+}
+
+#[test]
+fn writers_keep_each_peers_messages_in_order_and_finish_the_last_turn() {
+    const PEERS: usize = 17;
+    const ROUNDS: u8 = 100;
+    for has_tls in [false, true] {
+        let (cluster, listeners) = cluster_of::<{ PEERS + 1 }>(5);
+        let (certs, _folder) = certs(&cluster);
+        let mut ends = listeners.into_iter().enumerate().map(|(index, listener)| {
+            let end = End::new(&cluster, index, listener);
+            if has_tls { end.certified(&certs, index) } else { end }
+        });
+        let (mut a, mut peers) = (ends.next().unwrap(), Vec::from_iter(ends));
+        a.transport.writers = Writers::new(8);
+        // The large ones do not fit in a socket's buffer.
+        let note_of = |round| note(round, if round % 50 == 9 { 3 << 20 } else { 100 });
+        let broadcast = |a: &mut End, round| {
+            let messages = cluster.nodes[1..].iter().map(|node| (node.name, note_of(round)));
+            a.transport.send(a.reactor.now(), messages);
+        };
+        for round in 0..ROUNDS {
+            broadcast(&mut a, round);
+            for peer in peers.iter_mut().filter(|_| round % 20 == 19) {
+                turn_until(&mut a, peer, |_, peer| peer.heard.len() > round.into());
+            }
+        }
+        broadcast(&mut a, ROUNDS);
+        drop(a);
+        let started = Instant::now();
+        for peer in &mut peers {
+            while peer.heard.len() <= ROUNDS.into() && started.elapsed() < TIMEOUT {
+                peer.turn();
+            }
+            assert!(peer.heard.iter().cloned().eq((0..=ROUNDS).map(note_of)));
+        }
+    }
 }
 
 #[test]
