@@ -161,7 +161,7 @@ These are all the runs, on four cores of a busy machine. **None lost an acknowle
 | `0.1.0+9f59b05a` | 756611 | 100 s | 36,828, 2 | **failed:** added replicas exited four times. All else held |
 | | 414622 | as above | 38,512, 2 | passed |
 
-**An open defect.** A replica that a resize added does not come back on an empty folder, or on one from before its last claim to its name. `lockstep node` exits, saying that it has been replaced by the machine at its own address.
+**A defect, [since fixed](moves.md#joining).** A replica that a resize added does not come back on an empty folder, or on one from before its last claim to its name. `lockstep node` exits, saying that it has been replaced by the machine at its own address.
 `lockstep replace` brings it back. The script does that so as to check the rest, and still fails the run.
 
 **The script's mistakes.** Nobody else has yet checked these corrections, or the wait for killed nodes.

@@ -48,6 +48,10 @@ Half of the simulator's removed replicas keep their folders. Watermarks were jud
 
 Addresses are not in the configuration, which goes to every partition at each change. A new replica claims its name as a replacement does, which also fences an earlier machine of that name.
 
+**Wrong guess.** That a join is just a replacement. Its claim was only in its folder, so on an empty or old one the replica heard that it had been replaced by its own address, and stopped.
+Claiming again by itself would let a copy with the same host name fence its original. So the replica takes up the *same* claim, which leaves it where a founder on a lost disk is, and dial-back keeps copies out.
+A join's lot is a hash of its addresses, which tells it from a replacement at the same address. That one still stops its predecessor.
+
 Registrars cannot change, so those of a retired partition keep running. Changing them is a change of quorum that a sequencer on an old disk would not know of.
 
 ## The slot map

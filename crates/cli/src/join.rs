@@ -1,15 +1,16 @@
 //! `lockstep join`: starts a replica of a partition that `lockstep resize` is adding.
 //!
-//! The replica claims its name as a replacement does. So every node learns its address, and no cluster file changes.
+//! The replica claims its name as a replacement does. So every node learns its address, and no other machine's
+//! cluster file changes. Its own lists it, so that it knows its address even on an empty folder.
 
 use std::{fs, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use lockstep_client::Client;
+use lockstep_client::{Client, api::Node};
 use lockstep_membership::{founding::Founding, layout::Site};
 use lockstep_model::{NodeId, codec};
 use lockstep_node::{NodeOptions, claim_name, claimed_address};
-use lockstep_platform::{ClusterFile, NodeEntry};
+use lockstep_platform::{ClusterFile, NodeEntry, membership::Claim};
 
 use crate::{exit::Exit, node::Home, resize::read_config, shape::DEFAULT_PORT};
 
@@ -19,7 +20,8 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(clap::Args)]
 #[command(after_help = "\
 Run it on the new machine while `lockstep resize` waits. It fetches the cluster file into DIR, tells the
-cluster this machine's address, and runs the replica. Restart the replica with `lockstep node`.
+cluster this machine's address, and runs the replica. Restart the replica with `lockstep node`,
+or with the same command if the cluster file has been lost too.
 
 In a secure cluster, first run `lockstep certs --partitions N --host HOST`. Copy ca.pem, root.hash
 and the replica's certificate to DIR/certs, and set LOCKSTEP_CA and LOCKSTEP_TOKEN. The token must be an admin's.
@@ -52,22 +54,27 @@ pub struct Claims {
 pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Exit> {
     let NodeId::Replica(partition, _) = name else { bail!("only a replica can join") };
     let node = NodeEntry::at(name, &host, port.into()).map_err(anyhow::Error::msg)?;
-    let (mut file, config, claims) = crate::block_on(async {
+    let (file, config, claims, has_joined) = crate::block_on(async {
         let client = Client::connect(&endpoint).await?;
         let text = client.encoded_config().await?.cluster_file;
         let mut file = ClusterFile::of_text(&text).map_err(anyhow::Error::msg)?;
         file.founding = Some(founding_of(&client).await?);
-        Ok((file, read_config(&client).await?.0, Claims::ask(&client).await?))
+        let is_it = |it: &Node| it.name == name.to_string() && it.address == node.api;
+        let has_joined = client.cluster().nodes.iter().any(is_it);
+        Ok((file, read_config(&client).await?.0, Claims::ask(&client).await?, has_joined))
     })?;
     ensure!(
-        config.is_joining(partition),
+        config.is_joining(partition) || has_joined,
         "partition {partition} is not joining. To add it, run `lockstep resize` first. To restart \
          {name} use `lockstep node`, and to move it here use `lockstep replace`"
     );
     let path = home.cluster_path();
+    path.parent().map(fs::create_dir_all).transpose()?;
+    // Several nodes of one machine may join at once.
+    let lock = fs::File::create(path.with_extension("lock"))
+        .and_then(|lock| lock.lock().map(|()| lock))
+        .with_context(|| format!("cannot write beside {}", path.display()))?;
     if !path.exists() {
-        file.resized_to = Some(config.topology().partitions);
-        path.parent().map(fs::create_dir_all).transpose()?;
         file.save(&path)?;
     }
     let own = home.cluster_file()?;
@@ -76,9 +83,13 @@ pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Ex
         "{} is another cluster's",
         path.display()
     );
-    let options = NodeOptions { is_joining: true, ..home.options(name) };
-    claims.claim(&own, &options, node)?;
-    home.serve(&own, &options)
+    let options = NodeOptions { is_joining: config.is_joining(partition), ..home.options(name) };
+    if options.is_joining {
+        claims.claim(&own, &options, node.clone())?;
+    }
+    ClusterFile::list(&path, &node, config.topology().partitions)?;
+    drop(lock);
+    home.serve(&home.cluster_file()?, &options)
 }
 
 /// A node that was started before `lockstep init` has read its cluster file without the pin.
@@ -106,7 +117,7 @@ impl Claims {
         let earlier = counts.copied().max().unwrap_or(0);
         if claimed_address(file, options)?.is_none_or(|(at, number)| at != node || number < earlier)
         {
-            claim_name(file, options, node, (self.site, earlier))?;
+            claim_name(file, options, node, Claim { site: self.site, earlier, is_join: true })?;
         }
         Ok(())
     }

@@ -13,7 +13,10 @@ use lockstep_client::{
 use lockstep_membership::layout::Site;
 use lockstep_model::{NodeId, Topology, Zone};
 use lockstep_node::{NodeError, NodeOptions, claim_name, claimed_address};
-use lockstep_platform::{ClusterFile, NodeEntry, membership::HIDDEN_ADDRESS};
+use lockstep_platform::{
+    ClusterFile, NodeEntry,
+    membership::{Claim, HIDDEN_ADDRESS},
+};
 
 use crate::{
     exit::Exit,
@@ -88,8 +91,8 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         _ => false,
     };
     if !is_restart {
-        let predecessor = crate::block_on(await_replaceable(&file, name, accept_data_loss))?;
-        claim_name(&file, &options, node, predecessor)?;
+        let claim = crate::block_on(await_replaceable(&file, name, accept_data_loss))?;
+        claim_name(&file, &options, node, claim)?;
     }
     home.serve(&file, &options)
 }
@@ -121,13 +124,13 @@ async fn replacements_of(client: &Client, node: &Node) -> anyhow::Result<u32> {
     counts.max().context("no node answers")
 }
 
-/// Waits until the node may be replaced, and returns its site and how often it has been replaced
-/// before. Fails as soon as the node answers, which saves a healthy node from a slip of the hand.
+/// Waits until the node may be replaced, and returns the claim to make.
+/// Fails as soon as the node answers, which saves a healthy node from a slip of the hand.
 async fn await_replaceable(
     file: &ClusterFile,
     name: NodeId,
     accept_data_loss: bool,
-) -> anyhow::Result<(Site, u32)> {
+) -> anyhow::Result<Claim> {
     let client = connect(file).await?;
     check_pin(&client, file).await?;
     let (mut explained, mut alone_since) = (None, None);
@@ -149,7 +152,8 @@ async fn await_replaceable(
             .or_else(|| lone_sibling_risk(name, status_of, &mut alone_since));
         let Some(risk) = risk.filter(|_| !accept_data_loss) else {
             let site = site_to_join(&client, file, name).await?;
-            return Ok((site, replacements_of(&client, node).await?));
+            let earlier = replacements_of(&client, node).await?;
+            return Ok(Claim { site, earlier, is_join: false });
         };
         if explained.replace(risk.clone()).as_ref() != Some(&risk) {
             note(format_args!(

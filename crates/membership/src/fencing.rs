@@ -22,6 +22,9 @@
 //! The driver must deliver each connection's items in order and without gaps, as TCP does. If it
 //! cannot queue the news on a connection, it must close that connection.
 //!
+//! A node that a resize adds claims its name too, to make its address known. It must be able to restart on an
+//! empty or old folder as a founder does, so its claim belongs to its address ([`Fence::resume`]).
+//!
 //! # The invariant
 //!
 //! Nothing that the old process did follows from anything that the new one did. Any chain of
@@ -131,6 +134,13 @@ impl<Node: Named> Fence<Node> {
         let number = earlier.max(self.incarnation_of(self.me).number).saturating_add(1);
         self.mine = Incarnation { number, lot };
         self.learn(vec![Replacement { incarnation: self.mine, node }]);
+    }
+
+    /// Takes up the latest claim to this machine's name, if `is_own` says that this machine made it and its
+    /// folder has forgotten. It fences nobody. Says whether it did, in which case every peer must be greeted anew.
+    pub fn resume(&mut self, is_own: impl FnOnce(&Replacement<Node>) -> bool) -> bool {
+        let later = self.latest.get(&self.me).filter(|it| it.incarnation > self.mine);
+        later.filter(|it| is_own(it)).inspect(|it| self.mine = it.incarnation).is_some()
     }
 
     /// Takes in a peer's news. [`Fence::take_duty`] must follow.

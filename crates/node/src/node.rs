@@ -11,10 +11,7 @@ use std::{
     time::{Instant, SystemTime},
 };
 
-use lockstep_membership::{
-    founding::{Charter, Founding, Ticket},
-    layout::Site,
-};
+use lockstep_membership::founding::{Charter, Founding, Ticket};
 use lockstep_model::{NodeId, store::Fault};
 use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
@@ -30,7 +27,7 @@ use crate::{
 use lockstep_frontend::{Commands, Frontend, History, LeaderHint, LogClock, Server, Shape};
 use lockstep_platform::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
-    membership::{Membership, MembershipError, Replacements},
+    membership::{Claim, Membership, MembershipError, Replacements},
     reactor::Reactor,
     security::{self, Gossip, Keyring, LiveIdentity},
 };
@@ -275,25 +272,21 @@ fn protect(
     Ok(None)
 }
 
-/// Makes the folder the home of its node, at the addresses in `node`, in place of a machine at
-/// `site` that has had `earlier` predecessors. The cluster hears of it once [`run_node`] is called. Any log in the
+/// Makes the folder the home of its node, at the addresses in `node`.
+/// The cluster hears of it once [`run_node`] is called. Any log in the
 /// folder is an earlier incarnation's from then on, and is not trusted.
 pub fn claim_name(
     cluster: &ClusterFile,
     options: &NodeOptions,
     node: NodeEntry,
-    (site, earlier): (Site, u32),
+    claim: Claim,
 ) -> Result<(), NodeError> {
     // A claim stops the old machine for good, so it is made only by a node that can start.
     let ports = listen(&local_addresses(&node, options.listen))?;
     protect(options, ports.each_ref())?;
     check_host(options, &node)?;
     let _lock = Folder::open(&options.folder, &identity(cluster, options.name))?;
-    Ok(Membership::load(&options.folder, options.name)?.claim(
-        node,
-        (site, earlier),
-        &cluster.nodes,
-    )?)
+    Ok(Membership::load(&options.folder, options.name)?.claim(node, claim, &cluster.nodes)?)
 }
 
 /// No cluster file names a replacement's host, so a certificate can easily lack it.

@@ -222,14 +222,41 @@ impl ClusterFile {
         format!("founding = \"{founding}\"")
     }
 
-    /// Pins `founding` in the file at `path`, in place of any earlier pin. Keeps the file's comments,
-    /// its mode and any link to it.
+    /// Pins `founding` in the file at `path`, in place of any earlier pin.
     pub fn pin(path: &Path, founding: Founding) -> Result<(), ClusterFileError> {
+        ClusterFile::edit(path, |document| {
+            document["founding"] = toml_edit::value(founding.to_string());
+        })
+    }
+
+    /// Lists a node that a resize to `partitions` adds, in place of any that had its name or one of its addresses.
+    pub fn list(path: &Path, node: &NodeEntry, partitions: u16) -> Result<(), ClusterFileError> {
+        let name = node.name.to_string();
+        let fields = [("name", &*name), ("api", &node.api), ("peer", &node.peer)];
+        let is_taken = |item: &toml_edit::Item| fields.iter().any(|it| item.as_str() == Some(it.1));
+        ClusterFile::edit(path, |document| {
+            let listed = std::mem::take(&mut document["node"]);
+            let mut nodes = listed.into_array_of_tables().unwrap_or_default();
+            nodes.retain(|other| !other.iter().any(|(_, item)| is_taken(item)));
+            nodes.push(fields.into_iter().collect());
+            document["node"] = nodes.into();
+            document["resized_to"] = toml_edit::value(i64::from(partitions));
+        })
+    }
+
+    /// Keeps the file's comments, its mode and any link to it. A valid file stays valid.
+    fn edit(
+        path: &Path,
+        change: impl FnOnce(&mut toml_edit::DocumentMut),
+    ) -> Result<(), ClusterFileError> {
         let write = || {
             let path = fs::canonicalize(path)?;
             let text = text::decode(&fs::read(&path)?)?;
             let mut document: toml_edit::DocumentMut = text.parse().map_err(io::Error::other)?;
-            document["founding"] = toml_edit::value(founding.to_string());
+            change(&mut document);
+            if ClusterFile::of_text(&text).is_ok() {
+                ClusterFile::of_text(&document.to_string()).map_err(io::Error::other)?;
+            }
             // Several commands may write the same pin at once.
             let (old, draft) = (fs::metadata(&path)?, format!("{:x}.tmp", crate::entropy()));
             files::replace(&path, &draft, old.mode(), document.to_string().as_bytes())?;

@@ -23,7 +23,7 @@ use lockstep_membership::{
     layout::{Layout, Located, PartlyMoved, Site},
 };
 pub use lockstep_model::Incarnation;
-use lockstep_model::{NodeId, store::Fault};
+use lockstep_model::{Digest, NodeId, store::Fault};
 use lockstep_storage::{files::disk_fault, sealed};
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +76,21 @@ impl Located for NodeEntry {
     fn api_address(&self) -> &str {
         &self.api
     }
+}
+
+/// A folder's claim to its name.
+#[derive(Clone, Copy, Default)]
+pub struct Claim {
+    pub site: Site,
+    /// How often the name has been claimed before.
+    pub earlier: u32,
+    /// Whether a resize is adding the node. Any folder at the same addresses may then take the claim up.
+    pub is_join: bool,
+}
+
+/// The lot of a join follows from its addresses, so that whoever runs there can recognise the claim.
+fn lot_of_join(node: &NodeEntry) -> u32 {
+    Digest::of(&[node.api.as_bytes(), node.peer.as_bytes()]).short() as u32
 }
 
 /// Why a peer does not take this node for the holder of its name.
@@ -197,6 +212,8 @@ pub struct Membership {
     place: Option<(Layout, DialBack)>,
     /// What the file holds, unless it needs mending, so that an ordinary start need not write it.
     stored_layout: Option<Layout>,
+    /// Where this process runs, once it has taken in its cluster file.
+    here: Option<NodeEntry>,
     process: u64,
     path: PathBuf,
 }
@@ -214,6 +231,8 @@ pub struct Announcement {
     pub news: Vec<Replacement>,
     /// The nodes that have new addresses.
     pub moved: Vec<NodeEntry>,
+    /// Whether this node has taken up its own claim again, so that its greetings are out of date.
+    pub has_resumed: bool,
 }
 
 impl Membership {
@@ -231,6 +250,7 @@ impl Membership {
             known: Replacements::default(),
             place: None,
             stored_layout: layout.clone().filter(|_| is_whole),
+            here: None,
             process: crate::entropy(),
             path,
         };
@@ -247,6 +267,8 @@ impl Membership {
                 MembershipError::PartlyMoved { name, was_at, stays }
             })?;
         }
+        let claimed = self.fence.replacement_of(name).map(|it| &it.node);
+        self.here = claimed.or(file.iter().find(|it| it.name == name)).cloned();
         self.set_layout(layout);
         Ok(())
     }
@@ -260,19 +282,19 @@ impl Membership {
         if self.layout() == self.stored_layout.as_ref() { Ok(()) } else { self.store() }
     }
 
-    /// Makes this folder the holder of its name in the cluster at `site`, at new addresses, after
-    /// `earlier` replacements.
+    /// Makes this folder the holder of its name, at new addresses.
     pub fn claim(
         &mut self,
         node: NodeEntry,
-        (site, earlier): (Site, u32),
+        Claim { site, earlier, is_join }: Claim,
         file: &[NodeEntry],
     ) -> Result<(), MembershipError> {
         let is_elsewhere = |it: &Membership| it.known.site().is_some_and(|own| !own.is_same(&site));
         if is_elsewhere(self) && (self.follow(file).is_err() || is_elsewhere(self)) {
             return Err(MembershipError::OtherSite);
         }
-        self.fence.claim(node, earlier, crate::entropy() as u32);
+        let lot = if is_join { lot_of_join(&node) } else { crate::entropy() as u32 };
+        self.fence.claim(node, earlier, lot);
         let layout = self.layout().cloned();
         let mut layout = layout.unwrap_or_else(|| Layout::new(site, &self.fence, file));
         layout.stay(&self.fence, file);
@@ -326,12 +348,15 @@ impl Membership {
     /// Makes what was learnt durable, and fails if this node must stop. It waits for the disk, but
     /// only once for each machine replaced.
     pub fn store_news(&mut self) -> Result<Option<Announcement>, MembershipError> {
+        let has_resumed = self.fence.resume(|Replacement { incarnation, node }| {
+            Some(node) == self.here.as_ref() && incarnation.lot == lot_of_join(node)
+        });
         let Some(Duty { then, .. }) = self.fence.take_duty() else { return Ok(None) };
         self.publish();
         self.store()?;
         match then {
             Then::Stop { successor } => Err(replaced_by(&successor)),
-            Then::Announce { news, moved } => Ok(Some(Announcement { news, moved })),
+            Then::Announce { news, moved } => Ok(Some(Announcement { news, moved, has_resumed })),
         }
     }
 

@@ -1,6 +1,6 @@
 //! `lockstep resize` and `lockstep join`, on running clusters.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fs};
 
 use rustix::process::Signal;
 
@@ -70,9 +70,53 @@ fn machines_join_with_one_address_and_a_killed_resize_resumes() {
     site.expect(0, "resize --partitions 2 --yes");
     assert_eq!((partitions(&site, ""), rows(&site)), (2, before));
     restarted.stop(Signal::KILL);
-    let _restarted = site.spawn("node --dir host-0 --name rep-1-0");
+    let restarted = site.spawn("node --dir host-0 --name rep-1-0");
     site.await_serving("rep-1-0");
     site.expect(0, "verify --timeout 120");
+    restarted.stop(Signal::KILL);
+
+    for (lost, line) in
+        [("host-0/rep-1-0", "node --dir host-0 --name rep-1-0"), ("host-0", &join(0))]
+    {
+        fs::remove_dir_all(site.path(lost)).unwrap();
+        let restarted = site.spawn(line);
+        site.await_serving("rep-1-0");
+        site.expect(0, "verify --timeout 120");
+        restarted.stop(Signal::KILL);
+    }
+}
+
+#[test]
+fn an_added_replica_catches_up_from_an_old_folder_and_from_an_empty_one_unless_it_is_replaced() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --partitions 1 --lanes 1 --port PORT");
+    let (folder, old) = (site.path("shop/rep-1-0"), site.path("old"));
+    let kill = || {
+        site.signal("rep-1-0", Signal::KILL);
+        eventually(|| site.has_ended("rep-1-0"));
+    };
+    site.expect(0, "resize --dir shop --partitions 2 --isolate a --yes");
+    kill();
+    fs::rename(&folder, &old).unwrap();
+    site.expect(0, "resize --dir shop --partitions 1 --yes");
+    site.expect(0, "put a 1");
+    site.expect(0, "resize --dir shop --partitions 2 --isolate a --yes");
+    kill();
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(&old, &folder).unwrap();
+    for _ in ["old", "empty"] {
+        let restarted = site.spawn("node --dir shop --name rep-1-0");
+        site.await_serving("rep-1-0");
+        site.expect(0, "verify --timeout 120");
+        restarted.stop(Signal::KILL);
+        fs::remove_dir_all(&folder).unwrap();
+    }
+
+    let successor =
+        site.spawn("replace rep-1-0 --host 127.0.0.1 --cluster shop/cluster.toml --dir E");
+    site.await_serving("rep-1-0");
+    successor.stop(Signal::KILL);
+    site.expect_error("node --dir shop --name rep-1-0", "has been replaced");
 }
 
 #[test]

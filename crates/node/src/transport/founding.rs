@@ -39,9 +39,9 @@ impl Transport {
     }
 
     /// Closes every connection, since each began with a hello that no longer holds.
-    fn greet_anew(&mut self, now: Time) {
+    pub(super) fn greet_anew(&mut self, now: Time) {
         for key in self.connections.iter().map(|(key, _)| key).collect::<Vec<_>>() {
-            self.close(now, key, io::Error::other("this node has joined a founding").into());
+            self.close(now, key, io::Error::other("its hello is out of date").into());
         }
         self.peers.clear();
     }

@@ -46,7 +46,7 @@ impl Transport {
 
     /// Stores what the membership record has just learnt, and tells everyone who is connected.
     pub(super) fn spread_news(&mut self, now: Time) -> Result<(), NodeError> {
-        let Some(Announcement { news, moved }) = self.membership.store_news()? else {
+        let Some(Announcement { news, moved, has_resumed }) = self.membership.store_news()? else {
             return Ok(());
         };
         for node in moved {
@@ -54,6 +54,9 @@ impl Transport {
             // Its connections stay open, so that the old machine hears too, but carry nothing more.
             self.peers.remove(&node.name);
             self.note_opinion(now, node.name, None);
+        }
+        if has_resumed {
+            self.greet_anew(now);
         }
         let (news, mut clogged) = (Item::Replacements(news), Vec::new());
         for (key, connection) in
