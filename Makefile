@@ -110,6 +110,7 @@ chaos: build checker model-check
 	bin/checker run --seed 5 --lanes 2 --partitions 2 --rounds 2
 	bin/checker run --seed 6 --lanes 1 --partitions 1
 	bin/checker run --seed 7 --lanes 3 --partitions 2
+	bin/checker run --seed 9 --lanes 2 --partitions 3 --rounds 2 --move-slots
 	bin/checker run --seed 8 --lanes 2 --partitions 3 --delay-ms 3 --require-contention --rounds 4 --faults stale-hints,stop-cadence-leader,lose-zone,storm
 	@$(MAKE) --no-print-directory mixes
 	@$(MAKE) --no-print-directory hostile SECONDS=180
