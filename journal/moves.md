@@ -30,7 +30,19 @@ So a page is the slots *as of* the step before. The source notes each write with
 **Wrong guess.** That writes could be noted when their task finishes. A task that installs a page writes in several attempts. In a replay, those rows were noted under the next task to finish, as writes of a later
 move of the same slots. Seed 65 found that, the only failure in the first 200.
 
-Records whose window has ended stay behind, so the target must not say that such an id never ran. It first raised its one time for evicted records, for all its slots. A look-up of an earlier epoch that was still
+## Records whose windows have ended
+
+Each replica evicts those when it needs the memory, so no page that holds them can be the same from all three. They were first left behind, and a late repeat got *unknown* after any move. That weakened a promise.
+
+| Option | Verdict |
+|---|---|
+| Agree in the log on the oldest record to move | A replica that replays the move may have evicted more already. Argued only |
+| The target fetches them outside the log | A replica that was down would never have them, and its *unknown* could be the first result. Argued only |
+| **A second part of the page, which replicas need not agree on** | Built. Copies are compared without it |
+
+They go newest first, so pages differ only once one replica has run out. Each states the range that it covers, and the target trusts only an unbroken one. Oldest first, one change of source in mid-move would have left a gap.
+
+Below that range the target must not say that an id never ran. It first raised its one time for evicted records, for all its slots. A look-up of an earlier epoch that was still
 queued then got *unknown* too, in about one seed of 300. The time is now kept for each set of adopted slots.
 
 ## Requests that were routed by the old map

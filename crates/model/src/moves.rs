@@ -22,8 +22,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BadChange, Config, Epoch, PartitionId, Slot, SlotSet,
-    slice::{LoanId, LoanNumber},
+    BadChange, Config, Epoch, PartitionId, Slot, SlotSet, codec,
+    message::fingerprint,
+    slice::{LoanId, LoanNumber, RowSet},
 };
 
 /// Each makes the configuration longer, and takes a part of its replicas' memory.
@@ -31,6 +32,9 @@ pub const MAX_MOVES: usize = 256;
 pub const MAX_MOVES_PER_PARTITION: usize = 4;
 /// Far less than the sent log's share of the smallest memory budget.
 pub const MAX_PAGE_BYTES: usize = 256 << 10;
+
+/// Of the pages among an epoch's loans.
+const FIRST_PLACE: u32 = 1 << 29;
 
 /// Moves are numbered in the order in which they began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -117,8 +121,18 @@ pub enum Next {
 impl MoveId {
     /// The name of the page that it sends in an epoch. No loan has such a number.
     pub fn page(self, epoch: Epoch) -> LoanId {
-        const FIRST_PLACE: u32 = 1 << 29;
         LoanId { epoch, loan: LoanNumber::new(FIRST_PLACE + self.0 % FIRST_PLACE, true) }
+    }
+}
+
+/// What all replicas' copies of an encoded row set have in common. That leaves out a page's second row, which
+/// holds records that each replica may have evicted.
+#[inline]
+pub fn fingerprint_of_copy(id: LoanId, row_set: &[u8]) -> u64 {
+    let is_page = id.loan >= MoveId(0).page(id.epoch).loan;
+    match is_page.then(|| codec::decode::<RowSet>(row_set).ok()?.rows.into_iter().next()?.1) {
+        Some(Some(page)) => fingerprint(&page),
+        _ => fingerprint(row_set),
     }
 }
 

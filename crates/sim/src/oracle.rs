@@ -3,10 +3,10 @@
 //! It knows nothing of slices, locks, loans, caches or checkpoints. Partitions appear only as the
 //! buckets in which it adds up hashes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_model::{
-    Blob, Env, Epoch, ExecResult, HashMap, LogTime, NodeId, PartitionId, Placement, Position, Seed,
+    Blob, Env, Epoch, ExecResult, HashMap, NodeId, PartitionId, Placement, Position, Seed,
     Settings, Slot, StateHash, Workspace,
     catalog::Catalog,
     codec, evaluate,
@@ -36,11 +36,10 @@ pub struct Oracle {
     record_bytes: Vec<usize>,
     slot_record_bytes: Vec<usize>,
     copying: Vec<Move>,
-    /// By slot: when it last moved, or else the time of the genesis.
-    adopted_at: Vec<LogTime>,
-    /// The look-ups and recalls that came after their id's window, each with the id's partition. It is
-    /// `None` if the window ended before the id's slot came there, which brings no such records.
-    late_asks: HashMap<(NodeId, u64, u64, u32), Option<PartitionId>>,
+    former_owners: BTreeSet<(Slot, PartitionId)>,
+    /// The look-ups and recalls that came after their id's window, each with the partitions that have owned the id.
+    /// It is `None` if the window ended before the genesis, which brings no such records.
+    late_asks: HashMap<(NodeId, u64, u64, u32), Option<Vec<PartitionId>>>,
     catalog: Catalog,
     /// Kept only for a world with backups.
     pub past: Option<Past>,
@@ -86,7 +85,7 @@ impl Oracle {
             placement,
             slot_record_bytes: vec![0; Slot::COUNT.into()],
             copying: Vec::new(),
-            adopted_at: vec![settings.genesis.time; Slot::COUNT.into()],
+            former_owners: BTreeSet::new(),
             format: settings.genesis.format,
             ids: IdRules::new(settings.clone()),
             settings,
@@ -125,9 +124,9 @@ impl Oracle {
     pub fn may_be_evicted(&self, envelope: (NodeId, u64, u64, u32)) -> bool {
         let memory = &self.settings.memory;
         let room = memory.closed_record_bytes.min(memory.record_bytes);
-        self.late_asks
-            .get(&envelope)
-            .is_some_and(|home| home.is_none_or(|home| self.record_bytes[home.index()] > room))
+        let was_full = |home: &PartitionId| self.record_bytes[home.index()] > room;
+        let homes = self.late_asks.get(&envelope);
+        homes.is_some_and(|homes| homes.as_ref().is_none_or(|it| it.iter().any(was_full)))
     }
 
     pub fn rows(&self) -> &BTreeMap<Blob, Blob> {
@@ -144,7 +143,7 @@ impl Oracle {
     }
 
     /// The hashes of rows go with their slots. Those of records stay where they were made.
-    fn follow(&mut self, placement: &Placement, time: LogTime) {
+    fn follow(&mut self, placement: &Placement) {
         if *placement == self.placement {
             return;
         }
@@ -160,7 +159,7 @@ impl Oracle {
             }
         }
         for slot in Slot::all().filter(|&slot| matches!(owners(slot), [old, new] if old != new)) {
-            self.adopted_at[usize::from(slot.0)] = time;
+            self.former_owners.insert((slot, self.placement.partition_of_slot(slot)));
         }
         self.placement = placement.clone();
     }
@@ -180,7 +179,7 @@ impl Oracle {
         let Contents { batches } = contents;
         if let Some(change) = &record.config_change {
             self.format = change.config.format;
-            self.follow(&change.config.placement, record.time);
+            self.follow(&change.config.placement);
             self.count_copied_records(&change.config.moves.active);
             // A number that is used again begins without the records that were made under it.
             for joining in
@@ -241,10 +240,12 @@ impl Oracle {
             if let (true, Op::LookUp | Op::Recall, Some(it)) =
                 (is_late, &txn.op, txn.read_write_set.request)
             {
-                let home = self.placement.partition_of_slot(it.slot);
-                let adopted_at = self.adopted_at[usize::from(it.slot.0)];
-                let is_inherited = self.ids.window(&txn).is_some_and(|it| it.1 < adopted_at.millis);
-                self.late_asks.insert(copy, (!is_inherited).then_some(home));
+                let slot = |partition| (it.slot, PartitionId(partition));
+                let former = self.former_owners.range(slot(0)..slot(u16::MAX)).map(|it| it.1);
+                let homes = former.chain([self.placement.partition_of_slot(it.slot)]).collect();
+                let genesis = self.settings.genesis.time;
+                let is_inherited = self.ids.window(&txn).is_some_and(|it| it.1 < genesis.millis);
+                self.late_asks.insert(copy, (!is_inherited).then_some(homes));
             }
             let binds_until = self.ids.binds_until(&txn, time);
             runs.push(Run {

@@ -1,5 +1,7 @@
 //! Stories about slots that move under load. The world checks every answer and hash against the oracle throughout.
 
+use std::time::Duration;
+
 use enum_map::EnumMap;
 use lockstep_model::{
     Event, LaneId, NodeId, PartitionId, Slot, Topology, Zone,
@@ -168,6 +170,30 @@ fn a_cluster_grows_and_shrinks_under_a_drop_and_old_ids_keep_their_answers() {
     }
     shop.run_while(|shop| !shop.open.is_empty());
     assert_eq!(shop.uncommitted, []);
+}
+
+#[test]
+fn dated_ids_whose_windows_have_ended_keep_their_answers_through_moves() {
+    let mut scenario = scenario(3);
+    (scenario.settings.request_ttl, scenario.settings.limit_divisor) = (Duration::from_secs(3), 64);
+    let mut shop = Shop::open(scenario);
+    let date = shop.world.log_time();
+    let claims =
+        Vec::from_iter((0..200).map(|n| shop.seal(Some(dated_id(b"{drop}", date, n)), &[STOCK])));
+    let first_answers = Vec::from_iter(claims[1..].iter().map(|txn| shop.ask(txn)));
+    shop.run_for(10 * SECOND, |_| {});
+    let expired = shop.ask(&claims[0]);
+    assert!(matches!(expired, Answer::Refused(_)), "{expired:?}");
+
+    let slot = Slot::of_key(STOCK.as_bytes());
+    for _ in 0..2 {
+        let target = PartitionId((shop.world.config().placement.partition_of_slot(slot).0 + 1) % 3);
+        shop.world.move_slots(GATEWAY, [slot].into_iter().collect(), target);
+        shop.run_while(|shop| shop.phase() != Some(Phase::Switched));
+        assert_eq!(shop.ask(&claims[0]), expired);
+        assert_eq!(Vec::from_iter(claims[1..].iter().map(|txn| shop.ask(txn))), first_answers);
+        shop.world.demand_end_of_moves();
+    }
 }
 
 #[test]

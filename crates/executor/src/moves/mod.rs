@@ -8,6 +8,9 @@
 //! - the next stretch of what has not been written since the move began. A job reads that from the store
 //!   (`reading`), and the notes undo whatever later writes have reached the store meanwhile.
 //!
+//! Once the copy is whole, further pages bring the records whose windows have ended. Those decide no outcome, and
+//! are the one part of a page in which replicas may differ.
+//!
 //! The target writes a page (`page`) into its own store like any rows. Rows of slots that a partition does not own
 //! are *foreign*: they count in their slots' sums, but in neither of the partition's hashes.
 //!
@@ -31,6 +34,7 @@ use lockstep_model::{
 };
 use notes::Notes;
 pub use page::Cursor;
+use page::RecordPlace;
 pub use reading::{Found, Reading};
 pub use seed::{Seed, SeedSearch};
 use serde::{Deserialize, Serialize};
@@ -62,7 +66,11 @@ pub struct Part {
     pub finished: Epoch,
     pub copied: Cursor,
     pub purged: Cursor,
-    /// How many pages have followed the one that made the copy whole.
+    /// Once the copy is whole: every record from this place on has been sent, or received.
+    records_from: RecordPlace,
+    /// At the source: whether that holds for all the records that it has.
+    pub has_sent_all: bool,
+    /// How many pages have followed since.
     pub catch_ups: u32,
     /// At the target: whether the whole copy has had the source's hash.
     pub is_proven: bool,

@@ -1,5 +1,7 @@
 //! What a source sends its target in one step.
 
+use std::ops::Range;
+
 use lockstep_model::{
     Blob, Digest, LogTime, Slot, StateHash, codec, slice::RowSet, txn::IdempotencyRecord,
 };
@@ -17,7 +19,22 @@ pub struct Page {
     pub cursor: Cursor,
     /// Of all the slots' rows at the source, as of the page's epoch.
     pub hash: StateHash,
+    /// It travels apart from the rest, since replicas need not agree on it.
+    #[serde(skip)]
+    pub ended: Option<Ended>,
 }
+
+/// Records whose windows have ended. Each replica evicts those when it needs the memory, the oldest first. So they
+/// are sent newest first, and replicas' pages differ only once one of them has run out.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ended {
+    pub items: Vec<Item>,
+    /// No record that the slots have ever had in this range is missing.
+    pub range: Range<RecordPlace>,
+}
+
+/// The last time at which a record counts, and its id.
+pub type RecordPlace = (LogTime, Digest);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Item {
@@ -36,6 +53,8 @@ pub enum Cursor {
     /// Records are in the order of the times until which they count, and then of their ids.
     AfterRecord(LogTime, Option<Digest>),
     End,
+    /// Only for a reading of [`Ended`] records, which goes backwards.
+    BeforeRecord(RecordPlace),
 }
 
 impl Item {
@@ -62,16 +81,15 @@ impl Item {
 }
 
 impl Page {
-    /// It travels as the value of one row.
+    /// It travels as the values of two rows. See [`lockstep_model::moves::fingerprint_of_copy`].
     pub fn to_row_set(&self) -> RowSet {
-        RowSet {
-            rows: vec![(Blob::default(), Some(codec::encode_blob(self)))],
-            ..RowSet::default()
-        }
+        let values = [Some(codec::encode_blob(self)), self.ended.as_ref().map(codec::encode_blob)];
+        RowSet { rows: values.map(|value| (Blob::default(), value)).into(), ..RowSet::default() }
     }
 
     pub fn of_rows(rows: &[lockstep_model::Change]) -> Page {
-        let encoded = rows[0].1.as_ref().expect("the row holds a page");
-        codec::decode(encoded).expect("a replica encoded this")
+        const ENCODED: &str = "a replica encoded this";
+        let ended = rows[1].1.as_ref().map(|it| codec::decode(it).expect(ENCODED));
+        Page { ended, ..codec::decode(rows[0].1.as_ref().expect(ENCODED)).expect(ENCODED) }
     }
 }

@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
     Digest, Epoch, LogTime, Slot, SlotSet, codec,
-    store::{Fault, View},
+    store::{Direction, Fault, View},
     txn::IdempotencyRecord,
 };
 
-use super::page::{Cursor, Item};
+use super::page::{Cursor, Item, RecordPlace};
 use crate::{
     bulk::read_slot,
     state::{
@@ -75,6 +75,10 @@ impl Reading {
             bytes: 0,
             max_bytes: self.max_bytes,
         };
+        if let Cursor::BeforeRecord(end) = self.from {
+            self.ended_records(view, end, &mut found)?;
+            return Ok(found);
+        }
         for part in [Reading::rows, Reading::receipts, Reading::records] {
             if !found.is_full() {
                 part(self, view, &mut found)?;
@@ -138,14 +142,51 @@ impl Reading {
         let end = after.0 + (record_life / RECORD_STEPS).max(MIN_RECORD_SPAN);
         let end = Some(end).filter(|&end| end < began.1 + record_life);
         let to = end.map_or(layout::BUILDS.into(), |end| layout::chunk_key(end, 0));
+        let keys = (&layout::chunk_key(after.0, 0)[..], &to[..]);
+        let is_wanted = |(until, id)| (until, Some(id)) > after;
+        self.scan_records(view, Direction::Ascending, keys, is_wanted, found)?;
+        if !found.is_full() {
+            found.end = end.map_or(Cursor::End, |end| Cursor::AfterRecord(end, None));
+        }
+        Ok(())
+    }
 
+    fn ended_records(
+        &self,
+        view: &dyn View,
+        end: RecordPlace,
+        found: &mut Found,
+    ) -> Result<(), Fault> {
+        let to = layout::chunk_key(end.0 + Duration::from_millis(1), 0);
+        self.scan_records(
+            view,
+            Direction::Descending,
+            (layout::RECORDS, &to),
+            |it| it < end,
+            found,
+        )?;
+        found.end = Cursor::BeforeRecord(match found.end {
+            Cursor::AfterRecord(until, Some(id)) if found.is_full() => (until, id),
+            _ => RecordPlace::default(),
+        });
+        Ok(())
+    }
+
+    /// Adds the slots' records from before the move began, until there is no more room.
+    fn scan_records(
+        &self,
+        view: &dyn View,
+        direction: Direction,
+        (from, to): (&[u8], &[u8]),
+        is_wanted: impl Fn(RecordPlace) -> bool,
+        found: &mut Found,
+    ) -> Result<(), Fault> {
+        let (began, _) = self.ids.as_ref().expect("a purge reads no records").began;
         // Replicas store the records of one time in different orders, so all of those must be read.
-        let (mut records, mut bytes) = (BTreeMap::<(LogTime, _), _>::new(), 0);
-        Checked(view).scan(&layout::chunk_key(after.0, 0), &to, &mut |key, chunk| {
+        let (mut records, mut bytes, mut last) = (BTreeMap::new(), 0, None);
+        Checked(view).scan_in(direction, from, to, &mut |key, chunk| {
             let until = layout::chunk_expiry(key).expect("the key of a chunk");
-            if bytes >= found.room()
-                && records.keys().next_back().is_some_and(|last| last.0 < until)
-            {
+            if last.replace(until) != Some(until) && bytes >= found.room() {
                 return false;
             }
             for encoded in
@@ -153,8 +194,10 @@ impl Reading {
             {
                 let record: IdempotencyRecord =
                     codec::decode(encoded).expect("it passed its checksum");
-                let place = (until, Some(record.id));
-                if record.position.epoch < began.0 && place > after && !records.contains_key(&place)
+                let place = (until, record.id);
+                if record.position.epoch < began
+                    && is_wanted(place)
+                    && !records.contains_key(&place)
                 {
                     bytes += Item::Record(record.clone(), Kept::Until(until)).bytes();
                     records.insert(place, record);
@@ -162,13 +205,13 @@ impl Reading {
             }
             true
         })?;
-        for ((until, _), record) in records {
+        let mut next = || match direction {
+            Direction::Ascending => records.pop_first(),
+            Direction::Descending => records.pop_last(),
+        };
+        while let Some(((until, _), record)) = next().filter(|_| !found.is_full()) {
             found.push(Item::Record(read_whole(view, record)?, Kept::Until(until)));
-            if found.is_full() {
-                return Ok(());
-            }
         }
-        found.end = end.map_or(Cursor::End, |end| Cursor::AfterRecord(end, None));
         Ok(())
     }
 }

@@ -4,16 +4,16 @@
 //! in the cache at once. That is safe because they write only foreign rows and records, and doing so twice, after a
 //! restart, gives the same result.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Allowance, Counters, Epoch, Event, PartitionId, Settings, SlotSet, StateHash, moves::Move,
-    tuning::ExecutorTuning,
+    Allowance, Counters, Digest, Epoch, Event, PartitionId, Settings, SlotSet, StateHash,
+    moves::Move, tuning::ExecutorTuning,
 };
 
 use super::{
     Action, MoveTask, Moving, Part,
-    page::{Cursor, Item, Page},
+    page::{Cursor, Ended, Item, Page, RecordPlace},
     reading::{Found, Reading, WantedIds},
 };
 use crate::{
@@ -46,6 +46,8 @@ pub struct Progress {
     rereads: u32,
     /// What is left to apply, and then the cursor and the hash that the slots should have.
     applying: Option<(VecDeque<Item>, Cursor, StateHash)>,
+    /// The place from which the target has every record, once it has applied those.
+    records_from: RecordPlace,
     /// Whether the slots' hash has shown that a stored row may be damaged.
     pub is_suspect: bool,
 }
@@ -109,7 +111,9 @@ impl Part {
                 if !self.is_proven {
                     return Err(Pending::BetterPage);
                 }
-                site.state.records.forget_before(&of.slots, site.as_of.time);
+                let (until, id) = self.records_from;
+                let whole_from = until + Duration::from_millis((id != Digest::default()).into());
+                site.state.records.forget_before(&of.slots, whole_from);
                 site.counters.add(Event::SlotsAdopted, of.slots.len());
             }
             Action::Forget => self.notes = None,
@@ -130,16 +134,19 @@ impl Part {
         if !site.exchange.has_room_for_page(site.epoch) {
             return Err(Pending::SentLogRoom);
         }
-        self.catch_ups += u32::from(self.copied == Cursor::End);
-        let mut items = Vec::new();
+        self.catch_ups += u32::from(self.has_sent_all);
+        let (mut items, mut ended, is_handover) = (Vec::new(), None, as_of == site.epoch);
         if self.copied != Cursor::End {
             (items, self.copied) = self.next_stretch(of, as_of, max_bytes, site)?;
+            self.records_from = (site.as_of.time, Digest::default());
+        } else if !self.has_sent_all && !is_handover {
+            ended = Some(self.next_ended(of, site)?);
         }
         let notes = self.notes.as_mut().expect("a source has notes");
         items.extend(notes.take_before(as_of, &self.copied));
         let mut hash = hash_of(&of.slots, site.state);
         hash -= notes.unsent_hash(&site.settings.hash_key);
-        let page = Page { items, cursor: self.copied.clone(), hash }.to_row_set();
+        let page = Page { items, cursor: self.copied.clone(), hash, ended }.to_row_set();
         site.exchange.send_page(of.target, of.id.page(site.epoch), &page, site.outgoing);
         site.counters.count(Event::MovePageSent);
         Ok(())
@@ -172,21 +179,48 @@ impl Part {
             site.counters.count(Event::MovePageRereadLonger);
             site.progress.rereads += 1;
         }
+        let max_bytes = (max_bytes / 8).saturating_mul(9 << site.progress.rereads);
+        self.read(of, self.copied.clone(), max_bytes, site)
+    }
+
+    fn next_ended(&mut self, of: &Move, site: &mut Site) -> Result<Ended, Pending> {
+        let end = self.records_from;
+        let Some(Found { items, end: Cursor::BeforeRecord(read), .. }) = site.progress.found.take()
+        else {
+            return self.read(of, Cursor::BeforeRecord(end), of.page_bytes, site);
+        };
+        let kept = (site.state.records.forgotten_before(&of.slots), Digest::default());
+        (self.records_from, self.has_sent_all) = (read.max(kept).min(end), read <= kept);
+        Ok(Ended { items, range: self.records_from..end })
+    }
+
+    fn read<T>(
+        &self,
+        of: &Move,
+        from: Cursor,
+        max_bytes: usize,
+        site: &Site,
+    ) -> Result<T, Pending> {
         site.need_stored(self.began.0)?;
         let record_life = site.settings.record_life();
-        Err(Pending::Read(Reading {
-            slots: of.slots.clone(),
-            from: self.copied.clone(),
-            max_bytes: (max_bytes / 8).saturating_mul(9 << site.progress.rereads),
-            ids: Some(WantedIds { began: self.began, counting: site.as_of, record_life }),
-        }))
+        let ids = Some(WantedIds { began: self.began, counting: site.as_of, record_life });
+        Err(Pending::Read(Reading { slots: of.slots.clone(), from, max_bytes, ids }))
     }
 
     fn receive(&mut self, of: &Move, site: &mut Site) -> Result<(), Pending> {
         let id = of.id.page(site.epoch);
         let arrived = site.exchange.inbox.get(id).ok_or(Pending::Page)?;
         site.progress.applying.get_or_insert_with(|| {
-            let Page { items, cursor, hash } = Page::of_rows(arrived.rows());
+            let Page { mut items, cursor, hash, ended } = Page::of_rows(arrived.rows());
+            site.progress.records_from = match &ended {
+                _ if self.copied != Cursor::End => (site.as_of.time, Digest::default()),
+                // The last page may have been another replica's, which had evicted more.
+                Some(it) if it.range.end >= self.records_from => {
+                    it.range.start.min(self.records_from)
+                }
+                _ => self.records_from,
+            };
+            items.extend(ended.into_iter().flat_map(|it| it.items));
             (items.into(), cursor, hash)
         });
         let (cursor, hash) = site.apply(|item, state, counters| match item {
@@ -203,7 +237,7 @@ impl Part {
         })?;
         site.exchange.inbox.remove(id);
         self.is_proven = cursor == Cursor::End && hash == hash_of(&of.slots, site.state);
-        self.copied = cursor;
+        (self.copied, self.records_from) = (cursor, site.progress.records_from);
         Ok(())
     }
 

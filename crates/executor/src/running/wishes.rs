@@ -130,7 +130,7 @@ impl Running {
             }
             None => {
                 let is_short = part.unsent_bytes() <= of.page_bytes;
-                part.copied == Cursor::End && (is_short || part.catch_ups >= MAX_CATCH_UPS)
+                part.has_sent_all && (is_short || part.catch_ups >= MAX_CATCH_UPS)
             }
         };
         Some(if is_done { Next::Advance } else { Next::Step })

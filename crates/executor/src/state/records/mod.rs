@@ -67,7 +67,7 @@ pub struct RecordTotals {
     pub retired: StateHash,
     /// A dated id whose window ends before this may have run, though it has no record.
     pub forgotten_before: LogTime,
-    /// The same for the ids of some slots, which a move has brought at that time. No slot is here twice.
+    /// The same for the ids of some slots, of which a former owner has evicted more. No slot is here twice.
     pub adopted: Vec<(SlotSet, LogTime)>,
     pub receipts: ReceiptTotals,
 }
@@ -250,13 +250,19 @@ impl Records {
         }
     }
 
-    /// To be called when slots arrive at `time`. They bring no record that had stopped counting by then.
+    /// No record of these slots has been dropped that counts until this time or later.
+    pub fn forgotten_before(&self, slots: &SlotSet) -> LogTime {
+        let adopted = self.adopted.iter().filter(|(adopted, _)| slots.overlaps(adopted));
+        adopted.map(|(_, time)| *time).fold(self.buckets.forgotten_before, LogTime::max)
+    }
+
+    /// To be called when slots arrive that may lack records which stop counting before `time`.
     pub fn forget_before(&mut self, slots: &SlotSet, time: LogTime) {
         for (earlier, _) in self.adopted.iter_mut().filter(|(earlier, _)| slots.overlaps(earlier)) {
             *earlier = earlier.iter().filter(|&slot| !slots.contains(slot)).collect();
         }
-        self.adopted.retain(|(slots, at)| !slots.is_empty() && *at > self.buckets.forgotten_before);
         self.adopted.push((slots.clone(), time));
+        self.adopted.retain(|(slots, at)| !slots.is_empty() && *at > self.buckets.forgotten_before);
     }
 
     /// Whether a record that has [no slot](IdempotencyRecord::NO_SLOT), and so cannot move, still counts.
