@@ -1,7 +1,7 @@
 //! The formats that a node's folder may hold, as its identity file states them.
 //!
-//! A build opens a folder only if it speaks all of them. An upgrade from 15 to 16 takes the stamp through `15`,
-//! `15-16` and `16`.
+//! A build opens a folder only if it speaks all of them. An upgrade from 16 to 17 takes the stamp through `16`,
+//! `16-17` and `17`.
 //!
 //! Invariant: a format is in the durable stamp before the node promises to speak it.
 

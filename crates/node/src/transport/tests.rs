@@ -439,7 +439,7 @@ fn a_change_to_what_surrounds_the_messages_comes_with_a_new_version() {
     let mut hello = Hello::new(&cluster::<0>().0, name).addressed_to(name, Some(greeting), false);
     hello.founding = "0".parse().ok();
     lockstep_model::assert_formats!(
-        (15, "6a5969ae6b60575e"),
+        (16, "6a5969ae6b60575e"),
         [NodeId],
         hello,
         Item::NotAtYourAddress,

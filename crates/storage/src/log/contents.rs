@@ -92,5 +92,5 @@ impl Contents {
 
 impl Opening {
     /// The format that last changed the layout of a segment. Later formats go on writing this number.
-    pub const LAYOUT: u32 = 15;
+    pub const LAYOUT: u32 = 16;
 }
