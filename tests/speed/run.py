@@ -23,8 +23,9 @@ class Load:
     """Flags of `lockstep bench`."""
     limits: dict[str, float]
     """For `cpu`, in CPU-seconds a million commits, and for a class's p99, in ms.
-    `worst s` is the highest p99 of any class in any second. For a replica:
-    `busy %` in its worst minute, `disk GB` at its peak, and `serves s` after a restart."""
+    `worst s` is the highest p99 of any class in any second, and `worst m` in any minute.
+    For a replica: `busy %` in its worst minute, `disk GB` at its peak, and `serves s` after
+    a restart."""
     seconds: int = 30
 
 
@@ -45,7 +46,7 @@ LOADS = {
     "whole-machine": Load(
         "--partitions 6 --lanes 2 --up=--cache-mb=2048",
         "--players 1200000 --warmup 20 --rate 400000",
-        {"trade": 25},
+        {"worst m": 25},
         seconds=720,
     ),
 }
@@ -107,6 +108,9 @@ def measure(load: Load, program: Path, more: list[str]) -> dict[str, float]:
     classes = {name: it for name, it in report["classes"].items() if it["sent"]}
     figures = {name: float(it["p99_ms"]) for name, it in classes.items()}
     figures["worst s"] = max(float(it["worst_second_p99_ms"]) for it in classes.values())
+    # An older program does not say.
+    minutes = (float(it.get("worst_minute_p99_ms", NEVER)) for it in classes.values())
+    figures["worst m"] = max(minutes)
     figures |= report.get("usage", {})
     figures["serves s"] = max((it or NEVER for it in report["served_after_s"]), default=0)
     sent, failed = (sum(it[field] for it in classes.values()) for field in ("sent", "failed"))

@@ -100,6 +100,7 @@ pub(crate) struct ClassReport {
     #[serde(flatten)]
     refusals: Refusals,
     worst_second_p99_ms: f64,
+    worst_minute_p99_ms: f64,
     worst_partition_p99_ms: f64,
     worst_partition_second_p99_ms: f64,
     crossed: u64,
@@ -184,6 +185,7 @@ pub(crate) fn classes(
             all: summary(&class.all),
             refusals: refusals(&total(&class.refusals)),
             worst_second_p99_ms: worst_p99_ms(&class.seconds),
+            worst_minute_p99_ms: worst_p99_ms(&Vec::from_iter(class.seconds.chunks(60).map(total))),
             worst_partition_p99_ms: worst_p99_ms(&class.partitions),
             worst_partition_second_p99_ms: worst_cells.fold(0.0, f64::max),
             crossed: class.crossed,
