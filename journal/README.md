@@ -11,6 +11,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [ranges](ranges.md) | pages of a prefix; what a shared loan must hold; deleted rows at the front |
 | [timers](timers.md) | rows in 16 queues, keys that do not depend on the time, and reads without locks |
 | [request ids](request-ids.md) | dated ids and receipts, in place of records that age |
+| [records on disk](records-on-disk.md) | keeping only an index of dated ids in memory |
 | [procedure runtime](procedure-runtime.md) | a WebAssembly sandbox with nothing to restore (its choice of engine is superseded by compiled procedures) |
 | [storage](storage.md) | checkpoints by ingestion, and why the log is our own |
 | [our own tables](own-tables.md) | the store that replaced RocksDB: tiered merges, a witness for each block, and runs with 10 GB |

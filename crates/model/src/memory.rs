@@ -43,6 +43,8 @@ pub struct Memory {
     pub record_bytes: usize,
     /// The part of that in which it keeps records after their window, for late repeats. They give way to others.
     pub closed_record_bytes: usize,
+    /// The part in which it keeps the newest records whole, so that their repeats need no disk. It gives way too.
+    pub recent_record_bytes: usize,
     /// The filter of a replica's receipts. As much again is used while a new one is built.
     pub receipt_filter_bytes: usize,
     /// A checkpoint is taken early once this much has been written or received since the last.
@@ -103,6 +105,7 @@ impl Memory {
             cache_bytes: 8 * part,
             record_bytes: 20 * part,
             closed_record_bytes: 2 * part,
+            recent_record_bytes: 2 * part,
             receipt_filter_bytes: part,
             checkpoint_bytes: part,
             sent_log_bytes: 4 * part,
@@ -174,7 +177,7 @@ impl Memory {
 mod tests {
     use super::*;
 
-    /// Ten minutes of 2,000 trades a second, at 76 bytes each.
+    /// Ten minutes of 2,000 trades a second, with results of 90 bytes.
     const PEAK_RECORD_BYTES: usize = 1_200_000 * 76;
 
     #[test]

@@ -36,7 +36,9 @@ impl Sub for Time {
 
 /// Time as the log tells it: how long the cluster has been producing epochs. It never runs faster
 /// than real time, and every replica sees the same value for an epoch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct LogTime {
     pub millis: u64,
 }

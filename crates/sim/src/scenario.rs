@@ -130,6 +130,7 @@ impl Scenario {
         if !owes_service {
             settings.memory.closed_record_bytes = id_dice.pick(&[0, 1 << 10, 16 << 10, 1 << 30]);
             settings.memory.receipt_filter_bytes = id_dice.pick(&[64, 64, 1 << 10, 1 << 20]);
+            settings.memory.recent_record_bytes = id_dice.pick(&[0, 0, 4 << 10, 1 << 30]);
         }
         settings.pack_bytes = Dice::new(seed.rotate_left(40)).pick(&[0, 48, 96, 192, 512, 512]);
         let backup_dice = &mut Dice::new(seed.rotate_left(48));

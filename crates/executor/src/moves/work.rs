@@ -235,6 +235,7 @@ impl Part {
                 state.records.adopt(record, kept);
             }
         })?;
+        site.state.records.end_adopting();
         site.exchange.inbox.remove(id);
         self.is_proven = cursor == Cursor::End && hash == hash_of(&of.slots, site.state);
         (self.copied, self.records_from) = (cursor, site.progress.records_from);
@@ -281,7 +282,7 @@ impl Site<'_> {
         let max_items = self.tuning.max_moved_per_turn;
         let load_for = |item: &Item, state: &mut State| match item {
             Item::Row(key, _) => state.cache.need(key).err(),
-            Item::Record(..) => None,
+            Item::Record(record, kept) => state.records.has(record, *kept).err(),
         };
         for _ in 0..max_items {
             let Some(item) = items.front() else { break };

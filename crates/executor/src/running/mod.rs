@@ -183,6 +183,9 @@ impl Running {
         match product {
             Product::Loaded(loaded, ticket) => {
                 context.counters.add(Event::Loaded, loaded.len());
+                let records =
+                    loaded.iter().filter(|it| matches!(it.load, crate::state::Load::Record(_)));
+                context.counters.add(Event::RecordLoaded, records.count());
                 self.scheduler.loaded(loaded, ticket);
             }
             Product::SeedRead(route, part, data) => self.seed_read(route, part, data, context),
@@ -211,7 +214,7 @@ impl Running {
                     .counters
                     .add(Event::CheckpointedMidEpoch, usize::from(!watermark.open.is_empty()));
                 self.scheduler.state_mut().cache.checkpointed(checkpoint_number);
-                self.scheduler.state_mut().records.receipts.checkpointed(receipts);
+                self.scheduler.state_mut().records.checkpointed(receipts);
                 self.scheduler.arguments_stored();
                 self.scheduler.move_tasks.stored = self.scheduler.move_tasks.taken;
                 self.scheduler.recorder_mut().checkpointed();

@@ -135,7 +135,7 @@ impl Scheduler {
             match load {
                 _ if !is_new => {}
                 // These are small, and can run side by side.
-                Load::Tag(_) | Load::Receipt(_) => {
+                Load::Tag(_) | Load::Receipt(_) | Load::Record(_) => {
                     let alone = LoadGroup { loads: vec![load], allowance };
                     self.loads.queue(payer, &alone).push_back(alone)
                 }
@@ -194,13 +194,14 @@ impl Scheduler {
                 }
             }
             let State { cache, records, .. } = &mut self.performer.state;
-            let Load::Receipt(key) = loaded.load else {
+            let Some(key) = loaded.load.id() else {
                 cache.fill(loaded, ticket.started);
                 continue;
             };
             cache.end_load(ticket.started);
-            if self.locks.is_used((Kind::Request, &key.lock_name())) {
-                records.receipts.fill(key, loaded.rows.first().map(|(_, receipt)| &receipt[..]));
+            let is_for_move = matches!(&loaded.load, Load::Record(load) if load.is_for_move);
+            if is_for_move || self.locks.is_used((Kind::Request, &key.lock_name())) {
+                records.fill(loaded.load, loaded.rows.first().map(|(_, record)| &record[..]));
             }
         }
         if self.loads.waiters.is_empty() {
@@ -252,8 +253,7 @@ impl Scheduler {
     /// for as long as it waits, so this is not done once such rows have overfilled the cache.
     pub(super) fn prefetch(&mut self, id: TaskId) {
         let (task, state) = (&self.tasks[id.0].task, &mut self.performer.state);
-        if state.cache.excess_bytes() + state.records.receipts.loaded_bytes()
-            < self.memory.load_bytes
+        if state.cache.excess_bytes() + state.records.loaded_bytes() < self.memory.load_bytes
             && self.loads.reserved_bytes < self.memory.load_bytes
         {
             // A loan locks the keys of its users' deposits as written, but lends no row for them.

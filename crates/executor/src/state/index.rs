@@ -52,8 +52,18 @@ impl<T: Copy + Default + Eq> Index<T> {
 
     #[inline]
     pub fn insert(&mut self, hash: u64, value: T) {
+        self.insert_dropping(hash, value, |_| false);
+    }
+
+    /// For values that go out of use without being removed. A shard that is full drops those.
+    #[inline]
+    pub fn insert_dropping(&mut self, hash: u64, value: T, is_unused: impl Fn(T) -> bool) {
         let (shard, rank) = self.split(hash);
-        self.shards[shard].insert(rank, value);
+        let shard = &mut self.shards[shard];
+        if shard.len >= shard.homes / 4 * 3 {
+            shard.rebuild(is_unused);
+        }
+        shard.insert(rank, value);
     }
 
     /// Removes the entry, and says whether it was there.
@@ -93,9 +103,6 @@ impl<T: Copy + Default> Shard<T> {
 
     #[inline]
     fn insert(&mut self, rank: u32, value: T) {
-        if self.len >= self.homes / 4 * 3 {
-            self.grow();
-        }
         self.len += 1;
         let (home, mut carried) = (self.home(rank), (rank, value));
         for place in self.places[home..].iter_mut().skip_while(|(other, _)| *other <= rank) {
@@ -119,10 +126,13 @@ impl<T: Copy + Default> Shard<T> {
         self.len -= 1;
     }
 
-    /// Leaves it half full. The entries keep their order, so this is one pass over both tables.
+    /// Leaves room for a third more. The entries keep their order, so both tables are passed from start to end.
     #[cold]
-    fn grow(&mut self) {
-        self.homes = 2 * self.len + 8;
+    fn rebuild(&mut self, is_unused: impl Fn(T) -> bool) {
+        for (rank, _) in self.places.iter_mut().filter(|it| it.0 != FREE && is_unused(it.1)) {
+            (*rank, self.len) = (FREE, self.len - 1);
+        }
+        self.homes = self.len + self.len / 4 * 3 + 12;
         let free = vec![(FREE, T::default()); self.homes as usize + NEARBY];
         let (old, mut at) = (std::mem::replace(&mut self.places, free), 0);
         for entry in old.into_iter().filter(|(rank, _)| *rank != FREE) {
@@ -165,6 +175,19 @@ mod tests {
             }
             assert_eq!(index.find(hash(sought), |it| it == sought), set.get(&sought).copied());
         }
+    }
+
+    #[test]
+    fn values_that_are_out_of_use_make_room_for_new_ones() {
+        const LIVE: u32 = 100_000;
+        let hash = |number: u32| lockstep_model::message::fingerprint(&number.to_le_bytes());
+        let mut index = Index::new(1);
+        (0..10 * LIVE).for_each(|new| index.insert_dropping(hash(new), new, |it| it + LIVE <= new));
+        let bytes: usize = index.shards.iter().map(|it| size_of_val(&it.places[..])).sum();
+        assert!(bytes < 15 * LIVE as usize, "{bytes}");
+        assert!(
+            (9 * LIVE..10 * LIVE).all(|it| index.find(hash(it), |found| found == it).is_some())
+        );
     }
 
     #[test]

@@ -88,7 +88,7 @@ pub fn steps_before(place: &[u8]) -> u16 {
 
 pub const STEPS: u16 = 2 * Slot::COUNT;
 
-/// The key of the records that expire at one time, from some offset in their bucket.
+/// The key of the records that expire at one time, from some offset among those.
 pub fn chunk_key(expiry: LogTime, offset: usize) -> Blob {
     [RECORDS, &expiry.millis.to_be_bytes(), &(offset as u64).to_be_bytes()].concat().into()
 }
@@ -120,6 +120,12 @@ pub fn entry_position(stored: &[u8]) -> Position {
 }
 
 pub fn chunk_expiry(stored: &[u8]) -> Option<LogTime> {
-    let millis = stored.strip_prefix(RECORDS)?.first_chunk()?;
-    Some(LogTime { millis: u64::from_be_bytes(*millis) })
+    chunk_place(stored).map(|(expiry, _)| expiry)
+}
+
+/// The arguments of [`chunk_key`].
+pub fn chunk_place(stored: &[u8]) -> Option<(LogTime, usize)> {
+    let (&millis, offset) = stored.strip_prefix(RECORDS)?.split_first_chunk()?;
+    let offset = u64::from_be_bytes(*offset.first_chunk()?);
+    Some((LogTime { millis: u64::from_be_bytes(millis) }, offset as usize))
 }

@@ -13,7 +13,7 @@ use lockstep_model::{
     tag_of,
 };
 
-use super::{checksum::Checked, layout, receipts::ReceiptKey};
+use super::{RecordLoad, checksum::Checked, layout, receipts::ReceiptKey};
 
 /// A tag's first load reads this much at most.
 const TAG_BYTES: usize = 4 << 10;
@@ -34,6 +34,8 @@ pub enum Load {
     },
     /// It gives one row if there is a receipt, whose value is that receipt, encoded.
     Receipt(ReceiptKey),
+    /// The same for the record of any other id.
+    Record(Box<RecordLoad>),
     Page(Box<PageLoad>),
 }
 
@@ -107,7 +109,16 @@ impl Load {
                 tag_of(key)
             }
             Load::Page(page) => tag_of(&page.from),
-            Load::Receipt(_) => &[],
+            Load::Receipt(_) | Load::Record(_) => &[],
+        }
+    }
+
+    /// The id whose record or receipt it reads, if any.
+    pub fn id(&self) -> Option<ReceiptKey> {
+        match self {
+            Load::Receipt(key) => Some(*key),
+            Load::Record(load) => Some(load.key),
+            _ => None,
         }
     }
 
@@ -126,6 +137,11 @@ impl Load {
         match &self {
             Load::Receipt(key) => {
                 rows.extend(store.get(&key.stored())?.map(|value| (Blob::default(), value)));
+            }
+            Load::Record(load) => {
+                // The page may have been dropped since.
+                let chunk = store.get(&load.chunk_key())?.unwrap_or_default();
+                rows.extend(load.find_in(&chunk).map(|record| (Blob::default(), record.into())));
             }
             // A read of one key skips most files by their filters, and a scan has to look in them all.
             Load::Tag(_) if let Some(pack) = store.get(&tag)? => rows.push((Blob::default(), pack)),
@@ -216,7 +232,7 @@ impl LoadGroup {
     pub fn max_bytes(&self) -> usize {
         let max_bytes = self.loads.iter().map(|load| match load {
             // Few ids have a receipt, and few receipts are large.
-            Load::Tag(_) | Load::Receipt(_) => TAG_BYTES,
+            Load::Tag(_) | Load::Receipt(_) | Load::Record(_) => TAG_BYTES,
             Load::Key(_) => limits::VALUE_BYTES,
             Load::Prefix { .. } | Load::Page(_) => limits::TXN_BYTES,
         });

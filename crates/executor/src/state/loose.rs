@@ -159,7 +159,7 @@ impl Loose {
             }
         }
         match load {
-            Load::Receipt(_) => unreachable!("receipts are not cached as rows"),
+            Load::Receipt(_) | Load::Record(_) => unreachable!("records are not cached as rows"),
             Load::Key(key) => {
                 if stopped_at.is_none() && !is_known(self, &key, &self.rows.locate(&key)) {
                     self.covered.set_absent(&key, checkpoint_number);

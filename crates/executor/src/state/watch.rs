@@ -24,6 +24,10 @@ impl<T> Watch<T> {
         slots.iter().for_each(|slot| self.is_watched[usize::from(slot.0)] = true);
     }
 
+    pub fn is_on(&self) -> bool {
+        !self.is_watched.is_empty()
+    }
+
     #[inline]
     pub fn covers(&self, slot: Slot) -> bool {
         self.is_watched.get(usize::from(slot.0)) == Some(&true)

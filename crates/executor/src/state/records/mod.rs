@@ -2,7 +2,7 @@
 //!
 //! The [kind](IdKind) of an id decides where its record goes. A chosen id can be repeated at any time, so
 //! its record is a *receipt* on disk (`receipts`). Any other record decides outcomes only for some minutes,
-//! and stays in memory (`buckets`).
+//! and is found through an index in memory (`pages`).
 //!
 //! Gateways hear that a quota is used up only after more requests have been admitted. So a replica
 //! *spills* each large outcome beyond a quota: it keeps a stub in memory, and the whole record
@@ -13,20 +13,20 @@
 //!
 //! Invariant: [`Records::get`] depends only on the log.
 
-mod buckets;
 mod filter;
+mod pages;
 pub mod receipts;
 #[cfg(test)]
 mod tests;
 
-use buckets::Buckets;
-pub use buckets::{hash_of_chunk, slot_of_record};
 use lockstep_model::{
     Blob, Change, Digest, ExecResult, IdKind, LogTime, Settings, Slot, SlotSet, StateHash, Tenant,
     Window, Zone, codec,
     store::{Fault, View},
     txn::{IdempotencyRecord, Op, Request},
 };
+use pages::Pages;
+pub use pages::{RecordLoad, hash_of_chunk, slot_of_record};
 use receipts::{Receipt, ReceiptKey, ReceiptTotals, Receipts};
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +41,7 @@ const _: () = assert!(Slot::COUNT <= SPILLED);
 
 pub struct Records {
     settings: Settings,
-    buckets: Buckets,
+    pages: Pages,
     pub receipts: Receipts,
     adopted: Vec<(SlotSet, LogTime)>,
     pub watch: Watch<(IdempotencyRecord, Kept)>,
@@ -104,13 +104,13 @@ impl RecordTotals {
 
 impl Records {
     pub fn new(settings: &Settings, totals: RecordTotals) -> Records {
-        let mut buckets = Buckets::new(settings);
-        (buckets.retired, buckets.forgotten_before) = (totals.retired, totals.forgotten_before);
+        let mut pages = Pages::new(settings);
+        (pages.retired, pages.forgotten_before) = (totals.retired, totals.forgotten_before);
         let filter_bytes = settings.memory.receipt_filter_bytes;
         let receipts = Receipts::new(totals.receipts, filter_bytes, settings.hash_key);
         Records {
             settings: settings.clone(),
-            buckets,
+            pages,
             receipts,
             adopted: totals.adopted,
             watch: Watch::NOTHING,
@@ -125,16 +125,17 @@ impl Records {
         now: LogTime,
     ) -> Result<Records, Fault> {
         let mut records = Records::new(settings, totals);
-        records.buckets.close(now);
+        records.pages.close(now);
         Checked(store).scan(layout::RECORDS, layout::BUILDS, &mut |key, chunk| {
-            records.buckets.restore(layout::chunk_expiry(key).expect("the key of a chunk"), chunk);
+            records.pages.restore(key, chunk);
+            records.shelve();
             true
         })?;
         Ok(records)
     }
 
     pub fn totals(&self) -> RecordTotals {
-        let Buckets { retired, forgotten_before, .. } = self.buckets;
+        let Pages { retired, forgotten_before, .. } = self.pages;
         RecordTotals {
             retired,
             forgotten_before,
@@ -145,23 +146,57 @@ impl Records {
 
     /// The memory of the records that cannot be evicted.
     pub fn bytes(&self) -> usize {
-        self.buckets.open_bytes()
+        self.pages.open_bytes()
     }
 
     pub fn unstored_bytes(&self) -> usize {
-        self.buckets.unstored_bytes() + self.receipts.unstored_bytes()
+        self.pages.unstored_bytes() + self.receipts.unstored_bytes()
     }
 
-    /// See [`Buckets::quota_use`].
+    /// The part of that which only a checkpoint bounds.
+    #[inline]
+    pub fn buffered_bytes(&self) -> usize {
+        self.pages.unstored_free_bytes + self.receipts.unstored_bytes()
+    }
+
+    /// Of what has been read from the disk for ids that are locked.
+    #[inline]
+    pub fn loaded_bytes(&self) -> usize {
+        self.pages.loaded_bytes() + self.receipts.loaded_bytes()
+    }
+
+    /// Takes in what a load has found for a move, or for an id that is locked.
+    pub fn fill(&mut self, load: Load, encoded: Option<&[u8]>) {
+        match load {
+            Load::Receipt(key) => self.receipts.fill(key, encoded),
+            Load::Record(load) => self.pages.fill(*load, encoded),
+            _ => unreachable!("it is a load of rows"),
+        }
+    }
+
+    /// To be called once the last changes that were taken are durable.
+    pub fn checkpointed(&mut self, receipts: ReceiptTotals) {
+        self.receipts.checkpointed(receipts);
+        self.pages.checkpointed();
+        self.shelve();
+    }
+
+    fn shelve(&mut self) {
+        let memory = &self.settings.memory;
+        let room = memory.record_bytes.saturating_sub(self.bytes() + self.pages.closed_bytes());
+        self.pages.shelve(memory.recent_record_bytes.min(room));
+    }
+
+    /// See [`Pages::quota_use`].
     pub fn quota_use(&self, shares: &RecordShares) -> impl Iterator<Item = (Tenant, usize)> {
-        self.buckets.quota_use(shares.smallest())
+        self.pages.quota_use(shares.smallest())
     }
 
     /// Has the memory for these ids fetched, all at once.
     pub fn warm(&self, requests: impl Iterator<Item = Request>) {
         let mut burst = Burst::new();
         let warm = |it: &Request| {
-            self.buckets.prefetch(it.id, &mut burst);
+            self.pages.prefetch(it.id, &mut burst);
             it.kind.is_chosen() && self.receipts.may_have(ReceiptKey(it.slot, it.id))
         };
         std::hint::black_box(requests.filter(warm).count());
@@ -171,8 +206,8 @@ impl Records {
     /// The request's record, if it has one that counts for a task. The task must hold the id's lock.
     #[inline]
     pub fn get(&self, request: Request, as_of: AsOf) -> Result<Option<IdempotencyRecord>, Load> {
-        let in_memory = self.buckets.get(request.slot, request.id);
-        if let Some((record, _)) = in_memory.filter(|(_, until)| as_of.time <= *until) {
+        if let Some((record, _)) = self.in_pages(request)?.filter(|(_, until)| as_of.time <= *until)
+        {
             return self.whole(record).map(Some);
         } else if !request.kind.is_chosen() {
             return Ok(None);
@@ -180,6 +215,11 @@ impl Records {
         let key = ReceiptKey(request.slot, request.id);
         let receipt = self.receipts.get(key)?.filter(|it| it.made >= as_of.receipts_since);
         Ok(receipt.map(|it| it.clone().record(key)))
+    }
+
+    #[inline]
+    fn in_pages(&self, request: Request) -> Result<Option<(IdempotencyRecord, LogTime)>, Load> {
+        self.pages.get(ReceiptKey(request.slot, request.id)).map_err(Load::Record)
     }
 
     /// What a task at the id's home finds for a transaction, which [`Records::bar`] has let pass.
@@ -191,7 +231,8 @@ impl Records {
     }
 
     /// The result of a transaction that its id's window keeps from being evaluated. After the window, a
-    /// look-up or a recall is evaluated only if this replica still has the record.
+    /// look-up or a recall is evaluated only if this replica still has the record. If that takes a load
+    /// to tell, [`Records::prior`] asks for it.
     #[inline]
     pub fn bar(&self, request: Request, op: &Op, time: LogTime) -> Option<ExecResult> {
         let Settings { request_ttl, .. } = self.settings;
@@ -199,13 +240,11 @@ impl Records {
             (Window::Open, _) | (Window::Ahead, true) => None,
             (Window::Ahead, false) => Some(ExecResult::DateAhead),
             (Window::Ended(_), false) => Some(ExecResult::WindowEnded),
-            (Window::Ended(_), true) if self.buckets.get(request.slot, request.id).is_some() => {
-                None
-            }
+            (Window::Ended(_), true) if self.in_pages(request) != Ok(None) => None,
             (Window::Ended(date), true) => {
                 let adopted = self.adopted.iter().find(|(slots, _)| slots.contains(request.slot));
                 let until = self.settings.bucket_of(date + request_ttl);
-                let is_kept = until >= self.buckets.forgotten_before
+                let is_kept = until >= self.pages.forgotten_before
                     && adopted.is_none_or(|(_, at)| until >= *at);
                 Some(if is_kept { ExecResult::NeverRan } else { ExecResult::Evicted })
             }
@@ -215,10 +254,10 @@ impl Records {
     /// Whether no record of this id can stop counting between the two times, even one that is yet to be
     /// made. A dated id's can, but then decides nothing.
     pub fn lasts(&self, request: Request, from: LogTime, to: LogTime) -> bool {
-        let ends = || self.buckets.get(request.slot, request.id).map(|(_, until)| until);
+        let ends_outside = |(_, until)| !(from..to).contains(&until);
         matches!(request.kind, IdKind::Dated(_))
             || (to <= from + self.settings.record_life()
-                && ends().is_none_or(|it| !(from..to).contains(&it)))
+                && self.in_pages(request).is_ok_and(|it| it.is_none_or(ends_outside)))
     }
 
     /// Adds the record that a task has made. Its hash is the sum of what this returns, and of what it adds
@@ -241,19 +280,29 @@ impl Records {
         self.keep(record, kept, as_of.receipts_since > LogTime::default())
     }
 
-    /// Adds a record that another partition has made, and has in its state hash. It may be here already.
+    /// Whether a record that a move brings is here already, since its slot has been here before.
+    pub fn has(&self, record: &IdempotencyRecord, kept: Kept) -> Result<bool, Load> {
+        let Kept::Until(until) = kept else { return Ok(false) };
+        self.pages.has(ReceiptKey(record.slot, record.id), until).map_err(Load::Record)
+    }
+
+    /// Forgets what has been loaded for [`Records::has`].
+    pub fn end_adopting(&mut self) {
+        self.pages.checked_for_move = Default::default();
+    }
+
+    /// Adds a record that another partition has made, and has in its state hash. [`Records::has`] must need no load.
     pub fn adopt(&mut self, record: IdempotencyRecord, kept: Kept) {
-        let known = self.buckets.get(record.slot, record.id).map(|(_, until)| until);
-        if !matches!(kept, Kept::Until(until) if known >= Some(until)) {
+        if !self.has(&record, kept).expect("the caller has seen to the loads") {
             let hash = self.whole_hash(|records| records.keep(record, kept, true));
-            self.buckets.retired -= hash;
+            self.pages.retired -= hash;
         }
     }
 
     /// No record of these slots has been dropped that counts until this time or later.
     pub fn forgotten_before(&self, slots: &SlotSet) -> LogTime {
         let adopted = self.adopted.iter().filter(|(adopted, _)| slots.overlaps(adopted));
-        adopted.map(|(_, time)| *time).fold(self.buckets.forgotten_before, LogTime::max)
+        adopted.map(|(_, time)| *time).fold(self.pages.forgotten_before, LogTime::max)
     }
 
     /// To be called when slots arrive that may lack records which stop counting before `time`.
@@ -262,12 +311,12 @@ impl Records {
             *earlier = earlier.iter().filter(|&slot| !slots.contains(slot)).collect();
         }
         self.adopted.push((slots.clone(), time));
-        self.adopted.retain(|(slots, at)| !slots.is_empty() && *at > self.buckets.forgotten_before);
+        self.adopted.retain(|(slots, at)| !slots.is_empty() && *at > self.pages.forgotten_before);
     }
 
     /// Whether a record that has [no slot](IdempotencyRecord::NO_SLOT), and so cannot move, still counts.
     pub fn has_slotless(&self, time: LogTime) -> bool {
-        self.buckets.slotless_until >= Some(time)
+        self.pages.slotless_until >= Some(time)
     }
 
     /// `may_replace` says whether the id can have had another receipt.
@@ -280,26 +329,25 @@ impl Records {
             }
             Kept::Until(until) => until,
         };
-        let is_full =
-            || self.buckets.is_over_quota(record.tenant, self.settings.memory.record_bytes);
+        let is_full = || self.pages.is_over_quota(record.tenant, self.settings.memory.record_bytes);
         if record.outcome.len() >= MIN_SPILLED_BYTES && is_full() {
             return self.spill(record, until);
         }
-        self.buckets.insert(&record, self.settings.bucket_of(until));
+        self.pages.insert(&record, self.settings.bucket_of(until));
         StateHash::default()
     }
 
     /// The hash of the records that have been put aside since the last call, to be hashed together.
     #[inline]
     pub fn take_change(&mut self) -> StateHash {
-        self.buckets.take_change()
+        self.pages.take_change()
     }
 
     /// Adds a record that counts at least through `until`, and returns its hash.
     #[inline]
     pub fn insert_until(&mut self, record: &IdempotencyRecord, until: LogTime) -> StateHash {
-        self.whole_hash(|Records { buckets, settings, .. }| {
-            buckets.insert(record, settings.bucket_of(until));
+        self.whole_hash(|Records { pages, settings, .. }| {
+            pages.insert(record, settings.bucket_of(until));
             StateHash::default()
         })
     }
@@ -308,7 +356,7 @@ impl Records {
     fn whole_hash(&mut self, add: impl FnOnce(&mut Records) -> StateHash) -> StateHash {
         let earlier = self.take_change();
         let hash = add(self) + self.take_change();
-        self.buckets.change = earlier;
+        self.pages.change = earlier;
         hash
     }
 
@@ -320,8 +368,8 @@ impl Records {
         let whole = Receipt::of(record, LogTime { millis: u64::MAX });
         let stored =
             self.receipts.insert(spill_key(&stub), whole, true) + self.insert_until(&stub, until);
-        self.buckets.retired += hash;
-        self.buckets.retired -= stored;
+        self.pages.retired += hash;
+        self.pages.retired -= stored;
         hash
     }
 
@@ -338,6 +386,7 @@ impl Records {
     /// To be called when no task has the id's lock, or waits for it.
     #[inline]
     pub fn unlocked(&mut self, request: Request) {
+        self.pages.forget_loaded(ReceiptKey(request.slot, request.id));
         for slot in [request.slot.0, request.slot.0 | SPILLED] {
             self.receipts.forget_loaded(ReceiptKey(Slot(slot), request.id));
         }
@@ -346,8 +395,8 @@ impl Records {
     /// Frees the quotas of the records whose windows have ended by `now`. Says whether some of those must
     /// be [evicted](Records::evict).
     pub fn close(&mut self, now: LogTime) -> bool {
-        self.buckets.close(now);
-        self.buckets.closed_bytes() > self.max_closed_bytes()
+        self.pages.close(now);
+        self.pages.closed_bytes() > self.max_closed_bytes() || self.pages.spares_any()
     }
 
     fn max_closed_bytes(&self) -> usize {
@@ -355,28 +404,22 @@ impl Records {
         memory.closed_record_bytes.min(memory.record_bytes.saturating_sub(self.bytes()))
     }
 
-    /// See [`Buckets::evict`].
-    pub fn evict(&mut self, mut locked: Vec<Digest>) -> usize {
-        locked.sort_unstable();
-        // A page that is yet to be made may have to hold a record of a slot that is moving.
-        let is_locked =
-            |(id, _, slot)| locked.binary_search(&id).is_ok() || self.watch.covers(slot);
-        self.buckets.evict(self.max_closed_bytes(), is_locked, |record| {
-            // The length of the outcome comes last, and a stub's is zero.
-            let stub = record.ends_with(&[0]).then(|| buckets::decode(record));
-            stub.filter(|it| it.outcome.is_empty())
-                .inspect(|it| self.receipts.remove(spill_key(it)));
-        })
+    /// See [`Pages::evict`]. The records that counted at `read_from` stay in the store, for a move to read.
+    pub fn evict(&mut self, locked: impl Iterator<Item = Digest>, read_from: LogTime) -> usize {
+        let count = self.pages.evict(self.max_closed_bytes(), locked);
+        let read_from = if self.watch.is_on() { read_from } else { LogTime { millis: u64::MAX } };
+        self.pages.drop_evicted(read_from, |key| self.receipts.remove(key.spilled()));
+        count
     }
 
-    /// See [`Buckets::quartiles`].
+    /// See [`Pages::quartiles`].
     pub fn quartiles(&self) -> [LogTime; 3] {
-        self.buckets.quartiles()
+        self.pages.quartiles()
     }
 
     /// The chunks to store and to delete, in key order.
     pub fn take_changes(&mut self) -> Vec<Change> {
-        self.buckets.take_changes()
+        self.pages.take_changes()
     }
 }
 
@@ -394,10 +437,14 @@ pub fn read_whole(
 }
 
 fn spill_key(record: &IdempotencyRecord) -> ReceiptKey {
-    ReceiptKey(Slot(record.slot.0 | SPILLED), record.id)
+    ReceiptKey(record.slot, record.id).spilled()
 }
 
 impl ReceiptKey {
+    fn spilled(self) -> ReceiptKey {
+        ReceiptKey(Slot(self.0.0 | SPILLED), self.1)
+    }
+
     /// The [name](Request::lock_name) of the lock under which it is read.
     pub fn lock_name(self) -> [u8; 18] {
         let (slot, kind) = (Slot(self.0.0 & !SPILLED), IdKind::Chosen);

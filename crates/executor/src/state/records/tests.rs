@@ -8,7 +8,7 @@ use lockstep_model::{
 use super::*;
 use crate::{
     checkpoint::tests::Disk,
-    state::{CheckpointNumber, checksum},
+    state::{CheckpointNumber, LoadGroup, Loaded, checksum},
 };
 
 fn request(number: u32, kind: IdKind) -> Request {
@@ -51,7 +51,7 @@ fn flood(mut settings: Settings, count: u32, outcome_bytes: usize) {
         assert!((0..count).map(request).all(is_found));
         assert!(records.take_changes().is_empty());
         assert!(!records.close(at(600).time) && records.close(at(601).time));
-        assert_eq!(records.evict(Vec::new()), 1);
+        assert_eq!(records.evict([].into_iter(), at(601).time), stored.len());
         assert_eq!((records.bytes(), records.totals().retired), (0, hash));
         assert_eq!(records.bar(request(0), &Op::Recall, at(601).time), Some(ExecResult::Evicted));
         assert_eq!(records.take_changes(), stored);
@@ -67,6 +67,116 @@ fn records_that_expire_together_are_held_and_stored_in_pieces() {
 #[ignore = "takes 13 GiB of memory"]
 fn over_4_gib_of_records_expire_together() {
     flood(Settings::default(), 66_000, limits::RECORDED_BYTES);
+}
+
+/// Keeps no record whole once it is stored, and none at all after its window.
+fn frugal() -> Settings {
+    let mut settings = Settings::default();
+    (settings.memory.recent_record_bytes, settings.memory.closed_record_bytes) = (0, 0);
+    settings
+}
+
+fn dated(number: u32) -> Request {
+    request(number, IdKind::Dated(LogTime::default()))
+}
+
+fn checkpoint(records: &mut Records, disk: &Disk) {
+    let mut changes = records.take_changes();
+    for (key, chunk) in &mut changes {
+        *chunk = chunk.take().map(|chunk| checksum::add(key, &chunk));
+    }
+    disk.commit(&mut writes_of(&changes)).unwrap();
+    records.checkpointed(ReceiptTotals::default());
+}
+
+fn run_load(records: &mut Records, load: Load, disk: &Disk) {
+    let Loaded { load, rows, .. } = LoadGroup::alone(load).run(disk).next().unwrap().unwrap();
+    records.fill(load, rows.first().map(|(_, record)| &record[..]));
+}
+
+fn chunks(disk: &Disk) -> usize {
+    let mut count = 0;
+    let mut visit = |_: &[u8], _: &[u8]| {
+        count += 1;
+        true
+    };
+    disk.scan(layout::RECORDS, layout::BUILDS, &mut visit).unwrap();
+    count
+}
+
+#[test]
+fn a_stored_record_leaves_memory_and_only_its_repeat_needs_the_disk() {
+    let (mut records, disk) = (Records::new(&frugal(), RecordTotals::default()), Disk::default());
+    let ok = Blob::from("ok");
+    (0..5000).map(dated).for_each(|it| _ = records.insert(it, record(it, &ok), at(0)));
+    assert!(records.bytes() <= 5000 * 16);
+    checkpoint(&mut records, &disk);
+    let restored = Records::restore(&disk, &frugal(), records.totals(), at(0).time).unwrap();
+    for mut records in [records, restored] {
+        assert!((5000..10_000).all(|it| records.get(dated(it), at(1)) == Ok(None)));
+        for repeat in (0..5000).step_by(7).map(dated) {
+            let load = records.get(repeat, at(1)).unwrap_err();
+            run_load(&mut records, load, &disk);
+            assert_eq!(records.get(repeat, at(1)), Ok(Some(record(repeat, &ok))));
+            records.unlocked(repeat);
+        }
+        assert_eq!(records.loaded_bytes(), 0);
+    }
+}
+
+#[test]
+fn a_record_stays_in_memory_until_its_own_checkpoint_is_durable() {
+    let mut records = Records::new(&frugal(), RecordTotals::default());
+    for it in [1, 2].map(dated) {
+        records.take_changes();
+        records.insert(it, record(it, &"ok".into()), at(0));
+    }
+    records.checkpointed(ReceiptTotals::default());
+    assert_eq!([1, 2].map(|it| records.get(dated(it), at(1)).is_ok()), [false, true]);
+}
+
+#[test]
+fn an_id_that_only_shares_its_hash_with_a_stored_record_is_new() {
+    let (mut records, disk) = (Records::new(&frugal(), RecordTotals::default()), Disk::default());
+    let (old, mut new) = (dated(1), dated(1));
+    new.id.0[15] ^= 1;
+    records.insert(old, record(old, &"old".into()), at(0));
+    checkpoint(&mut records, &disk);
+    let slow = records.get(new, at(1)).unwrap_err();
+    run_load(&mut records, slow.clone(), &disk);
+    assert_eq!(records.get(new, at(1)), Ok(None));
+
+    records.insert(new, record(new, &"new".into()), at(1));
+    checkpoint(&mut records, &disk);
+    run_load(&mut records, slow, &disk);
+    let load = records.get(new, at(1)).unwrap_err();
+    run_load(&mut records, load, &disk);
+    assert_eq!(records.get(new, at(1)), Ok(Some(record(new, &"new".into()))));
+}
+
+#[test]
+fn an_evicted_record_stays_in_the_store_for_a_move_or_for_the_task_that_has_locked_its_id() {
+    let (mut records, disk) = (Records::new(&frugal(), RecordTotals::default()), Disk::default());
+    let (ok, locked) = (Blob::from("ok"), dated(1));
+    (0..5000).map(dated).for_each(|it| _ = records.insert(it, record(it, &ok), at(0)));
+    let hash = records.take_change();
+    checkpoint(&mut records, &disk);
+    let all = chunks(&disk);
+    records.watch.set(&[Slot(7)].into_iter().collect());
+    let chunks_after_evicting = |records: &mut Records, locked: &[Digest], read_from| {
+        assert!(records.close(at(700).time));
+        records.evict(locked.iter().copied(), at(read_from).time);
+        checkpoint(records, &disk);
+        chunks(&disk)
+    };
+    assert_eq!(chunks_after_evicting(&mut records, &[locked.id], 600), all);
+    assert_eq!(chunks_after_evicting(&mut records, &[locked.id], 700), 1);
+    assert_eq!(records.bar(dated(2), &Op::Recall, at(700).time), Some(ExecResult::Evicted));
+    let load = records.get(locked, at(1)).unwrap_err();
+    run_load(&mut records, load, &disk);
+    assert_eq!(records.get(locked, at(1)), Ok(Some(record(locked, &ok))));
+    assert_eq!(chunks_after_evicting(&mut records, &[], 700), 0);
+    assert_eq!(records.totals().retired, hash);
 }
 
 #[test]
@@ -99,7 +209,7 @@ fn a_spilled_outcome_leaves_the_disk_with_its_stub() {
     let mut settings = Settings::default();
     (settings.memory.record_bytes, settings.memory.closed_record_bytes) = (10_000, 0);
     let (mut records, disk) = (Records::new(&settings, RecordTotals::default()), Disk::default());
-    let (outcome, mut hash) = (Blob::from(vec![7; 5000]), StateHash::default());
+    let (outcome, mut hash) = (Blob::from(vec![7; 5100]), StateHash::default());
     let requests = (0..10).map(|number| request(number, IdKind::Dated(LogTime::default())));
     requests.clone().for_each(|it| hash += records.insert(it, record(it, &outcome), at(0)));
     hash += records.take_change();
@@ -120,6 +230,6 @@ fn a_spilled_outcome_leaves_the_disk_with_its_stub() {
     let last = request(9, IdKind::Dated(LogTime::default()));
     assert_eq!(read_whole(&disk, record(last, &Blob::default())), Ok(record(last, &outcome)));
     assert!(records.close(at(600).time + Duration::from_millis(1)));
-    records.evict(Vec::new());
+    records.evict([].into_iter(), at(601).time);
     assert_eq!((store(&mut records, 2), records.totals().unstored_hash()), (0, hash));
 }
