@@ -12,10 +12,10 @@ build:
 	cargo build $(SELECT)
 	@tools/pgo/check
 
-# The archive, the Debian package and the container image, in target/dist.
+# The archive, the Debian package, the clients' packages and the container image, in target/dist.
 dist: build
 	@tools/setup.sh dpkg
-	tools/dist target/dist archive deb
+	tools/dist target/dist archive deb go python typescript
 	@tools/setup.sh buildah
 	tools/dist target/dist image
 
@@ -32,7 +32,7 @@ checker:
 # The bugs' scripts come after them: with all those clusters starting at once, a slow disk stalls them all.
 TEST_PARTS := test-rust test-clients test-checker test-console lint
 test:
-	@tools/setup.sh rustfmt clippy chromium curl dpkg go go1.24 node openssl postgres prometheus python
+	@tools/setup.sh rustfmt clippy chromium curl dpkg go go1.24 node openssl postgres prometheus python typescript
 	@$(MAKE) --no-print-directory all-targets
 	sync --file-system target # or the nodes' first syncs wait for the compiler's gigabytes
 	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $$(( ($$(nproc) + 4) / 5 )) $(TEST_PARTS)
@@ -45,25 +45,27 @@ all-targets:
 	cargo build $(SELECT) --all-targets
 
 lint: all-targets
-	@tools/setup.sh rustfmt clippy go go1.24 python
+	@tools/setup.sh rustfmt clippy go go1.24 python typescript
 	cargo fmt --all --check
 	chrt --idle 0 cargo clippy $(SELECT) --all-targets -- -D warnings
 	for module in clients/go tests/checker tests/hostile; do (cd $$module && ! gofmt -l . | grep . && go vet ./...) || exit; done
 	cd tests/promises && PATH="$(CURDIR)/target/go1.24/bin:$$PATH" go vet ./...
 	$(PYTHON) ruff format --check && $(PYTHON) ruff check && $(PYTHON) mypy
+	cd clients/typescript && npm run --silent lint
 
 test-rust: all-targets
 	@tools/setup.sh prometheus python
 	tools/rust-tests $(SELECT)
 	cargo test $(SELECT) --doc --quiet
 
-# The three clients, the API's descriptions and the documents' examples, against real clusters.
+# The clients, the API's descriptions and the documents' examples, against real clusters. They mostly wait, so two to eight run at once.
 test-clients: all-targets
-	@tools/setup.sh curl dpkg go node postgres python
+	@tools/setup.sh curl dpkg go node postgres python typescript
 	examples/marketplace/check-build.sh
 	clients/generate.sh --check
 	cd clients/go && go test ./...
-	$(PYTHON) pytest
+	cd clients/typescript && npm run --silent prepare && npm test
+	$(PYTHON) pytest --dist loadgroup --numprocesses $$(( $$(nproc) / 2 + 1 )) --maxprocesses 8
 
 # The quick reproductions of bugs that are fixed.
 test-bugs: all-targets
@@ -96,11 +98,12 @@ migrations: all-targets
 	PYTHONPATH=tests/end-to-end $(PYTHON) pytest tests/migration $(FLAGS)
 
 # The independent check of every promise, under random faults. `FLAGS=--help` lists its flags.
-CONFORM := target/release/examples/conform;target/go/conform;$(CURDIR)/target/python/bin/python clients/python/tests/conform.py
+CONFORM := target/release/examples/conform;target/go/conform;$(CURDIR)/target/python/bin/python clients/python/tests/conform.py;node clients/typescript/dist/test/conform.js
 promises: build
-	@tools/setup.sh go go1.24 python
+	@tools/setup.sh go go1.24 python typescript
 	cargo build $(SELECT) --examples
 	cd clients/go && go build -o ../../target/go/conform ./internal/conform
+	cd clients/typescript && npm run --silent prepare
 	PATH="$(CURDIR)/target/python/bin:$(CURDIR)/target/go1.24/bin:$$PATH" PYTHONPATH=clients/python/src CONFORM="$(CONFORM)" tests/promises/run.sh target/release/lockstep examples/marketplace/marketplace.wasm $(FLAGS)
 
 chaos: build checker model-check

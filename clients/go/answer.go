@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"lockstep/internal/pb"
+	"lockstep.invalid/lockstep.git/clients/go/internal/pb"
 )
 
 // Every [*Error] is one of these, by [errors.Is]. They ask different things of the caller.

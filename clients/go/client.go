@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"time"
 
-	"lockstep/internal/pb"
+	"lockstep.invalid/lockstep.git/clients/go/internal/pb"
 )
 
 // A Client talks to every sequencer of one cluster. Many goroutines may use it at once.

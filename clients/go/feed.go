@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"lockstep/internal/pb"
+	"lockstep.invalid/lockstep.git/clients/go/internal/pb"
 )
 
 const (

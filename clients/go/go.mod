@@ -1,4 +1,5 @@
-module lockstep
+// The project has no host, and .invalid is reserved so that nobody can own it. ../README.md says how to get the module.
+module lockstep.invalid/lockstep.git/clients/go
 
 // The Go of Debian 12, and the newest gRPC that builds with it. Programs may require later ones.
 go 1.19

@@ -2,7 +2,7 @@
 
 package lockstep
 
-import "lockstep/internal/pb"
+import "lockstep.invalid/lockstep.git/clients/go/internal/pb"
 
 // An Operation is a [Read], an [Update] or a [Call].
 type Operation interface {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"lockstep/internal/pb"
+	"lockstep.invalid/lockstep.git/clients/go/internal/pb"
 )
 
 const (

@@ -20,7 +20,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
 
-	"lockstep/internal/pb"
+	"lockstep.invalid/lockstep.git/clients/go/internal/pb"
 )
 
 const (

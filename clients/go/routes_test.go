@@ -13,7 +13,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"lockstep/internal/pb"
+	"lockstep.invalid/lockstep.git/clients/go/internal/pb"
 )
 
 func TestRequestsArePlacedAsTheSharedVectorsSay(t *testing.T) {

@@ -21,17 +21,26 @@ COMMANDS = {
     "rust": ["target/release/examples/conform"],
     "go": ["target/go/conform"],
     "python": [sys.executable, "clients/python/tests/conform.py"],
+    "typescript": ["node", "clients/typescript/dist/test/conform.js"],
+}
+# Neither touches a program that is up to date, which another test may be running.
+BUILDS = {
+    "go": "go build -race -o ../../target/go/conform ./internal/conform",
+    "typescript": "npm run --silent prepare",
 }
 # Less than any client takes to give up on a connection, so only a hedge gets round a paused node.
 TIMEOUT_MS = 9000
 
 
+def built(client: str) -> list[str]:
+    if build := BUILDS.get(client):
+        subprocess.check_call(["flock", ".", *build.split()], cwd=ROOT / "clients" / client)
+    return COMMANDS[client]
+
+
 @pytest.fixture(scope="module", params=COMMANDS)
 def command(request: pytest.FixtureRequest) -> list[str]:
-    if request.param == "go":
-        build = ["go", "build", "-race", "-o", "../../target/go/conform", "./internal/conform"]
-        subprocess.check_call(build, cwd=ROOT / "clients/go")
-    return COMMANDS[request.param]
+    return built(request.param)
 
 
 @pytest.fixture(scope="module")

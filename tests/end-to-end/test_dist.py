@@ -1,43 +1,140 @@
-"""The archive and the Debian package work outside the checkout."""
+"""The packed program and the installed clients work together outside the checkout."""
 
+import os
 import re
+import shutil
 import subprocess
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
 
-from cluster import ROOT, TIMEOUT_S
+from cluster import ROOT, TIMEOUT_S, Cluster
+from test_clients import CASES, Story
+
+GO_MODULE = "lockstep.invalid/lockstep.git/clients/go"
+[OLDEST_PROTOBUF] = re.findall(
+    r"protobuf>=([\d.]+)", (ROOT / "clients/python/pyproject.toml").read_text()
+)
+
+
+def shell(script: str, folder: Path) -> None:
+    env = os.environ | {"GIT_ALLOW_PROTOCOL": "file"}
+    subprocess.check_call(["bash", "-ec", script], cwd=folder, env=env, timeout=5 * TIMEOUT_S)
+
+
+@pytest.fixture(scope="module")
+def release(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    """Has the packages, the unpacked servers, and a git repository with the clients."""
+    folder = tmp_path_factory.mktemp("release")
+    script = f"""
+        {ROOT}/tools/dist packages archive deb go python typescript
+        mkdir archive repository
+        tar -xzf packages/lockstep-*-linux-*.tar.gz -C archive
+        dpkg -x packages/*.deb deb
+        tar -C {ROOT} -c --exclude={{node_modules,dist,__pycache__}} clients | tar -xC repository
+        cd repository && git init -q && git add .
+        git -c user.name=test -c user.email= -c commit.gpgsign=false commit -qm clients
+    """
+    shell(script, folder)
+    yield folder
+    shutil.rmtree(folder)
+
+
+@contextmanager
+def shop(unpacked: Path, folder: Path) -> Iterator[Cluster]:
+    """A cluster of the packed program, in which Alice must sell her sword to Bob for 30 coins."""
+    [program] = (it for it in unpacked.rglob("lockstep") if it.is_file())
+    [module] = unpacked.rglob("marketplace.wasm")
+    start = [str(program), "up", "--dir", unpacked.name, "--partitions", "2", "--port", "0"]
+    with subprocess.Popen(start, cwd=folder, env={}, stdout=subprocess.PIPE, text=True) as up:
+        try:
+            assert up.stdout
+            [port] = re.findall(r"^ready at \S+:(\d+):", up.stdout.readline())
+            cluster = Cluster(folder / unpacked.name, int(port), program, quiet=False)
+            cluster.run("deploy", str(module))
+            cluster.run("call", "marketplace.create_player", "alice", "100", "sword", "sharp")
+            cluster.run("call", "marketplace.create_player", "bob", "100")
+            yield cluster
+            rows = [cluster.run("get", key) for key in ("{bob}/i/sword", "{alice}/coins")]
+            assert rows == ["sharp\n", "130\n"]
+        finally:
+            up.terminate()
 
 
 @pytest.mark.parametrize("kind", ["archive", "deb"])
-def test_the_packed_program_trades(kind: str, tmp_path: Path) -> None:
-    subprocess.check_call([ROOT / "tools/dist", tmp_path / "dist", kind])
-    [packed] = (tmp_path / "dist").glob("lockstep*")
-    unpack = ["tar", "-xzf", str(packed)] if kind == "archive" else ["dpkg", "-x", str(packed), "."]
-    subprocess.check_call(unpack, cwd=tmp_path)
-    [program] = (it for it in tmp_path.rglob("lockstep") if it.is_file())
-    [module] = tmp_path.rglob("marketplace.wasm")
-    assert ".symtab" not in subprocess.check_output(["readelf", "-S", program], text=True)
+def test_the_packed_program_trades(kind: str, release: Path, tmp_path: Path) -> None:
+    with shop(release / kind, tmp_path) as cluster:
+        program, env = str(cluster.program), {"LOCKSTEP_ENDPOINT": cluster.endpoint}
+        assert ".symtab" not in subprocess.check_output(["readelf", "-S", program], text=True)
+        trade = [program, "call", "marketplace.trade", "alice", "bob", "sword", "30"]
+        subprocess.check_call(trade, cwd=tmp_path, env=env, timeout=TIMEOUT_S)
 
-    start = [str(program), "up", "--dir", "shop", "--partitions", "2", "--port", "0"]
-    with subprocess.Popen(start, cwd=tmp_path, env={}, stdout=subprocess.PIPE, text=True) as up:
-        try:
-            assert up.stdout
-            [endpoint] = re.findall(r"^ready at (\S+):", up.stdout.readline())
 
-            def run(*words: str) -> str:
-                env = {"LOCKSTEP_ENDPOINT": endpoint}
-                return subprocess.check_output(
-                    [program, *words], cwd=tmp_path, env=env, text=True, timeout=TIMEOUT_S
-                )
+def python(release: Path, from_git: bool, project: Path) -> list[str]:
+    """The wheel gets the oldest protobuf that it accepts, and the other the newest there is."""
+    wheel = f"{release}/packages/*.whl protobuf=={OLDEST_PROTOBUF}"
+    url = f"'git+file://{release}/repository#subdirectory=clients/python'"
+    pip = f"{sys.executable} -m pip --python venv/bin/python --disable-pip-version-check"
+    script = f"""
+        {sys.executable} -m venv --without-pip venv
+        {pip} install --quiet {url if from_git else wheel}
+        cp {ROOT}/clients/python/tests/conform.py .
+    """
+    shell(script, project)
+    return [str(project / "venv/bin/python"), "-I", str(project / "conform.py")]
 
-            run("deploy", str(module))
-            run("call", "marketplace.create_player", "alice", "100", "sword", "sharp")
-            run("call", "marketplace.create_player", "bob", "100")
-            run("call", "marketplace.trade", "alice", "bob", "sword", "30")
-            assert [run("get", "{bob}/i/sword"), run("get", "{alice}/coins")] == [
-                "sharp\n",
-                "130\n",
-            ]
-        finally:
-            up.terminate()
+
+def typescript(release: Path, from_git: bool, project: Path) -> list[str]:
+    package = f"{release}/packages/*.tgz"
+    url = f"'git+file://{release}/repository#path:clients/typescript'"
+    source = ROOT / "clients/typescript"
+    script = f"""
+        echo '{{"type": "module"}}' > package.json
+        npm install --loglevel=error --no-audit --prefer-offline {url if from_git else package}
+        sed 's#../src/index.js#lockstep-client#' {source}/test/conform.ts > conform.ts
+        {source}/node_modules/.bin/tsc --strict --module nodenext conform.ts \\
+            --typeRoots {source}/node_modules/@types --types node
+    """
+    shell(script, project)
+    return ["node", str(project / "conform.js")]
+
+
+def go(release: Path, from_git: bool, project: Path) -> list[str]:
+    package = f"""
+        tar -xzf {release}/packages/lockstep-go-*.tar.gz
+        export GOPROXY=file://$PWD/lockstep-go,$(go env GOPROXY) GONOSUMDB=lockstep.invalid
+    """
+    git = f"""
+        export GIT_CONFIG_GLOBAL=$PWD/gitconfig GOPRIVATE=lockstep.invalid
+        git config --global url.file://{release}/repository.insteadOf https://lockstep.invalid/lockstep
+    """
+    script = f"""
+        {git if from_git else package}
+        mkdir shop && cd shop && go mod init shop && go get {GO_MODULE}
+        cp {ROOT}/clients/go/internal/conform/main.go . && go build
+    """
+    shell(script, project)
+    return [str(project / "shop/shop")]
+
+
+@pytest.mark.parametrize("from_git", [False, True], ids=["package", "git"])
+@pytest.mark.parametrize("install", [go, python, typescript])
+def test_an_installed_client_trades(
+    install: Callable[[Path, bool, Path], list[str]], from_git: bool, release: Path, tmp_path: Path
+) -> None:
+    command = install(release, from_git, tmp_path)
+    trade = {
+        "op": "call",
+        "procedure": "marketplace.trade",
+        "args": ["alice", "bob", "sword", "30"],
+    }
+    for kind in ("archive", "deb"):
+        with shop(release / kind, tmp_path) as cluster, closing(Story(cluster, command)) as story:
+            for step in [
+                {"send": trade},
+                *CASES["an id takes effect once and keeps its first answer"],
+            ]:
+                story.take(step)

@@ -1,4 +1,4 @@
-"""The change feed in the Python and Go clients, and the example that fills PostgreSQL from it."""
+"""The change feed in the clients, and the example that fills PostgreSQL from it."""
 
 import asyncio
 import itertools
@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path
 
 import psycopg
@@ -17,6 +18,7 @@ import pytest
 import lockstep
 from cluster import ROOT, TIMEOUT_S, Cluster, eventually, running
 from lockstep import FeedWrite
+from test_clients import Story, built
 
 
 @pytest.fixture
@@ -74,7 +76,7 @@ def trade(number: int) -> lockstep.Call:
     )
 
 
-def test_python_and_go_get_the_same_and_are_told_what_is_gone(cluster: Cluster) -> None:
+def test_the_clients_get_the_same_and_are_told_what_is_gone(cluster: Cluster) -> None:
     follow = str(ROOT / "target/go/follow")
     subprocess.check_call(
         ["go", "build", "-o", follow, "./internal/follow"], cwd=ROOT / "clients/go"
@@ -123,6 +125,17 @@ def test_python_and_go_get_the_same_and_are_told_what_is_gone(cluster: Cluster) 
     assert got["Writes"][3:] == [
         {"Key": "{bob}/i/axe", "Before": None, "After": "", "Deposit": None},
         {"Key": "{house}/coins", "Before": None, "After": None, "Deposit": 1},
+    ]
+
+    with closing(Story(cluster, built("typescript"))) as typescript:
+        read = {"op": "feed", "prefixes": ["{house}"], "count": 1}
+        cursors = [start, "1.0", "99999999999"]
+        got, gone, ahead = typescript.ask([read | {"cursor": cursor} for cursor in cursors])
+    assert (gone["code"], ahead["code"]) == ("changes_gone", "history_changed")
+    assert (got["fed"], got["last"]["id"], got["last"]["procedure"]) == (1, "sale", fed.procedure)
+    assert got["last"]["writes"][3:] == [
+        ["{bob}/i/axe", None, "", None],
+        ["{house}/coins", None, None, "1"],
     ]
 
 

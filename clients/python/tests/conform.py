@@ -44,6 +44,11 @@ async def run(
             return {"status": "committed", "deleted": deleted}
         if op == "new_id":
             return {"status": "committed", "id": client.new_id(fields["key"]).decode()}
+        if op == "feed":
+            fed, feed = 0, client.feed(fields["cursor"])
+            while fed < fields["count"]:
+                fed += len((await anext(feed)).transactions)
+            return {"status": "committed", "fed": fed}
         if op == "look_up":
             found = await client.look_up(id or "", timeout=timeout)
             return {"status": "committed", "found": found and describe(found)}

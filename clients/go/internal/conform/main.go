@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"lockstep"
+	lockstep "lockstep.invalid/lockstep.git/clients/go"
 )
 
 type object = map[string]any
@@ -26,6 +26,8 @@ type request struct {
 	WritePrefixes                       []string `json:"write_prefixes"`
 	Deposits                            []string
 	Ranges                              []lockstep.Range
+	Cursor                              string
+	Count                               int
 	Discover                            bool
 	Checks, Mutations                   [][3]json.RawMessage
 }
@@ -74,6 +76,16 @@ func run(client *lockstep.Client, r request) object {
 		return unless(err, object{"status": "committed", "deleted": deleted})
 	case r.Op == "new_id":
 		return object{"status": "committed", "id": client.NewID(r.Key)}
+	case r.Op == "feed":
+		fed, feed := 0, client.Feed(r.Cursor, lockstep.FeedFilter{})
+		for fed < r.Count {
+			page, err := feed.Next(ctx)
+			if err != nil {
+				return unless(err, nil)
+			}
+			fed += len(page.Transactions)
+		}
+		return object{"status": "committed", "fed": fed}
 	case r.Op == "look_up":
 		found, err := client.LookUp(ctx, r.ID)
 		answer := object{"status": "committed", "found": nil}

@@ -7,7 +7,7 @@ import (
 	"log"
 	"os"
 
-	"lockstep"
+	lockstep "lockstep.invalid/lockstep.git/clients/go"
 )
 
 func main() {

@@ -25,6 +25,16 @@ class Committed:
 
 
 @dataclass(frozen=True)
+class EarlierCode:
+    """Code that a roll-back can restore."""
+
+    version: int
+    """The latest version that had it."""
+    digest: str
+    size_bytes: int
+
+
+@dataclass(frozen=True)
 class Module:
     """One version of some deployed procedures."""
 
@@ -32,6 +42,12 @@ class Module:
     version: int
     digest: str
     deployed: Position
+    size_bytes: int
+    origin: int
+    """The version whose deploy supplied the code."""
+    disabled: tuple[str, ...]
+    """The names of its disabled procedures."""
+    restorable: tuple[EarlierCode, ...]
 
 
 @dataclass(eq=False)
@@ -81,7 +97,17 @@ def committed(answer: pb.Answer) -> Committed:
 
 
 def module(info: pb.Module) -> Module:
-    return Module(info.name, info.version, info.digest, position(info.deployed))
+    earlier = (EarlierCode(it.version, it.digest, it.size_bytes) for it in info.restorable)
+    return Module(
+        info.name,
+        info.version,
+        info.digest,
+        position(info.deployed),
+        info.size_bytes,
+        info.origin,
+        tuple(info.disabled),
+        tuple(earlier),
+    )
 
 
 def failure(answer: pb.Answer, id: bytes = b"") -> Error:
@@ -98,6 +124,11 @@ def verdict(status: pb.Status, code: str, message: str, *, retryable: bool = Tru
     """An answer that the client gives itself."""
     reason = pb.Reason(code=code, message=message, retryable=retryable)
     return pb.Answer(status=status, reason=reason)
+
+
+def refusal(code: str, message: str) -> Error:
+    """The client's own refusal of a call that is no use repeating."""
+    return failure(verdict(pb.STATUS_REFUSED, code, message, retryable=False))
 
 
 def is_outcome(answer: pb.Answer) -> bool:

@@ -1,11 +1,11 @@
 """The client's methods."""
 
-from collections.abc import AsyncIterator, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Self
 
-from . import _fork
+from . import _admin, _fork
 from ._answer import (
     Aborted,
     Committed,
@@ -27,6 +27,7 @@ from ._operation import Data, Operation, Read, Update, build, encode
 from ._routes import Routes
 from .v1 import feed_pb2 as feed_pb
 from .v1 import lockstep_pb2 as pb
+from .v1.tokens_pb2 import NewToken, Token, TokenList
 
 TIMEOUT_S = 10.0
 DELETED_AT_ONCE = 1000
@@ -172,29 +173,103 @@ class Client:
         """Makes `code` the current version of a module, unless it is that already."""
 
         async def deploy_as(version: int) -> Module:
-            request = pb.Request(deploy=pb.Deploy(name=name, code=code, version=version))
-            return module((await self._commit(request, timeout)).modules[0])
+            deploy = pb.Deploy(name=name, code=code, version=version)
+            return await self._change(pb.Request(deploy=deploy), timeout)
 
-        # Naming the version keeps a late copy from undoing a newer deploy. The current version is
-        # tried first, since that commits only if it has this very code.
-        try:
-            current = (await self.modules(timeout=timeout)).get(name)
-            if current:
-                with suppress(Aborted):
-                    return await deploy_as(current.version)
-        except Unknown as error:
-            # Neither of those steps can change anything.
-            message = "the module's current version could not be read in time: try again"
-            raise failure(verdict(pb.STATUS_REFUSED, "catalog_unavailable", message)) from error
-        if current:
+        # The current version is tried first, since that commits only if it has this very code.
+        if current := await self._current(name, timeout):
+            with changing_nothing(), suppress(Aborted):
+                return await deploy_as(current.version)
             return await deploy_as(current.version + 1)
         try:
             return await deploy_as(1)
         except Aborted:
             return await deploy_as(2)
 
+    async def roll_back(
+        self, name: str, to: int | None = None, *, timeout: float = TIMEOUT_S
+    ) -> Module:
+        """Restores the code of version `to`, or else the code that the current code replaced.
+
+        A second call without `to` goes further back, so after `Unknown` look at `modules` first.
+        """
+        current = await self._current(name, timeout)
+        change = pb.RollBack(name=name, to=to, version=current.version + 1 if current else 1)
+        return await self._change(pb.Request(roll_back=change), timeout)
+
+    async def disable(self, procedure: str, *, timeout: float = TIMEOUT_S) -> Module:
+        """Makes calls of MODULE.PROCEDURE abort with `procedure_disabled`."""
+        change = await self._switch(procedure, True, timeout)
+        return await self._change(pb.Request(disable=change), timeout)
+
+    async def enable(self, procedure: str, *, timeout: float = TIMEOUT_S) -> Module:
+        """Lets a disabled procedure run again."""
+        change = await self._switch(procedure, False, timeout)
+        return await self._change(pb.Request(enable=change), timeout)
+
+    async def describe(self, *, timeout: float = TIMEOUT_S) -> pb.Cluster:
+        """The cluster's nodes, and its slot map."""
+        return await _admin.describe(self._routes, timeout)
+
+    async def status(self, node: str, *, timeout: float = TIMEOUT_S) -> pb.NodeStatus:
+        """How the node of this name is doing, in its own view."""
+        request = pb.StatusRequest()
+        return await _admin.ask(self._routes, node, "GetStatus", request, pb.NodeStatus, timeout)
+
+    async def state_hash(
+        self, replica: str, epoch: int = 0, *, timeout: float = TIMEOUT_S
+    ) -> pb.Hash:
+        """The hash of a replica's state at a recent epoch, or else at its newest."""
+        request = pb.HashRequest(epoch=epoch)
+        return await _admin.ask(self._routes, replica, "GetHash", request, pb.Hash, timeout)
+
+    async def tokens(self, *, timeout: float = TIMEOUT_S) -> dict[str, Token]:
+        """The tokens of a secure cluster, by name."""
+        return {it.name: it for it in (await _admin.tokens(self._routes, timeout)).tokens}
+
+    async def create_token(self, token: Token, *, timeout: float = TIMEOUT_S) -> str:
+        """Returns the new token's secret, which is never given again.
+
+        After `Unknown`, revoke the token and create it again.
+        """
+        return (await _admin.change_token(self._routes, "Create", token, NewToken, timeout)).secret
+
+    async def revoke_token(self, name: str, *, timeout: float = TIMEOUT_S) -> None:
+        await _admin.change_token(self._routes, "Revoke", Token(name=name), TokenList, timeout)
+
+    async def set_token_weight(self, name: str, weight: int, *, timeout: float = TIMEOUT_S) -> None:
+        """Sets a token's relative share of a busy partition, from 1 to 255."""
+        token = Token(name=name, weight=weight)
+        await _admin.change_token(self._routes, "SetWeight", token, TokenList, timeout)
+
+    async def _current(self, name: str, timeout_s: float) -> Module | None:
+        """A change names the version that it creates, so that a late copy undoes no newer one."""
+        with changing_nothing():
+            return (await self.modules(timeout=timeout_s)).get(name)
+
+    async def _switch(self, procedure: str, disabled: bool, timeout_s: float) -> pb.ProcedureSwitch:
+        name, _, short_name = procedure.partition(".")
+        version = 1
+        if current := await self._current(name, timeout_s):
+            is_so_already = (short_name in current.disabled) == disabled
+            version = current.version if is_so_already else current.version + 1
+        return pb.ProcedureSwitch(procedure=procedure, version=version)
+
+    async def _change(self, request: pb.Request, timeout_s: float) -> Module:
+        return module((await self._commit(request, timeout_s)).modules[0])
+
     async def _commit(self, request: pb.Request, timeout_s: float) -> pb.Answer:
         answer = await deliver(self._routes, request, timeout_s)
         if answer.status != pb.STATUS_COMMITTED:
             raise failure(answer, request.id)
         return answer
+
+
+@contextmanager
+def changing_nothing() -> Iterator[None]:
+    """For a step before a change to a module. If it has no outcome, the change is never sent."""
+    try:
+        yield
+    except Unknown as error:
+        message = "the module's current version could not be read in time: try again"
+        raise failure(verdict(pb.STATUS_REFUSED, "catalog_unavailable", message)) from error

@@ -6,10 +6,10 @@ from dataclasses import dataclass
 
 import grpc
 
-from ._answer import Position, failure, position, verdict
+from ._answer import Position, position, refusal
+from ._node import is_cancelled
 from ._routes import Route, Routes
 from .v1 import feed_pb2 as feed_pb
-from .v1 import lockstep_pb2 as pb
 
 # A sequencer itself waits for a second if there is nothing new, and longer for a silent partition.
 PAGE_TIMEOUT_S = 8.0
@@ -69,8 +69,7 @@ async def pages(routes: Routes, request: feed_pb.FeedRequest) -> AsyncIterator[F
                 if code := REFUSALS.get(error.code()):
                     raise refusal(code, error.details() or "") from None
             except (asyncio.CancelledError, grpc.aio.UsageError):
-                # Closing a channel cancels its calls, which is not this task's cancellation.
-                if (task := asyncio.current_task()) and task.cancelling():
+                if is_cancelled():
                     raise
             else:
                 request.cursor = page.cursor
@@ -79,10 +78,6 @@ async def pages(routes: Routes, request: feed_pb.FeedRequest) -> AsyncIterator[F
         route, failed = None, route
         await asyncio.sleep(RETRY_PAUSE_S)
     raise refusal("closed", "the client has been closed")
-
-
-def refusal(code: str, message: str) -> Exception:
-    return failure(verdict(pb.STATUS_REFUSED, code, message, retryable=False))
 
 
 def transaction(it: feed_pb.FeedTransaction) -> FeedTransaction:

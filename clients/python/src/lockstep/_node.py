@@ -4,8 +4,10 @@ import asyncio
 import os
 from codecs import BOM_UTF8
 from pathlib import Path
+from typing import TypeVar
 
 import grpc
+from google.protobuf.message import Message
 
 from . import _fork
 from ._answer import failure, verdict
@@ -15,6 +17,7 @@ from .v1 import lockstep_pb2 as pb
 
 MAX_MESSAGE_BYTES = 32 << 20
 DESCRIBE_TIMEOUT_S = 5
+CLOSED = "the connection was closed"
 OPTIONS = (
     ("grpc.max_receive_message_length", MAX_MESSAGE_BYTES),
     ("grpc.initial_reconnect_backoff_ms", 100),
@@ -25,6 +28,8 @@ OPTIONS = (
     # The variables for web proxies are not meant for a database, and the other clients ignore them.
     ("grpc.enable_http_proxy", 0),
 )
+
+Reply = TypeVar("Reply", bound=Message)
 
 
 class Access:
@@ -82,17 +87,6 @@ class Node:
         self._execute = channel.unary_unary(
             f"{service}/Execute", pb.Request.SerializeToString, pb.Answer.FromString
         )
-        self._describe = channel.unary_unary(
-            f"{service}/Describe", pb.DescribeRequest.SerializeToString, pb.Cluster.FromString
-        )
-        self._status = channel.unary_unary(
-            f"{service}/GetStatus", pb.StatusRequest.SerializeToString, pb.NodeStatus.FromString
-        )
-        self._read_feed = channel.unary_unary(
-            "/lockstep.v1.Feed/ReadFeed",
-            feed_pb.FeedRequest.SerializeToString,
-            feed_pb.FeedPage.FromString,
-        )
 
     @property
     def connected(self) -> bool:
@@ -103,25 +97,38 @@ class Node:
         metadata = (*self._metadata, ("lockstep-history", history))
         return await self._execute(request, metadata=metadata)
 
-    async def describe(self, timeout_s: float) -> pb.Cluster:
+    async def call(
+        self, method: str, request: Message, reply: type[Reply], timeout_s: float
+    ) -> Reply:
         if not self._channel:
             await self._locate(timeout_s)
-        request = pb.DescribeRequest()
-        return await self._describe(request, timeout=timeout_s, metadata=self._metadata)
+        assert self._channel
+        call = self._channel.unary_unary(
+            f"/lockstep.v1.{method}", type(request).SerializeToString, reply.FromString
+        )
+        return await call(request, timeout=timeout_s, metadata=self._metadata)
+
+    async def describe(self, timeout_s: float) -> pb.Cluster:
+        return await self.call("Lockstep/Describe", pb.DescribeRequest(), pb.Cluster, timeout_s)
 
     async def status(self, timeout_s: float) -> pb.NodeStatus:
         await self._locate(timeout_s)
-        status = await self._status(pb.StatusRequest(), timeout=timeout_s, metadata=self._metadata)
+        status = await self.call("Lockstep/GetStatus", pb.StatusRequest(), pb.NodeStatus, timeout_s)
         self._has_answered = True
         return status
 
     async def read_feed(self, request: feed_pb.FeedRequest, timeout_s: float) -> feed_pb.FeedPage:
-        return await self._read_feed(request, timeout=timeout_s, metadata=self._metadata)
+        return await self.call("Feed/ReadFeed", request, feed_pb.FeedPage, timeout_s)
 
     async def close(self) -> None:
         self.is_closed = True
         if self._channel:
             await self._channel.close(None)
+
+
+def is_cancelled() -> bool:
+    """Closing a channel cancels its calls, which must not pass for this task's cancellation."""
+    return bool((task := asyncio.current_task()) and task.cancelling())
 
 
 def answer_for(error: grpc.aio.AioRpcError) -> pb.Answer:

@@ -20,7 +20,7 @@ import grpc
 from . import _fork
 from ._answer import is_expired, is_outcome, verdict
 from ._ids import RecentTime, now
-from ._node import Access, Node, answer_for
+from ._node import CLOSED, Access, Node, answer_for, is_cancelled
 from ._placement import home_lane, home_partition
 from ._throttle import CallClass, Throttles
 from .v1 import lockstep_pb2 as pb
@@ -54,7 +54,7 @@ class Route:
 
 class Routes:
     def __init__(self, cluster: pb.Cluster, access: Access) -> None:
-        self._access, self._loop = access, asyncio.get_running_loop()
+        self.access, self._loop = access, asyncio.get_running_loop()
         self._partitions, self._lanes = cluster.partitions, cluster.lanes
         self._owners, self._shape_version = list(cluster.slot_owners), cluster.shape_version
         self._all: dict[str, Route] = {}
@@ -91,7 +91,7 @@ class Routes:
         for info in random.sample(list(cluster.nodes), len(cluster.nodes)):
             old = self._all.get(info.name)
             if info.HasField("lane") and (not old or old.info.replacements < info.replacements):
-                self._all[info.name] = route = Route(info, Node(info.address, self._access))
+                self._all[info.name] = route = Route(info, Node(info.address, self.access))
                 self._watchers.add(watcher := asyncio.create_task(self._watch(route)))
                 watcher.add_done_callback(self._watchers.discard)
 
@@ -115,6 +115,9 @@ class Routes:
     @property
     def quiet_after_s(self) -> float:
         return min(max(2 * self._usual_wait_s, QUIET_MIN_S), QUIET_MAX_S)
+
+    def sequencers(self) -> list[Node]:
+        return [route.node for route in self._all.values()]
 
     def home_lane(self, request: pb.Request) -> int | None:
         return home_lane(request, self._partitions, self._lanes, self._owners)
@@ -152,10 +155,9 @@ class Routes:
         except grpc.aio.AioRpcError as error:
             return answer_for(error)
         except (asyncio.CancelledError, grpc.aio.UsageError):
-            # Closing a channel cancels its calls, which must not pass for this task's cancellation.
-            if (task := asyncio.current_task()) and task.cancelling():
+            if is_cancelled():
                 raise
-            return verdict(pb.STATUS_UNKNOWN, "disconnected", "the connection was closed")
+            return verdict(pb.STATUS_UNKNOWN, "disconnected", CLOSED)
         route.silent_since, route.quiet = monotonic(), False
         self._history = max(self._history, answer.history)
         if answer.reason.code == "history_changed":

@@ -1,0 +1,112 @@
+"""The calls that are not transactions: questions to one node, and changes to the tokens."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import grpc
+from google.protobuf.message import Message
+
+from ._answer import Error, failure, refusal, verdict
+from ._node import CLOSED, Node, Reply, is_cancelled
+from ._routes import Routes
+from .v1 import lockstep_pb2 as pb
+from .v1.tokens_pb2 import ListTokensRequest, Token, TokenList
+
+RETRY_PAUSE_S = 0.05
+# With these a node says that a call had no effect, and would have none if it were repeated.
+REFUSALS = {
+    grpc.StatusCode.UNAUTHENTICATED: "unauthenticated",
+    grpc.StatusCode.PERMISSION_DENIED: "forbidden",
+    grpc.StatusCode.INVALID_ARGUMENT: "invalid",
+    grpc.StatusCode.FAILED_PRECONDITION: "invalid",
+    grpc.StatusCode.OUT_OF_RANGE: "epoch_forgotten",
+}
+
+
+async def describe(routes: Routes, timeout_s: float) -> pb.Cluster:
+    node, _ = await serving_sequencer(routes, timeout_s)
+    with explained():
+        return await node.describe(timeout_s)
+
+
+async def ask(
+    routes: Routes, name: str, method: str, request: Message, reply: type[Reply], timeout_s: float
+) -> Reply:
+    addresses = {it.name: it.address for it in (await describe(routes, timeout_s)).nodes}
+    if name not in addresses:
+        raise refusal("invalid", f"the cluster has no node named {name}: `describe` lists them")
+    node = Node(addresses[name], routes.access)
+    try:
+        with explained():
+            return await node.call(f"Lockstep/{method}", request, reply, timeout_s)
+    finally:
+        await node.close()
+
+
+async def tokens(routes: Routes, timeout_s: float) -> TokenList:
+    node, _ = await serving_sequencer(routes, timeout_s)
+    with explained():
+        return await node.call("Tokens/List", ListTokensRequest(), TokenList, timeout_s)
+
+
+async def change_token(
+    routes: Routes, method: str, token: Token, reply: type[Reply], timeout_s: float
+) -> Reply:
+    """A change has no id, so it is sent once, with a date that keeps it from being made late."""
+    node, log_time_ms = await serving_sequencer(routes, timeout_s)
+    dated = Token(sent_after_ms=log_time_ms)
+    dated.MergeFrom(token)
+    with explained():
+        return await node.call(f"Tokens/{method}", dated, reply, timeout_s)
+
+
+async def serving_sequencer(routes: Routes, timeout_s: float) -> tuple[Node, int]:
+    """The first sequencer to say that it serves, and the log's time."""
+
+    async def until_serving(node: Node) -> tuple[Node, int]:
+        request = pb.StatusRequest(time_only=True)
+        while not node.is_closed:
+            try:
+                with explained():
+                    status = await node.call(
+                        "Lockstep/GetStatus", request, pb.NodeStatus, timeout_s
+                    )
+                if status.serving:
+                    return node, status.log_time_ms
+            except Error as error:
+                if not error.retryable:
+                    raise
+            await asyncio.sleep(RETRY_PAUSE_S)
+        raise unreachable
+
+    routes.check_owner()
+    if not routes.open:
+        raise refusal("closed", "the client has been closed")
+    message = "no sequencer that serves could be reached"
+    unreachable = failure(verdict(pb.STATUS_REFUSED, "unreachable", message))
+    asked = [asyncio.create_task(until_serving(node)) for node in routes.sequencers()]
+    try:
+        done, _ = await asyncio.wait(asked, timeout=timeout_s, return_when="FIRST_COMPLETED")
+    finally:
+        for task in asked:
+            task.cancel()
+        await asyncio.gather(*asked, return_exceptions=True)
+    if not done:
+        raise unreachable
+    return done.pop().result()
+
+
+@contextmanager
+def explained() -> Iterator[None]:
+    try:
+        yield
+    except grpc.aio.AioRpcError as error:
+        message = error.details() or error.code().name
+        if code := REFUSALS.get(error.code()):
+            raise refusal(code, message) from None
+        raise failure(verdict(pb.STATUS_UNKNOWN, "no_answer", message)) from None
+    except (asyncio.CancelledError, grpc.aio.UsageError):
+        if is_cancelled():
+            raise
+        raise failure(verdict(pb.STATUS_UNKNOWN, "disconnected", CLOSED)) from None

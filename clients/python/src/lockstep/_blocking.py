@@ -1,0 +1,145 @@
+"""The client for programs that do not use asyncio.
+
+It runs the asyncio client in a thread of its own, which also follows the cluster between calls.
+"""
+
+import asyncio
+import os
+import weakref
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+from functools import update_wrapper
+from pathlib import Path
+from threading import Lock, Thread, current_thread
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+from . import _fork
+from ._answer import refusal
+from ._client import Client, connect
+from ._operation import Data
+
+Arguments = ParamSpec("Arguments")
+Result = TypeVar("Result")
+
+
+class Worker:
+    """A thread that runs an event loop."""
+
+    def __init__(self) -> None:
+        self._loop, self._pid = asyncio.new_event_loop(), os.getpid()
+        self._lock, self._is_open = Lock(), True
+        self._thread = Thread(target=self._work, name="lockstep", daemon=True)
+        self._thread.start()
+
+    def _work(self) -> None:
+        self._loop.run_forever()
+        # Other threads are waiting for these calls, which end now that the client is closed.
+        while calls := asyncio.all_tasks(self._loop):
+            self._loop.run_until_complete(asyncio.wait(calls))
+        self._loop.run_until_complete(self._loop.shutdown_asyncgens())
+        self._loop.close()
+
+    def run(self, call: Callable[[], Coroutine[Any, Any, Result]]) -> Result:
+        _fork.check()
+        with self._lock:
+            if not self._is_open:
+                raise refusal("closed", "the client has been closed")
+            result = asyncio.run_coroutine_threadsafe(call(), self._loop)
+        try:
+            return result.result()
+        finally:
+            result.cancel()  # After Ctrl-C, no further copy is sent.
+
+    def stop(self, client: Client | None) -> None:
+        async def finish() -> None:
+            if client:
+                await client.close()
+            self._loop.stop()
+
+        if os.getpid() != self._pid:
+            return
+        with self._lock:
+            self._is_open = False
+            asyncio.run_coroutine_threadsafe(finish(), self._loop)
+        if current_thread() is not self._thread:
+            self._thread.join()
+
+
+def waited_for(
+    method: Callable[Concatenate[Client, Arguments], Coroutine[Any, Any, Result]],
+) -> Callable[Concatenate["BlockingClient", Arguments], Result]:
+    def call(self: "BlockingClient", /, *args: Arguments.args, **named: Arguments.kwargs) -> Result:
+        return self._worker.run(lambda: method(self._client, *args, **named))
+
+    update_wrapper(call, method)
+    return call
+
+
+def iterated(
+    method: Callable[Concatenate[Client, Arguments], AsyncIterator[Result]],
+) -> Callable[Concatenate["BlockingClient", Arguments], Iterator[Result]]:
+    def call(
+        self: "BlockingClient", /, *args: Arguments.args, **named: Arguments.kwargs
+    ) -> Iterator[Result]:
+        async def step() -> Result | None:
+            return await anext(items, None)
+
+        items = method(self._client, *args, **named)
+        return iter(lambda: self._worker.run(step), None)
+
+    update_wrapper(call, method)
+    return call
+
+
+def connect_blocking(
+    endpoints: str, *, ca: str | Path | None = None, token: str | None = None
+) -> "BlockingClient":
+    """Like `connect`, for a program that does not use asyncio."""
+    _fork.check()
+    worker = Worker()
+    try:
+        return BlockingClient(worker, worker.run(lambda: connect(endpoints, ca=ca, token=token)))
+    except BaseException:
+        worker.stop(None)
+        raise
+
+
+class BlockingClient:
+    """Has the methods of `Client`, and waits for each. Many threads may use it at once."""
+
+    def __init__(self, worker: Worker, client: Client) -> None:
+        """Use `connect_blocking`."""
+        self._worker, self._client = worker, client
+        self._close = weakref.finalize(self, worker.stop, client)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections. Requests that are still in flight end as unknown."""
+        self._close()
+
+    def new_id(self, key: Data) -> bytes:
+        """As `Client.new_id`."""
+        return self._client.new_id(key)
+
+    execute = waited_for(Client.execute)
+    save = waited_for(Client.save)
+    get = waited_for(Client.get)
+    delete_prefix = waited_for(Client.delete_prefix)
+    look_up = waited_for(Client.look_up)
+    feed = iterated(Client.feed)
+    modules = waited_for(Client.modules)
+    deploy = waited_for(Client.deploy)
+    roll_back = waited_for(Client.roll_back)
+    disable = waited_for(Client.disable)
+    enable = waited_for(Client.enable)
+    describe = waited_for(Client.describe)
+    status = waited_for(Client.status)
+    state_hash = waited_for(Client.state_hash)
+    tokens = waited_for(Client.tokens)
+    create_token = waited_for(Client.create_token)
+    revoke_token = waited_for(Client.revoke_token)
+    set_token_weight = waited_for(Client.set_token_weight)

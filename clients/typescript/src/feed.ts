@@ -1,0 +1,122 @@
+/** Reading the change feed. */
+
+import { create, toBinary } from "@bufbuild/protobuf";
+import { status } from "@grpc/grpc-js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { buffer, failure, type Position, position, refused } from "./answer.js";
+import * as pb from "./lockstep/v1/feed_pb.js";
+import { statusOf } from "./node.js";
+import { type Data, each, encode, refuseUnknown, text } from "./operation.js";
+import type { Route, Routes } from "./routes.js";
+
+// A sequencer itself waits for a second if there is nothing new, and longer for a silent partition.
+const PAGE_TIMEOUT_MS = 8000;
+const RETRY_PAUSE_MS = 50;
+const REFUSALS = new Map<status | undefined, string>([
+  [status.OUT_OF_RANGE, "changes_gone"],
+  [status.FAILED_PRECONDITION, "history_changed"],
+  [status.INVALID_ARGUMENT, "invalid"],
+  [status.PERMISSION_DENIED, "forbidden"],
+  [status.UNAUTHENTICATED, "unauthenticated"],
+]);
+
+/** A transaction must pass each filter that is set. docs/feed.md explains them. */
+export interface FeedOptions {
+  /** A page's cursor, or a position as EPOCH.INDEX. Without one, the feed begins now. */
+  cursor?: string | undefined;
+  prefixes?: readonly Data[];
+  procedures?: readonly string[];
+  share?: number;
+  shares?: number;
+}
+
+/** A value is undefined where the key does not exist. A deposit has only its amount. */
+export interface FeedWrite {
+  key: Buffer;
+  before: Buffer | undefined;
+  after: Buffer | undefined;
+  deposit: bigint | undefined;
+}
+
+/** A committed transaction. */
+export interface FeedTransaction {
+  position: Position;
+  id: Buffer | undefined;
+  timeMs: number;
+  /** MODULE.PROCEDURE. This and the next three are empty for an update. */
+  procedure: string;
+  moduleVersion: number;
+  args: Buffer[];
+  result: Buffer;
+  writes: FeedWrite[];
+  /** Whether a timer made the call. */
+  timer: boolean;
+}
+
+export interface FeedPage {
+  transactions: FeedTransaction[];
+  /** Where the next page begins. Store it with what you made of this one. */
+  cursor: string;
+}
+
+export async function* pages(
+  routes: Routes,
+  options: FeedOptions,
+): AsyncGenerator<FeedPage, never> {
+  const request = requestFor(options);
+  let route: Route | undefined;
+  let failed: Route | undefined;
+  while (routes.isOpen) {
+    route ??= routes.pick(undefined, [], failed);
+    const reading = route?.node.call(pb.Feed.method.readFeed, request, PAGE_TIMEOUT_MS);
+    const page = await reading?.catch(throwIfFinal);
+    if (page) {
+      request.cursor = page.cursor;
+      yield { transactions: page.transactions.map(transaction), cursor: page.cursor };
+    } else {
+      [route, failed] = [undefined, route];
+      await sleep(RETRY_PAUSE_MS);
+    }
+  }
+  throw failure(refused("closed", "the client has been closed", { retryable: false }));
+}
+
+function requestFor(options: FeedOptions): pb.FeedRequest {
+  const { cursor = "", prefixes, procedures, share, shares, ...rest } = options;
+  refuseUnknown(rest);
+  const lists = { prefixes: each(prefixes, encode), procedures: each(procedures, text) };
+  const filter = { ...lists, share, shares };
+  const request = create(pb.FeedRequestSchema, { cursor: text(cursor), filter });
+  // A share that cannot be encoded must throw here, or it would be retried for ever.
+  toBinary(pb.FeedRequestSchema, request);
+  return request;
+}
+
+function throwIfFinal(error: unknown): undefined {
+  const { code, details } = statusOf(error);
+  const refusal = REFUSALS.get(code);
+  if (refusal) throw failure(refused(refusal, details, { retryable: false }));
+}
+
+function transaction(it: pb.FeedTransaction): FeedTransaction {
+  return {
+    position: position(it.position),
+    id: it.id.length ? buffer(it.id) : undefined,
+    timeMs: Number(it.timeMs),
+    procedure: it.procedure,
+    moduleVersion: it.moduleVersion,
+    args: it.args.map(buffer),
+    result: buffer(it.result),
+    writes: it.writes.map(write),
+    timer: it.timer,
+  };
+}
+
+function write({ key, before, after, deposit }: pb.FeedWrite): FeedWrite {
+  return {
+    key: buffer(key),
+    before: before && buffer(before),
+    after: after && buffer(after),
+    deposit: deposit === undefined ? undefined : BigInt(deposit),
+  };
+}

@@ -1,0 +1,184 @@
+/**
+ * Which sequencer gets a request.
+ *
+ * A new request goes to the leader of its home lane, where its result will turn up. Any other
+ * sequencer gives the same answer a little later, so if that leader is not fit, the request goes to
+ * the lane leader that owes the fewest answers. Leaders are known from statuses, and sooner from the
+ * answers of a sequencer that has handed over.
+ *
+ * A sequencer that owes answers and has sent nothing at all for a while is quiet, and is a last
+ * resort until it speaks again.
+ */
+
+import type { IHasher } from "hash-wasm";
+import { randomInt } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import { isExpired, isOutcome } from "./answer.js";
+import { type Ids, type Moment, now } from "./ids.js";
+import * as pb from "./lockstep/v1/lockstep_pb.js";
+import { type Access, type Cancel, Node } from "./node.js";
+import { Outbox } from "./outbox.js";
+import { homePartition } from "./placement.js";
+
+// A sequencer is quiet after twice the usual wait, within these bounds.
+export const QUIET_MIN_MS = 30;
+const QUIET_MAX_MS = 1000;
+const STATUS_INTERVAL_MS = 500;
+const STATUS_TIMEOUT_MS = 2000;
+
+export interface Route {
+  readonly info: pb.Node;
+  readonly lane: number;
+  readonly node: Node;
+  readonly outbox: Outbox;
+  leader: boolean;
+  behind: boolean;
+  quiet: boolean;
+  /** When it last answered, or began to owe. */
+  silentSinceMs: number;
+}
+
+export class Routes {
+  isOpen = true;
+  /** Once a sequencer has refused the client's history mark, the answer to every further request. */
+  historyChanged: pb.Answer | undefined;
+  readonly ids: Ids;
+  readonly #access: Access;
+  readonly #xxh3: IHasher;
+  #shape: pb.Cluster;
+  #all: Route[] = [];
+  /** How many replacements of machines have been followed. */
+  #replacements = 0;
+  /** A moving average of the time from sending a copy to its outcome. */
+  #usualWaitMs = 0;
+  /** The greatest history mark among the answers. Each call presents it. */
+  #history = "";
+
+  constructor(cluster: pb.Cluster, access: Access, ids: Ids, xxh3: IHasher) {
+    this.ids = ids;
+    this.#access = access;
+    this.#xxh3 = xxh3;
+    this.#shape = cluster;
+    this.#follow(cluster);
+  }
+
+  get quietAfterMs(): number {
+    return Math.min(Math.max(2 * this.#usualWaitMs, QUIET_MIN_MS), QUIET_MAX_MS);
+  }
+
+  homePartition(request: pb.Request): number | undefined {
+    return homePartition(request, this.#shape, this.#xxh3);
+  }
+
+  /** The route for the next copy. While others are out, only one that may rescue the request. */
+  pick(partition: number | undefined, out: Route[], last: Route | undefined): Route | undefined {
+    for (const route of out) {
+      route.quiet ||= performance.now() - route.silentSinceMs >= this.quietAfterMs;
+    }
+    if (!out.every(isUnfit)) return undefined;
+    const home = partition === undefined ? undefined : partition % this.#shape.lanes;
+    let best: Route | undefined;
+    for (const route of this.#all) {
+      // A call that fails leaves doubt, so none is made without a connection.
+      const isBetter = !best || cost(route, home, last) < cost(best, home, last);
+      if (isBetter && !out.includes(route) && route.node.isConnected) best = route;
+    }
+    return out.length > 0 && best && isUnfit(best) ? undefined : best;
+  }
+
+  send(route: Route, copy: Uint8Array, answered: (answer: pb.Answer) => void): Cancel {
+    if (route.outbox.owed === 0) route.silentSinceMs = performance.now();
+    return route.outbox.send(copy, answered);
+  }
+
+  close(): void {
+    this.isOpen = false;
+    for (const route of this.#all.splice(0)) route.node.close();
+  }
+
+  /** Connects to each sequencer that is new, or has passed to another machine. */
+  #follow(cluster: pb.Cluster): void {
+    if (!this.isOpen) return;
+    if (cluster.shapeVersion > this.#shape.shapeVersion) this.#shape = cluster;
+    for (const info of cluster.nodes) {
+      const old = this.#all.find((route) => route.info.name === info.name);
+      if (info.group.case !== "lane" || (old && old.info.replacements >= info.replacements))
+        continue;
+      const route = this.#open(info, info.group.value);
+      old?.node.close();
+      this.#all = this.#all.filter((other) => other !== old);
+      // Ties go to the first, so clients that are mostly idle would all choose the same lane.
+      this.#all.splice(randomInt(this.#all.length + 1), 0, route);
+      void this.#watch(route);
+    }
+    this.#replacements = cluster.nodes.reduce((sum, info) => sum + info.replacements, 0);
+  }
+
+  #open(info: pb.Node, lane: number): Route {
+    const node = new Node(info.address, this.#access);
+    const outbox = new Outbox(node, {
+      history: () => this.#history,
+      hear: (answer, sent) => this.#hear(route, answer, sent),
+    });
+    const health = { leader: false, behind: false, quiet: false, silentSinceMs: 0 };
+    const route: Route = { info, lane, node, outbox, ...health };
+    return route;
+  }
+
+  async #watch(route: Route): Promise<void> {
+    const { getStatus, describe } = pb.Lockstep.method;
+    while (!route.node.isClosed) {
+      try {
+        const asked = now();
+        const status = await route.node.call(getStatus, {}, STATUS_TIMEOUT_MS);
+        route.leader = status.laneLeader;
+        route.behind = !status.serving;
+        route.quiet = false;
+        if (status.serving) this.ids.hear(status.logTimeMs, asked);
+        const isResized = status.shapeVersion > this.#shape.shapeVersion;
+        if (isResized || status.replacements > this.#replacements) {
+          this.#follow(await route.node.call(describe, {}, STATUS_TIMEOUT_MS));
+        }
+      } catch {
+        route.leader = false;
+        route.behind = true;
+      }
+      route.outbox.mayBatch = !route.behind;
+      // An idle client does not keep its process alive.
+      await sleep(STATUS_INTERVAL_MS, undefined, { ref: false });
+    }
+  }
+
+  #hear(route: Route, answer: pb.Answer, sent: Moment): void {
+    route.silentSinceMs = performance.now();
+    route.quiet = false;
+    if (answer.history > this.#history) this.#history = answer.history;
+    if (answer.reason?.code === "history_changed") this.historyChanged = answer;
+    // Only a sequencer that has just had the request ordered is sure to know the present time.
+    if (answer.position || isExpired(answer)) this.ids.hear(answer.logTimeMs, sent);
+    route.behind ||= answer.reason?.code === "draining";
+    if (answer.leaderZone !== undefined) {
+      for (const other of this.#all) {
+        if (other.lane === route.lane) other.leader = other.info.zone === answer.leaderZone;
+      }
+    }
+    if (isOutcome(answer)) {
+      // One straggler must not make the client slow to notice the next.
+      const waitMs = Math.min(route.silentSinceMs - sent.monotonicMs, 2 * this.quietAfterMs);
+      this.#usualWaitMs += (waitMs - this.#usualWaitMs) / 16;
+    }
+  }
+}
+
+function isUnfit(route: Route): boolean {
+  return route.quiet || route.behind;
+}
+
+/** Ranks a route. Whatever ailed the last one tried may ail its lane, or its zone. */
+function cost(route: Route, home: number | undefined, last: Route | undefined): number {
+  const sameLane = route.lane === last?.lane;
+  const sameZone = route.info.zone === last?.info.zone;
+  const elsewhere = !last && route.lane !== home;
+  const flaws = [route.quiet, route.behind, sameLane, sameZone, !route.leader, elsewhere];
+  return flaws.reduce((rank, flaw) => 2 * rank + Number(flaw), 0) * 2 ** 20 + route.outbox.owed;
+}
