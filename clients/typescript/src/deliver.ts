@@ -11,7 +11,7 @@ import { create, toBinary } from "@bufbuild/protobuf";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isExpired, isOutcome, refused, unknown } from "./answer.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
-import { type Cancel, MAX_MESSAGE_BYTES } from "./node.js";
+import { type Cancel, MAX_MESSAGE_BYTES } from "./connection.js";
 import { firstKey } from "./placement.js";
 import { Room } from "./room.js";
 import { QUIET_MIN_MS, type Route, type Routes } from "./routes.js";

@@ -1,23 +1,23 @@
 /** Reading the change feed. */
 
-import { create, toBinary } from "@bufbuild/protobuf";
-import { status } from "@grpc/grpc-js";
+import { create } from "@bufbuild/protobuf";
 import { setTimeout as sleep } from "node:timers/promises";
 import { buffer, failure, type Position, position, refused } from "./answer.js";
+import { Code } from "./connection.js";
 import * as pb from "./lockstep/v1/feed_pb.js";
-import { statusOf } from "./node.js";
+import type { CallError } from "./node.js";
 import { type Data, each, encode, refuseUnknown, text } from "./operation.js";
 import type { Route, Routes } from "./routes.js";
 
 // A sequencer itself waits for a second if there is nothing new, and longer for a silent partition.
 const PAGE_TIMEOUT_MS = 8000;
 const RETRY_PAUSE_MS = 50;
-const REFUSALS = new Map<status | undefined, string>([
-  [status.OUT_OF_RANGE, "changes_gone"],
-  [status.FAILED_PRECONDITION, "history_changed"],
-  [status.INVALID_ARGUMENT, "invalid"],
-  [status.PERMISSION_DENIED, "forbidden"],
-  [status.UNAUTHENTICATED, "unauthenticated"],
+const REFUSALS = new Map<number | undefined, string>([
+  [Code.OUT_OF_RANGE, "changes_gone"],
+  [Code.FAILED_PRECONDITION, "history_changed"],
+  [Code.INVALID_ARGUMENT, "invalid"],
+  [Code.PERMISSION_DENIED, "forbidden"],
+  [Code.UNAUTHENTICATED, "unauthenticated"],
 ]);
 
 /** A transaction must pass each filter that is set. docs/feed.md explains them. */
@@ -68,7 +68,9 @@ export async function* pages(
   let failed: Route | undefined;
   while (routes.isOpen) {
     route ??= routes.pick(undefined, [], failed);
-    const reading = route?.node.call(pb.Feed.method.readFeed, request, PAGE_TIMEOUT_MS);
+    const reading = route?.node.ask(pb.Feed.method.readFeed, request, {
+      timeoutMs: PAGE_TIMEOUT_MS,
+    });
     const page = await reading?.catch(throwIfFinal);
     if (page) {
       request.cursor = page.cursor;
@@ -86,14 +88,10 @@ function requestFor(options: FeedOptions): pb.FeedRequest {
   refuseUnknown(rest);
   const lists = { prefixes: each(prefixes, encode), procedures: each(procedures, text) };
   const filter = { ...lists, share, shares };
-  const request = create(pb.FeedRequestSchema, { cursor: text(cursor), filter });
-  // A share that cannot be encoded must throw here, or it would be retried for ever.
-  toBinary(pb.FeedRequestSchema, request);
-  return request;
+  return create(pb.FeedRequestSchema, { cursor: text(cursor), filter });
 }
 
-function throwIfFinal(error: unknown): undefined {
-  const { code, details } = statusOf(error);
+function throwIfFinal({ ending: { code, details } }: CallError): undefined {
   const refusal = REFUSALS.get(code);
   if (refusal) throw failure(refused(refusal, details, { retryable: false }));
 }

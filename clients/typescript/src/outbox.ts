@@ -6,17 +6,19 @@
  */
 
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
-import { status } from "@grpc/grpc-js";
 import { refused, unknown } from "./answer.js";
+import { type Cancel, Code, type Ending } from "./connection.js";
 import { type Moment, now } from "./ids.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
-import { answerFor, type Cancel, type Node, statusOf } from "./node.js";
+import { answerFor, type Node } from "./node.js";
 
 // A pipeline reserves as much of the sequencer's memory as 40 calls do, so a few copies go singly.
 const MIN_BATCH_COPIES = 8;
 // Together these keep a message under 128 KiB, above which it might have to wait for room.
 const MAX_BATCH_COPIES = 120;
 const MAX_BATCHED_COPY_BYTES = 1024;
+
+const { execute, pipeline } = pb.Lockstep.method;
 
 /** What the client's outboxes have in common. */
 export interface Listener {
@@ -90,8 +92,8 @@ export class Outbox {
       this.#listener.hear(answer, sent);
       this.#settle(copy, answer);
     };
-    const failed = (error: unknown) => this.#settle(copy, answerFor(error));
-    copy.leave = this.#node.execute(copy.request, this.#listener.history(), answered, failed);
+    const ended = (ending: Ending) => copy.answered && this.#settle(copy, answerFor(ending));
+    copy.leave = this.#node.send(execute, copy.request, this.#listener.history(), answered, ended);
   }
 
   #sendBatch(copies: Copy[]): void {
@@ -105,19 +107,19 @@ export class Outbox {
       }
     };
     const isAwaited = () => copies.some((copy) => copy.answered);
-    const ended = (error: unknown) => {
+    const ended = ({ code, details }: Ending) => {
       if (!isAwaited()) return;
       this.mayBatch = false;
       // A mark is checked before any request is read. A token can also be revoked after that.
-      const { code, details } = statusOf(error);
       let answer = unknown("disconnected", details);
-      if (code === status.FAILED_PRECONDITION) {
+      if (code === Code.FAILED_PRECONDITION) {
         answer = refused("history_changed", details, { retryable: false });
         this.#listener.hear(answer, sent);
       }
       for (const copy of copies) this.#settle(copy, answer);
     };
-    const cancel = this.#node.pipeline(numbered(copies), this.#listener.history(), answered, ended);
+    const history = this.#listener.history();
+    const cancel = this.#node.send(pipeline, numbered(copies), history, answered, ended);
     const leave = () => isAwaited() || cancel();
     for (const copy of copies) copy.leave = leave;
   }

@@ -14,9 +14,10 @@ import type { IHasher } from "hash-wasm";
 import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isExpired, isOutcome } from "./answer.js";
+import type { Cancel } from "./connection.js";
 import { type Ids, type Moment, now } from "./ids.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
-import { type Access, type Cancel, Node } from "./node.js";
+import { type Access, Node } from "./node.js";
 import { Outbox } from "./outbox.js";
 import { homePartition } from "./placement.js";
 
@@ -24,7 +25,7 @@ import { homePartition } from "./placement.js";
 export const QUIET_MIN_MS = 30;
 const QUIET_MAX_MS = 1000;
 const STATUS_INTERVAL_MS = 500;
-const STATUS_TIMEOUT_MS = 2000;
+const POLL = { timeoutMs: 2000, inBackground: true };
 
 export interface Route {
   readonly info: pb.Node;
@@ -81,7 +82,7 @@ export class Routes {
     for (const route of this.#all) {
       // A call that fails leaves doubt, so none is made without a connection.
       const isBetter = !best || cost(route, home, last) < cost(best, home, last);
-      if (isBetter && !out.includes(route) && route.node.isConnected) best = route;
+      if (isBetter && !out.includes(route) && route.node.checkReady()) best = route;
     }
     return out.length > 0 && best && isUnfit(best) ? undefined : best;
   }
@@ -96,10 +97,16 @@ export class Routes {
     for (const route of this.#all.splice(0)) route.node.close();
   }
 
-  /** Connects to each sequencer that is new, or has passed to another machine. */
+  /** Connects to each sequencer that is new or has moved, and drops those that are retired. */
   #follow(cluster: pb.Cluster): void {
-    if (!this.isOpen) return;
-    if (cluster.shapeVersion > this.#shape.shapeVersion) this.#shape = cluster;
+    if (!this.isOpen || cluster.shapeVersion < this.#shape.shapeVersion) return;
+    if (cluster.shapeVersion > this.#shape.shapeVersion) {
+      this.#shape = cluster;
+      for (const { info, node } of this.#all) {
+        if (!cluster.nodes.some(({ name }) => name === info.name)) node.close();
+      }
+      this.#all = this.#all.filter(({ node }) => !node.isClosed);
+    }
     for (const info of cluster.nodes) {
       const old = this.#all.find((route) => route.info.name === info.name);
       if (info.group.case !== "lane" || (old && old.info.replacements >= info.replacements))
@@ -130,14 +137,14 @@ export class Routes {
     while (!route.node.isClosed) {
       try {
         const asked = now();
-        const status = await route.node.call(getStatus, {}, STATUS_TIMEOUT_MS);
+        const status = await route.node.ask(getStatus, {}, POLL);
         route.leader = status.laneLeader;
         route.behind = !status.serving;
         route.quiet = false;
         if (status.serving) this.ids.hear(status.logTimeMs, asked);
         const isResized = status.shapeVersion > this.#shape.shapeVersion;
         if (isResized || status.replacements > this.#replacements) {
-          this.#follow(await route.node.call(describe, {}, STATUS_TIMEOUT_MS));
+          this.#follow(await route.node.ask(describe, {}, POLL));
         }
       } catch {
         route.leader = false;

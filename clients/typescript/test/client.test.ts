@@ -8,6 +8,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { splitter } from "../src/connection.js";
 import { Call, type Client, connect, type LockstepError, Read, Update } from "../src/index.js";
 import * as pb from "../src/lockstep/v1/lockstep_pb.js";
 import { build } from "../src/operation.js";
@@ -300,6 +301,16 @@ await test("values that would be changed or dropped are refused before anything 
     },
   );
   assert.deepEqual(seen, []);
+});
+
+await test("messages are found however their stream is cut", () => {
+  const stream = Buffer.from("\0\0\0\0\x03abc\0\0\0\0\0\0\0\0\0\x01d");
+  for (let size = 1; size <= stream.length; size++) {
+    const messages: string[] = [];
+    const split = splitter((message) => messages.push(message.toString()));
+    for (let at = 0; at < stream.length; at += size) split(stream.subarray(at, at + size));
+    assert.deepEqual(messages, ["abc", "", "d"]);
+  }
 });
 
 interface Vector {
