@@ -77,12 +77,15 @@ func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
 	return rs, nil
 }
 
-// follow connects to each sequencer that is new, or has passed to another machine.
+// follow connects to each sequencer that is new or has moved, and drops those that are retired.
 func (rs *routes) follow(cluster *pb.Cluster) error {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if known := rs.topology.Load(); known == nil || cluster.ShapeVersion > known.version {
 		rs.topology.Store(&topology{cluster.Partitions, cluster.Lanes, cluster.ShapeVersion, cluster.SlotOwners})
+		rs.keepOnly(cluster.Nodes)
+	} else if cluster.ShapeVersion < known.version {
+		return nil
 	}
 	var replacements uint64
 	for _, node := range cluster.Nodes {
@@ -104,6 +107,19 @@ func (rs *routes) follow(cluster *pb.Cluster) error {
 	}
 	rs.replacements = replacements
 	return nil
+}
+
+func (rs *routes) keepOnly(nodes []*pb.Node) {
+	listed := map[string]bool{}
+	for _, node := range nodes {
+		listed[node.Name] = true
+	}
+	for name, r := range rs.all {
+		if !listed[name] {
+			r.conn.Close()
+			delete(rs.all, name)
+		}
+	}
 }
 
 func (rs *routes) close() {

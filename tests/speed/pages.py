@@ -53,10 +53,11 @@ def through_program(cluster: Cluster) -> Send:
     def send(request: Json) -> Json:
         if request["op"] == "call":
             words = ["call", request["procedure"], *request["args"]]
+            words += [f"--write={key}" for key in request.get("writes", [])]
         elif request["op"] == "delete_prefix":
             words = ["delete", "--prefix", request["key"]]
         else:
-            flags = (f"--{name}={value}" for name, value in request["ranges"][0].items())
+            flags = (f"--{name}={value}" for name, value in request.get("ranges", [{}])[0].items())
             words = ["get", *request["keys"], *flags]
         return dict(json.loads(cluster.run(*words, "--json")))
 

@@ -39,6 +39,7 @@ async def scripted(
     request_ttl_s: int = 600,
     status_ms: Callable[[], int] = int,
     answer_to: Callable[[bytes], pb.Answer] | None = None,
+    pipeline: Callable[[bytes, Any], AsyncIterator[bytes]] | None = None,
 ) -> AsyncIterator[lockstep.Client]:
     """A client of three sequencers, which give the nth copy to reach any of them the nth answer."""
     script = iter(answers)
@@ -65,6 +66,8 @@ async def scripted(
     handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
         name: grpc.unary_unary_rpc_method_handler(call) for name, call in calls.items()
     }
+    if pipeline:
+        handlers["Pipeline"] = grpc.unary_stream_rpc_method_handler(pipeline)
     server = grpc.aio.server(
         handlers=[grpc.method_handlers_generic_handler("lockstep.v1.Lockstep", handlers)]
     )
@@ -296,3 +299,43 @@ def test_a_client_that_is_told_to_slow_down_holds_calls_back() -> None:
         pytest.fail("every call was sent")
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize(
+    ("answered", "code", "rest"),
+    [
+        (60, grpc.StatusCode.OK, None),
+        (20, grpc.StatusCode.OK, lockstep.Unknown),
+        (20, grpc.StatusCode.UNAUTHENTICATED, lockstep.Unknown),
+        (0, grpc.StatusCode.FAILED_PRECONDITION, lockstep.Refused),
+    ],
+)
+def test_each_call_in_a_batch_gets_its_own_true_answer(
+    answered: int, code: grpc.StatusCode, rest: type | None
+) -> None:
+    """The calls below `answered` commit. The others are refused if they come alone."""
+
+    def answer_to(id: bytes) -> pb.Answer:
+        return pb.Answer(status=COMMIT.status, result=id) if int(id) < answered else HOT_KEY
+
+    async def pipeline(message: bytes, context: Any) -> AsyncIterator[bytes]:
+        for request in reversed(pb.Requests.FromString(message).requests):
+            batched.add(int(request.id))
+            if (answer := answer_to(request.id)) is not HOT_KEY:
+                answer.sequence = request.sequence
+                yield pb.Answers(answers=[answer]).SerializeToString()
+        context.set_code(code)
+
+    async def story() -> list[object]:
+        async with (
+            scripted([], [], answer_to=answer_to, pipeline=pipeline) as client,
+            asyncio.timeout(60),
+        ):
+            while not batched:
+                calls = (client.execute(CLAIM, id=id) for id in range(60))
+                ends = await asyncio.gather(*calls, return_exceptions=True)
+        return [it.result if isinstance(it, lockstep.Committed) else type(it) for it in ends]
+
+    batched: set[int] = set()
+    ends = asyncio.run(story())
+    assert [ends[id] for id in batched] == [b"%d" % id if id < answered else rest for id in batched]

@@ -59,7 +59,7 @@ async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.A
 
 async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Answer:
     """Sends copies under one id."""
-    out: dict[asyncio.Task[pb.Answer], Route] = {}
+    out: dict[asyncio.Future[pb.Answer], Route] = {}
     heard: dict[pb.Status, pb.Answer] = {}
     last, final, stalled, back_off_s = None, False, False, BACK_OFF_MIN_S
 
@@ -82,9 +82,9 @@ async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Ans
                 stalled = monotonic() - due > QUIET_MIN_S / 2
                 if not ended:
                     continue
-                for task in ended:
-                    del out[task]
-                    answer = task.result()
+                for copy in ended:
+                    del out[copy]
+                    answer = copy.result()
                     is_saved = request.saved_only and answer.status == pb.STATUS_SAVED
                     if is_outcome(answer) or is_expired(answer) or is_saved:
                         return answer
@@ -97,8 +97,8 @@ async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Ans
                 back_off_s = min(2 * back_off_s, BACK_OFF_MAX_S)
         return conclude(heard, unanswered=len(out))
     finally:
-        for task in out:
-            task.cancel()
+        for copy in out:
+            copy.cancel()
 
 
 def copy_of(request: pb.Request, deadline: float) -> pb.Request:

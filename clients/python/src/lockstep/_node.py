@@ -3,6 +3,7 @@
 import asyncio
 import os
 from codecs import BOM_UTF8
+from collections.abc import AsyncIterable
 from pathlib import Path
 from typing import TypeVar
 
@@ -87,6 +88,9 @@ class Node:
         self._execute = channel.unary_unary(
             f"{service}/Execute", pb.Request.SerializeToString, pb.Answer.FromString
         )
+        self._pipeline = channel.unary_stream(
+            f"{service}/Pipeline", pb.Requests.SerializeToString, pb.Answers.FromString
+        )
 
     @property
     def connected(self) -> bool:
@@ -96,6 +100,10 @@ class Node:
     async def execute(self, request: pb.Request, history: str) -> pb.Answer:
         metadata = (*self._metadata, ("lockstep-history", history))
         return await self._execute(request, metadata=metadata)
+
+    def pipeline(self, requests: pb.Requests, history: str) -> AsyncIterable[pb.Answers]:
+        metadata = (*self._metadata, ("lockstep-history", history))
+        return self._pipeline(requests, metadata=metadata)
 
     async def call(
         self, method: str, request: Message, reply: type[Reply], timeout_s: float

@@ -18,9 +18,10 @@ from time import monotonic
 import grpc
 
 from . import _fork
-from ._answer import is_expired, is_outcome, verdict
-from ._ids import RecentTime, now
-from ._node import CLOSED, Access, Node, answer_for, is_cancelled
+from ._answer import is_expired, is_outcome
+from ._ids import Moment, RecentTime, now
+from ._node import Access, Node
+from ._outbox import Outbox
 from ._placement import home_lane, home_partition
 from ._throttle import CallClass, Throttles
 from .v1 import lockstep_pb2 as pb
@@ -38,10 +39,10 @@ STATUS_TIMEOUT_S = 2.0
 class Route:
     info: pb.Node
     node: Node
+    outbox: Outbox
     leader: bool = False
     behind: bool = False
     quiet: bool = False
-    owed: int = 0
     silent_since: float = 0
     """When it last answered, or began to owe."""
 
@@ -49,7 +50,7 @@ class Route:
         """Whatever ailed the last route tried may ail its lane, or its zone."""
         shared = last and (self.info.lane == last.info.lane, self.info.zone == last.info.zone)
         elsewhere = not last and self.info.lane != home
-        return (self.quiet, self.behind, shared, not self.leader, elsewhere, self.owed)
+        return (self.quiet, self.behind, shared, not self.leader, elsewhere, self.outbox.owed)
 
 
 class Routes:
@@ -82,18 +83,30 @@ class Routes:
             )
 
     def _follow(self, cluster: pb.Cluster) -> None:
-        """Connects to each sequencer that is new, or has passed to another machine."""
+        """Connects to each sequencer that is new or has moved, and drops those that are retired."""
+        if cluster.shape_version < self._shape_version:
+            return
         self._replacements = sum(info.replacements for info in cluster.nodes)
         if cluster.shape_version > self._shape_version:
             self._partitions, self._owners = cluster.partitions, list(cluster.slot_owners)
-            self._shape_version = cluster.shape_version
+            self._lanes, self._shape_version = cluster.lanes, cluster.shape_version
+            names = {info.name for info in cluster.nodes}
+            self._all = {name: route for name, route in self._all.items() if name in names}
         # Ties go to the first, so clients that are mostly idle would all choose the same lane.
         for info in random.sample(list(cluster.nodes), len(cluster.nodes)):
             old = self._all.get(info.name)
             if info.HasField("lane") and (not old or old.info.replacements < info.replacements):
-                self._all[info.name] = route = Route(info, Node(info.address, self.access))
+                self._all[info.name] = route = self._open(info)
                 self._watchers.add(watcher := asyncio.create_task(self._watch(route)))
                 watcher.add_done_callback(self._watchers.discard)
+
+    def _open(self, info: pb.Node) -> Route:
+        def hear(answer: pb.Answer, sent: Moment) -> None:
+            self._hear(route, answer, sent)
+
+        node = Node(info.address, self.access)
+        route = Route(info, node, Outbox(node, lambda: self._history, hear))
+        return route
 
     async def _watch(self, route: Route) -> None:
         while self._all.get(route.info.name) is route:
@@ -109,6 +122,7 @@ class Routes:
                     self._follow(await route.node.describe(STATUS_TIMEOUT_S))
             except grpc.aio.AioRpcError:
                 route.leader, route.behind = False, True
+            route.outbox.may_batch = not route.behind
             await asyncio.sleep(STATUS_INTERVAL_S)
         await route.node.close()
 
@@ -136,28 +150,12 @@ class Routes:
         best = next((route for route in ranked if route not in out and route.node.connected), None)
         return None if out and best and (best.quiet or best.behind) else best
 
-    def send(self, route: Route, copy: pb.Request) -> asyncio.Task[pb.Answer]:
-        def settle(_: object) -> None:
-            route.owed -= 1
-
-        # Counted now and not when the task starts, so that the next pick sees it.
-        route.owed += 1
-        if route.owed == 1:
+    def send(self, route: Route, copy: pb.Request) -> asyncio.Future[pb.Answer]:
+        if not route.outbox.owed:
             route.silent_since = monotonic()
-        task = asyncio.create_task(self._ask(route, copy))
-        task.add_done_callback(settle)
-        return task
+        return route.outbox.send(copy)
 
-    async def _ask(self, route: Route, copy: pb.Request) -> pb.Answer:
-        sent = now()
-        try:
-            answer = await route.node.execute(copy, self._history)
-        except grpc.aio.AioRpcError as error:
-            return answer_for(error)
-        except (asyncio.CancelledError, grpc.aio.UsageError):
-            if is_cancelled():
-                raise
-            return verdict(pb.STATUS_UNKNOWN, "disconnected", CLOSED)
+    def _hear(self, route: Route, answer: pb.Answer, sent: Moment) -> None:
         route.silent_since, route.quiet = monotonic(), False
         self._history = max(self._history, answer.history)
         if answer.reason.code == "history_changed":
@@ -174,7 +172,6 @@ class Routes:
             # One straggler must not make the client slow to notice the next.
             wait_s = min(monotonic() - sent.monotonic, 2 * self.quiet_after_s)
             self._usual_wait_s += (wait_s - self._usual_wait_s) / 16
-        return answer
 
     async def close(self) -> None:
         self.check_owner()
