@@ -65,7 +65,7 @@ test-clients: all-targets
 	clients/generate.sh --check
 	cd clients/go && go test ./...
 	cd clients/typescript && npm run --silent prepare && npm test
-	$(PYTHON) pytest --dist loadgroup --numprocesses $$(( $$(nproc) / 2 + 1 )) --maxprocesses 8
+	$(PYTHON) pytest --dist loadgroup --no-loadscope-reorder --numprocesses $$(( $$(nproc) / 2 + 1 )) --maxprocesses 8
 
 # The quick reproductions of bugs that are fixed.
 test-bugs: all-targets

@@ -1,5 +1,6 @@
 """The packed program and the installed clients work together outside the checkout."""
 
+import json
 import os
 import re
 import shutil
@@ -21,7 +22,7 @@ GO_MODULE = "lockstep.invalid/lockstep.git/clients/go"
 
 
 def shell(script: str, folder: Path) -> None:
-    env = os.environ | {"GIT_ALLOW_PROTOCOL": "file"}
+    env = os.environ | {"GIT_ALLOW_PROTOCOL": "file:https"}
     subprocess.check_call(["bash", "-ec", script], cwd=folder, env=env, timeout=5 * TIMEOUT_S)
 
 
@@ -34,7 +35,8 @@ def release(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
         mkdir archive repository
         tar -xzf packages/lockstep-*-linux-*.tar.gz -C archive
         dpkg -x packages/*.deb deb
-        tar -C {ROOT} -c --exclude={{node_modules,dist,__pycache__}} clients | tar -xC repository
+        tar -C {ROOT} -c --exclude={{node_modules,dist,__pycache__}} clients package.json |
+            tar -xC repository
         cd repository && git init -q && git add .
         git -c user.name=test -c user.email= -c commit.gpgsign=false commit -qm clients
     """
@@ -89,14 +91,16 @@ def python(release: Path, from_git: bool, project: Path) -> list[str]:
 
 def typescript(release: Path, from_git: bool, project: Path) -> list[str]:
     package = f"{release}/packages/*.tgz"
-    url = f"'git+file://{release}/repository#path:clients/typescript'"
+    url = f"git+file://{release}/repository"
     source = ROOT / "clients/typescript"
+    root, own = (json.loads((it / "package.json").read_text()) for it in (ROOT, source))
+    assert all(root[field] == own[field] for field in ("name", "version", "dependencies"))
     script = f"""
         echo '{{"type": "module"}}' > package.json
         npm install --loglevel=error --no-audit --prefer-offline {url if from_git else package}
         sed 's#../src/index.js#lockstep-client#' {source}/test/conform.ts > conform.ts
         {source}/node_modules/.bin/tsc --strict --module nodenext conform.ts \\
-            --typeRoots {source}/node_modules/@types --types node
+            --typeRoots {source}/node_modules/@types --types node --skipDefaultLibCheck
     """
     shell(script, project)
     return ["node", str(project / "conform.js")]

@@ -44,7 +44,7 @@ def examples(text: str) -> Iterator[tuple[str, str]]:
 
 @pytest.mark.parametrize("document", DOCUMENTS)
 def test_examples_print_what_is_stated(document: str, cluster: Cluster, tmp_path: Path) -> None:
-    for folder in ("clients", "examples", "target"):
+    for folder in ("clients", "examples", "target", "tools"):
         (tmp_path / folder).symlink_to(ROOT / folder)
     steps = list(examples((ROOT / document).read_text().replace(":7400", f":{cluster.port}")))
     script = "".join(f"{command}\necho '{END}'\n" for command, _ in steps)

@@ -1,28 +1,37 @@
 """Every client follows the new slot map after `lockstep resize`, and loses no write on the way."""
 
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 
 from xxhash import xxh3_64_intdigest
 
 import lockstep
-from cluster import running
-from test_clients import Story, command  # noqa: F401 (a fixture)
+from cluster import Cluster, running
+from test_clients import COMMANDS, Story, built
 
-SLOTS = {f"{{p{n}}}": xxh3_64_intdigest(b"p%d" % n) % 16_384 for n in range(200)}
+SLOTS = {f"{{p{n}}}": xxh3_64_intdigest(b"p%d" % n) % 16_384 for n in range(60)}
 LANES = 2
 
 
-def test_a_client_follows_a_key_to_its_new_lane(command: list[str]) -> None:  # noqa: F811
-    with (
-        running("--partitions", "2", "--lanes", str(LANES)) as cluster,
-        closing(Story(cluster, command)) as story,
-    ):
-        add_to_all = {"op": "update", "mutations": [["add", key, 1] for key in SLOTS]}
-        resize = {"lockstep": f"resize --dir {cluster.folder} --partitions 3 --yes"}
-        story.take({"send": add_to_all | {"timeout_ms": 60_000}, "during": [resize]})
-        rows = [[key, "$sent"] for key in sorted(SLOTS)]
-        story.take({"send": {"op": "read", "keys": list(SLOTS)}, "expect": {"rows": rows}})
+def resize_under_load(cluster: Cluster, stories: list[Story], *flags: str) -> None:
+    add = {"op": "update", "mutations": [["add", key, 1] for key in SLOTS], "timeout_ms": 60_000}
+    sent = 0
+    with ThreadPoolExecutor(1) as meanwhile:
+        resize = meanwhile.submit(cluster.run, "resize", "--dir", str(cluster.folder), *flags)
+        while not resize.done():
+            for story in stories:
+                story.take({"send": add})
+                sent += 1
+        resize.result()
+    rows = [[key, str(sent)] for key in sorted(SLOTS)]
+    stories[0].take({"send": {"op": "read", "keys": list(SLOTS)}, "expect": {"rows": rows}})
 
+
+def test_the_clients_follow_a_key_to_its_new_lane() -> None:
+    commands = [built(client) for client in COMMANDS]
+    with running("--partitions", "2", "--lanes", str(LANES)) as cluster, ExitStack() as stack:
+        stories = [stack.enter_context(closing(Story(cluster, it))) for it in commands]
+        resize_under_load(cluster, stories, "--partitions", "3")
         with lockstep.connect_blocking(cluster.endpoint) as client:
             owners = client.describe().slot_owners
         lanes = {key: owners[slot % len(owners)] % LANES for key, slot in SLOTS.items()}
@@ -33,9 +42,9 @@ def test_a_client_follows_a_key_to_its_new_lane(command: list[str]) -> None:  # 
             if lanes[key] not in (slot % 2 % LANES, slot % 3 % LANES)
         )
         put = {"op": "update", "mutations": [["put", key, "0"]]}
-        routed = {"send": put, "times": 20, "via_lane": lanes[key]}
-        # A client with the old map could reach that lane once, by a hedge.
-        for _ in range(10):
-            story.take(routed)
-        story.connect(cluster.endpoint, {})
-        story.take(routed)
+        for story in stories:
+            # A client with the old map could reach that lane now and then, by a hedge.
+            for _ in range(10):
+                story.take({"send": put, "times": 20, "via_lane": lanes[key]})
+            story.connect(cluster.endpoint, {})
+            story.take({"send": put, "times": 20, "via_lane": lanes[key]})
