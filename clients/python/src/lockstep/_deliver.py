@@ -40,7 +40,10 @@ async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.A
         return refusal
     timeout_s = min(timeout_s, TIMEOUT_MAX_S)
     deadline = monotonic() + timeout_s
-    if not await routes.room.enter(timeout_s):
+    try:
+        async with asyncio.timeout(timeout_s):
+            await routes.room.acquire()
+    except TimeoutError:
         return verdict(pb.STATUS_REFUSED, "client_full", "too many requests are in flight")
     try:
         answer = await pursue(routes, request, deadline)
@@ -51,7 +54,7 @@ async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.A
         routes.throttles.learn(call_class, answer, monotonic())
         return answer
     finally:
-        routes.room.leave()
+        routes.room.release()
 
 
 async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Answer:

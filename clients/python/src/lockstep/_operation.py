@@ -180,12 +180,11 @@ def whole(number: int) -> int:
 
 def each(items: DataList, kind: type = Collection) -> list[bytes]:
     """A dict would lose values, a generator be empty in a repeat, and a set reorder arguments."""
-    if type(items) not in (list, tuple):
-        if isinstance(items, str | bytes | bytearray | memoryview):
-            raise TypeError(f"give a list, as in [{items!r}]")
-        if isinstance(items, Mapping) or not isinstance(items, kind):
-            raise TypeError(f"give a list or a tuple, not {type(items).__name__}")
-    return list(map(encode, items))
+    if isinstance(items, str | bytes | bytearray | memoryview):
+        raise TypeError(f"give a list, as in [{items!r}]")
+    if isinstance(items, Mapping) or not isinstance(items, kind):
+        raise TypeError(f"give a list or a tuple, not {type(items).__name__}")
+    return [encode(item) for item in items]
 
 
 def each_range(ranges: Sequence[Range]) -> list[pb.Range]:

@@ -23,7 +23,6 @@ from ._ids import Moment, RecentTime, now
 from ._node import Access, Node
 from ._outbox import Outbox
 from ._placement import home_lane, home_partition
-from ._room import Room
 from ._throttle import CallClass, Throttles
 from .v1 import lockstep_pb2 as pb
 
@@ -69,7 +68,7 @@ class Routes:
         self._history = ""
         # Once a sequencer has refused that mark, the answer to every further request.
         self.history_changed: pb.Answer | None = None
-        self.room = Room(MAX_IN_FLIGHT)
+        self.room = asyncio.Semaphore(MAX_IN_FLIGHT)
         self.time = RecentTime(cluster.request_ttl_s)
         self.throttles = Throttles()
         self.open = True
