@@ -55,6 +55,7 @@ impl Message {
             Message::Order(
                 Order::Epochs { .. }
                 | Order::SyncedEpochs { .. }
+                | Order::BeginStride { .. }
                 | Order::Configure(_)
                 | Order::Wishes(..),
             ) => Kind::Epochs,

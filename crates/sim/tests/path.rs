@@ -448,9 +448,11 @@ fn followers_take_strides_only_while_no_node_is_failing() {
             }
             market.trade(SECOND);
             let healthy = market.trade(SECOND);
-            // Six followers end a stride in every fourth of 200 ticks.
+            // Six followers end a stride in every eighth of 200 ticks.
             let strides = healthy.count(Event::StrideEnded);
-            assert_eq!((250..350).contains(&strides), takes_strides, "{strides} strides");
+            assert_eq!((125..175).contains(&strides), takes_strides, "{strides} strides");
+            let repairs = [Event::RowSetsWanted, Event::PartsPulled, Event::SourceChanged];
+            assert_eq!(repairs.map(|it| healthy.count(it)), [0; 3]);
             market.world.kill(victim(&market), FOR_GOOD);
             let (failing, after) = (market.trade(300 * MS), market.trade(SECOND));
             println!("{strides} strides: {healthy}\n  while failing: {failing}");

@@ -539,8 +539,9 @@ impl Running {
             self.scheduler.exchange_mut().inbox.renewals.forget_old(now, retention);
             self.donor.forget_abandoned(context);
         } else {
-            // What this turn has done must be reported even if no message follows.
-            context.wake_by(self.next_watch);
+            // What this turn has done must be reported even if no message follows. One usually does,
+            // within a stride.
+            context.wake_by(self.next_watch + context.tuning.path.stride);
         }
         if self.scheduler.unfinished() > 0 || self.subscription.is_troubled() {
             context.wake_by(self.next_watch);

@@ -22,6 +22,8 @@ pub struct PathTuning {
     pub quiet_after: Duration,
     /// Followers take several epochs at a time once no sequencer has been disturbed for this long.
     pub calm_after: Duration,
+    /// They then assemble once in this time.
+    pub stride: Duration,
 
     /// A sequencer or replica that owes something, and has said nothing for this long, is routed
     /// around.
@@ -55,6 +57,7 @@ impl PathTuning {
             spare_frames: base.limit(32, 2) as u32,
             quiet_after: budget_period * 2,
             calm_after: base.report_interval * 5,
+            stride: (base.round_trip * 8).min(base.report_interval * 2 / 5),
             silent_after,
             lease: base.report_interval * 7 / 2,
             resend: Retention { max_age: silent_after * 4, max_bytes: base.limit(2 << 20, 1024) },
@@ -69,6 +72,10 @@ impl PathTuning {
 
 pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
     require(!tuning.path.tick.is_zero(), "the epoch interval must not be zero")?;
+    require(
+        tuning.path.stride < tuning.executor.stuck_after,
+        "a stride's first tasks must not count as stuck once its last have been admitted",
+    )?;
     require(
         tuning.path.lease > 2 * tuning.sequencer.status.heartbeat_interval + base.round_trip,
         "a subscription must outlast the loss of one renewal",

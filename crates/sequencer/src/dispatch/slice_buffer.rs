@@ -75,11 +75,11 @@ impl SliceBuffer {
     }
 
     pub fn since(&self, epoch: Epoch) -> impl Iterator<Item = &Slice> {
-        let caught_up = self.slices.back().is_none_or(|last| last.epoch <= epoch);
-        let start = if caught_up {
-            self.slices.len()
-        } else {
-            self.slices.partition_point(|s| s.epoch <= epoch)
+        // Nearly every reader is at the end, and a search of thousands of slices would miss the cache.
+        let end = self.slices.len();
+        let start = match self.slices.iter().rev().take(32).position(|s| s.epoch <= epoch) {
+            Some(newer) => end - newer,
+            None => self.slices.partition_point(|s| s.epoch <= epoch),
         };
         self.slices.range(start..)
     }

@@ -32,7 +32,7 @@ use lockstep_model::{
 use super::{Chain, conductor::Conductor, wall_clocks::WallClocks};
 use crate::{
     context::Context,
-    path::{Pacer, Urgency},
+    path::{Announcement, Pacer, Urgency},
 };
 
 const FIRST_HORIZON: LogTime = LogTime { millis: 1 };
@@ -71,6 +71,7 @@ struct LeaderState {
     /// If there is a horizon of receipts, its first epoch is no later than this.
     horizon_since: LogTime,
     announced: u64,
+    announced_at: Time,
     conductor: Conductor,
 }
 
@@ -245,6 +246,7 @@ impl EpochMember {
             cut_at: Time::default(),
             clock: context.now,
             announced: log.base().index,
+            announced_at: Time::default(),
             conductor: Conductor::default(),
         }
     }
@@ -383,20 +385,32 @@ impl EpochMember {
 
         let max_announced = context.tuning.sequencer.ordering.max_announced_epochs;
         let newest = &records[records.len().saturating_sub(max_announced)..];
-        let (me, last) = (context.me, &leader_state.last);
+        let (me, now, last) = (context.me, context.now, &leader_state.last);
+        let after = newest.last().unwrap_or(chain.head()).epoch;
+        let previous = std::mem::replace(&mut leader_state.announced_at, now);
         for node in context.topology.sequencers().filter(|&node| node != me) {
             let epochs =
                 Order::Epochs { records: newest.to_vec(), oldest: false, from_leader: true };
             // A lane's leader has usually counted the members' own reports by now.
             if chain.leader() == Some(me) && last.lane_leaders().any(|leader| leader == node) {
                 context.hold(node, epochs, Urgency::Rides);
-            } else {
-                context.send(node, epochs);
+                continue;
+            }
+            match context.announcement_to(node, previous) {
+                Announcement::AtOnce => context.send(node, epochs),
+                Announcement::WaitsUntil(end) => context.hold(node, epochs, Urgency::By(end)),
+                Announcement::BeginsStride => {
+                    context.send(node, epochs);
+                    context.send(node, Order::BeginStride { after });
+                }
             }
         }
         let known = records.partition_point(|record| record.epoch < chain.head().epoch);
         let (records, oldest) = (records[known..].to_vec(), oldest && known == 0);
         context.send(context.me, Order::Epochs { records, oldest, from_leader: true });
+        if context.announcement_to(me, previous) == Announcement::BeginsStride {
+            context.send(me, Order::BeginStride { after });
+        }
     }
 
     /// Keeps the truncation point's own record, which holds the cuts that replay starts from.

@@ -18,6 +18,7 @@ use lockstep_model::{
     message::Standing,
     tuning::{PathTuning, StatusTuning},
 };
+use smallvec::SmallVec;
 
 pub struct Routes {
     lane: LaneId,
@@ -64,6 +65,13 @@ impl Routes {
     /// This sequencer's rank, if every sequencer was in touch and calm when the sources were chosen.
     pub fn calm_rank(&self) -> Option<u32> {
         self.calm_rank
+    }
+
+    /// The same of another sequencer.
+    pub fn calm_rank_of(&self, node: NodeId, now: Time, tuning: &StatusTuning) -> Option<u32> {
+        let (Some(_), NodeId::Sequencer(lane, zone)) = (self.calm_rank, node) else { return None };
+        let rank = self.routes[lane.index()].ranked(now, tuning).iter().position(|&it| it == zone);
+        Some(rank? as u32)
     }
 
     /// The leader of `lane`, or while it has none that is in touch, its next best member.
@@ -167,9 +175,9 @@ impl Routes {
 
 impl Route {
     /// The members that are fit to be a source, best first.
-    fn ranked(&self, now: Time, tuning: &StatusTuning) -> Vec<Zone> {
+    fn ranked(&self, now: Time, tuning: &StatusTuning) -> SmallVec<[Zone; 3]> {
         let fit = |zone: Zone| Some((self.members[zone.index()].standing(now, tuning)?, zone));
-        let mut members: Vec<_> = Zone::ALL.into_iter().filter_map(fit).collect();
+        let mut members: SmallVec<[_; 3]> = Zone::ALL.into_iter().filter_map(fit).collect();
         members.sort_by_key(|(standing, _)| (!standing.leads, standing.is_slow));
         members.into_iter().map(|(_, zone)| zone).collect()
     }

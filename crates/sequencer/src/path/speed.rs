@@ -9,6 +9,8 @@
 //! A machine cannot time its own stalls, so its siblings ping it and tell it what they found. The
 //! better of their two figures counts, because a sibling with a slow network finds everyone slow.
 //!
+//! A ping wakes two machines, so pings are sparse for as long as nothing changes.
+//!
 //! Leading is work, so under load a leader looks slower than its followers, and the lead would go
 //! round for ever. A member that gives way therefore notes by what factor it then becomes quicker,
 //! and multiplies what it advertises by that *cost of leading*. The lead usually comes to rest within
@@ -28,6 +30,10 @@ use crate::context::Context;
 /// How many samples count. A stall hits only some pings, and those by chance, so it takes more of them.
 const SYNCS: usize = 32;
 const PINGS: usize = 128;
+/// A change is looked for in this many of the newest samples.
+const NEWEST_PINGS: usize = 8;
+/// Sparse pings are this many times further apart.
+const SPARSE_FACTOR: u32 = 5;
 /// One handover can raise the cost of leading by at most this factor.
 const MAX_COST_STEP: f32 = 16.0;
 
@@ -39,6 +45,8 @@ pub struct Speed {
     /// This sequencer's latency at each of the last pings.
     latencies: Samples<PINGS>,
     next_ping: Time,
+    /// When the samples last showed a change.
+    changed_at: Time,
     slow_until: Time,
     /// By log: since when another member of its group has been much quicker, without a break.
     outrun_since: [Option<Time>; 2],
@@ -73,6 +81,15 @@ impl<const COUNT: usize> Samples<COUNT> {
         let around = &sorted[sorted.len() * 5 / 8 - 1..sorted.len() * 7 / 8];
         Some(around.iter().sum::<Duration>() / around.len() as u32)
     }
+
+    /// Whether the newest samples differ much from the rest. One stray sample does not count.
+    fn show_change(&self, tuning: &PathTuning) -> bool {
+        let Some(usual) = self.upper_quartile() else { return true };
+        let mut newest: [_; NEWEST_PINGS] = std::array::from_fn(|age| self.0[age]);
+        newest.sort_unstable();
+        let lately = newest[NEWEST_PINGS - 2];
+        is_much_slower(lately.max(usual), lately.min(usual), tuning)
+    }
 }
 
 /// How long it takes until all the samples of a round trip are new.
@@ -93,6 +110,7 @@ impl Speed {
             syncs,
             latencies,
             next_ping: now,
+            changed_at: now,
             slow_until: now,
             outrun_since,
             gave_way: None,
@@ -222,15 +240,22 @@ impl Speed {
         if !context.is_due(self.next_ping) {
             return;
         }
-        // A regular interval could meet the same phase of the tick every time.
-        let interval = context.tuning.path.ping_interval.mul_f64(0.75 + context.random.f64() / 2.0);
-        self.next_ping = context.now + interval;
-        context.wake_by(self.next_ping);
-        if let Some(latency) = self.latency(context.now, &context.tuning.path) {
-            self.latencies.add(latency);
-            self.measure_cost_of_leading(latency, context.now, &context.tuning.path);
+        let (now, tuning) = (context.now, &context.tuning.path);
+        let siblings = [1, 2].map(|steps| context.me.zone().plus(steps));
+        if siblings.iter().any(|it| self.round_trips[it.index()].show_change(tuning)) {
+            self.changed_at = now;
         }
-        for sibling in [1, 2].map(|steps| context.me.zone().plus(steps)) {
+        let factor = if now - self.changed_at > sample_window(tuning) { SPARSE_FACTOR } else { 1 };
+        if let Some(latency) = self.latency(now, tuning) {
+            // These cover the same time, however sparse the pings are.
+            (0..factor).for_each(|_| self.latencies.add(latency));
+            self.measure_cost_of_leading(latency, now, tuning);
+        }
+        // A regular interval could meet the same phase of the tick every time.
+        self.next_ping =
+            now + (tuning.ping_interval * factor).mul_f64(0.75 + context.random.f64() / 2.0);
+        context.wake_by(self.next_ping);
+        for sibling in siblings {
             let found = self.round_trips[sibling.index()].upper_quartile();
             let ping = Order::Ping { sent_us: context.now.micros, found };
             context.send(NodeId::Sequencer(context.lane, sibling), ping);

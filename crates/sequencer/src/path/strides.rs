@@ -1,45 +1,56 @@
 //! Lets the followers' pipelines take several epochs at a time.
 //!
 //! Under a light load, waking for an epoch costs far more than running its few transactions. All three
-//! pipelines run each epoch, but callers are nearly always answered by the leaders'. So a follower
-//! passes on parts and assembles only once in each *stride* of [`STRIDE_EPOCHS`] epochs, and its replicas
-//! sleep in between. The two followers' strides end in turn, so one of them covers for a stalled
-//! leader at most a tick later than it otherwise would. A lane's Raft log is never held back.
+//! pipelines run each epoch, but callers are nearly always answered by the leaders'. So a follower hears
+//! of epochs, passes on parts and assembles only once in each *stride*, and its replicas sleep in between.
+//! The epoch leader tells a whole pipeline when its next stride begins, and the two pipelines take turns.
+//! No Raft log is ever held back.
 //!
 //! This lasts only while every sequencer says that it is *calm*. One that is *disturbed* by a
-//! failure, contention, a heavy load or a caller of its own broadcasts that at once, and every
-//! pipeline then takes each epoch as it comes.
+//! failure, a late replica, contention, a heavy load or a caller of its own broadcasts that at once, and
+//! every pipeline then takes each epoch as it comes.
+
+use std::mem;
 
 use lockstep_model::{Epoch, Time, tuning::PathTuning};
 
-const STRIDE_EPOCHS: u32 = 4;
-/// With more local transactions for each partition, an epoch's fixed cost matters little, and a
-/// stride's work would take much of a tick.
-const MAX_LIGHT_TXNS: u64 = 64;
+/// With more transactions in an epoch, for each partition or in all, its fixed cost matters little, and a
+/// stride's work would keep a follower from its Raft logs for much of a tick.
+const MAX_LIGHT_TXNS_PER_PARTITION: u64 = 64;
+const MAX_LIGHT_TXNS: u64 = 1024;
 
+#[derive(Default)]
 pub struct Strides {
     disturbed_at: Time,
-    /// The newest epoch and when it came, and whether it closely followed the one before.
-    head: (Epoch, Time),
-    is_steady: bool,
-    /// The last epoch that may be assembled.
+    /// Whether the epoch leader has just begun the next stride.
+    has_begun: bool,
+    /// In a stride: the last epoch that may be assembled.
     released: Epoch,
-    /// While a stride is under way: when it ends even if no more epochs come.
+    /// While a stride is under way: when it ends even if no other begins.
     ends_by: Option<Time>,
+    /// For the epoch leader, by rank: when that pipeline's stride began, and when the next is due.
+    begun: [Option<(Time, Time)>; 3],
+}
+
+/// How the epoch leader tells a follower of an epoch.
+#[derive(Debug, PartialEq)]
+pub enum Announcement {
+    AtOnce,
+    BeginsStride,
+    WaitsUntil(Time),
 }
 
 impl Strides {
     pub fn new(now: Time) -> Strides {
-        let (head, released) = ((Epoch(0), now), Epoch(0));
-        Strides { disturbed_at: now, head, is_steady: false, released, ends_by: None }
+        Strides { disturbed_at: now, ..Strides::default() }
     }
 
     pub fn disturb(&mut self, now: Time) {
         self.disturbed_at = now;
     }
 
-    pub fn note_load(&mut self, txns_per_partition: u64, now: Time) {
-        if txns_per_partition > MAX_LIGHT_TXNS {
+    pub fn note_load(&mut self, txns: u64, partitions: u64, now: Time) {
+        if txns > MAX_LIGHT_TXNS.min(MAX_LIGHT_TXNS_PER_PARTITION * partitions) {
             self.disturb(now);
         }
     }
@@ -56,67 +67,107 @@ impl Strides {
         self.ends_by
     }
 
-    /// Takes in the newest epoch. `pipeline` is this sequencer's rank, if it follows and all are calm.
-    /// Returns whether a stride has ended, so that the messages held for it must leave.
-    pub fn follow(
+    /// Whether this sequencer holds anything back, as a follower or as the epoch leader.
+    pub fn are_under_way(&self) -> bool {
+        self.ends_by.is_some() || self.begun != [None; 3]
+    }
+
+    /// For the epoch leader, while all are calm. `previous` is when it last announced an epoch.
+    pub fn announce(
         &mut self,
-        head: Epoch,
-        pipeline: Option<u32>,
+        rank: u32,
+        previous: Time,
         now: Time,
         tuning: &PathTuning,
-    ) -> bool {
-        let is_quiet = now - self.head.1 > tuning.quiet_after;
-        if head != self.head.0 || is_quiet {
-            self.is_steady = !is_quiet;
+    ) -> Announcement {
+        let begun = &mut self.begun[rank as usize];
+        match *begun {
+            Some((began, next)) if began < now && now < next => {
+                Announcement::WaitsUntil(next + tuning.quiet_after)
+            }
+            _ if rank == 0 || now - previous > tuning.quiet_after => Announcement::AtOnce,
+            _ => {
+                let (shift, length_us) =
+                    (tuning.stride * rank / 2, tuning.stride.as_micros() as u64);
+                let left_us = length_us - (now + shift).micros % length_us;
+                *begun = Some((now, Time { micros: now.micros + left_us }));
+                Announcement::BeginsStride
+            }
         }
-        if head != self.head.0 {
-            self.head = (head, now);
-        }
-        let pipeline = pipeline.filter(|_| self.is_steady && self.is_calm(now, tuning));
-        let goes_on = pipeline.zip(self.ends_by).is_some_and(|(rank, ends_by)| {
-            let shift = u64::from(rank * STRIDE_EPOCHS / 2);
-            let stride_of = |epoch: Epoch| (epoch.0 + shift) / u64::from(STRIDE_EPOCHS);
-            now < ends_by && stride_of(head) == stride_of(self.released)
-        });
-        if goes_on {
+    }
+
+    pub fn hear_begin(&mut self, after: Epoch) {
+        (self.has_begun, self.released) = (true, after);
+    }
+
+    /// `rank` is this sequencer's, if all are calm, and a leader's is 0.
+    /// Returns whether a stride has ended, so that the messages held for it must leave.
+    pub fn follow(&mut self, rank: Option<u32>, now: Time, tuning: &PathTuning) -> bool {
+        let rank = rank.filter(|_| self.is_calm(now, tuning));
+        let ends_all = rank.is_none() && mem::take(&mut self.begun) != [None; 3];
+        let (follows, has_begun) = (rank > Some(0), mem::take(&mut self.has_begun));
+        if follows && !has_begun && self.ends_by.is_some_and(|ends_by| now < ends_by) {
             return false;
         }
-        self.released = head;
-        let next = pipeline.map(|_| now + tuning.tick * (STRIDE_EPOCHS + 1));
-        std::mem::replace(&mut self.ends_by, next).is_some()
+        // The epochs that were held back come first, so that a whole pipeline ends at the same one.
+        let next = (follows && has_begun).then(|| now + tuning.stride + 2 * tuning.quiet_after);
+        mem::replace(&mut self.ends_by, next).is_some() || ends_all
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::path::testing::{at, tuning};
 
-    /// What is released after each of the epochs 1 to 10, which come a tick apart.
-    fn released(strides: &mut Strides, pipeline: Option<u32>) -> Vec<u64> {
+    fn four_ticks() -> PathTuning {
+        PathTuning { stride: Duration::from_millis(20), ..tuning().path }
+    }
+
+    /// What a follower has released after each of the epochs 1 to 10, which come `gap_us` apart.
+    fn released(strides: &mut Strides, rank: u32, gap_us: u64) -> Vec<u64> {
+        let mut leader = Strides::default();
         let after = |epoch| {
-            strides.follow(Epoch(epoch), pipeline, at(epoch * 5000), &tuning().path);
-            strides.released.0
+            let (previous, now) = (at((epoch - 1) * gap_us), at(epoch * gap_us));
+            if leader.announce(rank, previous, now, &four_ticks()) == Announcement::BeginsStride {
+                strides.hear_begin(Epoch(epoch));
+            }
+            strides.follow(Some(rank), now, &four_ticks());
+            if strides.holds(Epoch(epoch)) { strides.released.0 } else { epoch }
         };
         (1..=10).map(after).collect()
     }
 
     #[test]
-    fn the_two_followers_end_their_strides_in_turn() {
-        let calm = || Strides::new(Time::default());
-        assert_eq!(released(&mut calm(), None), [1, 2, 3, 4, 5, 6, 7, 8, 9, 10]);
-        assert_eq!(released(&mut calm(), Some(1)), [1, 2, 2, 2, 2, 6, 6, 6, 6, 10]);
-        assert_eq!(released(&mut calm(), Some(2)), [1, 2, 2, 4, 4, 4, 4, 8, 8, 8]);
+    fn the_two_followers_end_their_strides_in_turn_while_epochs_come_steadily() {
+        let (calm, each) = (Strides::default, Vec::from_iter(1..=10));
+        assert_eq!(released(&mut calm(), 0, 5000), each);
+        assert_eq!(released(&mut calm(), 1, 5000), [1, 2, 2, 2, 2, 6, 6, 6, 6, 10]);
+        assert_eq!(released(&mut calm(), 2, 5000), [1, 1, 1, 4, 4, 4, 4, 8, 8, 8]);
+        assert_eq!(released(&mut calm(), 2, 11_000), each);
     }
 
     #[test]
     fn a_stride_ends_early_on_a_heavy_epoch_or_when_epochs_stop() {
-        for (txns, now_us, expected) in [(10, 50_001, 8), (1000, 50_001, 10), (10, 65_000, 10)] {
-            let mut strides = Strides::new(Time::default());
-            released(&mut strides, Some(2));
-            strides.note_load(txns, at(now_us));
-            let has_ended = strides.follow(Epoch(10), Some(2), at(now_us), &tuning().path);
-            assert_eq!((strides.released.0, has_ended), (expected, expected == 10));
+        for (txns, now_us, ends) in [(10, 50_001, false), (1000, 50_001, true), (10, 80_000, true)]
+        {
+            let mut strides = Strides::default();
+            released(&mut strides, 2, 5000);
+            strides.note_load(txns, 1, at(now_us));
+            let has_ended = strides.follow(Some(2), at(now_us), &four_ticks());
+            assert_eq!((strides.holds(Epoch(9)), has_ended), (!ends, ends));
         }
+    }
+
+    #[test]
+    fn the_epoch_leader_lets_go_of_its_announcements_once_any_sequencer_is_disturbed() {
+        let (mut leader, tuning) = (Strides::default(), four_ticks());
+        leader.announce(2, at(0), at(5000), &tuning);
+        let waits = Announcement::WaitsUntil(at(30_000));
+        assert_eq!(leader.announce(2, at(5000), at(10_000), &tuning), waits);
+        assert!(!leader.follow(Some(0), at(10_000), &tuning));
+        assert!(leader.follow(None, at(10_001), &tuning));
     }
 }

@@ -352,9 +352,9 @@ impl Sequencer {
 
         dispatcher.assemble(assembler, chain, context, |assembled, context| {
             let Assembled { epoch, time, loan_counts, batches, own_batches, .. } = assembled;
-            let locals: u64 = batches.iter().map(|batch| u64::from(batch.local_count)).sum();
+            let txns = batches.iter().flat_map(Batch::counts).map(u64::from).sum();
             let partitions = u64::from(context.placement.topology().partitions);
-            context.strides.note_load(locals / partitions, context.now);
+            context.strides.note_load(txns, partitions, context.now);
             self.router.plan(epoch, &loan_counts, context);
             self.gateway.hear_epoch((epoch, time), own_batches, context);
             if assembled.changes_catalog {
@@ -401,7 +401,7 @@ impl Sequencer {
         // What this turn has learnt must end the strides at once, here and elsewhere.
         let Context { strides, routes, now, tuning, .. } = &self.context;
         if (self.standing.is_calm && !strides.is_calm(*now, &tuning.path))
-            || (strides.ends_by().is_some() && routes.calm_rank().is_none())
+            || (strides.are_under_way() && routes.calm_rank().is_none())
         {
             self.context.wake_by(*now);
         }
@@ -409,17 +409,18 @@ impl Sequencer {
 
     fn follow_strides(&mut self) {
         let (context, leader) = (&mut self.context, self.lane.group.leader());
-        let follows = leader != Some(context.me);
+        let (follows, head) = (leader != Some(context.me), self.chain.head());
         if leader.is_none()
             || (follows && self.unanswered > 0)
             || self.router.has_contention
-            || self.standing.is_slow
+            || head.config_change.is_some()
+            || !head.move_steps.is_empty()
             || self.gateway.draining
             || !self.health_issues.is_empty()
         {
             context.strides.disturb(context.now);
         }
-        context.follow_strides(self.chain.head().epoch, follows);
+        context.follow_strides(follows);
     }
 
     fn choose_sources(&mut self) {

@@ -145,6 +145,7 @@ impl Sequencer {
                 let observe = |record: &_, context: &mut _| self.lane.observe(record, context);
                 self.chain.receive(leader, records, false, true, context, observe);
             }
+            (Order::BeginStride { after }, _) => context.strides.hear_begin(after),
             (Order::Late { late_us }, _) => context.tick.correct(late_us),
             (Order::Subscribe, _) => {
                 let (now, until) = (context.now, context.now + context.tuning.path.lease);
