@@ -1,5 +1,5 @@
-//! Threads for a replica's disk work. Hundreds of replicas may share a machine, so a thread is
-//! started only when all the others are busy.
+//! Threads for a replica's disk work, and for a sequencer's planning. Hundreds of replicas may share a
+//! machine, so a thread is started only when all the others are busy.
 //!
 //! The queue's bound is the core's own, which limits the jobs it has outstanding.
 
@@ -29,6 +29,7 @@ pub const BULK: Kind = Kind { name: "bulk", max_threads: Urgency::Bulk.max_jobs(
 pub const SCANS: Kind = Kind { name: "scan", max_threads: Urgency::Scan.max_jobs(), niceness: 10 };
 pub const BACKGROUND: Kind =
     Kind { name: "background", max_threads: Urgency::Background.max_jobs(), niceness: 10 };
+pub const PLANNER: Kind = Kind { name: "planner", max_threads: 1, niceness: 0 };
 pub const REGISTRAR: Kind = Kind { name: "registrar", max_threads: 1, niceness: 0 };
 pub const CHANGES: Kind =
     Kind { name: "changes", max_threads: Urgency::Changes.max_jobs(), niceness: 10 };

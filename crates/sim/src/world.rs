@@ -130,6 +130,7 @@ pub(crate) enum Local {
         writes: usize,
     },
     RunJob(Box<Job>),
+    Slice(Box<lockstep_sequencer::Job>),
     StoreRecords(Records),
     RecordsStored,
     /// With the bytes of rows that the job has loaded.
@@ -295,6 +296,7 @@ impl World {
                 Local::StoreRecords(records) => self.store_records(node, records),
                 Local::RecordsStored => self.records_stored(node),
                 Local::RunJob(job) => self.run_job(node, *job),
+                Local::Slice(job) => self.give(node, crate::machine::Input::Sliced(job.run())),
                 Local::JobDone(result, loaded_bytes) => self.job_done(node, *result, loaded_bytes),
                 Local::Crash { down_us } => self.crash(node, down_us),
             },

@@ -123,6 +123,8 @@ pub struct OrderingTuning {
     pub max_announced_epochs: usize,
     /// The most epochs assembled in one turn, so that a replay does not starve heartbeats.
     pub epochs_per_turn: usize,
+    /// Epochs with this many cross-partition transactions together are planned on another thread.
+    pub min_job_txns: usize,
     /// If one epoch takes longer to assemble, replicas are better off with another sequencer.
     pub stalled_after: Duration,
 }
@@ -249,6 +251,7 @@ impl OrderingTuning {
             max_uncommitted_epochs: base.limit(16, 4) as u64,
             max_announced_epochs: base.limit(32, 4),
             epochs_per_turn: base.limit(16, 2),
+            min_job_txns: base.limit(512, 1),
             stalled_after: base.report_interval * 3 / 2,
         }
     }

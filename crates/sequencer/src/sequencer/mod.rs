@@ -24,7 +24,7 @@ use lockstep_model::{
 
 use crate::{
     Boot, Effects,
-    assemble::{Assembled, Assembler},
+    assemble::{Assembled, Assembler, Done},
     catch_up::CatchUp,
     context::Context,
     deputy::Deputy,
@@ -180,6 +180,10 @@ impl Sequencer {
         }
     }
 
+    pub fn finished(&mut self, done: Done) {
+        self.assembler.finished(done);
+    }
+
     /// Adds to `effects` what is to be done, and returns when to poll again at the latest.
     pub fn poll(&mut self, now: Time, effects: &mut Effects) -> Result<Time, Fault> {
         (self.context.now, self.context.wake) =
@@ -216,6 +220,7 @@ impl Sequencer {
         assert!(self.unanswered <= self.gateway.pending(), "a submission is dropped unanswered");
         effects.messages.append(&mut self.context.effects.messages);
         self.release_writes(effects);
+        effects.jobs.append(&mut self.context.effects.jobs);
         effects.answers.append(&mut self.context.effects.answers);
         effects.config_answers.append(&mut self.context.effects.config_answers);
         effects.stage_times.append(&mut self.context.effects.stage_times);
