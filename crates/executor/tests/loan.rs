@@ -18,7 +18,7 @@ use lockstep_model::{
     change_log::{ChangeLog, MemoryChangeLog},
     codec::{self, Raw},
     log::{BatchId, Section, Stamp},
-    message::{Addressed, Down, Message, Relayed, RowSets, Slices, Up},
+    message::{Addressed, Down, Message, Relayed, Slices, Up},
     slice::{
         Borrowing, EncodedLends, Envelope, HostedDraft, Inherited, Lend, LoanId, LoanKind,
         LoanNumber, LoanUse, Renewal, Round, RowSet, Slice,
@@ -438,8 +438,9 @@ impl Cluster {
     /// Shows a message and puts it in flight, unless it has nothing to do with loans.
     fn sent(&mut self, from: PartitionId, message: Message) {
         let (to, lines) = match &message {
-            Message::RowSets(RowSets { runs, .. }) => {
-                (runs[0].to, show_row_sets(from, &runs[0].encoded))
+            Message::RowSets(row_sets) => {
+                let run = row_sets.runs().next().unwrap();
+                (run.to, show_row_sets(from, &run.encoded))
             }
             Message::Relay { to: NodeId::Replica(to, _), body, .. } => match &**body {
                 Relayed::WantRowSets { wanted, .. } => {

@@ -56,8 +56,8 @@ impl Running {
             Message::RowSets(row_sets) => {
                 // A replay needs old row sets, which its senders' new ones say nothing about.
                 let unasked_at = self.subscription.is_current(self.admitted(), now).then_some(now);
-                for RowSetRun { encoded: run, .. } in &row_sets.runs {
-                    self.scheduler.receive_row_sets(run, unasked_at);
+                for RowSetRun { encoded: run, .. } in row_sets.runs() {
+                    self.scheduler.receive_row_sets(&run, unasked_at);
                 }
             }
             Message::Relay { from, via, body, .. } => {

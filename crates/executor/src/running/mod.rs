@@ -26,6 +26,7 @@ use std::collections::{BTreeMap, VecDeque};
 use lockstep_model::{
     Epoch, Event, NodeId, PartitionId, Pull, Time, Zone,
     change_log::Holdings,
+    codec::Raw,
     message::{Leg, Message, Payer, ReconQuery, Relayed, RowSetRun, RowSets, Up, Watermark},
     moves::Wishes,
     slice::LoanId,
@@ -462,11 +463,8 @@ impl Running {
         let dispatcher = self.subscription.dispatcher();
         for (leg, runs) in [(Leg::Loans, outgoing.loans), (Leg::Returns, outgoing.returns)] {
             if !runs.is_empty() {
-                let runs = runs
-                    .into_iter()
-                    .map(|(to, run)| RowSetRun { to, encoded: run.into() })
-                    .collect();
-                self.mirrors.send(RowSets { leg, runs }, dispatcher, context);
+                let runs = runs.iter().map(|(&to, run)| RowSetRun { to, encoded: Raw(run) });
+                self.mirrors.send(RowSets::of(leg, runs), dispatcher, context);
             }
         }
         for (origin, exec_results) in outgoing.exec_results {

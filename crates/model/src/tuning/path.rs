@@ -18,6 +18,8 @@ pub struct PathTuning {
     pub spare_frames: u32,
     /// The tick, unless that is so long that frames are cheap.
     pub budget_period: Duration,
+    /// Row sets for one peer are joined into a message of up to this size.
+    pub max_joined_bytes: usize,
     /// A link with no frame for this long has none for a message to ride in.
     pub quiet_after: Duration,
     /// Followers take several epochs at a time once no sequencer has been disturbed for this long.
@@ -55,6 +57,7 @@ impl PathTuning {
             wait_for_phase: budget_period / 5,
             budget_period,
             spare_frames: base.limit(32, 2) as u32,
+            max_joined_bytes: base.limit(64 << 10, 256),
             quiet_after: budget_period * 2,
             calm_after: base.report_interval * 5,
             stride: (base.round_trip * 8).min(base.report_interval * 2 / 5),

@@ -9,7 +9,13 @@
 
 use std::collections::BTreeMap;
 
-use lockstep_model::{HashMap, NodeId, Time, message::Message, tuning::PathTuning};
+use lockstep_model::{
+    HashMap, NodeId, Time, codec,
+    message::{Leg, Message, RowSetRun, RowSets},
+    tuning::PathTuning,
+};
+
+const USUAL_RUNS_BYTES: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -33,18 +39,50 @@ pub struct Frames {
 #[derive(Default)]
 struct Held {
     messages: Vec<Message>,
+    /// By leg: the encoded runs that are being joined into a message.
+    runs: [Vec<u8>; 2],
     due: Option<Time>,
     /// Whether a phase is complete, so that the frame leaves now and outside the budget.
     is_complete: bool,
+}
+
+impl Held {
+    fn urge(&mut self, urgency: Urgency) {
+        if let Urgency::By(time) = urgency {
+            self.due = Some(self.due.map_or(time, |due| due.min(time)));
+        }
+    }
+
+    fn close_runs(&mut self, leg: Leg) {
+        let encoded = std::mem::take(&mut self.runs[leg as usize]);
+        if !encoded.is_empty() {
+            self.messages.push(RowSets { leg, encoded: encoded.into() }.into());
+        }
+    }
 }
 
 impl Frames {
     pub fn hold(&mut self, to: NodeId, message: Message, urgency: Urgency) {
         let held = self.held.entry(to).or_default();
         held.messages.push(message);
-        if let Urgency::By(time) = urgency {
-            held.due = Some(held.due.map_or(time, |due| due.min(time)));
+        held.urge(urgency);
+    }
+
+    pub fn hold_run(
+        &mut self,
+        to: NodeId,
+        (leg, run): (Leg, RowSetRun),
+        urgency: Urgency,
+        tuning: &PathTuning,
+    ) {
+        let held = self.held.entry(to).or_default();
+        if held.runs[leg as usize].len() + run.encoded.len() > tuning.max_joined_bytes {
+            held.close_runs(leg);
         }
+        let runs = &mut held.runs[leg as usize];
+        runs.reserve(USUAL_RUNS_BYTES.saturating_sub(runs.len()));
+        codec::append(runs, &run);
+        held.urge(urgency);
     }
 
     /// Sends what is held for this peer, because all of a phase is there.
@@ -115,7 +153,8 @@ impl Frames {
 
     fn release(&mut self, to: NodeId, messages: &mut Vec<(NodeId, Message)>, now: Time) {
         self.counts[0] += u32::from(self.last_frame_at.insert(to, now) != Some(now));
-        if let Some(held) = self.held.remove(&to) {
+        if let Some(mut held) = self.held.remove(&to) {
+            [Leg::Returns, Leg::Loans].into_iter().for_each(|leg| held.close_runs(leg));
             messages.extend(held.messages.into_iter().map(|message| (to, message)));
         }
     }
