@@ -121,7 +121,11 @@ impl Transport {
             peers: HashMap::default(),
             to_write: Vec::new(),
             to_read: Vec::new(),
-            writers: Writers::new(thread::available_parallelism().map_or(1, usize::from)),
+            writers: Writers::new(match me {
+                NodeId::Sequencer(..) => thread::available_parallelism().map_or(1, usize::from),
+                // A replica sends nearly everything to one peer.
+                NodeId::Replica(..) => 1,
+            }),
             chores_at: NEVER,
             ask_at: Time::default(),
             complain_at: Time::default(),
