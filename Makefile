@@ -32,7 +32,7 @@ checker:
 # The bugs' scripts come after them: with all those clusters starting at once, a slow disk stalls them all.
 TEST_PARTS := test-rust test-clients test-checker test-console lint
 test:
-	@tools/setup.sh rustfmt clippy chromium curl dpkg go go1.24 node openssl postgres prometheus python typescript
+	@tools/setup.sh rustfmt clippy chromium curl dpkg go go1.24 node openssl postgres prometheus python typescript wasm
 	@$(MAKE) --no-print-directory all-targets
 	sync --file-system target # or the nodes' first syncs wait for the compiler's gigabytes
 	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $$(( ($$(nproc) + 4) / 5 )) $(TEST_PARTS)
@@ -45,13 +45,14 @@ all-targets:
 	cargo build $(SELECT) --all-targets
 
 lint: all-targets
-	@tools/setup.sh rustfmt clippy go go1.24 python typescript
+	@tools/setup.sh rustfmt clippy go go1.24 python typescript wasm
 	cargo fmt --all --check
 	chrt --idle 0 cargo clippy $(SELECT) --all-targets -- -D warnings
 	for module in clients/go tests/checker tests/hostile; do (cd $$module && ! gofmt -l . | grep . && go vet ./...) || exit; done
 	cd tests/promises && PATH="$(CURDIR)/target/go1.24/bin:$$PATH" go vet ./...
 	$(PYTHON) ruff format --check && $(PYTHON) ruff check && $(PYTHON) mypy
 	cd clients/typescript && npm run --silent lint
+	sdk/lint.sh
 
 test-rust: all-targets
 	@tools/setup.sh prometheus python
@@ -60,7 +61,7 @@ test-rust: all-targets
 
 # The clients, the API's descriptions and the documents' examples, against real clusters. They mostly wait, so two to eight run at once.
 test-clients: all-targets
-	@tools/setup.sh curl dpkg go node postgres python typescript
+	@tools/setup.sh curl dpkg go node postgres prometheus python typescript wasm
 	examples/marketplace/check-build.sh
 	clients/generate.sh --check
 	cd clients/go && go test ./...

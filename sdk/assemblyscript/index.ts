@@ -15,14 +15,15 @@ export class Bytes {
     return abi.length(this);
   }
 
+  /** Either side may be null. Compare with a string as in `value == text("open")`. */
   @inline @operator("==")
-  equals(other: Bytes): bool {
-    return abi.equal(this, other);
+  static equal(left: Bytes | null, right: Bytes | null): bool {
+    return left && right ? abi.equal(left, right) : !left && !right;
   }
 
   @inline @operator("!=")
-  differs(other: Bytes): bool {
-    return !abi.equal(this, other);
+  static differ(left: Bytes | null, right: Bytes | null): bool {
+    return !Bytes.equal(left, right);
   }
 
   /** Whether this is 1 to 64 letters, digits, `_`, `-` and `.`, and so safe to put in a key. */
@@ -45,6 +46,26 @@ export class Bytes {
     return abi.slice(this, start, end);
   }
 
+  /** One field of a value that `record` made, counting from 0. Traps if there is none. */
+  field(index: i32): Bytes {
+    let colon = 0, end = -1;
+    do {
+      const start = end + 1;
+      colon = this.indexOf(":", start);
+      assert(colon > start, "the value is not a record with that field");
+      end = colon + 1 + <i32>this.slice(start, colon).toNumber();
+      assert(end > colon && this.indexOf(",", end) == end, "the value is not a record");
+    } while (index-- != 0);
+    return this.slice(colon + 1, end);
+  }
+
+  /** Traps unless the bytes are UTF-8. Like `toArray`, it gives the procedure a new instance each call. */
+  toString(): string {
+    const decoded = String.UTF8.decode(this.toArray().buffer);
+    assert(text(decoded) == this, "the bytes are not UTF-8");
+    return decoded;
+  }
+
   /** Copies the bytes into the module's memory, so the procedure gets a new instance each call. */
   toArray(): Uint8Array {
     const array = new Uint8Array(this.length);
@@ -57,14 +78,17 @@ export class Bytes {
   }
 }
 
-/** Text as UTF-8, with up to four `%` replaced in order: `text("{%}/coins", player)`. */
+/**
+ * Text as UTF-8, with up to four `%` replaced in order: `text("{%}/coins", player)`. The build fails unless
+ * there is one `%` for each argument. Without arguments, the text is taken as it is: `text("50% off")`.
+ */
 @inline
 export function text(
   template: string,
-  a: Bytes | null = null,
-  b: Bytes | null = null,
-  c: Bytes | null = null,
-  d: Bytes | null = null,
+  a: Bytes = changetype<Bytes>(0),
+  b: Bytes = changetype<Bytes>(0),
+  c: Bytes = changetype<Bytes>(0),
+  d: Bytes = changetype<Bytes>(0),
 ): Bytes {
   return abi.format(changetype<usize>(template), template.length << 1, a, b, c, d);
 }
@@ -73,6 +97,24 @@ export function text(
 @inline
 export function decimal(number: i64): Bytes {
   return abi.print_number(number);
+}
+
+/**
+ * Up to eight fields of any bytes as one value, which `field` reads. They are stored as netstrings, such as
+ * `3:ann,2:30,`, so joining two records gives a longer one.
+ */
+export function record(
+  a: Bytes,
+  b: Bytes = changetype<Bytes>(0),
+  c: Bytes = changetype<Bytes>(0),
+  d: Bytes = changetype<Bytes>(0),
+  e: Bytes = changetype<Bytes>(0),
+  f: Bytes = changetype<Bytes>(0),
+  g: Bytes = changetype<Bytes>(0),
+  h: Bytes = changetype<Bytes>(0),
+): Bytes {
+  const rest = changetype<i32>(b) ? record(b, c, d, e, f, g, h) : text("");
+  return text("%:%,%", decimal(a.length), a, rest);
 }
 
 /** Builds a long string from many parts. */

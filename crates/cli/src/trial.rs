@@ -69,6 +69,7 @@ struct Trial {
     /// Each written key, and its new value unless it was deleted.
     changes: Vec<(Blob, Option<Blob>)>,
     fuel: u64,
+    logged: Vec<String>,
 }
 
 pub fn run(
@@ -122,6 +123,7 @@ impl Trial {
         for access in &touched {
             declared.declare_from(access, rows);
         }
+        sandbox.take_logged();
         let (outcome, changes) = match sandbox.call(module, procedure, args, &mut declared) {
             Ok(result) => (Ok(result), declared.take_changes_to(rows)),
             Err(Halt::Abort(abort)) => (Err(abort), Vec::new()),
@@ -129,7 +131,13 @@ impl Trial {
                 bail!("it touches too many rows to follow, `{key}` among them: try a smaller call")
             }
         };
-        Ok(Trial { outcome, touched, changes, fuel: sandbox.fuel_used() })
+        Ok(Trial {
+            outcome,
+            touched,
+            changes,
+            fuel: sandbox.fuel_used(),
+            logged: sandbox.take_logged(),
+        })
     }
 
     fn lines(&self, before: &BTreeMap<Blob, Blob>) -> Vec<String> {
@@ -162,6 +170,7 @@ impl Trial {
             let items = at_most(LINES_PER_LIST, items).into_iter();
             lines.extend(items.map(|item| format!("{label}\t{item}")));
         };
+        list("log", self.logged.iter().map(|line| legible(line.as_bytes())).collect());
         list("declare", self.touched.iter().map(flag).collect());
         list("change", self.changes.iter().map(change).collect());
         lines.push(format!("fuel\t{} of {CALL_FUEL}", self.fuel));
@@ -197,6 +206,9 @@ impl Trial {
         };
         object["mutations"] = self.changes.iter().map(mutation).collect();
         object["fuel"] = self.fuel.into();
+        if !self.logged.is_empty() {
+            object["log"] = json!(self.logged);
+        }
         object
     }
 }

@@ -77,6 +77,8 @@ pub struct Call {
     pub last_key: Handle,
     /// Whether this is the run of a start function, which has only fuel.
     pub is_start: bool,
+    /// Replicas keep no lines.
+    pub logged: Option<Vec<String>>,
 }
 
 impl Call {

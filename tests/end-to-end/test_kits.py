@@ -1,0 +1,145 @@
+"""What a newcomer writes with either kit works, or the compiler says what to write."""
+
+import json
+import os
+import re
+import subprocess
+from pathlib import Path
+
+from cluster import LOCKSTEP, ROOT, Json, eventually, running
+
+IMPORTS = 'import { Args, Bytes, db, decimal, record, text } from "lockstep";\n'
+ASSEMBLYSCRIPT = """
+export function nulls(args: Args): Bytes {
+  const value = db.get(args[0]);
+  if (value != null) return value;
+  const absent = db.get(args[0]) == null && null == value && value != args[0];
+  return text(absent && value == db.get(args[0]) ? "absent" : "wrong");
+}
+export function percent(args: Args): Bytes {
+  return text("50% off for %, %", text("%"), args[0], text("100%"));
+}
+export function format(args: Args): Bytes {
+  console.log(`formatting ${args[0]}`);
+  return text(`${args[0]} has ${7 * 6}% at ${Date.now()}, ${Math.random() < 1}`);
+}
+export function fields(args: Args): Bytes {
+  db.put(args[0], record(args[1], text(""), decimal(-3)));
+  return db.need(args[0], "gone").field(<i32>args[2].toNumber());
+}
+function share(ways: i64): i64 { return 100 / ways; }
+export function divide(args: Args): Bytes { return decimal(share(args[0].toNumber())); }
+"""
+RUST = """
+extern crate alloc;
+use lockstep::{Buffer, Bytes, db::Page, log, now, random, timers};
+lockstep::procedures!(sort, pop, double, arm, ring);
+
+fn sort(args: Args) -> alloc::string::String {
+    let rows = db::scan(args.at(0)).map(|(key, value)| (value.to_number(), key));
+    let mut rows: alloc::vec::Vec<_> = rows.collect();
+    rows.sort_by_key(|row| row.0);
+    log(format_args!("{} rows of {}", rows.len(), args.at(0)));
+    alloc::format!("{rows:?} {}", args.at(1).to_vec().repeat(3).len())
+}
+fn pop(args: Args) -> Bytes {
+    let mut names = Buffer::default();
+    let page = Page { after: Some(args.at(1)), reverse: true, write: true };
+    for (key, _) in db::range(args.at(0), 2, page) {
+        names.append(key.slice(key.find(b'/', 0).unwrap()..key.len()));
+        db::remove(key);
+    }
+    names.take()
+}
+fn double(args: Args) -> i64 {
+    args.at(0).to_number() * 2
+}
+fn arm(args: Args) {
+    timers::set("ring", "{cancelled}", now());
+    timers::cancel("ring", "{cancelled}");
+    timers::set("ring", args.at(0), now() + 500);
+}
+fn ring(args: Args) {
+    check(db::get(args.at(0)).is_none() && args.at(0) != "", "it has rung");
+    db::put(args.at(0), 5 + random::below(1));
+    db::deposit("{rings}", 1);
+}
+"""
+
+
+def attempt(project: Path, *arguments: str) -> Json:
+    command = [str(LOCKSTEP), "try", "--json", "game.wasm", *arguments]
+    answer: Json = json.loads(subprocess.run(command, cwd=project, stdout=subprocess.PIPE).stdout)
+    return answer
+
+
+def build(project: Path, source: str) -> "subprocess.CompletedProcess[str]":
+    (project / "index.ts").write_text(IMPORTS + source)
+    return subprocess.run(["npm", "run", "build"], cwd=project, capture_output=True, text=True)
+
+
+def test_assemblyscript(tmp_path: Path) -> None:
+    project = tmp_path / "game"
+    subprocess.check_call([LOCKSTEP, "new", project])
+    subprocess.check_call(["npm", "install", "--silent"], cwd=project)
+    built = build(project, ASSEMBLYSCRIPT)
+    assert built.returncode == 0, built.stderr
+    assert attempt(project, "nulls", "k")["result"] == "absent"
+    assert attempt(project, "nulls", "k", "--set", "k=v")["result"] == "v"
+    assert attempt(project, "percent", "a%b")["result"] == "50% off for a%b, 100%"
+    formatted = attempt(project, "format", "zoë", "--now", "9")
+    assert (formatted["result"], formatted["log"]) == ("zoë has 42% at 9, true", ["formatting zoë"])
+    for index, field in enumerate(["1:a,b", "", "-3"]):
+        assert attempt(project, "fields", "k", "1:a,b", str(index))["result"] == field
+    assert "that field" in attempt(project, "fields", "k", "a", "3")["reason"]["message"]
+    assert "share" in attempt(project, "divide", "0")["reason"]["message"]
+
+    templates = {
+        'text("50% off for %", args[0])': "so 2 and not 1",
+        'text("{%}/gems")': "so 1 and not 0",
+        "text(`${args[0]}%`, args[0])": "must be a string in quotes",
+    }
+    types = {
+        'args[0] == "open"': 'Compare with text("...")',
+        'db.put("k", args[0])': 'Write text("...")',
+        'text("%", 5)': "Write decimal(number)",
+        'text("%", db.get(args[0]))': "It may be absent",
+        '"a" + args[0]': "bytes.toString()",
+        "args[0] + args[1]": 'Write text("%%"',
+        "db.add(args[0], args[1])": "bytes.toNumber()",
+        "JSON.stringify(1)": "record(a, b)",
+    }
+    for mistakes in (templates, types):
+        failed = build(project, f"export function f(args: Args): void {{ {'; '.join(mistakes)} }}")
+        assert failed.returncode != 0
+        assert [advice for advice in mistakes.values() if advice not in failed.stderr] == []
+
+
+def test_rust(tmp_path: Path) -> None:
+    project = tmp_path / "game"
+    subprocess.check_call([LOCKSTEP, "new", "--lang", "rust", project])
+    (project / "rust-toolchain.toml").symlink_to(ROOT / "rust-toolchain.toml")
+    with (project / "src/lib.rs").open("a") as source:
+        source.write(RUST)
+    [steps] = re.findall(r"```sh\n(.*?)```", (project / "README.md").read_text(), re.DOTALL)
+    with running("--partitions", "2") as cluster:
+        env = cluster.env | {
+            "PATH": f"{LOCKSTEP.parent}:{ROOT}/target/wasm/bin:{os.environ['PATH']}"
+        }
+        subprocess.check_call(["bash", "-ec", steps], cwd=project, env=env)
+        assert cluster.run("get", "{ann}/gems") == "7\n"
+        cluster.run("call", "game.arm", "{bell}", "--discover")
+        eventually(lambda: "5" in cluster.run("get", "--prefix", "{bell}"))
+        assert cluster.run("get", "{rings}") == "1\n"
+
+    # A new instance alone would cost more.
+    assert attempt(project, "spend", "ann", "3", "--set", "{ann}/gems=10")["fuel"] < 8192
+    assert attempt(project, "spend", "ann")["reason"]["message"] == "wrong number of arguments"
+    rows = ["--set", "{q}/a=3", "--set", "{q}/b=1", "--set", "{q}/c=2", "--set", "{q}/d=4"]
+    ordered = attempt(project, "sort", "{q}/", "x" * 100_000, *rows)
+    assert ordered["result"] == '[(1, "{q}/b"), (2, "{q}/c"), (3, "{q}/a"), (4, "{q}/d")] 300000'
+    assert ordered["log"] == ["4 rows of {q}/"]
+    popped = attempt(project, "pop", "{q}/", "{q}/d", *rows)
+    assert (popped["result"], len(popped["mutations"])) == ("/c/b", 2)
+    trap = attempt(project, "double", str(2**62))["reason"]
+    assert trap["code"] == "trap" and "multiply with overflow at src/lib.rs:" in trap["message"]
