@@ -31,6 +31,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [certificates and files](certificates-and-files.md) | renewals, outside CAs and changing the CA; byte order marks; `data` on another volume |
 | [client and benchmark](client-and-benchmark.md) | when to hedge, and counting honestly |
 | [ids in the clients](ids-in-the-clients.md) | dating ids without asking the time; names, forks and proxies |
+| [clients that install](clients.md) | TypeScript, blocking Python and Go's path; every feature timed through every interface; copies that share a call |
 | [first version](first-version.md) | `v0.1.0` and its figures |
 | [recovery](recovery.md) | checkpoints in mid-epoch, dead partitions, fetching state |
 | [catching up](catch-up.md) | one retry schedule for five protocols, and what still differs between them |

@@ -8,6 +8,7 @@ import time
 import zlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -223,6 +224,14 @@ def test_secure(case: str, secure_cluster: Cluster, command: list[str]) -> None:
 @pytest.mark.parametrize("case", [case for case in CASES if case.startswith("lanes:")])
 def test_lanes(case: str, two_lanes: Cluster, command: list[str]) -> None:
     tell(case, two_lanes, command)
+
+
+def test_megabytes_arrive_whole(secure_cluster: Cluster, command: list[str]) -> None:
+    rows = [[f"{{large}}/{number}", str(number) * 250_000] for number in range(10)]
+    with closing(Story(secure_cluster, command)) as story:
+        for row in rows:
+            story.take({"send": {"op": "update", "mutations": [["put", *row]]}})
+        story.take({"send": {"op": "read", "prefixes": ["{large}/"]}, "expect": {"rows": rows}})
 
 
 def test_byte_order_marks_are_ignored(

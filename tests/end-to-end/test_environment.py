@@ -81,6 +81,19 @@ report(work)
 """,
         ["this client belongs to another event loop", "answered"],
     ),
+    "a blocking client explains a fork, allows one once closed, and need not be closed": (
+        """
+async def read():
+    client.get("k")
+client = lockstep.connect_blocking(os.environ["LOCKSTEP_ENDPOINT"])
+fork(read)
+client.close()
+fork(work)
+client = lockstep.connect_blocking(os.environ["LOCKSTEP_ENDPOINT"])
+print("answered", client.get("k"))
+""",
+        ["this process was forked", "answered", "answered"],
+    ),
     "threads have clients of their own": (
         """
 for _ in range(3):

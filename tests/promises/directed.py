@@ -85,7 +85,7 @@ def conform_commands():
 
 
 class Caller:
-    """One of the three clients, through its `conform` program."""
+    """One of the clients, through its `conform` program."""
 
     def __init__(self, command, endpoint):
         self.name = command[-1]
@@ -808,7 +808,7 @@ def idle():
 
 
 def following():
-    """The three clients, as every sequencer is replaced."""
+    """The clients, as every sequencer is replaced."""
     with Shop(partitions=1, lanes=1) as c:
         callers = [Caller(command, f"127.0.0.1:{PORT}") for command in conform_commands()]
         for name in c.sequencers:
@@ -825,7 +825,7 @@ def following():
 
 
 def copies():
-    """The three clients, against sequencers that only refuse, and that note when each copy comes."""
+    """The clients, against sequencers that only refuse, and that note when each copy comes."""
     import grpc
     from concurrent.futures import ThreadPoolExecutor
     sys.path.insert(0, f"{HERE}/../../clients/python/src")
