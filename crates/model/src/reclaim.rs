@@ -35,6 +35,10 @@ impl Reclaim {
     /// is its [`quota`], or `min_quota` if that is more. The large piles are also cut down to one
     /// size, so that all together stay within one quota and none is near its limit.
     ///
+    /// A drop's host has many piles that grow alike. Cut down together, their partitions would all checkpoint at
+    /// the same moment, which stalls a disk that they share. So they take turns: a pile is wanted back early once
+    /// the smaller ones add up to half of what may stay.
+    ///
     /// `horizon` is as for [`Reclaim::within`], for the pile of that index. It is called only for a
     /// pile that is too large.
     pub fn for_piles(
@@ -44,10 +48,13 @@ impl Reclaim {
     ) -> impl Iterator<Item = Reclaim> {
         let total: usize = pile_bytes.iter().sum();
         let levels = [1, 2].map(|thirds| level(pile_bytes, quota(room, 0) / 3 * thirds));
+        let early = beyond(pile_bytes, quota(room, 0) / 6);
         pile_bytes.iter().enumerate().map(move |(pile, &bytes)| {
             let limit = quota(room, total - bytes).max(min_quota);
             Reclaim::by_thirds(|thirds| {
                 let kept = levels[thirds - 1].min(limit / 3 * thirds);
+                // A checkpoint frees the newer half too. Asking for that would ask for a second one meanwhile.
+                let kept = if thirds == 1 && early[pile] { kept.min(bytes / 2) } else { kept };
                 (bytes > kept).then(|| horizon(pile, kept)).flatten()
             })
         })
@@ -91,6 +98,18 @@ fn level(pile_bytes: &[usize], mut room: usize) -> usize {
     usize::MAX
 }
 
+/// For each pile, whether the smaller ones add up to more than `room`.
+fn beyond(pile_bytes: &[usize], room: usize) -> Vec<bool> {
+    let mut ascending = Vec::from_iter(0..pile_bytes.len());
+    ascending.sort_by_key(|&pile| pile_bytes[pile]);
+    let (mut beyond, mut smaller_bytes) = (vec![false; pile_bytes.len()], 0);
+    for pile in ascending {
+        beyond[pile] = smaller_bytes > room;
+        smaller_bytes += pile_bytes[pile];
+    }
+    beyond
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -111,7 +130,21 @@ mod tests {
 
     #[test]
     fn many_small_piles_count_together_and_the_smallest_is_left_alone() {
-        assert_eq!(reclaims(&[20, 100, 100, 100]), [(0, 0), (40, 0), (40, 0), (40, 0)]);
+        assert_eq!(reclaims(&[20, 100, 100, 100]), [(0, 0), (40, 0), (50, 0), (50, 0)]);
+    }
+
+    #[test]
+    fn piles_that_grow_alike_are_asked_in_turn_and_no_more_often() {
+        let (mut piles, mut checkpoints) = ([0; 5], 0);
+        for _ in 0..400 {
+            piles = piles.map(|bytes| bytes + 1);
+            let asked = Vec::from_iter((0..5).filter(|&pile| reclaims(&piles)[pile].0 > 0));
+            assert!(asked.len() <= 1, "{piles:?}");
+            checkpoints += asked.len();
+            asked.into_iter().for_each(|pile| piles[pile] = 0);
+        }
+        // Together they would have filled a third of the quota every 40 steps.
+        assert!((30..=50).contains(&checkpoints), "{checkpoints}");
     }
 
     #[test]
