@@ -30,7 +30,7 @@ use std::collections::BTreeMap;
 pub use holding::Holding;
 use indexmap::IndexMap;
 use lockstep_model::{
-    Change, Epoch, PartitionId, Pull, PullTimers, Time, codec,
+    ByLoan, Change, Epoch, PartitionId, Pull, PullTimers, Time, codec,
     message::{Fragment, Offered, Resent},
     slice::{LoanId, LoanUse, RowSet},
 };
@@ -50,7 +50,7 @@ const MAX_SPARES: usize = 2048;
 const WARM_SPARES: usize = 8;
 
 /// Iterates in an order that depends only on what was done to it, so that a seed replays.
-type Map<T> = IndexMap<LoanId, T, foldhash::fast::RandomState>;
+type Map<T> = IndexMap<LoanId, T, ByLoan>;
 
 /// The row sets that one task needs.
 pub type Needs = SmallVec<[LoanId; 2]>;

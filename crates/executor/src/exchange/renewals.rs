@@ -20,7 +20,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    ByEpoch, HashMap, Time, codec,
+    ByEpoch, HashMap, LoanMap, Time, codec,
     slice::{Inherited, Lend, LoanId, LoanNumber, Renewal, RowSet},
     txn::Access,
 };
@@ -51,7 +51,7 @@ pub struct Renewals {
 /// One epoch's returned loans, as their last users left them.
 #[derive(Default)]
 struct Returned {
-    starts: HashMap<LoanNumber, usize>,
+    starts: LoanMap<LoanNumber, usize>,
     encoded: Vec<u8>,
 }
 
@@ -146,7 +146,7 @@ fn inherit<'a>(renewal: &mut Renewal, left_by: impl Fn(LoanId) -> Option<&'a [u8
 impl Returned {
     fn like(other: &Returned) -> Returned {
         Returned {
-            starts: HashMap::with_capacity_and_hasher(other.starts.len(), Default::default()),
+            starts: LoanMap::with_capacity_and_hasher(other.starts.len(), Default::default()),
             encoded: Vec::with_capacity(other.encoded.len()),
         }
     }
