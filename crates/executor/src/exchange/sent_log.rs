@@ -432,9 +432,13 @@ impl Pile {
     /// Returns the bytes that this adds.
     #[inline]
     fn keep(&mut self, id: LoanId, row_set: &[u8], tuning: &ExecutorTuning) -> usize {
-        let new =
-            || Chunk { first: id.epoch, last: id.epoch, heavy_bytes: 0, row_sets: Vec::new() };
-        let open = self.open.get_or_insert_with(new);
+        let open = self.open.get_or_insert_with(|| {
+            // After a full chunk comes another, which would be moved eight times as it grew.
+            let full_bytes = tuning.sent_log_chunk_bytes;
+            let is_busy = self.sealed.back().is_some_and(|it| it.row_sets.len() >= full_bytes);
+            let row_sets = Vec::with_capacity(if is_busy { full_bytes / 32 * 33 } else { 0 });
+            Chunk { first: id.epoch, last: id.epoch, heavy_bytes: 0, row_sets }
+        });
         (open.first, open.last) = (open.first.min(id.epoch), open.last.max(id.epoch));
         let before = open.row_sets.len();
         id.append_to(&mut open.row_sets, row_set);
@@ -450,11 +454,17 @@ impl Pile {
 
     fn seal(&mut self) {
         if let Some(Chunk { first, last, heavy_bytes, row_sets }) = self.open.take() {
+            // Only the bytes are counted, but a little spare room is not worth a copy.
+            let is_tight = row_sets.capacity() <= row_sets.len() / 32 * 33;
             self.sealed.push_back(Chunk {
                 first,
                 last,
                 heavy_bytes,
-                row_sets: Bytes::copy_from_slice(&row_sets),
+                row_sets: if is_tight {
+                    row_sets.into()
+                } else {
+                    Bytes::copy_from_slice(&row_sets)
+                },
             });
         }
     }

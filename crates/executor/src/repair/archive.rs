@@ -118,10 +118,13 @@ impl Archive {
     /// Seals the open segment if it is full, and returns whether it was.
     pub fn seal_if_full(&mut self, context: &Context) -> bool {
         let share = context.settings.memory.archive_bytes;
-        let is_full =
-            self.open_bytes() > context.tuning.executor.max_fragment_bytes.min(share / 16);
+        let full_bytes = context.tuning.executor.max_fragment_bytes.min(share / 16);
+        let is_full = self.open_bytes() > full_bytes;
         if is_full {
+            // The next is likely to be as long. Growing to that would copy it twice over.
+            let bytes = self.open.len().min(2 * full_bytes);
             self.seal();
+            self.open.reserve(bytes + bytes / 2);
         }
         is_full
     }

@@ -35,8 +35,10 @@ impl Running {
 
     /// Archives this turn's row sets. Siblings drop their own copies as soon as they hear of that.
     pub(super) fn keep_archive(&mut self, context: &mut Context) {
-        let taken = std::mem::take(&mut self.scheduler.exchange_mut().inbox.taken);
-        self.archive.keep_row_sets(&taken);
+        let taken = &mut self.scheduler.exchange_mut().inbox.taken;
+        self.archive.keep_row_sets(taken);
+        taken.clear();
+        taken.shrink_to(context.tuning.executor.max_fragment_bytes);
         if self.archive.seal_if_full(context) {
             context.next_progress = context.now;
         }
