@@ -57,7 +57,7 @@ impl Scheduler {
             }
         }
         let mut tasks = SmallVec::<[&Task; 2 * GROUP]>::new();
-        for (id, followers) in cold {
+        for &(id, followers) in &cold {
             let queued = &self.tasks[id.0];
             tasks.push(&queued.task);
             queued.followers().take(followers).for_each(|task| tasks.push(task));
@@ -69,7 +69,8 @@ impl Scheduler {
         tasks().for_each(|task| task.add_vectors_to(&mut burst));
         burst.fetch();
         self.performer.exchange.inbox.warm(tasks().flat_map(Task::needs));
-        self.warm(tasks());
+        // A follower has no rows here but those of the task that it follows.
+        self.warm(cold.iter().map(|(id, _)| &*self.tasks[id.0].task));
     }
 }
 
