@@ -75,6 +75,9 @@ pub struct Addition {
 pub struct SentLog {
     piles: BTreeMap<PartitionId, Pile>,
     bytes: usize,
+    /// The sum of all the accounts. It is unknown until the first trim after a start.
+    #[serde(skip)]
+    billed_bytes: Option<usize>,
 }
 
 /// What was sent to one partition. It is in chunks so that a checkpoint can share them.
@@ -191,6 +194,7 @@ impl SentLog {
     pub fn bill(&mut self, to: PartitionId, tenant: Tenant, bytes: usize) {
         let accounts = &mut self.piles.entry(to).or_default().billed_bytes;
         *accounts.entry(payer_of(tenant, bytes)).or_default() += bytes;
+        self.billed_bytes = self.billed_bytes.map(|billed| billed + bytes);
     }
 
     /// The reply to a partition that asks for these row sets, which are ascending.
@@ -233,6 +237,7 @@ impl SentLog {
 
     /// Drops what the receivers' watermarks, by partition, have passed.
     pub fn trim(&mut self, watermarks: &[Watermark], tuning: &ExecutorTuning) {
+        let mut billed_bytes = 0;
         self.bytes = 0;
         for (to, pile) in &mut self.piles {
             if let Some(watermark) = watermarks.get(to.index()) {
@@ -241,7 +246,9 @@ impl SentLog {
             let kept_bytes = pile.bytes();
             pile.scale_accounts_to(kept_bytes);
             self.bytes += kept_bytes;
+            billed_bytes += pile.billed_bytes.values().sum::<usize>();
         }
+        self.billed_bytes = Some(billed_bytes);
     }
 
     pub fn bytes(&self) -> usize {
@@ -276,6 +283,11 @@ impl SentLog {
     /// memory.
     pub fn full(&self, share: usize, tuning: &ExecutorTuning) -> Vec<(PartitionId, Payer)> {
         let rooms = [false, true].map(|heavy| self.room_for(heavy, share, tuning));
+        // Usually all the accounts together fit in one quota, and there may be hundreds.
+        let fits = |billed| rooms.iter().all(|room| billed <= quota(room.bytes, room.taken_bytes));
+        if self.billed_bytes.is_some_and(fits) {
+            return Vec::new();
+        }
         let min_quota = self.min_quota(share, tuning);
         let mut full = Vec::new();
         for (&to, pile) in &self.piles {
