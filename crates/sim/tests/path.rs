@@ -451,7 +451,7 @@ fn followers_take_strides_only_while_no_node_is_failing() {
             // Six followers end a stride in every eighth of 200 ticks.
             let strides = healthy.count(Event::StrideEnded);
             assert_eq!((125..175).contains(&strides), takes_strides, "{strides} strides");
-            let repairs = [Event::RowSetsWanted, Event::PartsPulled, Event::SourceChanged];
+            let repairs = [Event::RowSetsWanted, Event::PartsPulled, Event::EpochsPulled];
             assert_eq!(repairs.map(|it| healthy.count(it)), [0; 3]);
             market.world.kill(victim(&market), FOR_GOOD);
             let (failing, after) = (market.trade(300 * MS), market.trade(SECOND));

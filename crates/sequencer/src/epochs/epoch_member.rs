@@ -396,14 +396,17 @@ impl EpochMember {
                 context.hold(node, epochs, Urgency::Rides);
                 continue;
             }
-            match context.announcement_to(node, previous) {
-                Announcement::AtOnce => context.send(node, epochs),
-                Announcement::WaitsUntil(end) => context.hold(node, epochs, Urgency::By(end)),
-                Announcement::BeginsStride => {
-                    context.send(node, epochs);
-                    context.send(node, Order::BeginStride { after });
-                }
+            // Even one that leaves at once is held, so that it follows the earlier ones.
+            let announcement = context.announcement_to(node, previous);
+            if let Announcement::WaitsUntil(end) = announcement {
+                context.hold(node, epochs, Urgency::By(end));
+                continue;
             }
+            context.hold(node, epochs, Urgency::By(now));
+            if announcement == Announcement::BeginsStride {
+                context.hold(node, Order::BeginStride { after }, Urgency::By(now));
+            }
+            context.frames.complete(node);
         }
         let known = records.partition_point(|record| record.epoch < chain.head().epoch);
         let (records, oldest) = (records[known..].to_vec(), oldest && known == 0);
