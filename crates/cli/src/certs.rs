@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use lockstep_model::{Topology, standby::MAX_PARTITIONS};
+use lockstep_model::{Topology, era::MAX_LANES, standby::MAX_PARTITIONS};
 use lockstep_platform::{Certs, ClusterFile, security::Issued};
 
 use crate::{
@@ -32,13 +32,17 @@ pub struct Args {
     /// Also certify the replicas of a cluster that is resized to N partitions. Name their hosts with --host
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=MAX_PARTITIONS.into()))]
     partitions: Option<u16>,
+    /// The same for the sequencers of L lanes
+    #[arg(long, value_name = "L", value_parser = clap::value_parser!(u16).range(1..=MAX_LANES.into()))]
+    lanes: Option<u16>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     let (mut file, certs) = (ClusterFile::load(&args.cluster)?, Certs::beside(&args.cluster));
     // Those that have been certified once are renewed without the flag.
-    let wanted = Topology { partitions: args.partitions.unwrap_or(0), ..file.topology() };
-    let possible = Topology { partitions: MAX_PARTITIONS, ..wanted }.replicas();
+    let wanted =
+        Topology { partitions: args.partitions.unwrap_or(0), lanes: args.lanes.unwrap_or(0) };
+    let possible = Topology { partitions: MAX_PARTITIONS, lanes: MAX_LANES }.nodes();
     for name in possible.filter(|&it| wanted.contains(it) || certs.node(it).exists()) {
         if file.node(name).is_none() {
             file.nodes.push(lockstep_platform::NodeEntry { name, ..file.nodes[0].clone() });

@@ -1,35 +1,35 @@
-//! `lockstep join`: starts a replica of a partition that `lockstep resize` is adding.
+//! `lockstep join`: starts a node that `lockstep resize` is adding.
 //!
-//! The replica claims its name as a replacement does. So every node learns its address, and no other machine's
+//! The node claims its name as a replacement does. So every node learns its address, and no other machine's
 //! cluster file changes. Its own lists it, so that it knows its address even on an empty folder.
 
 use std::{fs, time::Duration};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use lockstep_client::{Client, api::Node};
 use lockstep_membership::{founding::Founding, layout::Site};
-use lockstep_model::{NodeId, codec};
-use lockstep_node::{NodeOptions, claim_name, claimed_address};
+use lockstep_model::{Config, NodeId, codec};
+use lockstep_node::{NodeOptions, await_lane, claim_name, claimed_address};
 use lockstep_platform::{ClusterFile, NodeEntry, membership::Claim};
 
 use crate::{exit::Exit, node::Home, resize::read_config, shape::DEFAULT_PORT};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Start a replica of a partition that `lockstep resize` is adding
+/// Start a replica or a sequencer that `lockstep resize` is adding
 #[derive(clap::Args)]
 #[command(after_help = "\
 Run it on the new machine while `lockstep resize` waits. It fetches the cluster file into DIR, tells the
-cluster this machine's address, and runs the replica. Restart the replica with `lockstep node`,
+cluster this machine's address, and runs the node. Restart the node with `lockstep node`,
 or with the same command if the cluster file has been lost too.
 
-In a secure cluster, first run `lockstep certs --partitions N --host HOST`. Copy ca.pem, root.hash
-and the replica's certificate to DIR/certs, and set LOCKSTEP_CA and LOCKSTEP_TOKEN. The token must be an admin's.
+In a secure cluster, first run `lockstep certs --partitions N --lanes L --host HOST`. Copy ca.pem,
+root.hash and the node's certificate to DIR/certs, and set LOCKSTEP_CA and LOCKSTEP_TOKEN. The token must be an admin's.
 
 Example:
   lockstep join rep-4-0 --endpoint a1:7400 --host a5 --dir /var/lib/lockstep")]
 pub struct Args {
-    /// The replica, such as rep-4-0
+    /// The node, such as rep-4-0 or seq-2-0
     name: NodeId,
     /// Any node of the cluster
     #[arg(long, value_name = "HOST:PORT", env = "LOCKSTEP_ENDPOINT")]
@@ -52,7 +52,6 @@ pub struct Claims {
 }
 
 pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Exit> {
-    let NodeId::Replica(partition, _) = name else { bail!("only a replica can join") };
     let node = NodeEntry::at(name, &host, port.into()).map_err(anyhow::Error::msg)?;
     let (file, config, claims, has_joined) = crate::block_on(async {
         let client = Client::connect(&endpoint).await?;
@@ -63,10 +62,16 @@ pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Ex
         let has_joined = client.cluster().nodes.iter().any(is_it);
         Ok((file, read_config(&client).await?.0, Claims::ask(&client).await?, has_joined))
     })?;
+    let is_joining = match name {
+        NodeId::Replica(partition, _) => config.is_joining(partition),
+        NodeId::Sequencer(lane, _) => config
+            .lane_change
+            .is_some_and(|it| (config.topology().lanes..it.lanes).contains(&lane.0)),
+    };
     ensure!(
-        config.is_joining(partition) || has_joined,
-        "partition {partition} is not joining. To add it, run `lockstep resize` first. To restart \
-         {name} use `lockstep node`, and to move it here use `lockstep replace`"
+        is_joining || has_joined,
+        "{name} is not joining. To add it, run `lockstep resize` first. To restart \
+         it use `lockstep node`, and to move it here use `lockstep replace`"
     );
     let path = home.cluster_path();
     path.parent().map(fs::create_dir_all).transpose()?;
@@ -83,9 +88,9 @@ pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Ex
         "{} is another cluster's",
         path.display()
     );
-    let options = NodeOptions { is_joining: config.is_joining(partition), ..home.options(name) };
+    let options = NodeOptions { is_joining, ..home.options(name) };
     if options.is_joining {
-        claims.claim(&own, &options, node.clone())?;
+        claims.claim(&own, &options, node.clone(), &config)?;
     }
     ClusterFile::list(&path, &node, config.topology().partitions)?;
     drop(lock);
@@ -111,6 +116,7 @@ impl Claims {
         file: &ClusterFile,
         options: &NodeOptions,
         node: NodeEntry,
+        config: &Config,
     ) -> anyhow::Result<()> {
         let counts =
             self.standings.iter().filter_map(|it| it.replacements.get(&node.name.to_string()));
@@ -118,6 +124,9 @@ impl Claims {
         if claimed_address(file, options)?.is_none_or(|(at, number)| at != node || number < earlier)
         {
             claim_name(file, options, node, Claim { site: self.site, earlier, is_join: true })?;
+        }
+        if let NodeId::Sequencer(..) = options.name {
+            await_lane(&options.folder, file.founding, config.era + 1)?;
         }
         Ok(())
     }

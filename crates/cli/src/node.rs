@@ -1,13 +1,18 @@
 //! `lockstep node`: runs one node, logging to standard error.
 
 use std::{
-    io::{IsTerminal, stderr},
+    env,
+    ffi::OsString,
+    io::{self, IsTerminal, stderr},
+    os::unix::process::CommandExt,
     path::PathBuf,
+    process::Command,
 };
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
 use lockstep_model::NodeId;
-use lockstep_node::{Listen, NodeOptions, Protection, run_node};
+use lockstep_node::{Listen, NodeError, NodeOptions, Protection, run_node};
 use lockstep_platform::{Certs, ClusterFile};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
@@ -49,7 +54,7 @@ pub struct Args {
     /// How `up` makes sure that it leaves no node behind
     #[arg(long, hide = true)]
     die_with_parent: bool,
-    /// For `up`: a resize is adding the node's partition
+    /// For `up`: a resize is adding the node's partition or lane
     #[arg(long, hide = true)]
     joining: bool,
 }
@@ -137,8 +142,30 @@ impl Home {
         }
 
         memory::set_budget(file.settings_of(options.name).memory.budget_bytes);
-        run_node(file, &self.cluster_path(), options)?;
-        Ok(Exit::Done)
+        match run_node(file, &self.cluster_path(), options) {
+            Err(NodeError::Restart(_)) => Err(self.restart(options.name)).context("cannot restart"),
+            result => Ok(result.map(|()| Exit::Done)?),
+        }
+    }
+
+    /// Becomes a plain `lockstep node` under the same process id, so that no supervisor need notice.
+    fn restart(&self, name: NodeId) -> io::Error {
+        // The program's file may have been replaced since the start.
+        let program = env::current_exe().ok().filter(|it| it.exists());
+        let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
+        command.arg0(env::args_os().next().unwrap_or_default());
+        command.args(["node", "--dir"]).arg(&self.dir).args(["--name", &name.to_string()]);
+        let Home { dir: _, cluster, certs, insecure, listen, memory_mb, log_format } = self;
+        for (flag, value) in [
+            ("--cluster", cluster.clone().map(OsString::from)),
+            ("--certs", certs.clone().map(OsString::from)),
+            ("--listen", listen.map(|it| it.to_string().into())),
+            ("--memory-mb", memory_mb.map(|it| it.to_string().into())),
+            ("--log-format", log_format.to_possible_value().map(|it| it.get_name().into())),
+        ] {
+            command.args(value.into_iter().flat_map(|value| [flag.into(), value]));
+        }
+        command.args(insecure.then_some("--insecure")).exec()
     }
 }
 

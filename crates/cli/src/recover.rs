@@ -3,10 +3,7 @@
 //! This file only gathers the evidence, explains the judgement and delivers the vouchers. The
 //! judgement is [`lockstep_sequencer::recovery::judge`], which the simulator runs too.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use lockstep_client::{
@@ -125,14 +122,15 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
 /// A bare majority would take the vouchers, and then wait for the registrars.
 async fn require_registrars(client: &Client, plan: &Plan) -> anyhow::Result<()> {
     let (topology, standings) = (client.topology(), standings(client).await?);
-    let charters = standings.iter().filter_map(|(&node, standing)| match &standing.folder {
-        Holding::Member(charter) => Some((node, charter)),
-        _ => None,
-    });
-    let charters = BTreeMap::from_iter(charters);
-    let charter = charters.values().next().context("no node has answered: run this again")?;
-    let registrars = charter.genesis.first_config(topology).registrars.clone();
-    let absent = Vec::from_iter(registrars.iter().copied().filter(|it| !charters.contains_key(it)));
+    let has_charter =
+        |it: &NodeId| standings.get(it).is_some_and(|it| matches!(it.folder, Holding::Member(_)));
+    let any = client
+        .standings(NODE_TIMEOUT)
+        .await?
+        .pop()
+        .context("no node has answered: run this again")?;
+    let registrars = Vec::from_iter(any.registrars.iter().flat_map(|it| it.parse::<NodeId>()));
+    let absent = Vec::from_iter(registrars.iter().copied().filter(|it| !has_charter(it)));
     let is_bare = plan.attendance.intact.len() <= topology.epoch_members().len() / 2 + 1;
     ensure!(
         !is_bare || absent.len() * 2 < registrars.len(),

@@ -73,11 +73,10 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let Args { name, host, port, accept_data_loss, adopt_log, home } = args;
     let file = home.cluster_file()?;
     let options = NodeOptions { adopt_log, ..home.options(name) };
-    let is_added = matches!(name, NodeId::Replica(..)) && port.is_some();
     let listed = file.node(name).map(NodeEntry::api_port);
     ensure!(
-        listed.is_some() || is_added,
-        "{}. For a replica that a resize has added, give --port",
+        listed.is_some() || port.is_some(),
+        "{}. For a node that a resize has added, give --port",
         NodeError::UnknownNode(name)
     );
     let port = u32::from(port.or(listed).expect("one of them is there"));

@@ -1,6 +1,7 @@
 //! Finding the cluster, and asking each of its nodes how it is.
 
 use std::{
+    collections::HashMap,
     pin::pin,
     sync::{
         Arc, RwLock,
@@ -93,9 +94,14 @@ impl Nodes {
         })
     }
 
-    /// Where the node at this index of `cluster.nodes` is now.
-    pub fn endpoint(&self, index: usize) -> Endpoint {
-        self.places.read().unwrap()[index].endpoint.clone()
+    /// Where a node is now, unless a resize has removed it.
+    pub fn endpoint(&self, name: &str) -> Option<Endpoint> {
+        self.places
+            .read()
+            .unwrap()
+            .iter()
+            .find(|it| it.node.name == name)
+            .map(|it| it.endpoint.clone())
     }
 
     pub fn channels(&self) -> Vec<(api::Node, Signed)> {
@@ -140,10 +146,12 @@ impl Nodes {
             if let Some(placement) =
                 placement_of(&cluster).filter(|_| cluster.shape_version > self.shape_version())
             {
-                // Sequencers come first, and partitions join and retire at the end.
-                places.truncate(cluster.nodes.len());
-                let added = cluster.nodes[places.len()..].iter();
-                places.extend(added.map_while(|node| Place::new(node, &self.credentials).ok()));
+                let mut known = HashMap::<_, _>::from_iter(
+                    places.drain(..).map(|it| (it.node.name.clone(), it)),
+                );
+                places.extend(cluster.nodes.iter().map_while(|node| {
+                    known.remove(&node.name).or_else(|| Place::new(node, &self.credentials).ok())
+                }));
                 *self.latest.write().unwrap() = (cluster.clone().into(), placement);
             }
             for (place, node) in places.iter_mut().zip(&cluster.nodes) {

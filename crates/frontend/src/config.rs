@@ -86,8 +86,8 @@ async fn call(
                     Status::invalid_argument("use the program that the cluster runs")
                 })?;
                 let edit = |current: &Config| {
-                    let Config { placement, moves, standby, .. } = wanted.clone();
-                    Config { placement, moves, standby, ..current.next() }
+                    let Config { placement, moves, standby, lane_change, .. } = wanted.clone();
+                    Config { placement, moves, standby, lane_change, ..current.next() }
                 };
                 change(frontend, Some(wanted.version.wrapping_sub(1)), edit).await
             };
@@ -205,6 +205,8 @@ fn describe(config: &Config) -> api::Config {
         placement,
         moves: _,
         standby: _,
+        era: _,
+        lane_change: _,
         registrars,
         recording: _,
         recording_until,

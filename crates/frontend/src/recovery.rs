@@ -104,6 +104,7 @@ fn standing(frontend: &Frontend) -> Result<api::Standing, Status> {
         pin,
         cluster_file: frontend.cluster_file.clone(),
         site: frontend.replacements.site().map(|it| codec::encode(&it)).unwrap_or_default(),
+        registrars: frontend.shape.get().registrars.iter().map(ToString::to_string).collect(),
         rejected_by: frontend.replacements.rejections().keys().map(ToString::to_string).collect(),
         replacements: (frontend.replacements.all().iter())
             .map(|latest| (latest.node.name.to_string(), latest.incarnation.number))

@@ -8,7 +8,8 @@ use std::sync::{
 };
 
 use arc_swap::{ArcSwap, Guard};
-use lockstep_model::{Config, NodeId, Topology};
+use lockstep_model::{Config, NodeId, era::Era};
+use lockstep_platform::ClusterFile;
 
 pub struct Shape {
     /// The first configuration that was seen with the present shape.
@@ -17,8 +18,12 @@ pub struct Shape {
 }
 
 impl Shape {
-    pub(crate) fn new(founded: Topology) -> Shape {
-        Shape { config: ArcSwap::from_pointee(Config::first(founded)), seen_version: 0.into() }
+    pub(crate) fn new(cluster: &ClusterFile) -> Shape {
+        let first = cluster
+            .era
+            .as_ref()
+            .map_or_else(|| Config::first(cluster.topology()), Era::first_config);
+        Shape { seen_version: first.version.into(), config: ArcSwap::from_pointee(first) }
     }
 
     /// The core's thread calls this in every turn.

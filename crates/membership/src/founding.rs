@@ -56,6 +56,13 @@ impl fmt::Display for Founding {
     }
 }
 
+impl Founding {
+    /// Tells apart what nodes remember of the logs of each [era](lockstep_model::era).
+    pub fn in_era(self, era: u32) -> Founding {
+        Founding(self.0.wrapping_add(era.into()))
+    }
+}
+
 impl From<Founding> for u64 {
     fn from(founding: Founding) -> u64 {
         founding.0

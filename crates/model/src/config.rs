@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BackupPlan, LogTime, NodeId, PartitionId, Placement, Topology, Zone, codec::FORMAT_VERSION,
-    moves::Moves, standby::Standby,
+    era::LaneChange, moves::Moves, standby::Standby,
 };
 
 const REGISTRARS_PER_ZONE: u16 = 3;
@@ -30,6 +30,9 @@ pub struct Config {
     pub moves: Moves,
     /// The partitions that follow the active ones.
     pub standby: Vec<Standby>,
+    /// How often the lanes have changed. See [`crate::era`].
+    pub era: u32,
+    pub lane_change: Option<LaneChange>,
     /// The replicas that record the sequencers' starts, so that no sequencer votes on a former folder.
     pub registrars: Vec<NodeId>,
     /// Whether replicas keep a change log even without a backup. See [`Config::records`].
@@ -53,7 +56,7 @@ pub struct ConfigChange {
 pub enum BadChange {
     #[error("the configuration is now at version {0}: read it again, and repeat the change")]
     Conflict(u32),
-    #[error("a slot changes its owner only by a move, and the lanes cannot be changed")]
+    #[error("a slot changes its owner only by a move, and the lanes change only with the era")]
     Placement,
     #[error("{0}")]
     Resize(&'static str),
@@ -75,6 +78,8 @@ impl Config {
             placement: topology.into(),
             moves: Moves::default(),
             standby: Vec::new(),
+            era: 0,
+            lane_change: None,
             registrars: partitions.zip(zones).map(|(id, zone)| NodeId::Replica(id, zone)).collect(),
             recording: false,
             recording_until: None,
@@ -118,6 +123,8 @@ impl Config {
             placement: _,
             moves: _,
             standby: _,
+            era: _,
+            lane_change: _,
             registrars,
             recording: _,
             recording_until: _,
@@ -130,6 +137,7 @@ impl Config {
         } else if *registrars != self.registrars {
             Err(BadChange::Registrars)
         } else {
+            self.check_lanes(next)?;
             self.check_partitions(next).and_then(|()| self.check_moves(next))
         }
     }

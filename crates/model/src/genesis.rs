@@ -14,7 +14,9 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, Epoch, HashKey, LogTime, Topology, codec::FORMAT_VERSION, log::Stamp};
+use crate::{
+    Config, Epoch, HashKey, LogTime, Topology, codec::FORMAT_VERSION, era::Era, log::Stamp,
+};
 
 /// The default is for tests: its secret is no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +33,9 @@ pub struct Genesis {
     /// The history that this one continues, so that its running clients may go on.
     pub parent: Option<Parent>,
     pub secret: Secret,
+    /// Set by [`Genesis::in_era`]. A charter holds the genesis of the first era.
+    #[serde(skip)]
+    pub era: Option<Era>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +67,7 @@ impl Genesis {
             config: None,
             parent: None,
             secret,
+            era: None,
         }
     }
 

@@ -98,6 +98,8 @@ pub struct Wishes {
     pub moves: Vec<Wish>,
     /// Its partition's, if the replica is ready for what follows that.
     pub standby: Option<crate::standby::Standby>,
+    /// The version of a [paused](crate::era) configuration, if the replica has stored all that was ordered before.
+    pub stored_pause: Option<u32>,
 }
 
 /// What a replica is ready for.

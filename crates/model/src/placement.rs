@@ -136,7 +136,10 @@ impl Placement {
 
     /// The next version, with so many active partitions.
     pub(crate) fn with_partitions(&self, partitions: u16) -> Placement {
-        let topology = Topology { partitions, ..self.topology };
+        self.with_topology(Topology { partitions, ..self.topology })
+    }
+
+    pub(crate) fn with_topology(&self, topology: Topology) -> Placement {
         Placement { version: self.version + 1, topology, ..self.clone() }
     }
 

@@ -155,6 +155,7 @@ impl Mover {
         let mut next = config.next();
         config.moves.active.iter().for_each(|it| next.cancel_move(it.id, Cause::Operator));
         next.standby.retain(|it| it.stage != Stage::Joining);
+        next.lane_change = None;
         Some(next).filter(|next| *next != config.next())
     }
 

@@ -12,6 +12,7 @@
 mod backup;
 mod doubted;
 mod drain;
+mod eras;
 mod format_watch;
 mod founding;
 mod jobs;
@@ -25,6 +26,7 @@ mod sequencer;
 mod transport;
 
 pub use backup::open_target;
+pub use eras::await_lane;
 pub use listen::Listen;
 pub use node::{
     NodeError, NodeOptions, Protection, check_node, claim_name, claimed_address, make_founder,

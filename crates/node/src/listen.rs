@@ -23,6 +23,15 @@ pub struct Listen {
     port: Option<u16>,
 }
 
+impl std::fmt::Display for Listen {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self.port {
+            Some(port) => SocketAddr::new(self.ip, port).fmt(f),
+            None => self.ip.fmt(f),
+        }
+    }
+}
+
 impl FromStr for Listen {
     type Err = &'static str;
 

@@ -11,14 +11,14 @@ use std::{
     time::{Instant, SystemTime},
 };
 
-use lockstep_membership::founding::{Charter, Founding, Ticket};
-use lockstep_model::{NodeId, store::Fault};
+use lockstep_membership::founding::{Charter, Founding, Standing, Ticket};
+use lockstep_model::{NodeId, era::Era, store::Fault};
 use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
 
 use crate::{
     backup::Uploader,
-    founding,
+    eras, founding,
     listen::{Listen, await_names, listen, local_addresses},
     registrar::RegistrarDriver,
     replica, sequencer,
@@ -114,6 +114,9 @@ pub enum NodeError {
     Folder(#[from] FolderError),
     #[error(transparent)]
     Fault(#[from] Fault),
+    /// The caller must run the node again, in a new process. [`run_node`] has stored any new era by then.
+    #[error("the node must restart")]
+    Restart(Option<Box<Era>>),
     #[error("the operating system refused")]
     System(#[from] io::Error),
 }
@@ -151,12 +154,13 @@ pub fn run_node(
     let folder = Folder::open(&options.folder, &identity(cluster, name))?;
 
     tracing::info!("{name} of cluster {} serves clients at {}", cluster.id, api.local_addr()?);
-    let cluster = Arc::new(cluster.clone());
+    let era = eras::Record::read(&options.folder, cluster.founding)?.era;
+    let cluster = Arc::new(ClusterFile { era, ..cluster.clone() });
     let reactor = Reactor::new()?;
     let commands = Commands::new(reactor.inbox());
     let membership = membership(&cluster, options)?;
     let known = membership.known.clone();
-    let mut provenance = Provenance {
+    let provenance = Provenance {
         incarnation: membership.fence.mine(),
         disks_never_restored: cluster.settings().disks_never_restored,
         trust_disk: options.trust_disk,
@@ -205,21 +209,36 @@ pub fn run_node(
         history,
         shape,
     };
+    let result = serve(&mut node, record, cluster_path, (provenance, options), publish);
+    if let Err(NodeError::Restart(Some(era))) = &result {
+        eras::leave(&node, Era::clone(era), provenance.incarnation)?;
+    }
+    result
+}
+
+fn serve(
+    node: &mut Node,
+    record: founding::Record,
+    cluster_path: &Path,
+    (mut provenance, options): (Provenance, &NodeOptions),
+    publish: impl Fn(Standing),
+) -> Result<(), NodeError> {
+    let name = node.name;
     let Some(founding) =
-        founding::join(&mut node, record, cluster_path, (provenance, options.is_joining), publish)?
+        founding::join(node, record, cluster_path, (provenance, options.is_joining), publish)?
     else {
         tracing::info!("{name} stops, as it was asked to");
         return Ok(());
     };
     let mut inspected = None;
-    let mut registrar = RegistrarDriver::start(&node, provenance.trust_disk)?;
+    let mut registrar = RegistrarDriver::start(node, provenance.trust_disk)?;
     let is_secure = matches!(options.protection, Protection::Secure(_));
-    let mut uploader = Uploader::new(&node, founding.into(), is_secure);
+    let mut uploader = Uploader::new(node, founding.into(), is_secure);
     loop {
         let result = match name {
-            NodeId::Sequencer(..) => sequencer::run(&mut node, founding, provenance),
+            NodeId::Sequencer(..) => sequencer::run(node, founding, provenance),
             NodeId::Replica(..) => {
-                replica::run(&mut node, registrar.as_mut(), &mut uploader, &mut inspected)
+                replica::run(node, registrar.as_mut(), &mut uploader, &mut inspected)
             }
         };
         let Err(NodeError::Fault(fault @ Fault::Corrupt(_))) = result else {

@@ -6,7 +6,7 @@
 
 use std::{fs, io, path::PathBuf, sync::Arc};
 
-use lockstep_consensus::registrar::{Records, Registrar, RegistrarEffects, groups_of};
+use lockstep_consensus::registrar::{GroupId, Records, Registrar, RegistrarEffects, groups_of};
 use lockstep_membership::founding::{Charter, Founding};
 use lockstep_model::{
     Digest, NodeId, Time, Topology, codec,
@@ -32,8 +32,9 @@ pub struct RecordsFile {
 impl RecordsFile {
     /// `None` if the node is no registrar. The registrars are the same in every configuration.
     pub fn of(node: &Node, charter: &Charter) -> Option<RecordsFile> {
-        let config = charter.genesis.first_config(node.cluster.topology());
-        let (path, founding) = (node.folder.path().join(FILE), charter.founding());
+        let config = charter.genesis.first_config(node.cluster.founding_topology());
+        let founding = charter.founding().in_era(node.cluster.era_number());
+        let path = node.folder.path().join(FILE);
         config.registrars.contains(&node.name).then_some(RecordsFile { path, founding })
     }
 
@@ -41,6 +42,10 @@ impl RecordsFile {
     pub fn found(&self, topology: Topology) -> Result<(), Fault> {
         let records = Records::default().declared_complete(&groups_of(topology));
         self.write(&records).map_err(files::disk_fault(&self.path))
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.read().is_ok_and(|it| it.of(GroupId::Epochs).is_complete)
     }
 
     fn read(&self) -> Result<Records, Fault> {
@@ -121,8 +126,6 @@ impl RegistrarDriver {
 
 #[cfg(test)]
 mod tests {
-    use lockstep_consensus::registrar::GroupId;
-
     use super::*;
 
     #[test]

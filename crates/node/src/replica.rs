@@ -54,7 +54,12 @@ fn run_core(
 ) -> Result<(), NodeError> {
     let failed = *inspected;
     let Node { name, cluster, folder, reactor, transport, commands, shape, .. } = node;
-    let genesis = transport.charter().expect("the node has joined").genesis.clone();
+    let genesis = transport
+        .charter()
+        .expect("the node has joined")
+        .genesis
+        .clone()
+        .in_era(cluster.era.as_ref());
     let (topology, settings) = (cluster.topology(), cluster.settings_of(*name).founded_on(genesis));
     let hash_key = settings.hash_key;
     let tables = Arc::new(TableStore::open_within(&folder.data_dir(), &settings.memory)?);

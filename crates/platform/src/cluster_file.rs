@@ -1,7 +1,7 @@
 //! The file that describes a cluster. Every node reads its own copy, and the copies must agree.
 //!
 //! A [`ClusterFile`] that was loaded or generated is whole: it lists each node of its topology
-//! exactly once, and no address twice. After a resize it may list other replicas. A replica that has been added
+//! exactly once, and no address twice. After a resize it may list other nodes. A node that has been added
 //! [claims](crate::membership) its name, so no other node's file need list it.
 
 use std::{
@@ -14,7 +14,12 @@ use std::{
 };
 
 use lockstep_membership::founding::Founding;
-use lockstep_model::{Allowance, Memory, NodeId, Settings, Slot, Topology, text, tuning::Tuning};
+use lockstep_model::{
+    Allowance, LaneId, Memory, NodeId, Settings, Slot, Topology,
+    era::{Era, MAX_LANES},
+    text,
+    tuning::Tuning,
+};
 use lockstep_storage::files;
 use serde::{Deserialize, Serialize};
 
@@ -28,10 +33,14 @@ pub struct ClusterFile {
     pub founding: Option<Founding>,
     /// How many the cluster was founded with. Its configuration says how many it has now.
     pub partitions: u16,
-    /// The size that `lockstep resize` last aimed at. With it, the file may list other replicas than the founders.
+    /// The size that `lockstep resize` last aimed at. With it, the file may list other nodes than the founders.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resized_to: Option<u16>,
+    /// How many it was founded with.
     pub lanes: u16,
+    /// Set by a running node once the lanes have changed. It is kept in the node's folder, and not in the file.
+    #[serde(skip)]
+    pub era: Option<Era>,
     #[serde(default)]
     pub settings: Overrides,
     #[serde(rename = "node")]
@@ -194,6 +203,7 @@ impl ClusterFile {
             partitions,
             resized_to: None,
             lanes,
+            era: None,
             settings,
             nodes,
         };
@@ -281,8 +291,16 @@ impl ClusterFile {
         file.validate().map(|()| file)
     }
 
-    /// That of the founding.
+    /// That with which the present era began.
     pub fn topology(&self) -> Topology {
+        self.era.as_ref().map_or(self.founding_topology(), Era::topology)
+    }
+
+    pub fn era_number(&self) -> u32 {
+        self.era.as_ref().map_or(0, Era::number)
+    }
+
+    pub fn founding_topology(&self) -> Topology {
         Topology { partitions: self.partitions, lanes: self.lanes }
     }
 
@@ -342,7 +360,7 @@ impl ClusterFile {
     fn validate(&self) -> Result<(), String> {
         within("the length of `id`", Some(self.id.len() as u64), 1..=64)?;
         within("`partitions`", Some(self.partitions.into()), 1..=Slot::COUNT.into())?;
-        within("`lanes`", Some(self.lanes.into()), 1..=256)?;
+        within("`lanes`", Some(self.lanes.into()), 1..=MAX_LANES.into())?;
         let overrides = &self.settings;
         within("`epoch_interval_ms`", overrides.epoch_interval_ms, 1..=1000)?;
         within("`election_timeout_ms`", overrides.election_timeout_ms, 10..=60_000)?;
@@ -356,8 +374,9 @@ impl ClusterFile {
         within("`change_log_mb`", overrides.change_log_mb, 1..=1 << 20)?;
         within("`receipt_retention_s`", overrides.receipt_retention_s, retentions)?;
 
-        let may_come_or_go =
-            |name: &NodeId| self.resized_to.is_some() && matches!(name, NodeId::Replica(..));
+        let may_come_or_go = |name: &NodeId| {
+            self.resized_to.is_some() && !matches!(name, NodeId::Sequencer(LaneId(0), _))
+        };
         let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
         for NodeEntry { name, api, peer } in &self.nodes {
             if !self.topology().contains(*name) && !may_come_or_go(name) {

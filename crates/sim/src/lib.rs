@@ -15,6 +15,7 @@ pub mod copies;
 mod cost;
 mod dice;
 mod driver;
+mod eras;
 mod faults;
 mod fencing;
 mod footprint;

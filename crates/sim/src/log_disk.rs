@@ -108,6 +108,11 @@ impl Image {
         Image { logs: LogId::ALL.map(|_| StoredLog::of_founder()), ..Image::default() }
     }
 
+    /// For a founder that has replaced another machine.
+    pub fn found_as(&mut self, incarnation: lockstep_model::Incarnation) {
+        self.logs.iter_mut().for_each(|log| log.vote.intact_for = Some(incarnation));
+    }
+
     pub fn log(&self, log: LogId) -> &StoredLog {
         &self.logs[log as usize]
     }

@@ -10,6 +10,7 @@ use std::{
 
 use lockstep_model::{
     Config, Digest, Epoch, Genesis, HashMap, LaneId, NodeId, Topology,
+    era::Era,
     log::{Batch, Cut, EpochRecord, LaneEntry, SealedRecord, Stamp},
     store::{Entry, EntryId},
 };
@@ -48,6 +49,19 @@ impl LogHistory {
             configs: [(genesis.epoch, (genesis.first_config(topology), genesis.epoch))].into(),
             changes: BTreeMap::new(),
         }
+    }
+
+    /// Adds the genesis of a later era, which is in no log.
+    pub fn begin_era(&mut self, topology: Topology, genesis: &Genesis) {
+        assert_eq!(genesis.epoch, self.head.epoch.next());
+        self.history.push(Digest::default());
+        self.head = EpochRecord::genesis(topology, genesis).seal();
+        self.configs.insert(genesis.epoch, (genesis.first_config(topology), genesis.epoch));
+    }
+
+    /// Whether a released epoch is the genesis of some era.
+    pub fn is_genesis(&self, epoch: Epoch) -> bool {
+        self.hash_of(epoch) == Digest::default()
     }
 
     /// The newest released epoch.
@@ -146,6 +160,10 @@ impl LogHistory {
         let step_ms = record.time.millis.checked_sub(head.time.millis);
         assert!(matches!(step_ms, Some(..=1000)), "log time goes back or leaps in epoch {epoch}");
         assert!(record.truncation_point <= epoch, "the truncation point is ahead of epoch {epoch}");
+
+        let was_paused = self.config_at(head.epoch).is_paused();
+        assert!(!was_paused || record.cuts == head.cuts, "epoch {epoch} goes on through a pause");
+        assert_eq!(Era::after(head), None, "epoch {epoch} follows the close of its era");
 
         let cuts = |lane: LaneId| (head.cuts[lane.index()], record.cuts[lane.index()]);
         let mut contents = Contents::default();

@@ -264,7 +264,9 @@ impl World {
 
 /// A change is an operator's, or else one by which the epoch leader moves some moves on to their next phase.
 pub fn check_change(before: &Config, after: &Config) {
-    if before.check_change(after).is_ok() {
+    let ends_pause =
+        || [before.closed(), Config { lane_change: None, ..before.next() }].contains(after);
+    if before.check_change(after).is_ok() || (before.is_paused() && ends_pause()) {
         return;
     }
     let mut expected = before.next();

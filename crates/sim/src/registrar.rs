@@ -11,12 +11,7 @@ use crate::{
 
 impl World {
     pub fn registrars(&self) -> Vec<NodeId> {
-        self.scenario
-            .settings
-            .genesis
-            .first_config(self.scenario.founding_topology())
-            .registrars
-            .clone()
+        self.config().registrars.clone()
     }
 
     /// The registrar of a process that starts now, if the node is one.

@@ -94,6 +94,7 @@ pub enum Seen {
     MoveAmbushed,
     CopyMisplaced,
     PartitionJoined,
+    EraBegun,
     PartitionRemoved,
     /// A partition has joined under a number that had been removed.
     PartitionRejoined,

@@ -59,6 +59,7 @@ pub struct World {
     /// Of the tenants that a story has given one.
     pub weights: std::collections::BTreeMap<lockstep_model::Tenant, lockstep_model::Weight>,
 
+    pub(crate) era: Option<lockstep_model::era::Era>,
     pub(crate) log_history: LogHistory,
     pub(crate) oracle: Oracle,
     pub(crate) audit: Audit,
@@ -176,6 +177,7 @@ impl World {
             clients: Clients::new(&scenario, Dice::new(dice.any())),
             connections: Connections::new(&scenario),
             weights: Default::default(),
+            era: None,
             log_history: LogHistory::new(founded, &scenario.settings.genesis),
             oracle: Oracle::new(&scenario),
             audit: Audit::default(),
@@ -251,6 +253,9 @@ impl World {
         crate::fencing::play(seed, topology, &mut world.tally);
         crate::copies::play(seed, &mut world.tally);
         crate::gossip::play(&world.scenario, &mut world.tally);
+        if seed % 10 == 3 {
+            world.change_lanes_at_random();
+        }
         (world.tally(), world.digest.digest())
     }
 
@@ -331,6 +336,14 @@ impl World {
         self.scheduled += 1;
         assert!(self.scheduled < MAX_EVENTS, "the nodes are busy without end\n{}", self.describe());
         self.agenda.push(Scheduled { key: (self.now + delay_us, self.scheduled), event });
+    }
+
+    /// Leaves only what the clients, the uploads and the inspector will do.
+    pub(crate) fn forget_nodes_events(&mut self) {
+        use Event::*;
+        self.agenda.retain(|it| {
+            matches!(it.event, Inspect | NewRequest | Attempt(_) | Upload(..) | TendMover)
+        });
     }
 
     pub(crate) fn after_on(&mut self, delay_us: Micros, node: NodeId, event: Local) {

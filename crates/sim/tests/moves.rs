@@ -293,3 +293,36 @@ fn a_target_replica_that_has_copied_a_rotten_row_fetches_its_siblings_state() {
     });
     world.settle();
 }
+
+#[test]
+fn the_lanes_change_under_load_and_old_ids_keep_their_answers() {
+    let mut shop = Shop::open(scenario(3));
+    let dated = dated_id(b"{drop}", shop.world.log_time(), 7);
+    let early = [b"{drop}order-1".to_vec(), dated].map(|id| shop.seal(Some(id), &[STOCK]));
+    let first_answers = early.each_ref().map(|txn| shop.ask(txn));
+    for lanes in [4, 1, 2] {
+        shop.run_for(200 * MS, Shop::trade);
+        shop.world.pause_lanes(lanes);
+        assert!(shop.world.end_pause());
+        shop.world.settle();
+        assert_eq!(shop.world.config().topology().lanes, lanes);
+        assert_eq!(early.each_ref().map(|txn| shop.ask(txn)), first_answers);
+    }
+    assert_eq!(shop.world.tally().counters.get(Event::TransferFinished), 0);
+}
+
+#[test]
+fn a_change_of_lanes_is_dropped_if_a_partition_is_down_and_what_has_waited_then_runs() {
+    let mut shop = Shop::open(scenario(2));
+    let key = shop.world.tag_on(PartitionId(0), "coins").to_string();
+    for zone in [Zone(0), Zone(1)] {
+        shop.world.crash(NodeId::Replica(PartitionId(1), zone), 20 * SECOND);
+    }
+    shop.world.pause_lanes(3);
+    shop.run_for(9 * SECOND, |_| {});
+    shop.send(&[&key]);
+    assert!(!shop.world.end_pause());
+    shop.run_while(|shop| !shop.open.is_empty());
+    assert_eq!(shop.uncommitted, []);
+    shop.world.settle();
+}

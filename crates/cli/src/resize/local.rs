@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use lockstep_client::Client;
-use lockstep_model::{Config, NodeId};
+use lockstep_model::{Config, NodeId, Topology};
 use lockstep_node::{NodeError, NodeOptions, Protection, check_node};
 use lockstep_platform::{Certs, ClusterFile, NodeEntry};
 
@@ -39,25 +39,26 @@ impl LocalCluster {
         Ok(client)
     }
 
-    /// Whether the replicas that are to be added could have their ports.
-    pub fn check(&self, config: &Config, partitions: u16) -> anyhow::Result<()> {
-        let file = self.listing(partitions.max(config.topology().partitions))?;
+    /// Whether the nodes that are to be added could have their ports.
+    pub fn check(&self, wanted: Topology) -> anyhow::Result<()> {
+        let file = self.listing(wanted)?;
         let mut added = file.nodes.iter().filter(|it| self.file.node(it.name).is_none());
         added
             .try_for_each(|it| check_node(&file, &self.options(it.name)))
-            .context("cannot add a replica")
+            .context("cannot add a node")
     }
 
-    /// Has `up` start the replicas of the joining partitions.
+    /// Has `up` start the nodes of the joining partitions and lanes.
     pub async fn add_nodes(&mut self, client: &Client, config: &Config) -> anyhow::Result<()> {
-        let file = self.listing(config.topology().partitions)?;
+        let lanes = config.lane_change.map_or(0, |it| it.lanes);
+        let file = self.listing(Topology { lanes, ..config.topology() })?;
         let added =
             Vec::from_iter(file.nodes.iter().filter(|it| self.file.node(it.name).is_none()));
         if !added.is_empty() {
             let claims = Claims::ask(client).await?;
-            added
-                .into_iter()
-                .try_for_each(|it| claims.claim(&file, &self.options(it.name), it.clone()))?;
+            added.into_iter().try_for_each(|it| {
+                claims.claim(&file, &self.options(it.name), it.clone(), config)
+            })?;
             self.certs().map(|certs| certs.issue(&file, &[])).transpose()?;
         }
         self.save(file)
@@ -94,15 +95,10 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// The cluster file with all the replicas of so many partitions.
-    fn listing(&self, partitions: u16) -> anyhow::Result<ClusterFile> {
-        let is_wanted = |name| {
-            matches!(name, NodeId::Replica(of, _) if of.0 < partitions)
-                || self.file.node(name).is_some()
-        };
-        let nodes =
-            up::nodes_from(up::front_door_port(&self.file)? + 1, self.file.lanes, is_wanted)?;
-        Ok(ClusterFile { nodes, resized_to: Some(partitions), ..self.file.clone() })
+    /// The cluster file with all these nodes too.
+    fn listing(&self, wanted: Topology) -> anyhow::Result<ClusterFile> {
+        let nodes = up::with_nodes(&self.file, wanted)?;
+        Ok(ClusterFile { nodes, resized_to: Some(wanted.partitions), ..self.file.clone() })
     }
 
     fn save(&mut self, file: ClusterFile) -> anyhow::Result<()> {

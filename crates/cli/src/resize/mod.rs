@@ -3,11 +3,13 @@
 //! The command holds no state of its own, so running it again resumes. While it runs it keeps raising a count in
 //! the configuration, by which a second command tells that it is not alone.
 
+mod lanes;
 mod local;
 
 use std::{
     collections::BTreeMap,
     io::{IsTerminal, stdin},
+    ops::Range,
     path::PathBuf,
     time::Duration,
 };
@@ -15,8 +17,9 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use lockstep_client::{Client, Error, api::node::Group};
 use lockstep_model::{
-    Config, Epoch, PartitionId, Slot,
+    Config, Epoch, PartitionId, Slot, Topology,
     codec::{self, FORMAT_VERSION},
+    era::MAX_LANES,
     resize::{Goal, Mover, Pace, Step},
     standby::{MAX_PARTITIONS, Stage},
 };
@@ -46,13 +49,14 @@ const MAX_FEED_GRACE: Duration = Duration::from_secs(3600);
 #[derive(clap::Args)]
 #[command(after_help = "\
 Prints its plan, moves slots until every partition has an equal share, and returns when that is done.
-Transactions go on meanwhile. If the command is killed, run it again to resume.
+Transactions go on meanwhile. To change the lanes, every node restarts by itself, and transactions
+wait for a few seconds. If the command is killed, run it again to resume.
 
 With --dir it resizes a cluster of `lockstep up`, which starts and stops the nodes. Otherwise it waits
 for you to run `lockstep join` on each new machine, and says which machines you may stop.
 
 Examples:
-  lockstep resize --dir /tmp/shop --partitions 8
+  lockstep resize --dir /tmp/shop --partitions 8 --lanes 3
   lockstep resize --endpoint a1:7400 --partitions 12 --isolate drop-7
   lockstep resize --dir /tmp/shop --cancel")]
 pub struct Args {
@@ -60,16 +64,16 @@ pub struct Args {
     #[arg(long)]
     dir: Option<PathBuf>,
     /// How many partitions the cluster should have
-    #[arg(long, value_name = "N", required_unless_present = "cancel")]
+    #[arg(long, value_name = "N", required_unless_present_any = ["cancel", "lanes"])]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_PARTITIONS.into()))]
     partitions: Option<u16>,
-    /// How many lanes it should have. This must be the number that it has
-    #[arg(long, value_name = "L")]
+    /// How many lanes it should have
+    #[arg(long, value_name = "L", value_parser = clap::value_parser!(u16).range(1..=MAX_LANES.into()))]
     lanes: Option<u16>,
     /// Give the slot of this tag a partition of its own. It can be repeated
-    #[arg(long, value_name = "TAG")]
+    #[arg(long, value_name = "TAG", requires = "partitions")]
     isolate: Vec<String>,
-    /// Give up on new partitions whose replicas do not all serve after this many seconds [default: 600, or 60 with --dir]
+    /// Give up on new nodes that are not all ready after this many seconds [default: 600, or 60 with --dir]
     #[arg(long, value_name = "SECONDS")]
     join_timeout: Option<u32>,
     /// Stop a resize, wherever it runs. Slots that have moved stay where they are
@@ -96,19 +100,32 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         None => args.connection.open().await?,
     };
     let mut operator = Operator { client, name: lockstep_platform::entropy(), local };
-    let Some(partitions) = args.partitions else {
+    if args.cancel {
         let config = operator.cancel().await?;
         say(format_args!(
             "cancelled: the cluster has {} partitions",
             config.placement.topology().partitions
         ));
         return Ok(Exit::Done);
-    };
+    }
 
     let before = operator.await_turn().await?;
-    operator.check(&before, partitions, args.lanes).await?;
-    let goal = goal(&before, partitions, &args.isolate)?;
-    show_plan(&before, &goal);
+    let has = before.placement.topology();
+    let (partitions, lanes) =
+        (args.partitions.unwrap_or(has.partitions), args.lanes.unwrap_or(has.lanes));
+    ensure!(
+        args.partitions.is_some() || before.standby.is_empty(),
+        "an earlier resize is unfinished: give --partitions too"
+    );
+    operator.check(&before, Topology { partitions, lanes }).await?;
+    let goal = args.partitions.map(|_| goal(&before, partitions, &args.isolate)).transpose()?;
+    goal.iter().for_each(|goal| show_plan(&before, goal));
+    if lanes != has.lanes {
+        say(format_args!(
+            "plan: from {} to {lanes} lanes, which stops all transactions for a few seconds",
+            has.lanes
+        ));
+    }
     if !args.yes && stdin().is_terminal() {
         note("go on? [y/N]");
         let answer = stdin().lines().next().transpose()?.unwrap_or_default();
@@ -117,17 +134,33 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     operator.take_turn(before.moves.operator).await?;
     let default_s = if operator.local.is_some() { 60 } else { 600 };
     let join_timeout = Duration::from_secs(args.join_timeout.unwrap_or(default_s).into());
-    operator.drive(Mover::new(goal, Pace::default(), &before), join_timeout).await?;
+    if let Some(goal) = goal {
+        operator.drive(Mover::new(goal, Pace::default(), &before), join_timeout).await?;
+    }
+    if lanes != has.lanes {
+        operator.change_lanes(lanes, join_timeout).await?;
+    }
     let after = operator.finish().await?;
-    say(format_args!("done: the cluster has {partitions} partitions"));
+    let and_lanes = args.lanes.map_or(String::new(), |lanes| format!(" and {lanes} lanes"));
+    say(format_args!("done: the cluster has {partitions} partitions{and_lanes}"));
     if operator.local.is_none() {
         show_spare_machines(&before, &after);
     }
     Ok(Exit::Done)
 }
 
-/// The configuration, and an epoch that is no earlier than its first. It waits out a short outage.
+/// The configuration, and an epoch that is no earlier than its first. It waits out a short outage, and the pause
+/// in a change of the lanes.
 pub async fn read_config(client: &Client) -> anyhow::Result<(Config, Epoch)> {
+    loop {
+        match read_any_config(client).await? {
+            (config, _) if config.is_paused() => sleep(POLL_INTERVAL).await,
+            found => return Ok(found),
+        }
+    }
+}
+
+async fn read_any_config(client: &Client) -> anyhow::Result<(Config, Epoch)> {
     let deadline = Instant::now() + MAX_OUTAGE;
     let encoded = loop {
         match client.encoded_config().await {
@@ -178,7 +211,7 @@ fn show_plan(config: &Config, goal: &Goal) {
 }
 
 fn show_spare_machines(before: &Config, after: &Config) {
-    let removed = before.topology().replicas().filter(|&it| !after.topology().contains(it));
+    let removed = before.topology().nodes().filter(|&it| !after.topology().contains(it));
     let (registrars, spare): (Vec<_>, Vec<_>) =
         removed.partition(|it| after.registrars.contains(it));
     for (advice, nodes) in [
@@ -209,20 +242,10 @@ impl Operator {
         }
     }
 
-    async fn check(
-        &self,
-        config: &Config,
-        partitions: u16,
-        lanes: Option<u16>,
-    ) -> anyhow::Result<()> {
-        let has = config.topology().lanes;
-        ensure!(
-            lanes.is_none_or(|lanes| lanes == has),
-            "the cluster has {has} lanes, and that number cannot change: leave out --lanes"
-        );
+    async fn check(&self, config: &Config, wanted: Topology) -> anyhow::Result<()> {
         let text = self.client.encoded_config().await?.cluster_file;
         let checked =
-            ClusterFile::of_text(&text).and_then(|it| it.settings.check_memory(partitions));
+            ClusterFile::of_text(&text).and_then(|it| it.settings.check_memory(wanted.partitions));
         checked.map_err(anyhow::Error::msg)?;
         let reports = self.client.statuses(STATUS_TIMEOUT).await;
         for partition in config.placement.topology().all_partitions() {
@@ -234,7 +257,10 @@ impl Operator {
                 "most replicas of partition {partition} cannot be reached: start them, and try again"
             );
         }
-        self.local.iter().try_for_each(|local| local.check(config, partitions))
+        if wanted.lanes != config.topology().lanes {
+            lanes::check_sequencers(&reports, wanted.lanes)?;
+        }
+        self.local.iter().try_for_each(|local| local.check(wanted))
     }
 
     /// Takes the place of `dead`, the resize that was last seen to be running.
@@ -340,14 +366,18 @@ impl Operator {
         match &mut self.local {
             _ if !config.is_joining(PartitionId(active)) => {}
             Some(local) => local.add_nodes(&self.client, config).await?,
-            None => note(format_args!(
-                "waiting for rep-{active}-0 to rep-{}-2. Start each on a machine in its zone:\n  \
-                 lockstep join rep-{active}-0 --endpoint {} --host HOST --dir DIR",
-                all - 1,
-                self.client.cluster().nodes[0].address
-            )),
+            None => self.ask_for_machines("rep", active..all),
         }
         Ok(())
+    }
+
+    fn ask_for_machines(&self, role: &str, Range { start, end }: Range<u16>) {
+        note(format_args!(
+            "waiting for {role}-{start}-0 to {role}-{}-2. Start each on a machine in its zone:\n  \
+             lockstep join {role}-{start}-0 --endpoint {} --host HOST --dir DIR",
+            end - 1,
+            self.client.cluster().nodes[0].address
+        ));
     }
 
     /// Whether any backup, and the feed's readers, have the change logs of the partitions on standby, up to an epoch.
@@ -386,6 +416,7 @@ impl Operator {
         let config = loop {
             let mut next = read_config(&self.client).await?.0.next();
             next.moves.operator.take_if(|(name, _)| *name == self.name);
+            next.lane_change.take_if(|_| next.moves.operator.is_none());
             if self.propose(&next).await? {
                 break next;
             }

@@ -7,10 +7,12 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use lockstep_model::NodeId;
+use lockstep_platform::NodeEntry;
 use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
+    sync::{Semaphore, watch},
     time::{Instant, sleep, timeout_at},
 };
 
@@ -31,8 +33,19 @@ pub struct Targets {
     pub replicas: Vec<String>,
 }
 
-pub async fn serve(listener: TcpListener, targets: Targets) {
-    let (targets, room) = (Arc::new(targets), Arc::new(Semaphore::new(CONNECTIONS)));
+impl Targets {
+    pub fn of(nodes: &[NodeEntry]) -> Arc<Targets> {
+        let of_role = |is_replica| {
+            let own =
+                nodes.iter().filter(|it| matches!(it.name, NodeId::Replica(..)) == is_replica);
+            own.map(|it| it.api.clone()).collect()
+        };
+        Arc::new(Targets { sequencers: of_role(false), replicas: of_role(true) })
+    }
+}
+
+pub async fn serve(listener: TcpListener, targets: watch::Receiver<Arc<Targets>>) {
+    let room = Arc::new(Semaphore::new(CONNECTIONS));
     for turn in 0.. {
         let permit = room.clone().acquire_owned().await.expect("never closed");
         let Ok((client, _)) = listener.accept().await else {
@@ -40,7 +53,7 @@ pub async fn serve(listener: TcpListener, targets: Targets) {
             sleep(STAGGER).await;
             continue;
         };
-        let targets = targets.clone();
+        let targets = targets.borrow().clone();
         tokio::spawn(async move {
             // The client sees any failure as a closed connection, as it would from the node itself.
             let _ = join(client, &targets, turn).await;
@@ -111,7 +124,7 @@ mod tests {
     async fn assert_door_leads_to(reply: &str, sequencers: Vec<String>) {
         let (door, address) = listener().await;
         let (turns, replicas) = (sequencers.len(), vec![node("HTTP/1.1 200 replica").await]);
-        tokio::spawn(serve(door, Targets { sequencers, replicas }));
+        tokio::spawn(serve(door, watch::channel(Arc::new(Targets { sequencers, replicas })).1));
         for _ in 0..turns {
             let (mut client, mut heard) =
                 (TcpStream::connect(&address).await.unwrap(), String::new());

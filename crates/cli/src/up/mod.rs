@@ -14,6 +14,7 @@ use std::{
     collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -22,16 +23,16 @@ use clap::value_parser;
 use futures::future::join_all;
 use lockstep_client::{Client, Credentials, Error, Options};
 use lockstep_membership::founding::Founding;
-use lockstep_model::{NodeId, Topology, text};
-use lockstep_platform::{Certs, ClusterFile, NodeEntry, Overrides};
+use lockstep_model::{Config, NodeId, Topology, codec, text};
+use lockstep_platform::{Certs, ClusterFile, Overrides};
 use tokio::{
     signal::unix::{SignalKind, signal},
-    sync::mpsc,
+    sync::{mpsc, watch},
     time::{Instant, sleep, timeout},
 };
 
 pub use self::prepare::lock;
-pub use self::prepare::{front_door_port, nodes_from, runs_in};
+pub use self::prepare::{runs_in, with_nodes};
 use self::{front_door::Targets, prepare::Prepared, processes::Processes};
 use crate::{
     exit::Exit,
@@ -87,10 +88,10 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let mut terminate = signal(SignalKind::terminate())?;
     let Prepared { file, front_door, _lock } = prepare::prepare(&args)?;
     let endpoint = front_door.local_addr()?;
-    let (sequencers, replicas) = file.nodes.split_at(file.topology().sequencers().count());
-    let addresses = |nodes: &[NodeEntry]| nodes.iter().map(|node| node.api.clone()).collect();
-    let targets = Targets { sequencers: addresses(sequencers), replicas: addresses(replicas) };
-    tokio::spawn(front_door::serve(front_door, targets));
+    let (targets, followed) = watch::channel(Targets::of(&file.nodes));
+    let (sequencers, replicas) =
+        (targets.borrow().sequencers.len(), targets.borrow().replicas.len());
+    tokio::spawn(front_door::serve(front_door, followed));
 
     let (orders, inbox) = mpsc::channel(1);
     let certs = Certs::beside(&args.dir.join(ClusterFile::NAME)).if_present();
@@ -107,9 +108,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let life = async {
         start(&file, &args.dir, certs.as_ref(), &mut processes).await?;
         say(format_args!(
-            "ready at {endpoint}: {} sequencers and {} replicas, logs in {}, console at {console}",
-            sequencers.len(),
-            replicas.len(),
+            "ready at {endpoint}: {sequencers} sequencers and {replicas} replicas, logs in {}, console at {console}",
             processes.logs().display()
         ));
         if let Some(delay) = file.settings.link_delay() {
@@ -121,7 +120,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
                 crate::certs::exports(certs)
             ));
         }
-        look_after(&mut processes, (&file, &args.dir), inbox).await
+        look_after(&mut processes, (&file, &args.dir), &targets, inbox).await
     };
     tokio::select! {
         // Ctrl-C reaches the nodes too, and their deaths are then no news.
@@ -197,8 +196,8 @@ fn credentials(certs: Option<&Certs>) -> anyhow::Result<Credentials> {
 /// The nodes of a resized cluster that are active, once its sequencers can say. No others need serve.
 async fn active(file: &ClusterFile, certs: Option<&Certs>) -> Option<Topology> {
     file.resized_to?;
-    let config = connect(file, certs).await.ok()?.ok()?.config().await.ok()?;
-    Some(Topology { partitions: config.partition_lanes.len() as u16, lanes: file.lanes })
+    let encoded = connect(file, certs).await.ok()?.ok()?.encoded_config().await.ok()?;
+    Some(codec::decode::<Config>(&encoded.config).ok()?.placement.topology())
 }
 
 /// Tries to do what `lockstep init` does, and returns the founding to pin.
@@ -224,11 +223,13 @@ async fn found(
 async fn look_after(
     processes: &mut Processes,
     (file, dir): (&ClusterFile, &Path),
+    targets: &watch::Sender<Arc<Targets>>,
     mut orders: mpsc::Receiver<demo::Order>,
 ) -> anyhow::Result<()> {
     let mut child_changed = signal(SignalKind::child())?;
     let names = |file: &ClusterFile| BTreeSet::from_iter(file.nodes.iter().map(|node| node.name));
     let (path, mut listed, mut text) = (dir.join(ClusterFile::NAME), names(file), None);
+    let mut nodes = file.nodes.clone();
     loop {
         for (node, status) in processes.reap() {
             note(format_args!("{node} ended ({status}); `lockstep node` restarts it"));
@@ -242,6 +243,10 @@ async fn look_after(
             for error in wanted.difference(&listed).filter_map(|&node| processes.add(node).err()) {
                 note(format_args!("{error:#}"));
             }
+            // A node that has been replaced is not where the file says.
+            nodes.retain(|it| wanted.contains(&it.name));
+            nodes.extend(file.nodes.into_iter().filter(|it| !listed.contains(&it.name)));
+            targets.send_replace(Targets::of(&nodes));
             listed = wanted;
         }
         text = latest;

@@ -1,6 +1,7 @@
 //! Everything that `up` checks before it starts a node. If any of it fails, nothing has changed.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File, TryLockError},
     io,
     net::{Ipv4Addr, SocketAddr},
@@ -9,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use lockstep_model::{NodeId, Slot, Topology};
+use lockstep_model::{NodeId, Topology, Zone};
 use lockstep_node::{NodeError, NodeOptions, Protection, check_node, claimed_address};
 use lockstep_platform::{Certs, ClusterFile, NodeEntry};
 use tokio::net::{TcpListener, TcpSocket};
@@ -73,7 +74,7 @@ fn claim_ports(
 ) -> anyhow::Result<(ClusterFile, TcpListener)> {
     let (file, port) = lay_out(args, existing, port)
         .with_context(|| format!("cannot use {}", args.dir.display()))?;
-    let last_port = usize::from(port) + 2 * file.nodes.len();
+    let last_port = last_port(&file);
     let busy = || format!("this cluster needs ports {port}-{last_port} (--port moves them)");
     match check_nodes(&file, &args.dir) {
         result @ Err(NodeError::PortBusy { .. }) => result.with_context(busy)?,
@@ -92,10 +93,11 @@ fn claim_any_ports(
     args: &Args,
     existing: Option<&ClusterFile>,
 ) -> anyhow::Result<(ClusterFile, TcpListener)> {
-    let (file, last_port) = lay_out(args, existing, None)?;
-    let block_size = (2 * file.nodes.len() + 1).next_power_of_two().max(MIN_BLOCK_SIZE);
+    let (file, usual) = lay_out(args, existing, None)?;
+    let block_size =
+        (last_port(&file) - usize::from(usual) + 1).next_power_of_two().max(MIN_BLOCK_SIZE);
     let mut blocks = Vec::from_iter(ANY_PORTS.step_by(block_size));
-    blocks.sort_by_cached_key(|&port| (port != last_port, lockstep_platform::entropy()));
+    blocks.sort_by_cached_key(|&port| (port != usual, lockstep_platform::entropy()));
     for port in blocks {
         let Ok(front_door) = listen(port) else { continue };
         let (file, _) = lay_out(args, existing, Some(port))?;
@@ -117,15 +119,23 @@ fn lay_out(
         Some(existing) => (existing.topology(), front_door_port(existing)?),
         None => (args.shape.topology(), DEFAULT_PORT),
     };
-    let resized =
-        existing.and_then(|it| it.resized_to).map(|partitions| Topology { partitions, ..topology });
+    let resized = existing.and_then(|it| {
+        let sequencers = it.nodes.iter().filter(|it| matches!(it.name, NodeId::Sequencer(..)));
+        Some(Topology {
+            partitions: it.resized_to?,
+            lanes: (sequencers.count() / Zone::ALL.len()) as u16,
+        })
+    });
     args.shape
         .agree_with(topology)
         .or_else(|_| args.shape.agree_with(resized.unwrap_or(topology)))?;
     let port = port.unwrap_or(usual_port);
     let mut file = ClusterFile::local(topology, port + 1)?;
     if let Some(existing) = existing {
-        let nodes = nodes_from(port + 1, topology.lanes, |name| existing.node(name).is_some())?;
+        let moved = |it: &NodeEntry| {
+            on_loopback(it.name, u32::from(it.api_port() - usual_port) + u32::from(port))
+        };
+        let nodes = existing.nodes.iter().map(moved).collect::<anyhow::Result<_>>()?;
         file = ClusterFile { nodes, ..existing.clone() };
     }
     args.shape.tune(&mut file)?;
@@ -133,18 +143,25 @@ fn lay_out(
     Ok((file, port))
 }
 
-/// Each node's ports follow from its name, so that a resize changes no other node's.
-pub fn nodes_from(
-    first_port: u16,
-    lanes: u16,
-    is_wanted: impl Fn(NodeId) -> bool,
-) -> anyhow::Result<Vec<NodeEntry>> {
-    let all =
-        Topology { partitions: Slot::COUNT, lanes }.nodes().zip((first_port.into()..).step_by(2));
-    let nodes = all
-        .filter(|&(name, _)| is_wanted(name))
-        .map(|(name, port)| NodeEntry::at(name, "127.0.0.1", port));
-    nodes.collect::<Result<_, _>>().map_err(anyhow::Error::msg)
+fn on_loopback(name: NodeId, port: u32) -> anyhow::Result<NodeEntry> {
+    NodeEntry::at(name, "127.0.0.1", port).map_err(anyhow::Error::msg)
+}
+
+/// The file's nodes and those of `wanted`. Each new one gets the first ports that no other has.
+pub fn with_nodes(file: &ClusterFile, wanted: Topology) -> anyhow::Result<Vec<NodeEntry>> {
+    let taken = BTreeSet::from_iter(file.nodes.iter().map(|it| u32::from(it.api_port())));
+    let free =
+        (u32::from(front_door_port(file)?) + 1..).step_by(2).filter(|it| !taken.contains(it));
+    let added = wanted.nodes().filter(|&name| file.node(name).is_none()).zip(free);
+    let mut nodes =
+        added.map(|(name, port)| on_loopback(name, port)).collect::<anyhow::Result<Vec<_>>>()?;
+    nodes.extend_from_slice(&file.nodes);
+    nodes.sort_by_key(|it| it.name);
+    Ok(nodes)
+}
+
+fn last_port(file: &ClusterFile) -> usize {
+    file.nodes.iter().map(|it| usize::from(it.api_port()) + 1).max().unwrap_or(0)
 }
 
 /// Whether an `up` holds the folder.
@@ -154,9 +171,14 @@ pub fn runs_in(dir: &Path) -> bool {
 
 pub fn front_door_port(file: &ClusterFile) -> anyhow::Result<u16> {
     let first_port = file.nodes[0].api.parse().map_or(0, |first: SocketAddr| first.port());
+    let is_ours = |(node, usual): (&NodeEntry, u32)| {
+        let port =
+            if file.resized_to.is_some() { node.api_port().max(first_port).into() } else { usual };
+        on_loopback(node.name, port).is_ok_and(|ours| ours == *node)
+    };
     ensure!(
-        nodes_from(first_port, file.lanes, |name| file.node(name).is_some())
-            .is_ok_and(|ours| ours == file.nodes),
+        file.nodes.is_sorted_by_key(|it| it.name)
+            && file.nodes.iter().zip((first_port.into()..).step_by(2)).all(is_ours),
         "the addresses in its cluster file were not chosen by `up`: \
          start each of those nodes with `lockstep node`"
     );

@@ -17,6 +17,7 @@ mod feeds;
 mod founding;
 mod harness;
 mod imports;
+mod lanes;
 mod layouts;
 mod leftovers;
 mod listening;

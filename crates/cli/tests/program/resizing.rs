@@ -55,7 +55,7 @@ fn machines_join_with_one_address_and_a_killed_resize_resumes() {
         )
     };
     site.expect_error(&join(0), "is not joining");
-    site.expect_error("resize --partitions 2 --lanes 2", "cannot change");
+    site.expect(2, "resize --lanes 0");
     site.expect(2, "resize --partitions 0");
     let lonely = site.expect(1, "resize --partitions 2 --join-timeout 1 --yes");
     assert!(lonely.err.contains("stays at 1 partitions"), "{}", lonely.err);

@@ -71,6 +71,8 @@ pub struct Running {
     snapshots: Snapshots,
     /// What it last told the epoch leader of its moves, and when.
     wished: (Wishes, Time),
+    /// The version of a paused configuration, and the epoch at which it was first seen.
+    pause: Option<(u32, Epoch)>,
     /// The joining replicas for which a job reads a part of a seed.
     seeding: Vec<NodeId>,
     /// That of the stored checkpoint.
@@ -120,7 +122,7 @@ impl Running {
         context.counters.add(Event::RestoredMidEpoch, usize::from(!watermark.open.is_empty()));
         // Replicas checkpoint at different moments, so that one of the three is always undisturbed.
         let first_checkpoint = context.settings.checkpoint_interval.mul_f64(context.random.f64());
-        Running {
+        let mut running = Running {
             archive: Archive::after(summary.admitted.epoch),
             archived_slices: ArchivedSlices::NONE_YET,
             subscription: Subscription::new(summary.admitted, context),
@@ -142,6 +144,7 @@ impl Running {
             readers: Readers::default(),
             snapshots: Snapshots::default(),
             wished: (Wishes::default(), now),
+            pause: None,
             seeding: Vec::new(),
             watermark,
             disk_room: DiskRoom::new(measurement, now),
@@ -165,7 +168,9 @@ impl Running {
             knows_released: false,
             recon_queries: VecDeque::new(),
             recon_compiling: Default::default(),
-        }
+        };
+        running.cross_into_era(context);
+        running
     }
 
     pub fn want_checkpoint(&mut self) {

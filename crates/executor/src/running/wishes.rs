@@ -34,7 +34,10 @@ impl Running {
             self.scrub = Scrub::Wanted;
         }
         let standby = self.scheduler.config().standby_of(context.partition);
-        if self.scheduler.moving().parts.is_empty() && standby.is_none() {
+        let (config, admitted) = (self.scheduler.config(), self.admitted());
+        self.pause.take_if(|(version, _)| *version != config.version);
+        self.pause = self.pause.or(config.is_paused().then_some((config.version, admitted)));
+        if self.scheduler.moving().parts.is_empty() && standby.is_none() && self.pause.is_none() {
             return;
         }
         for (task, reading) in self.scheduler.move_tasks.readings.drain(..) {
@@ -42,7 +45,8 @@ impl Running {
         }
         let (parts, complete) =
             (&self.scheduler.moving().parts, self.scheduler.hash_history.complete());
-        let mut needed = parts.values().flat_map(Part::needed_checkpoints);
+        let mut needed =
+            parts.values().flat_map(Part::needed_checkpoints).chain(self.pause.map(|it| it.1));
         let untaken = self.scheduler.move_tasks.taken.next()..=complete;
         self.checkpoint_wanted |= needed.any(|epoch| untaken.contains(&epoch));
 
@@ -54,12 +58,24 @@ impl Running {
         let owes_nothing =
             complete == self.admitted() && self.scheduler.exchange().sent_log.bytes() == 0;
         let standby = standby.filter(|it| owes_nothing && it.stage != Stage::Drained);
-        let wishes = Wishes { moves: wishes.collect(), standby };
+        let stored_pause =
+            self.pause.filter(|it| it.1 <= self.scheduler.move_tasks.stored).map(|it| it.0);
+        let wishes = Wishes { moves: wishes.collect(), standby, stored_pause };
         let is_due = wishes != self.wished.0
             || context.now - self.wished.1 >= context.settings.report_interval;
         if is_due && wishes != Wishes::default() && self.impediment(context.now).is_none() {
             context.send(self.subscription.dispatcher(), Up::Wishes(wishes.clone()));
             self.wished = (wishes, context.now);
+        }
+    }
+
+    /// Lets a checkpoint from the pause of the last [era](lockstep_model::era) go on in this one.
+    pub(super) fn cross_into_era(&mut self, context: &Context) {
+        if let Some(feed) =
+            context.settings.genesis.bridge(self.admitted(), self.scheduler.config())
+        {
+            self.subscription.append(feed);
+            self.checkpoint_wanted = true;
         }
     }
 

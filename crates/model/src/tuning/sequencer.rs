@@ -117,6 +117,8 @@ pub struct OrderingTuning {
     pub max_time_step: Duration,
     /// A move is cancelled if its copy takes no step for this long. Its first step waits for a checkpoint.
     pub move_timeout: Duration,
+    /// A change of the lanes is dropped if its pause lasts this long. It waits a fifth of that for third replicas.
+    pub max_pause: Duration,
     /// The epoch leader stops cutting epochs while this many are not committed.
     pub max_uncommitted_epochs: u64,
     /// After a takeover only the newest epochs are announced. A sequencer that lacks more asks.
@@ -248,6 +250,7 @@ impl OrderingTuning {
             repeat_reply_after: base.round_trip * 20,
             max_time_step: Duration::from_secs(1),
             move_timeout: base.report_interval * base.limit(600, 10) as u32,
+            max_pause: base.report_interval * 100,
             max_uncommitted_epochs: base.limit(16, 4) as u64,
             max_announced_epochs: base.limit(32, 4),
             epochs_per_turn: base.limit(16, 2),

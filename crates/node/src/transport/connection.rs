@@ -13,7 +13,7 @@ use lockstep_membership::{
     dial_back::Verdict,
     founding::{Charter, Founding},
 };
-use lockstep_model::{NodeId, Time, codec, message::Message};
+use lockstep_model::{NodeId, Time, codec, era::Era, message::Message};
 use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
@@ -47,6 +47,8 @@ pub enum Item {
     Charter(Charter),
     /// For a caller that is not the process at its name's address.
     NotAtYourAddress,
+    /// For a peer that is in an earlier one.
+    Era(Era),
 }
 
 /// How far the other side is known to be the process at its name's address.
@@ -72,6 +74,8 @@ pub enum Kinship {
     SameFounding,
     OtherFounding(Founding),
     PeerIsEmpty,
+    /// The node that is behind is told of the later era.
+    OtherEra,
     /// This node's folder is empty, or one of the two has no pin.
     Unknown,
 }
@@ -122,6 +126,10 @@ pub struct Connection {
     pub kinship: Kinship,
     /// The other side's charter, kept while this node has none.
     pub offered: Option<Charter>,
+    /// The other side's era, if that is not this node's.
+    pub era: Option<Era>,
+    /// See [`Hello::awaits_lane`].
+    pub awaits_lane: bool,
     pub dialled: bool,
     pub heard_at: Option<Time>,
     /// Whether the other side has closed, so that a short read does not mean there is no more.
@@ -174,6 +182,8 @@ impl Connection {
             is_probe: false,
             kinship: Kinship::Unknown,
             offered: None,
+            era: None,
+            awaits_lane: false,
             dialled: false,
             heard_at: None,
             closing: false,
@@ -292,7 +302,7 @@ impl Connection {
             let Some(payload) = frame::take(bytes, hello::MAX_BYTES).map_err(stranger)? else {
                 return Ok(());
             };
-            let Hello { from, founding, has_charter, greeting, is_probe, .. } =
+            let Hello { from, founding, has_charter, era, awaits_lane, greeting, is_probe, .. } =
                 me.check(payload).map_err(Ended::Refused)?;
             if self.link.lock().tls.as_ref().is_some_and(|tls| !tls.is_of(from)) {
                 return Err(Ended::Refused(format!("it is not {from}, by its certificate")));
@@ -306,11 +316,14 @@ impl Connection {
             }
             self.kinship = match (me.founding, founding) {
                 (Some(mine), Some(its)) if mine != its => Kinship::OtherFounding(its),
+                (Some(_), Some(_)) if me.has_charter && has_charter && era != me.era => {
+                    Kinship::OtherEra
+                }
                 (Some(_), Some(_)) if me.has_charter && has_charter => Kinship::SameFounding,
                 (Some(_), Some(_)) if me.has_charter => Kinship::PeerIsEmpty,
                 _ => Kinship::Unknown,
             };
-            (self.stage, self.greeting) = (Stage::Greeted, greeting);
+            (self.stage, self.greeting, self.awaits_lane) = (Stage::Greeted, greeting, awaits_lane);
             self.weigh_greeting(membership);
         }
         if !self.is_pending() {
@@ -333,7 +346,9 @@ impl Connection {
             self.kinship = Kinship::Unknown;
         }
         match (self.kinship, &self.greeting) {
-            (Kinship::SameFounding, Some(greeting)) => membership.greeted(greeting, self.dialled),
+            (Kinship::SameFounding | Kinship::OtherEra, Some(greeting)) => {
+                membership.greeted(greeting, self.dialled)
+            }
             // An empty folder greets only if it has claimed its name, by `lockstep replace`.
             (Kinship::PeerIsEmpty, Some(greeting)) => {
                 membership.greeted(greeting, false);
@@ -371,6 +386,7 @@ impl Connection {
             Item::NotAtYourAddress if is_heard => {
                 self.opinion = Some(Err(Rejection::NotAtItsAddress))
             }
+            Item::Era(era) => self.era = Some(era),
             Item::Charter(charter) => self.offered = Some(charter),
             item if self.is_pending() => self.held.push(item),
             _ => {}

@@ -127,7 +127,10 @@ impl Transport {
 
     /// Asks the replaced sequencers what they make of this node, so that clients can be sent to them.
     pub(super) fn call_on_unconfirmed(&mut self) {
-        for name in self.membership.known.unconfirmed() {
+        let topology = self.cluster.topology();
+        for name in
+            self.membership.known.unconfirmed().into_iter().filter(|&it| topology.contains(it))
+        {
             self.call_on(name);
         }
     }

@@ -1,4 +1,4 @@
-//! Keeps foundings apart, and carries the charter to nodes on empty folders.
+//! Keeps foundings apart, and carries the charter to nodes on empty folders. It does the same for eras.
 //!
 //! `lockstep_membership::founding` has the rules. A transport begins without a charter, and hears
 //! no message until [`Transport::join`].
@@ -6,10 +6,11 @@
 use std::io;
 
 use lockstep_membership::{
+    dial_back::Verdict,
     founding::{Charter, Founding, Offer},
     layout::Site,
 };
-use lockstep_model::{NodeId, Time};
+use lockstep_model::{LaneId, NodeId, Time, Zone, era::MAX_LANES};
 
 use super::{
     Item, Transport,
@@ -76,6 +77,38 @@ impl Transport {
         connections.find(|it| matches!(it.kinship, Kinship::OtherFounding(_)))?.peer
     }
 
+    pub fn set_awaits_lane(&mut self, awaits_lane: bool) {
+        self.hello.awaits_lane = awaits_lane;
+    }
+
+    /// How many lanes the next era could have, with the new sequencers that are in touch.
+    pub fn ready_lanes(&self) -> u16 {
+        let is_ready = |name| {
+            let mut own = self.connections.iter().filter(|(_, it)| it.peer == Some(name));
+            own.any(|(_, it)| it.awaits_lane && it.is_heard(&self.membership))
+        };
+        let is_whole =
+            |lane| Zone::ALL.iter().all(|&zone| is_ready(NodeId::Sequencer(LaneId(lane), zone)));
+        (self.cluster.topology().lanes..MAX_LANES)
+            .find(|&lane| !is_whole(lane))
+            .unwrap_or(MAX_LANES)
+    }
+
+    /// Fails if the peer has told of a later era. As with messages, it must be the process at its name's address.
+    pub(super) fn follow_era(&mut self, key: usize) -> Result<(), NodeError> {
+        let Some(Connection { era: Some(era), greeting: Some(peer), .. }) =
+            self.connections.get(key)
+        else {
+            return Ok(());
+        };
+        match self.membership.judge(peer).filter(|_| era.number() > self.hello.era) {
+            Some(Verdict::Hear) => return Err(NodeError::Restart(Some(era.clone().into()))),
+            Some(Verdict::Unconfirmed) => self.call_on(peer.name),
+            _ => {}
+        }
+        Ok(())
+    }
+
     /// Acts on what has just been read from a connection.
     pub(super) fn compare_foundings(&mut self, now: Time, key: usize, was_greeted: bool) {
         let Some(connection) = self.connections.get_mut(key) else { return };
@@ -83,6 +116,9 @@ impl Transport {
         match (connection.kinship, &self.charter) {
             (Kinship::PeerIsEmpty, Some(charter)) if !was_greeted => {
                 connection.push(&Item::Charter(charter.clone()));
+            }
+            (Kinship::OtherEra, _) if !was_greeted && let Some(era) = &self.cluster.era => {
+                connection.push(&Item::Era(era.clone()));
             }
             (Kinship::OtherFounding(its), _) if !was_greeted => {
                 let (mine, remote) =

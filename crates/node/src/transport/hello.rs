@@ -7,6 +7,7 @@ use lockstep_membership::founding::Founding;
 use lockstep_model::{
     NodeId, Topology,
     codec::{self, FORMATS},
+    era::MAX_LANES,
     standby::MAX_PARTITIONS,
 };
 use lockstep_storage::FormatStamp;
@@ -30,6 +31,9 @@ pub struct Hello {
     pub founding: Option<Founding>,
     /// False while the sender's folder is empty.
     pub has_charter: bool,
+    pub era: u32,
+    /// Whether the sender is a sequencer that is ready to found its lane in the next era.
+    pub awaits_lane: bool,
     /// `None` until the sender's folder has joined a cluster or claimed a name.
     pub greeting: Option<Greeting>,
     /// Whether the dialler only wants to know who is at this address.
@@ -45,12 +49,14 @@ impl Hello {
         Hello {
             formats: (*FORMATS.end(), *FORMATS.start()),
             cluster: cluster.id.clone(),
-            topology: cluster.topology(),
+            topology: cluster.founding_topology(),
             request_ttl_s: cluster.settings().request_ttl.as_secs(),
             from: me,
             to: me,
             founding: None,
             has_charter: false,
+            era: cluster.era_number(),
+            awaits_lane: false,
             greeting: None,
             is_probe: false,
             stamp: None,
@@ -82,7 +88,7 @@ impl Hello {
         } else if to != self.from {
             Err(format!("{from} expects {to} at this address: compare the cluster files"))
         } else if from == to
-            || !(Topology { partitions: topology.partitions.max(MAX_PARTITIONS), ..topology })
+            || !(Topology { partitions: topology.partitions.max(MAX_PARTITIONS), lanes: MAX_LANES })
                 .contains(from)
             || hello.greeting.iter().any(|it| it.name != from)
         {
@@ -109,6 +115,8 @@ fn a_later_build_is_accepted_as_long_as_it_speaks_one_of_this_builds_formats() {
         to,
         founding: None,
         has_charter: false,
+        era: 0,
+        awaits_lane: false,
     };
     let accepts = |formats| {
         let with_new_field = codec::encode(&(hello(peer, me, formats), "new"));

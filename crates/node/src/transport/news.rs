@@ -10,7 +10,7 @@
 
 use std::{collections::HashSet, io, time::Duration};
 
-use lockstep_model::Time;
+use lockstep_model::{NodeId, Time};
 use lockstep_platform::membership::Announcement;
 
 use super::{Item, Transport, connection::Check, peer_entry};
@@ -55,8 +55,11 @@ impl Transport {
             self.peers.remove(&node.name);
             self.note_opinion(now, node.name, None);
         }
-        if has_resumed {
-            self.greet_anew(now);
+        match self.me {
+            _ if !has_resumed => {}
+            NodeId::Replica(..) => self.greet_anew(now),
+            // Its core marks the logs with the incarnation.
+            NodeId::Sequencer(..) => return Err(NodeError::Restart(None)),
         }
         let (news, mut clogged) = (Item::Replacements(news), Vec::new());
         for (key, connection) in

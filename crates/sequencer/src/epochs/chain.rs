@@ -127,7 +127,10 @@ impl Chain {
 
     /// Whether the stamp is of another history, unless it is too old to tell.
     pub fn contradicts(&self, stamp: Stamp) -> Option<bool> {
-        if stamp.branch.epoch > self.head().epoch {
+        if stamp.epoch < self.genesis {
+            // It may be of an earlier era. Nothing can be replayed from there.
+            return Some(false);
+        } else if stamp.branch.epoch > self.head().epoch {
             // This sequencer may be behind. It has nothing to send to that replica until it knows.
             return Some(false);
         }

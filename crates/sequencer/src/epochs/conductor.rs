@@ -1,5 +1,5 @@
 //! The epoch leader's part in [moves](lockstep_model::moves): it puts their steps, switches and ends in the log.
-//! It also moves partitions on from [standby](lockstep_model::standby).
+//! It also moves partitions on from [standby](lockstep_model::standby), and closes an [era](lockstep_model::era).
 //!
 //! It acts on a move when majorities of the replicas concerned have lately said that they are ready. All its state
 //! can be lost: a new leader hears the same wishes, and at worst orders a step early.
@@ -24,6 +24,8 @@ pub struct Conductor {
     wishes: BTreeMap<(PartitionId, Zone), (Wishes, Time)>,
     /// The epoch of each move's last step, if this leader ordered that, and since when it has waited.
     stepped: BTreeMap<MoveId, (Epoch, Time)>,
+    /// The version of a paused configuration, and when this leader first saw it.
+    paused: Option<(u32, Time)>,
 }
 
 impl Conductor {
@@ -36,6 +38,9 @@ impl Conductor {
         let lifetime = WISH_LIFETIME_REPORTS * context.settings.report_interval;
         self.wishes.retain(|_, (_, at)| context.now - *at < lifetime);
         self.stepped.retain(|&id, _| config.moves.get(id).is_some());
+        if config.is_paused() {
+            return (Vec::new(), self.end_of_pause(config, context));
+        }
         let (mut steps, mut next) = (Vec::new(), None);
         for active in &config.moves.active {
             match self.next(active, context) {
@@ -76,6 +81,22 @@ impl Conductor {
             && moves.get(id).is_some_and(|it| it.since == *version)
         {
             context.counters.count(Event::MoveLapsed);
+        }
+    }
+
+    /// A third replica that misses the close must fetch state, so it is waited for, but not for long.
+    fn end_of_pause(&mut self, config: &Config, context: &Context) -> Option<Config> {
+        self.paused.take_if(|(version, _)| *version != config.version);
+        let waited = context.now - self.paused.get_or_insert((config.version, context.now)).1;
+        let max_pause = context.tuning.sequencer.ordering.max_pause;
+        let needed = if waited > max_pause / 5 { 2 } else { Zone::ALL.len() };
+        let is_stored = config.topology().all_partitions().all(|partition| {
+            let heard = Zone::ALL.iter().filter_map(|&zone| self.wishes.get(&(partition, zone)));
+            heard.filter(|(it, _)| it.stored_pause == Some(config.version)).count() >= needed
+        });
+        match is_stored {
+            true => Some(config.closed()),
+            false => (waited > max_pause).then(|| Config { lane_change: None, ..config.next() }),
         }
     }
 

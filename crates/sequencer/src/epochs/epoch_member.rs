@@ -23,6 +23,7 @@ use std::time::Duration;
 use lockstep_consensus::{Group, Learner, generation_of};
 use lockstep_model::{
     ConfigChange, Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Time, Zone,
+    era::LaneStage,
     log::{Cut, EpochRecord, SealedRecord},
     message::Order,
     moves::Wishes,
@@ -73,6 +74,8 @@ struct LeaderState {
     announced: u64,
     announced_at: Time,
     conductor: Conductor,
+    /// That of the configuration of `last`, which the chain has only once it is committed.
+    lane_stage: Option<LaneStage>,
 }
 
 impl EpochMember {
@@ -202,7 +205,7 @@ impl EpochMember {
         }
         let mut leader_state = match self.leader_state.take() {
             Some(leader_state) if leader_state.term == self.group.term() => leader_state,
-            _ => self.begin_leader_state(context),
+            _ => self.begin_leader_state(chain, context),
         };
         self.announce(&mut leader_state, chain, context);
         self.cut(&mut leader_state, chain, releasable, context);
@@ -235,11 +238,18 @@ impl EpochMember {
         }
     }
 
-    fn begin_leader_state(&self, context: &Context) -> LeaderState {
+    fn begin_leader_state(&self, chain: &Chain, context: &Context) -> LeaderState {
         let log = self.group.log();
         let genesis = || EpochRecord::genesis(context.topology, &context.settings.genesis).seal();
         let last = self.newest_record().unwrap_or_else(genesis);
+        let config = chain.config_of(&last).cloned().or_else(|| {
+            let mut records = log.from(0).rev().filter_map(|(_, entry)| EpochRecord::of(entry));
+            records.find_map(|it| {
+                it.stated_configs().find(|it| it.version == last.config_version).cloned()
+            })
+        });
         LeaderState {
+            lane_stage: config.and_then(|it| it.lane_stage()),
             term: self.group.term(),
             horizon_since: last.time,
             last,
@@ -260,10 +270,14 @@ impl EpochMember {
     ) {
         let (now, last, tuning) =
             (context.now, &leader_state.last, context.tuning.sequencer.ordering);
+        if leader_state.lane_stage == Some(LaneStage::Closed) {
+            return;
+        }
+        let is_paused = leader_state.lane_stage == Some(LaneStage::Paused);
         // A cut from before a lane's fence may name entries that the lane has since discarded.
         let moves = |lane: usize| {
             let (cut, old) = (self.cuts[lane].entry, last.cuts[lane].entry);
-            generation_of(cut.term) == last.generations[lane] && cut.index > old.index
+            !is_paused && generation_of(cut.term) == last.generations[lane] && cut.index > old.index
         };
         // The chain lacks a version that is not committed yet, so changes are made one at a time.
         let in_force = chain.config_of(last);
@@ -272,6 +286,7 @@ impl EpochMember {
         if let Some(config) = in_force
             && config.recording_until.is_some_and(|end| end <= last.time)
             && self.config_change.is_none()
+            && !is_paused
         {
             let (nonce, config) = (context.random.u64(..), config.with_recording(false).into());
             self.config_change = Some(ConfigChange { nonce, config });
@@ -348,6 +363,11 @@ impl EpochMember {
             enrolments: self.group.log().vote.roster.enrolments.iter().sum(),
             branches: last.branches.clone(),
         };
+        if let Some(change) = &record.config_change {
+            leader_state.lane_stage = change.config.lane_stage();
+        }
+        // This ends all quiet spells, whose pooled deposits would keep their epochs open.
+        record.absent.retain(|_| leader_state.lane_stage < Some(LaneStage::Paused));
         if leader_state.cut_at == Time::default() {
             record.resume(last, context.boot);
         }

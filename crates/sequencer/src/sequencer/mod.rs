@@ -282,6 +282,11 @@ impl Sequencer {
         (self.chain.head().epoch, &self.chain.head().branches)
     }
 
+    /// The next era, once this one is known to be closed. The driver must then restart the node in it.
+    pub fn next_era(&self) -> Option<lockstep_model::era::Era> {
+        lockstep_model::era::Era::after(self.chain.head())
+    }
+
     /// Whether epochs are arriving as they are cut, so that [`Sequencer::log_time`] is the present.
     pub fn is_in_touch(&self, now: Time) -> bool {
         self.chain.is_in_touch(now)
