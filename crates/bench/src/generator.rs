@@ -180,7 +180,7 @@ impl Stage<'_> {
     fn partitions_of(&self, op: &Op) -> SmallVec<[PartitionId; 4]> {
         let names = &self.ledger.names;
         let player = |player| self.population.partition_of(player);
-        let key = |key: &[u8]| self.client.topology().partition_of(key);
+        let key = |key: &[u8]| self.population.placement.partition_of(key);
         let fees = || key(&names.fee_wallet());
         let mut partitions: SmallVec<_> = match *op {
             Op::Trade { deal, fee } => [player(deal.seller), player(deal.buyer)]

@@ -67,16 +67,16 @@ pub async fn measure(client: &Client, args: Args) -> Result<Report> {
     );
     let members = crowd::members(&args)?;
     let fresh_name = || std::iter::repeat_with(fastrand::alphanumeric).take(8).collect();
+    let placement = client.placement();
     let names = Names::new(&args.run.clone().unwrap_or_else(fresh_name), share.index);
-    let names =
-        names.with_drops(args.drops, client.topology()).with_crowd_prefix(args.crowd_prefix);
+    let names = names.with_drops(args.drops, &placement).with_crowd_prefix(args.crowd_prefix);
     let total_rate: f64 = traffic::rates(&args).iter().map(|(_, rate)| rate).sum();
     let peak_rate = total_rate * if args.burst_at.is_empty() { 1.0 } else { args.burst };
     let threads = (peak_rate / f64::from(share.count) / REQUESTS_PER_THREAD).ceil() as u32;
     let run = Arc::new(Run {
         client: client.clone(),
-        population: Population::new(client.topology(), 0..args.players, share, args.zipf),
-        crowd: Population::new(client.topology(), args.players..args.players + members, share, 0.0),
+        population: Population::new(placement.clone(), 0..args.players, share, args.zipf),
+        crowd: Population::new(placement, args.players..args.players + members, share, 0.0),
         ledger: Ledger::new(names, args.players, share, args.listings).with_crowd(members),
         tally: Mutex::default(),
         threads: args.threads.unwrap_or(threads.clamp(1, 256)),
@@ -290,7 +290,7 @@ impl Run {
 
     async fn conclude(&self, results: Results) -> Report {
         let Results { tally, evidence, server_cpu, breakdown, generator_cpu_s, threads } = results;
-        let (check, topology) = (self.check(evidence).await, self.client.topology());
+        let (check, topology) = (self.check(evidence).await, self.population.placement.topology());
         let generator =
             GeneratorReport::new(threads, generator_cpu_s, &tally.pace, self.args.seconds);
         let classes = report::classes(tally, self.args.seconds, topology.partitions);

@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 
 use lockstep_client::{Call, Request};
-use lockstep_model::Topology;
+use lockstep_model::Placement;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -166,15 +166,15 @@ impl Names {
     }
 
     /// Names that many drops, so that no partition has two before every partition has one.
-    pub fn with_drops(mut self, count: u32, topology: Topology) -> Names {
+    pub fn with_drops(mut self, count: u32, placement: &Placement) -> Names {
         let mut taken = HashSet::new();
         let candidates =
             (0u32..).map(|number| join(&[self.run.as_bytes(), b".", &decimal(number)]));
         let spread = candidates.filter(|name| {
-            if taken.len() == usize::from(topology.partitions) {
+            if taken.len() == usize::from(placement.topology().partitions) {
                 taken.clear();
             }
-            taken.insert(topology.partition_of(&drop_key(name)))
+            taken.insert(placement.partition_of(&drop_key(name)))
         });
         self.drops = spread.take(count as usize).collect();
         self
@@ -316,8 +316,8 @@ mod tests {
 
     #[test]
     fn drops_are_spread_evenly_over_the_partitions() {
-        let topology = Topology { partitions: 5, lanes: 1 };
-        let names = Names::new("t", 0).with_drops(15, topology);
+        let topology = lockstep_model::Topology { partitions: 5, lanes: 1 };
+        let names = Names::new("t", 0).with_drops(15, &topology.into());
         let mut counts = [0; 5];
         (0..15).for_each(|drop| counts[topology.partition_of(&names.drop_key(drop)).index()] += 1);
         assert_eq!(counts, [3; 5]);

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use fastrand::Rng;
-use lockstep_model::{PartitionId, Topology};
+use lockstep_model::{PartitionId, Placement};
 
 use crate::{
     market::{Player, decimal},
@@ -18,7 +18,7 @@ use crate::{
 const WEIGHTED_TRIES: usize = 64;
 
 pub struct Population {
-    topology: Topology,
+    pub placement: Placement,
     /// By partition.
     members: Vec<Vec<Player>>,
     /// Running totals of the members' weights. Empty when all weigh the same.
@@ -29,10 +29,15 @@ pub struct Population {
 }
 
 impl Population {
-    pub fn new(topology: Topology, players: Range<Player>, share: Share, zipf: f64) -> Population {
-        let mut members = vec![Vec::new(); topology.partitions.into()];
+    pub fn new(
+        placement: Placement,
+        players: Range<Player>,
+        share: Share,
+        zipf: f64,
+    ) -> Population {
+        let mut members = vec![Vec::new(); placement.topology().partitions.into()];
         for player in share.players(players.end).filter(|player| players.contains(player)) {
-            members[topology.partition_of(&decimal(player)).index()].push(player);
+            members[placement.partition_of(&decimal(player)).index()].push(player);
         }
         let weigh = |members: &Vec<Player>| {
             let weights = members.iter().map(|&player| (f64::from(player) + 1.0).powf(-zipf));
@@ -42,7 +47,7 @@ impl Population {
         let totals = members.iter().zip(&member_weights);
         let totals = totals.map(|(all, sums)| sums.last().copied().unwrap_or(all.len() as f64));
         Population {
-            topology,
+            placement,
             partition_weights: running_total(totals),
             can_cross: members.iter().filter(|members| !members.is_empty()).count() > 1,
             can_stay: members.iter().any(|members| members.len() > 1),
@@ -56,7 +61,7 @@ impl Population {
     }
 
     pub fn partition_of(&self, player: Player) -> PartitionId {
-        self.topology.partition_of(&decimal(player))
+        self.placement.partition_of(&decimal(player))
     }
 
     pub fn one(&self, rng: &mut Rng) -> Player {
@@ -118,12 +123,14 @@ pub fn draw(running_total: &[f64], rng: &mut Rng) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use lockstep_model::Topology;
+
     use super::*;
 
     #[test]
     fn skew_reaches_both_players_and_does_not_decide_who_crosses() {
         let topology = Topology { partitions: 8, lanes: 1 };
-        let population = Population::new(topology, 0..10_000, Share::WHOLE, 0.99);
+        let population = Population::new(topology.into(), 0..10_000, Share::WHOLE, 0.99);
         let mut rng = Rng::with_seed(1);
         let (mut hottest_first, mut hottest_second) = (0, 0);
         for round in 0..100_000 {
@@ -143,7 +150,7 @@ mod tests {
     fn two_players_can_always_trade() {
         for partitions in [1, 200] {
             let population =
-                Population::new(Topology { partitions, lanes: 1 }, 0..2, Share::WHOLE, 4.0);
+                Population::new(Topology { partitions, lanes: 1 }.into(), 0..2, Share::WHOLE, 4.0);
             for cross in [false, true] {
                 let (a, b) = population.pair(cross, &mut Rng::with_seed(1));
                 assert_eq!(a + b, 1);

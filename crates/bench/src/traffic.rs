@@ -354,7 +354,7 @@ mod tests {
     fn bots_make_their_share_of_the_buys_and_nobody_else_trades_with_the_crowd() {
         let args = args("--players 10000 --buy-bots 0.8 --crowd 10");
         let topology = Topology { partitions: 4, lanes: 1 };
-        let population = Population::new(topology, 0..args.players, Share::WHOLE, 0.0);
+        let population = Population::new(topology.into(), 0..args.players, Share::WHOLE, 0.0);
         let ledger = Ledger::new(Names::new("t", 0), args.players, Share::WHOLE, 4).with_crowd(10);
         ledger.crowd().for_each(|member| ledger.crowd_items(member).extend(0..2000));
         let rng = Rng::with_seed(1);
@@ -382,7 +382,7 @@ mod tests {
         let flags = "--players 101 --crowd 11 --crowds 3 --crowd-replaced-every 2 --seconds 3";
         let args = args(&format!("{flags} --warmup 1 --run t --share 1/2"));
         let (share, topology) = (args.my_share(), Topology { partitions: 4, lanes: 1 });
-        let population = Population::new(topology, 0..args.players, share, 0.0);
+        let population = Population::new(topology.into(), 0..args.players, share, 0.0);
         let ledger = Ledger::new(Names::new("t", 1), args.players, share, 1);
         let ledger = ledger.with_crowd(crowd::members(&args).unwrap());
         ledger.crowd().for_each(|member| ledger.crowd_items(member).extend(0..2000));
@@ -409,7 +409,7 @@ mod tests {
     fn a_hot_player_keeps_trading_with_thousands_of_trades_in_flight() {
         let args = args("--zipf 0.99");
         let topology = Topology { partitions: 16, lanes: 2 };
-        let population = Population::new(topology, 0..args.players, Share::WHOLE, args.zipf);
+        let population = Population::new(topology.into(), 0..args.players, Share::WHOLE, args.zipf);
         let ledger = Ledger::new(Names::new("t", 0), args.players, Share::WHOLE, 1);
         let mut census = census::Census::default();
         (0..args.players)

@@ -1,10 +1,11 @@
 //! Reading and changing the cluster's configuration. That needs an admin's token, unless a call says otherwise.
 
-use std::time::Duration;
+use std::{iter::zip, time::Duration};
 
 use futures::future::select_ok;
 use lockstep_api::{self as api, configuration_client::ConfigurationClient, node::Group};
-use lockstep_model::{Config, codec};
+use lockstep_model::{Config, Placement, Slot, codec, slot_weights::SlotUse};
+use tokio::time::{Instant, sleep_until};
 use tonic::{Code, Status};
 
 use crate::{
@@ -80,6 +81,43 @@ impl Client {
             )),
             result => result.map(|_| true).map_err(failure),
         }
+    }
+
+    /// By slot: its size and its load over `period`, by the median of its owner's replicas that answer.
+    pub async fn slot_uses(&self, placement: &Placement, period: Duration) -> Vec<SlotUse> {
+        let ask = async |(node, channel): (api::Node, _)| {
+            let Some(Group::Partition(partition)) = node.group else { return None };
+            let (mut stub, began) = (ConfigurationClient::new(channel), Instant::now());
+            let first = within(CHANGE_TIMEOUT, stub.measure_slots(api::MeasureSlotsRequest {}))
+                .await
+                .ok()?;
+            sleep_until(began + period).await;
+            let seconds = began.elapsed().as_secs_f64();
+            let last = within(CHANGE_TIMEOUT, stub.measure_slots(api::MeasureSlotsRequest {}))
+                .await
+                .ok()?;
+            let written =
+                zip(first.written_rows, last.written_rows).map(|(a, b)| b.saturating_sub(a));
+            let of_slot =
+                |(bytes, rows)| SlotUse { bytes, writes_per_s: (rows as f64 / seconds) as u64 };
+            Some((partition, Vec::from_iter(zip(last.stored_bytes, written).map(of_slot))))
+        };
+        let mut by_slot = vec![Vec::new(); Slot::COUNT.into()];
+        for (partition, uses) in self.nodes.ask_all(ask).await.into_iter().flatten() {
+            let own = zip(Slot::all(), uses)
+                .filter(|it| u32::from(placement.partition_of_slot(it.0).0) == partition);
+            own.for_each(|(slot, it)| by_slot[usize::from(slot.0)].push(it));
+        }
+        let median = |uses: &[SlotUse], measure: fn(&SlotUse) -> u64| {
+            let mut amounts = Vec::from_iter(uses.iter().map(measure));
+            amounts.sort_unstable();
+            amounts.get(amounts.len() / 2).copied().unwrap_or(0)
+        };
+        let of_slot = |uses: &Vec<_>| SlotUse {
+            bytes: median(uses, |it| it.bytes),
+            writes_per_s: median(uses, |it| it.writes_per_s),
+        };
+        by_slot.iter().map(of_slot).collect()
     }
 
     async fn first_with_config(&self) -> Result<(ConfigurationClient<Signed>, api::Config), Error> {

@@ -181,7 +181,7 @@ impl Nodes {
 }
 
 /// `None` if the description is impossible.
-fn placement_of(cluster: &api::Cluster) -> Option<Placement> {
+pub fn placement_of(cluster: &api::Cluster) -> Option<Placement> {
     let count = |number: u32| u16::try_from(number).ok().filter(|&number| number > 0);
     let topology =
         Topology { partitions: count(cluster.partitions)?, lanes: count(cluster.lanes)? };

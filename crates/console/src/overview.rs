@@ -101,7 +101,8 @@ impl Overview {
         let seats: Vec<_> = topology.epoch_members().iter().map(ToString::to_string).collect();
         let seated: Vec<_> = reports.iter().filter(|r| seats.contains(&r.node.name)).collect();
         let statuses: Vec<_> = reports.iter().flat_map(|report| &report.status).collect();
-        let hot_keys = traffic::hot_keys(topology, &statuses);
+        let hot_keys = lockstep_client::placement_of(cluster)
+            .map_or(Vec::new(), |it| traffic::hot_keys(&it, &statuses));
 
         let mut overview = Overview {
             cluster: cluster.id.clone(),

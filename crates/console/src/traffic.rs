@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use lockstep_client::api::NodeStatus;
-use lockstep_model::Topology;
+use lockstep_model::Placement;
 use serde::Serialize;
 
 const MAX_HOT_KEYS: usize = 6;
@@ -59,7 +59,7 @@ fn quantile_ms(waits: &BTreeMap<(u32, u32), u64>, share: f64) -> Option<f64> {
     })
 }
 
-pub fn hot_keys(topology: Topology, statuses: &[&NodeStatus]) -> Vec<HotKey> {
+pub fn hot_keys(placement: &Placement, statuses: &[&NodeStatus]) -> Vec<HotKey> {
     let mut rates = BTreeMap::<_, u64>::new();
     for busy in statuses.iter().flat_map(|status| &status.busiest_keys) {
         *rates.entry(&busy.key[..]).or_default() += u64::from(busy.writes_per_second);
@@ -68,7 +68,7 @@ pub fn hot_keys(topology: Topology, statuses: &[&NodeStatus]) -> Vec<HotKey> {
     rates.sort_by_key(|&(_, rate)| Reverse(rate));
     let hot_key = |(key, writes_per_second): (&[u8], u64)| HotKey {
         key: key.escape_ascii().to_string(),
-        partition: topology.partition_of(key).0,
+        partition: placement.partition_of(key).0,
         writes_per_second,
     };
     rates.into_iter().take(MAX_HOT_KEYS).map(hot_key).collect()

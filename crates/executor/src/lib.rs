@@ -49,6 +49,7 @@ use lockstep_model::{Counters, Epoch, NodeId, message::Message};
 pub use repair::scrub_stored;
 pub use replica::Replica;
 pub use schedule::{Hashes, NoHash};
+pub use state::layout::slot_of_entry;
 pub use state::{checksum, unless_cache_changes};
 
 /// The stored form of a small tag, for tests that damage one.

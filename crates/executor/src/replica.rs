@@ -268,6 +268,13 @@ impl Replica {
         Some((running.scheduler.admitted().epoch, running.scheduler.config()))
     }
 
+    /// By slot: about how many rows have been written since the checkpoint was restored.
+    pub fn slot_writes(&mut self) -> Option<Vec<u64>> {
+        let Phase::Running(running) = &mut self.phase else { return None };
+        let is_serving = running.impediment(self.context.now).is_none();
+        is_serving.then(|| running.scheduler.state_mut().cache.hashes.slot_sums().writes())
+    }
+
     /// The newest epoch that has a hash, and that hash.
     pub fn newest_hash(&self) -> Result<(Epoch, Hashes), NoHash> {
         match &self.phase {

@@ -93,6 +93,15 @@ async fn call(
             };
             grpc::unary(request, resize).await
         }
+        "MeasureSlots" if !frontend.is_sequencer() => {
+            let measure = |encoded| async move {
+                let api::MeasureSlotsRequest {} = wire::message(encoded)?;
+                let (reply, answer) = oneshot::channel();
+                frontend.commands.post(None, Command::MeasureSlots(reply));
+                answer.await.map_err(|_| Status::unavailable("this replica does not serve"))
+            };
+            grpc::unary(request, measure).await
+        }
         "LeaseRecording" => {
             let lease = |encoded| async move {
                 let api::LeaseRecordingRequest {} = wire::message(encoded)?;

@@ -4,11 +4,16 @@
 //! [join](crate::standby) by itself. All progress is in the configuration. So a mover that is killed leaves nothing
 //! locked, and a new one goes on from where the cluster is.
 
-use std::collections::BTreeMap;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    iter::from_fn,
+};
 
 use crate::{
     Config, PartitionId, Slot,
     moves::{Cause, MAX_MOVES, MAX_MOVES_PER_PARTITION, MAX_PAGE_BYTES, MoveId, Phase},
+    slot_weights::Weight,
     standby::Stage,
 };
 
@@ -51,41 +56,73 @@ pub enum Step {
 }
 
 impl Goal {
-    /// Gives each partition an equal share of the weight, and moves little. Each slot's `weight` must be
-    /// positive. The `pinned` slots go to the partitions that they name.
+    /// Gives each partition an equal share of the weight, and moves little.
+    /// A slot that is worth a whole share gets a partition of its own, and so does each of `isolated`, of which
+    /// there must be fewer than partitions.
     pub fn even(
         config: &Config,
         partitions: u16,
-        weight: impl Fn(Slot) -> u64,
-        pinned: &BTreeMap<Slot, PartitionId>,
+        weights: impl Fn(Slot) -> Weight,
+        isolated: &BTreeSet<Slot>,
     ) -> Goal {
+        let weight = |slot| weights(slot).iter().sum::<u64>();
         let mut owners =
             Vec::from_iter(Slot::all().map(|slot| config.placement.partition_of_slot(slot)));
         for copying in config.moves.active.iter().filter(|it| it.phase == Phase::Copying) {
             copying.slots.iter().for_each(|slot| owners[usize::from(slot.0)] = copying.target);
         }
-        pinned.iter().for_each(|(slot, &owner)| owners[usize::from(slot.0)] = owner);
-
-        // By partition: what it has beyond its share. One that must retire has no share.
-        let (total, count) = (Slot::all().map(&weight).sum::<u64>(), u64::from(partitions));
-        let shares = (0..count).map(|place| total / count + u64::from(place < total % count));
-        let mut excess = Vec::from_iter(shares.map(|share| -i128::from(share)));
-        excess.resize(partitions.max(config.topology().partitions).into(), 0);
+        // By partition: its weight, and later what it has beyond its share.
+        let mut excess = vec![0; partitions.max(config.topology().partitions).into()];
         Slot::all()
             .zip(&owners)
             .for_each(|(slot, it)| excess[it.index()] += i128::from(weight(slot)));
 
-        // Runs of one owner's slots go to one target, which keeps the encoded slot map short.
-        let mut movable = Vec::from_iter(Slot::all().filter(|slot| !pinned.contains_key(slot)));
-        movable.sort_by_key(|slot| owners[usize::from(slot.0)]);
-        let mut target = 0;
+        // The heaviest are placed first. Runs of one owner's other slots go to one target, which keeps the encoded
+        // slot map short.
+        let mut movable = Vec::from_iter(Slot::all());
+        movable.sort_by_key(|slot| {
+            (!isolated.contains(slot), Reverse(weight(*slot)), owners[usize::from(slot.0)])
+        });
+        let mut movable = movable.into_iter().peekable();
+        let (mut shared, mut total) =
+            (Vec::from_iter(0..usize::from(partitions)), excess.iter().sum::<i128>());
+        while let Some(slot) = movable.next_if(|slot| {
+            isolated.contains(slot) || i128::from(weight(*slot)) * shared.len() as i128 >= total
+        }) {
+            let (owner, weight) = (&mut owners[usize::from(slot.0)], i128::from(weight(slot)));
+            excess[owner.index()] -= weight;
+            total -= weight;
+            let quietest = (0..shared.len())
+                .min_by_key(|&at| (excess[shared[at]], shared[at] != owner.index()));
+            *owner =
+                PartitionId(shared.remove(quietest.expect("one is left for the others")) as u16);
+        }
+        let count = shared.len() as i128;
+        for (place, &partition) in (0..).zip(&shared) {
+            excess[partition] -= total / count + i128::from(place < total % count);
+        }
+
+        let lightest = Slot::all().map(weight).min();
+        let heavy = Vec::from_iter(from_fn(|| movable.next_if(|&it| Some(weight(it)) > lightest)));
+        let mut placed = Vec::from_iter(
+            heavy.iter().map(|&it| (weights(it), owners[usize::from(it.0)].index())),
+        );
+        spread(&mut placed, &shared, excess.len());
+        for (slot, (_, target)) in heavy.into_iter().zip(placed) {
+            let owner = &mut owners[usize::from(slot.0)];
+            excess[owner.index()] -= i128::from(weight(slot));
+            excess[target] += i128::from(weight(slot));
+            *owner = PartitionId(target as u16);
+        }
+
+        let mut target = shared[0];
         for slot in movable {
             let (owner, weight) = (&mut owners[usize::from(slot.0)], i128::from(weight(slot)));
             if 2 * excess[target] + weight > 0 {
-                target = (0..partitions.into()).min_by_key(|&it| excess[it]).unwrap_or(0);
+                target = shared.iter().copied().min_by_key(|&it| excess[it]).unwrap_or(target);
             }
             let is_evener = excess[owner.index()] > (excess[target] + weight).max(weight / 2);
-            if is_evener || owner.0 >= partitions {
+            if is_evener || shared.binary_search(&owner.index()).is_err() {
                 excess[owner.index()] -= weight;
                 excess[target] += weight;
                 *owner = PartitionId(target as u16);
@@ -104,6 +141,33 @@ impl Goal {
             }
         }
         left
+    }
+}
+
+/// Gives heavy slots owners among `shared`, so that their sizes are about even, and their loads too. Light slots are all
+/// alike, and could make up only for the sum of the two.
+fn spread(slots: &mut [(Weight, usize)], shared: &[usize], partitions: usize) {
+    let mut sums = vec![[0; 2]; partitions];
+    let add = |sum: &mut [i128; 2], weight: Weight, sign: i128| {
+        *sum = [0, 1].map(|it| sum[it] + sign * i128::from(weight[it]));
+    };
+    slots.iter().for_each(|&(weight, owner)| add(&mut sums[owner], weight, 1));
+    // Each move lowers the sum of the squares of `sums`, so this ends.
+    let mut has_moved = true;
+    while std::mem::take(&mut has_moved) {
+        for (weight, owner) in &mut *slots {
+            let own = weight.map(i128::from);
+            let overlap = |[size, load]: [i128; 2]| size * own[0] + load * own[1];
+            add(&mut sums[*owner], *weight, -1);
+            let best =
+                shared.iter().copied().min_by_key(|&it| overlap(sums[it])).expect("one is left");
+            if overlap(sums[*owner]) - overlap(sums[best]) > overlap(own) / 2
+                || !shared.contains(owner)
+            {
+                (*owner, has_moved) = (best, true);
+            }
+            add(&mut sums[*owner], *weight, 1);
+        }
     }
 }
 

@@ -1,11 +1,11 @@
 //! The mover against a cluster that does at once whatever it is asked, and the changes that a cluster refuses.
 
-use std::collections::BTreeMap;
-
 use lockstep_model::{
     BadChange, Config, PartitionId, Slot, SlotSet, Topology, codec,
+    message::fingerprint,
     moves::Cause,
     resize::{Goal, Mover, Pace, Step},
+    slot_weights::{SlotUse, weights},
 };
 
 fn cluster(partitions: u16) -> Config {
@@ -13,7 +13,7 @@ fn cluster(partitions: u16) -> Config {
 }
 
 fn even(config: &Config, partitions: u16) -> Goal {
-    Goal::even(config, partitions, |_| 1, &BTreeMap::new())
+    Goal::even(config, partitions, |_| [1, 0], &[].into())
 }
 
 /// Takes up to so many steps, and returns how many slots have moved.
@@ -65,12 +65,46 @@ fn a_resize_moves_the_fewest_slots_however_often_its_mover_is_replaced() {
 fn heavy_slots_get_partitions_with_little_else() {
     let mut config = cluster(3);
     let weight = |slot: Slot| if slot.0 == 0 || slot.0 == 3 { 8000 } else { 1 };
-    let goal = Goal::even(&config, 4, weight, &[(Slot(3), PartitionId(3))].into());
+    let goal = Goal::even(&config, 4, |it| [weight(it), 0], &[].into());
     drive(&mut config, goal, 1000);
     let mut loads = [0; 4];
     Slot::all().for_each(|it| loads[config.placement.partition_of_slot(it).index()] += weight(it));
-    assert_eq!(config.placement.partition_of_slot(Slot(3)), PartitionId(3));
     assert!(loads.iter().all(|load: &u64| load.abs_diff(8095) <= 1), "{loads:?}");
+}
+
+#[test]
+fn a_plan_evens_out_both_size_and_load_and_a_second_moves_nothing() {
+    let mut config = cluster(2);
+    let mut uses =
+        Vec::from_iter(Slot::all().map(|it| fingerprint(&it.0.to_le_bytes())).map(|noise| {
+            SlotUse { bytes: 500_000 + noise % 1_000_000, writes_per_s: noise >> 61 }
+        }));
+    for at in (0..16).step_by(2) {
+        (uses[at].bytes, uses[100 + at].writes_per_s) = (1 << 30, 9000);
+    }
+    let weights = weights(&uses);
+    let plan = |config: &Config| Goal::even(config, 4, |it| weights[usize::from(it.0)], &[].into());
+    let goal = plan(&config);
+    for measure in [|it: &SlotUse| it.bytes, |it: &SlotUse| it.writes_per_s] {
+        let mut sums = [0; 4];
+        goal.owners.iter().zip(&uses).for_each(|(owner, it)| sums[owner.index()] += measure(it));
+        assert!(sums.iter().all(|sum| sum.abs_diff(sums[0]) < sums[0] / 20), "{sums:?}");
+    }
+    drive(&mut config, goal, 1000);
+    assert!(plan(&config).left(&config).is_empty());
+}
+
+#[test]
+fn a_drop_and_an_isolated_slot_get_partitions_of_their_own_and_keep_them() {
+    let mut config = cluster(2);
+    let weight = |slot: Slot| if slot.0 == 7 { 16_000 } else { 1 };
+    let plan = |config: &Config| Goal::even(config, 5, |it| [0, weight(it)], &[Slot(8)].into());
+    let goal = plan(&config);
+    let company = |slot: usize| goal.owners.iter().filter(|&&it| it == goal.owners[slot]).count();
+    assert_eq!([7, 8].map(company), [1, 1]);
+    assert!([0, 1, 16_382, 16_383].map(company).iter().all(|it| it.abs_diff(5461) <= 1));
+    drive(&mut config, goal, 1000);
+    assert!(plan(&config).left(&config).is_empty());
 }
 
 #[test]

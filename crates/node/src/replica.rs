@@ -2,16 +2,19 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use lockstep_api::node_evidence::Role;
-use lockstep_executor::{Effects, Hashes, Job, NoHash, Replica, Status, Urgency, query::QueryId};
+use lockstep_api::{SlotMeasures, node_evidence::Role};
+use lockstep_executor::{
+    Effects, Hashes, Job, NoHash, Replica, Status, Urgency, query::QueryId, slot_of_entry,
+};
 use lockstep_model::{
     Epoch,
     message::{Consensus, Message},
-    store::StateStore,
+    store::{Fault, StateStore},
 };
 use lockstep_platform::threads;
 use lockstep_procedure::{Compilation, Sandbox};
 use lockstep_storage::TableStore;
+use tokio::sync::oneshot;
 
 use crate::{
     NodeError,
@@ -67,11 +70,13 @@ fn run_core(
     let finished = reactor.inbox();
     let run = move |job: Job| job.run(&store);
     let mut loads = Pool::new(jobs::LOADS, run.clone(), finished.clone());
-    let run_bulk = run.clone();
-    let run_bulk = move |job| tables.yield_to_compaction(|| run_bulk(job));
+    let (run_bulk, yielding) = (run.clone(), tables.clone());
+    let run_bulk = move |job| yielding.yield_to_compaction(|| run_bulk(job));
     let mut bulk = Pool::new(jobs::BULK, run_bulk, finished.clone());
     let mut scans = Pool::new(jobs::SCANS, run.clone(), finished.clone());
     let mut changes = Pool::new(jobs::CHANGES, run.clone(), finished.clone());
+    let measured = reactor.inbox();
+    let mut measures = Pool::new(jobs::SCANS, measure_slots, measured.clone());
     let mut background = Pool::new(jobs::BACKGROUND, run, finished.clone());
 
     let sandbox = Sandbox::with_cache(settings.memory.module_bytes);
@@ -96,6 +101,7 @@ fn run_core(
         for done in finished.take() {
             core.finished(now, done?);
         }
+        measured.take().into_iter().collect::<Result<(), _>>()?;
         for command in commands.take_turn() {
             match command {
                 Command::Submit(_) => unreachable!("only sequencers are given transactions"),
@@ -133,6 +139,12 @@ fn run_core(
                 }
                 Command::Config(_) | Command::Configure(..) => {
                     unreachable!("only sequencers are asked")
+                }
+                Command::MeasureSlots(reply) => {
+                    let (Some(written_rows), tables) = (core.slot_writes(), tables.clone()) else {
+                        continue;
+                    };
+                    measures.run(vec![(tables, written_rows, reply)]);
                 }
                 Command::Evidence(reply) => {
                     _ = reply
@@ -174,6 +186,17 @@ fn run_core(
             return Ok(());
         }
     }
+}
+
+fn measure_slots(
+    (tables, written_rows, reply): (Arc<TableStore>, Vec<u64>, oneshot::Sender<SlotMeasures>),
+) -> Result<(), Fault> {
+    let mut stored_bytes = vec![0; written_rows.len()];
+    tables.each_block(|key, bytes| {
+        slot_of_entry(key).inspect(|slot| stored_bytes[usize::from(slot.0)] += u64::from(bytes));
+    })?;
+    _ = reply.send(SlotMeasures { stored_bytes, written_rows });
+    Ok(())
 }
 
 /// The thread keeps the core's priority, since a replica with no time to spare needs the result most.

@@ -60,7 +60,7 @@ impl World {
 
     /// Starts the real mover, in place of any other. It proposes through any sequencer.
     pub fn resize(&mut self, partitions: u16, pace: Pace) {
-        let goal = Goal::even(self.config(), partitions, |_| 1, &Default::default());
+        let goal = Goal::even(self.config(), partitions, |_| [1, 0], &Default::default());
         let pace = Pace { page_bytes: pace.page_bytes.min(self.max_page_bytes()), ..pace };
         let mover = Mover::new(goal, pace, self.config());
         self.movers.ended = None;

@@ -5,9 +5,9 @@
 
 mod lanes;
 mod local;
+mod plan;
 
 use std::{
-    collections::BTreeMap,
     io::{IsTerminal, stdin},
     ops::Range,
     path::PathBuf,
@@ -17,10 +17,10 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use lockstep_client::{Client, Error, api::node::Group};
 use lockstep_model::{
-    Config, Epoch, PartitionId, Slot, Topology,
+    Config, Epoch, PartitionId, Topology,
     codec::{self, FORMAT_VERSION},
     era::MAX_LANES,
-    resize::{Goal, Mover, Pace, Step},
+    resize::{Mover, Pace, Step},
     standby::{MAX_PARTITIONS, Stage},
 };
 use lockstep_platform::ClusterFile;
@@ -30,7 +30,7 @@ use self::local::LocalCluster;
 use crate::{
     connect::Connection,
     exit::Exit,
-    output::{at_most, note, say},
+    output::{note, say},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
@@ -48,7 +48,7 @@ const MAX_FEED_GRACE: Duration = Duration::from_secs(3600);
 /// Grow or shrink a running cluster
 #[derive(clap::Args)]
 #[command(after_help = "\
-Prints its plan, moves slots until every partition has an equal share, and returns when that is done.
+Prints its plan, moves slots until every partition has an equal share of size and load, and returns.
 Transactions go on meanwhile. To change the lanes, every node restarts by itself, and transactions
 wait for a few seconds. If the command is killed, run it again to resume.
 
@@ -118,8 +118,10 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         "an earlier resize is unfinished: give --partitions too"
     );
     operator.check(&before, Topology { partitions, lanes }).await?;
-    let goal = args.partitions.map(|_| goal(&before, partitions, &args.isolate)).transpose()?;
-    goal.iter().for_each(|goal| show_plan(&before, goal));
+    let goal = match args.partitions {
+        Some(_) => Some(plan::make(&operator.client, &before, partitions, &args.isolate).await?),
+        None => None,
+    };
     if lanes != has.lanes {
         say(format_args!(
             "plan: from {} to {lanes} lanes, which stops all transactions for a few seconds",
@@ -183,31 +185,6 @@ fn may_pass(error: &Error) -> bool {
         Error::NotCommitted(answer) => Exit::of(answer) == Exit::Unknown,
         Error::Credentials(_) => false,
     }
-}
-
-fn goal(config: &Config, partitions: u16, isolated: &[String]) -> anyhow::Result<Goal> {
-    let slots = isolated.iter().map(|tag| Slot::of_key(tag.as_bytes()));
-    let pinned = BTreeMap::from_iter(slots.zip((0..partitions).rev().map(PartitionId)));
-    ensure!(
-        isolated.len() < partitions.into(),
-        "--isolate must leave a partition for the other slots"
-    );
-    let share = u64::from(Slot::COUNT).div_ceil(u64::from(partitions) - pinned.len() as u64);
-    let weight = |slot| if pinned.contains_key(&slot) { share } else { 1 };
-    Ok(Goal::even(config, partitions, weight, &pinned))
-}
-
-fn show_plan(config: &Config, goal: &Goal) {
-    let (left, from) = (goal.left(config), config.placement.topology().partitions);
-    let (slots, to) = (left.values().map(Vec::len).sum::<usize>(), goal.partitions);
-    say(format_args!(
-        "plan: from {from} to {to} partitions, moving {slots} of {} slots",
-        Slot::COUNT
-    ));
-    let lines = left.iter().map(|((source, target), slots)| {
-        format!("{} slots from partition {source} to {target}", slots.len())
-    });
-    at_most(20, lines.collect()).iter().for_each(|line| say(format_args!("  {line}")));
 }
 
 fn show_spare_machines(before: &Config, after: &Config) {

@@ -1,7 +1,12 @@
 //! `lockstep resize` and `lockstep join`, on running clusters.
 
-use std::{collections::BTreeSet, fs};
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{BufRead, BufReader},
+};
 
+use lockstep_model::Slot;
 use rustix::process::Signal;
 
 use crate::{
@@ -128,8 +133,35 @@ fn a_secure_cluster_gives_a_hot_tag_a_partition_of_its_own() {
     site.expect(0, "resize --dir D --partitions 2 --isolate drop --yes");
     let config = site.json(0, &format!("config{admin}"));
     let owners = config["slot_owners"].as_array().unwrap();
-    let slot = usize::from(lockstep_model::Slot::of_tag(b"drop").0);
+    let slot = usize::from(Slot::of_tag(b"drop").0);
     assert!(owners.iter().enumerate().all(|(at, owner)| (*owner == 1) == (at == slot)));
     assert!(site.expect(0, &format!("get {{drop}}/stock{admin}")).out.contains('7'));
     site.expect(0, &format!("verify --timeout 120{admin}"));
+}
+
+#[test]
+fn the_plan_knows_which_slots_are_large_and_which_are_hot() {
+    let site = Site::new();
+    let _up = site.up("up --dir D --partitions 1 --lanes 1 --memory-mb 512 --port PORT");
+    let row = |n| {
+        let value = String::from_iter((0..100_000).map(|_| fastrand::alphanumeric()));
+        format!("{}\n", serde_json::json!({"key": format!("{{atlas}}/{n}"), "value": value}))
+    };
+    fs::write(site.path("rows"), String::from_iter((0..300).map(row))).unwrap();
+    site.expect(0, "import rows");
+    let flags = "--players 2000 --rate 0 --drop-rate 1000 --warmup 0 --seconds 600";
+    let mut bench = site.watch(site.command(&format!("bench {flags}")));
+    let mut progress = BufReader::new(bench.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(progress.any(|line| line.starts_with("measuring")), "the benchmark did not start");
+    let hottest = || site.json(0, "status")["overview"]["hot_keys"][0].clone();
+    eventually(|| hottest()["writes_per_second"].as_u64() > Some(500));
+    let [large, hot] =
+        ["{atlas}", hottest()["key"].as_str().unwrap()].map(|it| Slot::of_key(it.as_bytes()).0);
+
+    let plan = site.expect(0, "resize --dir D --partitions 2").out;
+    assert!([large, hot].iter().all(|slot| plan.contains(&format!("slot {slot},"))), "{plan}");
+    let owners = site.json(0, "config")["slot_owners"].clone();
+    let company = owners.as_array().unwrap().iter().filter(|it| **it == owners[usize::from(hot)]);
+    assert!(company.count() < 8000, "{plan}");
+    assert_eq!(hottest()["partition"], owners[usize::from(hot)]);
 }

@@ -69,6 +69,12 @@ pub fn slot_of(stored: &[u8]) -> Slot {
     Slot(u16::from_be_bytes([stored[0] & !LARGE, stored[1]]))
 }
 
+/// The slot with which a stored entry moves, if it is a row, a large value or a receipt.
+pub fn slot_of_entry(stored: &[u8]) -> Option<Slot> {
+    let place = stored.strip_prefix(RECEIPTS).unwrap_or(stored);
+    (place.len() >= 2 && place < RECEIPTS).then(|| slot_of(place))
+}
+
 /// The user's key within a stored key, if that is a row's. It is empty for a pack.
 pub fn user_key(stored: &[u8]) -> Option<&[u8]> {
     let (&[high, _, length @ ..], rest) = stored.split_first_chunk::<4>()?;

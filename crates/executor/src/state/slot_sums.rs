@@ -19,6 +19,7 @@ use super::{
 };
 use crate::prefetch::prefetch;
 
+const CHANGES_PER_SAMPLE: u64 = 64;
 const PAGE_SLOTS: usize = 64;
 const PAGES: usize = Slot::COUNT as usize / PAGE_SLOTS;
 /// A slot's place in its page, and its sum.
@@ -28,11 +29,17 @@ pub struct SlotSums {
     sums: Vec<StateHash>,
     /// Which pages have changed since the last checkpoint.
     changed: [bool; PAGES],
+    /// By slot: how many of the changes since the start have been sampled, by their hashes.
+    samples: Vec<u32>,
 }
 
 impl Default for SlotSums {
     fn default() -> SlotSums {
-        SlotSums { sums: vec![StateHash::default(); Slot::COUNT.into()], changed: [false; PAGES] }
+        SlotSums {
+            sums: vec![StateHash::default(); Slot::COUNT.into()],
+            changed: [false; PAGES],
+            samples: vec![0; Slot::COUNT.into()],
+        }
     }
 }
 
@@ -63,6 +70,20 @@ impl SlotSums {
     pub fn add(&mut self, slot: Slot, change: StateHash) {
         self.sums[usize::from(slot.0)] += change;
         self.changed[usize::from(slot.0) / PAGE_SLOTS] = true;
+        if change.0.is_multiple_of(CHANGES_PER_SAMPLE.into()) {
+            self.sample(slot);
+        }
+    }
+
+    #[cold]
+    fn sample(&mut self, slot: Slot) {
+        let samples = &mut self.samples[usize::from(slot.0)];
+        *samples = samples.wrapping_add(1);
+    }
+
+    /// By slot: about how many rows have been written since the start. To overwrite one makes two changes.
+    pub fn writes(&self) -> Vec<u64> {
+        self.samples.iter().map(|&samples| u64::from(samples) * CHANGES_PER_SAMPLE / 2).collect()
     }
 
     pub fn total(&self) -> StateHash {

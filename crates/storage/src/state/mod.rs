@@ -111,6 +111,13 @@ impl TableStore {
         if self.tree.is_behind.load(Relaxed) { self.read_limit.run(read) } else { read() }
     }
 
+    /// Shows where the space goes: visits the first key and the size of each block, overwritten entries included.
+    pub fn each_block(&self, mut visit: impl FnMut(&[u8], u32)) -> Result<(), Fault> {
+        let version = self.tree.current();
+        let layers = version.families.iter().flat_map(|family| &family.layers);
+        layers.flat_map(|layer| layer.tables()).try_for_each(|table| table.each_block(&mut visit))
+    }
+
     fn start_compaction(&self) {
         self.tree.is_stopping.store(false, Relaxed);
         let thread = compaction::start(self.tree.clone());

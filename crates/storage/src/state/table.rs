@@ -178,6 +178,30 @@ impl Table {
         }
     }
 
+    /// Visits the first key and the size of each block of entries. It reads only the index.
+    pub fn each_block(&self, visit: &mut dyn FnMut(&[u8], u32)) -> Result<(), Fault> {
+        let Outline { first, root, index_levels, .. } = &self.outline;
+        self.each_block_below((first, *root), *index_levels, visit)
+    }
+
+    fn each_block_below(
+        &self,
+        (first, pointer): (&[u8], Pointer),
+        levels: u8,
+        visit: &mut dyn FnMut(&[u8], u32),
+    ) -> Result<(), Fault> {
+        if levels == 0 {
+            visit(first, pointer.bytes);
+            return Ok(());
+        }
+        self.parse(&self.page(pointer)?)?.entries().try_for_each(|(key, value)| {
+            let below = value
+                .and_then(|it| codec::decode(it).ok())
+                .ok_or_else(|| self.damaged("its index"))?;
+            self.each_block_below((key, below), levels - 1, visit)
+        })
+    }
+
     #[inline]
     fn page(&self, pointer: Pointer) -> Result<Cow<'_, [u8]>, Fault> {
         let slot =
