@@ -223,7 +223,7 @@ impl Part {
             items.extend(ended.into_iter().flat_map(|it| it.items));
             (items.into(), cursor, hash)
         });
-        let (cursor, hash) = site.apply(|item, state, counters| match item {
+        let (cursor, hash) = site.apply(false, |item, state, counters| match item {
             Item::Row(key, value) => state.cache.write(&key, value.as_deref()),
             Item::Record(record, kept) => {
                 let is_receipt = matches!(kept, Kept::Receipt { .. });
@@ -252,7 +252,7 @@ impl Part {
             let (slots, from) = (of.slots.clone(), self.purged.clone());
             return Err(Pending::Read(Reading { slots, from, max_bytes, ids: None }));
         }
-        let (cursor, hash) = site.apply(|item, state, counters| match item {
+        let (cursor, hash) = site.apply(true, |item, state, counters| match item {
             Item::Row(key, _) => {
                 counters.count(Event::MoveRowPurged);
                 state.cache.write(&key, None);
@@ -274,14 +274,19 @@ impl Site<'_> {
     }
 
     /// Applies a turn's worth of the items that are left. After the last, gives their cursor and hash.
+    /// `are_stored` says that the items are this replica's own stored rows, which then need no loading.
     fn apply(
         &mut self,
+        are_stored: bool,
         mut apply: impl FnMut(Item, &mut State, &mut Counters),
     ) -> Result<(Cursor, StateHash), Pending> {
         let (items, ..) = self.progress.applying.as_mut().expect("the caller has set it");
         let max_items = self.tuning.max_moved_per_turn;
         let load_for = |item: &Item, state: &mut State| match item {
-            Item::Row(key, _) => state.cache.need(key).err(),
+            Item::Row(key, value) => {
+                value.iter().filter(|_| are_stored).for_each(|it| state.cache.presume(key, it));
+                state.cache.need(key).err()
+            }
             Item::Record(record, kept) => state.records.has(record, *kept).err(),
         };
         for _ in 0..max_items {

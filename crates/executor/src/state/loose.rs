@@ -141,6 +141,15 @@ impl Loose {
         self.rows.set(place, row.value.map(|_| row))
     }
 
+    /// Takes a stored row without a load, unless its key is known already.
+    pub fn presume(&mut self, key: &Blob, value: &[u8]) {
+        let place = self.rows.locate(key);
+        if !place.has_row() && !self.covered.contains(key) {
+            let row = FlatRow { key, value: Some(value), checkpoint_number: CheckpointNumber(0) };
+            self.rows.set(place, Some(row));
+        }
+    }
+
     pub fn fill(&mut self, Loaded { load, rows, stopped_at }: Loaded) {
         if self.covered.is_whole() {
             return;

@@ -343,6 +343,17 @@ impl Cache {
         }
     }
 
+    /// Spares a loose tag the load of a row. Nothing may have written the key since the store had this value.
+    pub fn presume(&mut self, key: &Blob, value: &[u8]) {
+        if let Some(at) = self.find(tag_of(key))
+            && let Contents::Loose(loose) = &mut self.groups[at].contents
+        {
+            let before = loose.bytes();
+            loose.presume(key, value);
+            self.bytes = self.bytes + loose.bytes() - before;
+        }
+    }
+
     /// Takes the writes since the last checkpoint, for the next.
     pub fn take_write_buffer(&mut self) -> (WriteBuffer, CheckpointNumber) {
         self.close_pack();
