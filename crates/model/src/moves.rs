@@ -107,7 +107,7 @@ pub struct Wishes {
 pub struct Wish {
     pub id: MoveId,
     pub phase: Phase,
-    /// The epoch of the last step or change of phase that the replica has finished.
+    /// The replica has finished every step and change of phase up to this epoch.
     pub after: Epoch,
     pub next: Next,
 }

@@ -1,7 +1,8 @@
 //! Tells the epoch leader what each of this replica's [moves](crate::moves) is ready for.
 //!
 //! A task that is in the log must be done, however long it keeps its epoch open. So the replica asks for a step only
-//! when it could do that at once: it has finished the last, has the checkpoint that the step reads, and has room.
+//! when it has the checkpoint that the step reads, and has room. It says how far it has got, and the leader stays
+//! within a few steps of that.
 
 use bytes::Bytes;
 use lockstep_model::{
@@ -53,7 +54,7 @@ impl Running {
         let wishes = self.scheduler.config().moves.active.iter().filter_map(|of| {
             let part = parts.get(&of.id)?;
             let next = self.next_for(of, part, context)?;
-            Some(Wish { id: of.id, phase: of.phase, after: part.finished, next })
+            Some(Wish { id: of.id, phase: of.phase, after: part.finished.min(complete), next })
         });
         let owes_nothing =
             complete == self.admitted() && self.scheduler.exchange().sent_log.bytes() == 0;
@@ -133,9 +134,12 @@ impl Running {
             return Some(Next::Cancel(cause));
         }
         let is_stored = |epoch: Epoch| epoch <= self.scheduler.move_tasks.stored;
-        let is_idle =
-            self.scheduler.hash_history.complete() >= part.admitted && self.scheduler.can_queue();
-        if !is_idle || !part.needed_checkpoints().all(is_stored) {
+        let complete = self.scheduler.hash_history.complete();
+        let has_entered_phase = complete >= part.decided.unwrap_or(part.began.0);
+        if !has_entered_phase
+            || !self.scheduler.can_queue()
+            || !part.needed_checkpoints().all(is_stored)
+        {
             return None;
         }
         let is_done = match of.purger() {
@@ -149,7 +153,10 @@ impl Running {
                 part.has_sent_all && (is_short || part.catch_ups >= MAX_CATCH_UPS)
             }
         };
-        Some(if is_done { Next::Advance } else { Next::Step })
+        match is_done {
+            true => (complete >= part.admitted).then_some(Next::Advance),
+            false => Some(Next::Step),
+        }
     }
 
     /// Why a copy should not go on.

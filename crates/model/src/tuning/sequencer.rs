@@ -117,6 +117,8 @@ pub struct OrderingTuning {
     pub max_time_step: Duration,
     /// A move is cancelled if its copy takes no step for this long. Its first step waits for a checkpoint.
     pub move_timeout: Duration,
+    /// How many steps of one move may be ordered and unfinished. A step's way there and back takes about four epochs.
+    pub max_open_steps: usize,
     /// A change of the lanes is dropped if its pause lasts this long. It waits a fifth of that for third replicas.
     pub max_pause: Duration,
     /// The epoch leader stops cutting epochs while this many are not committed.
@@ -251,6 +253,7 @@ impl OrderingTuning {
             max_time_step: Duration::from_secs(1),
             move_timeout: base.report_interval * base.limit(600, 10) as u32,
             max_pause: base.report_interval * 100,
+            max_open_steps: 4,
             max_uncommitted_epochs: base.limit(16, 4) as u64,
             max_announced_epochs: base.limit(32, 4),
             epochs_per_turn: base.limit(16, 2),

@@ -22,8 +22,8 @@ const WISH_LIFETIME_REPORTS: u32 = 3;
 pub struct Conductor {
     /// The latest of each replica, and when they came.
     wishes: BTreeMap<(PartitionId, Zone), (Wishes, Time)>,
-    /// The epoch of each move's last step, if this leader ordered that, and since when it has waited.
-    stepped: BTreeMap<MoveId, (Epoch, Time)>,
+    /// The epochs of each move's last steps under this leader, newest first, and since when it has waited.
+    stepped: BTreeMap<MoveId, (Vec<Epoch>, Time)>,
     /// The version of a paused configuration, and when this leader first saw it.
     paused: Option<(u32, Time)>,
 }
@@ -74,7 +74,11 @@ impl Conductor {
 
     /// Takes note of an epoch that has just been cut.
     pub fn ordered(&mut self, record: &EpochRecord, context: &mut Context) {
-        self.stepped.extend(record.move_steps.iter().map(|&id| (id, (record.epoch, context.now))));
+        for id in &record.move_steps {
+            let (steps, since) = self.stepped.get_mut(id).expect("this leader has decided on it");
+            steps.rotate_right(1);
+            (steps[0], *since) = (record.epoch, context.now);
+        }
         if let Some(Config { moves, version, .. }) =
             record.config_change.as_ref().map(|it| &*it.config)
             && let Some((id, Cause::Lapsed)) = moves.last_cancelled
@@ -101,10 +105,13 @@ impl Conductor {
     }
 
     fn next(&mut self, active: &Move, context: &Context) -> Option<Next> {
-        let (last_step, since) = *self.stepped.entry(active.id).or_insert((Epoch(0), context.now));
+        let none =
+            || (vec![Epoch(0); context.tuning.sequencer.ordering.max_open_steps], context.now);
+        let &mut (ref steps, since) = self.stepped.entry(active.id).or_insert_with(none);
+        let awaited = [steps[0], steps[steps.len() - 1]];
         let [source, target] = [active.source, active.target].map(|partition| {
             let is_worker = active.workers().any(|it| it == partition);
-            self.agreed(active, partition, if is_worker { last_step } else { Epoch(0) })
+            self.agreed(active, partition, if is_worker { awaited } else { [Epoch(0); 2] })
         });
         match (active.phase, source, target) {
             (Phase::Cancelled, _, next) => next,
@@ -123,11 +130,22 @@ impl Conductor {
     }
 
     /// What a majority of a partition is ready for. One replica's memory is reason enough to cancel.
-    fn agreed(&self, active: &Move, partition: PartitionId, last_step: Epoch) -> Option<Next> {
+    ///
+    /// To advance, a replica must have finished the last step. To take another, the oldest that may be open.
+    fn agreed(
+        &self,
+        active: &Move,
+        partition: PartitionId,
+        [last_step, oldest]: [Epoch; 2],
+    ) -> Option<Next> {
         let heard = Zone::ALL.iter().filter_map(|&zone| self.wishes.get(&(partition, zone)));
         let wishes = heard.flat_map(|(wishes, _)| &wishes.moves).filter(|wish| {
-            (wish.id, wish.phase) == (active.id, active.phase)
-                && (wish.after >= last_step || matches!(wish.next, Next::Cancel(_)))
+            let awaited = match wish.next {
+                Next::Advance => last_step,
+                Next::Step => oldest,
+                Next::Cancel(_) => Epoch(0),
+            };
+            (wish.id, wish.phase) == (active.id, active.phase) && wish.after >= awaited
         });
         let nexts = Vec::from_iter(wishes.map(|wish| wish.next));
         let count = |next| nexts.iter().filter(|&&it| it == next).count();
