@@ -95,3 +95,35 @@ pub fn for_each_with_work(batch: &Batch, placement: &Placement, visit: impl FnMu
     });
     batch.local_homes.iter().copied().chain(named).for_each(visit);
 }
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{ConfigChange, LaneId, NodeId, Settings, Slot, Time, Topology, Zone};
+
+    use super::*;
+
+    /// Seeds seldom get here: a partition must count as absent while its replicas ask for steps.
+    #[test]
+    fn a_step_or_a_switch_ends_the_spells_of_its_moves_partitions() {
+        let (me, topology) =
+            (NodeId::Sequencer(LaneId(0), Zone(0)), Topology { partitions: 3, lanes: 1 });
+        let context = Context::new(me, topology, Settings::default(), 1, Time::default());
+        let (mut spells, mut config) = (Spells::new(&context), Config::first(topology).next());
+        let id = config.begin_move([Slot(0)].into_iter().collect(), PartitionId(1), 512);
+        let absent = Vec::from_iter(topology.all_partitions());
+        let plain = EpochRecord { absent, ..EpochRecord::genesis(topology, &Default::default()) };
+        let mut enter = |record: &EpochRecord, config: &Config| {
+            spells.enter(&plain, record, &[], config);
+            ([0, 1, 2].map(|it| spells.is_quiet(PartitionId(it))), spells.ended.len())
+        };
+        assert_eq!(enter(&plain, &config), ([true; 3], 0));
+        let step = EpochRecord { move_steps: vec![id], ..plain.clone() };
+        assert_eq!(enter(&step, &config), ([false, false, true], 3));
+
+        config = config.next();
+        config.advance_move(id);
+        let config_change = Some(ConfigChange { nonce: 0, config: config.clone().into() });
+        let switch = EpochRecord { config_change, ..plain.clone() };
+        assert_eq!(enter(&switch, &config), ([false, false, true], 3));
+    }
+}
