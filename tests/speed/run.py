@@ -8,7 +8,9 @@ import subprocess
 import sys
 import tempfile
 from dataclasses import dataclass
+from math import ceil
 from pathlib import Path
+from statistics import mean
 
 ROOT = Path(__file__).resolve().parents[2]
 # How the benchmark writes an infinite wait.
@@ -25,7 +27,7 @@ class Load:
     """For `cpu`, in CPU-seconds a million commits, and for a class's p99, in ms.
     `worst s` is the highest p99 of any class in any second, and `worst m` in any minute.
     For a replica: `busy %` in its worst minute, `disk GB` at its peak, and `serves s` after
-    a restart."""
+    a restart. For a resize: `resize s`, and `p99 rise`, the factor on the seconds' mean p99."""
     seconds: int = 30
 
 
@@ -48,6 +50,12 @@ LOADS = {
         "--players 1200000 --warmup 20 --rate 400000",
         {"worst m": 25},
         seconds=720,
+    ),
+    "resize": Load(
+        "--partitions 2 --lanes 4 --fault 5:resize:16,4",
+        "--players 400000 --warmup 8 --rate 16000 --drop-rate 60000",
+        {"worst s": 50, "resize s": 55, "hot slot stayed": 0, "other answers": 0},
+        seconds=60,
     ),
 }
 
@@ -87,6 +95,12 @@ def real_size(scale: float) -> dict[str, Load]:
             f"{cluster} --fault 1:kill:rep-0-2:{outage}", large, disk | serves, outage + recovery
         ),
         "empty": Load(f"{cluster} --fault 1:wipe:rep-0-2", many, disk | serves, recovery),
+        "split": Load(
+            "--partitions 1 --lanes 1 --fault 10:resize:2",
+            many,
+            {"resize s": 600 * scale, "p99 rise": 1.5},
+            10 + round(600 * scale),
+        ),
     }
 
 
@@ -113,6 +127,11 @@ def measure(load: Load, program: Path, more: list[str]) -> dict[str, float]:
     figures["worst m"] = max(minutes)
     figures |= report.get("usage", {})
     figures["serves s"] = max((it or NEVER for it in report["served_after_s"]), default=0)
+    if report.get("resized"):
+        start, took = int(report["faults"][0].split(":")[0]), figures["serves s"]
+        p99s = [float(it["p99_ms"]) for it in classes["trade"]["per_second"]]
+        rise = mean(p99s[start : start + ceil(took)]) / mean(p99s[:start])
+        figures |= report["resized"] | {"resize s": took, "p99 rise": rise}
     sent, failed = (sum(it[field] for it in classes.values()) for field in ("sent", "failed"))
     return figures | {"cpu": report["server_cpu_s_per_million"], "failed %": 100 * failed / sent}
 
