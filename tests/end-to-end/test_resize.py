@@ -48,3 +48,17 @@ def test_the_clients_follow_a_key_to_its_new_lane() -> None:
                 story.take({"send": put, "times": 20, "via_lane": lanes[key]})
             story.connect(cluster.endpoint, {})
             story.take({"send": put, "times": 20, "via_lane": lanes[key]})
+
+
+def test_the_clients_wait_out_a_change_of_the_lanes_and_use_the_new_ones() -> None:
+    commands = [built(client) for client in COMMANDS]
+    key = next(key for key, slot in SLOTS.items() if slot % 2 == 1)
+    with running("--partitions", "2", "--lanes", "1") as cluster, ExitStack() as stack:
+        stories = [stack.enter_context(closing(Story(cluster, it))) for it in commands]
+        for lanes in (2, 1):
+            resize_under_load(cluster, stories, "--lanes", str(lanes))
+            put = {"op": "update", "mutations": [["put", key, "0"]]}
+            for story in stories:
+                story.take({"send": put, "times": 20, "via_lane": 1 % lanes})
+            clear = {"op": "update", "mutations": [["put", key, "0"] for key in SLOTS]}
+            stories[0].take({"send": clear})
