@@ -6,7 +6,8 @@
 //! Leaders are known from statuses, and sooner from the answers of a sequencer that has handed over.
 //!
 //! A sequencer that owes answers and has sent nothing at all for a while is *quiet*, and is used
-//! only as a last resort until it speaks again.
+//! only as a last resort until it speaks again. One that has been answering steadily turns quiet sooner,
+//! once others have gone on answering for twice its longest recent silence.
 
 use std::time::Duration;
 
@@ -24,6 +25,11 @@ const BACKLOG_BYTES: usize = 4 << 20;
 /// another does. Otherwise the slowest machine would set the highest rate of the whole cluster.
 const DETOUR_REQUESTS: usize = 256;
 
+/// No sequencer turns quiet sooner. It is two of a cluster's usual ticks.
+const MIN_SILENCE: Duration = Duration::from_millis(10);
+/// A silence is forgotten gradually, over about this many messages.
+const SILENCE_MEMORY: u32 = 1024;
+
 pub(crate) struct Route {
     pub name: String,
     lane: u32,
@@ -37,7 +43,8 @@ pub(crate) struct Route {
     owed: usize,
     /// When it last answered, or began to owe.
     silent_since: Instant,
-    heard_at: Option<Instant>,
+    longest_silence: Duration,
+    pub heard_at: Option<Instant>,
 }
 
 impl Route {
@@ -53,6 +60,7 @@ impl Route {
             quiet: false,
             owed: 0,
             silent_since: Instant::now(),
+            longest_silence: 2 * MIN_SILENCE,
             heard_at: None,
         }
     }
@@ -101,14 +109,24 @@ impl Route {
         }
     }
 
-    pub fn heard(&mut self, answers: usize, now: Instant) {
+    /// `limit` is the silence after which any sequencer is quiet.
+    pub fn heard(&mut self, answers: usize, limit: Duration, now: Instant) {
+        let faded = self.longest_silence - self.longest_silence / SILENCE_MEMORY;
+        self.longest_silence = (now - self.silent_since).min(limit * 3 / 4).max(faded);
         self.owed = self.owed.saturating_sub(answers);
         (self.silent_since, self.heard_at, self.quiet) = (now, Some(now), false);
     }
 
     /// Returns true at the moment that the route turns quiet.
-    pub fn falls_quiet(&mut self, limit: Duration, now: Instant) -> bool {
-        let falls = !self.quiet && self.owed > 0 && now - self.silent_since >= limit;
+    pub fn falls_quiet(
+        &mut self,
+        limit: Duration,
+        any_heard_at: Option<Instant>,
+        now: Instant,
+    ) -> bool {
+        let unusual = (2 * self.longest_silence).max(MIN_SILENCE);
+        let is_alone = any_heard_at.is_some_and(|at| at - self.silent_since >= unusual);
+        let falls = !self.quiet && self.owed > 0 && (is_alone || now - self.silent_since >= limit);
         self.quiet |= falls;
         falls
     }
@@ -127,6 +145,14 @@ pub(crate) fn follow_leader(routes: &mut [Route], from: usize, zone: u32) {
     let lane = routes[from].lane;
     for route in routes.iter_mut().filter(|route| route.lane == lane) {
         route.leader = route.zone == zone;
+    }
+}
+
+/// The sequencer on route `from` leads. A quiet predecessor must get no requests when it wakes.
+pub(crate) fn depose_quiet(routes: &mut [Route], from: usize) {
+    let Route { lane, zone, .. } = routes[from];
+    for route in routes.iter_mut().filter(|it| it.lane == lane && it.zone != zone) {
+        route.leader &= !route.quiet;
     }
 }
 
@@ -157,6 +183,21 @@ fn best<R: Ord>(routes: &[Route], except: &[usize], rank: impl Fn(&Route) -> R) 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_steady_sequencer_turns_quiet_early_but_only_if_it_is_silent_alone() {
+        let ms = Duration::from_millis;
+        let falls = |last_gap, others_answer_for| {
+            let mut route = Route { owed: usize::MAX, ..Route::new(String::new(), 0, 0) };
+            let mut now = route.silent_since;
+            for gap in [5; 5000].into_iter().chain([last_gap]) {
+                now += ms(gap);
+                route.heard(1, ms(20), now);
+            }
+            route.falls_quiet(ms(20), Some(now + ms(others_answer_for)), now + ms(12))
+        };
+        assert_eq!([falls(5, 11), falls(5, 4), falls(8, 11)], [true, false, false]);
+    }
 
     #[test]
     fn a_request_leaves_its_home_lane_only_for_a_much_shorter_queue() {
