@@ -10,6 +10,8 @@ pub struct PullTuning {
     /// A sequencer's requests for parts of lane entries. Every partition that the sequencer feeds
     /// is stalled meanwhile, so these timers are the shortest.
     pub parts: PullTimers,
+    /// The same in a replay, when each reply is large, and its sender may be replaying too.
+    pub replayed_parts: PullTimers,
     /// A sequencer's requests for the epoch records that it missed.
     pub epochs: PullTimers,
     /// A replica's requests for loans and returns. Their sender may have to execute earlier
@@ -45,6 +47,11 @@ impl PullTuning {
             parts: PullTimers {
                 grace: round_trip * 4 / 5,
                 timeout: round_trip * 12 / 5,
+                max_timeout: round_trip * 48,
+            },
+            replayed_parts: PullTimers {
+                grace: round_trip * 4 / 5,
+                timeout: round_trip * 12 / 5 + report_interval / 2,
                 max_timeout: round_trip * 48,
             },
             epochs: PullTimers::every(round_trip * 4),

@@ -3,12 +3,15 @@
 //! Some may be of entries that were never committed. Following the hashes back from a cut picks out
 //! the right ones, whoever sent them. So missing parts can be pulled from any member of the lane,
 //! or from any member of its deputies, which matters when the whole lane is down.
+//!
+//! A *replay* needs many replies from each lane. It asks for the next as soon as it begins to use one. It
+//! turns first to this sequencer's own logs, and last to a leader, for whose turns all callers wait.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
-    Digest, Event, LaneId, NodeId, Pull,
-    log::{Cut, LaneEntry, Part},
+    Digest, Event, LaneId, NodeId, Pull, Time, Zone,
+    log::{Cut, EpochRecord, LaneEntry, Part},
     message::{Order, WantParts},
     store::EntryId,
 };
@@ -35,10 +38,11 @@ pub fn follow_back<T>(
     if link.0 <= from {
         return Ok(link.1);
     }
-    let absent = |&index: &u64| {
-        held.range((index, Digest::default())..).next().is_none_or(|(key, _)| key.0 > index)
-    };
-    Err((from + 1..link.0).find(absent).unwrap_or(link.0))
+    Err((from + 1..link.0).find(|&index| is_absent(held, index)).unwrap_or(link.0))
+}
+
+fn is_absent<T>(held: &Held<T>, index: u64) -> bool {
+    held.range((index, Digest::default())..).next().is_none_or(|(key, _)| key.0 > index)
 }
 
 pub struct Parts {
@@ -54,16 +58,22 @@ pub struct Parts {
     pulled_last: bool,
     /// Where the last parts came from, which is asked first: the lane, or one of its deputies.
     supplier: LaneId,
+    is_replay: bool,
+    asked_itself_at: Option<Time>,
 }
 
 impl Parts {
     pub fn new(lane: LaneId, reader: LaneId) -> Parts {
-        let held = BTreeMap::new();
-        Parts { lane, reader, held, done: 0, pull: None, pulled_last: false, supplier: lane }
+        let (held, done, pull, pulled_last, is_replay, asked_itself_at) = Default::default();
+        let supplier = lane;
+        Parts { lane, reader, held, done, pull, pulled_last, supplier, is_replay, asked_itself_at }
     }
 
     pub fn receive(&mut self, from: NodeId, parts: Vec<Part>) {
-        if let NodeId::Sequencer(supplier, _) = from {
+        let is_reply = parts.first().map(|it| it.id.index) == self.pull.map(|(_, first)| first);
+        if let NodeId::Sequencer(supplier, _) = from
+            && (is_reply || !self.is_replay)
+        {
             self.supplier = supplier;
         }
         for part in parts.into_iter().filter(|part| part.id.index > self.done) {
@@ -71,39 +81,82 @@ impl Parts {
         }
     }
 
+    /// Says whether the epoch that is being assembled is far behind the newest.
+    pub fn set_replay(&mut self, is_replay: bool, context: &Context) {
+        let begins = !std::mem::replace(&mut self.is_replay, is_replay) && is_replay;
+        if begins && self.holders(context).any(|it| it == context.lane) {
+            self.supplier = context.lane;
+        }
+    }
+
+    fn holders(&self, context: &Context) -> impl Iterator<Item = LaneId> + Clone + use<> {
+        [self.lane].into_iter().chain(context.topology.deputies_of(self.lane))
+    }
+
     /// Whether every part after `from` and up to `to` is here. If not, asks the members of the lane
-    /// and of its deputies in turn for those up to `newest`.
-    pub fn has_all(&mut self, from: EntryId, to: Cut, newest: u64, context: &mut Context) -> bool {
+    /// and of its deputies in turn for those that `head` covers.
+    pub fn has_all(
+        &mut self,
+        from: EntryId,
+        to: Cut,
+        head: &EpochRecord,
+        context: &mut Context,
+    ) -> bool {
         let lane = self.lane;
         match follow_back(&self.held, |part| part.previous, to.entry, from.index) {
-            Ok(hash) if hash == from.hash => return true,
-            Ok(_) => context.forked(format!("lane {lane} has replaced its entry {}", from.index)),
-            Err(first) => {
-                self.ask(WantParts { lane, reader: self.reader, first, last: newest }, to, context)
+            Ok(hash) if hash == from.hash => {
+                self.read_ahead(to, head, context);
+                return true;
             }
+            Ok(_) => context.forked(format!("lane {lane} has replaced its entry {}", from.index)),
+            Err(first) => self.ask(first, to, head, context),
         }
         false
     }
 
-    /// Sends a request for the missing parts, if one is due.
-    fn ask(&mut self, wanted: WantParts, cut: Cut, context: &mut Context) {
-        let (now, timers, lane) = (context.now, context.tuning.pull.parts, self.lane);
+    fn read_ahead(&mut self, used: Cut, head: &EpochRecord, context: &mut Context) {
+        if self.is_replay && self.pull.is_some_and(|(_, asked)| asked <= used.entry.index) {
+            let mut later = used.entry.index + 1..=head.cuts[self.lane.index()].entry.index;
+            match later.find(|&index| is_absent(&self.held, index)) {
+                Some(first) => self.ask(first, used, head, context),
+                None => self.pull = None,
+            }
+        }
+    }
+
+    /// Sends a request for the parts from `first` on, if one is due.
+    fn ask(&mut self, first: u64, cut: Cut, head: &EpochRecord, context: &mut Context) {
+        let (now, tuning, lane) = (context.now, &context.tuning.pull, self.lane);
+        // Its own replies come within the same poll, which must end so that other messages are read.
+        if self.asked_itself_at == Some(now) {
+            return context.wake_by(now + Duration::from_micros(1));
+        }
+        let timers = if self.is_replay { tuning.replayed_parts } else { tuning.parts };
+        let holders = self.holders(context);
         let fresh = if self.pulled_last { Pull::AT_ONCE } else { Pull::after_grace(now, &timers) };
-        let (pull, first_missing) = self.pull.get_or_insert((fresh, wanted.first));
-        if wanted.first > std::mem::replace(first_missing, wanted.first) {
+        let (pull, first_missing) = self.pull.get_or_insert((fresh, first));
+        if first > std::mem::replace(first_missing, first) {
             pull.progressed();
         }
         context.routes.await_from(lane, now, &context.tuning.path);
         if let Some(attempt) = pull.poll(now, &timers) {
-            // The source would have sent the parts unasked, so it comes last.
-            let source = context.routes.source(lane);
-            let zone = if cut.leader == source { cut.leader.plus(1) } else { cut.leader };
             // Each round goes to the next of the lane and its deputies.
-            let groups = [lane].into_iter().chain(context.topology.deputies_of(lane));
-            let last = groups.clone().position(|it| it == self.supplier).unwrap_or(0);
-            let round = (attempt / Pull::ROUND) as usize % groups.clone().count();
-            let group = groups.cycle().nth(last + round).expect("a cycle has no end");
-            context.send(NodeId::Sequencer(group, zone.plus(attempt)), Order::WantParts(wanted));
+            let last = holders.clone().position(|it| it == self.supplier).unwrap_or(0);
+            let round = (attempt / Pull::ROUND) as usize % holders.clone().count();
+            let group = holders.cycle().nth(last + round).expect("a cycle has no end");
+            let zone = if self.is_replay {
+                leader_last(group, head, context)[(attempt % Pull::ROUND) as usize]
+            } else {
+                // The source would have sent the parts unasked, so it comes last.
+                cut.leader.plus(u32::from(cut.leader == context.routes.source(lane)) + attempt)
+            };
+            let (to, last) = (NodeId::Sequencer(group, zone), head.cuts[lane.index()].entry.index);
+            let wanted = WantParts { lane, reader: self.reader, first, last };
+            if to == context.me {
+                self.asked_itself_at = Some(now);
+                pull.reschedule(now);
+            }
+            context.send(to, Order::WantParts(wanted));
             context.counters.count(Event::PartsPulled);
         }
         context.wake_by(pull.due());
@@ -122,7 +175,9 @@ impl Parts {
         if to.index > self.done {
             self.pulled_last = self.pull.is_some_and(|(pull, _)| pull.has_asked());
         }
+        let reading_ahead = self.pull.filter(|_| self.is_replay);
         self.skip_to(to.index);
+        self.pull = reading_ahead;
         entries
     }
 
@@ -132,4 +187,12 @@ impl Parts {
             stale.remove();
         }
     }
+}
+
+/// The zones of a lane's members, from this sequencer's own on. Its leader is last, unless that is this sequencer.
+fn leader_last(lane: LaneId, head: &EpochRecord, context: &Context) -> [Zone; 3] {
+    let (mut zones, leader) =
+        ([0, 1, 2].map(|steps| context.me.zone().plus(steps)), head.cuts[lane.index()].leader);
+    zones.sort_by_key(|&zone| zone == leader && NodeId::Sequencer(lane, zone) != context.me);
+    zones
 }
