@@ -234,8 +234,11 @@ fn a_large_write_whose_batch_is_lost_is_sent_again_by_a_sequencer_that_has_no_ot
     world.reserve(via, 60 * SECOND);
     world.run_for(SECOND);
     let txn = world.seal(update(puts(&tag(&world, 0, "guild"), 28)));
-    world.kill(leader, 60 * SECOND);
     let sent = world.submit(via, &txn, Wait::Outcome, 3 * SECOND);
+    // The leader keeps the gate, so it must live until the batch is on its way.
+    world.run_for(10 * MS);
+    assert!(world.sequencer_status(leader).unwrap().log_bytes < ROW_BYTES as u64);
+    world.kill(leader, 60 * SECOND);
     world.run_for(3 * SECOND);
     assert!(matches!(world.answer(sent), Some(Answer::Decided(_, Ok(_)))));
     assert!(world.sequencer_status(via).unwrap().counters.get(Event::Resubmitted) > 0);

@@ -27,6 +27,8 @@ pub struct StatusTuning {
     /// How long a lane must lack a leader before its deputy stands in. Standing in replays the log
     /// from the truncation point, which is not worth starting for a few lost broadcasts.
     pub stand_in_after: Duration,
+    /// The same for a lane whose leader is in touch, but stays behind.
+    pub overrule_leader_after: Duration,
     /// A sequencer with more epochs than this left to assemble reports that it is not serving.
     pub max_lag_epochs: u64,
 }
@@ -140,6 +142,8 @@ pub struct DispatchTuning {
     pub feed_bytes: usize,
     /// The slices that one replica may have been sent and not have admitted.
     pub window_bytes: usize,
+    /// How many slices a replica that is behind may gain in one turn of its dispatcher.
+    pub old_slices_per_turn: u64,
     /// A replica that has not admitted a slice after this long is paused, dead or swamped.
     pub unavailable_after: Duration,
     /// The subscription of a replica that has been silent for this long is dropped.
@@ -193,6 +197,7 @@ impl StatusTuning {
             health_check_interval: base.report_interval / 10,
             report_lifetime: base.report_interval * 3 / 2,
             stand_in_after: base.report_interval * 5,
+            overrule_leader_after: base.report_interval * 30,
             max_lag_epochs: 100,
         }
     }
@@ -268,6 +273,7 @@ impl DispatchTuning {
         DispatchTuning {
             feed_bytes: base.limit(128 << 10, 256),
             window_bytes: base.limit(4 << 20, 2048),
+            old_slices_per_turn: 16,
             unavailable_after: base.round_trip * 10,
             subscription_timeout: base.report_interval * 10,
             watermarks_interval: base.report_interval * 10,

@@ -123,9 +123,22 @@ impl Routes {
         }
     }
 
-    /// Whether the lane has long had no leader that could write its watermarks.
+    /// A member says that it leads. Its predecessor would otherwise keep its rank until its last word lapses.
+    pub fn hear_leader(&mut self, lane: LaneId, now: Time, tuning: &PathTuning) {
+        for member in &mut self.routes[lane.index()].members {
+            let led = member.standing.is_some_and(|(standing, _)| standing.leads);
+            member.is_silent |= led && now - member.heard_at >= tuning.silent_after;
+        }
+    }
+
+    /// Whether the lane has long had no leader that could write its watermarks. One that is in touch
+    /// gets longer. If it is behind because all are overloaded, a stand-in's replay would only add to that.
     pub fn is_unled(&self, lane: LaneId, now: Time, tuning: &StatusTuning) -> bool {
-        now - self.routes[lane.index()].led_at >= tuning.stand_in_after
+        let Route { members, led_at, .. } = &self.routes[lane.index()];
+        let mut standings = members.iter().filter_map(|it| it.standing);
+        let has_leader = standings.any(|(it, at)| it.leads && now - at < tuning.stand_in_after);
+        now - *led_at
+            >= if has_leader { tuning.overrule_leader_after } else { tuning.stand_in_after }
     }
 
     /// Renews a subscription. Returns whether it had lapsed, so that the subscriber has a gap.
@@ -235,6 +248,17 @@ mod tests {
 
         routes.hear(OTHER, Zone(2), deadline);
         assert_eq!(choose(&mut routes, deadline), [NodeId::Sequencer(OTHER, Zone(2))]);
+    }
+
+    #[test]
+    fn a_successor_outranks_a_silent_leader_at_once() {
+        let (mut routes, now) = (routes_in(Zone(2)), at(25_000));
+        let standing = Standing { is_feeding: true, leads: true, ..Default::default() };
+        routes.hear(OWN, Zone(2), now);
+        routes.hear_standing(OWN, Zone(2), standing, now);
+        routes.hear_leader(OWN, now, &tuning().path);
+        assert_eq!(routes.first(OWN, now, &tuning().sequencer.status), Zone(2));
+        assert_eq!(choose(&mut routes, now), [NodeId::Sequencer(OTHER, Zone(2))]);
     }
 
     #[test]

@@ -196,6 +196,9 @@ impl Sequencer {
                     broadcast.standing,
                     context.now,
                 );
+                if broadcast.standing.leads {
+                    context.routes.hear_leader(from_lane, context.now, &context.tuning.path);
+                }
                 self.has_new_standing = true;
                 for (known, &heard) in self.releasable.iter_mut().zip(&broadcast.releasable) {
                     *known = heard.max(*known);
