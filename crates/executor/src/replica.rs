@@ -124,6 +124,10 @@ impl Replica {
                 context.sibling_reports.hear(from, done, archived_after, now);
                 if let Phase::Running(running) = phase {
                     running.trim_archive(context);
+                    // A sibling that has just started should know before it replays.
+                    if !is_serving && !self.draining && running.impediment(now).is_none() {
+                        context.next_progress = now;
+                    }
                 }
             }
             (Phase::Transferring(transfer), Message::Sibling(message))

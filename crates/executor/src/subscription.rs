@@ -87,6 +87,17 @@ impl Subscription {
         self.lag(admitted, now).is_some_and(|lag| lag <= self.max_current_lag_epochs)
     }
 
+    /// Whether it is in touch, and not current.
+    pub fn is_behind(&self, admitted: Epoch, now: Time) -> bool {
+        self.lag(admitted, now).is_some_and(|lag| lag > self.max_current_lag_epochs)
+    }
+
+    /// The last epoch that was no longer current when this replica started.
+    pub fn replayed_through(&self) -> Option<Epoch> {
+        let first_head = self.goal.or(self.head.map(|(head, _)| head))?;
+        Some(first_head.back(self.max_current_lag_epochs))
+    }
+
     /// Whether `complete` is past everything that was ordered before this replica started.
     pub fn has_caught_up(&self, complete: Epoch) -> bool {
         self.goal.is_some_and(|goal| complete >= goal)

@@ -16,6 +16,8 @@ pub struct Traffic {
     pub frames: u64,
     /// The groups of writes that its logs' disk has begun.
     pub syncs: u64,
+    /// Of the row sets that it has sent unasked.
+    pub row_set_bytes: u64,
     /// The size of the largest message that carried a reconnaissance query.
     pub max_query_bytes: usize,
 }
@@ -30,6 +32,9 @@ impl World {
         let traffic = &mut self.machine_mut(node).traffic;
         traffic.frames += turn.iter().map(|(to, ..)| to).collect::<BTreeSet<_>>().len() as u64;
         for (_, message, bytes) in turn {
+            if let Message::RowSets(_) = message {
+                traffic.row_set_bytes += bytes.len() as u64;
+            }
             if let Message::Relay { body, .. } = message
                 && matches!(**body, Relayed::ReconQuery(_))
             {

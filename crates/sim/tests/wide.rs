@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use enum_map::EnumMap;
 use lockstep_model::{
-    Event, NodeId, PartitionId, Settings, Topology,
+    Event, LaneId, NodeId, Settings, Topology,
     txn::{Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
@@ -15,11 +15,11 @@ use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, World};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const TOPOLOGY: Topology = Topology { lanes: 5, partitions: 20 };
 const PLAYERS: u32 = 100_000;
 
 #[derive(Clone, Copy)]
 struct Load {
+    topology: Topology,
     trades_per_ms: u32,
     zipf: f64,
     crossing: f64,
@@ -38,18 +38,19 @@ struct Market {
     answered: Vec<(Micros, Option<Micros>)>,
 }
 
-fn home(player: usize) -> PartitionId {
-    TOPOLOGY.partition_of(player.to_string().as_bytes())
-}
-
 impl Market {
     fn open(distance_us: Micros, load: Load) -> Market {
-        let mut scenario = Scenario::calm(1, TOPOLOGY);
+        Market::open_with(distance_us, load, |_| {})
+    }
+
+    fn open_with(distance_us: Micros, load: Load, change: impl FnOnce(&mut Scenario)) -> Market {
+        let mut scenario = Scenario::calm(1, load.topology);
         scenario.kinds = EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
         (scenario.link_us, scenario.distance_us) = (400, distance_us);
         scenario.request_gap_us = 200 * MS;
         scenario.settings =
             Settings { epoch_interval: Duration::from_millis(10), ..Settings::default() };
+        change(&mut scenario);
         let mut world = World::new(scenario);
         world.demand_serving();
         // The timers need this long to measure the distance.
@@ -68,6 +69,8 @@ impl Market {
     }
 
     fn trade(&mut self) {
+        let topology = self.load.topology;
+        let home = |player: usize| topology.partition_of(player.to_string().as_bytes());
         let (seller, crosses) = (self.player(), self.random.f64() < self.load.crossing);
         let buyer = std::iter::repeat_with(|| self.player())
             .find(|&buyer| buyer != seller && (home(buyer) != home(seller)) == crosses);
@@ -76,8 +79,8 @@ impl Market {
         let op = Op::Update { checks: Vec::new(), mutations };
         let id = Some(format!("{{{seller}}}{}", self.random.u64(..)).into());
         let txn = self.world.seal(Draft { id, accesses: Vec::new(), op });
-        let leader = self.world.lane_leader(TOPOLOGY.dispatcher_of(home(seller)));
-        let anyone = self.random.choice(Vec::from_iter(TOPOLOGY.sequencers())).unwrap();
+        let leader = self.world.lane_leader(topology.dispatcher_of(home(seller)));
+        let anyone = self.random.choice(Vec::from_iter(topology.sequencers())).unwrap();
         let via: NodeId = leader.filter(|_| !self.load.ignores_placement).unwrap_or(anyone);
         let submission_id = self.world.submit(via, &txn, Wait::Outcome, 5 * SECOND);
         self.open.push((submission_id, self.world.now()));
@@ -98,6 +101,15 @@ impl Market {
         }
     }
 
+    /// Returns once every node has restarted.
+    fn cut_the_power(&mut self) {
+        self.load.topology.nodes().for_each(|node| self.world.crash(node, 3 * SECOND));
+        self.load.topology.nodes().for_each(|node| self.world.reboot(node));
+        // Their connections are gone, and no new one can be made until the restart.
+        self.open.clear();
+        self.world.run_for(3 * SECOND + MS);
+    }
+
     /// The 99th percentile of the waits of the trades that are sent in the next `span_us`, all of
     /// which must commit while the load goes on.
     fn p99_us(&mut self, span_us: Micros) -> Micros {
@@ -114,7 +126,13 @@ impl Market {
     }
 }
 
-const EVEN: Load = Load { trades_per_ms: 2, zipf: 0.0, crossing: 0.15, ignores_placement: false };
+const EVEN: Load = Load {
+    topology: Topology { lanes: 5, partitions: 20 },
+    trades_per_ms: 2,
+    zipf: 0.0,
+    crossing: 0.15,
+    ignores_placement: false,
+};
 
 #[test]
 fn busy_players_trade_at_home_and_their_crossings_build_no_queue() {
@@ -136,11 +154,7 @@ fn after_a_power_cut_of_everything_service_is_normal_again_while_the_load_goes_o
         let mut market = Market::open(MS, load);
         market.run(2 * SECOND);
         let normal_us = market.p99_us(SECOND);
-        TOPOLOGY.nodes().for_each(|node| market.world.crash(node, 3 * SECOND));
-        TOPOLOGY.nodes().for_each(|node| market.world.reboot(node));
-        // Their connections are gone, and no new one can be made until the restart.
-        market.open.clear();
-        market.world.run_for(3 * SECOND + MS);
+        market.cut_the_power();
         market.run(1500 * MS);
         assert!(market.p99_us(SECOND) < normal_us * 3 / 2);
         assert_eq!(market.world.tally().counters.get(Event::StoodIn), 0);
@@ -164,4 +178,26 @@ fn leaders_that_replay_a_long_log_do_not_stand_in_for_each_other() {
     world.run_for(SECOND + MS);
     world.demand_serving();
     assert_eq!(stood_in(&world), before);
+}
+
+/// As on a machine of a fleet, a sequencer goes down together with the replicas that it feeds.
+#[test]
+fn a_machine_that_restarts_catches_up_without_sending_its_old_row_sets_again() {
+    let (load, lane) = (Load { crossing: 0.9, ..EVEN }, LaneId(1));
+    let mut market = Market::open(MS, load);
+    let normal_us = market.p99_us(SECOND);
+    let zone = market.world.lane_leader(lane).unwrap().zone();
+    let replicas = |zone| load.topology.fed_by(lane).map(move |it| NodeId::Replica(it, zone));
+    for node in replicas(zone).chain([NodeId::Sequencer(lane, zone)]) {
+        market.world.crash(node, 3 * SECOND);
+    }
+    market.run(3 * SECOND - MS);
+    market.open.clear();
+    market.world.take_traffic();
+    assert!(market.p99_us(SECOND) < normal_us * 3 / 2);
+    assert!(replicas(zone).all(|it| market.world.replica_status(it).unwrap().serving));
+    let traffic = market.world.take_traffic();
+    let [own, siblings] = [zone, zone.plus(1)]
+        .map(|it| replicas(it).map(|it| traffic[&it].row_set_bytes).sum::<u64>());
+    assert!(own < siblings * 3 / 2, "{own} bytes of row sets, against {siblings}");
 }

@@ -25,7 +25,7 @@ mod holding;
 mod requests;
 mod room;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 pub use holding::Holding;
 use indexmap::IndexMap;
@@ -62,6 +62,9 @@ pub struct Inbox {
     /// Of each pool.
     max_bytes: usize,
     pub timers: PullTimers,
+    /// Probes are paced by a token bucket. Each takes this long to pay for, and all are paid for by then.
+    pub probe_cost: Duration,
+    probes_paid_at: Time,
     awaited: Map<Awaited>,
     here: Map<Box<Holding>>,
     #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
@@ -451,12 +454,31 @@ fn bytes_of(row_set: &RowSet) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use lockstep_model::{NodeId, Zone, message::Want, slice::LoanNumber, tuning::ExecutorTuning};
 
     use super::*;
     use crate::{context::default_tuning, exchange::SentLog};
+
+    #[test]
+    fn each_sender_gets_one_probe_and_many_senders_are_probed_less_often() {
+        let rounds_in_a_second = |senders: u16| {
+            let mut inbox =
+                Inbox::restore(Vec::new(), 1 << 20, PullTimers::every(Duration::from_millis(10)));
+            inbox.probe_cost = Duration::from_millis(1);
+            let is_round = |&epoch: &u64| {
+                let now = Time { micros: epoch * 10_000 };
+                for from in 0..senders {
+                    let id = LoanId { epoch: Epoch(epoch), loan: LoanNumber(from.into()) };
+                    inbox.expect(id, PartitionId(from), now, true);
+                }
+                let probes = inbox.take_overdue(Epoch(1), now, &default_tuning(), |_| Needs::new());
+                assert!([0, senders.into()].contains(&probes.len()));
+                !probes.is_empty()
+            };
+            (1..=100).filter(is_round).count()
+        };
+        assert_eq!([5, 200].map(rounds_in_a_second), [100, 6]);
+    }
 
     #[test]
     fn fragments_are_joined_once_each_in_order_and_never_from_replicas_that_disagree() {

@@ -1,7 +1,8 @@
 //! The reply to a request for row sets.
 //!
 //! A probe gets a few small row sets, and only an offer of the others. So it is cheap to repeat,
-//! and the receiver decides how many bytes are on their way: see `inbox/requests.rs`.
+//! and the receiver decides how many bytes are on their way: see `inbox/requests.rs`. A trade's row set
+//! costs less to send than to offer and be asked for, so a probe gets all of those.
 
 use bytes::Bytes;
 use lockstep_model::{
@@ -13,6 +14,7 @@ use lockstep_model::{
 pub struct Reply {
     want: Want,
     max_bytes: usize,
+    max_unoffered_bytes: usize,
     fragment_bytes: usize,
     row_sets: Vec<u8>,
     rest: Resent,
@@ -26,13 +28,14 @@ impl Reply {
         };
         let (fragment_bytes, row_sets, rest) =
             (tuning.max_fragment_bytes, Vec::new(), Resent::default());
-        Reply { want, max_bytes, fragment_bytes, row_sets, rest }
+        let max_unoffered_bytes = tuning.max_unoffered_bytes;
+        Reply { want, max_bytes, max_unoffered_bytes, fragment_bytes, row_sets, rest }
     }
 
     /// Adds a row set that travels whole.
     pub fn add(&mut self, id: LoanId, row_set: &[u8]) {
-        if let Some(left) = self.max_bytes.checked_sub(row_set.len()) {
-            self.max_bytes = left;
+        if row_set.len() <= self.max_bytes.max(self.max_unoffered_bytes) {
+            self.max_bytes = self.max_bytes.saturating_sub(row_set.len());
             id.append_to(&mut self.row_sets, row_set);
         } else {
             self.rest.offers.push(Offered { id, bytes: row_set.len() as u64, fingerprint: None });

@@ -130,6 +130,11 @@ impl Running {
         match (body, from) {
             (Relayed::RowSets(mut reply), _) => {
                 let gone = reply.gone.take();
+                if let NodeId::Replica(partition, zone) = from
+                    && !reply.row_sets.is_empty()
+                {
+                    self.suppliers.insert(partition, zone);
+                }
                 context.counters.add(Event::RowSetFragments, usize::from(reply.fragment.is_some()));
                 context.counters.add(Event::ArchiveReplayed, usize::from(is_sibling));
                 self.scheduler.receive_reply(reply, (from, via), context.now);

@@ -16,12 +16,16 @@ mod messages;
 mod pace;
 mod pileup;
 mod readers;
+mod replay;
 mod snapshots;
 mod timers;
 mod trailing;
 mod wishes;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use lockstep_model::{
     Epoch, Event, NodeId, PartitionId, Pull, Time, Zone,
@@ -38,6 +42,7 @@ use pace::PaceMeter;
 use pileup::Pileup;
 pub use readers::MAX_RUNNING_READS;
 use readers::Readers;
+use replay::ReplayWindow;
 pub use snapshots::MAX_RUNNING_PAGES;
 use snapshots::Snapshots;
 use trailing::ArchivedSlices;
@@ -82,6 +87,11 @@ pub struct Running {
     disk_overdraft: u64,
     has_starved_ready: bool,
     pileup: Pileup,
+    replay_window: ReplayWindow,
+    /// In a replay: which replica of each partition last supplied row sets. Its siblings may be replaying too.
+    suppliers: BTreeMap<PartitionId, Zone>,
+    /// The last epoch that was complete when row sets were last sent.
+    sent_through: Epoch,
     checkpointing: bool,
     next_checkpoint: Time,
     /// Set from a request for a checkpoint until that one has been started.
@@ -151,6 +161,9 @@ impl Running {
             disk_overdraft,
             has_starved_ready: false,
             pileup: Pileup::default(),
+            replay_window: ReplayWindow::default(),
+            suppliers: BTreeMap::new(),
+            sent_through: Epoch(0),
             checkpointing: false,
             next_checkpoint: now + first_checkpoint,
             checkpoint_wanted: false,
@@ -331,6 +344,7 @@ impl Running {
     /// Nor if the last turn's new tasks took all its time, since long ones could do so for ever.
     fn execute(&mut self, context: &mut Context) -> Result<(), Fault> {
         let Context { now, runtime, counters, tuning, settings, .. } = context;
+        let window = (tuning.executor.replay_window_tasks, tuning.pull.row_sets.timeout);
         let tuning = &tuning.executor;
         let replaying = !self.subscription.is_current(self.admitted(), *now);
         let turn = &mut Turn { now: *now, replaying, runtime: &mut **runtime, counters };
@@ -340,6 +354,10 @@ impl Running {
         }
         let (mut admitted, could_run) = (0, self.scheduler.can_run());
         let mut is_holding = false;
+        if !replaying {
+            self.replay_window.open(self.scheduler.unfinished());
+            self.suppliers.clear();
+        }
         while admitted < tuning.max_admitted_per_turn
             && self.scheduler.can_queue()
             && self.scheduler.can_run()
@@ -371,6 +389,9 @@ impl Running {
                     *now + settings.epoch_interval,
                 );
                 admitted += count;
+            } else if replaying && self.window_holds(window, *now) {
+                is_holding = true;
+                break;
             } else if !self.snapshots.is_pausing()
                 && let Some(feed) = self.subscription.pop()
             {
@@ -396,12 +417,24 @@ impl Running {
         };
         self.has_starved_ready = could_run && !self.scheduler.can_run();
         self.scheduler.run_ready(max, has_more, turn);
+        if is_holding && self.replay_window.held_until().is_some() {
+            is_holding = self.window_holds(window, *now);
+        }
         if self.scheduler.has_ready() || (has_more && !is_holding && self.scheduler.can_queue()) {
             context.wake_by(context.now);
         } else if is_holding {
-            context.wake_by(self.pileup.idles_until().unwrap_or(context.now));
+            context.wake_by(self.idles_until().unwrap_or(context.now));
         }
         Ok(())
+    }
+
+    fn idles_until(&self) -> Option<Time> {
+        self.replay_window.held_until().or(self.pileup.idles_until())
+    }
+
+    fn window_holds(&mut self, window: (usize, Duration), now: Time) -> bool {
+        let is_working = self.scheduler.has_short_ready() || self.scheduler.is_loading();
+        self.replay_window.holds(self.scheduler.unfinished(), is_working, window, now)
     }
 
     fn run_recon_queries(&mut self, context: &mut Context) {
@@ -458,15 +491,25 @@ impl Running {
         let work_left = (!self.has_unadmitted()).then(|| turns_work + self.scheduler.task_work());
         let pace = self.pace_meter.pace(age, work_left, pressure, now);
         let pace = (context.partition, pace);
-        let has_more = self.scheduler.has_ready()
-            || (self.has_unadmitted() && self.pileup.idles_until().is_none());
+        let has_more =
+            self.scheduler.has_ready() || (self.has_unadmitted() && self.idles_until().is_none());
         self.pace_meter.end_turn(outgoing.work, has_more, now);
         // A mute replica drops its results. Its siblings send the same ones, if they are right.
-        if self.audit.is_mute(context.now) {
+        // One that replays beside a serving sibling would only repeat what that has long since sent.
+        let is_spare = context.sibling_reports.has_one_serving(now, &context.tuning.executor);
+        if self.audit.is_mute(now)
+            || (is_spare && self.subscription.is_behind(self.admitted(), now))
+        {
             return;
         }
+        let complete =
+            std::mem::replace(&mut self.sent_through, self.scheduler.hash_history.complete());
+        let old = self.subscription.replayed_through().filter(|&it| is_spare && complete < it);
         let dispatcher = self.subscription.dispatcher();
-        for (leg, runs) in [(Leg::Loans, outgoing.loans), (Leg::Returns, outgoing.returns)] {
+        for (leg, mut runs) in [(Leg::Loans, outgoing.loans), (Leg::Returns, outgoing.returns)] {
+            if let Some(old) = old {
+                runs.retain(|_, run| replay::keep_after(old, run));
+            }
             if !runs.is_empty() {
                 let runs = runs.iter().map(|(&to, run)| RowSetRun { to, encoded: Raw(run) });
                 self.mirrors.send(RowSets::of(leg, runs), dispatcher, context);
@@ -480,18 +523,19 @@ impl Running {
         }
     }
 
-    /// Asks for late row sets at each watch interval. But no row set comes unasked in a replay, or
-    /// once the inbox has dropped it for lack of room. The replica then asks whenever it completes
+    /// Asks for late row sets at each watch interval, and for a replay's when its window fills. No row set comes
+    /// unasked once the inbox has dropped it for lack of room. The replica then asks whenever it completes
     /// an epoch or a task can book room, since at one step an interval it could be slower than the
     /// cluster for ever.
     fn ask_for_row_sets(&mut self, context: &mut Context) {
         let (now, oldest_open) = (context.now, self.scheduler.hash_history.complete().next());
         let inbox = &self.scheduler.exchange().inbox;
-        let is_fetching =
-            inbox.has_deferred() || !self.subscription.is_current(self.admitted(), now);
+        let is_replaying = !self.subscription.is_current(self.admitted(), now);
+        let is_fetching = inbox.has_deferred() || (is_replaying && !self.scheduler.can_queue());
         let is_starved = !self.scheduler.has_ready()
             && (inbox.has_news() || (is_fetching && oldest_open > self.oldest_open_when_asked));
-        if now < self.next_watch && !is_starved && !inbox.may_request() {
+        let has_filled = self.replay_window.take_filled();
+        if now < self.next_watch && !is_starved && !has_filled && !inbox.may_request() {
             return;
         }
         self.oldest_open_when_asked = oldest_open;
@@ -521,7 +565,7 @@ impl Running {
         match is_dropped.then(|| self.archivist(id.epoch, attempt, context)).flatten() {
             Some(sibling) => (sibling, sibling.zone()),
             None => (
-                NodeId::Replica(from, home.plus(attempt)),
+                NodeId::Replica(from, self.suppliers.get(&from).unwrap_or(&home).plus(attempt)),
                 home.plus(attempt + attempt / Pull::ROUND),
             ),
         }

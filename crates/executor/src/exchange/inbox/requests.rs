@@ -12,6 +12,10 @@
 //!
 //! A request is never repeated. If nothing comes of it, probing starts again.
 //!
+//! After a power cut, every replica probes every partition, through sequencers that it shares with many others.
+//! If those fell behind, all probes would time out and be sent again. So a sender gets one probe for all that is
+//! due, and the more senders have been probed, the longer the next probes wait.
+//!
 //! Invariant: the open requests, of all senders together, are for at most `max_requested_bytes`.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -187,6 +191,9 @@ impl Inbox {
         } else if now - self.oldest_open.1 > self.timers.max_timeout {
             self.came_late.clear();
         }
+        if self.probes_paid_at > now + self.timers.timeout {
+            return;
+        }
         let may_be_lost = |id: &LoanId, awaited: &Awaited| {
             id.epoch <= oldest_open
                 || awaited.offer.is_some()
@@ -197,9 +204,14 @@ impl Inbox {
         let mut overdue: Vec<_> =
             self.awaited.iter_mut().filter(|(id, it)| is_due(it) && may_be_lost(id, it)).collect();
         overdue.sort_unstable_by_key(|(id, _)| **id);
+        // The oldest row set chooses the route.
+        let mut attempts = BTreeMap::new();
         for (&id, awaited) in overdue.into_iter().take(MAX_WANTED_AT_ONCE) {
             let attempt = awaited.pull.poll(now, &self.timers).expect("it is overdue");
+            let attempt = *attempts.entry(awaited.from).or_insert(attempt);
             wanted.entry(Ask::Probe(awaited.from, attempt)).or_default().push(id);
         }
+        self.probes_paid_at =
+            self.probes_paid_at.max(now) + self.probe_cost * attempts.len() as u32;
     }
 }
