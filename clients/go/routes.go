@@ -25,7 +25,7 @@ import (
 
 const (
 	// A sequencer is quiet after twice the usual wait, within these bounds.
-	quietMin = 30 * time.Millisecond
+	quietMin = 20 * time.Millisecond
 	quietMax = time.Second
 
 	statusInterval = 500 * time.Millisecond

@@ -22,7 +22,7 @@ import { Outbox } from "./outbox.js";
 import { homePartition } from "./placement.js";
 
 // A sequencer is quiet after twice the usual wait, within these bounds.
-export const QUIET_MIN_MS = 30;
+export const QUIET_MIN_MS = 20;
 const QUIET_MAX_MS = 1000;
 const STATUS_INTERVAL_MS = 500;
 const POLL = { timeoutMs: 2000, inBackground: true };

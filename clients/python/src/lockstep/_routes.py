@@ -27,7 +27,7 @@ from ._throttle import CallClass, Throttles
 from .v1 import lockstep_pb2 as pb
 
 # A sequencer is quiet after twice the usual wait, within these bounds.
-QUIET_MIN_S = 0.03
+QUIET_MIN_S = 0.02
 QUIET_MAX_S = 1.0
 # More would only lengthen the turns of the event loop. The rest wait, at no cost, for room.
 MAX_IN_FLIGHT = 512
