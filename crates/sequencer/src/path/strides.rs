@@ -22,6 +22,7 @@ const MAX_LIGHT_TXNS: u64 = 1024;
 #[derive(Default)]
 pub struct Strides {
     disturbed_at: Time,
+    interrupted_at: Time,
     /// Whether the epoch leader has just begun the next stride.
     has_begun: bool,
     /// In a stride: the last epoch that may be assembled.
@@ -49,6 +50,11 @@ impl Strides {
         self.disturbed_at = now;
     }
 
+    /// A late replica has usually caught up a moment later, so strides soon go on.
+    pub fn interrupt(&mut self, now: Time) {
+        self.interrupted_at = now;
+    }
+
     pub fn note_load(&mut self, txns: u64, partitions: u64, now: Time) {
         if txns > MAX_LIGHT_TXNS.min(MAX_LIGHT_TXNS_PER_PARTITION * partitions) {
             self.disturb(now);
@@ -57,6 +63,7 @@ impl Strides {
 
     pub fn is_calm(&self, now: Time, tuning: &PathTuning) -> bool {
         now - self.disturbed_at >= tuning.calm_after
+            && now - self.interrupted_at >= tuning.quiet_after
     }
 
     pub fn holds(&self, epoch: Epoch) -> bool {
