@@ -1,15 +1,17 @@
-//! Refuses the excess of a [`Flood`] before it is decoded.
+//! Refuses the excess of a [`Flood`] as soon as it is read.
 //!
-//! After each turn, the core's thread publishes the floods at its gates and in its [queues](crate::queue), and the room that each has. A call is recognised as
-//! part of a flood by a look at its bytes, which allocates nothing. It takes one place from each flood that
-//! it belongs to, and is refused if one of them has none left. The refusal is the one that the gateway
-//! gave, and is encoded only once.
+//! After each turn, the core's thread publishes the floods at its gates and in its [queues](crate::queue), and the room that each has.
+//! A request takes one place from each flood that it belongs to, and is refused if one of them has none left. A small gRPC call is not even
+//! decoded then: a look at its bytes, which allocates nothing, tells its floods. Each refusal is encoded only once.
 //!
 //! Threads may race for the last places. That is harmless, since the gateway judges every request that passes.
 
-use std::sync::{
-    Arc, Mutex,
-    atomic::{AtomicI64, AtomicU64, Ordering::Relaxed},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicI64, AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use lockstep_api as api;
@@ -21,7 +23,7 @@ use lockstep_sequencer::{Answer, Flood, FloodRoom, Submission};
 use prost::Message;
 use smallvec::SmallVec;
 
-use crate::{Vitals, convert, wire_call};
+use crate::{Vitals, convert, frontend::Route, wire_call};
 
 /// A longer call may be heavy, and so belong to another flow.
 const MAX_CALL_BYTES: usize = 1024;
@@ -32,6 +34,8 @@ pub struct Floods {
     current: Mutex<Option<Arc<FloodList>>>,
     /// Since the process started.
     pub(crate) refusals: AtomicU64,
+    /// The refusals by code, since the core last counted them. A thread may still use a list that has been replaced.
+    uncounted: Mutex<BTreeMap<&'static str, Arc<AtomicU64>>>,
 }
 
 pub(crate) struct FloodList {
@@ -44,8 +48,7 @@ struct Entry {
     /// Requests that may be repeats take it below zero, by up to `room_for_recalls`.
     room: AtomicI64,
     room_for_recalls: AtomicI64,
-    /// Since the core last counted them.
-    refusals: AtomicU64,
+    refusals: Arc<AtomicU64>,
     /// Without `slow_down`, and with it.
     answers: [EarlyRefusal; 2],
 }
@@ -74,9 +77,17 @@ impl Floods {
                 list.entries.iter().zip(floods).for_each(|(it, (_, room))| it.set_room(room))
             }
             _ => {
+                let mut refusals = self.uncounted.lock().unwrap();
+                let entry = |(flood, room): (&Flood, _)| {
+                    Entry::new(
+                        flood,
+                        room,
+                        refusals.entry(flood.refusal.code()).or_default().clone(),
+                    )
+                };
                 let list = FloodList {
                     placement: placement.clone(),
-                    entries: floods.map(Entry::new).collect(),
+                    entries: floods.map(entry).collect(),
                 };
                 *self.current.lock().unwrap() = (!list.entries.is_empty()).then(|| list.into());
             }
@@ -86,10 +97,10 @@ impl Floods {
     /// Adds the latest refusals to the node's totals, and gives their number.
     pub fn count_refusals(&self, vitals: &mut Vitals) -> u64 {
         let mut total = 0;
-        for entry in self.current().iter().flat_map(|list| &list.entries) {
-            let count = entry.refusals.swap(0, Relaxed);
+        for (code, refusals) in self.uncounted.lock().unwrap().iter() {
+            let count = refusals.swap(0, Relaxed);
             total += count;
-            vitals.refused_early(entry.flood.refusal.code(), count);
+            vitals.refused_early(code, count);
         }
         self.refusals.fetch_add(total, Relaxed);
         total
@@ -101,7 +112,7 @@ impl Floods {
 }
 
 impl Entry {
-    fn new((flood, room): (&Flood, FloodRoom)) -> Entry {
+    fn new(flood: &Flood, room: FloodRoom, refusals: Arc<AtomicU64>) -> Entry {
         let answers = [false, true].map(|slow_down| {
             let answer =
                 api::Answer { slow_down, ..convert::answer(Answer::Refused(flood.refusal)) };
@@ -111,7 +122,7 @@ impl Entry {
             flood: flood.clone(),
             room: 0.into(),
             room_for_recalls: 0.into(),
-            refusals: 0.into(),
+            refusals,
             answers,
         };
         entry.set_room(room);
@@ -157,31 +168,51 @@ impl FloodList {
             let kind = DatedId::parse(head.id).map_or(IdKind::Chosen, |it| IdKind::Dated(it.date));
             !head.id.is_empty() && Flood::may_be_repeat(kind, log_time)
         };
-        let is_full = |it: &&Entry| match it.room.load(Relaxed) {
-            1.. => false,
-            room => room + it.room_for_recalls.load(Relaxed) <= 0 || !may_be_repeat(),
-        };
-        let Some(Entry { flood, refusals, answers, .. }) = floods.clone().find(is_full) else {
-            floods.for_each(|it| _ = it.room.fetch_sub(1, Relaxed));
-            return None;
-        };
-        refusals.fetch_add(1, Relaxed);
+        let Entry { flood, answers, .. } = first_to_refuse(floods, may_be_repeat)?;
         // A client can tell its calls apart only by their procedure and the tag of their id.
         let is_at_home = |it| Some(it) == home && explicit_tag(head.id).is_some();
         let slow_down = flood.keys.is_empty() && flood.partition().is_none_or(is_at_home);
         Some((head.sequence, &answers[usize::from(slow_down)]))
     }
+
+    /// Takes a place for a decoded request in each of its floods, or gives its refusal.
+    #[inline]
+    pub fn take_room(&self, route: &Route, log_time: LogTime) -> Option<&EarlyRefusal> {
+        let Route::Submit(submission) = route else { return None };
+        let floods = self.entries.iter().filter(|it| submission.is_in(&it.flood));
+        let may_be_repeat =
+            || submission.id_kind().is_some_and(|it| Flood::may_be_repeat(it, log_time));
+        let Some(full) = first_to_refuse(floods.clone(), may_be_repeat) else {
+            floods.for_each(|it| _ = it.room.fetch_sub(1, Relaxed));
+            return None;
+        };
+        Some(&full.answers[0])
+    }
+}
+
+/// The first of a request's floods that has no room for it. The refusal is counted.
+#[inline]
+fn first_to_refuse<'a>(
+    mut floods: impl Iterator<Item = &'a Entry>,
+    may_be_repeat: impl Fn() -> bool,
+) -> Option<&'a Entry> {
+    let full = floods.find(|it| match it.room.load(Relaxed) {
+        1.. => false,
+        room => room + it.room_for_recalls.load(Relaxed) <= 0 || !may_be_repeat(),
+    })?;
+    full.refusals.fetch_add(1, Relaxed);
+    Some(full)
 }
 
 #[cfg(test)]
 mod tests {
     use futures::{FutureExt, StreamExt, stream};
     use lockstep_model::{Topology, message::GateId};
-    use lockstep_platform::reactor::Reactor;
+    use lockstep_platform::{ClusterFile, reactor::Reactor};
     use lockstep_sequencer::Refusal;
 
     use super::*;
-    use crate::{Client, Command, pipeline::Pipeline, tests::frontend};
+    use crate::{Client, Command, pipeline::Pipeline, tests::frontend_in};
 
     const TOPOLOGY: Topology = Topology { partitions: 2, lanes: 1 };
     const GATE: GateId = GateId::Partition(PartitionId(0));
@@ -208,7 +239,7 @@ mod tests {
             Submission::kind_of_call(b"shop", b"trade"),
             Refusal::OverShare { gate: GATE, retry_after_ms: 70 },
         );
-        Flood { tenant, kind, gate: GATE, keys: SmallVec::new(), refusal }
+        Flood { tenant, kind, gate: GATE, keys: SmallVec::new(), is_ordinary: true, refusal }
     }
 
     /// Sends the requests on a pipeline. Gives each refusal's sequence, code and `slow_down`.
@@ -217,7 +248,8 @@ mod tests {
         [in_line, for_recalls]: [u64; 2],
         mut requests: Vec<api::Request>,
     ) -> Vec<(u64, String, bool)> {
-        let frontend = Arc::new(frontend("seq-0-0", &Reactor::new().unwrap()));
+        let cluster = ClusterFile::local(TOPOLOGY, 7000).unwrap();
+        let frontend = Arc::new(frontend_in(cluster, "seq-0-0", &Reactor::new().unwrap()));
         frontend
             .commands
             .floods

@@ -1,10 +1,10 @@
 //! Finds the floods in a tenant's [queue](crate::queue), when the core itself is what cannot keep up.
 //!
-//! No gate is full then. The API's threads would go on decoding requests that can only become overdue, and
+//! No gate is full then. The API's threads would go on decoding requests that can only wait, and
 //! take from the core the processor time that it needs to catch up. So once a queue holds more than
 //! the core can take in [`MAX_WAIT`], each large class of its requests becomes a [`Flood`]. A class is
 //! a procedure's calls, or those among them that write one busy key. It may fill its [`quota`] of the queue,
-//! so a smaller class beside a flood always has room.
+//! so a smaller class beside a flood always has room. Only if the small classes alone fill the queue are they floods too.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -12,13 +12,16 @@ use std::{
 };
 
 use lockstep_model::{HashMap, Tenant, message::GateId, quota};
-use lockstep_sequencer::{Flood, FloodRoom, Submission};
+use lockstep_sequencer::{Flood, FloodRoom, Refusal, Submission};
 
-use crate::{
-    Command,
-    queue::{JUDGED_KEYS, MAX_WAIT, REFUSAL},
-};
+use crate::Command;
 
+/// As much as a flow may have waiting at a gate.
+pub(crate) const MAX_WAIT: Duration = Duration::from_millis(100);
+const REFUSAL: Refusal =
+    Refusal::OverShare { gate: GateId::Sequencer, retry_after_ms: MAX_WAIT.as_millis() as u16 };
+/// A sample is judged by this many of the keys that it writes.
+const JUDGED_KEYS: usize = 8;
 /// The core's pace is the median of at least so many turns, so that a stall does not count.
 const MIN_TURNS: usize = 3;
 const REMEMBERED_TURNS: usize = 9;
@@ -81,17 +84,19 @@ pub fn find(
         *classes.entry((submission.kind(), judged_keys(submission).find(is_busy))).or_default() +=
             count;
     }
+    let small: usize = classes.values().filter(|&&count| !is_large(count)).sum();
+    classes.retain(|_, count| is_large(*count) || requests * small > capacity * total);
     let flood = |((kind, key), count): ((u8, Option<u64>), usize)| {
         let held = requests * count / total;
-        let in_line =
-            quota(capacity, (requests - held).min(capacity / 2)).saturating_sub(held) as u64;
+        let max_held = quota(capacity, (requests - held).min(capacity / 2));
+        let in_line = if is_large(count) { max_held.saturating_sub(held) as u64 } else { 0 };
         let (gate, keys) = (GateId::Sequencer, key.into_iter().collect());
         (
-            Flood { tenant, kind, gate, keys, refusal: REFUSAL },
+            Flood { tenant, kind, gate, keys, is_ordinary: false, refusal: REFUSAL },
             FloodRoom { in_line, for_recalls: 0 },
         )
     };
-    classes.into_iter().filter(|&(_, count)| is_large(count)).map(flood).collect()
+    classes.into_iter().map(flood).collect()
 }
 
 fn judged_keys(submission: &Submission) -> impl Iterator<Item = u64> {

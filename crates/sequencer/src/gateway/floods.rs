@@ -1,16 +1,16 @@
-//! Tells the frontend which requests it may refuse without decoding them.
+//! Tells the frontend which requests to refuse as soon as it reads them.
 //!
 //! # The problem
 //!
 //! A request that the gateway refuses has been decoded, hashed and handed over, which costs a sequencer
-//! nearly half as much as a commit. In a large overload that would take the processor from the commits.
+//! nearly half as much as a commit. It has also waited for the core, and in an overload that wait is long.
 //!
 //! # The idea
 //!
 //! Once many requests of a light flow have found a gate full, that flow is a *flood* there. After each
 //! turn, the gateway says how many more of its requests the line has room for, and the frontend refuses the
-//! rest. So there is no rate to estimate, and the line stays as long as it would be otherwise. The flood
-//! ends when its line has been short for a while.
+//! rest. So there is no rate to estimate. The requests that were already on their way join the line, although
+//! it is full, because it is too late to refuse them promptly. The flood ends when its line has been short for a while.
 //!
 //! The frontend cannot see a flow. It recognises a flood by token, procedure and partition, and a hot
 //! flow by its keys too. So the requests that only travel with a flood reach the gateway.
@@ -28,8 +28,10 @@ use smallvec::SmallVec;
 use super::{Charge, Gateway, Refusal, Submission, ThrottleReason};
 use crate::context::Context;
 
-/// A flow with fewer refusals costs little, and its repeats are better off with a recall.
-const MIN_REFUSALS: usize = 256;
+/// A flow is a flood once this many of its requests have found a line full.
+const MIN_EXCESS: usize = 256;
+/// The gateway itself refuses a flood's requests once their line is this many times too long.
+pub(super) const MAX_ROOMS: u32 = 4;
 /// The frontend compares each request with this many floods, and each of its keys with this many.
 const MAX_FLOODS: usize = 64;
 const MAX_KEYS: usize = 16;
@@ -45,6 +47,8 @@ pub struct Flood {
     pub gate: GateId,
     /// If there are any fingerprints, only the calls that write one of those keys belong to the flood.
     pub keys: SmallVec<[u64; 2]>,
+    /// Whether it has only small requests that declare their keys and wait for their outcome.
+    pub is_ordinary: bool,
     pub refusal: Refusal,
 }
 
@@ -61,7 +65,8 @@ pub struct FullLine {
     flood: Flood,
     flow: Flow,
     work_per_request: u64,
-    refusals: usize,
+    /// How many requests have found it full.
+    excess: usize,
     long_at: Time,
 }
 
@@ -99,49 +104,57 @@ impl Submission {
         self.id_kind
     }
 
-    /// For a driver whose requests are decoded already.
     pub fn is_in(&self, flood: &Flood) -> bool {
         self.caller.tenant == flood.tenant
-            && self.is_ordinary()
+            && if flood.is_ordinary { self.is_ordinary() } else { !self.is_urgent }
             && flood.includes(self.kind, &self.partitions, &self.written)
     }
 }
 
 impl Gateway {
-    /// Notes that the request in this slot, or its convoy, has no room at the gate.
+    /// Notes that the request in this slot, or its convoy, has no room at the gate. Returns whether
+    /// the frontend can recognise such requests.
     pub(super) fn note_full_line(
         &mut self,
         slot: usize,
         charge: &Charge,
         (gate, wait): (GateId, Duration),
         now: Time,
-    ) {
+    ) -> bool {
         let (submission, flow) = (&self.requests[slot].submission, charge.flow);
         let key = flow.hot.and_then(|_| self.admission.hot_key(submission));
         if flow.class != Class::Light
             || flow.hot.is_some() != key.is_some()
             || !submission.is_ordinary()
         {
-            return;
+            return false;
         }
         let kind = submission.kind;
         let is_it = |it: &FullLine| (it.flow, it.flood.gate, it.flood.kind) == (flow, gate, kind);
         if self.full_lines.len() < MAX_FLOODS && !self.full_lines.iter().any(is_it) {
             let refusal = ThrottleReason::GateFull(gate, flow).refusal(wait);
-            let flood = Flood { tenant: flow.tenant, kind, gate, keys: SmallVec::new(), refusal };
+            let flood = Flood {
+                tenant: flow.tenant,
+                kind,
+                gate,
+                keys: SmallVec::new(),
+                is_ordinary: true,
+                refusal,
+            };
             self.full_lines.push(FullLine {
                 flood,
                 flow,
                 work_per_request: 1,
-                refusals: 0,
+                excess: 0,
                 long_at: now,
             });
         }
-        let Some(line) = self.full_lines.iter_mut().find(|it| is_it(it)) else { return };
+        let Some(line) = self.full_lines.iter_mut().find(|it| is_it(it)) else { return false };
         let keys = &mut line.flood.keys;
         keys.extend(key.filter(|key| keys.len() < MAX_KEYS && !keys.contains(key)));
         line.work_per_request = charge.work_per_request(submission, gate).max(1).into();
-        (line.refusals, line.long_at) = (line.refusals + usize::from(charge.count), now);
+        (line.excess, line.long_at) = (line.excess + usize::from(charge.count), now);
+        key.is_none_or(|key| line.flood.keys.contains(&key))
     }
 
     /// Each flood, with the number of its requests that there is room for.
@@ -149,8 +162,7 @@ impl Gateway {
         &'a self,
         context: &'a Context,
     ) -> impl Iterator<Item = (&'a Flood, FloodRoom)> + Clone {
-        let lines =
-            self.full_lines.iter().filter(|it| it.refusals >= MIN_REFUSALS && !self.draining);
+        let lines = self.full_lines.iter().filter(|it| it.excess >= MIN_EXCESS && !self.draining);
         lines.map(|line| {
             let in_line = line.room(self, context).0.div_ceil(line.work_per_request);
             let for_recalls =
