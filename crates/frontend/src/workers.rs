@@ -10,9 +10,11 @@
 //! bounded: tenants beyond [`MAX_CREWS`] share the least used crew.
 
 use std::{
+    cell::Cell,
     io, panic,
     sync::{Arc, Mutex},
-    thread::JoinHandle,
+    thread::{self, JoinHandle},
+    time::Duration,
 };
 
 use tokio::{
@@ -25,6 +27,10 @@ use lockstep_platform::threads;
 const MAX_CREWS: usize = 8;
 /// Added to the process's own, for the threads behind [`on_helper`].
 const HELPER_NICENESS: i32 = 10;
+/// See [`nap_when_idle`]. It is under half of the default epoch.
+const NAP: Duration = Duration::from_millis(2);
+
+thread_local!(static WILL_NAP: Cell<bool> = const { Cell::new(false) });
 
 pub struct Workers {
     pub lobby: Crew,
@@ -99,6 +105,11 @@ impl Worker {
     fn start() -> io::Result<Worker> {
         let runtime = runtime::Builder::new_current_thread()
             .enable_all()
+            .on_thread_park(|| {
+                if WILL_NAP.take() {
+                    thread::sleep(NAP);
+                }
+            })
             // These three apply to the helper alone. On Linux, niceness belongs to a thread.
             .max_blocking_threads(1)
             .thread_name("api-helper")
@@ -109,6 +120,13 @@ impl Worker {
         let thread = threads::spawn("api", move || _ = runtime.block_on(stopped));
         Ok(Worker { handle, stop, thread })
     }
+}
+
+/// Has this thread sleep briefly when it next runs out of work, instead of waking for the next frame.
+/// A wake-up with its read and write costs as much as dozens of refusals, so a flood is cheaper in bulk.
+#[inline]
+pub fn nap_when_idle() {
+    WILL_NAP.set(true);
 }
 
 /// Runs long work on this thread's helper, which has a low priority and does one job at a time. The
