@@ -146,29 +146,35 @@ impl FloodList {
     ) -> Option<(u64, &EarlyRefusal)> {
         let of_tenant = self.entries.iter().filter(|it| it.flood.tenant == tenant);
         of_tenant.clone().next().filter(|_| request.len() <= MAX_CALL_BYTES)?;
-        let has_keys = of_tenant.clone().any(|it| !it.flood.keys.is_empty());
-        let mut partitions = SmallVec::<[PartitionId; 16]>::new();
-        let mut written = SmallVec::<[u64; 8]>::new();
-        let note_access = |key: &[u8], _, kind| {
-            partitions.push(self.placement.partition_of(key));
-            if has_keys && kind == AccessKind::Write {
-                written.push(fingerprint(key));
-            }
-        };
-        let (head, name, discovers) = wire_call::visit(request, |_| {}, note_access)?;
-        if discovers || partitions.is_empty() {
-            return None;
-        }
+        let (head, name) = wire_call::peek(request)?;
         let dot = name.iter().position(|&byte| byte == b'.')?;
         let kind = Submission::kind_of_call(&name[..dot], &name[dot + 1..]);
-        let home = (!head.id.is_empty()).then(|| self.placement.partition_of(head.id));
-        partitions.extend(home);
-        let floods = of_tenant.filter(|it| it.flood.includes(kind, &partitions, &written));
+        let of_kind = of_tenant.filter(|it| it.flood.kind == kind);
+        of_kind.clone().next()?;
         let may_be_repeat = || {
             let kind = DatedId::parse(head.id).map_or(IdKind::Chosen, |it| IdKind::Dated(it.date));
             !head.id.is_empty() && Flood::may_be_repeat(kind, log_time)
         };
-        let Entry { flood, answers, .. } = first_to_refuse(floods, may_be_repeat)?;
+        let judge = |partitions: &[PartitionId], written: &[u64]| {
+            let floods = of_kind.clone().filter(|it| it.flood.includes(kind, partitions, written));
+            first_to_refuse(floods, may_be_repeat)
+        };
+        let home = (!head.id.is_empty()).then(|| self.placement.partition_of(head.id));
+        let judge_by_keys = || {
+            let has_keys = of_kind.clone().any(|it| !it.flood.keys.is_empty());
+            let mut partitions = SmallVec::<[PartitionId; 16]>::from_iter(home);
+            let mut written = SmallVec::<[u64; 8]>::new();
+            let note_access = |key: &[u8], _, kind| {
+                partitions.push(self.placement.partition_of(key));
+                if has_keys && kind == AccessKind::Write {
+                    written.push(fingerprint(key));
+                }
+            };
+            wire_call::visit(request, |_| {}, note_access)?;
+            judge(&partitions, &written)
+        };
+        // In a broad flood the id's partition settles it, and the keys need not be read.
+        let Entry { flood, answers, .. } = judge(home.as_slice(), &[]).or_else(judge_by_keys)?;
         // A client can tell its calls apart only by their procedure and the tag of their id.
         let is_at_home = |it| Some(it) == home && explicit_tag(head.id).is_some();
         let slow_down = flood.keys.is_empty() && flood.partition().is_none_or(is_at_home);

@@ -64,21 +64,7 @@ pub fn visit(
     mut on_arg: impl FnMut(&[u8]),
     mut on_access: impl FnMut(&[u8], bool, AccessKind),
 ) -> Option<(Head<'_>, &[u8], bool)> {
-    let (mut fields, mut head, mut call) =
-        (Fields { rest: request, seen: 0 }, Head::default(), None);
-    while let Some(field) = fields.next() {
-        match field {
-            (1, NUMBER, false) => head.sequence = fields.number()?,
-            (2, BYTES, false) => head.id = fields.bytes()?,
-            (3, NUMBER, false) => head.saved_only = fields.number()? != 0,
-            (4, NUMBER, false) => head.timeout_ms = fields.number()?.try_into().ok()?,
-            (7, BYTES, false) => call = Some(fields.bytes()?),
-            (14, NUMBER, false) => head.id_is_random = fields.number()? != 0,
-            (15, NUMBER, false) => head.sent_after_ms = Some(fields.number()?),
-            _ => return None,
-        }
-    }
-    let mut fields = Fields { rest: call?, seen: 0 };
+    let (head, mut fields) = read_head(request)?;
     let (mut procedure, mut discover) = (&[][..], false);
     for _ in 0..MAX_ITEMS {
         match fields.next() {
@@ -98,6 +84,34 @@ pub fn visit(
         }
     }
     None
+}
+
+/// The head of an encoded `Request` and its procedure's name, if that is the first field of its call.
+#[inline]
+pub fn peek(request: &[u8]) -> Option<(Head<'_>, &[u8])> {
+    let (head, mut fields) = read_head(request)?;
+    fields.next().filter(|&field| field == (1, BYTES, false))?;
+    Some((head, fields.bytes()?))
+}
+
+/// Also gives the fields of the call.
+#[inline]
+fn read_head(request: &[u8]) -> Option<(Head<'_>, Fields<'_>)> {
+    let (mut fields, mut head, mut call) =
+        (Fields { rest: request, seen: 0 }, Head::default(), None);
+    while let Some(field) = fields.next() {
+        match field {
+            (1, NUMBER, false) => head.sequence = fields.number()?,
+            (2, BYTES, false) => head.id = fields.bytes()?,
+            (3, NUMBER, false) => head.saved_only = fields.number()? != 0,
+            (4, NUMBER, false) => head.timeout_ms = fields.number()?.try_into().ok()?,
+            (7, BYTES, false) => call = Some(fields.bytes()?),
+            (14, NUMBER, false) => head.id_is_random = fields.number()? != 0,
+            (15, NUMBER, false) => head.sent_after_ms = Some(fields.number()?),
+            _ => return None,
+        }
+    }
+    Some((head, Fields { rest: call?, seen: 0 }))
 }
 
 #[cfg(test)]
