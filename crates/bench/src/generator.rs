@@ -145,10 +145,9 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
                 drop(answered.send((ticket, answer, taken_at, Instant::now())))
             });
         }
-        if !generator.samples.is_empty() || !generator.completed.is_empty() {
-            let mut tally = lock(stage.tally);
-            generator.samples.drain(..).for_each(|sample| tally.record(sample));
-            generator.completed.drain(..).for_each(|(class, second)| tally.complete(class, second));
+        // Waiting for another generator would make this one's requests late.
+        if let Ok(mut tally) = stage.tally.try_lock() {
+            generator.report_to(&mut tally);
         }
         let next = arrivals.peek().map_or(now + IDLE_PAUSE, |&(at, _)| start + at);
         if next > now {
@@ -156,6 +155,7 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
         }
     }
 
+    generator.report_to(&mut lock(stage.tally));
     lock(stage.tally).pace.merge(&generator.pace);
     if !generator.flights.is_empty() {
         let count = generator.flights.len();
@@ -208,6 +208,11 @@ impl Stage<'_> {
 }
 
 impl Generator<'_> {
+    fn report_to(&mut self, tally: &mut Tally) {
+        self.samples.drain(..).for_each(|sample| tally.record(sample));
+        self.completed.drain(..).for_each(|(class, second)| tally.complete(class, second));
+    }
+
     fn launch(&mut self, class: Class, intended: Instant) {
         let at = intended - self.stage.start;
         let new = class == Class::Crowd && crowd::generation(self.stage.args, at).1;
