@@ -68,6 +68,10 @@ pub struct FullLine {
     /// How many requests have found it full.
     excess: usize,
     long_at: Time,
+    /// The line's total of work passed when it was last reviewed, and when that was.
+    passed: (u64, Time),
+    /// The work that it has lately passed in the time that a flow may have waiting.
+    served: u64,
 }
 
 impl Flood {
@@ -147,6 +151,8 @@ impl Gateway {
                 work_per_request: 1,
                 excess: 0,
                 long_at: now,
+                passed: (self.admission.lines.passed(gate, flow), now),
+                served: 0,
             });
         }
         let Some(line) = self.full_lines.iter_mut().find(|it| is_it(it)) else { return false };
@@ -172,9 +178,10 @@ impl Gateway {
     }
 
     /// Call it a few times a second.
-    pub(super) fn forget_floods(&mut self, context: &Context) {
+    pub(super) fn review_floods(&mut self, context: &Context) {
         let mut lines = std::mem::take(&mut self.full_lines);
         lines.retain_mut(|line| {
+            line.measure(self.admission.lines.passed(line.flood.gate, line.flow), context);
             let (free, all) = line.room(self, context);
             line.long_at = if free < all / 2 { context.now } else { line.long_at };
             context.now - line.long_at < context.tuning.sequencer.admission.max_throttle_wait
@@ -184,11 +191,19 @@ impl Gateway {
 }
 
 impl FullLine {
-    /// The work that the flood may add to its line, and may have there in all. It gets only three quarters
-    /// of the line, since more is on its way from the frontend.
+    fn measure(&mut self, passed: u64, context: &Context) {
+        let (before, then) = std::mem::replace(&mut self.passed, (passed, context.now));
+        let room = context.tuning.sequencer.admission.room;
+        let rooms = (context.now - then).div_duration_f32(room).max(1.0);
+        self.served =
+            (self.served / 4 * 3).max((passed.saturating_sub(before) as f32 / rooms) as u64);
+    }
+
+    /// The work that the flood may add to its line, and may have there in all. A line that moves more slowly than
+    /// its gate's pace is kept shorter. None gets over three quarters, since more is on its way from the frontend.
     fn room(&self, gateway: &Gateway, context: &Context) -> (u64, u64) {
         let (used, all) = gateway.admission.room_in_line(self.flood.gate, self.flow, context);
-        let all = all - all / 4;
+        let all = self.served.clamp(all.div_ceil(4), all - all / 4);
         (all.saturating_sub(used), all)
     }
 }
