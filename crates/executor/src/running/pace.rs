@@ -23,6 +23,8 @@ const TURN_WORK: u32 = 4;
 const GAP_DIVISOR: u32 = 8;
 /// A turn that takes longer than this for each unit was mostly a pause of the whole process.
 const MAX_UNIT: Duration = Duration::from_micros(250);
+/// A lone slow turn counts for at most this many times its expected length, since it was probably a stall.
+const MAX_LONE_SLOWDOWN: f32 = 3.0;
 /// Tasks that queue for each other take no processor time, but may fill their memory. As they do, the
 /// replica reports a wait that rises to this.
 const WAIT_WHEN_FULL: Duration = Duration::from_millis(200);
@@ -34,6 +36,7 @@ pub struct PaceMeter {
     has_more: bool,
     /// Of the turn that the driver has yet to time.
     turn_work: u32,
+    was_slow: bool,
     /// Fading totals.
     work: f32,
     busy_ns: f32,
@@ -44,7 +47,15 @@ impl PaceMeter {
         let busy_ns = MEMORY.as_nanos() as f32 / 10.0;
         let work = busy_ns / Pace::PARTITION.unit_ns as f32;
         let (busy_since, busy_until) = Default::default();
-        PaceMeter { busy_since, busy_until, has_more: false, turn_work: 0, work, busy_ns }
+        PaceMeter {
+            busy_since,
+            busy_until,
+            has_more: false,
+            turn_work: 0,
+            was_slow: false,
+            work,
+            busy_ns,
+        }
     }
 
     /// `age` is that of the turn's oldest transaction, and `pressure` is the scheduler's. `work_left`
@@ -72,7 +83,11 @@ impl PaceMeter {
         if work == TURN_WORK {
             return;
         }
-        let took = took.min(MAX_UNIT * work);
+        let slow = Duration::from_nanos(
+            (MAX_LONE_SLOWDOWN * work as f32 * self.busy_ns / self.work) as u64,
+        );
+        let was_slow = std::mem::replace(&mut self.was_slow, took > slow);
+        let took = took.min(MAX_UNIT * work).min(if was_slow { took } else { slow });
         // An overload that begins at a wrong estimate must not wait for many turns to correct it. So
         // when a backlog goes at under half the expected pace, the past fades much sooner.
         let is_surprising =
@@ -98,4 +113,16 @@ fn turns_without_a_gap_are_busy_although_each_empties_the_queue() {
     meter.turn_took(turn);
     let wait_us = |since| meter.pace(turn, None, 0.0, Time::default() + since).wait_us;
     assert_eq!([turn, 2 * turn].map(wait_us), [10_000, 0]);
+}
+
+#[test]
+fn one_stalled_turn_hardly_changes_the_pace_and_a_second_slow_turn_does() {
+    let mut meter = PaceMeter::new();
+    let mut unit_us_after = |turn_ms| {
+        meter.end_turn(400, false, Time::default());
+        meter.turn_took(Duration::from_millis(turn_ms));
+        meter.pace(Duration::ZERO, None, 0.0, Time::default()).unit_ns / 1000
+    };
+    let units_us = [2, 2, 2, 90, 90].map(&mut unit_us_after);
+    assert!(units_us[3] < 10 && units_us[4] > 100, "{units_us:?}");
 }
