@@ -213,6 +213,11 @@ impl Speed {
         (now - (*since)? >= patience).then_some(rival?.1)
     }
 
+    /// Starts the wait for a [successor](Speed::successor) afresh.
+    pub fn forget_rivals(&mut self) {
+        self.outrun_since = [None; 2];
+    }
+
     pub fn compare_with_sibling(&mut self, latency: Duration, now: Time, tuning: &PathTuning) {
         if self.is_outrun_by(latency, now, tuning) {
             self.slow_until = now + tuning.slow_for;

@@ -40,6 +40,7 @@ impl Sequencer {
     /// Compares this machine with the other members of its groups, and gives up the lead of a group
     /// in which another is much quicker.
     pub(super) fn give_way_if_slow(&mut self) {
+        let is_slowed_by_load = self.is_slowed_by_load();
         let Sequencer { context, speed, lane, epoch_member, .. } = self;
         let (now, path, status) =
             (context.now, context.tuning.path, context.tuning.sequencer.status);
@@ -63,6 +64,9 @@ impl Sequencer {
         for (log, leader) in [(LogId::Lane, lane.group.leader()), (LogId::Epochs, epoch_leader)] {
             speed.compare_with_leader(log, measured_latency(leader), now, &path);
         }
+        if is_slowed_by_load {
+            return speed.forget_rivals();
+        }
         if let Some(member) = epoch_member
             && let rival = quickest(&context.topology.epoch_members(), context)
             && let Some(successor) = speed.successor(LogId::Epochs, rival, now, &path)
@@ -76,6 +80,26 @@ impl Sequencer {
         {
             speed.gave_way(LogId::Lane, now, &path);
         }
+    }
+
+    /// Whether it is overloaded, and the leaders of the other lanes are about as slow. The load would follow the
+    /// lead, so a successor would be no quicker, and would first let a new backlog in.
+    fn is_slowed_by_load(&self) -> bool {
+        let Sequencer { context, speed, overloaded_until, .. } = self;
+        let (now, tuning) = (context.now, &context.tuning);
+        if now >= *overloaded_until {
+            return false;
+        }
+        let others = context.topology.sequencers().filter(|&node| node != context.me);
+        let standings =
+            others.filter_map(|node| context.routes.standing(node, now, &tuning.sequencer.status));
+        let leaders = standings.filter(|it| it.leads);
+        let mut latencies =
+            Vec::from_iter(leaders.filter_map(|it| Some(it.round_trip? + it.sync_time?)));
+        latencies.sort_unstable();
+        latencies
+            .get(latencies.len() / 2)
+            .is_some_and(|&median| !speed.is_outrun_by(2 * median, now, &tuning.path))
     }
 
     /// Only a leader that is level with the newest epoch writes watermarks. One that has not been for

@@ -74,6 +74,8 @@ pub struct Sequencer {
     log_shares: BTreeMap<NodeId, usize>,
     /// When this sequencer had last assembled the newest epoch, or when it started.
     level_at: Time,
+    /// Until then, its latency may still show a flood that it has refused.
+    overloaded_until: Time,
     catch_up: CatchUp,
     /// Once it is draining: when it leaves the epoch log at the latest.
     leave_at: Option<Time>,
@@ -118,6 +120,7 @@ impl Sequencer {
             releasable: vec![Epoch(0); topology.lanes.into()],
             log_shares,
             level_at: now,
+            overloaded_until: Time::default(),
             catch_up: CatchUp::default(),
             leave_at: None,
             context,
@@ -265,6 +268,9 @@ impl Sequencer {
     /// The driver has refused so many requests of floods.
     pub fn count_refusals(&mut self, count: u64) {
         self.context.counters.add(Event::Refused, count as usize);
+        if count > 0 {
+            self.overloaded_until = self.context.now + self.context.tuning.path.slow_for;
+        }
     }
 
     /// The leader of this sequencer's lane, as far as it knows.
