@@ -22,20 +22,26 @@ const REFUSAL: Refusal =
     Refusal::OverShare { gate: GateId::Sequencer, retry_after_ms: MAX_WAIT.as_millis() as u16 };
 /// A sample is judged by this many of the keys that it writes.
 const JUDGED_KEYS: usize = 8;
-/// The core's pace is the median of at least so many turns, so that a stall does not count.
+/// The core's pace is the lower median of at least so many turns, so that a stall does not count.
+const MIN_TIMED_TURNS: usize = 2;
+/// A queue may hold so many turns' worth, however slow they are, or the core would run out of work.
 const MIN_TURNS: usize = 3;
 const REMEMBERED_TURNS: usize = 9;
 const SAMPLES: usize = 64;
 /// A class or a key is large from this fraction of the queue.
 const LARGE_DIVISOR: usize = 5;
 
-/// How quickly a queue has been served since it was last empty.
+/// How quickly a queue has been served since it was last forgotten.
 #[derive(Default)]
 pub struct Service {
     last_turn: Option<Instant>,
     turn_times: VecDeque<Duration>,
     /// The weight that the core takes in [`MAX_WAIT`], once the queue has held more.
-    pub capacity: Option<usize>,
+    capacity: Option<usize>,
+    /// From when the queue last held anything.
+    floods: Vec<Flood>,
+    /// How many turns in a row have emptied it.
+    empty_turns: usize,
 }
 
 impl Service {
@@ -43,7 +49,7 @@ impl Service {
     pub fn note_turn(&mut self, part: usize, requests: usize, now: Instant) {
         self.turn_times.truncate(REMEMBERED_TURNS - 1);
         self.last_turn.replace(now).inspect(|&last| self.turn_times.push_front(now - last));
-        if self.turn_times.len() < MIN_TURNS {
+        if self.turn_times.len() < MIN_TIMED_TURNS {
             return;
         }
         let mut times = Vec::from(self.turn_times.clone());
@@ -54,10 +60,33 @@ impl Service {
             self.capacity = Some(capacity);
         }
     }
+
+    /// Notes whether the turn has emptied the queue, and returns whether to keep the queue. Floods outlast
+    /// a short gap, since a new backlog would get in while they were found again.
+    pub fn outlasts_turn(&mut self, is_empty: bool) -> bool {
+        self.empty_turns = if is_empty { self.empty_turns + 1 } else { 0 };
+        !is_empty || (!self.floods.is_empty() && self.empty_turns < REMEMBERED_TURNS)
+    }
+
+    /// The floods of a queue with these `commands`, which hold so many `requests`.
+    pub fn floods(
+        &mut self,
+        tenant: Tenant,
+        commands: &VecDeque<Command>,
+        requests: usize,
+    ) -> Vec<(Flood, FloodRoom)> {
+        let Some(capacity) = self.capacity else { return Vec::new() };
+        if commands.is_empty() {
+            let room = FloodRoom { in_line: quota(capacity, 0) as u64, for_recalls: 0 };
+            return self.floods.iter().map(|flood| (flood.clone(), room)).collect();
+        }
+        let found = find(tenant, commands, requests, capacity);
+        self.floods = found.iter().map(|(flood, _)| flood.clone()).collect();
+        found
+    }
 }
 
-/// The floods among `commands`, which hold so many `requests`.
-pub fn find(
+fn find(
     tenant: Tenant,
     commands: &VecDeque<Command>,
     requests: usize,
