@@ -1,5 +1,7 @@
 # Refusing a flood before it is decoded
 
+**The slow refusals were [traced and removed later](levelling-off.md).**
+
 **Problem.** A refused request had been decoded, hashed and queued first. At five times capacity the API's threads took the processor from the commits, and refusals came after 0.2 to 7 s.
 The aim was commits above 90% of capacity, 99% of refusals within 50 ms, and normal service 2 s later.
 

@@ -1,5 +1,7 @@
 # P3. In an overload, timeouts were not kept
 
+**The rule for overdue requests is superseded.** The API now [refuses the excess before it joins the queue](../levelling-off.md).
+
 **How it showed.** Beside a flood of 2M requests a second, most requests with a timeout of 200 ms were answered, and run, after twice that, the last after 2 s (`intake_queue.py`).
 
 **Cause.** A token's requests waited for the sequencer's core in a queue that only memory bounded. No gate saw that wait, and a timeout began when its request left the queue.
