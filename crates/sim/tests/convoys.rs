@@ -57,6 +57,19 @@ fn a_burst_that_must_wait_at_gates_stays_in_convoys() {
 }
 
 #[test]
+fn a_flood_is_refused_only_from_when_it_was_found() {
+    let mut world = running();
+    let sent =
+        Vec::from_iter((0..30_000).map(|number| add(&mut world, &[(0, number)], 5 * SECOND)));
+    let is_full = |world: &mut World| world.tally().counters.get(Event::PartitionGateFull) > 0;
+    world.demand("the line is full", is_full);
+    let late = add(&mut world, &[(0, 30_000)], 5 * SECOND);
+    world.run_for(3 * SECOND);
+    assert!(sent.iter().all(|&it| has_committed(&world, it)));
+    assert!(matches!(world.answer(late), Some(Answer::Refused(Refusal::OverShare { .. }))));
+}
+
+#[test]
 fn a_rider_that_passes_its_allowance_runs_again_alone() {
     let mut world = running();
     let sent = [100, 100, 2_000_000, 100].map(|fuel| {

@@ -344,6 +344,22 @@ fn a_slowness_that_follows_the_leader_moves_the_lead_only_twice() {
 }
 
 #[test]
+fn in_an_overload_a_leader_hands_over_only_if_it_is_slower_than_the_other_leaders() {
+    let handovers_with = |slow_lanes: u16| {
+        let costs = Costs { transaction_ns: 2_000_000, ..Costs::REALISTIC };
+        let mut market =
+            Market { trades_per_ms: 8, ..Market::open(Scenario { costs, ..scenario() }) };
+        assert!(market.trade(SECOND).uncommitted > 0);
+        for lane in 0..slow_lanes {
+            market.world.slow_down(market.leader(lane), Slowness::Links(4 * MS), FOR_GOOD);
+        }
+        market.trade(3 * SECOND).count(Event::HandedOver)
+    };
+    assert_eq!(handovers_with(TOPOLOGY.lanes), 0);
+    assert!(handovers_with(1) > 0);
+}
+
+#[test]
 fn a_slow_leader_gives_way_though_both_its_siblings_have_had_hiccups() {
     for slowness in SLOWNESSES {
         let mut market = Market::open(scenario());

@@ -87,7 +87,8 @@ impl Sequencer {
     fn is_slowed_by_load(&self) -> bool {
         let Sequencer { context, speed, overloaded_until, .. } = self;
         let (now, tuning) = (context.now, &context.tuning);
-        if now >= *overloaded_until {
+        // All members make the same writes, so a slow disk is not the load's doing.
+        if now >= *overloaded_until || speed.sync_time() > speed.round_trip(now, &tuning.path) {
             return false;
         }
         let others = context.topology.sequencers().filter(|&node| node != context.me);
