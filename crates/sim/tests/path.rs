@@ -45,6 +45,7 @@ struct Market {
     routes: Vec<NodeId>,
     /// Whether the clients keep their routes when a leader changes.
     keeps_routes: bool,
+    has_ids: bool,
     stragglers: Option<Stragglers>,
 }
 
@@ -77,8 +78,15 @@ impl Market {
         let routes = TOPOLOGY.all_lanes().map(|lane| NodeId::Sequencer(lane, Zone(0))).collect();
         let random = fastrand::Rng::with_seed(1);
         let (keeps_routes, stragglers) = (false, None);
-        let mut market =
-            Market { world, random, trades_per_ms: 1, routes, keeps_routes, stragglers };
+        let mut market = Market {
+            world,
+            random,
+            trades_per_ms: 1,
+            routes,
+            keeps_routes,
+            has_ids: true,
+            stragglers,
+        };
         market.trade(SECOND);
         market
     }
@@ -95,7 +103,7 @@ impl Market {
         let mut players = std::iter::repeat_with(|| self.player());
         let (seller, _) = players.find(|(_, other)| *other != lane).unwrap();
         let accesses = vec![Access::write(&*buyer), Access::write(&*seller)];
-        let (id, args) = (Some(buyer.clone().into()), [buyer, seller, "0".into()]);
+        let (id, args) = (self.has_ids.then(|| buyer.clone().into()), [buyer, seller, "0".into()]);
         let (module, procedure) = ("shop".into(), "transfer".into());
         let op = Op::Call { module, procedure, args: args.map(Into::into).into(), discover: false };
         let via = &mut self.routes[lane.index()];
@@ -346,9 +354,10 @@ fn a_slowness_that_follows_the_leader_moves_the_lead_only_twice() {
 #[test]
 fn in_an_overload_a_leader_hands_over_only_if_it_is_slower_than_the_other_leaders() {
     let handovers_with = |slow_lanes: u16| {
-        let costs = Costs { transaction_ns: 2_000_000, ..Costs::REALISTIC };
+        let costs = Costs { transaction_ns: 400_000, ..Costs::REALISTIC };
         let mut market =
-            Market { trades_per_ms: 8, ..Market::open(Scenario { costs, ..scenario() }) };
+            Market { trades_per_ms: 16, ..Market::open(Scenario { costs, ..scenario() }) };
+        market.has_ids = false;
         assert!(market.trade(SECOND).uncommitted > 0);
         for lane in 0..slow_lanes {
             market.world.slow_down(market.leader(lane), Slowness::Links(4 * MS), FOR_GOOD);

@@ -117,7 +117,7 @@ impl Submission {
 
 impl Gateway {
     /// Notes that the request in this slot, or its convoy, has no room at the gate. Returns whether
-    /// the frontend can recognise such requests.
+    /// it may join the line all the same, because the frontend will hold back its like.
     pub(super) fn note_full_line(
         &mut self,
         slot: usize,
@@ -133,6 +133,10 @@ impl Gateway {
         {
             return false;
         }
+        // The frontend lets these through to a full line, so that they get a recall.
+        let is_for_recall =
+            submission.id_kind.is_some_and(|it| Flood::may_be_repeat(it, self.log_time))
+                && self.room_to_recall(charge.payer()) > 0;
         let kind = submission.kind;
         let is_it = |it: &FullLine| (it.flow, it.flood.gate, it.flood.kind) == (flow, gate, kind);
         if self.full_lines.len() < MAX_FLOODS && !self.full_lines.iter().any(is_it) {
@@ -160,7 +164,7 @@ impl Gateway {
         keys.extend(key.filter(|key| keys.len() < MAX_KEYS && !keys.contains(key)));
         line.work_per_request = charge.work_per_request(submission, gate).max(1).into();
         (line.excess, line.long_at) = (line.excess + usize::from(charge.count), now);
-        key.is_none_or(|key| line.flood.keys.contains(&key))
+        !is_for_recall && key.is_none_or(|key| line.flood.keys.contains(&key))
     }
 
     /// Each flood, with the number of its requests that there is room for.
