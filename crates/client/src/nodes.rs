@@ -198,6 +198,16 @@ pub fn placement_of(cluster: &api::Cluster) -> Option<Placement> {
 }
 
 impl Client {
+    /// The recent traffic of each sequencer that answers.
+    pub async fn past_loads(&self, timeout: Duration) -> Vec<Vec<api::PastLoad>> {
+        let request = api::StatusRequest { with_history: true, ..Default::default() };
+        let ask = async |(node, channel): (api::Node, _)| {
+            node.group.filter(|group| matches!(group, api::node::Group::Lane(_)))?;
+            Some(within(timeout, Stub::new(channel).get_status(request)).await.ok()?.history)
+        };
+        self.nodes.ask_all(ask).await.into_iter().flatten().collect()
+    }
+
     /// Asks every node at once, and reports on each in the order of [`Client::cluster`].
     pub async fn statuses(&self, timeout: Duration) -> Vec<NodeReport> {
         loop {

@@ -60,6 +60,34 @@ test("in the demo a drop shows as a hot key, and nodes are paused, killed and br
   await page.close();
 });
 
+test("a page opens with the traffic before it, and shows the build, the backup and a move", async (t) => {
+  const own = await startCluster();
+  t.after(own.stop);
+  const { page, shows, errors } = await newPage(browser);
+  own.run("bench", "--players", "1000", "--rate", "200", "--warmup", "0", "--seconds", "4", "--filler-bytes", "40000");
+  const { history } = await (await fetch(`http://${own.node}/v1/overview`)).json();
+  assert.ok(history.some(({ seconds, committed, p99_ms }) => seconds < -1 && committed > 0 && p99_ms > 0));
+
+  await page.goto(`http://${own.node}/`);
+  await shows("#throughput .area.good");
+  await shows("#identity", /build \d/);
+  await shows("#backup", "None.");
+  own.run("backup", "--to", `${own.dir}/backup`);
+  await shows("#backup", /s behind/);
+
+  // A move to a partition that is paused lasts long enough to be seen.
+  const paused = JSON.parse(own.run("status", "--json")).nodes.filter(({ partition }) => partition === 0);
+  const resize = own.start("resize", "--dir", own.dir, "--partitions", "1");
+  while (!(await (await fetch(`http://${own.node}/v1/status`)).json()).moves.length) assert.equal(resize.exitCode, null);
+  paused.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
+  await shows("#moves", "slots from partition 1 to 0").finally(() => {
+    paused.forEach(({ pid }) => process.kill(pid, "SIGCONT"));
+    resize.kill("SIGKILL");
+  });
+  assert.deepEqual(errors, []);
+  await page.close();
+});
+
 test("a page from elsewhere cannot press the demo's buttons", async () => {
   const kill = (headers) =>
     new Promise((resolve) => {

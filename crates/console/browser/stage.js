@@ -48,6 +48,8 @@ export async function startCluster(...flags) {
   const certs = join(dir, "certs");
   const access = flags.includes("--secure") ? ["--ca", join(certs, "ca.pem"), "--token-file", join(certs, "root.token")] : [];
   return {
+    dir,
+    start: (...args) => spawn(LOCKSTEP, args, { stdio: "ignore" }),
     console: ready.split(" ").at(-1),
     /** The address of seq-0-0 itself. */
     node: `127.0.0.1:${port + 1}`,

@@ -1,9 +1,8 @@
-// A line chart of what this page has seen. Nodes keep no history: that is Prometheus's job.
+// A line chart of the last minutes. A longer history is Prometheus's job.
 
 import { short } from "./dom.js";
 
 const LEAST_SECONDS = 30;
-export const MOST_SECONDS = 300;
 /** A longer silence is drawn as a gap. */
 const GAP_SECONDS = 4;
 const [LEFT, TOP, BOTTOM] = [40, 8, 20];

@@ -1,6 +1,6 @@
 // Asks the address that served this page for an overview once a second, while the tab is visible.
 
-import { MOST_SECONDS, drawChart } from "./chart.js";
+import { drawChart } from "./chart.js";
 import { $, element, whole } from "./dom.js";
 import { drawMap, selectedNode } from "./map.js";
 
@@ -8,8 +8,6 @@ const INTERVAL_MS = 1000;
 /** Giving up closes the connection, so a load balancer can lead the next one to a live node. */
 const TIMEOUT_MS = 3000;
 const TONES = { healthy: "good", degraded: "warn", unavailable: "bad" };
-
-let history = [];
 
 async function ask(path, method = "GET") {
   const token = sessionStorage.getItem("token");
@@ -24,9 +22,7 @@ function drawHealth(word, tone, headline) {
   document.title = `Lockstep: ${word}`;
 }
 
-function drawTraffic(traffic) {
-  const seconds = performance.now() / 1000;
-  history = [...history, { seconds, ...traffic }].filter((sample) => seconds - sample.seconds < MOST_SECONDS);
+function drawTraffic({ traffic, history }) {
   for (const id of ["committed", "aborted", "refused"]) $(id).textContent = whole(traffic[id]);
   for (const id of ["p50", "p99"]) $(id).textContent = traffic[`${id}_ms`]?.toFixed(1) ?? "–";
   drawChart($("throughput"), history, { refused: "bad", aborted: "warn", committed: "good" });
@@ -71,6 +67,18 @@ function drawHashes({ agreeing, differing, repaired }, partitions) {
   $("hashes").replaceChildren(verdict, count, " partitions found their replicas equal in the last second.", past);
 }
 
+function drawBackup(backup) {
+  if (!backup) return $("backup").replaceChildren(element("strong", "warn", "None."), " Start one with ", element("code", "", "lockstep backup"), ".");
+  const lag = `${backup.failing ? "Failing, " : ""}${(backup.lag_ms / 1000).toFixed(1)} s behind`;
+  $("backup").replaceChildren(element("strong", backup.failing ? "bad" : "", lag), `, in partition ${backup.slowest_partition}.`);
+}
+
+function drawMoves(moves) {
+  const item = ({ source, target, slots, phase }) => element("li", "", `${whole(slots)} slots from partition ${source} to ${target}: ${phase}`);
+  $("resize").hidden = !moves.length;
+  $("moves").replaceChildren(...moves.map(item));
+}
+
 function drawNotes(notes, throttled) {
   const item = ({ nodes, text }) => {
     const who = nodes.length > 2 ? `${nodes[0]} and ${nodes.length - 1} others` : nodes.join(", ");
@@ -83,13 +91,15 @@ function drawNotes(notes, throttled) {
 function draw(overview) {
   const { cluster, nodes, nodes_serving, epoch, limit } = overview;
   drawHealth(overview.health, TONES[overview.health], overview.headline);
-  $("identity").textContent = `${nodes_serving} of ${nodes} nodes serving · epoch ${whole(epoch)} · cluster ${cluster}`;
+  $("identity").textContent = `${nodes_serving} of ${nodes} nodes serving · epoch ${whole(epoch)} · cluster ${cluster} · ${overview.builds.summary}`;
   $("limit").textContent = `${limit[0].toUpperCase()}${limit.slice(1)}.`;
-  drawTraffic(overview.traffic);
+  drawTraffic(overview);
   drawMap(overview);
   drawHotKeys(overview.hot_keys);
   drawContendedSets(overview.contended_sets);
   drawHashes(overview.hashes, overview.partitions.length);
+  drawBackup(overview.backup);
+  drawMoves(overview.moves);
   drawNotes(overview.notes, overview.throttled);
 }
 

@@ -18,6 +18,7 @@ use crate::{
     contention::{ContendedSet, contended_sets},
     groups::{Kind, counter},
     limit::limit,
+    moves::{Move, moves},
     traffic::{self, HotKey, Traffic, rate},
 };
 
@@ -48,6 +49,7 @@ pub struct Overview {
     pub hashes: Hashes,
     /// `None` while there is none.
     pub backup: Option<Backup>,
+    pub moves: Vec<Move>,
     pub epoch_log: Group,
     pub lanes: Vec<Group>,
     pub partitions: Vec<Group>,
@@ -117,7 +119,7 @@ impl Overview {
                 .map(|it| counter(it, "link_delay_us"))
                 .max()
                 .unwrap_or(0),
-            traffic: Traffic::of(&statuses),
+            traffic: Traffic::of(statuses.iter().flat_map(|status| &status.load)),
             limit: limit(reports, &hot_keys),
             hot_keys,
             contended_sets: contended_sets(reports, &partition_groups),
@@ -129,6 +131,7 @@ impl Overview {
                 .collect(),
             hashes: hashes(&partitions),
             backup: Backup::of(partitions.iter()),
+            moves: moves(&statuses),
             epoch_log: Group::of(Kind::EpochLog, 0, &seated),
             lanes: groups(Kind::Lane, &lanes),
             partitions: partition_groups,

@@ -2,14 +2,14 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use lockstep_client::api::NodeStatus;
+use lockstep_client::api::{Load, NodeStatus};
 use lockstep_model::Placement;
 use serde::Serialize;
 
 const MAX_HOT_KEYS: usize = 6;
 
 /// Answers a second, and their waits inside the sequencers. Hedged copies count too.
-#[derive(Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub struct Traffic {
     pub committed: u64,
     pub aborted: u64,
@@ -28,10 +28,12 @@ pub struct HotKey {
 }
 
 impl Traffic {
-    pub(crate) fn of(statuses: &[&NodeStatus]) -> Traffic {
-        let total = |event| statuses.iter().map(|s| rate(s, event)).sum::<f64>().round() as u64;
+    pub(crate) fn of<'a>(loads: impl Iterator<Item = &'a Load> + Clone) -> Traffic {
+        let total = |event: &str| {
+            loads.clone().filter_map(|it| it.per_second.get(event)).sum::<f64>().round() as u64
+        };
         let mut waits = BTreeMap::new();
-        for range in statuses.iter().flat_map(|status| &status.load).flat_map(|load| &load.waits) {
+        for range in loads.clone().flat_map(|load| &load.waits) {
             *waits.entry((range.above_ms, range.up_to_ms)).or_default() += range.count;
         }
         Traffic {

@@ -10,13 +10,14 @@ use std::{path::PathBuf, sync::OnceLock, thread, time::Duration};
 
 use bytes::Bytes;
 use lockstep_client::{Client, Credentials, Error, Options, api::BAD_TOKEN};
+use serde::Serialize;
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
     time::{Instant, timeout},
 };
 
-use crate::Overview;
+use crate::{Overview, history::History};
 
 /// Just under the page's own interval, so that a lone page always gets a new one.
 const FRESH_FOR: Duration = Duration::from_millis(900);
@@ -41,10 +42,19 @@ struct Door {
 
 struct Round {
     client: Client,
+    history: History,
+    began: Instant,
     json: Bytes,
     stale_at: Instant,
     /// Whether a node refused the client's token.
     denied: bool,
+}
+
+#[derive(Serialize)]
+struct Reply<'a> {
+    #[serde(flatten)]
+    overview: Overview,
+    history: &'a History,
 }
 
 impl Watch {
@@ -53,7 +63,7 @@ impl Watch {
         Watch { door: Door { endpoint, ca }, viewers: OnceLock::new() }
     }
 
-    /// An [`Overview`] as JSON.
+    /// An [`Overview`] and the recent traffic, as JSON.
     pub async fn overview(&self, token: String) -> Result<Bytes, Error> {
         let viewers = self.viewers.get_or_init(|| {
             let ((viewers, queue), door) = (mpsc::channel(QUEUED_VIEWERS), self.door.clone());
@@ -89,7 +99,7 @@ async fn fresh(last: Option<Round>, door: &Door, token: &str) -> Result<Round, E
     match last {
         Some(last) if Instant::now() < last.stale_at => return Ok(last),
         Some(last) => {
-            let round = Round::ask(last.client).await;
+            let round = Round::ask(last.client, last.history, last.began).await;
             // An earlier viewer's token may have been revoked, which says nothing of the nodes.
             if !round.denied {
                 return Ok(round);
@@ -99,16 +109,22 @@ async fn fresh(last: Option<Round>, door: &Door, token: &str) -> Result<Round, E
     }
     let credentials = door.ca.as_ref().map(|ca| Credentials::new(ca, token)).transpose()?;
     let credentials = credentials.unwrap_or_default();
-    Ok(Round::ask(Client::connect_as(&door.endpoint, credentials, Options::default()).await?).await)
+    let client = Client::connect_as(&door.endpoint, credentials, Options::default()).await?;
+    let began = Instant::now();
+    let history = History::of(&client.past_loads(NODE_TIMEOUT).await);
+    Ok(Round::ask(client, history, began).await)
 }
 
 impl Round {
-    async fn ask(client: Client) -> Round {
+    async fn ask(client: Client, mut history: History, began: Instant) -> Round {
         let stale_at = Instant::now() + FRESH_FOR;
         let reports = client.statuses(NODE_TIMEOUT).await;
-        let json = serde_json::to_vec(&Overview::of(&client.latest_cluster(), &reports));
+        let overview = Overview::of(&client.latest_cluster(), &reports);
+        history.add(began.elapsed(), overview.traffic);
+        let json = serde_json::to_vec(&Reply { overview, history: &history });
         let denied =
             reports.iter().any(|report| report.status.as_ref().is_err_and(|why| why == BAD_TOKEN));
-        Round { client, json: json.expect("an overview is plain data").into(), stale_at, denied }
+        let json = json.expect("an overview is plain data").into();
+        Round { client, history, began, json, stale_at, denied }
     }
 }

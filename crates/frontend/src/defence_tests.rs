@@ -139,7 +139,7 @@ async fn status_names_no_key_to_a_token_that_may_not_read() {
             let busiest_keys = vec![("{bob}/crown".into(), 9)];
             _ = reply.send(Report { notes, busiest_keys, ..Report::default() });
         };
-        let (status, ()) = tokio::join!(frontend.status(&client), core);
+        let (status, ()) = tokio::join!(frontend.status(&client, false), core);
         let text = json::status(&status).to_string();
         assert_eq!(text.matches("crown").count(), if may_read { 2 } else { 0 }, "{text}");
     }

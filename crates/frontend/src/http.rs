@@ -417,7 +417,7 @@ async fn cluster(frontend: Shared, _: Params<NoParams>) -> Reply {
 }
 
 async fn status(Caller { frontend, client }: Caller, _: Params<NoParams>) -> Reply {
-    Reply(StatusCode::OK, json::status(&frontend.status(&client).await))
+    Reply(StatusCode::OK, json::status(&frontend.status(&client, false).await))
 }
 
 async fn hash(Caller { frontend, client }: Caller, Params(at): Params<AtEpoch>) -> Handled {

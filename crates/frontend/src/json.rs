@@ -456,6 +456,7 @@ pub fn status(status: &api::NodeStatus) -> Value {
         "lag_epochs": status.lag_epochs,
         "load": status.load.as_ref().map(load),
         "busiest_keys": status.busiest_keys.iter().map(busy_key).collect::<Value>(),
+        "moves": status.moves.iter().map(|it| json!({"source": it.source, "target": it.target, "slots": it.slots, "phase": it.phase})).collect::<Value>(),
         "contended_sets": status.contended_sets.iter().map(contended_set).collect::<Value>(),
         "replacements": status.replacements,
         "stage_times": status.stage_times.as_ref().map(stage_times),

@@ -9,7 +9,7 @@ use lockstep_model::stages::Stage;
 use lockstep_sequencer::ContendedSet;
 use prometheus_client::{
     collector::Collector,
-    encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text},
+    encoding::{DescriptorEncoder, EncodeCounterValue, EncodeMetric, NoLabelSet, text},
     metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
@@ -220,6 +220,30 @@ impl Scrape {
         page.host_gauges("contended_bridge_rate", help, by_host(|set| set.bridges_per_second))
     }
 
+    fn encode_procedures(&self, page: &mut Page) -> fmt::Result {
+        let all = || self.report.procedures.all().iter();
+        let calls = all().flat_map(|it| {
+            let counts = [
+                ("committed", it.committed),
+                ("aborted", it.aborted.values().sum()),
+                ("refused", it.refused),
+                ("unknown", it.unknown),
+            ];
+            counts.map(|(status, count)| ([("procedure", &*it.name), ("status", status)], count))
+        });
+        page.counters("calls", "Answers to calls of procedures", calls)?;
+        let aborts = all().flat_map(|it| {
+            let mut counts = it.aborted.clone();
+            counts.entry("trap").or_default();
+            counts
+                .into_iter()
+                .map(|(code, count)| ([("procedure", &*it.name), ("code", code)], count))
+        });
+        page.counters("call_aborts", "Calls that aborted", aborts)?;
+        let waits = all().map(|it| ([("procedure", &*it.name)], it.waited.as_secs_f64()));
+        page.counters("call_seconds", "The waits of the calls that committed or aborted", waits)
+    }
+
     fn encode_sequencer(&self, totals: &Totals, page: &mut Page) -> fmt::Result {
         let report = &self.report;
         page.gauge("lane_leader", "1 if the node leads its lane", report.lane_leader)?;
@@ -230,6 +254,7 @@ impl Scrape {
         let help = "Writes a second to one key through this node. `lockstep status` names the key";
         page.gauge("busiest_key_rate", help, busiest)?;
         self.encode_contention(page)?;
+        self.encode_procedures(page)?;
         page.counter("log_syncs", "Writes to the log, each with one fsync", totals.syncs as f64)?;
         page.counter("log_sync_seconds", "Time spent in them", totals.syncing.as_secs_f64())?;
 
@@ -302,10 +327,19 @@ impl Page<'_> {
         label: &str,
         counts: impl IntoIterator<Item = (&'static str, u64)>,
     ) -> fmt::Result {
+        self.counters(name, help, counts.into_iter().map(|(it, count)| ([(label, it)], count)))
+    }
+
+    fn counters<'a, const LABELS: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        counts: impl IntoIterator<Item = ([(&'a str, &'a str); LABELS], impl EncodeCounterValue)>,
+    ) -> fmt::Result {
         let name = format!("lockstep_{name}");
         let mut family = self.0.encode_descriptor(&name, help, None, MetricType::Counter)?;
-        counts.into_iter().try_for_each(|(value, count)| {
-            ConstCounter::new(count).encode(family.encode_family(&[(label, value)])?)
+        counts.into_iter().try_for_each(|(labels, count)| {
+            ConstCounter::new(count).encode(family.encode_family(&labels)?)
         })
     }
 }

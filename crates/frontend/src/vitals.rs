@@ -3,7 +3,13 @@
 //! The core thread keeps plain totals, which are what Prometheus wants. Once a second it also works
 //! out the difference, so that a single status call can say how the node is doing *now*.
 
-use std::{collections::BTreeMap, fs, path::PathBuf, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fs,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use lockstep_api as api;
 use lockstep_model::{Counters, Time, stages::StageTimes};
@@ -32,11 +38,35 @@ pub struct Totals {
     pub stages: StageTotals,
 }
 
+/// The answers of recent windows, with the time at which each ended. The oldest is first.
+#[derive(Clone, Default)]
+pub struct PastLoads(Arc<VecDeque<(Instant, api::Load)>>);
+
+impl PastLoads {
+    fn add(&mut self, load: &api::Load) {
+        let answers = ["committed", "aborted", "refused", "unknown"].into_iter();
+        let rates = answers.filter_map(|it| Some((it.into(), *load.per_second.get(it)?)));
+        let (per_second, waits) = (rates.collect(), load.waits.clone());
+        let (all, now) = (Arc::make_mut(&mut self.0), Instant::now());
+        all.drain(..all.partition_point(|(ended, _)| now - *ended > lockstep_console::HISTORY));
+        all.push_back((now, api::Load { per_second, waits, ..api::Load::default() }));
+    }
+
+    pub(crate) fn to_api(&self) -> Vec<api::PastLoad> {
+        let past = |(ended, load): &(Instant, api::Load)| api::PastLoad {
+            age_ms: ended.elapsed().as_millis() as u64,
+            load: Some(load.clone()),
+        };
+        self.0.iter().map(past).collect()
+    }
+}
+
 pub struct Vitals {
     folder: PathBuf,
     totals: Totals,
     start: Start,
     load: api::Load,
+    history: PastLoads,
     /// The time spent waiting for a core when the window began, and its share of the last one.
     starved: Duration,
     starved_percent: u64,
@@ -65,7 +95,17 @@ impl Vitals {
         };
         let (load, starved) = (api::Load::default(), starved());
         let cores = std::thread::available_parallelism().map_or(1, usize::from) as f64;
-        Vitals { folder, totals, start, load, starved, starved_percent: 0, cores, disk_bytes: None }
+        Vitals {
+            folder,
+            totals,
+            start,
+            load,
+            history: PastLoads::default(),
+            starved,
+            starved_percent: 0,
+            cores,
+            disk_bytes: None,
+        }
     }
 
     pub fn synced(&mut self, took: Duration) {
@@ -120,6 +160,7 @@ impl Vitals {
                 .collect(),
             waits: ranges.filter(|range| range.count > 0).collect(),
         };
+        self.history.add(&self.load);
         self.start = Start { time: now, totals: new.clone(), counters, cpu_seconds };
         let before = std::mem::replace(&mut self.starved, starved());
         self.starved_percent =
@@ -136,7 +177,12 @@ impl Vitals {
             report.sizes.extend([("disk_free_bytes", free), ("disk_size_bytes", all)]);
         }
         let totals = Totals { busy: reactor.busy(), ..self.totals.clone() };
-        Report { load: Some(self.load.clone()), totals: Some(totals), ..report }
+        Report {
+            load: Some(self.load.clone()),
+            history: self.history.clone(),
+            totals: Some(totals),
+            ..report
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use lockstep_console::{Backup, ContendedSet, Group, Health, Member, Overview, State};
+use lockstep_console::{Backup, ContendedSet, Group, Health, Member, Move, Overview, State};
 
 use crate::output::at_most;
 
@@ -43,13 +43,16 @@ pub fn screen(overview: &Overview) -> Vec<String> {
         format!("hashes\t{}", hashes(overview)),
     ];
     lines.extend(overview.backup.as_ref().map(backup));
+    if !overview.moves.is_empty() {
+        lines.push(format!("moving\t{}", few(overview.moves.iter().map(slot_move))));
+    }
     let summary_lines = lines.len();
     for (title, groups, limit) in [
         ("LANE", &overview.lanes, LANE_LINES),
         (
             "PARTITION",
             &overview.partitions,
-            PARTITION_LINES - usize::from(overview.backup.is_some()),
+            PARTITION_LINES - usize::from(overview.backup.is_some()) - overview.moves.len().min(1),
         ),
     ] {
         lines.push(String::new());
@@ -138,6 +141,10 @@ fn hashes(Overview { hashes, partitions, .. }: &Overview) -> String {
 fn backup(Backup { lag_ms, slowest_partition, failing }: &Backup) -> String {
     let (lag_s, failing) = (*lag_ms as f64 / 1000.0, if *failing { "FAILING, " } else { "" });
     format!("backup\t{failing}{lag_s:.1} s behind, in partition {slowest_partition}")
+}
+
+fn slot_move(Move { source, target, slots, phase }: &Move) -> String {
+    format!("{slots} slots from {source} to {target} ({phase})")
 }
 
 fn few(items: impl Iterator<Item = String>) -> String {

@@ -141,3 +141,28 @@ fn a_log_in_json_is_one_object_a_line() {
     let restored = lines.iter().find(|line| line["message"] == "restored the checkpoint").unwrap();
     assert!(restored["level"] == "INFO" && restored["epoch"].is_string(), "{restored}");
 }
+
+#[test]
+fn calls_are_counted_by_procedure_and_abort_code() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --port PORT");
+    site.expect(
+        0,
+        &format!("deploy {}", ops("../examples/marketplace/marketplace.wasm").display()),
+    );
+    site.expect(0, "call marketplace.create_player ann 10");
+    site.expect(3, "call marketplace.transfer ann bob many");
+    site.expect(3, "call marketplace.misspelt");
+    let pages = [1, 3, 5].map(|offset| get(site.port + offset, "/metrics").unwrap()).concat();
+    for series in [
+        r#"calls_total{procedure="marketplace.create_player",status="committed"} "#,
+        r#"call_seconds_total{procedure="marketplace.create_player"} "#,
+        r#"call_aborts_total{procedure="marketplace.transfer",code="not_a_number"} "#,
+        r#"call_aborts_total{procedure="other",code="unknown_procedure"} "#,
+    ] {
+        let values =
+            pages.lines().filter_map(|line| line.split_once(series)?.1.parse::<f64>().ok());
+        assert!(values.sum::<f64>() > 0.0, "no {series} in {pages}");
+    }
+    assert!(!pages.contains("misspelt"));
+}

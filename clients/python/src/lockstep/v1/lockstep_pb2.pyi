@@ -315,13 +315,15 @@ class Node(_message.Message):
     def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., lane: _Optional[int] = ..., partition: _Optional[int] = ..., zone: _Optional[int] = ..., replacements: _Optional[int] = ...) -> None: ...
 
 class StatusRequest(_message.Message):
-    __slots__ = ("time_only",)
+    __slots__ = ("time_only", "with_history")
     TIME_ONLY_FIELD_NUMBER: _ClassVar[int]
+    WITH_HISTORY_FIELD_NUMBER: _ClassVar[int]
     time_only: bool
-    def __init__(self, time_only: _Optional[bool] = ...) -> None: ...
+    with_history: bool
+    def __init__(self, time_only: _Optional[bool] = ..., with_history: _Optional[bool] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "pid", "serving", "lane_leader", "epoch_leader", "epoch", "durable_epoch", "cpu_seconds", "resident_bytes", "notes", "counters", "lane_voter", "epoch_voter", "lag_epochs", "load", "busiest_keys", "replacements", "stage_times", "contended_sets", "log_time_ms", "build", "format", "newest_format", "oldest_stored_format", "shape_version")
+    __slots__ = ("node", "pid", "serving", "lane_leader", "epoch_leader", "epoch", "durable_epoch", "cpu_seconds", "resident_bytes", "notes", "counters", "lane_voter", "epoch_voter", "lag_epochs", "load", "busiest_keys", "replacements", "stage_times", "contended_sets", "log_time_ms", "build", "format", "newest_format", "oldest_stored_format", "shape_version", "history", "moves")
     class CountersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -354,6 +356,8 @@ class NodeStatus(_message.Message):
     NEWEST_FORMAT_FIELD_NUMBER: _ClassVar[int]
     OLDEST_STORED_FORMAT_FIELD_NUMBER: _ClassVar[int]
     SHAPE_VERSION_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    MOVES_FIELD_NUMBER: _ClassVar[int]
     node: Node
     pid: int
     serving: bool
@@ -379,7 +383,9 @@ class NodeStatus(_message.Message):
     newest_format: int
     oldest_stored_format: int
     shape_version: int
-    def __init__(self, node: _Optional[_Union[Node, _Mapping]] = ..., pid: _Optional[int] = ..., serving: _Optional[bool] = ..., lane_leader: _Optional[bool] = ..., epoch_leader: _Optional[bool] = ..., epoch: _Optional[int] = ..., durable_epoch: _Optional[int] = ..., cpu_seconds: _Optional[float] = ..., resident_bytes: _Optional[int] = ..., notes: _Optional[_Iterable[str]] = ..., counters: _Optional[_Mapping[str, int]] = ..., lane_voter: _Optional[bool] = ..., epoch_voter: _Optional[bool] = ..., lag_epochs: _Optional[int] = ..., load: _Optional[_Union[Load, _Mapping]] = ..., busiest_keys: _Optional[_Iterable[_Union[BusyKey, _Mapping]]] = ..., replacements: _Optional[int] = ..., stage_times: _Optional[_Union[StageTimes, _Mapping]] = ..., contended_sets: _Optional[_Iterable[_Union[ContendedSet, _Mapping]]] = ..., log_time_ms: _Optional[int] = ..., build: _Optional[str] = ..., format: _Optional[int] = ..., newest_format: _Optional[int] = ..., oldest_stored_format: _Optional[int] = ..., shape_version: _Optional[int] = ...) -> None: ...
+    history: _containers.RepeatedCompositeFieldContainer[PastLoad]
+    moves: _containers.RepeatedCompositeFieldContainer[SlotMove]
+    def __init__(self, node: _Optional[_Union[Node, _Mapping]] = ..., pid: _Optional[int] = ..., serving: _Optional[bool] = ..., lane_leader: _Optional[bool] = ..., epoch_leader: _Optional[bool] = ..., epoch: _Optional[int] = ..., durable_epoch: _Optional[int] = ..., cpu_seconds: _Optional[float] = ..., resident_bytes: _Optional[int] = ..., notes: _Optional[_Iterable[str]] = ..., counters: _Optional[_Mapping[str, int]] = ..., lane_voter: _Optional[bool] = ..., epoch_voter: _Optional[bool] = ..., lag_epochs: _Optional[int] = ..., load: _Optional[_Union[Load, _Mapping]] = ..., busiest_keys: _Optional[_Iterable[_Union[BusyKey, _Mapping]]] = ..., replacements: _Optional[int] = ..., stage_times: _Optional[_Union[StageTimes, _Mapping]] = ..., contended_sets: _Optional[_Iterable[_Union[ContendedSet, _Mapping]]] = ..., log_time_ms: _Optional[int] = ..., build: _Optional[str] = ..., format: _Optional[int] = ..., newest_format: _Optional[int] = ..., oldest_stored_format: _Optional[int] = ..., shape_version: _Optional[int] = ..., history: _Optional[_Iterable[_Union[PastLoad, _Mapping]]] = ..., moves: _Optional[_Iterable[_Union[SlotMove, _Mapping]]] = ...) -> None: ...
 
 class StageTimes(_message.Message):
     __slots__ = ("stages", "groups")
@@ -419,6 +425,26 @@ class Load(_message.Message):
     per_second: _containers.ScalarMap[str, float]
     waits: _containers.RepeatedCompositeFieldContainer[WaitRange]
     def __init__(self, busy_share: _Optional[float] = ..., cpu_cores: _Optional[float] = ..., log_sync_ms: _Optional[float] = ..., per_second: _Optional[_Mapping[str, float]] = ..., waits: _Optional[_Iterable[_Union[WaitRange, _Mapping]]] = ...) -> None: ...
+
+class PastLoad(_message.Message):
+    __slots__ = ("age_ms", "load")
+    AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    LOAD_FIELD_NUMBER: _ClassVar[int]
+    age_ms: int
+    load: Load
+    def __init__(self, age_ms: _Optional[int] = ..., load: _Optional[_Union[Load, _Mapping]] = ...) -> None: ...
+
+class SlotMove(_message.Message):
+    __slots__ = ("source", "target", "slots", "phase")
+    SOURCE_FIELD_NUMBER: _ClassVar[int]
+    TARGET_FIELD_NUMBER: _ClassVar[int]
+    SLOTS_FIELD_NUMBER: _ClassVar[int]
+    PHASE_FIELD_NUMBER: _ClassVar[int]
+    source: int
+    target: int
+    slots: int
+    phase: str
+    def __init__(self, source: _Optional[int] = ..., target: _Optional[int] = ..., slots: _Optional[int] = ..., phase: _Optional[str] = ...) -> None: ...
 
 class WaitRange(_message.Message):
     __slots__ = ("above_ms", "up_to_ms", "count")
