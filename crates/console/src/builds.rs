@@ -1,11 +1,11 @@
-//! Which builds the nodes run, and how far an upgrade has got.
+//! Which builds and settings the nodes run, and how far an upgrade has got.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use lockstep_client::NodeReport;
 use serde::Serialize;
 
-use crate::overview::list;
+use crate::{groups::counter, overview::list};
 
 #[derive(Debug, Serialize)]
 pub struct Builds {
@@ -55,6 +55,22 @@ impl Builds {
         } else {
             Upgrade::None
         };
+        // Two builds may digest the same settings differently.
+        let odd = odd_settings(reports).filter(|_| upgrade != Upgrade::Rolling);
+        parts.extend(odd.map(|nodes| format!("OTHER SETTINGS on {nodes}")));
         Builds { format, upgrade, summary: parts.join(", ") }
     }
+}
+
+/// The nodes whose cluster file had other settings than most when they started.
+fn odd_settings(reports: &[NodeReport]) -> Option<String> {
+    let mut by_digest = BTreeMap::<_, Vec<_>>::new();
+    for NodeReport { node, status } in reports {
+        if let Ok(status) = status {
+            by_digest.entry(counter(status, "settings_digest")).or_default().push(&node.name);
+        }
+    }
+    let mut groups = Vec::from_iter(by_digest.into_values());
+    groups.sort_by_key(|nodes| Reverse(nodes.len()));
+    list(groups.into_iter().skip(1).flatten())
 }

@@ -74,6 +74,14 @@ pub struct Overrides {
 impl Overrides {
     pub const MAX_LINK_DELAY_US: u64 = 1_000_000;
 
+    /// Of the settings in which a cluster's nodes should agree. Machines may differ in memory and disk.
+    pub fn digest(&self) -> u64 {
+        let shared =
+            Overrides { memory_mb: None, cache_mb: None, change_log_mb: None, ..self.clone() };
+        let digest = lockstep_model::Digest::of(&[&lockstep_model::codec::encode(&shared)]);
+        u32::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer")).into()
+    }
+
     pub fn link_delay(&self) -> Option<Duration> {
         self.link_delay_us.filter(|&micros| micros > 0).map(Duration::from_micros)
     }

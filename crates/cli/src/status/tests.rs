@@ -69,6 +69,14 @@ impl Fleet {
 }
 
 #[test]
+fn a_node_with_other_settings_is_named() {
+    let mut fleet = Fleet::healthy();
+    assert_eq!(fleet.overview().builds.summary, "");
+    fleet.node("rep-7-1").counters.insert("settings_digest".into(), 5);
+    fleet.shows(&["healthy:", "OTHER SETTINGS on rep-7-1"]);
+}
+
+#[test]
 fn one_dead_node_and_one_that_lags_stand_out() {
     let mut fleet = Fleet::healthy();
     fleet.shows(&["healthy:", "epoch log 2, weakest lane 1, weakest partition 2", "nothing yet"]);
