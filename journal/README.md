@@ -36,6 +36,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [ids in the clients](ids-in-the-clients.md) | dating ids without asking the time; names, forks and proxies |
 | [clients that install](clients.md) | TypeScript, blocking Python and Go's path; every feature timed through every interface; copies that share a call |
 | [first version](first-version.md) | `v0.1.0` and its figures |
+| [earlier figures](earlier-figures.md), [the fixes up to format 13](format-13-fixes.md) | what the report and the changelog said of earlier commits |
 | [recovery](recovery.md) | checkpoints in mid-epoch, dead partitions, fetching state |
 | [catching up](catch-up.md) | one retry schedule for five protocols, and what still differs between them |
 | [what a replica asserts](executor-invariants.md) | what panics, what is a fault, and what is repaired |

@@ -76,7 +76,7 @@ request at a time should not wait for them.
 ## The result
 
 `make hostile` runs each of the 22 attacks in turn and then all together, for ten minutes, beside 4,000 trades a second on 2 partitions and 2 lanes.
-Each node has a budget of 1,024 MiB. This is the one full run, on commit `ce41149` and one machine of 32 cores. [Its output](../docs/figures/hostile-tenants.txt) has each attack.
+Each node has a budget of 1,024 MiB. This is the one full run, on commit `ce41149` and one machine of 32 cores. [Its output](figures/hostile-tenants.txt) has each attack.
 
 | | Target | Measured |
 |---|---|---|
@@ -125,8 +125,8 @@ Without the floor's bypass, floods from eight tokens get checkout refused.
 - Beside a second token, checkout's p99 during a drop that is too fast to serve was 27 to 910 ms in five runs on the shared machine, and 41 to 1,618 ms without that token.
   In four of those runs the drop was served at a fifth to a third of its rate alone.
 - `make hostile-wide` missed its limit once, on the shared machine: checkout's p99 was 175 ms, against 84 ms before the attack began. On an idle machine
-  it was 22 ms, and `make hostile SECONDS=128` gave 32 ms, against 42 ms before these changes. With the new message path they gave 16 and 28 ms, and with contended sets [they give](../docs/figures/hostile-tenants-short.txt) 20 and 38. One such read still moves 56 MB to its host.
-- [The mixes](../docs/figures/mixes.txt) show what the heavy classes still suffer: with 3 ms of added delay, six in ten huge swaps are refused.
+  it was 22 ms, and `make hostile SECONDS=128` gave 32 ms, against 42 ms before these changes. With the new message path they gave 16 and 28 ms, and with contended sets [they give](figures/hostile-tenants-short.txt) 20 and 38. One such read still moves 56 MB to its host.
+- [The mixes](figures/mixes.txt) show what the heavy classes still suffer: with 3 ms of added delay, six in ten huge swaps are refused.
 - A client that spreads huge requests over several sequencers still waits for turns, which move in steps of 100 ms on a quiet cluster.
 - One request of 8 MiB delays everything behind it in its lane by about 70 ms. Pacing makes that rare but not shorter, and it sets the worst figure above. [Fewer copies](large-requests.md) have since shortened it, but not removed it.
 - Beside live traffic, a token's huge requests run about a tenth of the time or less. A bulk load should use smaller requests, and nothing yet lets an operator give a token a larger share.

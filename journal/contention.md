@@ -78,11 +78,11 @@ market was gathered needlessly. These four are fixed, and the fifth is the race 
 
 ## Results
 
-[The report](../docs/performance.md#contention) has the latest figures and the misses. Before gates, the fleet came close to its limits, and one machine did not: 2 of 40 cases met theirs in all three runs, and 16 had refusals.
+[The report](earlier-figures.md#contention) has the latest figures and the misses. Before gates, the fleet came close to its limits, and one machine did not: 2 of 40 cases met theirs in all three runs, and 16 had refusals.
 
 We guessed that the collapses came from the window that all requests share, and that [gates](gates.md) would end them. That was half right. With gates, at delays of 0 and 3 ms, two crowds got no ordinary
 trade refused, against 16 to 34% before, and three drops got nothing refused. But 11 to 32% of the two crowds' own trades were still refused, and the three loads at once still collapsed
-([the runs](../docs/figures/contention-with-gates.csv)). On another 32-core machine without delay, one run of two crowds refused nothing, and the three loads at once used all its processors. So the next
+([the runs](figures/contention-with-gates.csv)). On another 32-core machine without delay, one run of two crowds refused nothing, and the three loads at once used all its processors. So the next
 thing to measure is the cost of a contended trade on its host and on the sequencers, above all in a backlog.
 
 ## The cost of a backlog
@@ -98,7 +98,7 @@ and 20 to 50 µs in a backlog. The profile had the same flat shape in both, whic
 | The planner copied every key twice. | Its keys point into the log. This was not measured alone. |
 
 Each cell is one run with 2.4M players, and gives the p99 in ms of ordinary trades and of the crowds, or the share of the crowds' trades that was refused.
-[The raw figures](../docs/figures/contention-backlog.csv) have more runs. The machines add about 0.5 ms to the delay.
+[The raw figures](figures/contention-backlog.csv) have more runs. The machines add about 0.5 ms to the delay.
 
 | Load | Added delay | Baseline | Before | After |
 |---|---|---|---|---|

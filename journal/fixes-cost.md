@@ -31,7 +31,7 @@ The build's [profile](../tools/pgo) had just been recorded.
 
 ## Won back on `7b07a064`
 
-[The report](../docs/performance.md#checkout) has the runs. Beside `a27f4ec4`, in turn on the quiet machine:
+[The report](earlier-figures.md#checkout) has the runs. Beside `a27f4ec4`, in turn on the quiet machine:
 
 | | `a27f4ec4` | `7b07a064` |
 |---|---|---|

@@ -3,7 +3,7 @@
 The router's pauses, which this entry tunes, have since been replaced by [a new message path](message-path.md).
 
 200 partitions, 10 lanes, 40M players and 400,000 trades/s, of which 15% cross. We could not get 638 machines, so the 630
-processes ran on 60 with eight cores each, beside 8 generators. [The runs](../docs/figures/fleet.csv) are single ones.
+processes ran on 60 with eight cores each, beside 8 generators. [The runs](figures/fleet.csv) are single ones.
 
 ## What one machine had hidden
 
@@ -62,7 +62,7 @@ and plans the ones that name its partitions. Loans had been numbered in the orde
 numbered from their first user's place in the epoch. That changed what a log replays to, so the format version is 5. Under heavy skew all is one component,
 and the relevance filter saves nothing.
 
-[In three rounds](../docs/figures/scaling-separate-machines.csv) a partition then committed on average 72,100, 72,700, 61,900 and 58,200. From the smallest to the
+[In three rounds](figures/scaling-separate-machines.csv) a partition then committed on average 72,100, 72,700, 61,900 and 58,200. From the smallest to the
 largest that is 19% less, and from the best 20%: at the limit, with no slack. It may flatter us, since some small clusters committed all that
 they were offered. It is also pulled the other way by one small cluster on a starved host, which made 27,500.
 

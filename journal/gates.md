@@ -58,7 +58,7 @@ a pause of 0.5 s caused a rest of 10 s, and `saved_only` passed a full gate. All
 
 ## Results
 
-[The report](../docs/performance.md#sharing-between-tokens) has the figures. They are single runs. With 3 ms of delay, all attacks at once still miss the limit.
+[The report](earlier-figures.md#sharing-between-tokens) has the figures. They are single runs. With 3 ms of delay, all attacks at once still miss the limit.
 
 Admission's tuning values fell from 27 to 11. **The gateway did not shrink:** it has 4,238 lines, against 4,085 before gates and 3,628 at `c5c4c04`.
 

@@ -30,6 +30,6 @@ Watching all nodes all the time would cost a status call to 630 nodes each secon
 ## The trial's other defects
 
 - **Mixed settings** are now named by `status`.
-- **A forced restore that hung** followed a fork that a copy had caused, which [can no longer happen](copied-folders.md). We did not reproduce it. `lockstep restore` replaces restoring by copied folders.
+- **A forced restore that hung** followed a fork that a copy had caused, which [can no longer happen](copied-folders.md). We have not tried to reproduce it. `lockstep restore` replaces restoring by copied folders.
 - **No batch write in the program:** `lockstep import` is one.
 - **No macOS build, C# or Java client.** The server relies on Linux's `epoll`, `O_DIRECT` and `/dev/shm`. Other languages can use the gRPC or HTTP API.

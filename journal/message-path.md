@@ -42,7 +42,7 @@ Speculation gained nothing. Direct loans multiply the frames. Dropping the epoch
 
 ## Results on the fleet
 
-[The runs](../docs/figures/message-path-fleet.csv) alternate with `c5c4c04` on the same machines, with a tick of 10 ms for both. They have 1M players, and last 12 s each. Measured from outside, the median
+[The runs](figures/message-path-fleet.csv) alternate with `c5c4c04` on the same machines, with a tick of 10 ms for both. They have 1M players, and last 12 s each. Measured from outside, the median
 machine was 35% busy and the busiest server 54% with replicas beside, and 31% and 42% apart.
 
 | p99 in ms at 400,000 trades/s | `c5c4c04` | Now | Ratio of medians | Target |
@@ -80,7 +80,7 @@ Neither matters on even machines, and each gave about 5 ms on uneven ones. That 
 
 ## Results on one machine
 
-[These runs](../docs/figures/message-path-one-machine.txt) have 12 partitions, 4 lanes and 24,000 trades/s, and none had a refusal. The slope is nine hops, and there is no slack: three runs of twelve pass the limit, by 0.4 ms at most.
+[These runs](figures/message-path-one-machine.txt) have 12 partitions, 4 lanes and 24,000 trades/s, and none had a refusal. The slope is nine hops, and there is no slack: three runs of twelve pass the limit, by 0.4 ms at most.
 
 | `--delay-ms` | Limit: 10 + 9 × delay | p99 in three runs | `c5c4c04` |
 |---|---|---|---|

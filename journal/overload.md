@@ -14,7 +14,7 @@ is 45,000 a second, and 450,000 in the burst.
 | a fixed window of 32,768 for each sequencer (`1256690`, three runs) | 0.7 to 1.0 s, 2.6 to 4.4 s | 17,000 to 49,000 | over 10 s; 21 s in the one long run |
 | the window follows the rate of answers, and the excess is refused undecoded (with the changes in [stragglers](stragglers.md#timeouts)) | 5.6 ms, 0.6 s | 78,000, then 96,000 | 1 s |
 
-[The report](../docs/performance.md#overload) has the final runs.
+[The report](earlier-figures.md#overload) has the final runs.
 
 ## Why it kept itself overloaded
 

@@ -32,7 +32,7 @@ sends 10 GB to a replica that lacks 60 MB. Instead the fetcher sends the digests
 and gets back the rows that differ. One mechanism then covers empty, old and half-fetched stores.
 
 Measured on separate machines: one partition of 200,000 players and 10 GB, each replica on one core with
-4 GiB, a round trip of 2 to 3 ms, 2,000 trades/s, one run ([by second](../docs/figures/recovery-10-gb.csv)).
+4 GiB, a round trip of 2 to 3 ms, 2,000 trades/s, one run ([by second](figures/recovery-10-gb.csv)).
 To be 30 minutes behind, the replica missed 3.6M trades, made at 30,000 a second.
 
 | | Target | Flat out (`4dfbd01`) | Paced to 64 MB/s, in eight streams (`f91bebb`) |

@@ -52,7 +52,7 @@ That warns after harmless edits too, but it never misses a change.
 
 ## What it cost in speed
 
-Admission by cost, the assertions and stage timing all came after `bfe7069`. At 120,000 trades a second on 8 cores, [three alternating runs](../docs/figures/8-cores-after-renovation.csv)
+Admission by cost, the assertions and stage timing all came after `bfe7069`. At 120,000 trades a second on 8 cores, [three alternating runs](figures/8-cores-after-renovation.csv)
 show no difference beyond the noise: 42 to 46 CPU-seconds a million against 42 to 51, and a p99 of 19 to 33 ms against 18 to 45. No other workload was compared.
 
 The whole run took 56 s against 32, though. The time went to the final check, whose large reads were held back for the sake of trades that had already stopped: a flow's
@@ -60,6 +60,6 @@ usage faded by a factor in each sweep, so a busy flow counted as active for 25 s
 
 ## The collapse, on one machine
 
-With `--delay-ms 3`, a crowd of 1,200 players at 40,000 trades a second [goes from a median of 15 to 19 ms to one of 151 to 180](../docs/figures/crowd.csv). Refusals were 0%, 0.2% and 14% in three runs,
+With `--delay-ms 3`, a crowd of 1,200 players at 40,000 trades a second [goes from a median of 15 to 19 ms to one of 151 to 180](figures/crowd.csv). Refusals were 0%, 0.2% and 14% in three runs,
 where an earlier measurement had 37%. That one had 95% of its trades across partitions and this has 92%, and admission has changed in between. We have not found out which matters. The load is evidently near
 the edge of the cliff, so a fix should be judged by the median too, and at a longer delay.

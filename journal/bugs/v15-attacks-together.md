@@ -75,7 +75,7 @@ The cache dropped the module whose size times its age was greatest, so a large o
 ## Still open
 
 On an idle machine, `a825a243` had only the first fix. It refused no trade as `overloaded`, and its roll-back took 0.95 s. It still failed, with a p99 of 101 ms beside all attacks.
-With all the fixes, `dd03634` [passes there](../../docs/figures/hostile-tenants-after-fixes.txt): no trade failed, the worst p99 was 80 ms, and the roll-back took 1.8 s. That is one run, and `hostile_together.py` repeats it.
+With all the fixes, `dd03634` [passes there](../figures/hostile-tenants-after-fixes.txt): no trade failed, the worst p99 was 80 ms, and the roll-back took 1.8 s. That is one run, and `hostile_together.py` repeats it.
 With `--delay-ms 3` no trade failed either, but the p99 was 119 ms overall and 156 ms beside `discovered`, and the roll-back took 4.3 s. `tests/bugs/hostile_few_cores.py` is the expected failure.
 
 - The attacks' locks on checkout's keys still hold some trades for seconds. To end that, a request would have to give up its read locks before it has run.

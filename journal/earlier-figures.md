@@ -1,0 +1,303 @@
+# Earlier figures
+
+The report on performance as it stood at `a6335d4b`, with the figures of many commits. [The present one](../docs/performance.md) has those of one.
+
+Everything is [counted](../docs/benchmark.md) from the intended send time, with three replicas, fsync, checkpoints, hashes and
+request ids on, and every run here passed its final check. A refusal is infinitely slow. **Bold is a missed target.**
+[figures/](figures) has the runs, the worse ones too, each with its commit, machine and command; `figures/plot` draws the plots.
+
+| Machine | |
+|---|---|
+| *quiet* | a 32-core virtual machine (AMD EPYC) that ran nothing else. Three runs of each |
+| *one* | a 32-core virtual machine (Intel Xeon), with all nodes on one disk. Single runs |
+| *separate* | virtual machines with a round trip of 2 to 3 ms, through tunnels that use their own cores. Single runs, and the machines' speed varied by up to a factor of two |
+
+## Checkout
+
+These figures are of `95535143`, on the quiet machine. **The other sections were measured on earlier commits.** `make speed` runs [the loads](../tests/speed/run.py), each for 30 s on a new cluster.
+The load on one key had a warm-up of 5 s here. The last four rows had 10 s, and are of `f7092a06`. A cell lists all its runs, and waits are p99s. Nothing failed where no share is given.
+
+| Load | Measured | `a27f4ec4`, in turn | Target |
+|---|---|---|---|
+| 8 cores, 1M players, 15% crossing, 250,000 trades/s | **4.3% failed, 51 ms, 74 ms** | 58, 42, 52% failed | 25 ms |
+| its CPU-seconds a million | **31, 28, 28** | 75, 55, 64 | 25 |
+| the same at 180,000/s | **27, 30,** 24 ms, for 34, 33, 32 CPU-seconds | | |
+| at Zipf 0.99, 120,000/s; 250,000/s | 19 ms; **27% failed** | | 25 ms at 250,000/s |
+| claims on one key, with buyers on 12 partitions, 120,000/s; 200,000/s | **168 ms with 0.6% failed; 36% failed** | | 25 ms at 200,000/s |
+| 12 partitions, 4 lanes, 24,000 trades/s | 10, 11, 11 ms | | 15 ms |
+| its CPU-seconds a million | **219, 228, 223** | | 175 |
+| beside a drop of 60,000/s with bots: trades | **17, 15.4, 18 ms** | | 15 ms |
+| its claims | **20.3,** 18, **22 ms** | | 20 ms |
+
+These loads have only single short trials, with two of the three replicas' folders in memory:
+
+| Load | Measured | Target |
+|---|---|---|
+| [10 GB on one core, 2,000 trades/s](own-tables.md), with items of 6 KB; of 250 B | 36; 32% busy | 60% |
+| there, an empty replica serves after | 64; 85 s | 120 s |
+| and one that is 30 minutes behind | **over 200; 127 s** | 120 s |
+
+Not measured: 400,000 trades/s for 12 minutes, and the drop at 10 GB.
+
+## The message path
+
+This section is from commit `814ad39` and those just before it, which replaced the [message path](message-path.md). *Contention* and *Sharing between tokens* are later. **The other sections below are earlier.**
+
+On the quiet machine, with 12 partitions, 4 lanes, 24,000 trades/s and a delay on every link between nodes ([runs](figures/message-path-one-machine.txt)):
+
+| `--delay-ms` | Limit: 10 + 9 × delay | p99 in three runs | `c5c4c04` |
+|---|---|---|---|
+| 0 | 10 | **10.1**, **10.4**, 9.8 | |
+| 1.5 | 23.5 | 23.3, 23.5, 23.1 | |
+| 3 | 37 | 36.4, **37.4**, 36.5 | 48.6, 47.0, 47.1 |
+| 6 | 64 | 64.0, 63.9, 63.6 | |
+
+A sequencer that is stopped half of the time adds at most 1 ms to p99, once it has handed over what it leads.
+
+On separate machines, with 200 partitions, 10 lanes, 1M players, a tick of 10 ms and 400,000 trades/s, alternating with `c5c4c04` ([runs](figures/message-path-fleet.csv)).
+A bare chain of nine hops and two fsyncs had a p99 of 15 to 19 ms.
+
+| | `c5c4c04` | The new path | Target |
+|---|---|---|---|
+| p99 in ms, with replicas beside their sequencers | 41 to 44 | **30 to 33** | 0.55 times |
+| the same, with six of the 30 machines made slow | 60 to 64 | 33 to 39 | |
+| the same, with a drop of 60,000/s: trades; claims | 47; 60 | 39; 49 | |
+| p99 in ms, with replicas apart | 46 to 73 | **35 to 36** | 0.7 times; it is 0.71 |
+| frames in 10 ms from the busiest sequencer | 155 to 165 | 109 to 117 | 120 |
+| trades committed a second, of 1.5M offered | 1.41M | **1.46M** | 1.5 times |
+
+## Against other databases
+
+Three replicas on 8 cores of the quiet machine and 1M players; medians of three runs. `make compare` gave the first two rows, on `6c633be`.
+The other two are from an earlier sitting with all four, in which Lockstep made 160,090 and PostgreSQL 14,405.
+
+| Commits a second | Uniform | Zipf 0.99 | One key | CPU-s per million, uniform |
+|---|---|---|---|---|
+| Lockstep, 15% cross-partition | 160,029 | 160,128 | 118,499 | 37 |
+| PostgreSQL, serializable | 13,864 | 4,588 | 935 | 419 |
+| etcd | 6,606 | 2,669 | 563 | 953 |
+| Redis (one shard, and a failover can lose writes) | 66,061 | 60,355 | 78,842 | 37 |
+
+Those are rates. The goal was 160,000 a second *within 25 ms* and under 33 CPU-seconds per million, and that is **missed**:
+25 ms holds up to about 120,000. Three runs each of `6c633be`, alternating with the first version, `05f85b6`:
+
+| Offered | First version: failed | Its p99, ms | `6c633be`: failed | p99, ms | CPU-s per million, in that order |
+|---|---|---|---|---|---|
+| 120,000/s | 0, 0, 0.2% | 237, 311, 411 | 0 | 16, 22, 17 | 56 to 61; 37 to 41 |
+| 160,000/s | 0.8, 10, 13% | 547, never, never | 0 | **30, 30, 44** | 47 to 54; **39 to 41** |
+| 160,000/s, Zipf 0.99 | 46, 56, 61% | never | 0 | **68, 82, 42** | 87 to 122; **38 to 43** |
+| 120,000/s on one key, one partition | 12, 25, 1.8% | never | 0 | 19, 32, 61 | 45 to 53; 38 to 40 |
+
+**That was the best of three sittings** on nearly the same program. In the other two (`efb1c76`, `14af20e`) the first version did worse too. There, 160,000 a second had a p99 of
+33 to 373 ms, and one run of six refused 1.1%. Zipf 0.99 refused up to 18%, in four runs of six, and one key up to 0.7%, in two. 120,000 a second stayed within 22 ms in all nine runs.
+
+At 160,000 the cores are about 80% busy, so a checkpoint delays trades. Under Zipf that is at the edge: a backlog makes each trade
+dearer, and a run that once falls behind may stay there. [The journal](speed.md) has the profiles. The plot is of an earlier, dearer build, `6ae4376`.
+
+![Latency and cost against load](figures/latency-against-load.png)
+
+At 100 trades a second the median is 2.3 to 3.0 ms. Nine idle nodes used 3 to 6% of a core together, on `119479f`.
+
+## Hot keys
+
+16 partitions, 2 lanes and 32,000 trades/s, 15% cross-partition. p99 in ms. [The journal](hot-keys.md) says why. On one machine, the drop, the bots,
+*both* and the fee wallet are from `6c633be`, and the rest from `2c6cf32` (the second flood from `d5015f6`). On separate machines, all are from `f91bebb`.
+
+| | Limit | One machine | Limit | Separate machines |
+|---|---|---|---|---|
+| a drop of 60,000/s: claims | 50 | 17 | 75 | 55 |
+| other trades; their worst partition | 25 | 15; 15 | 50 | 46; 49 |
+| with 30% from 100 bots: claims | 50 | 19 | 75 | 55 |
+| other trades; their worst partition | 25 | 16; 17 | 50 | 44; 48 |
+| 550,000 claims/s, of which about 100,000 commit: other trades, none refused | | 52, 41 | | |
+| Zipf 0.99 | 50 | 11 | 75 | 32 |
+| 95% cross-partition | 50 | 13 | 75 | 41 |
+| both | 50 | 12 | 75 | 50 |
+| a fee wallet in 60,000 trades/s | 50 | 17 | 75 | **101** |
+| 5,000 buys/s racing for four listings; none ends `stale` | 100 | 20 | | |
+
+On separate machines the hot partition has about one core, and 60,000 a second is close to all that it can do.
+
+## Contention
+
+Contended keys [stay on one host](contention.md). That removed the cliff for a single moderate load, and **did not remove it for heavier ones.**
+
+**On one machine** (`make contention`, `2cbddd9`), each load was added to 24,000 ordinary trades/s on 12 partitions. A cell gives the p99 in ms of the ordinary trades in each run,
+and then that of the slowest added class. The [limits](../tests/contention/README.md#the-limits) follow the baseline. There were [three runs without delay, and two with](figures/contention-one-machine-gates.csv), of 5 s each.
+
+| Load | No delay | 1.5 ms | 3 ms | 6 ms |
+|---|---|---|---|---|
+| `baseline` | 10, 12, 14 | 24, 25 | 36, 36 | 64, 63 |
+| `crowd-200` | **13, 10, 19; 16, 12, 24** | **31, 32; 42, 41** | 40, 40; 49, 52 | 66, 66; 78, 80 |
+| `crowd-1200` | **23, 15, 20; 28, 20, 30** | **31, 33; 41, 43** | **46, 43; 57, 54** | **67, 75; 78, 111** |
+| `crowd-10000` | 12, 12, 14; 13, 13, 15 | **38, 35; 48, 43** | **40, 45; 50, 60** | **66, 76; 84, 95** |
+| `buys` | **24, 51, 57; 36, 55, 66** | 27, 25; 56, 52 | 38, 39; 82, 84 | 66, 65; 145, 143 |
+| `drop` | **28, 18, 18; 39, 25, 24** | **30, 27; 46, 39** | **40, 46; 57, 66** | 67, 70; 102, 102 |
+| `three-drops` | **16, 15, 19; 21, 20, 25** | **31, 27; 42, 33** | **40, 43; 99, 55** | **481, 71; ∞, 208, refusals in 1** |
+| `fee` | 12, 13, 12; 13, 15, 14 | 26, 27; 34, 36 | **40, 46; 57, 66** | **67, 71; 97, 110** |
+| `all-at-once` | **up to 23% refused** | **154, 93; ∞, ∞, refusals in 2** | **146, 201; ∞, ∞, refusals in 2** | **193, 227; ∞, ∞, refusals in 2** |
+| `two-crowds` | **26, 51, 72; 37, ∞, ∞, refusals in 2** | **48, 50; 125, 101, refusals in 1** | **78, 65; ∞, 307, refusals in 2** | **111, 114; ∞, ∞, refusals in 2** |
+| `replaced-crowd` | **13, 19, 38; 17, 26, 75** | **29, 27; 58, 52** | **46, 45; 146, 142** | **75, 77; ∞, ∞, refusals in 2** |
+
+Only 9 of the 40 cases met every limit in all their runs, and 30 had no refusal. [Before gates](figures/contention-one-machine.csv), in runs of 10 s, those counts were 2 and 24, and a load that collapsed took up to 43% of the
+ordinary trades with it. With gates, at most 11 of them fail in a run. Each run had 4 s of warm-up, and the returning buyers were not the drop's bots.
+
+**On separate machines** (`7c1edae`), 30 of eight cores ran 200 partitions and 10 lanes, with 4M players and 400,000 ordinary trades/s. These are the p99s of three runs of 10 s each.
+The limits are 1.25 times the baseline of the same round for ordinary trades, 2.5 times for an added class, and 2 times for Zipf.
+
+| Load | Ordinary trades | The added class | On `f631419`, before (one run) |
+|---|---|---|---|
+| none | 31, 26, 43 | | 29 |
+| a drop of 60,000/s | **41**, 30, 36 | 49, 40, 43 | 39; 48 |
+| a crowd of 1,200 | 33, **33**, 39 | 38, 38, 46 | 44; 80 |
+| buys | 32, **36**, 40 | 51, 52, 61 | 41; 72 |
+| Zipf 0.99 | 55, **64** with one refusal, 57 | | 101 |
+| the drop, the crowd and the buys (one run) | 167 | 175 to 188 | |
+
+Measured from outside, the median machine used 31% of its CPU, and the busiest 45%. With the drop's three replicas on one-core machines, 60,000 claims/s took 38 to 40 ms. At 85,000/s,
+14% were refused, and at 120,000/s the benchmark gave no report within 100 s.
+
+**With gates, the fleet did worse,** on two further sets of machines. No earlier commit ran beside it, so the machines may account for some of that. These are the p99s of ordinary trades.
+
+| Load | `2cbddd9`, three runs | `9b11327` |
+|---|---|---|
+| none | 36, 37, 32 | 51 |
+| the drop | 36, 41, **46** | 61, **448 claims refused** |
+| the crowd | 44, **48, 46** | 49 |
+| buys | 41, **50, 47** | 42 |
+| Zipf 0.99 | **259, 82, 103** | **186 with 0.1% refused,** 95, **106** |
+| all three (one run) | 797 | 410, **24% of claims refused** |
+| 1,400,000 trades/s (one run), which `f631419` carried | **47% failed** | **58% failed** |
+
+On `2cbddd9` the slowest requests waited mostly to be taken in by their sequencer, which no gate measures. Measured from outside, the median machine used 27 to 42% of its CPU at 400,000 trades/s.
+
+## Sharing between tokens
+
+These are single runs of [gates](gates.md) on one machine, at `9b11327`.
+
+**Honest loads** beside checkout (`make mixes`, on 16 cores; [the runs](figures/mixes-gates.txt)). Checkout was never refused, with no delay or with 3 ms. The table has medians in ms, without delay.
+
+| Load | With gates | `bfe7069` |
+|---|---|---|
+| 200 swaps/s of 250 legs, beside 16,000 trades/s | 8.9 | 10.0 |
+| 500 trades/s of 64 KiB items | 5.3 | 6.4 |
+| a bulk load, beside a second token | 10.7 | 11.8 |
+| reads of profiles | 9.0 | 11.4 |
+| reconnaissance of 60 keys, and of 300 | 35, 337 | 25, 255 |
+| a drop of 60,000/s | 7.7 | 9.6 |
+| reads of profiles, with two of a partition's replicas down | **48% refused** | 12.0 |
+
+No request of the first five loads had to be admitted twice after the first second. In the last, the lender probably reaches its bound on the rows that it keeps, which `bfe7069` does not have.
+
+**Hostile tokens** (`make hostile SECONDS=128`; [the run](figures/hostile-tenants-gates.txt)). No trade failed. Checkout's p99 was 59 ms over the run and 80 ms under all attacks at once, against a limit of 100.
+Before gates it was 38 ms, because attackers were then refused even where there was room. With 3 ms of delay, those figures were 93 and **119 ms**. `make hostile-wide` gave 12 ms.
+The run has since gained attacks. On `dd03634` ([the runs](figures/hostile-tenants-after-fixes.txt)), no trade failed, and the p99 was 54 ms overall and 80 ms beside the worst attack.
+With 3 ms of delay those were **119** and **156 ms**, which is [a known issue](bugs/v15-attacks-together.md#still-open). `make hostile-wide` gave 9 ms.
+
+## Stragglers
+
+In mid-drop, each for 2 s: the hot partition's replica, a lane's leader, a follower, the epoch leader. The plot and the cuts are from `2c6cf32`, and the other
+rows for one machine from `6c633be`. On separate machines, the pauses and kills are from `77cf35d`, and the last row from `f91bebb`.
+
+![p99 in each second through the faults](figures/faults-by-second.png)
+
+| | Worst second's p99 | Worst partition in any second | Slowest | Failed |
+|---|---|---|---|---|
+| *one machine; limits* | 100 | 100 | 500 | 0 |
+| paused | 60 | 61 | 81 | 0 |
+| killed and restarted | 71 | 74 | 93 | 0 |
+| cut off one way | 96 | 98 | 123 | 0 |
+| slow disk | 46 | 47 | 62 | 0 |
+| *separate machines; limits* | 125 | 125 | 525 | 0 |
+| paused, and killed: trades; claims | **150; 199** | **164; 213** | 201; 245 | 0 |
+| slow disks, and cut off: trades | **180** | **197** | 206 | no trade, but **1.1% of claims** |
+
+On separate machines the hot replicas have little slack with which to work off a stall. The last row is from before
+[the change to throttled queues](hot-keys.md#what-a-queue-of-throttled-requests-is-for) that ended refusals in the row above.
+
+A longer absence once cost much more when it ended. Two sequencers that wake together after 22 s raised a second's p99 to 71 ms on `6c633be`, and nothing failed;
+[it was 145 ms](stragglers.md#coming-back), with 669 claims refused. When nodes restart in a flood, [some trades are still refused](final-check.md).
+
+| One machine, even load, on `2c6cf32` | Result |
+|---|---|
+| a whole partition paused for 2 s (`6c633be`) | other trades: p99 11 ms, worst second 20, and 1 of 296,000 refused |
+| the same under skew | 21% of other trades held up at Zipf 0.9, and 47% at 0.99. [Without throttling](stragglers.md#throttling), 55% and 86% |
+| a whole partition down for 5 minutes | other trades: p99 12 ms, and 165 of 9.5M refused. Its own are refused with `partition_unavailable`, and were normal within 2 s of its restart. The logs stayed under 900 MB together; memory grew from 8.0 to 11.7 GB, as idempotency records and the cache do in any first ten minutes |
+| one lane of three without its majority (the last two runs on `545b221`) | nothing failed in three runs. Worst second 63, 12 and 12 ms while it lasted; **131**, 24 and 28 as the sequencers came back |
+| one copy of everything killed: a zone; a random one of each | worst second 51; 63 ms, nothing failed |
+| seconds with a checkpoint against the others, one partition | mean p99 9.3 against 9.5 ms; in an earlier run 11.1 against 9.9 |
+
+## Overload
+
+These figures are from `2c6cf32`, before [gates](#sharing-between-tokens), and have not been measured again. The load is a burst of five times capacity for 2 s, on 16 partitions and 2 lanes. To offer that much, the servers get few cores.
+[The journal](overload.md) has the design.
+
+| | Capacity | Commits in the burst's two seconds | Refused after: median, p99 | Normal again |
+|---|---|---|---|---|
+| replicas on 4 cores | 149,000/s | 165,000, 162,000 | 0.9 ms, 537 ms | in the second second after it |
+| replicas and sequencers on the same 4 | 98,000/s | **64,000, 68,000** | 53 ms, **1.3 s** | the same |
+
+Where they share cores, reading and refusing the burst takes them from the replicas. Since then the window has been made to
+[adapt](overload.md#how-long-is-a-requests-way), and there refusals' p99 is **about 2 s**.
+
+## A partition of 10 GB
+
+On separate machines, each replica with one core and 4 GiB, and cold players. The [recoveries](figures/recovery-10-gb.csv) are from `f91bebb`, and the other figures from about then.
+
+| | Target | Measured |
+|---|---|---|
+| p99 at 2,000 trades/s | 25 ms | 25.0 ms on one set of machines, **44** on a noisier one |
+| where it tops out | | about 85,000 trades/s. At 30,000, p99 was 49 ms |
+| a replica 3.6M trades behind serves again; an empty one | 2; 5 min | 57 s; 173 s |
+| p99 [meanwhile](recovery.md#fetching-state) | 25 ms | **42 ms**, on the noisier machines |
+
+## Memory and disk over 24 minutes
+
+`545b221` with 2 partitions, 2 lanes and 20,000 trades/s, with ids remembered for ten minutes. One replica and one sequencer are dead from
+the first minute until 20 s before the end. [soak.csv](figures/soak.csv) has the command, and every node and minute.
+
+| Each live node's peak, MB | Minute 2 | Minute 12 | Minute 16 | Minute 19 | Minute 23 |
+|---|---|---|---|---|---|
+| a sequencer's memory | 117 to 196 | 115 to 186 | 116 to 186 | 116 to 184 | 115 to 184 |
+| its folder | 67 to 75 | 75 | 75 | 75 | 75 |
+| a replica's memory | 288 to 317 | 663 to 692 | 663 to 699 | 663 to 703 | 674 to 710 |
+| its folder, which swings with compaction | 110 to 210 | 323 to 602 | 324 to 652 | 394 to 576 | 341 to 727 |
+| its records, as it counts them | 65 | 348 | 348 | 348 | 348 |
+
+Everything levels off, except that a replica's memory still creeps up by 1 to 2 MB a minute, and we have not shown that this ends.
+No trade failed. The dead replica served again after 8 s, and the sequencer after 1 s.
+
+## Scale
+
+**On one machine** (`034f05d`), at 100 trades/s a partition and up to 1,008 processes, CPU per trade and per node did not grow.
+
+![CPU and messages against size](figures/scaling-one-machine.png)
+
+**Kestrel's peak on one machine is missed.** Offered 400,000 trades/s for 13 minutes, `6c633be` [committed](figures/peak.csv) 387,000 a second,
+with a median of 16 ms and a p99 of 29 to 76 ms in each minute's median second, and **refused 3.3%**, nearly all in three of the minutes. The nodes' memory rose by 4 GiB a minute for ten minutes,
+and then stayed at 62 GiB.
+
+**At three sizes and more, on separate machines** (`4fd70cc`), capacity for each one-core replica falls by 19% from 12 machines to 96, and by 20% from 24. The limit is 20%, so there is no slack,
+and the small clusters may have had more to give. Measured from outside, the median machine was 70% busy, and the busiest 85%. [The journal](fleet.md#three-sizes) has the method.
+
+![Capacity against size](figures/scaling-separate-machines.png)
+
+**The fleet** has 200 partitions, 10 lanes and 40M players, without the filler that would make them 2 TB. **We could not get 600 one-core machines,** so its
+630 processes ran on 24 with eight cores and 30 with four. Measured from outside, the median machine was 61% busy, and the busiest 78 to 84%.
+
+| [Runs](figures/fleet-second-visit.csv) on `6efc827` | Median | p99 (limit 50) | Failed |
+|---|---|---|---|
+| 400,000 trades/s, twice | 34, 31 ms | **85, 63** | under 1% |
+| with a drop of 60,000/s: trades; claims | 36; 48 | **72; 84** | under 1% |
+| the same, through eight faults: trades | 43 | **90**, worst second 116; **156** for claims | none until a whole partition was paused |
+| 800,000 trades/s | 54 | **105** | under 1% |
+| 1.4M trades/s | 89 | **186** | 0 |
+| 2M offered | | never | **1.72M committed** |
+
+All 600 hashes agreed after the faults. The wait is the way through 30 sequencers on this network: p99 is 41 ms at a twentieth of the load. At 2M, admission refused the
+excess, and nothing else broke. Waits at 1.4M were already near the 200 ms that its window allows for at most, which is the likely limit. [The journal](fleet.md) says what we would build next. The plot is of [an earlier visit](figures/fleet.csv)
+with the same faults, which topped out at 1.12M. **A later commit did [much worse](#contention) at 1.4M,** on other machines.
+
+![The fleet's p99 in each second](figures/fleet-by-second.png)
+
+The last fault paused a whole partition, and claims waited up to its 2 s, or were refused.
