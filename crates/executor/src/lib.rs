@@ -32,7 +32,6 @@ mod mirrors;
 mod moves;
 #[cfg(test)]
 mod no_procedures;
-mod prefetch;
 pub mod query;
 mod recon;
 mod repair;
@@ -45,7 +44,7 @@ mod subscription;
 pub use bulk::{Beginning, BuildError, Built, SlotRows, StoreBuilder, read_slot, row_order};
 pub use checkpoint::stored_watermark;
 pub use job::{Done, Job, Urgency};
-use lockstep_model::{Counters, Epoch, NodeId, message::Message};
+use lockstep_model::{Counters, Epoch, NodeId, message::Message, prefetch};
 pub use repair::scrub_stored;
 pub use replica::Replica;
 pub use schedule::{Hashes, NoHash};

@@ -145,6 +145,9 @@ impl Discovery {
         workspace: &mut Workspace,
         result: &mut Result<Output, Halt>,
     ) -> Option<Wanted> {
+        if matches!(self, Discovery::Declared) && !workspace.notes_accesses() {
+            return None;
+        }
         let (mut undeclared, depth) = (workspace.take_touched(), workspace.depth());
         let too_large = || Wanted { accesses: Vec::new(), depth, is_too_large: true };
         // A scan pays for passing every declared key, guessed or not.

@@ -191,7 +191,8 @@ fn survey(rows: &mut Workspace, summary: &[u8], sources: &[Blob]) -> Result<u64,
     let count = total(rows, summary, sources)?;
     rows.scan(&[summary, b"/"].concat())?;
     let fuel = rows.key_count() as u64 * limits::FUEL / 50;
-    rows.spend_fuel(fuel.min(rows.allowance().fuel() + 1));
+    let spent = fuel.min(rows.allowance().fuel() + 1);
+    rows.spend_fuel(spent);
     if fuel > rows.allowance().fuel() {
         return Err(Halt::abort(AbortCode::OutOfFuel, "it passed too many keys"));
     }
@@ -266,7 +267,8 @@ fn ring(rows: &mut Workspace, alarm: &[u8]) -> Result<u64, Halt> {
 /// Writes, and then burns fuel, so that a run that passes its allowance has something to undo.
 fn spin(rows: &mut Workspace, key: &[u8], fuel: u64) -> Result<u64, Halt> {
     let turns = rows.add(key, 1)?;
-    rows.spend_fuel(fuel.min(rows.allowance().fuel() + 1));
+    let spent = fuel.min(rows.allowance().fuel() + 1);
+    rows.spend_fuel(spent);
     if fuel > rows.allowance().fuel() {
         return Err(Halt::abort(AbortCode::OutOfFuel, "it spun for too long"));
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Cell, Halt, Workspace};
+use super::{Cell, Contents, Halt};
 use crate::{AbortCode, Blob, Row, range::KeyRange, txn::Access};
 
 #[derive(Debug, Default)]
@@ -22,7 +22,7 @@ impl Pages {
     }
 }
 
-impl Workspace {
+impl Contents {
     /// Declares a range, and takes its page from `rows`, which come in the range's direction.
     #[inline(never)]
     pub fn declare_range(&mut self, access: &Access, rows: impl IntoIterator<Item = Row>) {

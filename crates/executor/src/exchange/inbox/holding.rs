@@ -105,7 +105,8 @@ impl Holding {
             let covered = rows[from..].iter().take_while(|(key, _)| access.covers(key));
             // One row too many is enough to tell that there are too many.
             let present = covered.filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
-            workspace.declare_prefix(access, present.take(workspace.allowance().rows() + 1));
+            let rows = present.take(workspace.allowance().rows() + 1);
+            workspace.declare_prefix(access, rows);
         }
     }
 

@@ -29,6 +29,7 @@ fn fetch_rest(start: *const i8, bytes: usize) {
 /// A prefetch does wait if its page is not in the TLB, and in a virtual machine that takes longer than the
 /// fetch. Only prefetches that are a few instructions apart wait at the same time. So the addresses are
 /// worked out first, and then one short loop touches each value's page.
+#[derive(Default)]
 pub struct Burst(SmallVec<[(*const i8, usize); 128]>);
 
 impl Burst {
