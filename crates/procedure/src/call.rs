@@ -149,6 +149,16 @@ impl Strings {
         Ok(self.all.len() as Handle)
     }
 
+    /// The same for [the front](Blob::set_to_front) of some bytes.
+    #[inline(always)]
+    pub fn add_front(&mut self, bytes: &[u8], length: usize) -> Result<Handle> {
+        self.reserve_handle()?;
+        let count = self.all.len();
+        self.all.resize_with(count + 1, Blob::default);
+        self.all[count].set_to_front(bytes, length);
+        Ok(count as Handle + 1)
+    }
+
     #[inline]
     pub fn add_copy(&mut self, bytes: &[u8]) -> Result<Handle> {
         self.reserve(bytes.len())?;

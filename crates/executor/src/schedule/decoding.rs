@@ -167,7 +167,9 @@ impl Locals {
     pub fn next(&mut self, spares: &mut Spares) -> Option<Box<Task>> {
         let (envelope, section) = self.sections.front_mut()?;
         let mut rest = &section.txns[..];
-        let txn = codec::take(&mut rest).expect(ENCODED);
+        let length = codec::take::<&[u8]>(&mut rest).expect(ENCODED).len();
+        // Short strings are read more quickly if other bytes follow them.
+        let txn = &section.txns[section.txns.len() - rest.len() - length..];
         let task = spares.decode(self.moment, |_| (*envelope, txn));
         section.txns.advance(section.txns.len() - rest.len());
         (*envelope, section.count) = (envelope.plus(1), section.count - 1);

@@ -17,28 +17,35 @@ const KEPT_ITEMS: usize = 6;
 const CALL: u8 = 2;
 
 impl Txn {
-    /// Becomes the transaction that is encoded in `bytes`.
+    /// Becomes the transaction that is encoded at the start of `bytes`.
     pub fn decode_over(&mut self, mut bytes: &[u8]) -> Result<(), Malformed> {
         let Txn { read_write_set, op, discovery, packed_id } = self;
         let ReadWriteSet { allowance, tenant, request, accesses, everywhere } = read_write_set;
         let bytes = &mut bytes;
         (*allowance, *tenant) = take(bytes)?;
         *request = take_option(bytes, take_request)?;
-        refill(accesses, bytes, take_access)?;
+        refill_in_place(
+            accesses,
+            bytes,
+            || Access::read(Blob::default()),
+            |access, bytes| {
+                take_blob_over(&mut access.key, bytes)?;
+                take(bytes).map(|rest| (access.prefix, access.kind) = rest)
+            },
+        )?;
         *everywhere = take(bytes)?;
         match (&mut *op, *bytes) {
             (Op::Call { module, procedure, args, discover }, [CALL, rest @ ..]) => {
                 *bytes = rest;
-                *module = take_string(bytes)?.into();
-                *procedure = take_string(bytes)?.into();
-                refill(args, bytes, |bytes| Ok(take_string(bytes)?.into()))?;
+                take_blob_over(module, bytes)?;
+                take_blob_over(procedure, bytes)?;
+                refill_in_place(args, bytes, Blob::default, take_blob_over)?;
                 *discover = take(bytes)?;
             }
             _ => *op = take(bytes)?,
         }
         *discovery = take(bytes)?;
-        *packed_id = take_string(bytes)?.into();
-        Ok(())
+        take_blob_over(packed_id, bytes)
     }
 
     /// Frees all but a few small buffers. It is then good only for [`Txn::decode_over`].
@@ -81,15 +88,14 @@ impl RowSet {
         rows.clear();
         rows.reserve_exact(count.min(bytes.len()) + 1);
         for _ in 0..count {
-            let key = take_string(bytes)?;
-            rows.push((key.into(), take_option(bytes, take_string)?.map(Blob::from)));
+            rows.push((take_blob(bytes)?, take_option(bytes, take_blob)?));
         }
         *record = take_option(bytes, |bytes| {
             let id = Digest(take_array(bytes)?);
             let (tenant, slot) = (Tenant(take_number(bytes)?), Slot(take_number(bytes)?));
             let (fingerprint, epoch) = (take_array(bytes)?, Epoch(take_number(bytes)?));
             let position = Position { epoch, index: take_number(bytes)? };
-            let outcome = take_string(bytes)?.into();
+            let outcome = take_blob(bytes)?;
             Ok(IdempotencyRecord { id, tenant, slot, fingerprint, position, outcome })
         })?;
         refill(left_out, bytes, take_number)
@@ -159,8 +165,8 @@ pub(super) fn take_request(bytes: &mut &[u8]) -> Result<Request, Malformed> {
 
 #[inline(always)]
 pub(super) fn take_access(bytes: &mut &[u8]) -> Result<Access, Malformed> {
-    let (key, (prefix, kind)) = (take_string(bytes)?, take(bytes)?);
-    Ok(Access { key: key.into(), prefix, kind })
+    let (key, (prefix, kind)) = (take_blob(bytes)?, take(bytes)?);
+    Ok(Access { key, prefix, kind })
 }
 
 #[inline(always)]
@@ -195,6 +201,37 @@ pub(super) fn take_string<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malforme
         return Ok(string);
     }
     take(bytes)
+}
+
+#[inline(always)]
+fn take_blob(bytes: &mut &[u8]) -> Result<Blob, Malformed> {
+    let mut blob = Blob::default();
+    take_blob_over(&mut blob, bytes).map(|()| blob)
+}
+
+#[inline(always)]
+fn take_blob_over(blob: &mut Blob, bytes: &mut &[u8]) -> Result<(), Malformed> {
+    let before = *bytes;
+    let length = take_string(bytes)?.len();
+    blob.set_to_front(&before[before.len() - bytes.len() - length..], length);
+    Ok(())
+}
+
+#[inline(always)]
+fn refill_in_place<T>(
+    items: &mut Vec<T>,
+    bytes: &mut &[u8],
+    blank: impl Fn() -> T,
+    take_over: impl Fn(&mut T, &mut &[u8]) -> Result<(), Malformed>,
+) -> Result<(), Malformed> {
+    let count: usize = take_number(bytes)?;
+    if count > bytes.len() {
+        return Err(postcard::Error::DeserializeUnexpectedEnd.into());
+    }
+    items.clear();
+    items.reserve_exact(count);
+    items.resize_with(count, blank);
+    items.iter_mut().try_for_each(|item| take_over(item, bytes))
 }
 
 #[inline(always)]
