@@ -17,7 +17,13 @@ pub const BYTES: usize = 4;
 
 #[inline]
 pub fn of(stored_key: &[u8], value: &[u8]) -> [u8; BYTES] {
-    ((fingerprint(stored_key).rotate_left(32) ^ fingerprint(value)) as u32).to_le_bytes()
+    with_key(stored_key, super::guarded::checksum(value))
+}
+
+/// The same, from the checksum that the value has in the cache.
+#[inline]
+pub fn with_key(stored_key: &[u8], of_value: [u8; BYTES]) -> [u8; BYTES] {
+    ((fingerprint(stored_key) >> 32) as u32 ^ u32::from_le_bytes(of_value)).to_le_bytes()
 }
 
 /// What is stored for a value.

@@ -14,7 +14,7 @@ const SHARDS: usize = 256;
 /// The rank of a free place. It is above all others, so it ends every search.
 const FREE: u32 = u32::MAX;
 /// Most searches and insertions stay within this many places of the home.
-const NEARBY: usize = 6;
+const NEARBY: usize = 8;
 
 pub struct Index<T> {
     shards: Box<[Shard<T>; SHARDS]>,
@@ -52,12 +52,12 @@ impl<T: Copy + Default + Eq> Index<T> {
 
     #[inline]
     pub fn insert(&mut self, hash: u64, value: T) {
-        self.insert_dropping(hash, value, |_| false);
+        self.insert_dropping(hash, value, None::<fn(T) -> bool>);
     }
 
     /// For values that go out of use without being removed. A shard that is full drops those.
     #[inline]
-    pub fn insert_dropping(&mut self, hash: u64, value: T, is_unused: impl Fn(T) -> bool) {
+    pub fn insert_dropping(&mut self, hash: u64, value: T, is_unused: Option<impl Fn(T) -> bool>) {
         let (shard, rank) = self.split(hash);
         let shard = &mut self.shards[shard];
         if shard.len >= shard.homes / 4 * 3 {
@@ -128,14 +128,20 @@ impl<T: Copy + Default> Shard<T> {
 
     /// Leaves room for a third more. The entries keep their order, so both tables are passed from start to end.
     #[cold]
-    fn rebuild(&mut self, is_unused: impl Fn(T) -> bool) {
-        for (rank, _) in self.places.iter_mut().filter(|it| it.0 != FREE && is_unused(it.1)) {
-            (*rank, self.len) = (FREE, self.len - 1);
+    fn rebuild(&mut self, is_unused: Option<impl Fn(T) -> bool>) {
+        // A branch on whether each place is free would often be guessed wrong.
+        let (mut old, mut len) = (std::mem::take(&mut self.places), 0);
+        for at in 0..old.len() {
+            old[len] = old[at];
+            len += usize::from(old[at].0 != FREE);
         }
+        old.truncate(len);
+        is_unused.inspect(|is_unused| old.retain(|&(_, value)| !is_unused(value)));
+        self.len = old.len() as u32;
         self.homes = self.len + self.len / 4 * 3 + 12;
-        let free = vec![(FREE, T::default()); self.homes as usize + NEARBY];
-        let (old, mut at) = (std::mem::replace(&mut self.places, free), 0);
-        for entry in old.into_iter().filter(|(rank, _)| *rank != FREE) {
+        self.places = vec![(FREE, T::default()); self.homes as usize + NEARBY];
+        let mut at = 0;
+        for entry in old {
             at = self.home(entry.0).max(at);
             match self.places.get_mut(at) {
                 Some(place) => *place = entry,
@@ -182,7 +188,8 @@ mod tests {
         const LIVE: u32 = 100_000;
         let hash = |number: u32| lockstep_model::message::fingerprint(&number.to_le_bytes());
         let mut index = Index::new(1);
-        (0..10 * LIVE).for_each(|new| index.insert_dropping(hash(new), new, |it| it + LIVE <= new));
+        (0..10 * LIVE)
+            .for_each(|new| index.insert_dropping(hash(new), new, Some(|it| it + LIVE <= new)));
         let bytes: usize = index.shards.iter().map(|it| size_of_val(&it.places[..])).sum();
         assert!(bytes < 15 * LIVE as usize, "{bytes}");
         assert!(

@@ -144,6 +144,12 @@ impl Pack {
         bytes
     }
 
+    /// Its bytes, unchecked, for a copy that keeps their checksum.
+    #[inline]
+    pub fn with_checksum(&self) -> (&[u8], Checksum) {
+        (self.memory.get(..self.len()).unwrap_or_else(|| changed()), self.checksum)
+    }
+
     #[inline]
     pub fn len(&self) -> usize {
         self.length as usize
@@ -156,7 +162,7 @@ impl Pack {
 
     #[inline]
     pub fn prefetch(&self, burst: &mut Burst) {
-        burst.add(&*self.memory);
+        burst.add(&self.memory[..self.memory.len().min(self.len() + STEP_BYTES)]);
     }
 
     /// Moves the same bytes and checksum to new memory.
@@ -224,7 +230,8 @@ impl Edit<'_> {
         let (old_length, length) = (self.0.len(), self.0.len() + end - old.end);
         if end != old.end {
             if length > self.0.memory.len() {
-                self.0.memory = copy(&self.0.memory[..old_length], room_for(length));
+                // A pack that has grown is likely to go on, and each move is several cache misses.
+                self.0.memory = copy(&self.0.memory[..old_length], room_for(length + length / 4));
             }
             self.0.memory.copy_within(old.end..old_length, end);
             if self.0.memory.len() > 2 * room_for(length) {

@@ -12,7 +12,7 @@ use lockstep_model::{
     store::{Fault, Write},
 };
 
-use super::{CheckpointNumber, checksum, flat::FlatRow, layout};
+use super::{CheckpointNumber, checksum, flat::FlatRow, guarded, layout, pack::Pack};
 use crate::prefetch::prefetch;
 
 /// A longer run of rows is not moved to make room. One tag's writes all go to one pile, and moving
@@ -101,14 +101,45 @@ impl WriteBuffer {
         self.append(layout::tag_head(slot, tag), tag, &[], (!pack.is_empty()).then_some(pack));
     }
 
+    /// The same for a cached pack. Its checksum comes with it, so that [`WriteBuffer::check`] checks it.
+    #[inline]
+    pub fn push_cached(&mut self, slot: Slot, tag: &[u8], pack: &Pack) {
+        match pack.with_checksum() {
+            ([], _) => self.push_pack(slot, tag, pack.bytes()),
+            (bytes, sum) => {
+                self.append_summed(layout::tag_head(slot, tag), tag, &[], Some(bytes), sum)
+            }
+        }
+    }
+
     #[inline]
     fn append(&mut self, head: [u8; 4], tag: &[u8], key: &[u8], value: Option<&[u8]>) {
+        self.append_summed(head, tag, key, value, value.map(guarded::checksum).unwrap_or_default());
+    }
+
+    #[inline]
+    fn append_summed(
+        &mut self,
+        head: [u8; 4],
+        tag: &[u8],
+        key: &[u8],
+        value: Option<&[u8]>,
+        of_value: guarded::Checksum,
+    ) {
         let row = FlatRow { key, value, checkpoint_number: CheckpointNumber::default() };
         let pile = &mut self.piles[usize::from(head[0])];
         let bytes = head.len() + tag.len() + row.bytes() + row.value.map_or(0, |_| checksum::BYTES);
         if pile.open.spare_capacity_mut().len() < bytes {
             pile.make_room(bytes);
         }
+        // To read the key back from the pile, the processor would have to wait for the pile's memory.
+        let mut short = [0; 32];
+        let short = short.get_mut(..head.len() + tag.len()).filter(|_| key.is_empty());
+        let early_sum = short.map(|short| {
+            short[..head.len()].copy_from_slice(&head);
+            blob::copy(tag, &mut short[head.len()..]);
+            checksum::with_key(short, of_value)
+        });
         let run = &mut pile.open;
         run.extend_from_slice(&row.header(head.len() + tag.len(), checksum::BYTES));
         let key_at = run.len();
@@ -116,7 +147,8 @@ impl WriteBuffer {
         run.extend_from_slice(tag);
         run.extend_from_slice(row.key);
         if let Some(value) = row.value {
-            let checksum = checksum::of(&run[key_at..], value);
+            let checksum =
+                early_sum.unwrap_or_else(|| checksum::with_key(&run[key_at..], of_value));
             run.extend_from_slice(value);
             run.extend_from_slice(&checksum);
         } else {

@@ -19,7 +19,7 @@
 mod by_tag;
 mod groups;
 
-use std::{collections::BTreeMap, hash::BuildHasher};
+use std::{cell::Cell, collections::BTreeMap, hash::BuildHasher};
 
 pub use by_tag::TagRows;
 use groups::Groups;
@@ -37,6 +37,7 @@ use super::{
 };
 use crate::prefetch::Burst;
 
+const WARMED_GROUPS: usize = 1024;
 /// In one turn, give or take a chapter of rows.
 const MAX_RELOCATED_BYTES: isize = 1 << 20;
 
@@ -58,6 +59,8 @@ pub enum Pin {
 pub struct Cache {
     groups: Groups,
     index: Index<u32>,
+    /// The groups that were last [warmed](Cache::warm), by a few bits of their hashes. These are only guesses.
+    warmed: Box<[Cell<u32>; WARMED_GROUPS]>,
     hasher: foldhash::fast::FixedState,
     bytes: usize,
     limit: usize,
@@ -122,6 +125,7 @@ impl Cache {
         Cache {
             groups: Groups::default(),
             index: Index::new(seed),
+            warmed: Box::new([const { Cell::new(u32::MAX) }; WARMED_GROUPS]),
             hasher: foldhash::fast::FixedState::with_seed(seed),
             bytes: 0,
             limit,
@@ -173,8 +177,12 @@ impl Cache {
         let mut burst = Burst::new();
         hashes.iter().for_each(|&hash| burst.add(self.index.nearby(hash)));
         burst.fetch();
-        let places: SmallVec<[u32; 128]> =
-            hashes.iter().filter_map(|&hash| self.index.find(hash, |_| true)).collect();
+        let find = |&hash: &u64| {
+            self.index
+                .find(hash, |_| true)
+                .inspect(|&at| self.warmed[hash as usize % WARMED_GROUPS].set(at))
+        };
+        let places: SmallVec<[u32; 128]> = hashes.iter().filter_map(find).collect();
         places.iter().for_each(|&at| burst.add(self.groups.place(at as usize)));
         burst.fetch();
         places.iter().for_each(|&at| match &self.groups[at as usize].contents {
@@ -264,7 +272,7 @@ impl Cache {
         let Group { tag, contents: Contents::Packed(pack), .. } = &self.groups[at] else {
             unreachable!("a pack is closed before it is unpacked")
         };
-        self.write_buffer.push_pack(slot, tag, pack.bytes());
+        self.write_buffer.push_cached(slot, tag, pack);
     }
 
     #[inline(never)]
@@ -463,8 +471,12 @@ impl Cache {
     #[inline]
     fn find(&self, tag: &[u8]) -> Option<usize> {
         let is_it = |at: u32| self.groups[at as usize].tag.is(tag);
-        let found = self.index.find(self.hasher.hash_one(tag), is_it);
-        found.map(|at| at as usize)
+        let hash = self.hasher.hash_one(tag);
+        let guess = self.warmed[hash as usize % WARMED_GROUPS].get() as usize;
+        if self.groups.get(guess).is_some_and(|group| group.tag.is(tag)) {
+            return Some(guess);
+        }
+        self.index.find(hash, is_it).map(|at| at as usize)
     }
 
     #[inline]

@@ -385,7 +385,9 @@ impl Pages {
         record: &[u8],
         is_stub: bool,
     ) -> &mut Page {
-        self.index.insert_dropping(id.short(), number, |it| !self.indexed.contains_key(&it));
+        let has_evicted = self.forgotten_before > LogTime::default();
+        let is_unused = has_evicted.then_some(|it| !self.indexed.contains_key(&it));
+        self.index.insert_dropping(id.short(), number, is_unused);
         self.unhashed.push_record(record, number, add_hash(&mut self.indexed, &mut self.change));
         let page = self.indexed.get_mut(&number).expect("it has not been evicted");
         if slot == IdempotencyRecord::NO_SLOT {
