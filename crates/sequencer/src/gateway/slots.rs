@@ -43,7 +43,8 @@ impl<T> Slots<T> {
         if slot == self.values.len() {
             self.values.push(None);
         }
-        self.values[slot] = Some(value);
+        // The slot is free. Looking for something to drop would wait for its memory.
+        std::mem::forget(self.values[slot].replace(value));
         slot
     }
 
@@ -61,6 +62,11 @@ impl<T> Slots<T> {
     #[inline]
     fn is_taken(&self, slot: usize) -> bool {
         self.taken[slot / WORD_BITS] & 1 << (slot % WORD_BITS) != 0
+    }
+
+    #[inline]
+    pub fn prefetch(&self, slot: usize) {
+        lockstep_model::prefetch::prefetch(&self.values[slot]);
     }
 
     #[inline]
