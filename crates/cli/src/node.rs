@@ -142,6 +142,10 @@ impl Home {
         }
 
         memory::set_budget(file.settings_of(options.name).memory.budget_bytes);
+        match options.name {
+            NodeId::Sequencer(..) => lockstep_platform::threads::prefer_short_slices(),
+            NodeId::Replica(..) => memory::use_huge_pages(),
+        }
         match run_node(file, &self.cluster_path(), options) {
             Err(NodeError::Restart(_)) => Err(self.restart(options.name)).context("cannot restart"),
             result => Ok(result.map(|()| Exit::Done)?),

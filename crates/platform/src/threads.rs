@@ -31,3 +31,22 @@ pub fn spawn_expendable(name: &str, work: impl FnOnce() + Send + 'static) {
 pub fn is_expendable() -> bool {
     IS_EXPENDABLE.get()
 }
+
+/// For a thread whose turns are short, and on every request's way. When it wakes, it then need not wait until a busy
+/// thread has used its whole time slice of 3 ms. Its share of the processor stays the same, so this takes no
+/// privilege. Threads that it starts later inherit it. Linux before 6.12 ignores it.
+#[expect(unsafe_code, reason = "rustix lacks these calls")]
+pub fn prefer_short_slices() {
+    const SLICE_NS: u64 = 700_000;
+    // SAFETY: all zeros are a valid `sched_attr`, and the kernel uses no more of it than the size that it is given.
+    unsafe {
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        let bytes = size_of_val(&attributes);
+        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, bytes, 0) == 0
+            && attributes.sched_policy == libc::SCHED_OTHER as u32
+        {
+            attributes.sched_runtime = SLICE_NS;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
+}

@@ -3,28 +3,37 @@
 //! Left alone, the allocator returns freed memory on whichever thread frees some next. That took a
 //! core thread 15 to 70 ms, and nodes that had started together did it together.
 //!
-//! So a thread of our own returns freed memory: rarely while the process is far below its budget,
-//! and as soon as the process grows once it is not.
+//! So a thread of our own returns freed memory: as soon as the process grows if it is near its budget, and
+//! otherwise only once it has little to do. A busy node would soon fault the same memory in again.
 //!
 //! That thread must be able to return nearly all that is free. But mimalloc gives each thread a
 //! page for each size of block, and only that thread can give the page up. For blocks of
 //! [`MEDIUM_BYTES`], those pages add up to 50 MiB a thread, and a node can have a hundred threads.
-//! So such blocks come from the C library, whose free memory any thread can return.
+//! So such blocks come from the C library, whose free memory any thread can return. But it is slow to find a
+//! block, so the core's thread is excepted if the budget can spare that much.
 
 #![allow(unsafe_code)]
 
+mod huge_pages;
+
 use std::{
     alloc::{GlobalAlloc, Layout, System},
+    cell::Cell,
     hint::black_box,
     ops::RangeInclusive,
     ptr,
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
 
+use huge_pages::HugePages;
 use lockstep_frontend::resident_bytes;
 use mimalloc::MiMalloc;
+use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
 static ALLOCATOR: BySize = BySize;
@@ -50,8 +59,17 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Freed memory is returned early once less than this, or a quarter of the budget, is left.
 const MIN_HEADROOM_BYTES: u64 = 256 << 20;
 
+/// With a smaller budget, the core's thread gets its medium blocks where the others do.
+const MIN_ROOMY_BUDGET_BYTES: usize = 2 << 30;
+/// A process is busy while it uses more than this part of one core.
+const BUSY_DIVISOR: u32 = 8;
+
+thread_local!(static HAS_MEDIUM_PAGES: Cell<bool> = const { Cell::new(false) });
+
 /// Only a node has a budget.
 static BUDGET_BYTES: OnceLock<u64> = OnceLock::new();
+
+static WANTS_HUGE_PAGES: AtomicBool = AtomicBool::new(false);
 
 /// Chooses the allocator by a block's size.
 struct BySize;
@@ -61,18 +79,33 @@ fn is_medium(bytes: usize) -> bool {
     MEDIUM_BYTES.contains(&bytes)
 }
 
+#[inline]
+fn takes_from_system(bytes: usize) -> bool {
+    is_medium(bytes) && !HAS_MEDIUM_PAGES.get()
+}
+
+#[inline]
+fn is_from_system(block: *mut u8, bytes: usize) -> bool {
+    // SAFETY: this only looks the address up.
+    is_medium(bytes) && !unsafe { libmimalloc_sys::mi_is_in_heap_region(block.cast()) }
+}
+
 // SAFETY: the caller gives each block's present size, so a block goes back to where it came from.
 unsafe impl GlobalAlloc for BySize {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         unsafe {
-            if is_medium(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) }
+            if takes_from_system(layout.size()) {
+                System.alloc(layout)
+            } else {
+                MiMalloc.alloc(layout)
+            }
         }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        if is_medium(layout.size()) {
+        if takes_from_system(layout.size()) {
             unsafe { System.alloc_zeroed(layout) }
         } else {
             unsafe { MiMalloc.alloc_zeroed(layout) }
@@ -81,7 +114,7 @@ unsafe impl GlobalAlloc for BySize {
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        if is_medium(layout.size()) {
+        if is_from_system(block, layout.size()) {
             unsafe { System.dealloc(block, layout) }
         } else {
             unsafe { MiMalloc.dealloc(block, layout) }
@@ -90,7 +123,7 @@ unsafe impl GlobalAlloc for BySize {
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_bytes: usize) -> *mut u8 {
-        match (is_medium(layout.size()), is_medium(new_bytes)) {
+        match (is_from_system(block, layout.size()), takes_from_system(new_bytes)) {
             (true, true) => unsafe { System.realloc(block, layout, new_bytes) },
             (false, false) => unsafe { MiMalloc.realloc(block, layout, new_bytes) },
             _ => unsafe {
@@ -119,26 +152,63 @@ pub fn tune() {
     thread.spawn(return_freed).expect("the system has a thread to spare");
 }
 
+/// To be called on the core's thread.
 pub fn set_budget(bytes: usize) {
+    HAS_MEDIUM_PAGES.set(bytes >= MIN_ROOMY_BUDGET_BYTES);
     BUDGET_BYTES.set(bytes as u64).expect("a process runs one node");
+}
+
+/// For a process that touches much memory at random. See [`huge_pages`].
+pub fn use_huge_pages() {
+    WANTS_HUGE_PAGES.store(true, Relaxed);
 }
 
 fn return_freed() {
     // The allocator ignores a thread that has never allocated.
     black_box(Box::new(0u8));
+    let mut huge_pages = HugePages::new();
     loop {
-        let due = Instant::now() + Duration::from_millis(fastrand::u64(RETURN_EVERY_MS));
+        let interval = Duration::from_millis(fastrand::u64(RETURN_EVERY_MS));
         // What is resident just after a collection is in use, so only growth can be worth another.
-        let in_use_bytes = resident_bytes();
-        while Instant::now() < due {
+        let (mut period, in_use_bytes) = (Period::begin(), resident_bytes());
+        while period.began.elapsed() < interval || period.restart_if_busy() {
             let (budget, resident) = (*BUDGET_BYTES.get().unwrap_or(&u64::MAX), resident_bytes());
-            let headroom = (budget / 4).max(MIN_HEADROOM_BYTES);
-            if resident > budget.saturating_sub(headroom).max(in_use_bytes + budget / 32) {
+            let roomy_bytes = budget.saturating_sub((budget / 4).max(MIN_HEADROOM_BYTES));
+            if resident > roomy_bytes.max(in_use_bytes + budget / 32) {
                 break;
             }
+            let mut rest = Period::begin();
             thread::sleep(if resident < budget / 8 { IDLE_CHECK_INTERVAL } else { CHECK_INTERVAL });
+            while let Some(huge_pages) = &mut huge_pages
+                && WANTS_HUGE_PAGES.load(Relaxed)
+                && rest.restart_if_busy()
+                && resident_bytes() < roomy_bytes
+                && huge_pages.gather(Instant::now() + CHECK_INTERVAL)
+            {}
         }
         collect();
+    }
+}
+
+struct Period {
+    began: Instant,
+    cpu_before: Duration,
+}
+
+impl Period {
+    fn begin() -> Period {
+        let cpu_before = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+        Period { began: Instant::now(), cpu_before }
+    }
+
+    /// Says whether the process has been busy since the period began.
+    fn restart_if_busy(&mut self) -> bool {
+        let next = Period::begin();
+        let is_busy = next.cpu_before > self.cpu_before + (next.began - self.began) / BUSY_DIVISOR;
+        if is_busy {
+            *self = next;
+        }
+        is_busy
     }
 }
 
@@ -187,8 +257,11 @@ mod tests {
     fn a_block_keeps_its_contents_as_it_moves_between_the_allocators() {
         let (first, last) = MEDIUM_BYTES.into_inner();
         let sizes = [1, first - 1, first, last, last + 1, 4 * last];
-        for (from, to) in sizes.into_iter().flat_map(|from| sizes.map(|to| (from, to))) {
+        let moves = sizes.into_iter().flat_map(|from| sizes.map(|to| (from, to)));
+        for ((from, to), exceptions) in moves.flat_map(|it| [0, 1, 2, 3].map(|bits| (it, bits))) {
+            HAS_MEDIUM_PAGES.set(exceptions & 1 != 0);
             let mut block = vec![0u8; from];
+            HAS_MEDIUM_PAGES.set(exceptions & 2 != 0);
             assert!(block.iter().all(|&byte| byte == 0));
             block.iter_mut().enumerate().for_each(|(at, byte)| *byte = (at % 251) as u8);
             block.reserve_exact(to.saturating_sub(from));
