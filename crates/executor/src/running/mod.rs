@@ -670,11 +670,14 @@ impl Running {
         // the compaction that frees the rest. Several must fit in the room, with what is written meanwhile.
         let room = self.disk_room.bytes;
         let is_short_of_room = room - self.disk_room_left() > room / 4;
+        // A power cut costs the replay of all since the last checkpoint.
+        let is_busy = self.scheduler.slice_bytes >= tuning.busy_slice_bytes;
+        let sooner = settings.checkpoint_interval * 3 / 5 * u32::from(is_busy);
         let wants_scrub = self.scrub == Scrub::Wanted || self.inspection.is_wanted();
         if std::mem::take(&mut self.checkpoint_wanted)
             || is_asked
             || is_settled
-            || context.now >= self.next_checkpoint
+            || context.now + sooner >= self.next_checkpoint
             || cache.write_buffer_bytes() > staggered(max_bytes)
             || copied_bytes
                 .into_iter()
