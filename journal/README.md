@@ -60,6 +60,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [skew](skew.md) | busy players stay home and their crossings keep a cadence; a summary beside each crossing trade |
 | [states that feed themselves](self-feeding-states.md) | work that grew with an outage or a replay; where a power cut's seconds go |
 | [adds that commute](commuting-adds.md) | deposits: a fee wallet that joins no bundle, and a sum that cannot fail |
+| [replay](replay.md) | why a power cut of 200 partitions cost 22 s: a storm of probes, and waits for parts |
 | [early takeover](early-takeover.md) | a calm group suspects its leader after half of the timeout |
 | [stragglers](stragglers.md) | the epoch log against waiting for every lane; throttling; timeouts; coming back |
 | [overload](overload.md) | a window that follows the answers, and cheap refusals (superseded by gates) |

@@ -32,6 +32,6 @@ On an idle 32-core machine, 48 partitions and 8 lanes carried 80,000 trades a se
 From the restart, processes were up and leaders elected in 0.6 s. Nothing committed for 5 s, with the machine 85% busy and a flat profile, and all served after 10.2 s.
 
 So the time is not in any timer. It is the replay: sequencers assemble all since the oldest checkpoint, and replicas run up to 10 s of trades again, with their loans.
-**That remains.** It shrinks with the cost of a crossing trade, or with the checkpoint interval.
+It has [since been shortened](replay.md).
 
 In the simulator, 20 partitions at 10,000 trades a second recover in 0.5 s. At Zipf 0.99 they take 2.5 s, because the replay of a busy key makes one trip for each beat since the checkpoint.

@@ -40,17 +40,12 @@ struct Market {
 
 impl Market {
     fn open(distance_us: Micros, load: Load) -> Market {
-        Market::open_with(distance_us, load, |_| {})
-    }
-
-    fn open_with(distance_us: Micros, load: Load, change: impl FnOnce(&mut Scenario)) -> Market {
         let mut scenario = Scenario::calm(1, load.topology);
         scenario.kinds = EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
         (scenario.link_us, scenario.distance_us) = (400, distance_us);
         scenario.request_gap_us = 200 * MS;
         scenario.settings =
             Settings { epoch_interval: Duration::from_millis(10), ..Settings::default() };
-        change(&mut scenario);
         let mut world = World::new(scenario);
         world.demand_serving();
         // The timers need this long to measure the distance.

@@ -8,7 +8,7 @@
 //! This file is the turn, and the jobs that the turn starts. `messages` takes in what arrives
 //! between turns, `health` judges what the replica is fit for, `disk_room` what its disk can take,
 //! and `trailing` is for when it or a sibling is too far behind for the dispatchers and lenders.
-//! `readers` and `snapshots` serve backups, `wishes` paces moves, and `timers` reports what is due.
+//! `replay` paces a replay, `readers` and `snapshots` serve backups, `wishes` paces moves, and `timers` reports what is due.
 
 mod disk_room;
 mod health;
