@@ -364,7 +364,7 @@ impl Cluster {
         let accesses = txn.read_write_set.accesses.iter();
         let sources = accesses.map(|access| access.covers(BOB.as_bytes()).then_some(0)).collect();
         let borrowing =
-            Borrowing { loans: [used].into_iter().collect(), sources, is_hinted: false };
+            Borrowing { loans: [used].into_iter().collect(), sources, ..Borrowing::default() };
 
         let (mut hosted, mut lends) = (HostedDraft::default(), Vec::new());
         let encoded = codec::encode(&txn);

@@ -28,6 +28,7 @@ use crate::{
     Allowance, Blob, Change, Config, Epoch, LogTime, PartitionId, Tenant,
     codec::{self, Malformed, Raw, shared::Shared},
     log::{BatchId, ROUNDS, Section},
+    streak::{Span, Streak},
     txn::{Access, IdempotencyRecord, Request},
 };
 
@@ -99,11 +100,15 @@ pub struct EncodedHosted {
     run: Bytes,
     /// Transactions that are shared with the log, and not copied out of it.
     large: Vec<Shared>,
+    streaks: Vec<Span>,
 }
 
 /// What is left of an [`EncodedHosted`] that is being decoded.
 pub struct HostedReader<'a> {
+    whole: &'a Bytes,
+    /// Up to the first of `streaks`.
     run: &'a [u8],
+    streaks: &'a [Span],
     large: std::slice::Iter<'a, Shared>,
 }
 
@@ -112,6 +117,9 @@ pub struct HostedReader<'a> {
 pub struct HostedDraft {
     run: Vec<u8>,
     large: Vec<Shared>,
+    streaks: Vec<Span>,
+    /// Loans are numbered in the order of their first users, so those from here on have had none.
+    end_of_loans: LoanNumber,
 }
 
 /// A transaction's place in its epoch, and where its execution result goes.
@@ -173,6 +181,9 @@ pub struct Borrowing {
     pub sources: SmallVec<[Option<u16>; 8]>,
     /// Whether it is here because of a hint. Other transactions that are ready go before it.
     pub is_hinted: bool,
+    /// From the planner to the [`HostedDraft`]: whether it is a member of a [streak](crate::streak).
+    #[serde(skip)]
+    pub is_in_streak: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -253,21 +264,58 @@ impl HostedDraft {
     pub fn add(&mut self, envelope: Envelope, borrowing: &Borrowing, txn: &[u8], buffer: &Bytes) {
         let large = codec::shared::part_of(buffer, txn);
         let copied = if large.is_some() { &[] } else { txn };
+        let (start, first_loan) = (self.run.len(), self.end_of_loans);
         envelope.append_to(&mut self.run);
         borrowing.append_to(&mut self.run);
         codec::append(&mut self.run, &Raw(copied));
         self.large.extend(large.map(Shared));
+        self.end_of_loans = first_loan.max(borrowing.end_of_loans());
+        if borrowing.is_in_streak {
+            if self.streaks.last().is_none_or(|last| last.bytes.end != start) {
+                self.streaks.push(Span {
+                    bytes: start..start,
+                    count: 0,
+                    loans: first_loan..first_loan,
+                });
+            }
+            let Span { bytes, count, loans } = self.streaks.last_mut().expect("it is there now");
+            if loans.start == loans.end {
+                // Lower numbers may be of the round before.
+                let new =
+                    borrowing.loans.iter().map(|used| used.loan).filter(|&it| it >= first_loan);
+                loans.start = new.min().unwrap_or(first_loan);
+            }
+            (bytes.end, *count, loans.end) = (self.run.len(), *count + 1, self.end_of_loans);
+        }
     }
 
     pub fn finish(self) -> EncodedHosted {
-        EncodedHosted { run: self.run.into_boxed_slice().into(), large: self.large }
+        EncodedHosted {
+            run: self.run.into_boxed_slice().into(),
+            large: self.large,
+            streaks: self.streaks,
+        }
     }
 }
 
 impl<'a> HostedReader<'a> {
+    /// Whether the next thing is a streak, or the end.
     #[inline]
-    pub fn is_empty(&self) -> bool {
+    pub fn is_at_stop(&self) -> bool {
         self.run.is_empty()
+    }
+
+    /// Gives the streak at which it has stopped, and moves past that.
+    pub fn take_streak(&mut self) -> Option<Streak> {
+        assert!(self.is_at_stop(), "hosted transactions are read in order");
+        let span = self.streaks.split_off_first()?;
+        self.go_on_from(span.bytes.end);
+        Some(Streak::within(self.whole, span.clone()))
+    }
+
+    fn go_on_from(&mut self, start: usize) {
+        let stop = self.streaks.first().map_or(self.whole.len(), |next| next.bytes.start);
+        self.run = &self.whole[start..stop];
     }
 
     /// Gives the next transaction, still encoded, and decodes its borrowing over an earlier one.
@@ -285,7 +333,14 @@ impl<'a> HostedReader<'a> {
 impl EncodedHosted {
     #[inline]
     pub fn reader(&self) -> HostedReader<'_> {
-        HostedReader { run: &self.run, large: self.large.iter() }
+        let mut reader = HostedReader {
+            whole: &self.run,
+            run: &[],
+            streaks: &self.streaks,
+            large: self.large.iter(),
+        };
+        reader.go_on_from(0);
+        reader
     }
 
     fn bytes(&self) -> usize {
@@ -416,6 +471,12 @@ impl Borrowing {
     #[inline]
     pub fn awaited(&self) -> impl Iterator<Item = &LoanUse> {
         self.loans.iter().filter(|used| !used.is_collection())
+    }
+
+    /// The number after those of all its loans.
+    #[inline]
+    pub(crate) fn end_of_loans(&self) -> LoanNumber {
+        LoanNumber(self.loans.iter().fold(0, |end, used| end.max(used.loan.0 + 1)))
     }
 
     /// The loan that holds the access with this index, if any does.

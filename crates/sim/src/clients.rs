@@ -207,7 +207,10 @@ impl World {
             self.scenario.batch_percent > 0 && workload.dice.percent(self.scenario.batch_percent);
         let count = if has_fellows { workload.dice.between(2, MAX_BATCH) } else { 0 };
         let version = self.oracle.version_of(MODULE);
-        let fellows = Vec::from_iter((0..count).map(|_| workload.draft(kind, version)));
+        let mut fellows = Vec::from_iter((0..count).map(|_| workload.draft(kind, version)));
+        if self.scenario.rush_percent > 0 && workload.dice.percent(self.scenario.rush_percent) {
+            fellows.extend((0..MAX_BATCH).map(|_| workload.rush()));
+        }
         self.after(gap_us * (1 + count), Event::NewRequest);
 
         let has_deadline =

@@ -62,6 +62,8 @@ pub struct Scenario {
     pub request_gap_us: Micros,
     /// How often a request is followed by a batch of its kind. A longer gap makes up for that.
     pub batch_percent: u64,
+    /// How often a request comes with a rush on a drop. No seed draws this.
+    pub rush_percent: u64,
 }
 
 /// What every link does to messages until the world is healed.
@@ -194,6 +196,7 @@ impl Scenario {
             kinds,
             request_gap_us: dice.spread(3 * MS, 40 * MS),
             batch_percent: id_dice.pick(&[0, 5, 30]),
+            rush_percent: 0,
         }
     }
 
@@ -279,6 +282,7 @@ impl Scenario {
             }),
             request_gap_us: 5 * MS,
             batch_percent: 0,
+            rush_percent: 0,
         }
     }
 }

@@ -138,6 +138,14 @@ impl Workload {
         draft
     }
 
+    /// A claim that can be in a [streak](lockstep_model::streak). Most buyers are strangers, whose loans nobody shares.
+    pub fn rush(&mut self) -> Draft {
+        let stranger = format!("{{s{}}}/coins", self.dice.between(0, 99)).into();
+        let args = vec![if self.dice.percent(25) { self.key() } else { stranger }, "{t1}/a".into()];
+        let accesses = Vec::from_iter(args.iter().cloned().map(Access::write));
+        Draft { id: Some(self.new_id(accesses.first())), ..call("stir", args, accesses, false) }
+    }
+
     fn anonymous(&mut self, kind: Kind, version: u32) -> Draft {
         match kind {
             Kind::Read => read(self.several(|this| Access::read(this.key()))),

@@ -10,7 +10,7 @@ use std::{
 use enum_map::{Enum, EnumMap};
 use lockstep_model::{
     Epoch, Event, NodeId, PartitionId, Topology, Zone,
-    txn::{Access, Draft, Mutation, Op},
+    txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, Seen, World};
@@ -239,6 +239,60 @@ fn a_drop_keeps_its_order_through_restarts_and_lost_loans() {
         assert!(market.count(Event::Chained) > 100 && market.count(Event::RestoredMidEpoch) > 0);
         market.world.settle();
     }
+}
+
+/// Claims also abort, delete, leave a lent row unchanged and are repeated. One home is down for a while.
+#[test]
+fn a_busy_drop_runs_in_streaks_whatever_becomes_of_its_loans() {
+    for (seed, limit_divisor, inbox_bytes) in [(1, 1, 1 << 26), (2, 16, 1 << 26), (3, 1, 1500)] {
+        let mut scenario = Scenario { seed, ..scenario() };
+        scenario.settings.limit_divisor = limit_divisor;
+        scenario.settings.memory.inbox_bytes = inbox_bytes;
+        scenario.settings.checkpoint_interval = Duration::from_millis(30);
+        scenario.weather.lost_per_mille = 2;
+        let mut market = Market::open(scenario);
+        let (drop, buyers) =
+            (market.world.tag_on(PartitionId(0), "drop"), market.players("p", 3000));
+        for round in 0..4 {
+            market.run(200 * MS, |market| {
+                for among in [4, 3000, 3000, 3000, 3000] {
+                    let buyer = market.pick(&buyers[..among]);
+                    let mut claim = claim(market, &drop, &buyer);
+                    let Op::Update { checks, mutations } = &mut claim.op else { unreachable!() };
+                    let key = format!("{buyer}/item").into();
+                    match market.random.u8(..4) {
+                        0 => mutations.push(Mutation::Delete(key)),
+                        1 => checks.push(Check { key, condition: Condition::Absent }),
+                        _ => mutations.push(Mutation::Put(key, "sword".into())),
+                    }
+                    if market.random.u8(..20) == 0 {
+                        market.send(Class::Contended, claim.clone());
+                    }
+                    market.send(Class::Contended, claim);
+                }
+            });
+            match round {
+                1 => market.world.crash(NodeId::Replica(PartitionId(0), Zone(1)), 30 * MS),
+                2 => kill_partition(&mut market, PartitionId(4), 300 * MS),
+                _ => {}
+            }
+        }
+        let aborted = market.drain().uncommitted;
+        assert!(aborted.iter().any(|answer| matches!(answer, Answer::Decided(_, Err(_)))));
+        assert!(market.count(Event::RanInStreak) > 20, "{}", market.count(Event::RanInStreak));
+        assert!(market.count(Event::Renewed) > 0);
+        market.world.settle();
+    }
+}
+
+#[test]
+fn streaks_meet_the_faults_of_random_seeds() {
+    let scenarios = (0..).map(Scenario::draw).filter(|it| it.topology.partitions > 2);
+    let play = |scenario: Scenario| {
+        println!("playing seed {}", scenario.seed);
+        World::play(Scenario { rush_percent: 8, ..scenario }).0.counters.get(Event::RanInStreak)
+    };
+    assert!(scenarios.take(6).map(play).sum::<u64>() > 100);
 }
 
 #[test]

@@ -13,6 +13,8 @@ const ONLY_BY_ROT: &str = "copies_differed";
 const BY_A_STORY: &str = "transfer_differed";
 /// It takes an announced stop beside a dead peer. The stories of `waits.rs` demand it.
 const BY_ANNOUNCED_STOPS: &str = "note_returned";
+/// It takes a busy drop. `a_busy_drop_runs_in_streaks…`, in `contention.rs`, demands it.
+const BY_A_DROP: &str = "ran_in_streak";
 
 /// Few scenarios have what it takes to reach `too_large`, `rot_repaired` or `throttled_busy_catalog`. So
 /// later seeds that do are played as well. A quarter to a half of them reach their path.
@@ -56,8 +58,9 @@ fn hundreds_of_seeds_pass_and_reach_every_rare_path() {
     }
 
     let counts = sweep.tally.sections().into_iter().flat_map(|(_, counts)| counts);
-    let owed =
-        counts.filter(|(name, _)| ![ONLY_BY_ROT, BY_A_STORY, BY_ANNOUNCED_STOPS].contains(name));
+    let owed = counts.filter(|(name, _)| {
+        ![ONLY_BY_ROT, BY_A_STORY, BY_ANNOUNCED_STOPS, BY_A_DROP].contains(name)
+    });
     let missed: Vec<_> = owed.filter(|&(_, count)| count == 0).collect();
     assert_eq!(missed, [], "\n{}", sweep.tally);
 }

@@ -6,6 +6,7 @@
 //! hosted loan then stays in the inbox, where its users read and write it, until the last of them
 //! has finished. A row set stays encoded until its slice is admitted, so a replica that is behind
 //! holds its backlog in little memory, and decodes each row set just before its use.
+//! A drop's loans stay encoded for longer, on [`shelves`].
 //!
 //! Row sets usually come unasked, from whichever replica of the sender is first. A late one is
 //! asked for, and a large one comes only when asked for: see [`requests`].
@@ -24,6 +25,7 @@
 mod holding;
 mod requests;
 mod room;
+mod shelves;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -37,6 +39,7 @@ use lockstep_model::{
 pub use requests::{Ask, Route, Wanted};
 use requests::{LastAnswer, LastLate};
 use room::{Offer, Pool, is_small};
+use shelves::Shelves;
 use smallvec::SmallVec;
 
 use super::renewals::Renewals;
@@ -73,6 +76,7 @@ pub struct Inbox {
     last_used: usize,
     /// Runs of the row sets whose slices have not been admitted.
     early: BTreeMap<Epoch, Vec<u8>>,
+    shelves: Shelves,
     /// What finished users have changed in shared loans that were dropped to make room.
     remnants: Map<Holding>,
     /// The tasks that have been given room for all their row sets, and have not finished.
@@ -131,11 +135,16 @@ impl Inbox {
         self.bytes.into_iter().chain(remnants).sum()
     }
 
-    /// Notes that an admitted task needs a row set. In a replay nobody will send it unasked.
+    /// When to ask for the row sets of a task that is admitted now. In a replay nobody will send them unasked.
     #[inline]
-    pub fn expect(&mut self, id: LoanId, from: PartitionId, now: Time, replaying: bool) {
-        if !self.here.contains_key(&id) {
-            let pull = if replaying { Pull::AT_ONCE } else { Pull::after_grace(now, &self.timers) };
+    pub fn first_pull(&self, now: Time, replaying: bool) -> Pull {
+        if replaying { Pull::AT_ONCE } else { Pull::after_grace(now, &self.timers) }
+    }
+
+    /// Notes that an admitted task needs a row set.
+    #[inline]
+    pub fn expect(&mut self, id: LoanId, from: PartitionId, pull: Pull) {
+        if !self.here.contains_key(&id) && (self.shelves.is_empty() || !self.unshelve(id)) {
             let awaited = Awaited { from, pull, waiters: SmallVec::new(), offer: None };
             self.awaited.entry(id).or_insert(awaited);
         }
@@ -167,7 +176,17 @@ impl Inbox {
                 continue;
             }
             let has_room = self.has_room(id, bytes.len(), oldest_open);
-            let Some((place, _, awaited)) = self.awaited.get_full_mut(&id) else { continue };
+            if !(has_room && is_small(bytes.len())) {
+                self.await_beside(id);
+            }
+            let Some((place, _, awaited)) = self.awaited.get_full_mut(&id) else {
+                if id == sent_as {
+                    self.shelve(id, bytes);
+                } else if shelves::covers(&self.shelves, id) {
+                    self.receive_renewal(id, bytes);
+                }
+                continue;
+            };
             if let Some(now) = unasked_at
                 && (awaited.pull.has_asked() || awaited.pull.due() <= now)
             {
@@ -191,20 +210,30 @@ impl Inbox {
                 id.append_to(&mut self.taken, bytes);
                 self.hold(id, holding, Some(place));
             } else {
-                let is_unfinished =
-                    |id| self.here.contains_key(&id) || self.awaited.contains_key(&id);
-                self.renewals.receive(id, bytes, is_unfinished, self.max_bytes);
-                self.deliver_renewed();
+                self.receive_renewal(id, bytes);
             }
         }
     }
 
     #[inline]
+    fn receive_renewal(&mut self, id: LoanId, bytes: &[u8]) {
+        let is_unfinished = |id| {
+            self.here.contains_key(&id)
+                || self.awaited.contains_key(&id)
+                || shelves::covers(&self.shelves, id)
+        };
+        self.renewals.receive(id, bytes, is_unfinished, self.max_bytes);
+        self.deliver_renewed();
+    }
+
+    #[inline]
     fn deliver_renewed(&mut self) {
         while let Some((id, row_set)) = self.renewals.resolved.pop() {
-            // One that is not awaited has been overtaken by the loan itself.
+            // One that is neither awaited nor shelved has been overtaken by the loan itself.
             if self.awaits(id) {
                 self.deliver(id, row_set);
+            } else if shelves::covers(&self.shelves, id) {
+                codec::with_encoded(&row_set, |encoded| self.shelve(id, encoded));
             }
         }
     }
@@ -284,7 +313,7 @@ impl Inbox {
     }
 
     #[inline]
-    fn spare(&mut self) -> Box<Holding> {
+    pub fn spare(&mut self) -> Box<Holding> {
         if self.spares.len().is_multiple_of(WARM_SPARES) {
             let (mut burst, mut next) = (Burst::new(), self.spares.rchunks(WARM_SPARES));
             next.next().into_iter().flatten().for_each(|it| burst.add_buffer(&it.row_set.rows));
@@ -321,8 +350,13 @@ impl Inbox {
         self.get(id).expect("the row set is here");
         let (_, holding) = self.here.swap_remove_index(self.last_used).expect("it was just used");
         self.bytes[holding.pool() as usize] -= holding.arrived_bytes;
-        *self.used_in_open_epochs.entry(id.epoch).or_default() += bytes_of(&holding.row_set);
+        self.count_as_used(id, &holding);
         holding
+    }
+
+    #[inline]
+    pub fn count_as_used(&mut self, id: LoanId, holding: &Holding) {
+        *self.used_in_open_epochs.entry(id.epoch).or_default() += holding.bytes();
     }
 
     #[inline]
@@ -382,21 +416,32 @@ impl Inbox {
         }
         let mut holding = self.remove(id);
         if used.returns() {
-            // A row that was left out would pass for one that does not exist.
-            let is_renewable = bytes_of(&holding.row_set) - size_of::<LoanId>()
-                <= max_renewed_bytes
-                && holding.left_out().is_empty();
-            if is_renewable {
-                encode_over(encoded, &holding.row_set);
-            }
-            self.renewals.note_return(id, is_renewable.then_some(encoded));
-            self.deliver_renewed();
-            if holding.keep_only_changes() || !is_renewable {
-                encode_over(encoded, &holding.row_set);
-            }
+            self.encode_return(id, &mut holding, max_renewed_bytes, encoded);
         }
         self.recycle(holding);
         used.returns()
+    }
+
+    /// Leaves the return of a loan that has had its last user in `encoded`, and passes its rows on to renewals.
+    #[inline]
+    pub fn encode_return(
+        &mut self,
+        id: LoanId,
+        holding: &mut Holding,
+        max_renewed_bytes: usize,
+        encoded: &mut Vec<u8>,
+    ) {
+        // A row that was left out would pass for one that does not exist.
+        let is_renewable = holding.bytes() - size_of::<LoanId>() <= max_renewed_bytes
+            && holding.left_out().is_empty();
+        if is_renewable {
+            encode_over(encoded, &holding.row_set);
+        }
+        self.renewals.note_return(id, is_renewable.then_some(encoded));
+        self.deliver_renewed();
+        if holding.keep_only_changes() || !is_renewable {
+            encode_over(encoded, &holding.row_set);
+        }
     }
 
     pub fn has_deferred(&self) -> bool {
@@ -408,7 +453,10 @@ impl Inbox {
     }
 
     pub fn awaits_nothing(&self) -> bool {
-        self.awaited.is_empty() && self.bookings.is_empty() && self.remnants.is_empty()
+        self.awaited.is_empty()
+            && self.shelves.is_empty()
+            && self.bookings.is_empty()
+            && self.remnants.is_empty()
     }
 
     /// Checks that every loan of the epochs up to `complete` has been returned, that every return
@@ -424,7 +472,8 @@ impl Inbox {
         }
         assert!(self.remnants.keys().all(|&id| self.awaits(id)), "a remnant has no further user");
         let held = self.here.values().map(|holding| (holding.pool(), holding.arrived_bytes));
-        let mut counted = [self.early.values().map(Vec::len).sum(), 0];
+        let shelved = self.shelves.iter().map(|shelf| shelf.bytes);
+        let mut counted = [self.early.values().map(Vec::len).chain(shelved).sum(), 0];
         for (pool, bytes) in held.chain(self.awaited.values().filter_map(Awaited::reservation)) {
             counted[pool as usize] += bytes;
         }
@@ -469,7 +518,7 @@ mod tests {
                 let now = Time { micros: epoch * 10_000 };
                 for from in 0..senders {
                     let id = LoanId { epoch: Epoch(epoch), loan: LoanNumber(from.into()) };
-                    inbox.expect(id, PartitionId(from), now, true);
+                    inbox.expect(id, PartitionId(from), Pull::AT_ONCE);
                 }
                 let probes = inbox.take_overdue(Epoch(1), now, &default_tuning(), |_| Needs::new());
                 assert!([0, senders.into()].contains(&probes.len()));
@@ -497,7 +546,7 @@ mod tests {
         let (now, route) = (Time::default(), (NodeId::Replica(PartitionId(1), Zone(0)), Zone(0)));
         let mut inbox =
             Inbox::restore(Vec::new(), 1 << 20, PullTimers::every(Duration::from_secs(1)));
-        inbox.expect(id, PartitionId(1), now, false);
+        inbox.expect(id, PartitionId(1), inbox.first_pull(now, false));
         // Gives the offset that is requested next, if any is.
         let mut hear = |kept: &SentLog, want| {
             let reply = kept.find(to, (&[id], want), &tuning);

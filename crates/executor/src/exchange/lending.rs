@@ -10,7 +10,7 @@ use lockstep_model::{
     slice::{Lend, LoanId, LoanUse, RowSet},
 };
 
-use super::{Addition, Exchange, inbox::encode_over};
+use super::{Addition, Exchange, Holding, inbox::encode_over};
 use crate::{
     schedule::{Amounts, Need, Outgoing, Sent, Task, run_for},
     state::{LoadGroup, State},
@@ -143,9 +143,23 @@ impl Exchange {
             let amount = sum.map(|(_, sum)| amount_of(sum.as_deref()));
             self.sent_log.add_to_pool(used.home, id, amount, &self.tuning);
         } else {
-            outgoing.charge(RowSet::cost_of(&self.encoded).expect(ENCODED));
-            self.send_encoded(Leg::Returns, used.home, id, outgoing);
+            self.send_return(used.home, id, outgoing);
         }
+    }
+
+    /// The same after the only user of a loan that it [read from a shelf](super::Inbox::read_shelved). Clears the holding.
+    #[inline]
+    pub fn return_shelved(
+        &mut self,
+        id: LoanId,
+        home: PartitionId,
+        holding: &mut Holding,
+        outgoing: &mut Outgoing,
+    ) {
+        self.inbox.count_as_used(id, holding);
+        self.inbox.encode_return(id, holding, self.tuning.max_renewed_bytes, &mut self.encoded);
+        holding.clear();
+        self.send_return(home, id, outgoing);
     }
 
     /// At the home: applies the loan's return, and gives the change to the state hash. The sums
@@ -200,6 +214,11 @@ impl Exchange {
         outgoing: &mut Outgoing,
     ) {
         encode_over(&mut self.encoded, page);
+        self.send_return(to, id, outgoing);
+    }
+
+    #[inline]
+    fn send_return(&mut self, to: PartitionId, id: LoanId, outgoing: &mut Outgoing) {
         outgoing.charge(RowSet::cost_of(&self.encoded).expect(ENCODED));
         self.send_encoded(Leg::Returns, to, id, outgoing);
     }

@@ -3,7 +3,7 @@
 //! Most of a drop's claims lock nothing on their host but the drop, since the buyer's rows are lent. Each
 //! would join the same queues right behind the last. So such a transaction instead becomes a *follower*
 //! of the task that is last in those queues. When that task finishes, the next follower takes its place and
-//! the locks that it needs, and the others are released.
+//! the locks that it needs, and the others are released. A whole [streak](super::streaks) can be one follower.
 //!
 //! Invariant: a follower runs exactly when it would have had its locks. It conflicts with the task ahead
 //! of it, no task is between them in any of its queues, and no lock is held for longer on its behalf. So
@@ -17,6 +17,7 @@ use super::{
     Queued, Scheduler, Task, TaskId, Turn,
     arguments::MIN_STORED_BYTES,
     locks::{Claims, Mode},
+    streaks::Members,
     task::Duty,
 };
 
@@ -33,9 +34,21 @@ pub struct Chain {
     pub warm: usize,
 }
 
-pub struct Follower {
-    pub task: Box<Task>,
-    bytes: usize,
+pub enum Follower {
+    /// With the bytes that it counts for.
+    Task(Box<Task>, usize),
+    Streak(Box<Members>),
+}
+
+impl Follower {
+    /// One task, how many like it this stands for, and the bytes that each counts for.
+    #[inline]
+    pub fn tasks(&self) -> (&Task, usize, usize) {
+        match self {
+            Follower::Task(task, bytes) => (task, 1, *bytes),
+            Follower::Streak(it) => (&it.sample, it.streak.count(), it.bytes_each),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -46,9 +59,31 @@ pub struct Chains {
 }
 
 impl Queued {
-    pub(super) fn followers(&self) -> impl Iterator<Item = &Task> + Clone {
-        self.chain.iter().flat_map(|chain| &chain.followers).map(|follower| &*follower.task)
+    /// Those that come before any streak.
+    pub(super) fn decoded_followers(&self) -> impl Iterator<Item = &Task> {
+        self.chain.iter().flat_map(|chain| &chain.followers).map_while(|follower| match follower {
+            Follower::Task(task, _) => Some(&**task),
+            Follower::Streak(_) => None,
+        })
     }
+
+    /// For a checkpoint.
+    pub(super) fn with_followers(&self) -> impl Iterator<Item = Task> {
+        let followers = self.chain.iter().flat_map(|chain| &chain.followers).flat_map(|follower| {
+            let (task, members) = match follower {
+                Follower::Task(task, _) => (Some(Task::clone(task)), None),
+                Follower::Streak(members) => (None, Some(members.tasks())),
+            };
+            task.into_iter().chain(members.into_iter().flatten())
+        });
+        [Task::clone(&self.task)].into_iter().chain(followers)
+    }
+}
+
+/// What a task of a chain that has done this much work counts for, in a turn of [`FOLLOWERS_PER_TASK`] shares for each task.
+#[inline]
+pub fn shares_of(work: u64) -> usize {
+    if work <= 1 { 1 } else { FOLLOWERS_PER_TASK }
 }
 
 impl Scheduler {
@@ -56,7 +91,7 @@ impl Scheduler {
     #[inline]
     pub(super) fn open_chain_for(&self, task: &Task) -> Option<TaskId> {
         let id = self.chains.open.filter(|_| may_follow(task))?;
-        let last = &self.tasks[id.0].chain.as_ref()?.followers.back()?.task;
+        let (last, ..) = self.tasks[id.0].chain.as_ref()?.followers.back()?.tasks();
         (last.epoch == task.epoch && last.own_accesses().eq(task.own_accesses())).then_some(id)
     }
 
@@ -88,16 +123,23 @@ impl Scheduler {
 
     #[inline]
     pub(super) fn follow(&mut self, id: TaskId, task: Box<Task>, turn: &mut Turn) {
-        turn.counters.count(Event::Queued);
-        turn.counters.count(Event::Chained);
-        self.expect_row_sets(&task, turn.now, turn.replaying);
+        let pull = self.exchange().inbox.first_pull(turn.now, turn.replaying);
+        self.performer.expect_row_sets(&task, pull);
         self.performer.stopwatch.queued(&task, turn.now);
         let bytes = task.bytes();
-        self.task_bytes += bytes;
-        self.task_work += u64::from(task.allowance().work());
+        self.join_chain(id, Follower::Task(task, bytes), turn);
+    }
+
+    #[inline]
+    pub(super) fn join_chain(&mut self, id: TaskId, follower: Follower, turn: &mut Turn) {
+        let (task, count, bytes) = follower.tasks();
+        turn.counters.add(Event::Queued, count);
+        turn.counters.add(Event::Chained, count);
+        self.task_bytes += count * bytes;
+        self.task_work += count as u64 * u64::from(task.allowance().work());
         let chain = self.tasks[id.0].chain.as_mut().expect("it has been opened");
-        chain.followers.push_back(Follower { task, bytes });
-        self.chains.followers += 1;
+        chain.followers.push_back(follower);
+        self.chains.followers += count;
         self.chains.open = Some(id);
     }
 
@@ -107,10 +149,25 @@ impl Scheduler {
         self.chains.open = None;
         let queued = &mut self.tasks[id.0];
         let chain = queued.chain.as_mut()?;
-        let Follower { task, bytes } = chain.followers.pop_front().expect("no chain is empty");
+        (queued.is_warm, chain.warm) = (chain.warm > 0, chain.warm.saturating_sub(1));
+        let (task, bytes) = match chain.followers.pop_front().expect("no chain is empty") {
+            Follower::Task(task, bytes) => (task, bytes),
+            Follower::Streak(mut members) => {
+                let task = members.take_task(&mut self.spares, &mut self.performer);
+                if queued.stuck {
+                    self.stuck.count(&task, &chain.locks, &self.locks, 1);
+                    self.stuck.freed(&members.sample, &chain.locks, &self.locks);
+                }
+                let bytes = members.bytes_each;
+                if members.streak.count() > 0 {
+                    chain.followers.push_front(Follower::Streak(members));
+                }
+                queued.is_warm = true;
+                (task, bytes)
+            }
+        };
         self.chains.followers -= 1;
         (queued.bytes, queued.work, queued.granted) = (bytes, task.allowance().work(), Some(now));
-        (queued.is_warm, chain.warm) = (chain.warm > 0, chain.warm.saturating_sub(1));
         let finished = std::mem::replace(&mut queued.task, task);
         let mut unneeded = Claims::new();
         if queued.locks.len() > chain.locks.len() {

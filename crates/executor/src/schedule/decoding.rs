@@ -10,14 +10,15 @@ use bytes::Buf;
 use lockstep_model::{
     Epoch, LaneId, LogTime, NodeId, Zone, codec,
     log::{BatchId, Section},
-    slice::{Borrowing, Envelope, Lend, Slice},
+    slice::{Borrowing, Envelope, HostedReader, Lend, Slice},
+    streak::Streak,
     txn::{Op, ReadWriteSet, Txn},
 };
 
 use super::task::{Duty, Run, Task};
 use crate::prefetch::Burst;
 
-const ENCODED: &str = "a sequencer encoded this";
+pub const ENCODED: &str = "a sequencer encoded this";
 
 /// Enough for an epoch of a drop. They take about a kilobyte each, which no budget counts.
 const MAX_SPARES: usize = 2048;
@@ -35,7 +36,7 @@ pub struct Spares {
 
 /// What all the tasks of one slice share.
 #[derive(Clone, Copy, Default)]
-struct Moment {
+pub struct Moment {
     epoch: Epoch,
     time: LogTime,
     receipts_since: LogTime,
@@ -50,22 +51,8 @@ pub struct Locals {
     sections: VecDeque<(Envelope, Section)>,
 }
 
-/// Gives the slice's loans and hosted transactions. They take their locks in this order, and before the
-/// slice's [`Locals`].
-pub fn cross_partition(slice: &Slice) -> impl FnMut(&mut Spares) -> Option<Box<Task>> {
-    let moment = Moment::of(slice);
-    let mut rounds = slice.rounds.each_ref().map(|it| (it.lends.bytes(), it.hosted.reader()));
-    move |spares| {
-        let (lends, hosted) = rounds.iter_mut().find(|it| !(it.0.is_empty() && it.1.is_empty()))?;
-        Some(match lends.is_empty() {
-            false => spares.decode_lend(moment, lends),
-            true => spares.decode(moment, |borrowing| hosted.take(borrowing).expect(ENCODED)),
-        })
-    }
-}
-
 impl Moment {
-    fn of(slice: &Slice) -> Moment {
+    pub fn of(slice: &Slice) -> Moment {
         let Slice { epoch, time, receipts_since, wall_ms, .. } = *slice;
         Moment { epoch, time, receipts_since, wall_ms }
     }
@@ -116,12 +103,50 @@ impl Spares {
         }
     }
 
+    /// Gives a round's next loan, or after those its next hosted transaction, unless that is in a streak.
+    #[inline]
+    pub fn decode_of_round(
+        &mut self,
+        moment: Moment,
+        lends: &mut &[u8],
+        hosted: &mut HostedReader,
+    ) -> Option<Box<Task>> {
+        if !lends.is_empty() {
+            return Some(self.decode_lend(moment, lends));
+        }
+        (!hosted.is_at_stop()).then(|| self.decode(moment, |it| hosted.take(it).expect(ENCODED)))
+    }
+
+    #[inline]
+    pub fn decode_member(&mut self, moment: Moment, streak: &mut Streak) -> Option<Box<Task>> {
+        let mut task = (streak.count() > 0).then(|| self.blank_run(moment))?;
+        let Duty::Run(run) = &mut task.duty else { unreachable!("it was chosen or made as one") };
+        let member = streak.first(&mut run.borrowing);
+        run.envelope = member.envelope;
+        run.txn.decode_over(member.txn).expect(ENCODED);
+        streak.advance(member.length, &run.borrowing);
+        Some(task)
+    }
+
     #[inline]
     fn decode_lend(&mut self, moment: Moment, bytes: &mut &[u8]) -> Box<Task> {
         let mut task = moment.reuse(&mut self.lends, || Duty::Lend(Lend::default()));
         let Duty::Lend(lend) = &mut task.duty else { unreachable!("it was chosen or made as one") };
         lend.take_over(bytes).expect(ENCODED);
         task
+    }
+
+    /// A task for a transaction to be decoded over.
+    #[inline]
+    pub fn blank_run(&mut self, moment: Moment) -> Box<Task> {
+        moment.reuse(&mut self.runs, || {
+            let batch =
+                BatchId { origin: NodeId::Sequencer(LaneId(0), Zone(0)), boot: 0, number: 0 };
+            let envelope = Envelope { index: 0, batch, ordinal: 0, expired: false };
+            let (borrowing, stored_arguments) = Default::default();
+            let txn = Txn::internal(ReadWriteSet::default(), Op::Read);
+            Duty::Run(Run { envelope, borrowing, txn, stored_arguments })
+        })
     }
 
     /// `read` gives the encoded transaction, and fills in its borrowing if it has one.
@@ -131,14 +156,7 @@ impl Spares {
         moment: Moment,
         read: impl FnOnce(&mut Borrowing) -> (Envelope, &'a [u8]),
     ) -> Box<Task> {
-        let mut task = moment.reuse(&mut self.runs, || {
-            let batch =
-                BatchId { origin: NodeId::Sequencer(LaneId(0), Zone(0)), boot: 0, number: 0 };
-            let envelope = Envelope { index: 0, batch, ordinal: 0, expired: false };
-            let (borrowing, stored_arguments) = Default::default();
-            let txn = Txn::internal(ReadWriteSet::default(), Op::Read);
-            Duty::Run(Run { envelope, borrowing, txn, stored_arguments })
-        });
+        let mut task = self.blank_run(moment);
         let Duty::Run(run) = &mut task.duty else { unreachable!("it was chosen or made as one") };
         assert!(run.stored_arguments.is_none(), "a task finishes only with its arguments");
         let txn;

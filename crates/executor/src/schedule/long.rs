@@ -17,7 +17,7 @@ use lockstep_model::Allowance;
 use super::{Scheduler, TaskId};
 
 /// About a millisecond.
-const MAX_SHORT: Allowance = Allowance::at_level(6);
+pub const MAX_SHORT: Allowance = Allowance::at_level(6);
 
 /// The ready tasks that may run for long.
 #[derive(Default)]

@@ -195,7 +195,8 @@ impl Scheduler {
                     tracing::error!("the slots of move {} lack their source's hash", of.id);
                 }
                 performer.exchange.inbox.end_booking(id);
-                performer.exchange.inbox.expect(page, of.source, turn.now, false);
+                let inbox = &mut performer.exchange.inbox;
+                inbox.expect(page, of.source, inbox.first_pull(turn.now, false));
                 return Err(Need::RowSet(page));
             }
             Err(Pending::Read(reading)) => move_tasks.readings.push((id, reading)),

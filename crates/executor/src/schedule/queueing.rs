@@ -5,21 +5,36 @@
 
 use lockstep_model::{
     Counters, Event, StateHash, Time,
-    slice::{Inherited, LoanId},
+    slice::{Inherited, LoanId, Slice},
 };
 use smallvec::SmallVec;
 
 use super::{
     Need, Queued, Scheduler, Sent, Task, TaskId, Turn,
-    decoding::Spares,
+    decoding::{Moment, Spares},
     implicit::ImplicitLocks,
     locks::{Blocked, Claims, Kind},
     perform::Performer,
-    task::Duty,
     warming,
 };
 
 impl Scheduler {
+    /// Takes in a slice's loans and hosted transactions, and returns their number. They take their locks in this
+    /// order, and before the slice's local transactions.
+    pub(super) fn take_in_rounds(&mut self, slice: &Slice, turn: &mut Turn) -> usize {
+        let (moment, mut count) = (Moment::of(slice), 0);
+        for round in &slice.rounds {
+            let (lends, hosted) = (&mut round.lends.bytes(), &mut round.hosted.reader());
+            loop {
+                count +=
+                    self.take_in(usize::MAX, |it| it.decode_of_round(moment, lends, hosted), turn);
+                let Some(streak) = hosted.take_streak() else { break };
+                count += self.admit_streak(moment, streak, turn);
+            }
+        }
+        count
+    }
+
     /// Takes up to `max` tasks of one epoch from `next`, runs those that can run now, and queues the
     /// others. The hash history has counted them.
     pub(super) fn take_in(
@@ -133,7 +148,8 @@ impl Scheduler {
     /// Gives a task the vacant place, as yet with no locks.
     #[inline]
     fn insert(&mut self, task: Box<Task>, sent: Sent, now: Time, replaying: bool) -> TaskId {
-        self.expect_row_sets(&task, now, replaying);
+        let pull = self.exchange().inbox.first_pull(now, replaying);
+        self.performer.expect_row_sets(&task, pull);
         self.performer.stopwatch.queued(&task, now);
         // A sum's work has been counted with its depositors.
         let (bytes, work) = (task.bytes(), if task.is_sum() { 0 } else { task.allowance().work() });
@@ -161,22 +177,6 @@ impl Scheduler {
             self.prefetch(id);
         }
         id
-    }
-
-    /// Row sets are expected from a task's admission, and not from when its locks are granted, so that
-    /// a lost one is asked for again while the task waits anyway.
-    #[inline]
-    pub(super) fn expect_row_sets(&mut self, task: &Task, now: Time, replaying: bool) {
-        let inbox = &mut self.performer.exchange.inbox;
-        let mut expect = |loan, from| inbox.expect(task.row_set(loan), from, now, replaying);
-        match &task.duty {
-            Duty::Run(run) => run.borrowing.awaited().for_each(|used| expect(used.loan, used.home)),
-            Duty::Lend(lend) if lend.returns() => expect(lend.loan, lend.host),
-            Duty::Move(it) if it.action.awaits_page() => {
-                expect(it.of.id.page(task.epoch).loan, it.of.source)
-            }
-            Duty::Lend(_) | Duty::Deposit(_) | Duty::Move(_) => {}
-        }
     }
 
     #[inline]

@@ -45,10 +45,8 @@ impl Scheduler {
             let queued = &mut self.tasks[id.0];
             if !std::mem::replace(&mut queued.is_warm, true) {
                 prefetch(queued);
-                let followers = queued.chain.as_mut().map_or(0, |chain| {
-                    chain.warm = chain.followers.len().min(GROUP - 1);
-                    chain.warm
-                });
+                let followers = queued.decoded_followers().take(GROUP - 1).count();
+                queued.chain.iter_mut().for_each(|chain| chain.warm = followers);
                 cold.push((id, followers));
                 count += 1 + followers;
             }
@@ -60,7 +58,7 @@ impl Scheduler {
         for &(id, followers) in &cold {
             let queued = &self.tasks[id.0];
             tasks.push(&queued.task);
-            queued.followers().take(followers).for_each(|task| tasks.push(task));
+            queued.decoded_followers().take(followers).for_each(|task| tasks.push(task));
         }
         let tasks = || tasks.iter().copied();
         let mut burst = Burst::new();

@@ -14,7 +14,7 @@ use crate::{
 /// The most accesses, and arguments, that room is kept for. No budget counts room that is unused.
 const KEPT_ITEMS: usize = 6;
 /// The first byte of an encoded [`Op::Call`].
-const CALL: u8 = 2;
+pub(super) const CALL: u8 = 2;
 
 impl Txn {
     /// Becomes the transaction that is encoded at the start of `bytes`.

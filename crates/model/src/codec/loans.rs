@@ -10,14 +10,16 @@ use serde::Serialize;
 use super::{
     Malformed, append,
     by_hand::{
-        append_number, refill, take_access, take_number, take_option, take_request, take_string,
+        CALL, append_number, refill, take_access, take_number, take_option, take_request,
+        take_string,
     },
     take,
 };
 use crate::{
-    Epoch, PartitionId,
+    Allowance, Epoch, PartitionId, Tenant,
     log::BatchId,
     slice::{Borrowing, Envelope, Lend, LoanId, LoanNumber, LoanUse},
+    txn::{AccessKind, Txn},
 };
 
 impl LoanId {
@@ -80,6 +82,26 @@ impl Lend {
     }
 }
 
+impl Txn {
+    /// How many arguments an encoded transaction has.
+    #[inline]
+    pub fn count_arguments(mut bytes: &[u8]) -> Result<usize, Malformed> {
+        let bytes = &mut bytes;
+        take::<(Allowance, Tenant)>(bytes)?;
+        take_option(bytes, take_request)?;
+        for _ in 0..take_number::<usize>(bytes)? {
+            take_string(bytes)?;
+            take::<(bool, AccessKind)>(bytes)?;
+        }
+        let (_everywhere, op): (bool, u8) = take(bytes)?;
+        if op != CALL {
+            return Ok(0);
+        }
+        let (_module, _procedure) = (take_string(bytes)?, take_string(bytes)?);
+        take_number(bytes)
+    }
+}
+
 impl Envelope {
     #[inline]
     pub(crate) fn append_to(&self, out: &mut Vec<u8>) {
@@ -103,7 +125,7 @@ impl Envelope {
 impl Borrowing {
     #[inline]
     pub(crate) fn append_to(&self, out: &mut Vec<u8>) {
-        let Borrowing { loans, sources, is_hinted } = self;
+        let Borrowing { loans, sources, is_hinted, is_in_streak: _ } = self;
         append_number(out, loans.len() as u64);
         for &LoanUse { loan, home, write, kind, needs_lock, users, portion } in loans {
             append_number(out, loan.0);
@@ -122,7 +144,7 @@ impl Borrowing {
 
     #[inline]
     pub(crate) fn take_over(&mut self, bytes: &mut &[u8]) -> Result<(), Malformed> {
-        let Borrowing { loans, sources, is_hinted } = self;
+        let Borrowing { loans, sources, is_hinted, is_in_streak: _ } = self;
         loans.clear();
         for _ in 0..take_number::<usize>(bytes)? {
             let (loan, home) = (LoanNumber(take_number(bytes)?), PartitionId(take_number(bytes)?));
@@ -143,7 +165,7 @@ impl Borrowing {
 fn loans_have_the_bytes_that_the_derived_code_gives_and_leave_nothing_in_the_next() {
     use super::{Raw, encode};
     use crate::{
-        Allowance, LaneId, NodeId, Tenant, Zone,
+        LaneId, NodeId, Zone,
         slice::{LoanKind, Portion},
         txn::{Access, Draft, Op},
     };
@@ -155,7 +177,15 @@ fn loans_have_the_bytes_that_the_derived_code_gives_and_leave_nothing_in_the_nex
         let access = |at: usize| [Access::read, Access::write][at % 2]("k".repeat(at + 1));
         let accesses = Vec::from_iter((0..count).map(access));
         let draft = Draft { id: None, accesses: accesses.clone(), op: Op::Read };
-        let request = draft.seal(large.into()).unwrap().read_write_set.request;
+        let (module, procedure, args) = ("m".into(), "p".into(), vec!["x".into(); count % 50]);
+        let call =
+            Draft { op: Op::Call { module, procedure, args, discover: false }, ..draft.clone() };
+        let [read, call] = [draft, call].map(|it| it.seal(large.into()).unwrap());
+        assert_eq!(
+            [&read, &call].map(|it| Txn::count_arguments(&encode(it)).unwrap()),
+            [0, count % 50]
+        );
+        let request = read.read_write_set.request;
         let (allowance, tenant) = (Allowance::at_level(large as u8), Tenant(number));
         let portions = vec![Portion { allowance, tenant, accesses: accesses.clone() }; count % 3];
         let lend = Lend { loan, host: home, accesses, request, allowance, tenant, portions };
@@ -168,6 +198,7 @@ fn loans_have_the_bytes_that_the_derived_code_gives_and_leave_nothing_in_the_nex
             loans: (0..count).map(used).collect(),
             sources: (0..count as u16).map(|at| (at % 3 > 0).then_some(at * 3)).collect(),
             is_hinted: count > 1,
+            is_in_streak: false,
         };
         let origin = NodeId::Sequencer(LaneId(3), Zone(1));
         let batch = BatchId { origin, boot: large, number: large / 2 };

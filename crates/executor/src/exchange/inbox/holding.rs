@@ -75,7 +75,7 @@ impl Holding {
 
     /// Makes it ready for another row set.
     #[inline]
-    pub(super) fn clear(&mut self) {
+    pub fn clear(&mut self) {
         self.row_set.clear();
         (self.changed_rows, self.changed_record, self.has_deposits, self.finished_users) =
             Default::default();
@@ -147,6 +147,12 @@ impl Holding {
         let found = self.find(key).ok();
         let unchanged = found.filter(|&at| self.changed_rows.get(at) != Some(&true));
         unchanged.and_then(|at| self.rows()[at].1.as_ref()).map_or(0, |value| value.len())
+    }
+
+    /// About what its sender keeps.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        super::bytes_of(&self.row_set)
     }
 
     pub fn left_out(&self) -> &[u32] {

@@ -97,6 +97,7 @@ impl Inbox {
         tuning: &ExecutorTuning,
         needs_of: impl Fn(TaskId) -> Needs,
     ) -> Wanted {
+        self.await_overdue_shelves(now);
         self.hand_out_room(oldest_open, now, needs_of);
         self.end_lost_requests(now);
         let mut wanted = Wanted::new();

@@ -295,7 +295,7 @@ mod tests {
             let timers = PullTimers::every(Duration::from_secs(1));
             let mut inbox = Inbox::restore(self.inbox.holdings(), LOAN_BYTES / 2, timers);
             for &id in self.tasks.iter().flatten() {
-                inbox.expect(id, PartitionId(id.loan.0 as u16), self.now, true);
+                inbox.expect(id, PartitionId(id.loan.0 as u16), Pull::AT_ONCE);
             }
             Host { inbox, ..self }
         }
