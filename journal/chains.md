@@ -3,6 +3,8 @@
 **A claim costs its host about 22% fewer instructions and its home 24% fewer, and a crossing trade 22% fewer. Each claim still has a loan of its own.
 The aim of 2 µs on the host, apart from the procedure, is not shown to be met.**
 
+[Streaks](streaks.md) supersede this entry's rejection of a bundle that stays encoded, and its account of the host's limit.
+
 ## Where a drop waits
 
 Twelve partitions and four lanes on an idle 32-core AMD EPYC with one disk, at `dee9371f`. These are single runs of 12 to 20 s, with 2.4M players.
