@@ -48,7 +48,7 @@ use lockstep_model::{
     slice::{LoanId, RowSet},
     tuning::ExecutorTuning,
 };
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use super::{pools::Pools, reply::Reply};
 
@@ -108,23 +108,29 @@ struct Room {
 
 /// A run of row sets, in no particular order, and the span of their epochs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(bound = "B: AsRef<[u8]> + From<Bytes>")]
+#[serde(bound = "B: AsRef<[u8]> + From<Vec<u8>>")]
 struct Chunk<B> {
     first: Epoch,
     last: Epoch,
     /// Of those row sets that are too large to be light.
     heavy_bytes: usize,
-    #[serde(serialize_with = "as_bytes", deserialize_with = "from_bytes")]
+    #[serde(serialize_with = "compress", deserialize_with = "decompress")]
     row_sets: B,
 }
 
-/// A `Vec` would go one byte at a time, to the same result.
-fn as_bytes<S: Serializer>(run: &impl AsRef<[u8]>, out: S) -> Result<S::Ok, S::Error> {
-    out.serialize_bytes(run.as_ref())
+/// Each checkpoint stores the whole log again, which is most of what a drop's host writes.
+fn compress<S: Serializer>(run: &impl AsRef<[u8]>, out: S) -> Result<S::Ok, S::Error> {
+    out.serialize_bytes(&lz4_flex::block::compress_prepend_size(run.as_ref()))
 }
 
-fn from_bytes<'a, B: From<Bytes>, D: Deserializer<'a>>(input: D) -> Result<B, D::Error> {
-    Bytes::deserialize(input).map(B::from)
+fn decompress<'a, B: From<Vec<u8>>, D: Deserializer<'a>>(input: D) -> Result<B, D::Error> {
+    match <&[u8]>::deserialize(input)? {
+        // The test of formats tries this.
+        [] => Ok(Vec::new().into()),
+        block => {
+            lz4_flex::block::decompress_size_prepended(block).map(B::from).map_err(D::Error::custom)
+        }
+    }
 }
 
 impl Addition {
