@@ -176,13 +176,14 @@ impl Inbox {
                 continue;
             }
             let has_room = self.has_room(id, bytes.len(), oldest_open);
-            if !(has_room && is_small(bytes.len())) {
+            let may_shelve = has_room && is_small(bytes.len());
+            if !may_shelve {
                 self.await_beside(id);
             }
             let Some((place, _, awaited)) = self.awaited.get_full_mut(&id) else {
-                if id == sent_as {
+                if may_shelve && id == sent_as {
                     self.shelve(id, bytes);
-                } else if shelves::covers(&self.shelves, id) {
+                } else if may_shelve && shelves::covers(&self.shelves, id) {
                     self.receive_renewal(id, bytes);
                 }
                 continue;
