@@ -24,7 +24,7 @@ use lockstep_model::{
 };
 
 use crate::{
-    contention::{LastWrites, MAX_NARROW_KEYS, trip},
+    contention::{HOT_WITHIN_TRIPS, LastWrites, MAX_NARROW_KEYS, trip},
     context::Context,
 };
 
@@ -91,7 +91,7 @@ impl Mention {
         self.0 & DEPOSITS != 0
     }
 
-    /// Whether the same lane has lately changed one of these keys before.
+    /// Whether the same lane has changed one of these keys a few trips ago, or twice lately.
     #[inline]
     pub fn repeats(self) -> bool {
         self.0 & REPEATS != 0
@@ -158,8 +158,11 @@ impl Summarizer {
         let (window, now_ms) = (context.tuning.contention.window, context.now.micros / 1000);
         let waits = context.tuning.path.tick / 2..trip(context);
         for (word, key) in changed {
-            if let Some(gap) = self.last_writes.note(key, now_ms).filter(|&gap| gap <= window) {
-                words[word] |= REPEATS | if waits.contains(&gap) { WAITS } else { 0 };
+            // Among millions of keys, many repeat once by chance. Every sequencer would track those.
+            if let Some(repeat) = self.last_writes.note(key, now_ms, window)
+                && (repeat.is_further || repeat.gap <= HOT_WITHIN_TRIPS * waits.end)
+            {
+                words[word] |= REPEATS | if waits.contains(&repeat.gap) { WAITS } else { 0 };
             }
         }
         batch.summaries = words.into_iter().flat_map(u32::to_le_bytes).collect();
