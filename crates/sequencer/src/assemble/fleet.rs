@@ -4,13 +4,13 @@
 use fastrand::Rng;
 use lockstep_model::{
     Settings, Topology, Zone, codec,
-    message::fingerprint,
+    message::{Cadence, fingerprint},
     txn::{self, Access, Op},
 };
 
 use super::*;
 use crate::{
-    contention::{Contention, LOCAL_SAMPLE_ONE_IN, Route, TagUse},
+    contention::{Cadences, Contention, LOCAL_SAMPLE_ONE_IN, Route, TagUse},
     summary::Summarizer,
 };
 
@@ -20,6 +20,8 @@ const TRADES_PER_EPOCH: u32 = 4000;
 const EPOCH_MS: u64 = 10;
 /// From a beat's last result until the next can be in a slice.
 const ORDERING_MS: f64 = 18.0;
+/// What a slice takes to reach its replicas, and a result to come back.
+const FEEDING_MS: f64 = 4.0;
 
 /// As in the benchmark: by partition, the players with running totals of their weights.
 struct Market(Vec<Vec<(u32, f64)>>, Vec<f64>);
@@ -133,7 +135,8 @@ fn run(Load { crossing, zipf, markets, leg_ms }: Load) -> Figures {
     let (mut contention, mut random) = (Contention::new(&context), Rng::with_seed(1));
     let mut leaders = Vec::from_iter(TOPOLOGY.all_lanes().map(|_| Summarizer::new(&context)));
     let mut locks = Locks { wallets: vec![(0.0, None, false); PLAYERS as usize], leg: leg_ms };
-    let mut beats = BTreeMap::<_, (f64, Vec<Trade>)>::new();
+    // A paced batch's trades by its number, and when its leader will hear that it has run.
+    let (mut cadences, mut held, mut reports) = (Cadences::default(), Vec::new(), Vec::new());
     let (mut waits, mut executed, mut hottest_key) = (Vec::new(), [0; 200], 0);
     let lane_of = |partition| TOPOLOGY.dispatcher_of(partition).index();
     let one_lane = Topology { lanes: 1, ..TOPOLOGY }.into();
@@ -144,7 +147,8 @@ fn run(Load { crossing, zipf, markets, leg_ms }: Load) -> Figures {
         let time = LogTime { millis: 5000 + epoch * EPOCH_MS };
         context.now = Time { micros: 1000 * time.millis };
         let (now, mut locals, mut sample) = (time.millis as f64, Vec::new(), Vec::new());
-        let mut by_lane = vec![[Vec::new(), Vec::new()]; leaders.len()];
+        let mut trades = vec![[Vec::new(), Vec::new()]; leaders.len()];
+        let mut paced = BTreeMap::<Cadence, [Vec<Trade>; ROUNDS]>::new();
         for _ in 0..TRADES_PER_EPOCH {
             let crosses = random.f64() < crossing;
             let pair = markets[random.usize(..markets.len())].pair(crosses, &mut random);
@@ -161,34 +165,48 @@ fn run(Load { crossing, zipf, markets, leg_ms }: Load) -> Figures {
                     sample.extend(is_sampled.then(|| tags.map(|it| it as u32)));
                 }
                 Route::Planned { cadence: Some(it), .. } => {
-                    beats.entry(it).or_default().1.push(trade)
+                    paced.entry(it).or_default()[log::EARLY_ROUND].push(trade)
                 }
-                Route::Planned { round, .. } => by_lane[lane_of(home)][round].push(trade),
+                Route::Planned { round, .. } => trades[lane_of(home)][round].push(trade),
             }
         }
-        for (cadence, (_, held)) in beats.iter_mut().filter(|(_, beat)| beat.0 <= now) {
-            by_lane[lane_of(cadence.0)][log::EARLY_ROUND].append(held);
+        let mut batch_of = |lane: usize, rounds: &[Vec<Trade>; ROUNDS]| {
+            let mut encode = |it: &Trade| (it.route.hint(), trade(it.pair, &mut random));
+            let [early, main] =
+                rounds.each_ref().map(|it| Vec::from_iter(it.iter().map(&mut encode)));
+            leaders[lane].batch_of([&early, &main], &context)
+        };
+        let mut batches = Vec::from_iter((0..).zip(&trades).map(|(lane, it)| batch_of(lane, it)));
+        for (cadence, rounds) in paced {
+            let mut batch = batch_of(lane_of(cadence.0), &rounds);
+            batch.id.number = held.len() as u64;
+            held.push(rounds);
+            cadences.hold(cadence, batch);
         }
-        let mut batches =
-            Vec::from_iter(leaders.iter_mut().zip(&by_lane).map(|(leader, rounds)| {
-                let mut encode = |it: &Trade| (it.route.hint(), trade(it.pair, &mut random));
-                let [early, main] =
-                    rounds.each_ref().map(|it| Vec::from_iter(it.iter().map(&mut encode)));
-                leader.batch_of([&early, &main], &context)
-            }));
+        for (_, batch, took) in reports.extract_if(.., |it: &mut (f64, _, _)| it.0 <= now) {
+            cadences.hear_ran(batch, took);
+        }
+        for batch in cadences.take_due(&mut context) {
+            trades.push(std::mem::take(&mut held[batch.id.number as usize]));
+            batches.push(batch);
+        }
         batches[0].local_sample = sample;
         contention.observe(time, &batches, true, |_| false, &mut context);
         for round in 0..ROUNDS {
             let all = relevance::sift(&batches, round, &mut 0, LaneId(0), &one_lane);
-            let hosts = plan::plan(&all, round, &one_lane).hosts;
-            for ((host, _), trade) in hosts.iter().zip(by_lane.iter().flat_map(|it| &it[round])) {
-                let is_urgent = round == log::EARLY_ROUND || trade.route.hint().is_some();
-                let done = locks.run(trade.pair, *host, is_urgent, now);
-                executed[host.index()] += 1;
-                waits.push(done - trade.sent);
-                if let Some((due, _)) = trade.route.cadence().and_then(|it| beats.get_mut(&it)) {
-                    let longest = context.tuning.contention.max_cadence_wait.as_millis() as f64;
-                    *due = due.max(done + ORDERING_MS).min(now + longest);
+            let mut hosts = plan::plan(&all, round, &one_lane).hosts.into_iter();
+            for (batch, rounds) in batches.iter().zip(&trades) {
+                let mut last_done = now;
+                for (trade, (host, _)) in rounds[round].iter().zip(&mut hosts) {
+                    let is_urgent = round == log::EARLY_ROUND || trade.route.hint().is_some();
+                    let done = locks.run(trade.pair, host, is_urgent, now);
+                    executed[host.index()] += 1;
+                    waits.push(done - trade.sent);
+                    last_done = last_done.max(done);
+                }
+                if rounds[round].first().is_some_and(|it| it.route.cadence().is_some()) {
+                    let took = Duration::from_secs_f64((last_done - now + FEEDING_MS) / 1000.0);
+                    reports.push((last_done + ORDERING_MS, batch.id, took));
                 }
             }
         }
