@@ -81,6 +81,7 @@ impl Scheduler {
             self.assert_drained();
             // Resets the slab's free list, so that the next tasks lie side by side in memory.
             self.tasks.clear();
+            self.locks.rewind();
         }
         let complete = self.hash_history.complete();
         self.hash_history.settle(self.admitted.epoch, &self.tuning);

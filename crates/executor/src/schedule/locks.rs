@@ -154,6 +154,11 @@ impl Locks {
         self.queues.is_empty() && self.implicit.is_empty()
     }
 
+    /// Makes the next queues lie side by side in memory. There must be none.
+    pub fn rewind(&mut self) {
+        self.queues.clear();
+    }
+
     /// Whether any task holds or awaits the lock. A key that is locked implicitly shows only under its tag.
     #[inline]
     pub fn is_used(&self, name: Name) -> bool {
