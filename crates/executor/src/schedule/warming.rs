@@ -21,7 +21,8 @@ impl Scheduler {
     /// Warms the rows and records of these tasks.
     pub(super) fn warm<'a>(&self, tasks: impl Iterator<Item = &'a Task> + Clone) {
         let State { cache, records, .. } = &self.performer.state;
-        cache.warm(tasks.clone().flat_map(Task::own_tags));
+        let keys = tasks.clone().flat_map(Task::own_accesses).map(|access| &*access.key);
+        cache.warm(tasks.clone().flat_map(Task::own_tags), keys);
         records.warm(tasks.filter_map(Task::own_request));
     }
 
