@@ -21,8 +21,7 @@ impl Scheduler {
     /// Warms the rows and records of these tasks.
     pub(super) fn warm<'a>(&self, tasks: impl Iterator<Item = &'a Task> + Clone) {
         let State { cache, records, .. } = &self.performer.state;
-        let keys = tasks.clone().flat_map(Task::own_accesses).map(|access| &*access.key);
-        cache.warm(tasks.clone().flat_map(Task::own_tags), keys);
+        cache.warm(tasks.clone().flat_map(Task::own_tags));
         records.warm(tasks.filter_map(Task::own_request));
     }
 

@@ -34,7 +34,6 @@ use super::{
     layout,
     loose::Loose,
     pack::{self, Pack},
-    rows::Rows,
 };
 use crate::prefetch::Burst;
 
@@ -173,12 +172,7 @@ impl Cache {
 
     /// Has the memory of these tags fetched, all at once. One by one, each trade would wait for a
     /// chain of cache misses; in separate passes over many tags, the processor overlaps them.
-    /// Their `keys` say which part of a large tag is wanted.
-    pub fn warm<'a>(
-        &self,
-        tags: impl Iterator<Item = &'a [u8]>,
-        keys: impl Iterator<Item = &'a [u8]>,
-    ) {
+    pub fn warm<'a>(&self, tags: impl Iterator<Item = &'a [u8]>) {
         let hashes: SmallVec<[u64; 128]> = tags.map(|tag| self.hasher.hash_one(tag)).collect();
         let mut burst = Burst::new();
         hashes.iter().for_each(|&hash| burst.add(self.index.nearby(hash)));
@@ -191,22 +185,11 @@ impl Cache {
         let places: SmallVec<[u32; 128]> = hashes.iter().filter_map(find).collect();
         places.iter().for_each(|&at| burst.add(self.groups.place(at as usize)));
         burst.fetch();
-        let mut has_large = false;
         places.iter().for_each(|&at| match &self.groups[at as usize].contents {
             Contents::Packed(pack) => pack.prefetch(&mut burst),
-            Contents::Loose(loose) if loose.rows.is_large() => has_large = true,
             Contents::Loose(loose) => loose.rows.prefetch(),
         });
         burst.fetch();
-        if has_large {
-            Rows::prefetch_pages(keys.filter_map(|key| {
-                let at = self.index.find(self.hasher.hash_one(tag_of(key)), |_| true)?;
-                match &self.groups[at as usize].contents {
-                    Contents::Loose(loose) => Some((&loose.rows, key)),
-                    Contents::Packed(_) => None,
-                }
-            }));
-        }
     }
 
     #[inline]
