@@ -35,6 +35,11 @@ With all but the checkpoints, 40 partitions and 10 lanes on one busy machine, at
 **A small story of the storm.** With 60 or 100 partitions and dear messages, pacing saved only 13 to 20%, because the probes grow with the square of the partitions. The run on 200 takes five CPU-minutes, so the suite has a unit test of the pace,
 beside the power cut of 20 partitions in `sim/tests/wide.rs`.
 
+## What it uncovered
+
+With the new timing, seed 251 restored the right rows and then called the backup damaged. In a long outage a replica merges finished epochs, and it wrote one `EpochEnd` for them all. The backup changed from a sibling's log to that
+one within the stretch, so the sibling's last hash seemed to hold on. Every epoch with work now gets an end, with or without a hash. The fix changes the seed's timing too, so a unit test in `hash_history.rs` holds the rule.
+
 ## What is left
 
 Reading the logs, assembling and running the slices still follow one another, and each is bound by the processor. The requests that clients have gathered meanwhile then overload the cluster for a second or two.

@@ -83,13 +83,9 @@ impl Scheduler {
             self.tasks.clear();
             self.locks.rewind();
         }
-        let complete = self.hash_history.complete();
-        self.hash_history.settle(self.admitted.epoch, &self.tuning);
-        if self.recorder().recording.end.epoch > complete.next() {
-            for (epoch, hashes) in self.hash_history.since(complete) {
-                self.performer.recorder.completed(epoch, hashes.map(|it| it.rows));
-            }
-        }
+        self.hash_history.settle(self.admitted.epoch, &self.tuning, |epoch, hashes| {
+            self.performer.recorder.completed(epoch, hashes.map(|it| it.rows))
+        });
     }
 
     /// With no task queued, nothing may still be held or counted on a task's behalf. A leak here

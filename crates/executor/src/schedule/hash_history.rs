@@ -161,16 +161,6 @@ impl HashHistory {
         after.checked_sub(1).and_then(|at| self.history[at].1).ok_or(NoHash::Forgotten)
     }
 
-    /// The hashes that have come to be known after `epoch`. Each holds from its epoch until the next one's.
-    pub fn since(&self, epoch: Epoch) -> impl Iterator<Item = (Epoch, Option<Hashes>)> {
-        let after = self.history.partition_point(|&(from, _)| from <= epoch);
-        let forgotten = after == 0 && self.history[0].0 > epoch.next();
-        forgotten
-            .then_some((epoch.next(), None))
-            .into_iter()
-            .chain(self.history.range(after..).copied())
-    }
-
     pub fn admit(&mut self, epoch: Epoch, time: LogTime, tasks: u32) {
         let newest = self.sums.tallies.last_key_value().map_or(self.sums.complete, |last| *last.0);
         assert!(epoch > newest, "epoch {epoch} is admitted after epoch {newest}");
@@ -223,7 +213,15 @@ impl HashHistory {
     }
 
     /// Completes the epochs that it can, up to `admitted`.
-    pub fn settle(&mut self, admitted: Epoch, tuning: &ExecutorTuning) {
+    ///
+    /// `on_end` is told once of every epoch with work: its hash, or that the hash has been given up. A backup
+    /// joins pieces of siblings' change logs, so none may leave out an epoch in which its hash changed.
+    pub fn settle(
+        &mut self,
+        admitted: Epoch,
+        tuning: &ExecutorTuning,
+        mut on_end: impl FnMut(Epoch, Option<Hashes>),
+    ) {
         let sums = &mut self.sums;
         while let Some(first) = sums.tallies.first_entry().filter(|e| e.get().is_finished()) {
             let (epoch, tally) = first.remove_entry();
@@ -232,7 +230,9 @@ impl HashHistory {
             if tally.since < epoch {
                 self.history.push_back((tally.since, None));
             }
-            self.history.push_back((epoch, (sums.carried == 0).then_some(sums.hash)));
+            let hash = (sums.carried == 0).then_some(sums.hash);
+            self.history.push_back((epoch, hash));
+            on_end(epoch, hash);
         }
         let complete = sums.tallies.first_key_value().map_or(admitted, |(open, _)| open.back(1));
         assert!(complete >= sums.complete, "a complete epoch stays complete");
@@ -241,18 +241,19 @@ impl HashHistory {
         self.history.drain(..self.history.len().saturating_sub(tuning.hash_history_epochs));
         // Merging looks at every tally, so it is not done in every epoch.
         if sums.tallies.len() > tuning.max_unmerged_epochs && admitted.0.is_multiple_of(64) {
-            self.merge_finished();
+            self.merge_finished(|epoch| on_end(epoch, None));
         }
     }
 
     /// Merges each run of finished epochs into its last, giving up the hashes in between.
-    fn merge_finished(&mut self) {
+    fn merge_finished(&mut self, mut on_merged: impl FnMut(Epoch)) {
         let tallies = &mut self.sums.tallies;
         for (epoch, mut tally) in std::mem::take(tallies) {
             if let Some(last) =
                 tallies.last_entry().filter(|e| e.get().is_finished() && tally.is_finished())
             {
-                let earlier = last.remove();
+                let (merged, earlier) = last.remove_entry();
+                on_merged(merged);
                 tally.since = earlier.since;
                 tally.change += earlier.change;
                 tally.carried += earlier.carried;
@@ -278,7 +279,7 @@ mod tests {
         before.begin_sum(Epoch(2));
         before.carry_sum(Epoch(2), Epoch(4));
         (1..=4).for_each(|epoch| _ = before.finish_tasks(Epoch(epoch), 1, hashes_of(1)));
-        before.settle(Epoch(4), &tuning);
+        before.settle(Epoch(4), &tuning, |_, _| {});
         assert_eq!(before.hash_at(Epoch(1)), Ok(hashes_of(1)));
         assert_eq!(before.newest(), Some((Epoch(1), hashes_of(1))));
         assert_eq!(before.sums().open().count(), 0);
@@ -287,7 +288,7 @@ mod tests {
             assert_eq!(history.complete(), Epoch(3));
             assert_eq!(history.hash_at(Epoch(3)), Err(NoHash::Forgotten));
             history.finish_sum(Epoch(4), hashes_of(10));
-            history.settle(Epoch(4), &tuning);
+            history.settle(Epoch(4), &tuning, |_, _| {});
             let hashes = [2, 3, 4].map(|epoch| history.hash_at(Epoch(epoch)).ok());
             assert_eq!(hashes, [None, None, Some(hashes_of(14))]);
             assert_eq!(history.newest(), Some((Epoch(4), hashes_of(14))));
@@ -299,16 +300,19 @@ mod tests {
         let tuning = crate::context::default_tuning();
         let mut hash_history = HashHistory::new(Sums::default());
         hash_history.admit(Epoch(1), LogTime::default(), 1);
+        let mut ended = Vec::new();
         for epoch in (2..=50_000).map(Epoch) {
             hash_history.admit(epoch, LogTime::default(), 1);
             hash_history.finish_tasks(epoch, 1, hashes_of(1));
-            hash_history.settle(epoch, &tuning);
+            hash_history.settle(epoch, &tuning, |epoch, _| ended.push(epoch.0));
             assert!(hash_history.sums.tallies.len() <= tuning.max_unmerged_epochs + 64);
         }
         assert_eq!(hash_history.hash_at(Epoch(2)), Err(NoHash::NotYet));
 
         hash_history.finish_tasks(Epoch(1), 1, hashes_of(1));
-        hash_history.settle(Epoch(50_000), &tuning);
+        hash_history.settle(Epoch(50_000), &tuning, |epoch, _| ended.push(epoch.0));
+        ended.sort_unstable();
+        assert!(ended.into_iter().eq(1..=50_000), "the change log gets the end of each epoch once");
         assert_eq!(hash_history.hash_at(Epoch(1)), Ok(hashes_of(1)));
         assert_eq!(hash_history.hash_at(Epoch(100)), Err(NoHash::Forgotten));
         assert_eq!(hash_history.hash_at(Epoch(49_999)), Ok(hashes_of(49_999)));
