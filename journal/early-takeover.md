@@ -27,7 +27,29 @@ A leader that is 25 ms late every 400 ms is deposed once at most in 8 s. A secon
 
 The Rust client now takes a sequencer for quiet after 20 ms, in place of 30, or after twice its usual wait if that is longer. That change was not measured by itself.
 
+## With real processes
+
+On 12 partitions and 4 lanes, with 600,000 players, 24,000 trades and 60,000 claims a second, and folders in memory. The machine was shared with builds. The later runs had real-time priority, so the columns are not alike.
+Each victim was away for 2 s. The figures are the worst second's p99 of claims, in ms, against 11 with no fault. Trades did better, and nothing failed.
+
+| Victim | Before: paused; killed | After: paused; killed |
+|---|---|---|
+| the epoch leader | 23; 19 | 32, 23; 18, 16 |
+| a lane's leader | 50; 52 | 14, 11; 11 |
+| a follower | | 11; **52**, 11, 11, 11 |
+| the drop's replica | not run; 61 | 18; 15, 12 |
+| another replica | | 10; 10 |
+| a whole zone | | not run; 22, and 58 as its 16 processes started |
+
+The follower's 52 came a second after its restart, with no election, and with the generator late too. Four more restarts of that node did not repeat it, and we do not know its cause.
+In a second run of the old program, on a busier machine, seconds without any fault reached 104 ms, and 109 claims were refused.
+
+Besides [the cheaper replay](replay.md), three things changed. None was measured by itself.
+
+- The Rust client leaves a sequencer once others have gone on answering for twice its longest recent silence, and at least 10 ms. A stall of the whole order does not count.
+- It sends nothing to a former leader that wakes.
+- A lane's new leader outranks a silent predecessor at once. Pipelines and gates used to follow it up to 300 ms later.
+
 ## What is not known
 
-The simulator's load is a twentieth of the target's, so its logs are short and a restarted node has little to fetch. It cannot show what catching up costs the others at 84,000 requests a second.
-`tests/speed/run.py --loads fail-epoch-leader`, and the other `fail-` loads, measure that on an idle machine of 32 cores. They have not been run.
+The `fail-` loads of `tests/speed/run.py` have not been run on an idle machine with a real disk. A disk's hiccups may keep a group from being calm, and the takeover then waits the whole 40 ms.

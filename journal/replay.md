@@ -28,6 +28,9 @@ On one machine, under the drop, a restart of one zone's replicas tripled the seq
 
 With all but the checkpoints, 40 partitions and 10 lanes on one busy machine, at 50,000 trades/s with 1 ms on each link, refused next to nothing from 3 s after the restart. Their p99 was normal after 5 s.
 
+On 48 partitions and 8 lanes at 60,000 trades/s, in one run each, all served after 2.8 s against 6.0, and 7,300 trades failed against 176,000. The p99 was normal after 7 s in both, since the clients' backlog is now committed and not refused.
+The machine was busier during the old program's run.
+
 ## What lost
 
 **Feeding replicas while the sequencer still assembles.** With probes paced, we expected the two phases to overlap for free. In the simulator it relayed 60,000 messages against 39,000, and took 3.0 s against 2.75.
