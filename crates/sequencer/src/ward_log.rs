@@ -38,12 +38,7 @@ pub struct StoredPart {
 
 impl StoredPart {
     pub fn of(part: &Part) -> StoredPart {
-        // The encoder wants room to spare after a large string, and would double the buffer for it.
-        let bytes = codec::encoded_len(part);
-        let spare = if bytes < codec::LARGE_BYTES { 0 } else { codec::LARGE_BYTES };
-        let mut data = Vec::with_capacity(bytes + spare);
-        codec::append(&mut data, part);
-        StoredPart::new(part, data.into())
+        StoredPart::new(part, codec::encode_sized(part).into())
     }
 
     fn new(part: &Part, data: Bytes) -> StoredPart {

@@ -65,6 +65,15 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     out.into()
 }
 
+/// Like [`encode`], for a value with long strings, which a growing buffer would copy again and again.
+pub fn encode_sized<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    // The encoder wants room to spare after a large string, and would double the buffer for it.
+    let bytes = encoded_len(value);
+    let mut out = Vec::with_capacity(bytes + if bytes < LARGE_BYTES { 0 } else { LARGE_BYTES });
+    append(&mut out, value);
+    out
+}
+
 pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("our types always encode")
