@@ -2,7 +2,12 @@
 //! from a peer passes through this file. In a secure cluster all of it is inside TLS, and a hello
 //! counts only if it comes with the certificate of the node that it names.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io::{self, ErrorKind, Read},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use lockstep_membership::{
     dial_back::Verdict,
@@ -17,6 +22,7 @@ use super::{
     frame::{self, BadFrame, Partial},
     hello::{self, Hello},
     link::Link,
+    tls::Tls,
 };
 use lockstep_platform::membership::{Greeting, Membership, Rejection, Replacement};
 
@@ -103,8 +109,8 @@ enum Stage {
 
 pub struct Connection {
     pub link: Arc<Link>,
-    /// Whether the [reader](super::reader) reads it.
-    pub is_lent: bool,
+    /// Reading needs the link's lock only for TLS.
+    pub has_tls: bool,
     pub remote: SocketAddr,
     /// Who was dialled, or who said hello.
     pub peer: Option<NodeId>,
@@ -130,7 +136,7 @@ pub struct Connection {
     pub closing: bool,
     stage: Stage,
     opened_at: Time,
-    pub partial: Partial,
+    partial: Partial,
 }
 
 impl Connection {
@@ -166,7 +172,7 @@ impl Connection {
         socket.set_tcp_keepalive(&probes.with_interval(UNACKNOWLEDGED_TIMEOUT))?;
         Ok(Connection {
             link: Arc::new(Link::new(stream)),
-            is_lent: false,
+            has_tls: false,
             remote,
             peer: None,
             greeting: None,
@@ -248,6 +254,8 @@ impl Connection {
         scratch: &mut [u8],
         deliver: &mut impl FnMut(NodeId, Message),
     ) -> Result<bool, Ended> {
+        let (scratch, plain) =
+            if self.has_tls { Tls::split(scratch) } else { (scratch, &mut [][..]) };
         if self.is_greeted() && self.heard_at.is_none() && !self.is_pending() {
             self.heard_at = Some(now);
             for item in std::mem::take(&mut self.held) {
@@ -255,34 +263,29 @@ impl Connection {
             }
         }
         for _ in 0..READS_PER_TURN {
-            if self.is_pending() || self.is_lent {
+            if self.is_pending() {
                 return Ok(false);
             }
+            let count = match (&self.link.stream).read(scratch) {
+                Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                result => result?,
+            };
+            let mut fresh = &scratch[..count];
+            if self.has_tls
+                && let Some(tls) = &mut self.link.lock().tls
+            {
+                fresh = tls.decrypt(fresh, plain, &mut &self.link.stream)?;
+            }
             let mut partial = std::mem::take(&mut self.partial);
-            let has_more = self.link.clone().read(scratch, self.closing, |fresh| {
-                partial.feed(fresh, |bytes| self.consume(now, me, membership, bytes, deliver))
-            })?;
+            partial.feed(fresh, |bytes| self.consume(now, me, membership, bytes, deliver))?;
             self.partial = partial;
-            if !has_more {
+            // A short read has emptied the socket. Asking again would double the system calls.
+            if count < scratch.len() && !self.closing {
                 return Ok(false);
             }
         }
         Ok(true)
-    }
-
-    /// Delivers the messages that the reader has read.
-    pub fn take_all(
-        &mut self,
-        now: Time,
-        items: Vec<Item>,
-        membership: &mut Membership,
-        deliver: &mut impl FnMut(NodeId, Message),
-    ) {
-        self.heard_at = Some(now);
-        let mut is_heard = self.is_heard(membership);
-        for item in items {
-            is_heard = self.take(item, is_heard, membership, deliver);
-        }
     }
 
     pub fn consume(
@@ -327,7 +330,14 @@ impl Connection {
             self.heard_at = Some(now);
         }
         let mut is_heard = self.is_heard(membership);
-        take_items(bytes, |item| is_heard = self.take(item, is_heard, membership, deliver))
+        while let Some(mut payload) = frame::take(bytes, frame::MAX_PAYLOAD_BYTES)? {
+            while !payload.is_empty() {
+                let item =
+                    codec::take(&mut payload).map_err(|it| Ended::Refused(it.to_string()))?;
+                is_heard = self.take(item, is_heard, membership, deliver);
+            }
+        }
+        Ok(())
     }
 
     fn weigh_greeting(&mut self, membership: &mut Membership) {
@@ -383,14 +393,4 @@ impl Connection {
         }
         is_heard
     }
-}
-
-/// Decodes all the whole frames at the front of `bytes`.
-pub fn take_items(bytes: &mut &[u8], mut take: impl FnMut(Item)) -> Result<(), Ended> {
-    while let Some(mut payload) = frame::take(bytes, frame::MAX_PAYLOAD_BYTES)? {
-        while !payload.is_empty() {
-            take(codec::take(&mut payload).map_err(|it| Ended::Refused(it.to_string()))?);
-        }
-    }
-    Ok(())
 }

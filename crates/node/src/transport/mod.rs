@@ -1,4 +1,4 @@
-//! Messages between nodes, over TCP. The core's own thread reads and writes, and a `reader` and `writers` help it under load.
+//! Messages between nodes, over TCP. The core's own thread reads and writes, and `writers` help it under load.
 //!
 //! System calls and wake-ups are what messages cost, so a turn's messages to one peer leave in one
 //! write, and both directions share a connection, which lets acknowledgements ride on replies.
@@ -19,10 +19,8 @@ mod frame;
 pub mod fuzz;
 mod hello;
 mod link;
-mod load;
 mod news;
 mod peer;
-mod reader;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -34,13 +32,11 @@ use connection::{Connection, Ended, Item};
 use delay::{Delay, DelayLine};
 use frame::Outbox;
 use hello::Hello;
-use load::Load;
 use lockstep_frontend::Traffic;
 use lockstep_membership::founding::Charter;
-use lockstep_model::{HashMap, NodeId, Time, message::Message, message_kind::MessageKind};
+use lockstep_model::{HashMap, NodeId, Time, message::Message};
 use mio::{Interest, Registry, Token, net::TcpListener, unix::SourceFd};
 use peer::{MAX_BACKOFF, Peer, peer_entry};
-use reader::{Arrival, Reader};
 use slab::Slab;
 use tls::Tls;
 use writers::Writers;
@@ -79,8 +75,6 @@ pub struct Transport {
     /// Connections with something to write this turn, and those not read to the end last turn.
     to_write: Vec<usize>,
     to_read: Vec<usize>,
-    load: Load,
-    reader: Option<Reader>,
     writers: Writers,
     /// No dial is due and no connection overdue before this.
     chores_at: Time,
@@ -127,8 +121,6 @@ impl Transport {
             peers: HashMap::default(),
             to_write: Vec::new(),
             to_read: Vec::new(),
-            load: Load::default(),
-            reader: None,
             writers: Writers::new(match me {
                 NodeId::Sequencer(..) => thread::available_parallelism().map_or(1, usize::from),
                 // A replica sends nearly everything to one peer.
@@ -174,7 +166,7 @@ impl Transport {
         let gossip = self.gossip.as_ref().filter(|_| self.charter.is_some());
         let deadline = deadline.min(gossip.map_or(NEVER, Gossip::deadline));
         let now = self.wait(reactor, deadline.min(self.chores_at).min(self.release_at))?;
-        self.load.follow(now, self.peers.len(), || reactor.busy());
+        self.writers.note_load(now, || reactor.busy());
         let mut called = false;
         for event in reactor.events().iter().filter(|event| event.token() != reactor::WAKE) {
             called |= event.token() == LISTENER;
@@ -191,23 +183,15 @@ impl Transport {
                 }
             }
         }
-        self.hear_reader(now, &mut deliver)?;
         self.to_read.sort_unstable();
         self.to_read.dedup();
         for key in mem::take(&mut self.to_read) {
-            self.read(now, key, None, &mut deliver)?;
-            if let Err(error) = self.lend_if_busy(key, reactor) {
-                self.close(now, key, error.into());
-            }
+            self.read(now, key, &mut deliver)?;
         }
         if called {
             self.accept(now);
         }
         Ok(now)
-    }
-
-    fn needs_help(&self) -> bool {
-        self.load.is_busy && self.writers.has_processors()
     }
 
     /// Helps the writers before it sleeps.
@@ -231,16 +215,6 @@ impl Transport {
         let mut total_bytes = None;
         for (to, message) in messages.chain(gossip.into_iter().flatten()) {
             let (kind, item) = (message.kind(), Item::Message(message));
-            if self.needs_help()
-                && lockstep_model::trial!("T_DEFER", 1) > 0
-                && let Some(key) = self.peers.get(&to).and_then(|peer| peer.active)
-                && self.connections[key].link.keeps_up()
-            {
-                let opens_frame = self.connections[key].link.defer(item);
-                self.to_write.extend(opens_frame.then_some(key));
-                self.count_sent(kind, opens_frame);
-                continue;
-            }
             let (mut unsent_bytes, mut opens_frame) = (0, false);
             let mut added_bytes = self.with_outbox(to, |outbox| {
                 (unsent_bytes, opens_frame) = (outbox.unsent_bytes(), !outbox.has_open_frame());
@@ -255,7 +229,8 @@ impl Transport {
             match added_bytes {
                 Some(added_bytes) => {
                     total_bytes = total_bytes.map(|bytes| bytes + added_bytes);
-                    self.count_sent(kind, opens_frame);
+                    self.traffic.messages_sent += 1;
+                    self.traffic.sent_by_kind.count(kind, opens_frame);
                 }
                 None => self.traffic.messages_dropped += 1,
             }
@@ -267,15 +242,10 @@ impl Transport {
         }
     }
 
-    fn count_sent(&mut self, kind: MessageKind, opens_frame: bool) {
-        self.traffic.messages_sent += 1;
-        self.traffic.sent_by_kind.count(kind, opens_frame);
-    }
-
     /// Writes in the order of the messages, so that the core decides who hears first.
     fn write(&mut self, now: Time) {
         let mut keys = mem::take(&mut self.to_write);
-        if let writers @ 1.. = self.writers.wanted_for(keys.len(), self.load.is_busy) {
+        if let writers @ 1.. = self.writers.wanted_for(keys.len()) {
             // The first frame leaves from here while the writers wake.
             let rest = keys.drain(1..).filter_map(|key| self.connections.get(key));
             self.writers.hand_over(rest.map(|connection| connection.link.clone()), writers);
@@ -301,30 +271,27 @@ impl Transport {
         queue(outbox)
     }
 
-    /// Without an `arrival` from the reader, it reads the socket.
     fn read(
         &mut self,
         now: Time,
         key: usize,
-        arrival: Option<Arrival>,
         deliver: &mut impl FnMut(Time, NodeId, Message),
     ) -> Result<(), NodeError> {
         let Some(connection) = self.connections.get_mut(key) else { return Ok(()) };
         let was_greeted = connection.heard_at.is_some();
-        let deliver = &mut |from, message| {
-            self.traffic.messages_received += 1;
-            match (message, &mut self.gossip) {
-                (Message::Tokens(tokens), Some(gossip)) => gossip.hear(from, tokens),
-                (message, _) => deliver(now, from, message),
-            }
-        };
-        let membership = &mut self.membership;
-        let result = match arrival {
-            Some(items) => {
-                items.map(|it| connection.take_all(now, it, membership, deliver)).and(Ok(false))
-            }
-            None => connection.read(now, &self.hello, membership, &mut self.scratch, deliver),
-        };
+        let result = connection.read(
+            now,
+            &self.hello,
+            &mut self.membership,
+            &mut self.scratch,
+            &mut |from, message| {
+                self.traffic.messages_received += 1;
+                match (message, &mut self.gossip) {
+                    (Message::Tokens(tokens), Some(gossip)) => gossip.hear(from, tokens),
+                    (message, _) => deliver(now, from, message),
+                }
+            },
+        );
         match result {
             Ok(true) => self.to_read.push(key),
             Ok(false) => {}
@@ -336,7 +303,7 @@ impl Transport {
         self.check_callers(now, key, was_greeted);
         let Some(connection) = self.connections.get(key) else { return Ok(()) };
         let is_heard = connection.is_heard(&self.membership);
-        if (!is_heard || connection.link.has_tls()) && connection.link.has_unsent() {
+        if (!is_heard || connection.has_tls) && connection.link.has_unsent() {
             self.to_write.push(key);
         }
         if let Some(from) = connection.peer
@@ -408,13 +375,14 @@ impl Transport {
         }
     }
 
-    fn register(&mut self, connection: Connection) -> io::Result<usize> {
+    fn register(&mut self, mut connection: Connection) -> io::Result<usize> {
         let tls = match (&self.identity, connection.peer) {
             (Some(identity), Some(dialled)) => Some(Tls::dial(&identity.current(), dialled)?),
             (Some(identity), None) => Some(Tls::accept(&identity.current())?),
             (None, _) => None,
         };
-        tls.into_iter().for_each(|tls| connection.link.secure(tls));
+        connection.has_tls = tls.is_some();
+        connection.link.lock().tls = tls;
         connection.link.lock().delayed = self.delay.as_ref().map(|_| DelayLine::default());
         let token = Token(self.connections.vacant_key());
         let interest = Interest::READABLE | Interest::WRITABLE;
@@ -452,7 +420,6 @@ impl Transport {
     fn close(&mut self, now: Time, key: usize, ended: Ended) {
         let Connection { peer, remote, heard_at, is_probe, link, .. } =
             self.connections.remove(key);
-        self.reader.iter().for_each(|reader| reader.forget(key));
         // A writer may keep the socket open for a moment, while another connection gets its key.
         _ = self.registry.deregister(&mut SourceFd(&link.stream.as_raw_fd()));
         if is_probe {

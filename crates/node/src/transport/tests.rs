@@ -252,46 +252,6 @@ fn writers_keep_each_peers_messages_in_order_and_finish_the_last_turn() {
 }
 
 #[test]
-fn messages_keep_their_order_while_a_core_is_helped_now_and_then() {
-    let set_busy = |end: &mut End, is_busy| {
-        end.transport.load.follow(end.reactor.now(), 0, || Duration::ZERO);
-        end.transport.load.is_busy = is_busy;
-    };
-    for has_tls in [false, true] {
-        let (cluster, [first, second]) = cluster();
-        let (certs, _folder) = certs(&cluster);
-        let start = |index, listener: &net::TcpListener| {
-            let mut end = End::new(&cluster, index, listener.try_clone().unwrap());
-            end.transport.writers = Writers::new(8);
-            if has_tls { end.certified(&certs, index) } else { end }
-        };
-        let (mut a, mut turns_with_reader) = (start(0, &first), 0);
-        // The reader has the connection when the sender stops, and must notice that.
-        for _life in 0..2 {
-            let mut b = start(1, &second);
-            let notes = (0..=255).map(|it| note(it, if it % 90 == 9 { 6 << 20 } else { 5000 }));
-            for (number, note) in notes.clone().enumerate() {
-                set_busy(&mut a, number % 20 > 5);
-                set_busy(&mut b, number % 3 > 0);
-                b.say(a.transport.me, note);
-                turn_until(&mut a, &mut b, |a, _| a.heard.len() + 3 > number);
-                turns_with_reader += usize::from(a.transport.reader.is_some());
-            }
-            turn_until(&mut a, &mut b, |a, _| a.heard.len() == notes.len());
-            assert!(a.heard.drain(..).eq(notes));
-            let started = Instant::now();
-            drop(b);
-            while !a.transport.connections.is_empty() {
-                assert!(started.elapsed() < TIMEOUT);
-                set_busy(&mut a, true);
-                a.turn();
-            }
-        }
-        assert!(turns_with_reader > 0);
-    }
-}
-
-#[test]
 fn messages_of_every_size_pass_through_tls_in_both_directions() {
     let (cluster, [first, second]) = cluster();
     let (certs, _folder) = certs(&cluster);

@@ -16,6 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use lockstep_model::Time;
 use lockstep_platform::threads;
 
 use super::link::Link;
@@ -26,6 +27,8 @@ const PROCESSORS_PER_WRITER: usize = 3;
 /// One writer is woken for this many frames, and while the core is busy, for fewer.
 const FRAMES_PER_WRITER: usize = 8;
 const FRAMES_PER_WRITER_WHEN_BUSY: usize = 2;
+/// The core is busy if it has worked for over half of such a period.
+const BUSY_PERIOD: Duration = Duration::from_millis(50);
 /// After this long in the queue, a link comes before the core's other work.
 const MAX_WAIT: Duration = Duration::from_millis(1);
 
@@ -34,6 +37,9 @@ pub struct Writers {
     /// They start when they are first needed.
     threads: Vec<JoinHandle<()>>,
     max_threads: usize,
+    is_core_busy: bool,
+    /// When the present period began, and how long the core had worked by then.
+    period: (Time, Duration),
 }
 
 #[derive(Default)]
@@ -54,16 +60,23 @@ impl Writers {
             shared: Arc::default(),
             threads: Vec::new(),
             max_threads: (processors / PROCESSORS_PER_WRITER).min(MAX_WRITERS),
+            is_core_busy: false,
+            period: Default::default(),
         }
     }
 
-    pub fn has_processors(&self) -> bool {
-        self.max_threads > 0
+    /// `busy` is all the time that the core has worked since it started.
+    pub fn note_load(&mut self, now: Time, busy: impl FnOnce() -> Duration) {
+        let (began, busy_before) = self.period;
+        if now - began >= BUSY_PERIOD {
+            self.period = (now, busy());
+            self.is_core_busy = self.period.1.saturating_sub(busy_before) > (now - began) / 2;
+        }
     }
 
     /// How many writers are worth waking for so many frames.
-    pub fn wanted_for(&self, frames: usize, is_core_busy: bool) -> usize {
-        let least = usize::from(is_core_busy && frames >= FRAMES_PER_WRITER_WHEN_BUSY);
+    pub fn wanted_for(&self, frames: usize) -> usize {
+        let least = usize::from(self.is_core_busy && frames >= FRAMES_PER_WRITER_WHEN_BUSY);
         (frames / FRAMES_PER_WRITER).max(least).min(self.max_threads)
     }
 
