@@ -47,6 +47,8 @@ struct Market {
     keeps_routes: bool,
     has_ids: bool,
     stragglers: Option<Stragglers>,
+    /// Its followers have slow links for 5 ms in every 50.
+    late_lane: Option<LaneId>,
 }
 
 /// Writes that enter at followers, whose batches may cross their lane's handover. Only one can do
@@ -85,6 +87,7 @@ impl Market {
             routes,
             keeps_routes,
             has_ids: true,
+            late_lane: None,
             stragglers,
         };
         market.trade(SECOND);
@@ -148,6 +151,15 @@ impl Market {
             }
             if self.stragglers.is_some() && self.random.u64(..STRAGGLER_GAP_US) < STEP_US {
                 self.send_straggler();
+            }
+            if let Some(lane) = self.late_lane.filter(|_| self.world.now() % (50 * MS) < STEP_US) {
+                for zone in [1, 2].map(|steps| self.leader(lane.0).zone().plus(steps)) {
+                    self.world.slow_down(
+                        NodeId::Sequencer(lane, zone),
+                        Slowness::Links(4 * MS),
+                        5 * MS,
+                    );
+                }
             }
             self.world.run_for(STEP_US);
             open.retain(|&(submission_id, sent)| {
@@ -400,6 +412,17 @@ fn a_trade_across_lanes_makes_nine_hops() {
         let hops = (median_us(distance_us) - near_us) as f64 / distance_us as f64;
         assert!(hops < 9.5, "{hops} hops of {distance_us} us");
     }
+}
+
+/// In one tick of ten, a lane's commit takes 4 to 8 ms longer, and misses its epoch.
+#[test]
+fn a_lane_that_is_late_now_and_then_does_not_wait_for_the_next_tick() {
+    let mut market =
+        Market { trades_per_ms: 4, ..Market::open(Scenario { link_us: 100, ..scenario() }) };
+    let healthy = market.trade(SECOND);
+    market.late_lane = Some(LaneId(1));
+    let late = market.trade(3 * SECOND);
+    assert!(late.percentile_us(99) <= healthy.percentile_us(99) + 3 * MS, "{late}\n{healthy}");
 }
 
 /// Heartbeats and returns take no frames of their own, and a follower's copies no sync.

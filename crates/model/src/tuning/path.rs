@@ -11,6 +11,8 @@ pub struct PathTuning {
     pub tick: Duration,
     /// How long the epoch leader waits for a busy lane that is late. The lane then misses the epoch.
     pub wait_for_lanes: Duration,
+    /// The same, if the lane can then have an extra epoch.
+    pub brief_wait_for_lanes: Duration,
     /// How long the first message of a phase waits for the rest.
     pub wait_for_phase: Duration,
     /// The frames that a sequencer may send in a `budget_period`, for messages that belong to no
@@ -54,6 +56,7 @@ impl PathTuning {
         PathTuning {
             tick,
             wait_for_lanes: tick * 2 / 5,
+            brief_wait_for_lanes: tick / 4,
             wait_for_phase: budget_period / 5,
             budget_period,
             spare_frames: base.limit(32, 2) as u32,

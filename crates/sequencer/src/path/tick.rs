@@ -6,6 +6,9 @@
 //! The lane's leader moves its [`Tick`] by a part of that. A lane that is further away, or has a
 //! slower disk, thereby starts sooner.
 //!
+//! With many lanes, one is often late. The others wait for it only briefly, and it then gets an *extra* epoch as
+//! soon as it reports. In an overload all lanes are late, so extra epochs have a budget.
+//!
 //! A quiet cluster waits for no tick: a batch leaves at once if the last tick had none, and its
 //! epoch waits only for the lanes that have been busy.
 
@@ -13,6 +16,9 @@ use lockstep_model::{LaneId, Time, tuning::PathTuning};
 
 /// A correction takes a few ticks to show, so a lane that applied all of each would oscillate.
 const CORRECTION_DIVISOR: i64 = 16;
+/// There may be one extra epoch in this many ticks, and so many can be saved up.
+const TICKS_PER_EXTRA: u64 = 6;
+const MAX_SAVED_EXTRAS: u64 = 4;
 
 /// When a lane's leader may next append.
 pub struct Tick {
@@ -59,17 +65,27 @@ pub struct Pacer {
     first_news: Option<Time>,
     /// The first tick that may still have an epoch.
     next_tick: u64,
+    /// Whether a lane has reported that the last epoch did not wait for.
+    owes_extra: bool,
+    /// The budget for extra epochs is full again in this tick.
+    extras_paid_by: u64,
 }
 
 impl Pacer {
     pub fn new(lanes: usize) -> Pacer {
         let reported = vec![(0, false); lanes];
-        Pacer { reported, first_news: None, next_tick: 0 }
+        Pacer { reported, first_news: None, next_tick: 0, owes_extra: false, extras_paid_by: 0 }
     }
 
     /// Notes that a lane has committed more. If the lane is busy, returns how late it was.
     pub fn hear(&mut self, lane: LaneId, now: Time, tuning: &PathTuning) -> Option<i32> {
+        let is_worth_extra =
+            self.affords_extra() && now + tuning.tick / 5 < centre_of(self.next_tick, tuning);
         let (tick, (last, is_busy)) = (tick_at(now, tuning), &mut self.reported[lane.index()]);
+        if is_worth_extra && *is_busy && *last + 2 == self.next_tick {
+            (*last, self.owes_extra) = (*last + 1, true);
+            return Some((now - centre_of(*last, tuning)).as_micros() as i32);
+        }
         self.first_news.get_or_insert(now);
         if *last == tick {
             return None;
@@ -82,11 +98,15 @@ impl Pacer {
 
     /// When to cut the next epoch, given that there is news.
     pub fn due(&mut self, now: Time, tuning: &PathTuning) -> Time {
+        if self.owes_extra {
+            return now;
+        }
         let first_news = *self.first_news.get_or_insert(now);
         let tick = self.next_tick.max(tick_at(first_news, tuning));
         let centre = centre_of(tick, tuning);
         let is_awaited = |&(last, is_busy): &(u64, bool)| is_busy && last + 1 == tick;
         match self.reported.iter().any(is_awaited) {
+            true if self.affords_extra() => first_news.max(centre) + tuning.brief_wait_for_lanes,
             true => first_news.max(centre) + tuning.wait_for_lanes,
             false => Time::default() + (centre - Time::default()).saturating_sub(tuning.tick / 2),
         }
@@ -94,8 +114,16 @@ impl Pacer {
 
     /// Notes that an epoch has been cut.
     pub fn cut(&mut self, tuning: &PathTuning) {
-        let Some(first_news) = self.first_news.take() else { return };
-        self.next_tick = self.next_tick.max(tick_at(first_news, tuning)) + 1;
+        let first_news = self.first_news.take();
+        if std::mem::take(&mut self.owes_extra) {
+            self.extras_paid_by = self.extras_paid_by.max(self.next_tick) + TICKS_PER_EXTRA;
+        } else if let Some(first_news) = first_news {
+            self.next_tick = self.next_tick.max(tick_at(first_news, tuning)) + 1;
+        }
+    }
+
+    fn affords_extra(&self) -> bool {
+        self.extras_paid_by < self.next_tick + MAX_SAVED_EXTRAS * TICKS_PER_EXTRA
     }
 }
 
@@ -165,18 +193,26 @@ mod tests {
         let tuning = tuning().path;
         let mut pacer = busy_pacer(&tuning);
         assert_eq!(pacer.hear(LaneId(0), at(9800), &tuning), Some(-200));
-        assert_eq!(pacer.due(at(9800), &tuning), at(10_000) + tuning.wait_for_lanes);
+        assert_eq!(pacer.due(at(9800), &tuning), at(10_000) + tuning.brief_wait_for_lanes);
         assert_eq!(pacer.hear(LaneId(1), at(10_300), &tuning), Some(300));
         assert!(pacer.due(at(10_300), &tuning) <= at(10_300));
     }
 
     #[test]
-    fn a_tick_has_one_epoch() {
+    fn a_late_lane_gets_an_extra_epoch_while_the_budget_lasts() {
         let tuning = tuning().path;
         let mut pacer = busy_pacer(&tuning);
-        pacer.hear(LaneId(0), at(10_000), &tuning);
-        pacer.cut(&tuning);
-        pacer.hear(LaneId(1), at(10_100), &tuning);
-        assert!(pacer.due(at(10_100), &tuning) >= at(12_500));
+        let gets_extra = |tick: u64| {
+            let [centre, late] = [0, 2200].map(|micros| at(tick * 5000 + micros));
+            pacer.hear(LaneId(0), centre, &tuning);
+            assert!(pacer.due(centre, &tuning) < late);
+            pacer.cut(&tuning);
+            assert_eq!(pacer.hear(LaneId(1), late, &tuning), Some(2200));
+            let is_due = pacer.due(late, &tuning) <= late;
+            is_due.then(|| pacer.cut(&tuning)).is_some()
+        };
+        let extras = Vec::from_iter((2..602).map(gets_extra));
+        assert_eq!(extras[..4], [true; 4]);
+        assert!((100..=105).contains(&extras.into_iter().filter(|&it| it).count()));
     }
 }
