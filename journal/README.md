@@ -84,7 +84,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [the fleet](fleet.md) | 630 processes on real machines, where messages cost more than trades; three sizes, and the relevance filter |
 | [the message path](message-path.md) | a common tick, one frame a phase, learners, and routing around slow machines |
 | [the fixed cost of an epoch](epoch-cost.md) | the frames, wake-ups and syncs of one tick |
-| [strides](strides.md) | why followers take four epochs at a time, and what a longer tick would give |
+| [strides](strides.md) | why followers take several epochs at a time, sparse pings, and what a longer tick would give |
+| [a sequencer's other threads](sequencer-threads.md) | writers, a planner, flat row sets and extra epochs; why there is no reader |
 | [one sync for a lane's entries](one-sync.md) | why a lane needs no note of its end, and what a restarted member must doubt |
 | [words, layout and the edit loop](renovation.md) | the rename, the crates, and `make quick` |
 | [a quicker suite](suite.md) | parts side by side, compiling once, and what stalled |
