@@ -89,7 +89,8 @@ fn a_node_that_passes_its_share_of_memory_fails_the_run() {
     scenario.settings.memory.peer_bytes = 64 << 10;
     let mut world = running(scenario);
     world.pause(NodeId::Replica(PartitionId(0), Zone(0)), SECOND);
-    latency_us(&mut world, put("large", 250_000));
+    // One large value would pass its sender's share too, and an inspection could find that first.
+    (0..25).for_each(|_| _ = latency_us(&mut world, put("small", 10_000)));
     world.run_for(100 * MS);
 }
 
