@@ -7,8 +7,8 @@ import os
 import subprocess
 import sys
 import tempfile
-from dataclasses import dataclass
-from math import ceil
+from dataclasses import dataclass, replace
+from math import ceil, inf
 from pathlib import Path
 from statistics import mean
 
@@ -27,7 +27,9 @@ class Load:
     """For `cpu`, in CPU-seconds a million commits, and for a class's p99, in ms.
     `worst s` is the highest p99 of any class in any second, and `worst m` in any minute.
     For a replica: `busy %` in its worst minute, `disk GB` at its peak, and `serves s` after
-    a restart. For a resize: `resize s`, and `p99 rise`, the factor on the seconds' mean p99."""
+    a restart. For a resize: `resize s`, and `p99 rise`, the factor on the seconds' mean p99.
+    For a backup and a feed: `cpu x` and `p99 x`, the factors on a run without them, and the
+    figures of recording.py."""
     seconds: int = 30
 
 
@@ -35,6 +37,7 @@ EIGHT_CORES = "--partitions 2 --lanes 1 --server-cpus 0-7 --client-cpus 8-15 --u
 TWELVE = "--partitions 12 --lanes 4"
 MILLION = "--players 1000000 --warmup 8"
 KESTREL = "--players 2400000 --warmup 20"
+RECORDED = " --backup-and-feed"
 LOADS = {
     "even": Load(EIGHT_CORES, f"{MILLION} --rate 250000", {"trade": 25, "cpu": 25}),
     "skewed": Load(EIGHT_CORES, f"{MILLION} --rate 250000 --zipf 0.99", {"trade": 25}),
@@ -50,6 +53,11 @@ LOADS = {
         "--players 1200000 --warmup 20 --rate 400000",
         {"worst m": 25},
         seconds=720,
+    ),
+    "recorded": Load(
+        EIGHT_CORES + RECORDED,
+        f"{MILLION} --rate 120000",
+        {"cpu x": 1.3, "p99 x": 1.2, "feed ms": 100, "backup s": 5, "backup B": inf},
     ),
     "resize": Load(
         "--partitions 2 --lanes 4 --fault 5:resize:16,4",
@@ -132,8 +140,15 @@ def measure(load: Load, program: Path, more: list[str]) -> dict[str, float]:
         p99s = [float(it["p99_ms"]) for it in classes["trade"]["per_second"]]
         rise = mean(p99s[start : start + ceil(took)]) / mean(p99s[:start])
         figures |= report["resized"] | {"resize s": took, "p99 rise": rise}
+    figures["cpu"] = report["server_cpu_s_per_million"]
+    if RECORDED in load.cluster:
+        figures |= report["recording"]
+        unrecorded = replace(load, cluster=load.cluster.replace(RECORDED, ""))
+        if plain := measure(unrecorded, program, more):
+            figures["cpu x"] = figures["cpu"] / plain["cpu"]
+            figures["p99 x"] = figures["trade"] / plain["trade"]
     sent, failed = (sum(it[field] for it in classes.values()) for field in ("sent", "failed"))
-    return figures | {"cpu": report["server_cpu_s_per_million"], "failed %": 100 * failed / sent}
+    return figures | {"failed %": 100 * failed / sent}
 
 
 def show(figure: float) -> str:
