@@ -31,6 +31,7 @@ var checks = []struct {
 	{"porcupine", porcupineCheck},
 	{"positions", positions},
 	{"replay", replay},
+	{"feed", feed},
 	{"saved", saved},
 	{"refused", refused},
 	{"ids", ids},

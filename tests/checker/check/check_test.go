@@ -48,6 +48,23 @@ func (s *story) hash(zone int, newest bool) *Hash {
 	return hash
 }
 
+// page has each transaction's writes as a key, its value before and its value after. An empty value is absent.
+func (s *story) page(writes map[*Attempt][]string) *FeedPage {
+	page := &FeedPage{Next: Position{Epoch: uint64(s.step) + 1}}
+	value := func(text string) *string { return map[bool]*string{true: &text}[text != ""] }
+	for _, event := range s.events {
+		if rest, a := writes[event.Attempt], event.Attempt; rest != nil {
+			t := FeedTransaction{Position: Position{Epoch: uint64(a.Op)}, ID: a.Request.ID, Procedure: a.Request.Procedure, Args: a.Request.Args, Result: a.Answer.Result}
+			for ; len(rest) > 0; rest = rest[3:] {
+				t.Writes = append(t.Writes, FeedWrite{Key: rest[0], Before: value(rest[1]), After: value(rest[2])})
+			}
+			page.Transactions = append(page.Transactions, t)
+		}
+	}
+	s.add(Event{FeedPage: page})
+	return page
+}
+
 func rows(pairs ...string) Answer {
 	answer := Answer{Status: Committed}
 	for ; len(pairs) > 0; pairs = pairs[2:] {
@@ -91,12 +108,13 @@ type honest struct {
 	stamp, tally, secondClaim, poorBuyer, market, inOutage, skip                    *Attempt
 	returned, lastHash                                                              *Hash
 	outage                                                                          *Outage
+	keysPage, tallyPage, marketPage                                                 *FeedPage
 }
 
 func newHonest() *honest {
 	h := &honest{}
 	h.add(Event{World: &World{Name: "keys", Style: Few}})
-	h.send("keys", "", put("", "{a}", "old", "{b}", "old"), done)
+	first := h.send("keys", "", put("", "{a}", "old", "{b}", "old"), done)
 	h.write = h.send("keys", "", put("write", "{a}", "new", "{b}", "new"), done)
 	h.read = h.send("keys", "", readAll, rows("{a}", "new", "{b}", "new"))
 	h.repeat = h.send("keys", "", h.write.Request, h.write.Answer)
@@ -114,24 +132,40 @@ func newHonest() *honest {
 	h.skip.HTTPStatus, h.skip.Answer.Reason.Retryable = http.StatusUnprocessableEntity, false
 	h.stamp = h.send("keys", "", call("m.stamp"), Answer{Status: Committed, Result: "71"})
 	h.keys = h.send("keys", Final, readAll, rows("{a}", "saved", "{b}", "new"))
+	h.keysPage = h.page(map[*Attempt][]string{
+		first:        {"{a}", "", "old", "{b}", "", "old"},
+		h.write:      {"{a}", "old", "new", "{b}", "old", "new"},
+		h.savedWrite: {"{a}", "new", "saved"},
+	})
 
 	h.add(Event{World: &World{Name: "tally", Style: Tally}})
-	h.send("tally", "", count1("", "1"), Answer{Status: Saved})
-	h.send("tally", "", count1("", "2"), failed(Unknown, "no_answer"))
+	onlySaved := h.send("tally", "", count1("", "1"), Answer{Status: Saved})
+	unanswered := h.send("tally", "", count1("", "2"), failed(Unknown, "no_answer"))
 	h.send("tally", "", count1("", "3"), failed(Refused, "no_leader"))
-	h.send("tally", Rival, count1("raced", "4"), done)
+	winner := h.send("tally", Rival, count1("raced", "4"), done)
 	h.loser = h.send("tally", Rival, count1("raced", "5"), failed(Unknown, "no_answer"))
 	h.tally = h.send("tally", Final, readAll, rows("{a}1", "1", "{a}2", "1", "{a}4", "1", "{b}1", "1", "{b}2", "1", "{b}4", "1"))
+	h.tallyPage = h.page(map[*Attempt][]string{
+		onlySaved:  {"{a}1", "", "1", "{b}1", "", "1"},
+		unanswered: {"{a}2", "", "1", "{b}2", "", "1"},
+		winner:     {"{a}4", "", "1", "{b}4", "", "1"},
+	})
 
 	h.add(Event{World: &World{Name: "gold", Style: Few, Market: true}})
-	h.send("gold", SetUp, put("", "{ann}/coins", "9", "{ann}/i/axe", "x", "{bob}/coins", "9", "{drop:gold}", "5 0 2 0"), done)
-	h.send("gold", "", call("marketplace.trade", "ann", "bob", "axe", "8"), done)
-	h.send("gold", "", call("marketplace.claim", "ann", "gold", "c1"), Answer{Status: Committed, Result: "1"})
+	setUp := h.send("gold", SetUp, put("", "{ann}/coins", "9", "{ann}/i/axe", "x", "{bob}/coins", "9", "{drop:gold}", "5 0 2 0"), done)
+	trade := h.send("gold", "", call("marketplace.trade", "ann", "bob", "axe", "8"), done)
+	claim := h.send("gold", "", call("marketplace.claim", "ann", "gold", "c1"), Answer{Status: Committed, Result: "1"})
 	h.secondClaim = h.send("gold", "", call("marketplace.claim", "ann", "gold", "c2"), Answer{Status: Committed, Result: "2"})
 	h.poorBuyer = h.send("gold", "", call("marketplace.claim", "bob", "gold", "c3"), failed(Aborted, "rejected"))
 	h.poorBuyer.Answer.Reason.Message = "not enough coins"
 	h.market = h.send("gold", Final, readAll, rows("{ann}/coins", "13", "{ann}/i/c1", "gold#1", "{ann}/i/c2", "gold#2",
 		"{bob}/coins", "1", "{bob}/i/axe", "x", "{drop:gold}", "3 2 2 4"))
+	h.marketPage = h.page(map[*Attempt][]string{
+		setUp:         {"{ann}/coins", "", "9", "{ann}/i/axe", "", "x", "{bob}/coins", "", "9", "{drop:gold}", "", "5 0 2 0"},
+		trade:         {"{ann}/coins", "9", "17", "{ann}/i/axe", "x", "", "{bob}/coins", "9", "1", "{bob}/i/axe", "", "x"},
+		claim:         {"{ann}/coins", "17", "15", "{ann}/i/c1", "", "gold#1", "{drop:gold}", "5 0 2 0", "4 1 2 2"},
+		h.secondClaim: {"{ann}/coins", "15", "13", "{ann}/i/c2", "", "gold#2", "{drop:gold}", "4 1 2 2", "3 2 2 4"},
+	})
 
 	h.savedLookUp = h.send("", Final, lookUp("saved"), Answer{Status: Committed, Found: &Answer{Status: Committed, Position: h.savedWrite.Answer.Position}})
 	h.refusedLookUp = h.send("", Final, lookUp("refused"), done)
@@ -163,6 +197,10 @@ func TestAnHonestHistoryFailsOnlyForBeingShort(t *testing.T) {
 func TestDoctoredHistoriesAreRejected(t *testing.T) {
 	add := func(attempt *Attempt, pairs ...string) {
 		attempt.Answer.Rows = append(attempt.Answer.Rows, rows(pairs...).Rows...)
+	}
+	extend := func(page *FeedPage, t FeedTransaction, epochsLater uint64) {
+		t.Position = Position{Epoch: t.Position.Epoch + epochsLater, Index: uint32(epochsLater)}
+		page.Transactions = append(page.Transactions, t)
 	}
 	for _, test := range []struct {
 		lie, caughtBy string
@@ -213,6 +251,20 @@ func TestDoctoredHistoriesAreRejected(t *testing.T) {
 		{"two copies bear one number", "market", func(h *honest) { h.market.Answer.Rows[2].Value = "gold#1" }},
 		{"a buyer is told a number after a gap", "market porcupine", func(h *honest) { h.secondClaim.Answer.Result = "3" }},
 		{"an abort has a false reason", "porcupine replay", func(h *honest) { h.poorBuyer.Answer.Reason.Message = "sold out" }},
+		{"the feed skips a write", "feed", func(h *honest) { h.keysPage.Transactions = h.keysPage.Transactions[1:] }},
+		{"the feed skips a write that was never answered", "feed", func(h *honest) { h.tallyPage.Transactions = h.tallyPage.Transactions[1:] }},
+		{"the feed ends early", "feed", func(h *honest) { h.marketPage.Transactions = h.marketPage.Transactions[:3] }},
+		{"the feed repeats a write", "feed", func(h *honest) { extend(h.keysPage, h.keysPage.Transactions[2], 0) }},
+		{"the feed has an unanswered write at two positions", "feed", func(h *honest) { extend(h.tallyPage, h.tallyPage.Transactions[1], 4) }},
+		{"the feed has a refused write", "feed", func(h *honest) {
+			extend(h.keysPage, FeedTransaction{ID: "refused", Writes: []FeedWrite{{Key: "{b}", Before: Ptr("new"), After: Ptr("refused")}}}, uint64(h.keys.Op))
+		}},
+		{"the feed is out of order", "feed", func(h *honest) { t := h.tallyPage.Transactions; t[0], t[1] = t[1], t[0] }},
+		{"the feed's cursor goes back", "feed", func(h *honest) { h.keysPage.Next.Epoch = 2 }},
+		{"the feed's cursor runs ahead", "feed", func(h *honest) { h.keysPage.Next = h.tallyPage.Next }},
+		{"the feed has half of a trade", "feed", func(h *honest) { t := &h.marketPage.Transactions[1]; t.Writes = t.Writes[:2] }},
+		{"the feed has a wrong earlier value", "feed", func(h *honest) { h.keysPage.Transactions[2].Writes[0].Before = Ptr("old") }},
+		{"the feed has a wrong result", "feed", func(h *honest) { h.marketPage.Transactions[2].Result = "2" }},
 		{"a replica differs", "hashes", func(h *honest) { h.lastHash.Hash = "abd" }},
 		{"a replica is never compared", "hashes", func(h *honest) { h.lastHash.Epoch++ }},
 		{"the history is cut short", "hashes", func(h *honest) { h.events = h.events[:len(h.events)-1] }},

@@ -162,6 +162,23 @@ type Module struct {
 	Version int64  `json:"version"`
 }
 
+// A FeedTransaction is as in docs/feed.md.
+type FeedTransaction struct {
+	Position  Position    `json:"position"`
+	ID        string      `json:"id,omitempty"`
+	Procedure string      `json:"procedure,omitempty"`
+	Args      []string    `json:"args,omitempty"`
+	Result    string      `json:"result,omitempty"`
+	Writes    []FeedWrite `json:"writes"`
+}
+
+type FeedWrite struct {
+	Key     string      `json:"key"`
+	Before  *string     `json:"before,omitempty"`
+	After   *string     `json:"after,omitempty"`
+	Deposit json.Number `json:"deposit,omitempty"`
+}
+
 // JSON is a value as the history holds it.
 func JSON(value any) string {
 	text, err := json.Marshal(value)

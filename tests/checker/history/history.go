@@ -73,6 +73,14 @@ type Hash struct {
 	SentNs    int64  `json:"sent_ns"`
 }
 
+// A FeedPage answers a request with the cursor of the page before it. Next is its own cursor's position.
+type FeedPage struct {
+	Node         string            `json:"node"`
+	Cursor       string            `json:"cursor"`
+	Next         Position          `json:"next"`
+	Transactions []FeedTransaction `json:"transactions,omitempty"`
+}
+
 // A Fault tells the reader what was done. If it destroyed data, Destroyed names the node, which
 // was dead at AtNs.
 type Fault struct {
@@ -117,6 +125,7 @@ type Event struct {
 	World    *World    `json:"world,omitempty"`
 	Attempt  *Attempt  `json:"attempt,omitempty"`
 	Hash     *Hash     `json:"hash,omitempty"`
+	FeedPage *FeedPage `json:"feed_page,omitempty"`
 	Fault    *Fault    `json:"fault,omitempty"`
 	Outage   *Outage   `json:"outage,omitempty"`
 	Minority *Minority `json:"minority,omitempty"`

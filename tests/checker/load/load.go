@@ -7,6 +7,7 @@ package load
 import (
 	"errors"
 	"fmt"
+	"math/rand"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,7 @@ type Load struct {
 	sequencers []Node
 	pipelines  []*pipeline // to each sequencer
 	replicas   []Node
+	feed       *feedReader
 
 	attempts         atomic.Int64
 	counter, clients atomic.Int64
@@ -53,6 +55,10 @@ func Start(recorder *Recorder, endpoints []string, marketplace []byte, seed int6
 	if err := Await(func() error { return l.deploy(marketplace) }); err != nil {
 		return nil, fmt.Errorf("cannot deploy the marketplace: %w", err)
 	}
+	l.feed = &feedReader{client: &client{Rand: rand.New(rand.NewSource(seed)), load: l}}
+	if err := Await(l.feed.readPage); err != nil {
+		return nil, fmt.Errorf("the feed gives no first cursor: %w", err)
+	}
 	for _, workload := range workloads(len(l.sequencers)) {
 		l.run(workload)
 	}
@@ -60,6 +66,7 @@ func Start(recorder *Recorder, endpoints []string, marketplace []byte, seed int6
 		partition := partition
 		l.spawn(250*time.Millisecond, func(c *client) { _ = l.compareHashes(partition, c.Intn(3), 0) })
 	}
+	l.spawn(retryPause, func(*client) { _ = l.feed.readPage() })
 	return l, nil
 }
 
@@ -201,6 +208,9 @@ func (l *Load) Finish() {
 			l.recorder.Incident("could not compare the hashes of partition %d: %v", partition, err)
 			return
 		}
+	}
+	if err := l.feed.readThrough(l.newestEpoch.Load()); err != nil {
+		l.recorder.Incident("the feed did not reach the end in %v: %v", Deadline, err)
 	}
 	l.recorder.Record(Event{End: &End{Partitions: l.partitions}})
 }

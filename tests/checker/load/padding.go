@@ -29,16 +29,20 @@ func padded(body Body) Body {
 	return body
 }
 
+func unpadValue(value *string) {
+	if value == nil || !strings.HasPrefix(*value, "~") {
+		return
+	}
+	if name, _, _ := strings.Cut(*value, " "); pad(name) == *value {
+		*value = name
+	} else {
+		*value = "damaged " + *value
+	}
+}
+
 func unpad(answer *Answer) {
-	for i, row := range answer.Rows {
-		if !strings.HasPrefix(row.Value, "~") {
-			continue
-		}
-		if name, _, _ := strings.Cut(row.Value, " "); pad(name) == row.Value {
-			answer.Rows[i].Value = name
-		} else {
-			answer.Rows[i].Value = "damaged " + row.Value
-		}
+	for i := range answer.Rows {
+		unpadValue(&answer.Rows[i].Value)
 	}
 	if answer.Found != nil {
 		unpad(answer.Found)

@@ -24,6 +24,9 @@ type Effect struct {
 	Rows    []Row
 	Version int64
 	writes  map[string]*string
+	// Its deposits, and the keys with which it has done anything else.
+	deposits []Mutation
+	seen     []string
 }
 
 // Run leaves the state as it is.
@@ -142,6 +145,11 @@ func (t *transaction) require(condition bool, reason string) bool {
 }
 
 func (t *transaction) get(key string) (string, bool) {
+	t.seen = append(t.seen, key)
+	return t.value(key)
+}
+
+func (t *transaction) value(key string) (string, bool) {
 	if value, written := t.writes[key]; written {
 		if value == nil {
 			return "", false
@@ -157,9 +165,9 @@ func (t *transaction) has(key string) bool {
 	return ok
 }
 
-func (t *transaction) put(key, value string) { t.writes[key] = &value }
+func (t *transaction) put(key, value string) { t.writes[key], t.seen = &value, append(t.seen, key) }
 
-func (t *transaction) remove(key string) { t.writes[key] = nil }
+func (t *transaction) remove(key string) { t.writes[key], t.seen = nil, append(t.seen, key) }
 
 func (t *transaction) number(key string) int64 {
 	value, ok := t.get(key)
@@ -189,7 +197,7 @@ func wrap(number *big.Int) *big.Int {
 
 func (t *transaction) deposit(key string, amount int64) {
 	text, sum := "", new(big.Int)
-	if value, exists := t.get(key); exists {
+	if value, exists := t.value(key); exists {
 		text = value + " + "
 		if parts := endsInSum.FindStringSubmatch(value); parts != nil {
 			if number, _ := new(big.Int).SetString(parts[2], 10); wrap(number).Cmp(number) == 0 {
@@ -197,7 +205,8 @@ func (t *transaction) deposit(key string, amount int64) {
 			}
 		}
 	}
-	t.put(key, text+wrap(sum.Add(sum, big.NewInt(amount))).String())
+	t.writes[key] = Ptr(text + wrap(sum.Add(sum, big.NewInt(amount))).String())
+	t.deposits = append(t.deposits, Mutation{Key: key, Deposit: &amount})
 }
 
 // scan is only for transactions that write nothing.
