@@ -21,6 +21,8 @@ pub enum Query {
     Standing,
     /// The first entries of a range. If there are none yet, the answer waits a while.
     Changes(Range<Position>),
+    /// The same, but the first and the last block may pass the range's ends. Cutting one means compressing it again.
+    UncutChanges(Range<Position>),
     OpenSnapshot,
     ReadSnapshot(Lease, SnapshotPart),
     CloseSnapshot(Lease),
@@ -68,7 +70,7 @@ pub struct Standing {
 
 #[derive(Debug)]
 pub struct ChangePage {
-    /// Consecutive, from exactly the position that was asked for.
+    /// Consecutive, from exactly the position that was asked for, unless they are uncut.
     pub blocks: Vec<Block>,
     /// What the log covers, but for any gaps.
     pub held: Range<Position>,

@@ -82,7 +82,8 @@ pub fn pack(
     time: LogTime,
     max_bytes: usize,
 ) -> Vec<Block> {
-    let (mut blocks, mut from, mut run) = (Vec::new(), range.start, Vec::new());
+    let (mut blocks, mut from) = (Vec::new(), range.start);
+    let mut run = Vec::with_capacity(max_bytes.min(entries.iter().map(|it| it.1.len()).sum()));
     for &(position, entry) in entries {
         if !run.is_empty() && run.len() + entry.len() > max_bytes {
             blocks.push(Block { from, to: position, time, data: compress(&run) });

@@ -6,16 +6,21 @@
 //!
 //! - [`write`] encodes entries, on the thread that executes transactions.
 //! - [`blocks`] packs entries into the blocks of a change log, and unpacks them.
+//! - [`view`] reads an entry in place, for the feed.
 //! - `convert` gives the model's types back, for whoever restores or reruns an entry.
 
 pub mod blocks;
 mod convert;
 mod shape;
+pub mod view;
 pub mod write;
+
+use std::cell::RefCell;
 
 use bytes::Bytes;
 pub use convert::{hash_bytes, hash_from};
 use prost::Message;
+use zstd::bulk::{Compressor, Decompressor};
 
 #[allow(clippy::large_enum_variant, reason = "nearly every entry is a transaction")]
 mod generated {
@@ -36,17 +41,33 @@ impl Malformed {
     }
 }
 
+/// A frame that claims more than this gets its memory only as it proves to need it.
+const MAX_PREALLOCATED_BYTES: u64 = 4 << 20;
+
+thread_local! {
+    /// The page faults of a new context cost a third as much as compressing a block.
+    static COMPRESSOR: RefCell<Compressor<'static>> = {
+        let mut compressor = Compressor::new(COMPRESSION_LEVEL).expect("the level is valid");
+        compressor.include_checksum(true).expect("no frame has begun");
+        compressor.into()
+    };
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
 /// Makes one Zstandard frame.
 pub fn compress(bytes: &[u8]) -> Bytes {
-    let frame = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).and_then(|mut compressor| {
-        compressor.include_checksum(true)?;
-        compressor.compress(bytes)
-    });
+    let frame = COMPRESSOR.with_borrow_mut(|it| it.compress(bytes));
     frame.expect("any bytes compress").into_boxed_slice().into()
 }
 
 pub fn decompress(frame: &[u8]) -> Result<Bytes, Malformed> {
-    zstd::decode_all(frame).map(Bytes::from).map_err(Malformed::of)
+    let plain = match zstd::zstd_safe::get_frame_content_size(frame) {
+        Ok(Some(bytes @ ..=MAX_PREALLOCATED_BYTES)) => {
+            DECOMPRESSOR.with_borrow_mut(|it| it.decompress(frame, bytes as usize))
+        }
+        _ => zstd::decode_all(frame),
+    };
+    plain.map(Bytes::from).map_err(Malformed::of)
 }
 
 /// Encodes and compresses.

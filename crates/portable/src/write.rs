@@ -6,6 +6,8 @@
 //!
 //! Invariant: an entry begins with its epoch and its index, even if they are 0.
 
+use std::ops::Range;
+
 use lockstep_model::{
     Amount, Blob, Change, Config, Digest, Epoch, IdKind, LogTime, Position, Row, StateHash,
     catalog::{ModuleInfo, Revision},
@@ -76,7 +78,7 @@ pub fn transaction(out: &mut Vec<u8>, ran: &Ran) {
         rows(out, ran.rows, ran.changes);
         for (key, amount) in ran.deposits {
             out.message(16, |out| {
-                out.bytes(1, key);
+                out.blob(1, key);
                 out.bytes(2, itoa::Buffer::new().format(*amount).as_bytes());
             });
         }
@@ -88,9 +90,9 @@ pub fn transaction(out: &mut Vec<u8>, ran: &Ran) {
 fn operation(out: &mut Fields, op: &Op, info: Option<&ModuleInfo>) {
     match op {
         Op::Call { module, procedure, args, discover } => out.message(7, |out| {
-            out.bytes(1, module);
-            out.bytes(2, procedure);
-            args.iter().for_each(|arg| out.bytes(3, arg));
+            out.blob(1, module);
+            out.blob(2, procedure);
+            args.iter().for_each(|arg| out.blob(3, arg));
             out.flag(4, *discover);
             if let Some(info) = info {
                 out.number(5, info.version.into());
@@ -110,11 +112,11 @@ fn operation(out: &mut Fields, op: &Op, info: Option<&ModuleInfo>) {
 }
 
 fn check(out: &mut Fields, Check { key, condition }: &Check) {
-    out.bytes(1, key);
+    out.blob(1, key);
     match condition {
         Condition::Exists => out.number(2, 1),
         Condition::Absent => out.number(2, 0),
-        Condition::Equals(value) => out.bytes(3, value),
+        Condition::Equals(value) => out.blob(3, value),
         Condition::AtLeast(min) => out.number(4, *min as u64),
         Condition::AtMost(max) => out.number(5, *max as u64),
     }
@@ -124,9 +126,9 @@ fn mutation(out: &mut Fields, mutation: &Mutation) {
     use Mutation::{Add, Delete, DeleteFirst, Deposit, Put};
     let (Put(key, _) | Delete(key) | Add(key, _) | Deposit(key, _) | DeleteFirst(key, _)) =
         mutation;
-    out.bytes(1, key);
+    out.blob(1, key);
     match mutation {
-        Put(_, value) => out.bytes(2, value),
+        Put(_, value) => out.blob(2, value),
         Delete(_) => {}
         DeleteFirst(_, rows) => out.number(5, (*rows).into()),
         Add(_, amount) => out.number(3, *amount as u64),
@@ -141,8 +143,8 @@ fn rows(out: &mut Fields, rows: &[Row], changes: &[Change]) {
         read_bytes += key.len() + value.len();
         if read_bytes <= MAX_READ_BYTES {
             out.message(13, |out| {
-                out.bytes(1, key);
-                out.bytes(2, value);
+                out.blob(1, key);
+                out.blob(2, value);
             });
         }
     };
@@ -151,9 +153,13 @@ fn rows(out: &mut Fields, rows: &[Row], changes: &[Change]) {
             read(out, row);
         }
         out.message(15, |out| {
-            out.bytes(1, key);
-            out.optional(2, rows.next_if(|row| row.0 == *key).map(|row| &row.1[..]));
-            out.optional(3, after.as_deref());
+            out.blob(1, key);
+            if let Some((_, before)) = rows.next_if(|row| row.0 == *key) {
+                out.blob(2, before);
+            }
+            if let Some(after) = after {
+                out.blob(3, after);
+            }
         });
     }
     rows.for_each(|row| read(out, row));
@@ -173,8 +179,8 @@ pub fn module_change(out: &mut Vec<u8>, position: Position, wall_ms: u64, op: &O
             Op::Revise { revision: Revision::RollBack { to }, .. } => {
                 out.message(5, |out| to.iter().for_each(|&to| out.number(1, to.into())))
             }
-            Op::Revise { revision: Revision::Disable(procedure), .. } => out.bytes(6, procedure),
-            Op::Revise { revision: Revision::Enable(procedure), .. } => out.bytes(7, procedure),
+            Op::Revise { revision: Revision::Disable(procedure), .. } => out.blob(6, procedure),
+            Op::Revise { revision: Revision::Enable(procedure), .. } => out.blob(7, procedure),
             Op::Deploy { code, .. } => out.bytes(4, code),
             _ => unreachable!("it changes the catalog"),
         }
@@ -197,59 +203,91 @@ pub fn epoch_end(out: &mut Vec<u8>, epoch: Epoch, rows_hash: Option<StateHash>) 
 
 #[inline]
 fn entry(out: &mut Vec<u8>, position: Position, kind: u64, fill: impl FnOnce(&mut Fields)) {
-    Fields(out).message(1, |out| {
+    Fields(out).sized_message::<2>(1, |out| {
         out.number(1, position.epoch.0);
         out.number(2, position.index.into());
-        out.message(kind, fill);
+        out.sized_message::<2>(kind, fill);
     });
 }
 
 /// Appends the fields of a message, each given by its number.
-struct Fields<'a>(&'a mut Vec<u8>);
+pub struct Fields<'a>(pub &'a mut Vec<u8>);
 
 impl Fields<'_> {
-    #[inline]
-    fn varint(&mut self, number: u64) {
-        if number < 0x80 { self.0.push(number as u8) } else { encode_varint(number, self.0) }
+    #[inline(always)]
+    fn varint(&mut self, mut number: u64) {
+        while number >= 0x80 {
+            self.0.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        self.0.push(number as u8);
     }
 
-    #[inline]
-    fn number(&mut self, field: u64, number: u64) {
-        self.varint(field << 3);
-        self.varint(number);
+    #[inline(always)]
+    fn head(&mut self, key: u64, number: u64) {
+        if key | number < 0x80 {
+            self.0.extend_from_slice(&[key as u8, number as u8]);
+        } else {
+            self.varint(key);
+            self.varint(number);
+        }
     }
 
-    #[inline]
-    fn flag(&mut self, field: u64, is_set: bool) {
+    #[inline(always)]
+    pub fn number(&mut self, field: u64, number: u64) {
+        self.head(field << 3, number);
+    }
+
+    #[inline(always)]
+    pub fn flag(&mut self, field: u64, is_set: bool) {
         if is_set {
             self.number(field, 1);
         }
     }
 
-    #[inline]
-    fn bytes(&mut self, field: u64, bytes: &[u8]) {
-        self.varint(field << 3 | 2);
-        self.varint(bytes.len() as u64);
+    #[inline(always)]
+    pub fn bytes(&mut self, field: u64, bytes: &[u8]) {
+        self.head(field << 3 | 2, bytes.len() as u64);
         self.0.extend_from_slice(bytes);
     }
 
-    #[inline]
+    /// The same, with no call of `memcpy` for a short one.
+    #[inline(always)]
+    fn blob(&mut self, field: u64, blob: &Blob) {
+        self.head(field << 3 | 2, blob.len() as u64);
+        blob.append_to(self.0);
+    }
+
+    #[inline(always)]
     fn optional(&mut self, field: u64, bytes: Option<&[u8]>) {
         bytes.into_iter().for_each(|bytes| self.bytes(field, bytes));
     }
 
-    /// The length comes first but is known last. It is given one byte, and the fields move if it needs more.
-    #[inline]
-    fn message(&mut self, field: u64, fill: impl FnOnce(&mut Fields)) {
-        self.bytes(field, &[]);
-        let start = self.0.len();
+    #[inline(always)]
+    pub fn message(&mut self, field: u64, fill: impl FnOnce(&mut Fields)) {
+        self.sized_message::<1>(field, fill);
+    }
+
+    /// The length comes first but is known last. It is given `GUESS` bytes, and the fields move if that is wrong.
+    #[inline(always)]
+    fn sized_message<const GUESS: usize>(&mut self, field: u64, fill: impl FnOnce(&mut Fields)) {
+        self.varint(field << 3 | 2);
+        let at = self.0.len();
+        self.0.extend_from_slice(&[0; GUESS]);
         fill(self);
-        let length = self.0.len() - start;
-        let more = prost::length_delimiter_len(length) - 1;
-        if more > 0 {
-            self.0.resize(start + length + more, 0);
-            self.0.copy_within(start..start + length, start + more);
+        match (self.0.len() - at - GUESS, &mut self.0[at..at + GUESS]) {
+            (length @ ..0x80, [only]) => *only = length as u8,
+            (length @ 0x80..0x4000, [low, high]) => {
+                (*low, *high) = (length as u8 | 0x80, (length >> 7) as u8)
+            }
+            (length, _) => self.set_length(at..at + GUESS, length),
         }
-        encode_varint(length as u64, &mut &mut self.0[start - 1..]);
+    }
+
+    #[cold]
+    fn set_length(&mut self, place: Range<usize>, length: usize) {
+        let mut encoded = [0; 10];
+        encode_varint(length as u64, &mut &mut encoded[..]);
+        self.0.splice(place, encoded.into_iter().take(prost::length_delimiter_len(length)));
     }
 }

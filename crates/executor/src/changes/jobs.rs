@@ -47,6 +47,8 @@ pub struct Written {
 pub struct Reading {
     pub range: Range<Position>,
     pub max_bytes: usize,
+    /// Whether no block may pass either end of the range.
+    pub cuts: bool,
 }
 
 impl Writing {
@@ -79,10 +81,11 @@ impl Writing {
 }
 
 impl Reading {
-    /// The blocks are consecutive, and none passes either end of the range.
+    /// The blocks are consecutive.
     pub fn run(&self, log: &dyn ChangeLog) -> Result<Vec<Block>, Fault> {
-        let found = log.read(self.range.start, self.max_bytes)?.into_iter();
+        let mut found = log.read(self.range.start, self.max_bytes)?;
+        found.retain(|block| block.from < self.range.end);
         let cut = |block| blocks::cut(block, &self.range).map_err(|it| Fault::Disk(it.to_string()));
-        found.take_while(|block| block.from < self.range.end).map(cut).collect()
+        if self.cuts { found.into_iter().map(cut).collect() } else { Ok(found) }
     }
 }

@@ -42,6 +42,8 @@ pub struct Recorder {
     pending: BTreeMap<Epoch, Runs>,
     /// Of those that no checkpoint has taken.
     unstored_bytes: usize,
+    /// The size of the run that was last added to. A new epoch's is likely to be similar.
+    last_run_bytes: usize,
     /// The rows of the transaction that is running, as they were before it.
     rows: Vec<Row>,
     changes: Vec<Change>,
@@ -185,10 +187,15 @@ impl Recorder {
     fn add(&mut self, epoch: Epoch, write: impl FnOnce(&mut Vec<u8>, Scratch)) {
         if self.records(epoch) {
             let Recorder { rows, changes, deposits, .. } = self;
-            let run = &mut self.pending.entry(epoch).or_default().open;
+            let fresh = || Runs {
+                open: Vec::with_capacity(self.last_run_bytes * 3 / 2),
+                ..Runs::default()
+            };
+            let run = &mut self.pending.entry(epoch).or_insert_with(fresh).open;
             let bytes_before = run.len();
             write(run, Scratch { rows, changes, deposits });
             self.unstored_bytes += run.len() - bytes_before;
+            self.last_run_bytes = run.len();
         }
     }
 

@@ -21,23 +21,35 @@ const MAX_WAITING_READS: usize = 256;
 
 #[derive(Default)]
 pub struct Readers {
-    /// For entries that are not in the log yet, or for a job. Each waits until its time at most.
-    waiting: Vec<(QueryId, Range<Position>, Time)>,
+    /// For entries that are not in the log yet, or for a job.
+    waiting: Vec<Waiting>,
     running: Vec<Reader>,
+}
+
+struct Waiting {
+    id: QueryId,
+    range: Range<Position>,
+    cuts: bool,
+    deadline: Time,
 }
 
 impl Running {
     pub fn query(&mut self, id: QueryId, query: Query, context: &mut Context) {
         let deadline = context.now + context.tuning.executor.max_read_wait;
+        let cuts = matches!(query, Query::Changes(_));
         match query {
             _ if !self.may_give_data(context.now) => {
                 context.answer(id, Err(Unanswered::NotServing))
             }
             Query::Standing => context.answer(id, Ok(Reply::Standing(self.standing(context.now)))),
-            Query::Changes(_) if self.readers.waiting.len() >= MAX_WAITING_READS => {
+            Query::Changes(_) | Query::UncutChanges(_)
+                if self.readers.waiting.len() >= MAX_WAITING_READS =>
+            {
                 context.answer(id, Err(Unanswered::Busy))
             }
-            Query::Changes(range) => self.readers.waiting.push((id, range, deadline)),
+            Query::Changes(range) | Query::UncutChanges(range) => {
+                self.readers.waiting.push(Waiting { id, range, cuts, deadline })
+            }
             Query::OpenSnapshot => self.snapshots.open(id, context),
             Query::ReadSnapshot(lease, part) => self.snapshots.read(id, lease, part, context),
             Query::CloseSnapshot(lease) => self.snapshots.close(id, lease, context),
@@ -69,7 +81,7 @@ impl Running {
     /// Answers the readers that it can, and looks after the log.
     pub(super) fn tend_changes(&mut self, context: &mut Context) {
         let mut waiting = std::mem::take(&mut self.readers.waiting);
-        waiting.retain(|(id, range, deadline)| !self.serve(*id, range, *deadline, context));
+        waiting.retain(|query| !self.serve(query, context));
         let situation = Situation {
             complete: self.scheduler.hash_history.complete(),
             admitted: self.admitted(),
@@ -82,13 +94,8 @@ impl Running {
     }
 
     /// Whether the query has been answered, or given to a job.
-    fn serve(
-        &mut self,
-        id: QueryId,
-        range: &Range<Position>,
-        deadline: Time,
-        context: &mut Context,
-    ) -> bool {
+    fn serve(&mut self, query: &Waiting, context: &mut Context) -> bool {
+        let Waiting { id, ref range, cuts, deadline } = *query;
         let (recording, from) = (self.scheduler.recorder().recording, range.start);
         let logged = from..range.end.min(recording.logged);
         let gap = self.change_log.holdings.first_gap(from..recording.logged);
@@ -100,7 +107,7 @@ impl Running {
             _ if from < recording.first => Err(Unanswered::Trimmed(recording.first)),
             Some(gap) => Err(Unanswered::Gap(gap)),
             None if !logged.is_empty() && self.readers.running.len() < MAX_RUNNING_READS => {
-                self.start_read(Reader::Caller(id), logged, context);
+                self.start_read(Reader::Caller(id), logged, cuts, context);
                 return true;
             }
             None if context.now < deadline => {
@@ -122,10 +129,16 @@ impl Running {
         Reply::Changes(ChangePage { blocks, held, is_recording, branch: self.branch() })
     }
 
-    fn start_read(&mut self, reader: Reader, range: Range<Position>, context: &mut Context) {
+    fn start_read(
+        &mut self,
+        reader: Reader,
+        range: Range<Position>,
+        cuts: bool,
+        context: &mut Context,
+    ) {
         self.readers.running.push(reader);
         let max_bytes = context.tuning.executor.page_bytes / 4;
-        context.start(Work::ReadChanges(reader, Reading { range, max_bytes }));
+        context.start(Work::ReadChanges(reader, Reading { range, max_bytes, cuts }));
     }
 
     /// A sibling that gets no reply asks again.
@@ -137,7 +150,7 @@ impl Running {
     ) {
         let is_busy = self.readers.running.contains(&Reader::Sibling(to));
         if self.may_give_data(context.now) && !is_busy && !range.is_empty() {
-            self.start_read(Reader::Sibling(to), range, context);
+            self.start_read(Reader::Sibling(to), range, true, context);
         }
     }
 

@@ -1,13 +1,10 @@
 //! Which entries of a change log a reader of the feed gets, and what of each.
 
-use bytes::Bytes;
-use lockstep_api::{FeedFilter, FeedTransaction, FeedWrite};
+use lockstep_api::{FeedFilter, FeedWrite};
 use lockstep_model::{Outcome, Output, Position, Tenant, codec, limits, timer};
 use lockstep_platform::security::{check_procedure_patterns, names_procedure};
-use lockstep_portable::{Deposit, Transaction, Write, access::Kind, transaction::Operation};
+use lockstep_portable::{Deposit, Write, view::Transaction, write::Fields};
 use tonic::Status;
-
-use super::cursor::to_api;
 
 const MAX_PATTERNS: usize = 64;
 
@@ -31,41 +28,66 @@ pub fn is_in_share(filter: &FeedFilter, position: Position) -> bool {
         == u64::from(filter.share)
 }
 
-/// Leaves out aborts, reads, and the rows and transactions by which the cluster keeps its timers.
-pub fn show(filter: &FeedFilter, position: Position, ran: Transaction) -> Option<FeedTransaction> {
-    if ran.aborted || ran.accesses.iter().all(|it| it.kind() == Kind::Read) {
-        return None;
+/// Appends a `FeedTransaction`, and says whether it has. It leaves out aborts, reads, and the rows and transactions
+/// by which the cluster keeps its timers.
+///
+/// The fields are copied undecoded, under their numbers in `feed.proto`.
+pub fn show(filter: &FeedFilter, position: Position, ran: &Transaction, out: &mut Vec<u8>) -> bool {
+    if ran.aborted || !ran.may_write {
+        return false;
     }
-    let mut shown = FeedTransaction {
-        position: to_api(position),
-        id: ran.id.unwrap_or_default(),
-        time_ms: ran.wall_ms,
-        timer: Tenant(ran.tenant) == Tenant::TIMERS,
-        ..FeedTransaction::default()
+    let name = ran.call.map_or_else(Vec::new, |call| {
+        let procedure = timer::handled_procedure(call.procedure).unwrap_or(call.procedure);
+        [call.module, b".", procedure].concat()
+    });
+    let name = String::from_utf8_lossy(&name);
+    let result = match codec::decode::<Outcome>(ran.outcome) {
+        Ok(Ok(Output::Value(result))) if ran.call.is_some() => result,
+        _ => Default::default(),
     };
-    if let Some(Operation::Call(call)) = ran.operation {
-        let name = timer::handled_procedure(&call.procedure).unwrap_or(&call.procedure);
-        shown.procedure = String::from_utf8_lossy(&[&call.module, &b"."[..], name].concat()).into();
-        (shown.module_version, shown.args) = (call.version, call.args);
-        if let Ok(Ok(Output::Value(result))) = codec::decode::<Outcome>(&ran.outcome) {
-            shown.result = Bytes::copy_from_slice(&result);
-        }
-    }
-    if shown.timer {
-        if std::mem::take(&mut shown.result) != timer::RAN {
-            return None;
-        }
-        shown.args.truncate(1);
-    }
-
-    shown.writes = feed_writes(ran.writes, ran.deposits);
-    shown.writes.retain(|it| !timer::is_reserved(&it.key));
+    let is_timer = Tenant(ran.tenant) == Tenant::TIMERS;
+    let writes = || ran.writes().filter(|(key, _)| !timer::is_reserved(key));
+    let deposits = || ran.deposits().filter(|(key, _)| !timer::is_reserved(key));
 
     let FeedFilter { prefixes, procedures, .. } = filter;
-    let is_written = |prefix: &Bytes| shown.writes.iter().any(|it| it.key.starts_with(prefix));
-    let passes = (prefixes.is_empty() || prefixes.iter().any(is_written))
-        && (procedures.is_empty() || names_procedure(procedures, &shown.procedure));
-    passes.then_some(shown)
+    let is_wanted = |(key, _): (&[u8], _)| prefixes.iter().any(|it| key.starts_with(it));
+    let passes = (!is_timer || result[..] == *timer::RAN)
+        && (prefixes.is_empty() || writes().chain(deposits()).any(is_wanted))
+        && (procedures.is_empty() || names_procedure(procedures, &name));
+    if !passes {
+        return false;
+    }
+
+    let out = &mut Fields(out);
+    out.message(1, |out| {
+        out.number(1, position.epoch.0);
+        out.number(2, position.index.into());
+    });
+    out.bytes(2, ran.id);
+    out.number(3, ran.wall_ms);
+    if let Some(call) = ran.call {
+        out.bytes(4, name.as_bytes());
+        out.number(5, call.version.into());
+        call.args().take(if is_timer { 1 } else { usize::MAX }).for_each(|arg| out.bytes(6, arg));
+        out.bytes(7, if is_timer { &[] } else { &result });
+    }
+    let write_deposit = |out: &mut Fields, (key, amount)| {
+        out.message(8, |out| {
+            out.bytes(1, key);
+            out.bytes(4, amount);
+        })
+    };
+    let mut deposits = deposits().peekable();
+    for (key, write) in writes() {
+        while let Some(deposit) = deposits.next_if(|it| it.0 < key) {
+            write_deposit(out, deposit);
+        }
+        // A `Write` has the first three fields of a `FeedWrite`.
+        out.bytes(8, write);
+    }
+    deposits.for_each(|deposit| write_deposit(out, deposit));
+    out.flag(9, is_timer);
+    true
 }
 
 /// A transaction's writes and deposits, in key order.

@@ -8,7 +8,7 @@ use lockstep_api::{
 };
 use lockstep_executor::query::{Query, Reply, SnapshotPart, Standing};
 use lockstep_model::{Digest, Position, change_log::Block, history::Mark};
-use lockstep_portable::{Malformed, blocks, decompress, transaction::Operation};
+use lockstep_portable::{Malformed, blocks, decompress, transaction::Operation, view};
 use prost::Message;
 use tonic::{Code, Status};
 
@@ -66,30 +66,39 @@ fn select(
     request: PartitionFeedRequest,
     max_bytes: usize,
 ) -> Result<PartitionFeedPage, Malformed> {
-    let (wanted, mut bytes) = (request.filter.unwrap_or_default(), 0);
-    let mut page = PartitionFeedPage { end: request.start, ..Default::default() };
-    for block in blocks {
+    let (wanted, start) = (request.filter.unwrap_or_default(), from_api(request.start));
+    let range = start..from_api(request.end);
+    let is_wanted = |at| range.contains(&at) && filter::is_in_share(&wanted, at);
+    let (mut shown, mut places, mut end) = (Vec::new(), Vec::new(), start);
+    'blocks: for block in blocks {
         let run = decompress(&block.data)?;
-        for (at, entry) in blocks::split(&run).filter(|it| filter::is_in_share(&wanted, it.0)) {
-            let ran = blocks::transaction(run.slice_ref(entry))?;
-            let Some(shown) = ran.and_then(|it| filter::show(&wanted, at, it)) else { continue };
-            let item = Item { position: shown.position, transaction: shown.encode_to_vec().into() };
-            bytes += item.transaction.len();
-            if bytes > max_bytes && !(request.may_exceed && item.position == request.start) {
-                return Ok(PartitionFeedPage { end: item.position, ..page });
+        for (at, entry) in blocks::split(&run).filter(|it| is_wanted(it.0)) {
+            let (ran, offset) = (view::Transaction::of(entry), shown.len());
+            if !ran.is_some_and(|ran| filter::show(&wanted, at, &ran, &mut shown)) {
+                continue;
             }
-            page.items.push(item);
+            if shown.len() > max_bytes && !(request.may_exceed && at == start) {
+                end = at;
+                break 'blocks;
+            }
+            places.push((at, offset..shown.len()));
         }
-        page.end = to_api(block.to);
+        end = block.to.min(range.end);
     }
-    Ok(page)
+    let shown = Bytes::from(shown);
+    let item = |(at, place)| Item { position: to_api(at), transaction: shown.slice(place) };
+    let items = places.into_iter().map(item).collect();
+    Ok(PartitionFeedPage { items, end: to_api(end), ..Default::default() })
 }
 
 pub async fn record(call: Call<'_>, at: api::Position) -> Result<api::TransactionRecord, Status> {
     let start = from_api(Some(at));
     let end = Position { index: start.index.saturating_add(1), ..start };
     let found = with_blocks(&call, start..end, 0, |blocks| {
-        blocks.first().map(|it| blocks::transaction(decompress(&it.data)?)).transpose()
+        let Some(block) = blocks.first() else { return Ok(None) };
+        let run = decompress(&block.data)?;
+        let entry = blocks::split(&run).find(|it| it.0 == start).map(|it| run.slice_ref(it.1));
+        blocks::transaction(entry.unwrap_or_default()).map(Some)
     });
     let behind = || Status::unavailable("its change log has not reached that position");
     let Some(ran) = found.await?.ok_or_else(behind)? else { return Ok(Default::default()) };
@@ -128,7 +137,7 @@ async fn with_blocks<T>(
     made_bytes: usize,
     open: impl FnOnce(&[Block]) -> Result<T, Malformed>,
 ) -> Result<T, Status> {
-    let Reply::Changes(page) = call.ask(Query::Changes(range)).await? else {
+    let Reply::Changes(page) = call.ask(Query::UncutChanges(range)).await? else {
         unreachable!("the core answers in kind")
     };
     let bytes = page.blocks.iter().map(|it| it.data.len()).sum::<usize>() + made_bytes;
