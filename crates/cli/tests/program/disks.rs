@@ -1,6 +1,11 @@
 //! One node's disk fills up, fails or rots under load. Nobody else notices, and the node comes back.
 
-use std::{fs, process::Command};
+use std::{
+    fs,
+    io::{Write, read_to_string},
+    net::TcpStream,
+    process::Command,
+};
 
 use lockstep_platform::ClusterFile;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
@@ -28,13 +33,17 @@ fn checkpoint_often(site: &Site) {
     file.save(&path).unwrap();
 }
 
-fn start_on_a_sick_disk(site: &Site, name: &str) -> Running {
+fn sick_disk_library(site: &Site) -> String {
     let (source, library) = ("tests/program/sick_disk.c", site.path("sick_disk.so"));
     let compiled =
         Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
     assert!(compiled.unwrap().success());
+    library.display().to_string()
+}
+
+fn start_on_a_sick_disk(site: &Site, name: &str) -> Running {
     let mut node = site.command(&format!("node --dir shop --name {name}"));
-    node.env("LD_PRELOAD", library);
+    node.env("LD_PRELOAD", sick_disk_library(site));
     site.watch(node)
 }
 
@@ -82,6 +91,44 @@ fn a_full_disk_stops_a_sequencer() {
 #[test]
 fn a_full_disk_stops_a_replica() {
     stops_and_comes_back(REPLICA, "No space left", fill);
+}
+
+/// `ops/alerts.test.yml` shows that these values fire the alerts.
+#[test]
+fn a_full_backup_target_raises_both_alerts_stops_no_trade_and_leaves_no_gap() {
+    let mut site = Site::new();
+    let library = sick_disk_library(&site);
+    site.env.extend([("LD_PRELOAD", library)]);
+    let _up = site.up(UP);
+    site.expect(0, "backup --to vault");
+    let cluster = ClusterFile::load(&site.path("shop/cluster.toml")).unwrap();
+    let everywhere = |name: &str, holds: fn(f64) -> bool| {
+        cluster.topology().replicas().all(|it| holds(metric(&cluster.node(it).unwrap().api, name)))
+    };
+
+    let is_failing = || site.node(REPLICA)["notes"].to_string().contains("No space left");
+    under_load(&site, || {
+        fs::write(site.path("vault-full"), "").unwrap();
+        eventually(|| is_failing() && everywhere("lockstep_backup_failing", |it| it == 1.0));
+    });
+    eventually(|| everywhere("lockstep_backup_lag_seconds", |it| it > 30.0));
+    eventually(|| everywhere("lockstep_serving", |it| it == 1.0));
+    let rows_hash = site.json(0, "verify --timeout 120")["rows_hash"].take();
+
+    fs::remove_file(site.path("vault-full")).unwrap();
+    eventually(|| everywhere("lockstep_backup_failing", |it| it == 0.0));
+    site.expect(0, "backup --to vault");
+    eventually(|| everywhere("lockstep_backup_lag_seconds", |it| it < 30.0));
+    assert_eq!(site.json(0, "backup --check vault")["gaps"], serde_json::json!([]));
+    assert_eq!(site.json(0, "restore --from vault --dir copy")["rows_hash"], rows_hash);
+}
+
+fn metric(address: &str, name: &str) -> f64 {
+    let mut socket = TcpStream::connect(address).unwrap();
+    write!(socket, "GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    let page = read_to_string(socket).unwrap();
+    let line = page.lines().find(|line| line.split(['{', ' ']).next() == Some(name));
+    line.map_or(f64::NAN, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
 }
 
 #[test]

@@ -1,5 +1,5 @@
 // Preloaded into a node, to make its disk fail once a file appears in its working directory:
-// `syncs-fail`, `manifest-syncs-fail` or `disk-full`. None can be had from the kernel without privileges.
+// `syncs-fail`, `manifest-syncs-fail`, `disk-full` or `vault-full`. None can be had from the kernel without privileges.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -34,7 +34,15 @@ int fsync(int fd) {
 
 int fdatasync(int fd) { return fails(fd, "syncs-fail", EIO) ? -1 : syscall(SYS_fdatasync, fd); }
 
+// The folder `vault` stands for another disk.
+static int is_in_vault(int fd) {
+    char link[32], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/vault/") != NULL;
+}
+
 ssize_t write(int fd, const void *bytes, size_t count) {
+    if (fails(fd, "vault-full", ENOSPC) && is_in_vault(fd)) return errno = ENOSPC, -1;
     return fails(fd, "disk-full", ENOSPC) ? -1 : syscall(SYS_write, fd, bytes, count);
 }
 
