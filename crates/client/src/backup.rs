@@ -6,7 +6,7 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use lockstep_api::{
     self as api, backup_client::BackupClient, feed_client::FeedClient, snapshot_request::Part,
 };
@@ -22,6 +22,8 @@ use crate::{
 /// A replica itself waits for a second if it has no new entries.
 const CHANGES_TIMEOUT: Duration = Duration::from_secs(5);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A replica answers after a second, however far it has got.
+const COPY_TIMEOUT: Duration = Duration::from_secs(2);
 const NEWS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Each holds what the replicas said.
@@ -135,6 +137,20 @@ impl Client {
             }
         }
         unless_found
+    }
+
+    /// Has each replica of partition 0 copy more of the change logs of the partitions that have retired by `epoch`.
+    /// Each says whether it has finished. The token needs the role `admin`.
+    pub async fn copy_retired_logs(&self, Epoch(epoch): Epoch) -> Vec<Result<bool, BackupError>> {
+        let ask = async |replica| {
+            let (mut stub, request) =
+                (self.backup_stub(replica)?, api::CopyRetiredLogsRequest { epoch });
+            let copied = within(COPY_TIMEOUT, stub.copy_retired_logs(request)).await;
+            copied.map(|it| it.done).map_err(|status| {
+                BackupError::Unavailable(format!("{replica}: {}", explain(&status)))
+            })
+        };
+        join_all(replicas(PartitionId(0), Zone(0)).map(ask)).await
     }
 
     fn backup_stub(&self, replica: NodeId) -> Result<BackupClient<Signed>, BackupError> {

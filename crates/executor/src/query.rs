@@ -74,6 +74,8 @@ pub struct ChangePage {
     pub blocks: Vec<Block>,
     /// What the log covers, but for any gaps.
     pub held: Range<Position>,
+    /// Where recording was last switched on.
+    pub recorded_since: Position,
     pub is_recording: bool,
     pub branch: Branch,
 }

@@ -7,16 +7,20 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Extension, Router,
     extract::{Request, State},
+    http::HeaderMap,
     response::Response,
     routing::post,
 };
 use lockstep_api::{self as api, backup_server::SERVICE_NAME, snapshot_request::Part};
-use lockstep_executor::query::{Lease, Query, Reply, SnapshotPart, Unanswered};
+use lockstep_executor::query::{Lease, Query, Reply, SnapshotPart, Standing, Unanswered};
 use lockstep_model::{Digest, Epoch, NodeId, PartitionId, Position, Slot, log::Branch};
 use tokio::sync::oneshot;
 use tonic::{Code, Status};
 
-use crate::{Client, Command, Frontend, frontend::CORE_IS_BUSY, grpc, guard, guard::Denial, wire};
+use crate::{
+    Client, Command, Frontend, feed::retired, frontend::CORE_IS_BUSY, grpc, guard, guard::Denial,
+    wire,
+};
 
 /// Longer than the core makes any query wait, and a checkpoint usually takes.
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -29,6 +33,7 @@ async fn call(
     State(frontend): State<Arc<Frontend>>,
     Extension(client): Extension<Client>,
     grpc::Method(method): grpc::Method,
+    headers: HeaderMap,
     request: Request,
 ) -> Response {
     let call = &match Call::new(&frontend, &client) {
@@ -47,6 +52,11 @@ async fn call(
         }
         "CloseSnapshot" => {
             grpc::unary(request, |it| async { call.close(wire::message(it)?).await }).await
+        }
+        "CopyRetiredLogs" => {
+            let copy =
+                |it| async { retired::copy(&frontend, call, &headers, wire::message(it)?).await };
+            grpc::unary(request, copy).await
         }
         _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
     }
@@ -88,6 +98,7 @@ impl<'a> Call<'a> {
             first: at(page.held.start),
             end: at(page.held.end),
             recording: page.is_recording,
+            recorded_since: at(page.recorded_since),
         })
     }
 
@@ -131,7 +142,14 @@ impl<'a> Call<'a> {
         self.ask(Query::CloseSnapshot(Lease(request.lease))).await.map(|_| api::SnapshotClosed {})
     }
 
-    fn origin(&self, branch: Branch) -> api::Origin {
+    pub async fn standing(&self) -> Result<Standing, Status> {
+        match self.ask(Query::Standing).await? {
+            Reply::Standing(standing) => Ok(standing),
+            _ => unreachable!("the core answers in kind"),
+        }
+    }
+
+    pub fn origin(&self, branch: Branch) -> api::Origin {
         let pin = self.frontend.standing.borrow().as_ref().and_then(|standing| standing.pin);
         api::Origin {
             founding: pin.map(|it| it.to_string()).unwrap_or_default(),

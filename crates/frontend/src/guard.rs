@@ -69,6 +69,7 @@ fn need(path: &str) -> Need {
         }
         // Even `GetStanding`, because the key of the state hash is derived from the charter.
         ("lockstep.v1.Recovery", _) => Need::Admin,
+        ("lockstep.v1.Backup", Some("CopyRetiredLogs")) => Need::Admin,
         ("lockstep.v1.Backup", _) => Need::Backup,
         ("lockstep.v1.Feed", Some("GetRecord")) => Need::Explain,
         ("v1", Some("changes")) | ("lockstep.v1.Feed", _) => Need::Feed,

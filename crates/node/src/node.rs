@@ -169,6 +169,7 @@ pub fn run_node(
     };
     let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
     let mut transport = Transport::new(cluster.clone(), name, membership, peers, &reactor)?;
+    frontend.retired_logs = Some(lockstep_storage::RetiredLogs::new(&folder.data_dir()).into());
     frontend.stamp = Some(folder.stamp());
     transport.keep_promises_of(folder.stamp());
     crate::format_watch::start(folder.stamp(), commands.clone());

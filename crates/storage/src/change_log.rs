@@ -23,7 +23,10 @@ use lockstep_model::{
     store::Fault,
 };
 
-use crate::files::{self, disk_fault};
+use crate::{
+    files::{self, disk_fault},
+    retired_logs,
+};
 
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 const MAX_SEGMENT_BLOCKS: usize = 4096;
@@ -44,6 +47,8 @@ struct State {
     segment_bytes: u64,
     /// Counts the uses of segments.
     clock: u64,
+    /// Up to where the retired partitions' logs have been trimmed.
+    retired_trimmed: Position,
 }
 
 #[derive(Default)]
@@ -59,10 +64,18 @@ struct Segment {
 }
 
 impl ChangeFiles {
+    /// Within the replica's data.
+    pub(crate) const FOLDER: &str = "changes";
+
     /// The folder is made only when the first block comes.
     pub fn open(dir: &Path) -> Result<ChangeFiles, Fault> {
         let segments = BTreeMap::new();
-        let state = Mutex::new(State { segments, segment_bytes: MAX_SEGMENT_BYTES, clock: 0 });
+        let state = Mutex::new(State {
+            segments,
+            segment_bytes: MAX_SEGMENT_BYTES,
+            clock: 0,
+            retired_trimmed: Position::default(),
+        });
         let log = ChangeFiles { dir: dir.into(), state };
         log.find_segments().map_err(disk_fault(dir))?;
         Ok(log)
@@ -260,6 +273,10 @@ impl ChangeLog for ChangeFiles {
         {
             (bytes, dropped) = (bytes - oldest.bytes, Some(oldest.to));
             self.remove(state, from).map_err(disk_fault(&self.dir))?;
+        }
+        if state.retired_trimmed < keep.from {
+            retired_logs::trim(&self.dir, keep.from).map_err(disk_fault(&self.dir))?;
+            state.retired_trimmed = keep.from;
         }
         Ok(dropped)
     }

@@ -7,7 +7,7 @@ use lockstep_model::{
     Epoch, LogTime, Position,
     change_log::{Block, ChangeLog, Keep, MemoryChangeLog},
 };
-use lockstep_storage::{ChangeFiles, files};
+use lockstep_storage::{ChangeFiles, RetiredLogs, Retirement, files};
 
 const ALL: Keep = Keep { from: at(0), since: LogTime { millis: 0 }, max_bytes: 8000 };
 
@@ -119,4 +119,20 @@ fn the_oldest_segments_go_by_position_age_or_size() {
         assert_eq!(open(dir.path()).holdings(), log.holdings());
         assert_eq!(log.holdings().first_gap(at(0)..at(100)), Some(at(0)..first));
     }
+}
+
+#[test]
+fn a_retired_partitions_log_outlasts_a_restart_and_goes_once_the_own_log_is_trimmed_past_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let retirement = Retirement { epochs: Epoch(0)..Epoch(2), partitions: 1..3 };
+    let copies = RetiredLogs::new(dir.path());
+    copies.add(&retirement).unwrap();
+    copies.log(&retirement, 2).unwrap().insert(&block(5)).unwrap();
+
+    let (own, copies) = (open(dir.path()), RetiredLogs::new(dir.path()));
+    own.trim(Keep { from: at(5), ..ALL }).unwrap();
+    assert_eq!(copies.ending_at(Epoch(2)), Ok(Some(retirement.clone())));
+    assert_eq!(read_all(&*copies.log(&retirement, 2).unwrap(), at(0), 1000), [block(5)]);
+    own.trim(Keep { from: at(6), ..ALL }).unwrap();
+    assert_eq!(copies.ending_at(Epoch(2)), Ok(None));
 }

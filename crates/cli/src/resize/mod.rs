@@ -41,7 +41,7 @@ const MAX_MISSED_BEATS: u32 = 4;
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// For how long the cluster may be out of reach.
 const MAX_OUTAGE: Duration = Duration::from_secs(120);
-/// Readers get this long to finish a drained partition's change log, and those of the feed up to the second.
+/// Readers get this long to finish a drained partition's change log, and partition 0 up to the second to copy it.
 const DRAINED_GRACE: Duration = Duration::from_secs(3);
 const MAX_FEED_GRACE: Duration = Duration::from_secs(3600);
 
@@ -357,12 +357,12 @@ impl Operator {
         ));
     }
 
-    /// Whether any backup, and the feed's readers, have the change logs of the partitions on standby, up to an epoch.
+    /// Whether any backup, and partition 0 for the feed, have the change logs of the partitions on standby, up to an epoch.
     async fn logs_are_read(&self, config: &Config, epoch: Epoch, drained_at: Instant) -> bool {
-        let reports = self.client.statuses(STATUS_TIMEOUT).await;
-        let statuses = reports.iter().flat_map(|it| &it.status);
-        let mut readers = statuses.filter_map(|it| it.counters.get("feed_epoch"));
-        if readers.any(|&it| it <= epoch.0) && drained_at.elapsed() < MAX_FEED_GRACE {
+        let may_have_readers = config.recording && drained_at.elapsed() < MAX_FEED_GRACE;
+        let copying = async { !may_have_readers || self.copy_retired_logs(epoch).await };
+        let (is_copied, reports) = tokio::join!(copying, self.client.statuses(STATUS_TIMEOUT));
+        if !is_copied {
             return false;
         }
         let mut retired =
@@ -375,6 +375,17 @@ impl Operator {
                 own.flat_map(|it| &it.status)
                     .any(|it| it.counters.get("backup_epoch") >= Some(&epoch.0))
             })
+    }
+
+    /// Says whether two replicas have finished, and the third has too or cannot.
+    async fn copy_retired_logs(&self, epoch: Epoch) -> bool {
+        let copies = self.client.copy_retired_logs(epoch).await;
+        let Some(error) = copies.iter().filter_map(|it| it.as_ref().err()).nth(1) else {
+            return !copies.contains(&Ok(false));
+        };
+        note(format_args!("waiting to copy the retiring partitions' change logs: {error}"));
+        sleep(BEAT_INTERVAL / 2).await;
+        false
     }
 
     /// Stops any resize, without waiting for the purges.

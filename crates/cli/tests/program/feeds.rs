@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use crate::{
     exports::{Rows, connect},
     harness::{Site, eventually},
-    restores::{lose, rows},
+    restores::{files_in, lose, rows},
     secure_shop::Shop,
 };
 
@@ -142,7 +142,7 @@ async fn the_feed_equals_what_clients_were_told_through_kills_and_resizes() {
     let mut stored = rows(&site);
     stored.remove(&b"end"[..]);
     assert_eq!(replay(&fed), stored);
-    site.expect_error(&format!("changes --from {start}"), "a resize has removed a partition");
+    assert!(follow(client, start).await == fed);
 }
 
 #[tokio::test]
@@ -168,24 +168,43 @@ async fn a_reader_that_is_far_behind_gets_large_transactions_whole() {
 }
 
 #[tokio::test]
-async fn a_shrinking_cluster_waits_for_a_reader_that_is_behind() {
-    let site = Site::new();
-    let _up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
-    let client = connect(&site).await;
-    let start = now(&client).await;
-    for key in ["a", "b", "c", "d", "e", "f", "end"] {
-        client.put(key, "1").await.committed().unwrap();
+async fn a_reader_that_is_away_through_two_shrinks_misses_nothing_or_is_told() {
+    let shop = Shop::open(3);
+    let (site, admin) = (&shop.site, shop.client(&shop.root).await);
+    let client = shop.client(&shop.token("history", "--role feed")).await;
+    let (start, mut told) = (now(&client).await, Vec::new());
+    // Partition 1 is removed twice, and partition 2 has a new life at the end.
+    for size in [1, 2, 1, 3] {
+        for key in 0..20 {
+            let put = admin.put(format!("key{key}"), told.len().to_string());
+            told.push(put.await.committed().unwrap().position);
+        }
+        site.expect(0, &format!("resize --dir shop --partitions {size} --yes"));
     }
-    let mut resize = site.spawn("resize --dir shop --partitions 1 --yes");
-    // For twice as long as a resize waits for readers that it does not know of.
-    let mut reads_since_retiring = 0;
-    while reads_since_retiring < 60 {
-        page(&mut client.feed(&start, FeedFilter::default())).await.unwrap();
-        reads_since_retiring += usize::from(client.placement().topology().partitions == 1);
-        tokio::time::sleep(Duration::from_millis(100)).await;
+    admin.put("end", "").await.committed().unwrap();
+    let nightly = shop.client(&shop.token("nightly", "--role backup")).await;
+    assert!(nightly.copy_retired_logs(Epoch(0)).await.iter().all(Result::is_err));
+
+    let lose_copies = |zone| {
+        let all = files_in(&site.path(&format!("shop/rep-0-{zone}/data/changes")));
+        let copies = all.iter().filter(|it| it.to_str().unwrap().contains(".retired/2/"));
+        assert!(copies.map(|it| std::fs::remove_file(it).unwrap()).count() > 0);
+    };
+    lose_copies(0);
+    lose_copies(1);
+    site.signal("rep-0-2", Signal::KILL);
+    eventually(|| site.has_ended("rep-0-2"));
+    let _node = site.spawn("node --dir shop --name rep-0-2");
+    site.await_serving("rep-0-2");
+    let fed = follow(&client, start.clone()).await;
+    let places = fed.iter().map(|it| it.position.unwrap());
+    assert!(places.map(|it| (it.epoch, it.index)).eq(told.iter().map(|it| (it.epoch.0, it.index))));
+    assert_eq!(replay(&fed).len(), 20);
+    for position in &told[..10] {
+        site.expect(0, &format!("explain {position}"));
     }
-    assert_eq!(follow(&client, start).await.len(), 6);
-    assert!(resize.0.wait().unwrap().success());
+    lose_copies(2);
+    site.expect_error(&format!("changes --from {start}"), "a resize has removed a partition");
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Whose change logs a reader needs, as partitions join and retire.
 
+use std::ops::Range;
+
 use lockstep_model::{Config, Epoch, Position};
 use serde::{Deserialize, Serialize};
 
@@ -28,9 +30,13 @@ impl Hosts {
         }
     }
 
-    /// How many partitions' logs hold the transactions from `position` on, unless one of those is gone.
-    pub fn since(&self, position: Position) -> Option<u16> {
-        let count = if position < self.retired_at { self.unremoved } else { self.active };
-        (position >= self.complete_from).then_some(count)
+    /// The partitions that have retired and are still running, and the first epoch in which they ran nothing.
+    pub fn retired(&self) -> (Range<u16>, Epoch) {
+        (self.active..self.unremoved, self.retired_at.epoch)
+    }
+
+    /// How many of the running partitions may have transactions from `position` on.
+    pub fn since(&self, position: Position) -> u16 {
+        if position < self.retired_at { self.unremoved } else { self.active }
     }
 }

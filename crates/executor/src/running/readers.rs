@@ -126,7 +126,13 @@ impl Running {
     fn page_of(&self, blocks: Vec<Block>) -> Reply {
         let recording = &self.scheduler.recorder().recording;
         let (held, is_recording) = (recording.first..recording.logged, recording.is_on());
-        Reply::Changes(ChangePage { blocks, held, is_recording, branch: self.branch() })
+        Reply::Changes(ChangePage {
+            blocks,
+            held,
+            recorded_since: recording.start,
+            is_recording,
+            branch: self.branch(),
+        })
     }
 
     fn start_read(

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::http::{HeaderMap, header::AUTHORIZATION};
+use axum::http::HeaderMap;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use lockstep_api::{FeedFilter, FeedRequest, PartitionFeedRequest, partition_feed_page::Item};
@@ -21,7 +21,6 @@ use tonic::{Code, Status};
 use super::{
     cursor::{Cursor, from_api, last_epoch_before, to_api},
     filter,
-    laggards::Laggards,
     replicas::{Replicas, Routes},
 };
 use crate::{
@@ -43,7 +42,8 @@ const RENEWAL_PERIOD: Duration = Duration::from_secs(300);
 
 pub struct Merger {
     pub(super) routes: Routes,
-    pub laggards: Laggards,
+    /// The end of the last retirement whose logs this replica has copied. It is locked during the copying.
+    pub(super) copied: Arc<tokio::sync::Mutex<Epoch>>,
     /// Merging has a thread of its own, so that it delays no request on the API's.
     crew: Crew,
     /// When this sequencer last asked for a lease on recording, unless that failed.
@@ -63,7 +63,7 @@ impl Default for Merger {
     fn default() -> Merger {
         Merger {
             routes: Routes::default(),
-            laggards: Laggards::default(),
+            copied: Arc::default(),
             crew: Crew::new(1),
             leased_at: Mutex::default(),
         }
@@ -96,10 +96,7 @@ pub async fn read(
     let cursor: Cursor = cursor.parse()?;
     check(frontend, &cursor).await?;
 
-    let authorization = headers.get(AUTHORIZATION).filter(|_| frontend.keyring.is_some());
-    let authorization = authorization.and_then(|it| it.as_bytes().try_into().ok());
-    let replicas =
-        Replicas { frontend: frontend.clone(), tenant: client.grant.tenant, authorization };
+    let replicas = Replicas::new(frontend, client, headers);
     // The set ends the task if the caller goes away.
     let mut task = JoinSet::new();
     let merge = async move { await_page(&replicas, &filter, cursor.next).await };
@@ -155,7 +152,6 @@ async fn await_page(
         let (transactions, end) = round(replicas, filter, next).await?;
         if !transactions.is_empty() || called.elapsed() >= MAX_WAIT {
             renew_lease(frontend);
-            frontend.merger.laggards.note(next.epoch, Instant::now());
             return page(frontend, transactions, end);
         }
         next = end;
@@ -213,6 +209,8 @@ async fn round(
     }
     items.retain(|it| from_api(it.position) < end);
     items.sort_by_key(|it| from_api(it.position));
+    // Partition 0 may have spoken for one that is still running.
+    items.dedup_by_key(|it| it.position);
     Ok((items.into_iter().map(|it| it.transaction).collect(), end))
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A transaction is in the change log of the one partition that ran it. A replica filters its log
 //! (`partition.rs`), and a sequencer merges the partitions' pages by position (`merge.rs`). The sequencer asks with
-//! its caller's token, so raw entries never leave a replica for a reader of the feed.
+//! its caller's token, so raw entries never leave a replica for a reader of the feed. Partition 0 also speaks for the
+//! partitions that have been removed (`retired.rs`).
 //!
 //! Invariant: no node keeps anything for a reader between two calls. The reader's cursor is all the state, so any
 //! sequencer can go on from it, and a slow reader costs nothing.
@@ -10,10 +11,10 @@
 mod cursor;
 mod filter;
 pub mod json;
-mod laggards;
 mod merge;
 mod partition;
 mod replicas;
+pub mod retired;
 
 use std::sync::Arc;
 

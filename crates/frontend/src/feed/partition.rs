@@ -7,7 +7,7 @@ use lockstep_api::{
     self as api, PartitionFeedPage, PartitionFeedRequest, partition_feed_page::Item,
 };
 use lockstep_executor::query::{Query, Reply, SnapshotPart, Standing};
-use lockstep_model::{Digest, Position, change_log::Block, history::Mark};
+use lockstep_model::{Digest, Position, history::Mark};
 use lockstep_portable::{Malformed, blocks, decompress, transaction::Operation, view};
 use prost::Message;
 use tonic::{Code, Status};
@@ -16,8 +16,13 @@ use super::{
     cursor::{from_api, to_api},
     filter,
     merge::PAGE_BYTES,
+    retired,
 };
-use crate::{backup::Call, budget::Purpose, guard::Denial};
+use crate::{
+    backup::Call,
+    budget::{Purpose, Reservation},
+    guard::Denial,
+};
 
 pub async fn read(
     call: Call<'_>,
@@ -26,82 +31,53 @@ pub async fn read(
     request.filter.iter().try_for_each(filter::check)?;
     let start = from_api(request.start);
     let max_bytes = PAGE_BYTES.min(request.max_bytes as usize);
-    let page = with_blocks(&call, start..from_api(request.end), max_bytes, move |blocks| {
-        select(blocks, request, max_bytes)
-    });
-    let page = page.await;
-    // Asked second, so that it covers the page.
-    let Reply::Standing(Standing { admitted, branch, recorded_since, hosts, .. }) =
-        call.ask(Query::Standing).await?
-    else {
-        unreachable!("the core answers in kind")
-    };
-    let is_first = call.partition.0 == 0;
-    let page = match page {
-        Err(status)
-            if status.code() == Code::FailedPrecondition && start < recorded_since && !is_first =>
-        {
-            PartitionFeedPage {
-                end: to_api(recorded_since),
-                begins_later: true,
-                ..Default::default()
-            }
-        }
-        page => page?,
-    };
-    let Some(count) = hosts.since(start).or((!is_first).then_some(0)) else {
-        return Err(Status::failed_precondition(format!(
-            "a resize has removed a partition, and its change log: the feed begins at {}",
-            hosts.complete_from
-        )));
-    };
+    let found = find(&call, start..from_api(request.end), max_bytes).await?;
+    let Standing { admitted, branch, hosts, .. } = found.standing;
     let founding = call.frontend.standing.borrow().as_ref().and_then(|standing| standing.pin);
     let founding = founding.ok_or_else(|| Status::unavailable("the replica knows no founding"))?;
-    let history = Mark::new(branch.epoch, branch.lot, founding.into()).to_string();
-    Ok(PartitionFeedPage { history, hosts: count.into(), known_epoch: admitted.0, ..page })
+    let (items, end) = select(&found, request, max_bytes);
+    Ok(PartitionFeedPage {
+        items,
+        end: to_api(end),
+        begins_later: found.begins_later,
+        history: Mark::new(branch.epoch, branch.lot, founding.into()).to_string(),
+        hosts: hosts.since(start).into(),
+        known_epoch: admitted.0,
+    })
 }
 
-fn select(
-    blocks: &[Block],
-    request: PartitionFeedRequest,
-    max_bytes: usize,
-) -> Result<PartitionFeedPage, Malformed> {
-    let (wanted, start) = (request.filter.unwrap_or_default(), from_api(request.start));
-    let range = start..from_api(request.end);
-    let is_wanted = |at| range.contains(&at) && filter::is_in_share(&wanted, at);
-    let (mut shown, mut places, mut end) = (Vec::new(), Vec::new(), start);
-    'blocks: for block in blocks {
-        let run = decompress(&block.data)?;
-        for (at, entry) in blocks::split(&run).filter(|it| is_wanted(it.0)) {
-            let (ran, offset) = (view::Transaction::of(entry), shown.len());
-            if !ran.is_some_and(|ran| filter::show(&wanted, at, &ran, &mut shown)) {
-                continue;
-            }
-            if shown.len() > max_bytes && !(request.may_exceed && at == start) {
-                end = at;
-                break 'blocks;
-            }
-            places.push((at, offset..shown.len()));
+fn select(found: &Found, request: PartitionFeedRequest, max_bytes: usize) -> (Vec<Item>, Position) {
+    let (wanted, Range { start, mut end }) =
+        (request.filter.unwrap_or_default(), found.range.clone());
+    let mut shown = Vec::with_capacity(found.runs.iter().map(Bytes::len).sum());
+    let mut places = Vec::new();
+    for (at, entry) in found.entries().into_iter().filter(|it| filter::is_in_share(&wanted, it.0)) {
+        let (ran, offset) = (view::Transaction::of(entry), shown.len());
+        if !ran.is_some_and(|ran| filter::show(&wanted, at, &ran, &mut shown)) {
+            continue;
         }
-        end = block.to.min(range.end);
+        if shown.len() > max_bytes && !(request.may_exceed && at == start) {
+            end = at;
+            break;
+        }
+        places.push((at, offset..shown.len()));
     }
     let shown = Bytes::from(shown);
     let item = |(at, place)| Item { position: to_api(at), transaction: shown.slice(place) };
-    let items = places.into_iter().map(item).collect();
-    Ok(PartitionFeedPage { items, end: to_api(end), ..Default::default() })
+    (places.into_iter().map(item).collect(), end)
 }
 
 pub async fn record(call: Call<'_>, at: api::Position) -> Result<api::TransactionRecord, Status> {
     let start = from_api(Some(at));
-    let end = Position { index: start.index.saturating_add(1), ..start };
-    let found = with_blocks(&call, start..end, 0, |blocks| {
-        let Some(block) = blocks.first() else { return Ok(None) };
-        let run = decompress(&block.data)?;
-        let entry = blocks::split(&run).find(|it| it.0 == start).map(|it| run.slice_ref(it.1));
-        blocks::transaction(entry.unwrap_or_default()).map(Some)
-    });
-    let behind = || Status::unavailable("its change log has not reached that position");
-    let Some(ran) = found.await?.ok_or_else(behind)? else { return Ok(Default::default()) };
+    let found =
+        find(&call, start..Position { index: start.index.saturating_add(1), ..start }, 0).await?;
+    if found.range.is_empty() {
+        return Err(Status::unavailable("its change log has not reached that position"));
+    }
+    let entry = found.entries().first().map(|it| Bytes::copy_from_slice(it.1));
+    let Some(ran) = blocks::transaction(entry.unwrap_or_default()).map_err(damaged)? else {
+        return Ok(Default::default());
+    };
     let code = match &ran.operation {
         Some(Operation::Call(called)) => match called.digest[..].try_into() {
             Ok(digest) => code(&call, Digest(digest)).await?,
@@ -127,22 +103,70 @@ async fn code(call: &Call<'_>, digest: Digest) -> Result<Bytes, Status> {
     }
 }
 
-/// Reads the first blocks of a range, and opens them. `open` makes about `made_bytes`.
+/// All that the replica has to say of the first part of a range.
+struct Found {
+    range: Range<Position>,
+    /// Opened blocks, which may pass both of its ends.
+    runs: Vec<Bytes>,
+    /// Whether there are none because the partition's log begins only at its end.
+    begins_later: bool,
+    standing: Standing,
+    _held: Reservation,
+}
+
+impl Found {
+    fn entries(&self) -> Vec<(Position, &[u8])> {
+        let all = self.runs.iter().flat_map(|run| blocks::split(run));
+        let mut entries = Vec::from_iter(all.filter(|it| self.range.contains(&it.0)));
+        entries.sort_by_key(|it| it.0);
+        entries
+    }
+}
+
+/// Reads and opens blocks, for a page of `max_bytes`.
 ///
 /// That takes the token's own thread for some milliseconds. No transaction passes through a replica's API, and the
 /// helper's low priority would leave the feed seconds behind on a busy machine.
-async fn with_blocks<T>(
+async fn find(
     call: &Call<'_>,
-    range: Range<Position>,
-    made_bytes: usize,
-    open: impl FnOnce(&[Block]) -> Result<T, Malformed>,
-) -> Result<T, Status> {
-    let Reply::Changes(page) = call.ask(Query::UncutChanges(range)).await? else {
-        unreachable!("the core answers in kind")
-    };
-    let bytes = page.blocks.iter().map(|it| it.data.len()).sum::<usize>() + made_bytes;
+    mut range: Range<Position>,
+    max_bytes: usize,
+) -> Result<Found, Status> {
+    let own = call.ask(Query::UncutChanges(range.clone())).await;
+    // Asked second, so that it covers the page.
+    let standing = call.standing().await?;
+    let is_first = call.partition.0 == 0;
+    let begins_later = !is_first
+        && range.start < standing.recorded_since
+        && own.as_ref().is_err_and(|status| status.code() == Code::FailedPrecondition);
+    let mut logs = Vec::new();
+    if begins_later {
+        range.end = standing.recorded_since;
+    } else {
+        let Reply::Changes(page) = own? else { unreachable!("the core answers in kind") };
+        logs.push(page.blocks);
+    }
+    if is_first {
+        let removed = range.start..standing.hosts.complete_from;
+        logs.extend(retired::read(call.frontend, removed, max_bytes / 4)?);
+    }
+
+    let bytes = logs.iter().flatten().map(|it| it.data.len()).sum::<usize>() + 2 * max_bytes;
     let _held = call.client.account.reserve(Purpose::Large, bytes).ok_or_else(Denial::no_room)?;
-    open(&page.blocks).map_err(damaged)
+    let mut runs = Vec::new();
+    for blocks in &logs {
+        let (mut end, mut opened_bytes) = (range.start, 0);
+        for block in blocks {
+            if end >= range.end || opened_bytes > 2 * max_bytes / logs.len() {
+                break;
+            }
+            let run = decompress(&block.data).map_err(damaged)?;
+            (end, opened_bytes) = (block.to, opened_bytes + run.len());
+            runs.push(run);
+        }
+        range.end = range.end.min(end);
+    }
+    Ok(Found { range, runs, begins_later, standing, _held })
 }
 
 fn damaged(error: Malformed) -> Status {

@@ -6,15 +6,16 @@ use std::{
     time::{Duration, Instant},
 };
 
+use axum::http::{HeaderMap, header::AUTHORIZATION};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lockstep_api::{self as api, PartitionFeedPage, PartitionFeedRequest, feed_client::FeedClient};
 use lockstep_client::Credentials;
 use lockstep_model::{NodeId, PartitionId, Tenant, Zone, history::Verdict};
 use tokio::time::timeout;
-use tonic::{Code, Request, Status, metadata::AsciiMetadataValue, transport::Channel};
+use tonic::{Code, Request, Response, Status, metadata::AsciiMetadataValue, transport::Channel};
 
 use super::cursor::from_api;
-use crate::Frontend;
+use crate::{Client, Frontend};
 
 /// A log grows even while the cluster is idle. So after this silence, a sibling is asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
@@ -32,36 +33,28 @@ pub struct Routes {
 /// Asks for one caller.
 pub struct Replicas {
     pub frontend: Arc<Frontend>,
-    pub tenant: Tenant,
-    pub authorization: Option<AsciiMetadataValue>,
+    tenant: Tenant,
+    authorization: Option<AsciiMetadataValue>,
 }
 
 impl Replicas {
+    pub fn new(frontend: &Arc<Frontend>, client: &Client, headers: &HeaderMap) -> Replicas {
+        let authorization = headers.get(AUTHORIZATION).filter(|_| frontend.keyring.is_some());
+        let authorization = authorization.and_then(|it| it.as_bytes().try_into().ok());
+        Replicas { frontend: frontend.clone(), tenant: client.grant.tenant, authorization }
+    }
+
     /// It fails with `OUT_OF_RANGE` if no replica will ever give the page, and otherwise with `UNAVAILABLE`.
     pub async fn read(
         &self,
         partition: PartitionId,
         request: PartitionFeedRequest,
     ) -> Result<PartitionFeedPage, Status> {
-        let zones = &self.frontend.merger.routes.zones;
-        let first = *zones.lock().unwrap().entry(partition).or_insert(self.frontend.me.zone());
-        let mut unasked = (0..3).map(|steps| NodeId::Replica(partition, first.plus(steps)));
-        let (mut asked, mut failures) = (FuturesUnordered::new(), Vec::new());
-        loop {
-            if let Some(replica) = unasked.next() {
-                let request = request.clone();
-                asked.push(async move { (replica, self.ask(replica, request).await) });
-            }
-            match timeout(HEDGE_AFTER, asked.next()).await {
-                Ok(Some((replica, Ok(page)))) => {
-                    zones.lock().unwrap().insert(partition, replica.zone());
-                    return Ok(page);
-                }
-                Ok(Some((replica, Err(status)))) => failures.push((replica, status)),
-                Ok(None) => break,
-                Err(_) => {}
-            }
-        }
+        let failures =
+            match self.ask_any(partition, |replica| self.ask(replica, request.clone())).await {
+                Ok(page) => return Ok(page),
+                Err(failures) => failures,
+            };
         // Replicas agree on what was recorded, so one's word is enough. Each trims by itself.
         let unrecorded = failures.iter().find(|it| it.1.code() == Code::FailedPrecondition);
         let is_lost =
@@ -77,23 +70,63 @@ impl Replicas {
         })
     }
 
+    /// Gives the first success, or else all three failures.
+    pub async fn ask_any<Page, Asking: Future<Output = Result<Page, Status>>>(
+        &self,
+        partition: PartitionId,
+        ask: impl Fn(NodeId) -> Asking,
+    ) -> Result<Page, Vec<(NodeId, Status)>> {
+        let zones = &self.frontend.merger.routes.zones;
+        let first = *zones.lock().unwrap().entry(partition).or_insert(self.frontend.me.zone());
+        let mut unasked = (0..3).map(|steps| NodeId::Replica(partition, first.plus(steps)));
+        let (mut asked, mut failures) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            if let Some(replica) = unasked.next() {
+                let asking = ask(replica);
+                asked.push(async move { (replica, asking.await) });
+            }
+            match timeout(HEDGE_AFTER, asked.next()).await {
+                Ok(Some((replica, Ok(page)))) => {
+                    zones.lock().unwrap().insert(partition, replica.zone());
+                    return Ok(page);
+                }
+                Ok(Some((replica, Err(status)))) => failures.push((replica, status)),
+                Ok(None) => return Err(failures),
+                Err(_) => {}
+            }
+        }
+    }
+
     async fn ask(
         &self,
         replica: NodeId,
         request: PartitionFeedRequest,
     ) -> Result<PartitionFeedPage, Status> {
-        let channel = self.channel(replica).map_err(|it| Status::unavailable(it.to_string()))?;
-        let mut stub = FeedClient::new(channel).max_decoding_message_size(api::MAX_MESSAGE_BYTES);
-        let mut request = Request::new(request);
-        if let Some(header) = &self.authorization {
-            request.metadata_mut().insert("authorization", header.clone());
-        }
-        let page = timeout(REPLICA_TIMEOUT, stub.read_partition(request)).await;
-        let page = page.map_err(|_| Status::unavailable("it does not answer"))??.into_inner();
+        let page = self.call(replica, request, |channel, request| async {
+            let stub = FeedClient::new(channel);
+            stub.max_decoding_message_size(api::MAX_MESSAGE_BYTES).read_partition(request).await
+        });
+        let page = page.await?;
         match page.history.parse().map(|mark| self.frontend.history.judge(mark)) {
             Ok(Verdict::Fits) => Ok(page),
             _ => Err(Status::unavailable("it is not on this sequencer's history")),
         }
+    }
+
+    /// Makes one call with the caller's token.
+    pub async fn call<Message, Reply, Sending: Future<Output = tonic::Result<Response<Reply>>>>(
+        &self,
+        replica: NodeId,
+        message: Message,
+        send: impl FnOnce(Channel, Request<Message>) -> Sending,
+    ) -> Result<Reply, Status> {
+        let channel = self.channel(replica).map_err(|it| Status::unavailable(it.to_string()))?;
+        let mut request = Request::new(message);
+        if let Some(header) = &self.authorization {
+            request.metadata_mut().insert("authorization", header.clone());
+        }
+        let reply = timeout(REPLICA_TIMEOUT, send(channel, request)).await;
+        Ok(reply.map_err(|_| Status::unavailable("it does not answer"))??.into_inner())
     }
 
     fn channel(&self, replica: NodeId) -> Result<Channel, lockstep_client::Error> {

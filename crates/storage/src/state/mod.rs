@@ -100,7 +100,7 @@ impl TableStore {
             tree: Arc::new(Tree::open(directory, policy)?),
             compaction: Mutex::default(),
             read_limit: ReadLimit::new(),
-            change_log: ChangeFiles::open(&dir.join("changes"))?,
+            change_log: ChangeFiles::open(&dir.join(ChangeFiles::FOLDER))?,
         };
         store.fit_to(&store.space()?);
         Ok(store)
