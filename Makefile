@@ -24,9 +24,11 @@ quick:
 	@tools/setup.sh
 	@tools/quick
 
+CHECK := bin/checker run --clocks bin/clock_shift.so
 checker:
 	@tools/setup.sh go
 	cd tests/checker && CGO_ENABLED=0 go build -o ../../bin/checker .
+	cc -shared -fPIC -o bin/clock_shift.so tests/promises/clock/shift.c
 
 # Everything is installed and compiled first. The parts then run side by side, or in turn on a small machine.
 # The bugs' scripts come after them: with all those clusters starting at once, a slow disk stalls them all.
@@ -75,7 +77,7 @@ test-bugs: all-targets
 
 test-checker: all-targets checker
 	cd tests/checker && go test ./...
-	bin/checker run --seed 1 --lanes 1 --partitions 2
+	$(CHECK) --seed 1 --lanes 1 --partitions 2
 
 test-console: all-targets
 	@tools/setup.sh chromium node
@@ -108,14 +110,14 @@ promises: build
 	PATH="$(CURDIR)/target/python/bin:$(CURDIR)/target/go1.24/bin:$$PATH" PYTHONPATH=clients/python/src CONFORM="$(CONFORM)" tests/promises/run.sh target/release/lockstep examples/marketplace/marketplace.wasm $(FLAGS)
 
 chaos: build checker model-check
-	bin/checker run --seed 2 --lanes 2 --partitions 3 --rounds 2
-	bin/checker run --seed 3 --lanes 3 --partitions 4 --rounds 2
-	bin/checker run --seed 4 --lanes 1 --partitions 4 --rounds 2
-	bin/checker run --seed 5 --lanes 2 --partitions 2 --rounds 2
-	bin/checker run --seed 6 --lanes 1 --partitions 1
-	bin/checker run --seed 7 --lanes 3 --partitions 2
-	bin/checker run --seed 9 --lanes 2 --partitions 3 --rounds 2 --move-slots
-	bin/checker run --seed 8 --lanes 2 --partitions 3 --delay-ms 3 --require-contention --rounds 4 --faults stale-hints,stop-cadence-leader,lose-zone,storm
+	$(CHECK) --seed 2 --lanes 2 --partitions 3 --rounds 2
+	$(CHECK) --seed 3 --lanes 3 --partitions 4 --rounds 2
+	$(CHECK) --seed 4 --lanes 1 --partitions 4 --rounds 2
+	$(CHECK) --seed 5 --lanes 2 --partitions 2 --rounds 2
+	$(CHECK) --seed 6 --lanes 1 --partitions 1
+	$(CHECK) --seed 7 --lanes 3 --partitions 2
+	$(CHECK) --seed 9 --lanes 2 --partitions 3 --rounds 2 --move-slots
+	$(CHECK) --seed 8 --lanes 2 --partitions 3 --delay-ms 3 --require-contention --rounds 4 --faults stale-hints,stop-cadence-leader,lose-zone,storm
 	@$(MAKE) --no-print-directory mixes
 	@$(MAKE) --no-print-directory hostile SECONDS=180
 	@$(MAKE) --no-print-directory hostile-wide

@@ -58,6 +58,7 @@ func runCommand(args []string) error {
 	delayMs := flags.Float64("delay-ms", 0, "a one-way delay on every peer link, as in lockstep up")
 	requiresContention := flags.Bool("require-contention", false, "fail a hand that does not reach hints, the early round, cadences, renewals past readers and deposits; needs --delay-ms")
 	movesSlots := flags.Bool("move-slots", false, "move slots between the partitions all the time")
+	clocks := flags.String("clocks", "", "tests/promises/clock/shift.c as a library, with which wall clocks are skewed and jump")
 	keep := flags.Bool("keep", false, "keep the history, logs and data of a run that passes")
 	_ = flags.Parse(args) // It exits on an error.
 
@@ -69,6 +70,9 @@ func runCommand(args []string) error {
 	}
 	if !(*delayMs >= 0 && *delayMs <= 1000) {
 		return errors.New("give --delay-ms from 0 to 1000")
+	}
+	if _, err := os.Stat(*clocks); *clocks != "" && err != nil {
+		return fmt.Errorf("--clocks: %w", err)
 	}
 	linkDelay := time.Duration(*delayMs * float64(time.Millisecond))
 	names := strings.Split(*deck, ",")
@@ -95,7 +99,7 @@ func runCommand(args []string) error {
 		path := filepath.Join(dir, "history.jsonl")
 		fmt.Printf("seed %d, %d lanes, %d partitions, hand %d of %d, in %s\n", *seed, *lanes, *partitions, i+1, len(hands), dir)
 		err = record(path, func(recorder *history.Recorder) error {
-			nodes, err := cluster.Start(recorder, *program, dir, *lanes, *partitions, linkDelay)
+			nodes, err := cluster.Start(recorder, *program, *clocks, dir, *lanes, *partitions, linkDelay)
 			if err != nil {
 				return err
 			}
@@ -104,6 +108,9 @@ func runCommand(args []string) error {
 			clients, err := load.Start(recorder, []string{nodes.Nodes[0].Address()}, module, *seed)
 			if err != nil {
 				return err
+			}
+			if *clocks != "" {
+				defer nodes.DisturbClocks(*seed + int64(i))()
 			}
 			finishMoving := func() {}
 			if *movesSlots {

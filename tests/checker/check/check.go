@@ -32,6 +32,7 @@ var checks = []struct {
 	{"positions", positions},
 	{"replay", replay},
 	{"feed", feed},
+	{"time", timeCheck},
 	{"saved", saved},
 	{"refused", refused},
 	{"ids", ids},

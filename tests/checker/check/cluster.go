@@ -166,7 +166,7 @@ func incidents(r *record, v *Verdict) {
 const minCommits = 1000
 
 // Each of these must have happened, or some check had nothing to look at.
-var expected = strings.Fields(`read update deploy roll_back disable enable list_modules look_up stamp
+var expected = strings.Fields(`read update deploy roll_back disable enable list_modules look_up stamp open withdraw
 	trade transfer claim list cancel buy swap view inventory saved aborted id_reused version_ahead grpc http`)
 
 func enough(r *record, v *Verdict) {

@@ -4,13 +4,14 @@ package check
 
 import (
 	"sort"
+	"strings"
 
 	. "lockstep/checker/history"
 	"lockstep/checker/model"
 )
 
 // feed replays each world from the requests, and demands exactly those transactions and rows of the
-// feed. Only for a write that was never answered does the feed say whether and where it ran.
+// feed. Only for a timer, and a write that was never answered, does the feed say whether and where it ran.
 func feed(r *record, v *Verdict) {
 	fed := feedInOrder(r, v)
 	told := map[Position]*transaction{}
@@ -19,7 +20,7 @@ func feed(r *record, v *Verdict) {
 			told[t.position()] = t
 		}
 	}
-	open, order, unanswered := openWrites(r), []Position{}, 0
+	open, order, unanswered, timers := openWrites(r), []Position{}, 0, 0
 	for position := range told {
 		order = append(order, position)
 	}
@@ -34,7 +35,9 @@ func feed(r *record, v *Verdict) {
 	states := map[string]model.State{}
 	for _, position := range order {
 		t, given := told[position], fed[position]
-		if t == nil {
+		if t == nil && given.Timer && len(given.Args) == 1 {
+			t, timers = timerRun(given.Args[0]), timers+1
+		} else if t == nil {
 			if t = open.take(given); t == nil {
 				v.fail("nobody sent, or the feed repeats, %s", brief(given))
 				continue
@@ -44,18 +47,64 @@ func feed(r *record, v *Verdict) {
 		if states[t.World] == nil {
 			states[t.World] = model.State{}
 		}
-		state := states[t.World]
-		effect := model.Run(state, t.Request)
-		if wanted := effect.InFeed(state, t.Request, position); JSON(wanted) != JSON(given) {
+		state, request := states[t.World], t.Request
+		if given != nil {
+			request.NowMs, request.Roll = given.TimeMs, roll(given)
+		}
+		effect := model.Run(state, request)
+		if wanted := effect.InFeed(state, request, position); JSON(wanted) != JSON(given) {
 			v.fail("at %v the feed has %s, but a serial run of %v gives %s", position, brief(given), t, brief(wanted))
 		}
-		// A tally's audit shows which unanswered writes ran.
+		// Reads show which timers and unanswered writes ran.
 		if t.outcome != nil && !effect.Explains(t.Request, *t.outcome) {
 			v.fail("%v, but the feed's transactions give %s", t, brief(effect))
 		}
 		effect.Apply(state)
 	}
-	v.cover("%d transactions with their rows, of which %d were never answered", len(fed), unanswered)
+	v.cover("%d transactions with their rows, of which %d were never answered and %d were timers", len(fed), unanswered, timers)
+}
+
+// timerRun is what the timer of a lot, whose key begins with {WORLD., must call.
+func timerRun(lot string) *transaction {
+	world, _, _ := strings.Cut(strings.TrimPrefix(lot, "{"), ".")
+	request := Request{Kind: Call, Body: Body{Procedure: model.Auctions + ".close", Args: []string{lot}}}
+	return &transaction{Attempt: &Attempt{World: world, Request: request}}
+}
+
+// roll is how long the auction that a transaction has opened is to last.
+func roll(t *FeedTransaction) int64 { return model.Amount(t.Result) - t.TimeMs }
+
+// maxClockErrorMs is far above the skew of the good clocks, and far below the long jumps of a wrong one.
+const maxClockErrorMs = 30_000
+
+func timeCheck(r *record, v *Verdict) {
+	sentNs := map[Position]int64{}
+	for _, t := range withOutcome(r.transactions) {
+		sentNs[t.position()] = t.startNs
+	}
+	last, rolls, rolled := FeedTransaction{}, 0, map[int64]bool{}
+	for _, event := range r.events {
+		page := event.FeedPage
+		if page == nil {
+			continue
+		}
+		for _, t := range page.Transactions {
+			if t.TimeMs < last.TimeMs || t.Position.Epoch == last.Position.Epoch && t.TimeMs != last.TimeMs {
+				v.fail("the time is %d at %v, and %d at %v", last.TimeMs, last.Position, t.TimeMs, t.Position)
+			}
+			ms := t.TimeMs - page.StartedAtMs
+			if ms < sentNs[t.Position]/1e6-maxClockErrorMs || ms > page.ReadNs/1e6+maxClockErrorMs {
+				v.fail("%v was sent at %s and read at %s, but saw the time %s", t.Position, Seconds(sentNs[t.Position]), Seconds(page.ReadNs), Seconds(ms*1e6))
+			}
+			if last = t; t.Procedure == model.Auctions+".open" {
+				rolls, rolled[roll(&last)] = rolls+1, true
+			}
+		}
+	}
+	if len(rolled) < rolls/4 && len(rolled) < model.MaxAuctionMs/4 {
+		v.fail("%d rolls have only %d values", rolls, len(rolled))
+	}
+	v.cover("the feed's times, and %d rolls with %d values", rolls, len(rolled))
 }
 
 // feedInOrder holds each page to the range between its cursor and the one before.

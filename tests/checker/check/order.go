@@ -84,7 +84,7 @@ func positions(r *record, v *Verdict) {
 func replay(r *record, v *Verdict) {
 	replayed := 0
 	for _, w := range r.worlds {
-		if w.Style == Tally {
+		if w.Style == Tally || w.Style == Timed {
 			continue
 		}
 		state := model.State{}

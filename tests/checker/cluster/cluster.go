@@ -32,17 +32,18 @@ type Cluster struct {
 	Nodes             []*Node
 	Network           *Network
 	program, dir, id  string
+	clockShifter      string
 	recorder          *history.Recorder
 }
 
 // Start runs every node, and founds the cluster. Each node delays what it sends to its peers by linkDelay.
-func Start(recorder *history.Recorder, program, dir string, lanes, partitions int, linkDelay time.Duration) (*Cluster, error) {
+func Start(recorder *history.Recorder, program, clockShifter, dir string, lanes, partitions int, linkDelay time.Duration) (*Cluster, error) {
 	var id [8]byte
 	if _, err := rand.Read(id[:]); err != nil {
 		return nil, err
 	}
 	subnet := fmt.Sprintf("127.%d.%d", 1+id[0]%250, id[1])
-	c := &Cluster{Network: newNetwork(), program: program, dir: dir, id: fmt.Sprintf("%x", id), recorder: recorder}
+	c := &Cluster{Network: newNetwork(), program: program, clockShifter: clockShifter, dir: dir, id: fmt.Sprintf("%x", id), recorder: recorder}
 	c.Lanes = c.addGroups("seq", lanes, subnet)
 	c.Partitions = c.addGroups("rep", partitions, subnet)
 	header := fmt.Sprintf("id = \"%x\"\npartitions = %d\nlanes = %d\n\n%s", id, partitions, lanes, settings)
@@ -90,6 +91,9 @@ func (c *Cluster) configure(node *Node, text string) error {
 				return err
 			}
 		}
+	}
+	if err := node.shiftClock(0); err != nil {
+		return err
 	}
 	return os.WriteFile(node.path(".toml"), []byte(text), 0o644)
 }

@@ -107,6 +107,9 @@ func (n *Node) launch(args []string, mayRefuse bool) error {
 	command := exec.Command(n.cluster.program, append(args, "--dir", n.cluster.dir, "--cluster", n.path(".toml"))...)
 	command.Stdout, command.Stderr = log, log
 	command.Env = append(os.Environ(), "RUST_BACKTRACE=0") // The log's last lines then say why it died.
+	if library := n.cluster.clockShifter; library != "" {
+		command.Env = append(command.Env, "LD_PRELOAD="+library, "CLOCK_SHIFT="+n.path(".clock"))
+	}
 	// No node outlives the checker, however that ends.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {

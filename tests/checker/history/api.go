@@ -38,6 +38,9 @@ type Request struct {
 	Version int64  `json:"version,omitempty"`
 	Stamp   int64  `json:"stamp,omitempty"`
 	To      int64  `json:"to,omitempty"`
+	// The time that a call saw, and what it rolled. No client knows these: the check `feed` fills them in.
+	NowMs int64 `json:"-"`
+	Roll  int64 `json:"-"`
 }
 
 // Body is what a POST carries.
@@ -48,6 +51,7 @@ type Body struct {
 	TimeoutMs    int        `json:"timeout_ms,omitempty"`
 	Keys         []string   `json:"keys,omitempty"`
 	Prefixes     []string   `json:"prefixes,omitempty"`
+	Ranges       []Range    `json:"ranges,omitempty"`
 	Checks       []Check    `json:"checks,omitempty"`
 	Mutations    []Mutation `json:"mutations,omitempty"`
 	Procedure    string     `json:"procedure,omitempty"`
@@ -64,6 +68,13 @@ func (r Request) Discovers() bool {
 	return r.Kind == Call && (r.Discover || len(r.Reads)+len(r.Writes)+len(r.ReadPrefixes)+len(r.Deposits) == 0)
 }
 
+type Range struct {
+	Prefix  string `json:"prefix"`
+	Limit   int    `json:"limit"`
+	After   string `json:"after,omitempty"`
+	Reverse bool   `json:"reverse,omitempty"`
+}
+
 type Check struct {
 	Key     string  `json:"key"`
 	Exists  *bool   `json:"exists,omitempty"`
@@ -78,6 +89,8 @@ type Mutation struct {
 	Delete  bool    `json:"delete,omitempty"`
 	Add     *int64  `json:"add,omitempty"`
 	Deposit *int64  `json:"deposit,omitempty"`
+	// With this, the key is a prefix.
+	DeleteFirst int `json:"delete_first,omitempty"`
 }
 
 type Status string
@@ -165,11 +178,13 @@ type Module struct {
 // A FeedTransaction is as in docs/feed.md.
 type FeedTransaction struct {
 	Position  Position    `json:"position"`
+	TimeMs    int64       `json:"time_ms"`
+	Timer     bool        `json:"timer,omitempty"`
 	ID        string      `json:"id,omitempty"`
 	Procedure string      `json:"procedure,omitempty"`
 	Args      []string    `json:"args,omitempty"`
 	Result    string      `json:"result,omitempty"`
-	Writes    []FeedWrite `json:"writes"`
+	Writes    []FeedWrite `json:"writes,omitempty"`
 }
 
 type FeedWrite struct {

@@ -28,6 +28,8 @@ const (
 	// Tally operations each add 1 to keys of their own, so the final state shows how often each
 	// ran, even if it had no id and no answer.
 	Tally Style = "tally"
+	// Timed worlds are also changed by timers, whose runs only the feed shows. So only `feed` replays them.
+	Timed Style = "timed"
 )
 
 // A World is a set of keys, spread over partitions, that no other world touches.
@@ -79,6 +81,9 @@ type FeedPage struct {
 	Cursor       string            `json:"cursor"`
 	Next         Position          `json:"next"`
 	Transactions []FeedTransaction `json:"transactions,omitempty"`
+	ReadNs       int64             `json:"read_ns"`
+	// By the checker's wall clock, when the history began.
+	StartedAtMs int64 `json:"started_at_ms"`
 }
 
 // A Fault tells the reader what was done. If it destroyed data, Destroyed names the node, which

@@ -43,7 +43,8 @@ func (f *feedReader) readPage() error {
 	if err != nil {
 		return err
 	}
-	page := FeedPage{Node: node.Name}
+	page := FeedPage{Node: node.Name, ReadNs: l.recorder.NowNs()}
+	page.StartedAtMs = time.Now().Add(-time.Duration(page.ReadNs)).UnixMilli()
 	if status == http.StatusOK && json.Unmarshal(text, &page) == nil {
 		if _, err := fmt.Sscanf(page.Cursor, "%d.%d@", &page.Next.Epoch, &page.Next.Index); err == nil {
 			f.cursor, f.next, page.Transactions = page.Cursor, page.Next, l.own(page.Transactions)
@@ -59,7 +60,7 @@ func (f *feedReader) readPage() error {
 // own leaves out the transactions of other loads, and the filler of large values.
 func (l *Load) own(transactions []FeedTransaction) (kept []FeedTransaction) {
 	for _, t := range transactions {
-		isOwn := len(t.Writes) == 0
+		isOwn := strings.Contains(t.ID, l.name) || t.ID == "" && len(t.Writes) == 0
 		for _, write := range t.Writes {
 			isOwn = isOwn || strings.Contains(write.Key, l.name)
 			unpadValue(write.Before)

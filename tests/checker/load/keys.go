@@ -105,6 +105,33 @@ func feesStep(c *client, w *world, _ int) {
 	}
 }
 
+// pagesStep reads ranges while their rows come and go.
+func pagesStep(c *client, w *world, _ int) {
+	key := c.key(w, 8)
+	switch roll := c.Intn(100); {
+	case roll < 45:
+		c.read(w, "", c.pageRead(w))
+	case roll < 60:
+		first := Mutation{Key: prefix(w.Name, c.Intn(tags)), DeleteFirst: 1 + c.Intn(3)}
+		c.write(w, key, update(first))
+	default:
+		value := Ptr(fmt.Sprint(c.load.unique()))
+		c.write(w, key, update(Mutation{Key: key, Put: value}, Mutation{Key: c.key(w, 8), Put: value}))
+	}
+}
+
+func (c *client) pageRead(w *world) Request {
+	request := Request{Kind: Read}
+	for n := 1 + c.Intn(2); n > 0; n-- {
+		page := Range{Prefix: prefix(w.Name, c.Intn(tags)), Limit: 1 + c.Intn(4), Reverse: c.chance(50)}
+		if c.chance(50) {
+			page.After = fmt.Sprint(page.Prefix, c.Intn(8))
+		}
+		request.Ranges = append(request.Ranges, page)
+	}
+	return request
+}
+
 // bulkStep writes about a megabyte a second, so that logs are trimmed and caches evict.
 func bulkStep(c *client, w *world, _ int) {
 	keys := []string{c.key(w, 12), c.key(w, 12)}

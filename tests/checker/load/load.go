@@ -14,6 +14,7 @@ import (
 	"time"
 
 	. "lockstep/checker/history"
+	"lockstep/checker/model"
 )
 
 // Longest keeps a run and its closing look-ups within the 10 minutes of a dated id's window.
@@ -52,8 +53,10 @@ func Start(recorder *Recorder, endpoints []string, marketplace []byte, seed int6
 	if err := Await(func() error { return l.describe(endpoints) }); err != nil {
 		return nil, fmt.Errorf("no endpoint describes the cluster: %w", err)
 	}
-	if err := Await(func() error { return l.deploy(marketplace) }); err != nil {
-		return nil, fmt.Errorf("cannot deploy the marketplace: %w", err)
+	for name, code := range map[string][]byte{"marketplace": marketplace, model.Auctions: auctionsModule()} {
+		if err := Await(func() error { return l.deploy(name, code) }); err != nil {
+			return nil, fmt.Errorf("cannot deploy %s: %w", name, err)
+		}
 	}
 	l.feed = &feedReader{client: &client{Rand: rand.New(rand.NewSource(seed)), load: l}}
 	if err := Await(l.feed.readPage); err != nil {
@@ -101,9 +104,9 @@ func (l *Load) describe(endpoints []string) (err error) {
 	return err
 }
 
-func (l *Load) deploy(marketplace []byte) error {
+func (l *Load) deploy(name string, code []byte) error {
 	node := l.sequencers[int(l.unique())%len(l.sequencers)]
-	status, text, err := exchange(http.MethodPut, node.Address, "/v1/modules/marketplace", marketplace, 12*time.Second, l.hearLogTime)
+	status, text, err := exchange(http.MethodPut, node.Address, "/v1/modules/"+name, code, 12*time.Second, l.hearLogTime)
 	if err == nil && status != http.StatusOK {
 		return errors.New(string(text))
 	}
@@ -179,6 +182,9 @@ func (l *Load) Finish() {
 	timer := time.AfterFunc(Deadline, func() { l.gaveUp.Store(true) })
 	defer timer.Stop()
 	l.running.Wait()
+	if err := l.awaitTimers(); err != nil {
+		l.recorder.Incident("timers did not run in %v: %v", Deadline, err)
+	}
 
 	var audits, lookUps []operation
 	for _, w := range l.worlds {

@@ -77,16 +77,21 @@ func revise(c *client, w *world) {
 //	  (import "lockstep" "print_number" (func (param i64) (result i32)))
 //	  (func (export "stamp") (param i32) (result i32) (call 0 (i64.const STAMP))))
 func stampModule(stamp int64) []byte {
-	sized := func(content string) string { return string([]byte{byte(len(content))}) + content }
-	var number []byte
-	for ; stamp >= 0x40; stamp >>= 7 {
-		number = append(number, byte(stamp)|0x80)
-	}
-	number = append(number, byte(stamp))
 	return []byte("\x00asm\x01\x00\x00\x00" +
 		"\x01" + sized("\x02\x60\x01\x7e\x01\x7f\x60\x01\x7f\x01\x7f") +
 		"\x02" + sized("\x01"+sized("lockstep")+sized("print_number")+"\x00\x00") +
 		"\x03" + sized("\x01\x01") +
 		"\x07" + sized("\x01"+sized("stamp")+"\x00\x01") +
-		"\x0a" + sized("\x01"+sized("\x00\x42"+string(number)+"\x10\x00\x0b")))
+		"\x0a" + sized("\x01"+sized("\x00\x42"+number(stamp)+"\x10\x00\x0b")))
 }
+
+// number encodes one that is not negative, in a way that is valid both as signed and as unsigned.
+func number(value int64) string {
+	var encoded []byte
+	for ; value >= 0x40; value >>= 7 {
+		encoded = append(encoded, byte(value)|0x80)
+	}
+	return string(append(encoded, byte(value)))
+}
+
+func sized(content string) string { return number(int64(len(content))) + content }

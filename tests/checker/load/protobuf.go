@@ -37,7 +37,11 @@ func encodeRequest(sequence uint64, r Request) message {
 	m := message{}.number(1, sequence).text(2, r.ID).flag(3, r.SavedOnly).number(4, uint64(r.TimeoutMs)).flag(14, r.IDIsRandom)
 	switch r.Kind {
 	case Read:
-		return m.nested(5, message{}.text(1, r.Keys...).text(2, r.Prefixes...))
+		read := message{}.text(1, r.Keys...).text(2, r.Prefixes...)
+		for _, page := range r.Ranges {
+			read = read.nested(3, message{}.text(1, page.Prefix).number(2, uint64(page.Limit)).text(3, page.After).flag(4, page.Reverse))
+		}
+		return m.nested(5, read)
 	case Update:
 		return m.nested(6, encodeUpdate(padded(r.Body)))
 	case Call:
@@ -80,6 +84,8 @@ func encodeUpdate(body Body) (update message) {
 			m = m.text(2, *mutation.Put)
 		case mutation.Add != nil:
 			m = m.signed(4, *mutation.Add)
+		case mutation.DeleteFirst > 0:
+			m = m.number(6, uint64(mutation.DeleteFirst))
 		case mutation.Deposit != nil:
 			m = m.signed(5, *mutation.Deposit)
 		default:

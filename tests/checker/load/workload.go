@@ -44,6 +44,8 @@ func workloads(sequencers int) []workload {
 		{"tally", Tally, false, sequencers, 60 * ms, 1000, keysLayout, tallyStep},
 		{"market", Few, true, 6, 15 * ms, 1000, smallMarket.layout, smallMarket.step},
 		{"drop", Crowd, true, 40, 60 * ms, 3000, dropMarket.layout, dropMarket.step},
+		{"pages", Few, false, 3, 40 * ms, 1000, keysLayout, pagesStep},
+		{"auctions", Timed, false, 3, 40 * ms, 1000, keysLayout, auctionsStep},
 	}
 }
 

@@ -12,10 +12,14 @@ import (
 
 // InFeed is nil if the feed leaves the transaction out. The state is the one before it.
 func (e Effect) InFeed(state State, request Request, position Position) *FeedTransaction {
-	if len(e.writes) == 0 || request.Kind.ChangesModule() {
+	if len(e.Aborts) > 0 || len(e.writes) == 0 && request.Kind != Update || request.Kind.ChangesModule() {
 		return nil
 	}
-	shown := &FeedTransaction{Position: position, ID: request.ID, Procedure: request.Procedure, Args: request.Args, Result: e.Result}
+	shown := &FeedTransaction{Position: position, TimeMs: request.NowMs, Timer: request.Procedure == Auctions+".close",
+		ID: request.ID, Procedure: request.Procedure, Args: request.Args}
+	if request.Kind == Call {
+		shown.Result = e.Result
+	}
 	for key, after := range e.writes {
 		write := FeedWrite{Key: key, After: after}
 		if amount := e.blindDeposit(request, key); amount != nil {

@@ -34,7 +34,7 @@ func Run(state State, request Request) Effect {
 	t := &transaction{state: state, Effect: Effect{writes: map[string]*string{}}}
 	switch request.Kind {
 	case Read:
-		t.Rows = t.scan(request.Keys, request.Prefixes)
+		t.read(request)
 	case Update:
 		t.update(request)
 	case Call:
@@ -228,6 +228,36 @@ func (t *transaction) scan(keys, prefixes []string) []Row {
 	return rows
 }
 
+func descend(rows []Row) { sort.Slice(rows, func(i, j int) bool { return rows[i].Key > rows[j].Key }) }
+
+// page is only for transactions that have written nothing yet.
+func (t *transaction) page(wanted Range) (rows []Row) {
+	all := t.scan(nil, []string{wanted.Prefix})
+	if wanted.Reverse {
+		descend(all)
+	}
+	for _, row := range all {
+		isPast := wanted.After == "" || row.Key != wanted.After && (row.Key < wanted.After) == wanted.Reverse
+		if isPast && len(rows) < wanted.Limit {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+func (t *transaction) read(request Request) {
+	keys, descends := append([]string{}, request.Keys...), len(request.Ranges) > 0
+	for _, wanted := range request.Ranges {
+		descends = descends && wanted.Reverse
+		for _, row := range t.page(wanted) {
+			keys = append(keys, row.Key)
+		}
+	}
+	if t.Rows = t.scan(keys, request.Prefixes); descends {
+		descend(t.Rows)
+	}
+}
+
 func (t *transaction) holds(check Check) bool {
 	value, exists := t.get(check.Key)
 	switch {
@@ -256,6 +286,12 @@ func (t *transaction) update(request Request) {
 			t.put(mutation.Key, *mutation.Put)
 		case mutation.Add != nil:
 			t.add(mutation.Key, *mutation.Add)
+		case mutation.DeleteFirst > 0:
+			rows := t.page(Range{Prefix: mutation.Key, Limit: mutation.DeleteFirst})
+			for _, row := range rows {
+				t.remove(row.Key)
+			}
+			t.Result = fmt.Sprint(len(rows))
 		case mutation.Deposit != nil:
 			t.deposit(mutation.Key, *mutation.Deposit)
 		default:
@@ -268,6 +304,10 @@ func (t *transaction) call(request Request) {
 	module, procedure, _ := strings.Cut(request.Procedure, ".")
 	if module == "marketplace" {
 		t.marketplace(procedure, request.Args)
+		return
+	}
+	if module == Auctions {
+		t.auctions(procedure, request)
 		return
 	}
 	if t.require(t.number(module) > 0, "unknown_procedure") {
