@@ -102,13 +102,19 @@ impl<'a> DatedId<'a> {
     #[inline]
     pub fn text(&self) -> Blob {
         let mut id = Vec::with_capacity(self.prefix.len() + Self::SUFFIX_BYTES);
-        id.extend_from_slice(self.prefix);
-        id.extend_from_slice(MARKER);
-        write_hex(&mut id, self.date.millis.into(), DATE_DIGITS);
-        write_hex(&mut id, self.random, RANDOM_DIGITS);
-        let checksum = crc32fast::hash(&id);
-        write_hex(&mut id, checksum.into(), CHECKSUM_DIGITS);
+        self.append_text(&mut id);
         id.into()
+    }
+
+    #[inline]
+    pub fn append_text(&self, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend_from_slice(self.prefix);
+        out.extend_from_slice(MARKER);
+        write_hex::<DATE_DIGITS>(out, self.date.millis.into());
+        write_hex::<RANDOM_DIGITS>(out, self.random);
+        let checksum = crc32fast::hash(&out[start..]);
+        write_hex::<CHECKSUM_DIGITS>(out, checksum.into());
     }
 }
 
@@ -133,8 +139,12 @@ fn read_hex(digits: &[u8]) -> Option<u128> {
 }
 
 #[inline]
-fn write_hex(out: &mut Vec<u8>, number: u128, digits: usize) {
-    out.extend((0..digits).rev().map(|place| HEX[(number >> (4 * place)) as usize & 15]));
+fn write_hex<const DIGITS: usize>(out: &mut Vec<u8>, number: u128) {
+    let mut text = [0; DIGITS];
+    for (pair, byte) in text.as_chunks_mut().0.iter_mut().rev().zip(number.to_le_bytes()) {
+        *pair = [HEX[usize::from(byte >> 4)], HEX[usize::from(byte & 15)]];
+    }
+    out.extend_from_slice(&text);
 }
 
 #[cfg(test)]

@@ -3,13 +3,16 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use lockstep_model::{Epoch, LogTime, Position, change_log::Block};
+use lockstep_model::{Epoch, LogTime, Position, change_log::Block, prefetch::prefetch};
 use prost::{Message, encoding::decode_varint};
 
 use crate::{
     Entries, Entry, Malformed, Shape, Transaction, compress, decompress, entry::Kind, unpack,
     write::CONFIG_INDEX,
 };
+
+/// A few entries. Each length says where the next entry is, so the processor cannot fetch ahead by itself.
+const PREFETCH_DISTANCE: usize = 2048;
 
 /// What a backup notes of a block.
 #[derive(Default)]
@@ -69,6 +72,7 @@ pub fn split(mut run: &[u8]) -> impl Iterator<Item = (Position, &[u8])> {
         let mut rest = Some(run).filter(|it| !it.is_empty())?;
         let length = number(&mut rest) as usize;
         let entry = run.split_off(..run.len() - rest.len() + length)?;
+        prefetch(run.get(PREFETCH_DISTANCE..).unwrap_or_default());
         let (epoch, index) = (Epoch(number(&mut rest)), number(&mut rest) as u32);
         Some((Position { epoch, index }, entry))
     })

@@ -20,7 +20,10 @@ use std::cell::RefCell;
 use bytes::Bytes;
 pub use convert::{hash_bytes, hash_from};
 use prost::Message;
-use zstd::bulk::{Compressor, Decompressor};
+use zstd::{
+    bulk::{Compressor, Decompressor},
+    zstd_safe::CParameter,
+};
 
 #[allow(clippy::large_enum_variant, reason = "nearly every entry is a transaction")]
 mod generated {
@@ -28,8 +31,14 @@ mod generated {
 }
 pub use generated::*;
 
-/// Higher levels save only a few percent of a trade's entry: see `journal/change-log.md`.
-const COMPRESSION_LEVEL: i32 = 1;
+/// Higher levels save only a few percent of a trade's entry, and this table fits the processor's first cache. See
+/// `journal/change-log.md` and `journal/feed.md`.
+const COMPRESSION: [CParameter; 4] = [
+    CParameter::CompressionLevel(1),
+    CParameter::HashLog(12),
+    CParameter::MinMatch(7),
+    CParameter::ChecksumFlag(true),
+];
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the data is damaged, or was written by a later release: {0}")]
@@ -47,8 +56,8 @@ const MAX_PREALLOCATED_BYTES: u64 = 4 << 20;
 thread_local! {
     /// The page faults of a new context cost a third as much as compressing a block.
     static COMPRESSOR: RefCell<Compressor<'static>> = {
-        let mut compressor = Compressor::new(COMPRESSION_LEVEL).expect("the level is valid");
-        compressor.include_checksum(true).expect("no frame has begun");
+        let mut compressor = Compressor::default();
+        COMPRESSION.into_iter().for_each(|it| compressor.set_parameter(it).expect("it is valid"));
         compressor.into()
     };
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();

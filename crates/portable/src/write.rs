@@ -50,6 +50,7 @@ pub fn transaction(out: &mut Vec<u8>, ran: &Ran) {
                 out.number(1, record.slot.0.into());
                 out.bytes(2, &record.id.0);
             }),
+            Some(IdKind::Dated(_)) => out.message(3, |out| txn.append_id_text(out.0)),
             _ => out.optional(3, txn.id_text().as_deref()),
         }
         out.bytes(5, &record.fingerprint);
@@ -57,7 +58,10 @@ pub fn transaction(out: &mut Vec<u8>, ran: &Ran) {
         operation(out, &txn.op, ran.module);
         for access in &txn.read_write_set.accesses {
             out.message(10, |out| {
-                out.bytes(1, access.stem());
+                match access.range() {
+                    Some(range) => out.bytes(1, range.prefix),
+                    None => out.blob(1, &access.key),
+                }
                 out.flag(2, access.prefix);
                 match access.kind.plain() {
                     AccessKind::Read | AccessKind::Range(_) => {}

@@ -173,8 +173,8 @@ async fn a_reader_that_is_away_through_two_shrinks_misses_nothing_or_is_told() {
     let (site, admin) = (&shop.site, shop.client(&shop.root).await);
     let client = shop.client(&shop.token("history", "--role feed")).await;
     let (start, mut told) = (now(&client).await, Vec::new());
-    // Partition 1 is removed twice, and partition 2 has a new life at the end.
-    for size in [1, 2, 1, 3] {
+    // Partition 2 is removed twice, and the second time with another.
+    for size in [2, 3, 1] {
         for key in 0..20 {
             let put = admin.put(format!("key{key}"), told.len().to_string());
             told.push(put.await.committed().unwrap().position);

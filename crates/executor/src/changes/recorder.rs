@@ -6,6 +6,7 @@ use bytes::Bytes;
 use lockstep_model::{
     Amount, Blob, Change, Config, Epoch, ExecResult, LogTime, Position, Row, StateHash, Workspace,
     catalog::Catalog,
+    prefetch::prefetch,
     txn::{IdempotencyRecord, Op, Txn},
 };
 use lockstep_portable::write::{self, Ran};
@@ -196,6 +197,8 @@ impl Recorder {
             write(run, Scratch { rows, changes, deposits });
             self.unstored_bytes += run.len() - bytes_before;
             self.last_run_bytes = run.len();
+            // Another core has last read this memory, so the next entry would wait for it.
+            prefetch(run.spare_capacity_mut());
         }
     }
 
