@@ -66,10 +66,13 @@ class Readers:
     def report(self, started: float, seconds: int, commits: int) -> dict[str, float]:
         """The feed's lag at p99, the backup's at its worst, and the backup's bytes for a trade."""
         chunks = [it for it in self.chunks if 0 <= it.epoch_at - started < seconds]
+        chunks.sort(key=lambda it: it.lag_s)
+        # The benchmark's window is a moment earlier, so the two counts differ a little.
+        total = sum(it.transactions for it in chunks)
         feed_ms, fed = NEVER, 0
-        for chunk in sorted(chunks, key=lambda it: it.lag_s):
+        for chunk in chunks if total > 0.95 * commits else []:
             fed += chunk.transactions
-            if fed >= 0.99 * commits:
+            if fed >= 0.99 * total:
                 feed_ms = min(feed_ms, 1000 * chunk.lag_s)
         samples = [it for it in self.samples if 0 <= it.at - started < seconds]
         first, last = samples[0], samples[-1]
@@ -80,4 +83,6 @@ class Readers:
             "backup B": byte_rate * seconds / commits,
         }
         print(*(f"{name} {figure:.1f}" for name, figure in figures.items()), sep=", ")
+        worst_s = {int(it.epoch_at - started): it.lag_s for it in chunks}
+        print("  worst feed lag by second:", *(f"{1000 * worst_s[n]:.0f}" for n in sorted(worst_s)))
         return figures
