@@ -39,6 +39,8 @@ A trade's entry has 386 bytes. On 400 real blocks of 40 KB, with the system's li
 | bytes a trade | 136 | **114** | 109 | 107 |
 | µs a trade | 1.3 | **1.6** | 1.8 | 5.2 |
 
+[The feed's journal](feed.md#at-120000-trades-a-second) has later settings and costs.
+
 ## What it costs
 
 Two partitions and one lane as nine processes on four cores, 100,000 players, 10,000 trades/s for 20 s, folders in memory. The three modes took turns in one cluster. The machine's load average was 140 to 240, so

@@ -19,13 +19,23 @@ Shares go by position, so that a transaction comes to exactly one reader. Shares
 
 ## Resizes
 
-A bare position does not say how many partitions there were. So partition 0 checkpoints when partitions last retired, and whether they have since been removed. A reader from before that is refused, and never given a feed with a hole.
+A bare position does not say how many partitions there were. So partition 0 checkpoints when partitions last retired, and whether they have since been removed.
 A partition that has joined since says where its log begins.
 
-A resize first gave readers a fixed 3 s. A reader that was steadily a little behind would have had to start again. So sequencers now report the oldest epoch that was read lately, and the resize waits for that.
-A reader that is down throughout still loses its place. To mend that, a retiring partition would have to hand its log to another.
+A removed partition takes its log with it. Only the first two options and the last were built.
 
-## Rate and lag
+| Option | Verdict |
+|---|---|
+| give readers a fixed 3 s | A reader that is steadily a little behind must start again. |
+| wait for the oldest epoch that was read lately | A reader that is down throughout still loses its place. |
+| wait for every reader of the last hour | One look with `lockstep changes` would hold a shrink for an hour. |
+| read the old entries from the backup | There may be none. |
+| **partition 0 copies the retiring logs** | Chosen, in place of the wait. It never retires, so no copy is handed on, and it already says which partitions to ask. |
+
+The copies are made through the API with the operator's token, outside the cores, so the simulator does not cover them. A copy says by its blocks what it holds, so an unfinished or damaged one
+gives an error and never a hole. The price is that one partition's disks bound what is kept, and that a new disk is not refilled.
+
+## Rate and lag, at first
 
 Two partitions and one lane, with a backup, the benchmark and `lockstep changes --json` all on four cores. 100,000 players, 8 s a run, folders in memory. The machine's load average was 110 to 140, and checkout's own p99 was 15 to 170 ms
 with nothing recording, so these show large effects only. The last four rows ran at niceness -10. The lag is from a transaction's epoch to its line of JSON. Every run passed its final check.
@@ -48,8 +58,34 @@ The second wrong guess was that CPU limited the rate. A round waits for about si
 | 20,000 | 75, 76, 87 | 89, 91 | 95, 110, 109 |
 | 40,000 | 50, 53, 40, 56, 39, 53 | 60, 66 | 66, 63, 63, 64, 67 |
 
-Both together cost 1.3 to 1.4 times. At 40,000 trades/s the feed's own threads take 3 to 4 µs a trade on replicas, and about 1 µs on the sequencer. A replica decodes each entry whole and encodes it again.
-Copying the fields undecoded should save most of that. That has not been tried.
+Both together cost 1.3 to 1.4 times. At 40,000 trades/s the feed's own threads take 3 to 4 µs a trade on replicas, and about 1 µs on the sequencer. A replica then decoded each entry whole and encoded it again.
+
+## At 120,000 trades a second
+
+Two partitions and one lane on eight cores, with a backup and `lockstep changes --json`. 200,000 players, 6 to 8 s a run, folders in memory. The nodes ran at real-time priority on a machine with
+a load average near 200. Without recording, six runs took 35.3 to 41.6 µs a trade, with a p99 of 9.8 to 11.8 ms, so trust a ratio to a tenth.
+
+| Build, each with the changes above it | µs a trade | The log's threads | Replicas' API | p99 in ms | The feed's lag at p99 |
+|---|---|---|---|---|---|
+| before | 55.6 | 7.1 | 3.7 | 17.1 | 113 |
+| fields copied undecoded, blocks not cut for the feed, Zstandard's contexts kept | 54.2 | 5.8 | 2.3 | 15.4 | 99 |
+| prefetching, ids written in place, a smaller Zstandard table | 45.0, 49.5 | 5.0 | 2.1 | 11.7, 12.0 | 425, 79 |
+
+The changes were not run one by one. By the profiles, in µs a trade: the undecoded fields saved 1.4, the contexts and the uncut blocks 1.3, the table 0.5, prefetching 0.4, and the ids 0.4.
+Inlining the recorder's encoder saved almost nothing, which was a wrong guess: it waits for memory that another core has read.
+
+What is left is 10 to 13 µs: 3.3 to compress and about 3 to record, each on three replicas together, 1.3 to sort and store, 3 for the feed and 0.6 for the upload. So the ratio is 1.2 to 1.4, and rises as
+a plain trade gets cheaper. With a million players, one short pair gave 1.44.
+
+| On 2.5 MB of real entries | Ratio | MB/s |
+|---|---|---|
+| Zstandard 1 | 3.69 | 327 |
+| **the same with a table of 4,096 entries, and matches of 7 bytes** | 3.63 | 392 |
+| Zstandard -1 | 2.87 | 457 |
+| LZ4 | 2.28 | 761 |
+
+Two steps were only estimated. LZ4 in the logs, with the upload compressing again, should save 1.5 µs, for 60% more disk. One replica could compress for its siblings and save 2 µs, for traffic between zones.
+No run was long enough to renew a base.
 
 ## Explain
 
