@@ -229,7 +229,7 @@ async fn look_after(
     let mut child_changed = signal(SignalKind::child())?;
     let names = |file: &ClusterFile| BTreeSet::from_iter(file.nodes.iter().map(|node| node.name));
     let (path, mut listed, mut text) = (dir.join(ClusterFile::NAME), names(file), None);
-    let mut nodes = file.nodes.clone();
+    let (mut nodes, mut added) = (file.nodes.clone(), BTreeSet::new());
     loop {
         for (node, status) in processes.reap() {
             note(format_args!("{node} ended ({status}); `lockstep node` restarts it"));
@@ -240,9 +240,8 @@ async fn look_after(
         {
             let wanted = names(&file);
             listed.difference(&wanted).for_each(|&node| processes.remove(node));
-            for error in wanted.difference(&listed).filter_map(|&node| processes.add(node).err()) {
-                note(format_args!("{error:#}"));
-            }
+            added.retain(|node| wanted.contains(node));
+            added.extend(wanted.difference(&listed));
             // A node that has been replaced is not where the file says.
             nodes.retain(|it| wanted.contains(&it.name));
             nodes.extend(file.nodes.into_iter().filter(|it| !listed.contains(&it.name)));
@@ -250,6 +249,10 @@ async fn look_after(
             listed = wanted;
         }
         text = latest;
+        // One at a time, since each start takes the cores and the disk of the nodes that serve.
+        if let Some(Err(error)) = added.pop_first().map(|node| processes.add(node)) {
+            note(format_args!("{error:#}"));
+        }
         tokio::select! {
             _ = child_changed.recv() => {}
             () = sleep(PROBE_INTERVAL) => {}
