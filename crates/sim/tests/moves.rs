@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use enum_map::EnumMap;
 use lockstep_model::{
-    Event, LaneId, NodeId, PartitionId, Slot, Topology, Zone,
+    Config, Event, LaneId, NodeId, PartitionId, Slot, Topology, Zone,
+    era::{LaneChange, LaneStage},
     moves::{Cause, Phase},
     resize::{Pace, Step},
     txn::{Draft, Mutation, Op, Txn},
 };
-use lockstep_sequencer::{Answer, SubmissionId, Wait};
+use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
 use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, World, dated_id};
 
 #[global_allocator]
@@ -318,9 +319,13 @@ fn a_change_of_lanes_is_dropped_if_a_partition_is_down_and_what_has_waited_then_
     for zone in [Zone(0), Zone(1)] {
         shop.world.crash(NodeId::Replica(PartitionId(1), zone), 20 * SECOND);
     }
-    shop.world.pause_lanes(3);
-    shop.run_for(9 * SECOND, |_| {});
-    shop.send(&[&key]);
+    let lane_change = Some(LaneChange { lanes: 3, stage: LaneStage::Paused });
+    shop.run_for(SECOND, |shop| shop.send(&[&key]));
+    shop.world.configure(GATEWAY, |current| Config { lane_change, ..current.next() });
+    shop.run_for(50 * MS, |shop| shop.send(&[&key]));
+    shop.run_for(5 * SECOND, |_| {});
+    assert!(shop.world.config().is_paused() && !shop.open.is_empty());
+    assert!(shop.uncommitted.drain(..).all(|it| it == Answer::Refused(Refusal::NoLeader)));
     assert!(!shop.world.end_pause());
     shop.run_while(|shop| !shop.open.is_empty());
     assert_eq!(shop.uncommitted, []);

@@ -77,12 +77,13 @@ fn nodes_catch_up_from_empty_folders_and_from_those_of_an_earlier_era() {
         );
         nodes.push(start(name));
     }
-    kill(&site, "rep-0-2");
-    (0..8).for_each(|n| drop(site.expect(0, &format!("put before-{n} 1"))));
-    site.expect(0, "resize --dir shop --lanes 2");
-    (0..8).for_each(|n| drop(site.expect(0, &format!("put after-{n} 1"))));
+    nodes.push(under_load(&site, || {
+        kill(&site, "rep-0-2");
+        site.expect(0, "resize --dir shop --lanes 2");
+        start("rep-0-2")
+    }));
 
-    nodes.push(start("rep-0-2"));
+    let stored = rows(&site);
     for name in ["seq-0-1", "rep-1-1", "seq-1-0", "seq-0-2", "rep-1-0"] {
         kill(&site, name);
         fs::remove_dir_all(folder(name)).unwrap();
@@ -92,7 +93,7 @@ fn nodes_catch_up_from_empty_folders_and_from_those_of_an_earlier_era() {
         nodes.push(start(name));
     }
     site.expect(0, "verify --timeout 120");
-    assert_eq!(rows(&site).len(), 16);
+    assert!(rows(&site) == stored);
 }
 
 #[test]

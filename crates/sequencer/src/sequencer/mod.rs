@@ -457,14 +457,15 @@ impl Sequencer {
     /// Its own lane's leader is known from Raft, the others' from the cuts that they report.
     fn outlook(&self) -> Outlook {
         let (head, group) = (self.chain.head(), &self.lane.group);
-        // At the start of an era, replicas take longer to restart than sequencers. Clients wait out an election, but
-        // would give up on a partition that is down.
+        // Clients must wait out a change of the lanes as they do an election. They would give up if its pause passed
+        // for an overload, or its restarting replicas for an outage.
+        let is_paused = self.chain.config_of(head).is_some_and(|config| config.is_paused());
         let Context { settings, tuning, .. } = &self.context;
         let awaits_replicas = settings.genesis.era.is_some()
             && head.time < settings.genesis.time + tuning.sequencer.ordering.max_pause
             && self.gateway.admission.down().next().is_some();
         let leader = |lane: LaneId| match head.cuts[lane.index()] {
-            _ if awaits_replicas => None,
+            _ if is_paused || awaits_replicas => None,
             _ if lane == self.context.lane => {
                 group.leader().map(|node| Leader { node, term: group.term() })
             }
