@@ -33,6 +33,7 @@ pub struct Goal {
 pub struct Pace {
     /// All the slots of a move pause together at its switch.
     pub slots_per_move: usize,
+    /// Of those that are copying. The purge of one overlaps the copy of the next, and they share a checkpoint.
     pub moves_per_partition: usize,
     pub page_bytes: usize,
 }
@@ -239,15 +240,18 @@ impl Mover {
     }
 
     fn begin_moves(&self, next: &mut Config) {
-        let max_moves = self.pace.moves_per_partition.min(MAX_MOVES_PER_PARTITION);
+        let max_copying = self.pace.moves_per_partition;
         let mut pairs = Vec::from_iter(self.goal.left(next));
         pairs.retain(|((_, target), _)| target.0 < next.placement.topology().partitions);
         for (_, slots) in &mut pairs {
             slots.retain(|&slot| !next.moves.active.iter().any(|it| it.slots.contains(slot)));
         }
         while next.moves.active.len() < MAX_MOVES {
-            let is_free =
-                |it| next.moves.active.iter().filter(|of| of.involves(it)).count() < max_moves;
+            let is_free = |partition| {
+                let own = || next.moves.active.iter().filter(move |it| it.involves(partition));
+                own().filter(|it| it.phase == Phase::Copying).count() < max_copying
+                    && own().count() < MAX_MOVES_PER_PARTITION.min(max_copying + 1)
+            };
             let free = pairs.iter_mut().filter(|((source, target), slots)| {
                 !slots.is_empty() && is_free(*source) && is_free(*target)
             });

@@ -94,6 +94,8 @@ pub struct Running {
     sent_through: Epoch,
     checkpointing: bool,
     next_checkpoint: Time,
+    /// When the last checkpoint was taken, and when it was stored.
+    last_checkpoint: (Time, Time),
     /// Set from a request for a checkpoint until that one has been started.
     checkpoint_wanted: bool,
     /// A retainer's request for a checkpoint that covers this epoch, until it has been considered.
@@ -166,6 +168,7 @@ impl Running {
             sent_through: Epoch(0),
             checkpointing: false,
             next_checkpoint: now + first_checkpoint,
+            last_checkpoint: (now, now),
             checkpoint_wanted: false,
             asked_through: None,
             admitted_since: (Epoch(0), now),
@@ -239,6 +242,7 @@ impl Running {
                 self.scheduler.recorder_mut().checkpointed();
                 self.scheduler.state_mut().catalog.checkpointed();
                 (self.watermark, self.checkpointing) = (watermark, false);
+                self.last_checkpoint.1 = context.now;
                 self.disk_room = DiskRoom::new(measurement, context.now);
                 self.donor.stored(keys, context);
                 if let Some((summary, view)) = offer {
@@ -691,6 +695,7 @@ impl Running {
         {
             self.next_checkpoint = context.now + settings.checkpoint_interval;
             self.checkpointing = true;
+            self.last_checkpoint = (context.now, context.now);
             self.disk_room.bytes = self.disk_room_left();
             let has_entries = self.scheduler.recorder().unstored_bytes() > 0;
             context.counters.add(Event::EntriesStored, usize::from(has_entries));

@@ -46,10 +46,19 @@ impl Running {
         }
         let (parts, complete) =
             (&self.scheduler.moving().parts, self.scheduler.hash_history.complete());
-        let mut needed =
-            parts.values().flat_map(Part::needed_checkpoints).chain(self.pause.map(|it| it.1));
+        // Back to back, the checkpoints of small moves would keep a slow disk from all else.
+        let ((began, ended), tuning) = (self.last_checkpoint, &context.tuning.executor);
+        let rest = ((ended - began) * tuning.move_rest_factor).min(tuning.max_move_rest);
         let untaken = self.scheduler.move_tasks.taken.next()..=complete;
-        self.checkpoint_wanted |= needed.any(|epoch| untaken.contains(&epoch));
+        if parts.values().flat_map(Part::needed_checkpoints).any(|it| untaken.contains(&it))
+            && !self.checkpointing
+        {
+            self.checkpoint_wanted |= context.now >= ended + rest;
+            if !self.checkpoint_wanted {
+                context.wake_by(ended + rest);
+            }
+        }
+        self.checkpoint_wanted |= self.pause.is_some_and(|(_, epoch)| untaken.contains(&epoch));
 
         let wishes = self.scheduler.config().moves.active.iter().filter_map(|of| {
             let part = parts.get(&of.id)?;
