@@ -33,7 +33,7 @@ pub struct Goal {
 pub struct Pace {
     /// All the slots of a move pause together at its switch.
     pub slots_per_move: usize,
-    /// Of those that are copying. The purge of one overlaps the copy of the next, and they share a checkpoint.
+    /// Of those that have not switched. The purge of one overlaps the copy of the next, and they share a checkpoint.
     pub moves_per_partition: usize,
     pub page_bytes: usize,
 }
@@ -174,7 +174,7 @@ fn spread(slots: &mut [(Weight, usize)], shared: &[usize], partitions: usize) {
 
 impl Default for Pace {
     fn default() -> Pace {
-        Pace { slots_per_move: 128, moves_per_partition: 2, page_bytes: MAX_PAGE_BYTES }
+        Pace { slots_per_move: 512, moves_per_partition: 1, page_bytes: MAX_PAGE_BYTES }
     }
 }
 
@@ -249,7 +249,7 @@ impl Mover {
         while next.moves.active.len() < MAX_MOVES {
             let is_free = |partition| {
                 let own = || next.moves.active.iter().filter(move |it| it.involves(partition));
-                own().filter(|it| it.phase == Phase::Copying).count() < max_copying
+                own().filter(|it| it.phase != Phase::Switched).count() < max_copying
                     && own().count() < MAX_MOVES_PER_PARTITION.min(max_copying + 1)
             };
             let free = pairs.iter_mut().filter(|((source, target), slots)| {
