@@ -110,6 +110,8 @@ pub struct Wish {
     /// The replica has finished every step and change of phase up to this epoch.
     pub after: Epoch,
     pub next: Next,
+    /// Whether it has room for the pages of several steps, so that the next need not wait for the last.
+    pub may_overlap: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

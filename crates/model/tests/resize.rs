@@ -110,7 +110,8 @@ fn a_drop_and_an_isolated_slot_get_partitions_of_their_own_and_keep_them() {
 #[test]
 fn the_mover_retries_a_lapse_and_gives_up_when_an_operator_cancels() {
     let mut config = cluster(2);
-    let mut mover = Mover::new(even(&config, 1), Pace::default(), &config);
+    let mut mover =
+        Mover::new(even(&config, 1), Pace { moves_per_partition: 2, ..Pace::default() }, &config);
     let Step::Propose(begun) = mover.next(&config) else { panic!() };
     config = begun.next();
     config.cancel_move(config.moves.active[0].id, Cause::Lapsed);

@@ -63,7 +63,17 @@ impl Running {
         let wishes = self.scheduler.config().moves.active.iter().filter_map(|of| {
             let part = parts.get(&of.id)?;
             let next = self.next_for(of, part, context)?;
-            Some(Wish { id: of.id, phase: of.phase, after: part.finished.min(complete), next })
+            let open_bytes = context.tuning.sequencer.ordering.max_open_steps * of.page_bytes;
+            let kept_bytes = self.scheduler.exchange().sent_log.bytes();
+            let may_overlap = (of.phase, of.source) != (Phase::Copying, context.partition)
+                || kept_bytes + open_bytes <= context.settings.memory.sent_log_bytes / 2;
+            Some(Wish {
+                id: of.id,
+                phase: of.phase,
+                after: part.finished.min(complete),
+                next,
+                may_overlap,
+            })
         });
         let owes_nothing =
             complete == self.admitted() && self.scheduler.exchange().sent_log.bytes() == 0;

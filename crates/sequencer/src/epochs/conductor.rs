@@ -141,8 +141,8 @@ impl Conductor {
         let heard = Zone::ALL.iter().filter_map(|&zone| self.wishes.get(&(partition, zone)));
         let wishes = heard.flat_map(|(wishes, _)| &wishes.moves).filter(|wish| {
             let awaited = match wish.next {
-                Next::Advance => last_step,
-                Next::Step => oldest,
+                Next::Step if wish.may_overlap => oldest,
+                Next::Step | Next::Advance => last_step,
                 Next::Cancel(_) => Epoch(0),
             };
             (wish.id, wish.phase) == (active.id, active.phase) && wish.after >= awaited
