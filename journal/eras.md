@@ -22,6 +22,9 @@ recovery allows for. The first sketch made a founder of any folder that knew an 
 **A node restarts by `exec`.** Its API, token gossip, upload and registrar all take the lanes at their start. The process id stays, so neither systemd nor `lockstep up` needs to know.
 
 **Wrong guess.** That clients would wait out the restart. Sequencers are back before replicas, so they called the partitions unavailable, and clients do not retry that: 47 of 5,000 trades failed.
-For the first ten seconds of an era, a sequencer now says instead that there is no leader.
+A long pause passed for an overload in the same way. Through the pause, and while replicas are missing in the first ten seconds of an era, a sequencer now says that there is no leader.
+
+**Measured** on `4f466fc5`, on an idle machine, with 12 partitions under 24,000 trades/s: from 4 lanes to 6, 3 and 4 stopped the cluster for 1.3, 1.0 and 1.0 s. None of 576,000 trades failed.
+The replicas held only seconds of request ids. Ten minutes' worth would make their restarts longer.
 
 **Not simulated:** how the news of an era spreads. The simulator restarts all nodes together. `crates/cli/tests/program/lanes.rs` covers old and empty folders with real processes.

@@ -73,8 +73,15 @@ configuration stays under 1,000 bytes.
 
 ## The pause
 
-[The guide](../docs/resizing.md#what-it-costs) has the simulator's figures. The longest wait grows by 10 to 15 ms with 1 ms between nodes, which is a loan, its return and the handover. With 512 slots
-in a move, p99 over trades and claims together rose from 21 to 33 ms. So the default is 128, at which trades' p99 is 23 ms and claims' 30 ms.
+[The guide](../docs/resizing.md#what-it-costs) has the simulator's figures. The longest wait grows by 10 to 15 ms with 1 ms between nodes, which is a loan, its return and the handover.
+A move first had 128 slots, since two at a time of 512 raised the simulator's p99 from 21 to 33 ms. But a drop's claims wait at every switch, however small, and each move costs checkpoints. One at a time of 512 gives 23 ms for trades and 24 for claims.
+
+## The plan
+
+Sizes come from the indexes of the store's tables, so nothing is counted or stored for them. Loads come from one change in 64 to the slots' hashes, since a counter for each write would be a cache miss.
+Both are rough, and a plan that believed them would move slots at every run. So only slots far above the mean have weights of their own.
+
+Placing those greedily by one weight moved some again at a second run. They now move only while that lowers the sum of squares of both the sizes and the loads.
 
 ## The size of a page
 
@@ -83,11 +90,35 @@ since its siblings must make the same page. Two releases with different constant
 
 ## With real processes
 
-On four cores of a busy machine, so these show only that it works:
+**Splitting 1 GB** of 250-byte rows, under 2,000 trades/s (`tests/speed/run.py --loads split --scale 0.1`). One page an epoch is 51 MB/s, which is the limit of one copy.
 
-| Load | Resize | Took | Failed | Worst second's p99 |
+| Change | Copied | Measured |
+|---|---|---|
+| none | 8 MB/s | on a busy machine, in memory |
+| A purge takes its rows from its reading | not alone | Loading each again had been 30% of the source's CPU. Loads are now 7% |
+| Four steps may be open, since each took four epochs there and back | 26 MB/s | the same machine, with real-time priority |
+| One copy at a time, of 512 slots | about 23 MB/s | the same |
+
+On an idle machine of 32 cores, `4f466fc5` lacked only the last of those. It split the partition in 25 s in memory, while the seconds' p99 rose from 7.6 ms to about 10. With all nodes on one disk it took 27 s, and p99 rose from 10 ms to about 35,
+which misses the limit of 1.5 times. Nobody has run 10 GB.
+
+Open steps first ignored the sent log's share, and seed 1067 passed its bound. A source now allows them only while it has room for all their pages.
+
+**From 2 partitions to 16, and then to 4,** under 16,000 trades/s and 60,000 claims/s (`--loads resize`). Every run passed the benchmark's check.
+
+| Build | Where | Took | Worst second's p99 | Failed |
 |---|---|---|---|---|
-| 1,000 trades/s and 500 claims/s | 2 to 5, then to 3 | 15 s and 20 s | 0 | 40 ms |
-| 1,000 trades/s on 1 GB | 2 to 4 | 37 s, about 7 MB/s from each source | 0 | 30 ms |
+| `4f466fc5` | idle machine, one disk | 23 s, and over 14 s | 383 ms for trades | 0.15% of claims |
+| the same, with two lanes and not four | the same | 23 s, and over 15 s | 245 ms | 0 |
+| `4f466fc5` | idle machine, in memory | 19 s and 12 s | 65 ms | 0 |
+| just before `4f466fc5` | busy machine, in memory, real-time priority | 14 s and 8 s | 33 ms | 0 |
+| with the changes below | the same | 16 s and 8 s | 28 ms, and 13 while it grew | 0 |
+| with the changes below | busy machine, busy disk, real-time priority | 30 s to grow | 86 ms, and 46 before it began | 0 |
 
-`tools/experiment --partitions 2 --fault 5:resize:16,4` runs such a test. `checker run --move-slots` passed 40 faults in two runs, with nine resizes.
+Small moves ended 15 times a second, and each took nine checkpoints of several syncs. And `lockstep up` started 42 replicas at once. So:
+
+- **`up` starts ten nodes a second.** The second of the starts went from 28 ms to 11.
+- **A move has 512 slots, and a partition one copy at a time.** That is a third as many moves. With 256, the waits were the same, and growing took 21 s.
+- **A move's checkpoint waits for eight times as long as the last one took,** so a slow disk slows the resize. On the busy disk, the median second went from about 44 ms to 35, and growing from 18 s to 30. That disk is too noisy to be sure.
+
+These three have not been measured on an idle disk.
