@@ -131,7 +131,7 @@ proptest! {
         // Any part of the write may miss the disk, even its beginning.
         let mut bytes = Vec::new();
         let writes = vec![any_write(&logs, rng)].into();
-        Record { opening, writes }.encode(salt, number, offset, &mut bytes);
+        Record { opening, writes }.encode(salt, (number, offset), true, &mut bytes);
         let from = rng.usize(..bytes.len());
         let missed = from..rng.usize(from + 1..=bytes.len());
         bytes[missed].iter_mut().for_each(|byte| *byte = !*byte);
@@ -232,6 +232,7 @@ fn large_batches_take_less_room_if_they_repeat_and_come_back_as_they_were() {
     for log in [LogId::Lane, LogId::Epochs] {
         let dir = tempfile::tempdir().unwrap();
         let (mut store, ..) = LogStore::open(dir.path()).unwrap();
+        store.has_wards = true;
         let mut logs = Logs::default();
         for (index, data) in (1..).zip([&calls, &noise, &calls]) {
             let mut write = append(log, index..index + 1, rng);
@@ -239,7 +240,12 @@ fn large_batches_take_less_room_if_they_repeat_and_come_back_as_they_were() {
             logs[log as usize].apply(&write);
             let mut stored = Vec::new();
             let writes = std::slice::from_ref(&write);
-            Record { opening: None, writes: writes.into() }.encode(store.salt, 1, 0, &mut stored);
+            Record { opening: None, writes: writes.into() }.encode(
+                store.salt,
+                (1, 0),
+                true,
+                &mut stored,
+            );
             assert_eq!(stored.len() < data.len() / 3, *data == calls);
             store.write(writes).unwrap();
         }
