@@ -233,7 +233,7 @@ impl Checkpoint {
             ..
         } = self;
         summary.check_slot_sums(rows_hash)?;
-        write_buffer.check()?;
+        let ranked = write_buffer.check()?;
         let entries = entries.writes(store)?;
         let receipts = receipts.writes(store, &mut summary.records.receipts, hash_key)?;
         for (key, chunk) in &mut records {
@@ -262,7 +262,8 @@ impl Checkpoint {
         let fragments = fragments.iter().map(|(key, fragment)| (&key[..], *fragment));
         let summary_rows = fragments.chain([(layout::SUMMARY, Some(&label[..]))]);
         let builds = builds.iter().map(|(key, code)| (&key[..], code.as_deref()));
-        let rows = write_buffer.sorted().chain(writes_of(&receipts)).chain(writes_of(&records));
+        let rows =
+            write_buffer.sorted(ranked).chain(writes_of(&receipts)).chain(writes_of(&records));
         let entries = entries.iter().map(|(key, part)| (&key[..], *part));
         let writes =
             rows.chain(builds).chain(writes_of(&slot_sums)).chain(entries).chain(summary_rows);

@@ -1,8 +1,8 @@
 //! The writes since the last checkpoint.
 //!
-//! A checkpoint must sort them, and sorting 64 MB at once is a cache miss for every comparison. So
-//! each write goes straight into one of many piles by the start of its stored key, and each pile is
-//! later sorted within the processor's cache.
+//! The core's thread only appends them, which is what the processor does fastest. A checkpoint's job must sort
+//! them, and sorting 64 MB at once is a cache miss for every comparison. So it gives each write a number that
+//! holds the start of its key and its place, and sorts those in many piles, each within the processor's cache.
 
 use std::num::Wrapping;
 
@@ -15,61 +15,73 @@ use lockstep_model::{
 use super::{CheckpointNumber, checksum, flat::FlatRow, guarded, layout, pack::Pack};
 use crate::prefetch::prefetch;
 
-/// A longer run of rows is not moved to make room. One tag's writes all go to one pile, and moving
-/// tens of megabytes would stall the replica.
-const MAX_MOVED_BYTES: usize = 128 << 10;
-
-/// About what the next write to a pile takes.
-const AHEAD_BYTES: usize = 192;
+/// No row begins further into a run.
+const RUN_BYTES: usize = 256 << 10;
+/// How many rows ahead a checkpoint fetches into the processor's cache.
+const PREFETCHED_ROWS: usize = 12;
 
 pub struct WriteBuffer {
-    /// By the first byte of the stored key.
-    piles: Vec<Pile>,
+    /// Runs of flat rows, oldest first.
+    full: Vec<Vec<u8>>,
+    open: Vec<u8>,
     bytes: usize,
     /// The sum of the fingerprints of the keys that are deleted, which have no checksum.
     deleted: Wrapping<u64>,
 }
 
-/// Runs of flat rows, oldest first.
+/// Stands for a write, and sorts by its key as far as it holds that, and then newest first. From the top: the
+/// bytes of the key after the one that chose the pile, the key's length, and the row's place, inverted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank(u128);
+
+/// By the first byte of the stored key.
+pub struct Ranked(Vec<Pile>);
+
 #[derive(Clone, Default)]
 struct Pile {
-    full: Vec<Vec<u8>>,
-    open: Vec<u8>,
+    ranks: Vec<Rank>,
+    sum: Wrapping<u128>,
 }
 
-impl Pile {
-    fn runs(&self) -> impl Iterator<Item = &Vec<u8>> {
-        self.full.iter().chain([&self.open])
+impl Rank {
+    const PLACE_BITS: u32 = 40;
+    const PLACE: u128 = (1 << Rank::PLACE_BITS) - 1;
+    /// It holds all of a key that is no longer.
+    const KEY_BYTES: usize = 11;
+
+    #[inline]
+    fn of(key: &[u8], place: usize) -> Rank {
+        let mut bytes = [0; 16];
+        blob::copy(key.get(1..key.len().min(Rank::KEY_BYTES)).unwrap_or_default(), &mut bytes);
+        let length = key.len().min(Rank::KEY_BYTES + 1) as u128;
+        Rank(
+            u128::from_be_bytes(bytes) | length << Rank::PLACE_BITS | (Rank::PLACE - place as u128),
+        )
     }
 
-    #[cold]
-    fn make_room(&mut self, bytes: usize) {
-        if self.open.len() > MAX_MOVED_BYTES {
-            let next = Vec::with_capacity(bytes.max(MAX_MOVED_BYTES));
-            self.full.push(std::mem::replace(&mut self.open, next));
-        }
-        self.open.reserve(bytes);
+    #[inline]
+    fn place(self) -> usize {
+        (!self.0 & Rank::PLACE) as usize
+    }
+
+    #[inline]
+    fn key_start(self) -> u128 {
+        self.0 >> Rank::PLACE_BITS
+    }
+
+    #[inline]
+    fn has_whole_key(self) -> bool {
+        usize::from(self.key_start() as u8) <= Rank::KEY_BYTES
     }
 }
 
 impl WriteBuffer {
     pub fn new() -> WriteBuffer {
-        WriteBuffer::of(vec![Pile::default(); layout::RECEIPTS[0].into()])
+        WriteBuffer { full: Vec::new(), open: Vec::new(), bytes: 0, deleted: Wrapping(0) }
     }
 
-    fn of(piles: Vec<Pile>) -> WriteBuffer {
-        WriteBuffer { piles, bytes: 0, deleted: Wrapping(0) }
-    }
-
-    /// Leaves it empty, with room for as much again: all piles would outgrow theirs at one moment.
     pub fn take(&mut self) -> WriteBuffer {
-        let usual = self.bytes / self.piles.len() * 2;
-        let room = |pile: &Pile| {
-            let bytes = pile.runs().map(Vec::len).sum::<usize>().min(usual);
-            Pile { full: Vec::new(), open: Vec::with_capacity(bytes / 8 * 9) }
-        };
-        let next = WriteBuffer::of(self.piles.iter().map(room).collect());
-        std::mem::replace(self, next)
+        std::mem::replace(self, WriteBuffer::new())
     }
 
     pub fn bytes(&self) -> usize {
@@ -127,89 +139,100 @@ impl WriteBuffer {
         of_value: guarded::Checksum,
     ) {
         let row = FlatRow { key, value, checkpoint_number: CheckpointNumber::default() };
-        let pile = &mut self.piles[usize::from(head[0])];
         let bytes = head.len() + tag.len() + row.bytes() + row.value.map_or(0, |_| checksum::BYTES);
-        if pile.open.spare_capacity_mut().len() < bytes {
-            pile.make_room(bytes);
+        if self.open.len() + bytes > RUN_BYTES {
+            self.begin_run(bytes);
         }
-        // To read the key back from the pile, the processor would have to wait for the pile's memory.
-        let mut short = [0; 32];
-        let short = short.get_mut(..head.len() + tag.len()).filter(|_| key.is_empty());
-        let early_sum = short.map(|short| {
-            short[..head.len()].copy_from_slice(&head);
-            blob::copy(tag, &mut short[head.len()..]);
-            checksum::with_key(short, of_value)
-        });
-        let run = &mut pile.open;
+        let run = &mut self.open;
         run.extend_from_slice(&row.header(head.len() + tag.len(), checksum::BYTES));
         let key_at = run.len();
         run.extend_from_slice(&head);
         run.extend_from_slice(tag);
         run.extend_from_slice(row.key);
         if let Some(value) = row.value {
-            let checksum =
-                early_sum.unwrap_or_else(|| checksum::with_key(&run[key_at..], of_value));
+            let checksum = checksum::with_key(&run[key_at..], of_value);
             run.extend_from_slice(value);
             run.extend_from_slice(&checksum);
         } else {
             self.deleted += fingerprint(&run[key_at..]);
         }
-        // The processor does not follow so many piles at once.
-        run.spare_capacity_mut().get(..AHEAD_BYTES).inspect(|next| prefetch(*next));
         self.bytes += bytes;
     }
 
-    /// A row whose key has changed here would be stored elsewhere, and leave its old value in force.
-    pub fn check(&self) -> Result<(), Fault> {
-        let rows = self.piles.iter().flat_map(Pile::runs).flat_map(|run| FlatRow::read_all(run));
-        let mut deleted = Wrapping(0);
-        for FlatRow { key, value, .. } in rows {
-            match value {
-                Some(value) => _ = checksum::check(key, value)?,
-                None => deleted += fingerprint(key),
+    #[cold]
+    fn begin_run(&mut self, bytes: usize) {
+        let mut full = std::mem::replace(&mut self.open, Vec::with_capacity(bytes.max(RUN_BYTES)));
+        if full.len() < full.capacity() / 8 * 7 {
+            // The allocator would keep the spare room if it were only asked to shrink.
+            full = full.clone();
+        }
+        self.full.push(full);
+    }
+
+    /// A row whose key has changed here would be stored elsewhere, and leave its old value in force. The same
+    /// pass ranks the writes.
+    pub fn check(&self) -> Result<Ranked, Fault> {
+        let (mut piles, mut deleted) =
+            (vec![Pile::default(); layout::RECEIPTS[0].into()], Wrapping(0));
+        for (number, run) in self.full.iter().chain([&self.open]).enumerate() {
+            let mut place = number * RUN_BYTES;
+            for row @ FlatRow { key, value, .. } in FlatRow::read_all(run) {
+                let (rank, pile) = (Rank::of(key, place), key.first().copied());
+                match value {
+                    Some(value) => _ = checksum::check(key, value)?,
+                    None => deleted += fingerprint(key),
+                }
+                if let Some(pile) = pile.and_then(|it| piles.get_mut(usize::from(it))) {
+                    pile.ranks.push(rank);
+                    pile.sum += rank.0;
+                }
+                place += row.bytes();
             }
         }
         if deleted != self.deleted {
             return Err(Fault::Corrupt("the key of a deletion has changed".into()));
         }
-        Ok(())
+        Ok(Ranked(piles))
     }
 
     /// The last write to each stored key, in key order, with its checksum.
-    pub fn sorted(&self) -> impl Iterator<Item = Write<'_>> {
-        self.piles.iter().flat_map(sorted)
+    pub fn sorted(&self, Ranked(piles): Ranked) -> impl Iterator<Item = Write<'_>> {
+        piles.into_iter().flat_map(move |pile| {
+            let ranks = self.newest_in_order(pile);
+            (0..ranks.len()).map(move |at| {
+                let ahead = ranks.get(at + PREFETCHED_ROWS).map(|&it| self.bytes_from(it));
+                ahead.and_then(<[u8]>::first_chunk::<160>).inspect(|&it| prefetch(it));
+                self.write_at(ranks[at])
+            })
+        })
     }
-}
 
-/// Numbers sort several times faster than strings. So the writes are sorted by a number that holds
-/// the start of the key and then their age, and only those that start alike are compared in full.
-fn sorted(pile: &Pile) -> Vec<Write<'_>> {
-    let rows = pile.runs().flat_map(|run| FlatRow::read_all(run));
-    let writes: Vec<Write> = rows.map(|row| (row.key, row.value)).collect();
-    let numbered = writes.iter().zip(0u32..).map(|((key, _), at)| start_of(key) | u128::from(!at));
-    let mut order: Vec<u128> = numbered.collect();
-    order.sort_unstable();
-
-    let mut sorted = Vec::with_capacity(writes.len());
-    for alike in order.chunk_by(|a, b| a >> 32 == b >> 32) {
-        let from = sorted.len();
-        sorted.extend(alike.iter().map(|&number| writes[!(number as u32) as usize]));
-        sorted[from..].sort_by(|a, b| blob::compare(a.0, b.0));
+    fn newest_in_order(&self, Pile { mut ranks, sum }: Pile) -> Vec<Rank> {
+        ranks.sort_unstable();
+        let key = |rank: &Rank| self.write_at(*rank).0;
+        for alike in ranks.chunk_by_mut(|a, b| a.key_start() == b.key_start()) {
+            if !alike[0].has_whole_key() {
+                alike.sort_by(|a, b| blob::compare(key(a), key(b)));
+            }
+        }
+        assert_eq!(sum, ranks.iter().map(|it| Wrapping(it.0)).sum(), "a bit has flipped in memory");
+        ranks.dedup_by(|next, kept| {
+            next.key_start() == kept.key_start()
+                && (kept.has_whole_key() || blob::equal(key(next), key(kept)))
+        });
+        ranks
     }
-    // The newest of a key comes first, and is kept.
-    sorted.dedup_by(|next, kept| blob::equal(next.0, kept.0));
-    sorted
-}
 
-/// The twelve bytes after the one that chose the pile, at the top of a number.
-#[inline]
-fn start_of(key: &[u8]) -> u128 {
-    let start = key[1..].first_chunk().copied().unwrap_or_else(|| {
-        let mut padded = [0; 16];
-        padded[..key.len() - 1].copy_from_slice(&key[1..]);
-        padded
-    });
-    u128::from_be_bytes(start) >> 32 << 32
+    #[inline]
+    fn bytes_from(&self, rank: Rank) -> &[u8] {
+        &self.full.get(rank.place() / RUN_BYTES).unwrap_or(&self.open)[rank.place() % RUN_BYTES..]
+    }
+
+    #[inline]
+    fn write_at(&self, rank: Rank) -> Write<'_> {
+        let row = FlatRow::read(self.bytes_from(rank)).expect("a row begins there");
+        (row.key, row.value)
+    }
 }
 
 #[cfg(test)]
@@ -220,19 +243,38 @@ mod tests {
     fn a_key_that_changes_before_its_checkpoint_is_noticed() {
         let mut buffer = WriteBuffer::new();
         buffer.push(Slot(0), b"k", b"key", Some(b"v"), false);
-        assert_eq!(buffer.check(), Ok(()));
-        let run = &mut buffer.piles[0].open;
+        assert!(buffer.check().is_ok());
+        let run = &mut buffer.open;
         let key_end = run.len() - checksum::BYTES - 1;
         run[key_end - 1] ^= 1;
         assert!(buffer.check().is_err());
     }
 
     #[test]
+    fn the_last_write_of_each_key_is_given_in_order_whatever_the_lengths() {
+        let (mut rng, mut buffer) = (fastrand::Rng::with_seed(1), WriteBuffer::new());
+        let mut expected = std::collections::BTreeMap::new();
+        for number in 0..40_000u32 {
+            let head = layout::tag_head(Slot(rng.u16(..3) * 255), b"t");
+            let key = Vec::from_iter((0..rng.usize(..10)).map(|_| rng.u8(..2)));
+            let value = number.to_le_bytes().repeat(if number % 9000 == 0 { 100_000 } else { 3 });
+            let (stored, value) = ([&head[..], b"t", &key].concat(), rng.bool().then_some(value));
+            buffer.append(head, b"t", &key, value.as_deref());
+            expected.insert(stored.clone(), value.map(|it| checksum::add(&stored, &it)));
+        }
+        assert!(
+            buffer
+                .sorted(buffer.check().unwrap())
+                .eq(expected.iter().map(|it| (&it.0[..], it.1.as_deref())))
+        );
+    }
+
+    #[test]
     fn so_is_the_key_of_a_deletion() {
         let mut buffer = WriteBuffer::new();
         buffer.push(Slot(0), b"k", b"key", None, false);
-        assert_eq!(buffer.check(), Ok(()));
-        *buffer.piles[0].open.last_mut().unwrap() ^= 1;
+        assert!(buffer.check().is_ok());
+        *buffer.open.last_mut().unwrap() ^= 1;
         assert!(buffer.check().is_err());
     }
 }

@@ -134,7 +134,7 @@ impl Story {
             self.cache.checkpointed(number);
         } else if let Some((writes, number, map)) = self.taken.take() {
             writes.check().unwrap();
-            self.store.commit(&mut writes.sorted()).unwrap();
+            self.store.commit(&mut writes.sorted(writes.check().unwrap())).unwrap();
             self.check_store(&map);
             self.stored = Some(number);
         } else {
