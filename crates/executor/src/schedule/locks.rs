@@ -159,6 +159,14 @@ impl Locks {
         self.queues.clear();
     }
 
+    /// Every task looks in these tables. At the size that a past backlog has given them, each look is a cache miss.
+    pub fn shrink(&mut self) {
+        const MIN_CAPACITY: usize = 1024;
+        self.implicit.shrink_to(MIN_CAPACITY + 4 * self.implicit.len(), |(lock, _)| lock.0);
+        let capacity = MIN_CAPACITY + 4 * self.index.len();
+        self.index.shrink_to(capacity, |lock| self.queues[lock.index()].hash);
+    }
+
     /// Whether any task holds or awaits the lock. A key that is locked implicitly shows only under its tag.
     #[inline]
     pub fn is_used(&self, name: Name) -> bool {
@@ -297,7 +305,11 @@ impl Locks {
 
     #[inline]
     fn hash(&self, (kind, name): Name) -> u64 {
-        self.hasher.hash_one(name) ^ kind as u64
+        match (kind, name.last_chunk()) {
+            // It ends with a digest.
+            (Kind::Request, Some(&end)) => self.hasher.hash_one(u64::from_ne_bytes(end)),
+            _ => self.hasher.hash_one(name) ^ kind as u64,
+        }
     }
 
     #[inline]
