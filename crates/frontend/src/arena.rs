@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 
 use bytes::{Bytes, BytesMut};
+use lockstep_model::prefetch::prefetch;
 
 /// One request keeps its whole block alive, so the gateway copies out any that may stay for long.
 const BLOCK_BYTES: usize = 4096;
@@ -22,6 +23,8 @@ pub fn keep(encoded: Vec<u8>) -> Bytes {
             *block = BytesMut::with_capacity(BLOCK_BYTES);
         }
         block.extend_from_slice(&encoded);
+        // The core's processor has had this memory last.
+        prefetch(block.spare_capacity_mut());
         block.split().freeze()
     })
 }

@@ -1,4 +1,4 @@
-//! The two values that a replica decodes or encodes for nearly every task, written by hand.
+//! The values that are decoded or encoded for nearly every request, written by hand.
 //!
 //! The bytes are those of the derived code, which the tests here check. But that code goes through an id
 //! a byte at a time, copies each short string with `memcpy`, and cannot reuse a vector.
@@ -8,13 +8,15 @@ use crate::{
     Allowance, Blob, Digest, Epoch, Position, Size, Slot, Tenant,
     discovery::Discovery,
     slice::RowSet,
-    txn::{Access, IdempotencyRecord, Op, ReadWriteSet, Request, Txn},
+    txn::{Access, AccessKind, IdempotencyRecord, Op, ReadWriteSet, Request, Txn},
 };
 
 /// The most accesses, and arguments, that room is kept for. No budget counts room that is unused.
 const KEPT_ITEMS: usize = 6;
 /// The first byte of an encoded [`Op::Call`].
 pub(super) const CALL: u8 = 2;
+/// An encoded [`AccessKind::Write`].
+const WRITE: u8 = 1;
 
 impl Txn {
     /// Becomes the transaction that is encoded at the start of `bytes`.
@@ -57,6 +59,40 @@ impl Txn {
             op => *op = Op::Read,
         }
         self.discovery = Discovery::Declared;
+    }
+}
+
+/// These append the encodings of a new transaction's parts.
+pub(crate) fn append_accesses(out: &mut Vec<u8>, accesses: &[Access]) {
+    append_number(out, accesses.len() as u64);
+    for Access { key, prefix, kind } in accesses {
+        append_string(out, key);
+        match kind {
+            AccessKind::Write => out.extend_from_slice(&[u8::from(*prefix), WRITE]),
+            _ => append(out, &(prefix, kind)),
+        }
+    }
+}
+
+pub(crate) fn append_op(out: &mut Vec<u8>, op: &Op) {
+    let Op::Call { module, procedure, args, discover } = op else { return append(out, op) };
+    out.push(CALL);
+    append_string(out, module);
+    append_string(out, procedure);
+    append_number(out, args.len() as u64);
+    args.iter().for_each(|arg| append_string(out, arg));
+    out.push(u8::from(*discover));
+}
+
+impl Request {
+    /// Appends its encoding.
+    #[inline]
+    pub(crate) fn append_to(&self, out: &mut Vec<u8>) {
+        let Request { slot, id, fingerprint, kind } = self;
+        append_number(out, slot.0);
+        out.extend_from_slice(&id.0);
+        out.extend_from_slice(fingerprint);
+        append(out, kind);
     }
 }
 

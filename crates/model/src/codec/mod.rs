@@ -1,7 +1,7 @@
 //! The one binary encoding, used between nodes and on disk. Checksums are added where bytes leave
 //! a process: by the transport and by the stores.
 
-mod by_hand;
+pub(crate) mod by_hand;
 mod loans;
 pub mod shared;
 mod variant;
