@@ -39,7 +39,13 @@ impl<Label> HashBatch<Label> {
         self.push_parts([&HashKey::row_head(key), key, value], label, done);
     }
 
-    /// The same for the hash of [`HashKey::of_record`].
+    /// The labels so far, if one more row would have them hashed.
+    #[inline]
+    pub fn labels_if_nearly_full(&self) -> &[Label] {
+        if self.labels.len() == LANES - 1 { &self.labels } else { &[] }
+    }
+
+    /// The same as [`HashBatch::push`] for the hash of [`HashKey::of_record`].
     #[inline]
     pub fn push_record(&mut self, record: &[u8], label: Label, done: impl FnMut(Label, StateHash)) {
         self.push_parts([HashKey::RECORD_HEAD, record], label, done);

@@ -145,7 +145,8 @@ impl Strings {
     #[inline(always)]
     pub fn add(&mut self, string: Blob) -> Result<Handle> {
         self.reserve_handle()?;
-        self.all.push(string);
+        // Unlike `push`, this needs no copy on the stack.
+        self.all.extend(std::iter::once_with(|| string));
         Ok(self.all.len() as Handle)
     }
 

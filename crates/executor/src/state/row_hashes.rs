@@ -36,13 +36,17 @@ impl RowHashes {
 
     #[inline]
     pub fn replace(&mut self, slot: Slot, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
-        self.sums.of_slots.prefetch(slot);
         if self.watch.covers(slot) {
             let [old, new] = [old, new].map(|value| value.map(Into::into));
             self.watch.seen.push(RowWrite { slot, key: key.into(), old, new });
         }
         for (value, term) in [(old, Term::Removed(slot)), (new, Term::Added(slot))] {
             if let Some(value) = value {
+                // Together, and while the batch is hashed: see `Burst`.
+                for &(Term::Added(slot) | Term::Removed(slot)) in self.batch.labels_if_nearly_full()
+                {
+                    self.sums.of_slots.prefetch(slot);
+                }
                 self.batch.push((key, value), term, |term, hash| self.sums.add(term, hash));
             }
         }
