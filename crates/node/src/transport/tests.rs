@@ -233,7 +233,15 @@ fn writers_keep_each_peers_messages_in_order_and_finish_the_last_turn() {
             let messages = cluster.nodes[1..].iter().map(|node| (node.name, note_of(round)));
             a.transport.send(a.reactor.now(), messages);
         };
-        for round in 0..ROUNDS {
+        // The peers read one after another, so on a busy machine the last would be given up as dead.
+        for peer in &mut peers {
+            a.say(peer.transport.me, note_of(0));
+            turn_until(&mut a, peer, |_, peer| !peer.heard.is_empty());
+        }
+        for (_, connection) in &a.transport.connections {
+            socket2::SockRef::from(&connection.link.stream).set_tcp_user_timeout(None).unwrap();
+        }
+        for round in 1..ROUNDS {
             broadcast(&mut a, round);
             for peer in peers.iter_mut().filter(|_| round % 20 == 19) {
                 turn_until(&mut a, peer, |_, peer| peer.heard.len() > round.into());
