@@ -63,6 +63,8 @@ const MIN_HEADROOM_BYTES: u64 = 256 << 20;
 const MIN_ROOMY_BUDGET_BYTES: usize = 2 << 30;
 /// A process is busy while it uses more than this part of one core.
 const BUSY_DIVISOR: u32 = 8;
+/// The same for huge pages. With less, they would take minutes to repay their making.
+const HUGE_PAGES_BUSY_DIVISOR: u32 = 4;
 
 thread_local!(static HAS_MEDIUM_PAGES: Cell<bool> = const { Cell::new(false) });
 
@@ -171,7 +173,7 @@ fn return_freed() {
         let interval = Duration::from_millis(fastrand::u64(RETURN_EVERY_MS));
         // What is resident just after a collection is in use, so only growth can be worth another.
         let (mut period, in_use_bytes) = (Period::begin(), resident_bytes());
-        while period.began.elapsed() < interval || period.restart_if_busy() {
+        while period.began.elapsed() < interval || period.restart_if_busy(BUSY_DIVISOR) {
             let (budget, resident) = (*BUDGET_BYTES.get().unwrap_or(&u64::MAX), resident_bytes());
             let roomy_bytes = budget.saturating_sub((budget / 4).max(MIN_HEADROOM_BYTES));
             if resident > roomy_bytes.max(in_use_bytes + budget / 32) {
@@ -181,7 +183,7 @@ fn return_freed() {
             thread::sleep(if resident < budget / 8 { IDLE_CHECK_INTERVAL } else { CHECK_INTERVAL });
             while let Some(huge_pages) = &mut huge_pages
                 && WANTS_HUGE_PAGES.load(Relaxed)
-                && rest.restart_if_busy()
+                && rest.restart_if_busy(HUGE_PAGES_BUSY_DIVISOR)
                 && resident_bytes() < roomy_bytes
                 && huge_pages.gather(Instant::now() + CHECK_INTERVAL)
             {}
@@ -202,9 +204,9 @@ impl Period {
     }
 
     /// Says whether the process has been busy since the period began.
-    fn restart_if_busy(&mut self) -> bool {
+    fn restart_if_busy(&mut self, divisor: u32) -> bool {
         let next = Period::begin();
-        let is_busy = next.cpu_before > self.cpu_before + (next.began - self.began) / BUSY_DIVISOR;
+        let is_busy = next.cpu_before > self.cpu_before + (next.began - self.began) / divisor;
         if is_busy {
             *self = next;
         }
