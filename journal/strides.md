@@ -1,4 +1,6 @@
-# Strides: followers take four epochs at a time
+# Strides: followers take several epochs at a time
+
+The first design had strides of four epochs. [The second](#longer-strides) replaced it.
 
 ## The problem
 
@@ -39,3 +41,27 @@ In the simulator, the p99 of the 300 ms after a leader's replica dies is 12.75 m
 
 `a_sequencer_that_hears_epochs_late_does_not_spare_a_token_its_rests` failed, on its own seed and on none of eleven others. A gateway that hears of epochs late took 5 ms of each run for ordering, even on quicker links, and so cut the token's rest too short.
 It now takes at most two measured round trips.
+
+## Longer strides
+
+A profile at full speed, on a busy machine with one disk, showed no strides at all. Some sequencer always counted as slow, because of its syncs. A wake-up cost a core about 100 µs, nearly half of it in the kernel.
+
+| Change | By itself, for one node in a second |
+|---|---|
+| A slow machine no longer ends strides. The other pipelines never made up for a slow disk anyway | strides in four fifths of one run on that disk, in place of none |
+| A stride lasts 40 ms. A leader's replica that is a tick late interrupts strides until the next status broadcast | a follower's slices: 622 frames without strides, and 109 with |
+| The epoch leader times the strides, and holds its announcements until each ends | its frames of epochs: 2,220 and 1,090 |
+| A stride's row sets leave once a millisecond, and not as each epoch's phase ends | a follower's frames of row sets: 632 and 426 |
+| Pings are five times rarer while the round trips are steady | 318 frames and 66 |
+| A replica's watch timer may be a stride late while it has no tasks | not counted apart |
+
+Together, in memory, a follower's core wakes about 1,100 times a second and its replicas 120 times. Without strides that was 2,070 and 450.
+**The CPU time was not measured on an idle machine.** Side by side on the busy one and its disk, the old build took 353 CPU-seconds a million and the new one 297, with equal waits.
+The new one also had other changes, to the allocator and the replica. That ratio would give about 190 on an idle machine, so 175 probably needs more.
+The leaders' pipeline now takes half of the CPU. What is left is a longer tick while all are calm, which was not built: it would add 2 ms to the p99 at the peak.
+
+What failed:
+
+- **Strides of 80 ms.** They kept ending. A replica judges by log time whether a task is stuck, and the limit is 50 ms, so we took that for the cause. `Tuning` now demands a shorter stride.
+- **Ending strides for 500 ms when a leader's replica is late.** On a busy machine they then ran for only a third of the time.
+- **Sending a stride's last announcement directly.** It overtook those that were held, and followers had to ask for it. The story now demands that a healthy cluster asks for nothing.
