@@ -63,19 +63,23 @@ Both together cost 1.3 to 1.4 times. At 40,000 trades/s the feed's own threads t
 ## At 120,000 trades a second
 
 Two partitions and one lane on eight cores, with a backup and `lockstep changes --json`. 200,000 players, 6 to 8 s a run, folders in memory. The nodes ran at real-time priority on a machine with
-a load average near 200. Without recording, six runs took 35.3 to 41.6 µs a trade, with a p99 of 9.8 to 11.8 ms, so trust a ratio to a tenth.
+a load average near 200. Without recording, eight runs took 35.3 to 41.6 µs a trade, with a p99 of 9.8 to 11.8 ms, so trust a ratio to a tenth.
 
 | Build, each with the changes above it | µs a trade | The log's threads | Replicas' API | p99 in ms | The feed's lag at p99 |
 |---|---|---|---|---|---|
 | before | 55.6 | 7.1 | 3.7 | 17.1 | 113 |
 | fields copied undecoded, blocks not cut for the feed, Zstandard's contexts kept | 54.2 | 5.8 | 2.3 | 15.4 | 99 |
 | prefetching, ids written in place, a smaller Zstandard table | 45.0, 49.5 | 5.0 | 2.1 | 11.7, 12.0 | 425, 79 |
+| a sibling is asked after three usual answers' time, and not 200 ms | 43.4, 48.0 | 4.6, 5.0 | 2.0, 2.1 | 10.7, 13.6 | 70, 85 |
 
 The changes were not run one by one. By the profiles, in µs a trade: the undecoded fields saved 1.4, the contexts and the uncut blocks 1.3, the table 0.5, prefetching 0.4, and the ids 0.4.
 Inlining the recorder's encoder saved almost nothing, which was a wrong guess: it waits for memory that another core has read.
 
-What is left is 10 to 13 µs: 3.3 to compress and about 3 to record, each on three replicas together, 1.3 to sort and store, 3 for the feed and 0.6 for the upload. So the ratio is 1.2 to 1.4, and rises as
+What is left is 10 to 13 µs: 3.3 to compress and about 3 to record, each on three replicas together, 1.3 to sort and store, 3 for the feed and 0.6 for the upload. The last four pairs gave 1.22, 1.38, 1.09 and 1.29 times, and that rises as
 a plain trade gets cheaper. With a million players, one short pair gave 1.44.
+
+In 22 s with a million players, the lag twice reached 180 to 200 ms, and was 130 ms at p99. That suggested one replica's stall, which its siblings hide from checkout. With the earlier hedge,
+the worst was 136 ms and the p99 105 ms, in a noisier run in which checkout's own p99 was 19 ms. The stall's cause was not found.
 
 | On 2.5 MB of real entries | Ratio | MB/s |
 |---|---|---|

@@ -17,8 +17,10 @@ use tonic::{Code, Request, Response, Status, metadata::AsciiMetadataValue, trans
 use super::cursor::from_api;
 use crate::{Client, Frontend};
 
-/// A log grows even while the cluster is idle. So after this silence, a sibling is asked too.
-const HEDGE_AFTER: Duration = Duration::from_millis(200);
+/// A log grows even while the cluster is idle. So after a silence of several usual answers, a sibling is asked too.
+const HEDGE_FACTOR: u32 = 3;
+const MIN_HEDGE_AFTER: Duration = Duration::from_millis(25);
+const MAX_HEDGE_AFTER: Duration = Duration::from_millis(200);
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CHANNEL_IDLE: Duration = Duration::from_secs(60);
 
@@ -26,8 +28,8 @@ const MAX_CHANNEL_IDLE: Duration = Duration::from_secs(60);
 pub struct Routes {
     /// With when each was last used. A replica charges a connection to one token, so tokens share none.
     channels: Mutex<BTreeMap<(Tenant, String), (Channel, Instant)>>,
-    /// Whose replica answered last.
-    zones: Mutex<BTreeMap<PartitionId, Zone>>,
+    /// Whose replica answered last, and a moving average of how long answers take.
+    zones: Mutex<BTreeMap<PartitionId, (Zone, Duration)>>,
 }
 
 /// Asks for one caller.
@@ -77,20 +79,25 @@ impl Replicas {
         ask: impl Fn(NodeId) -> Asking,
     ) -> Result<Page, Vec<(NodeId, Status)>> {
         let zones = &self.frontend.merger.routes.zones;
-        let first = *zones.lock().unwrap().entry(partition).or_insert(self.frontend.me.zone());
+        let unknown = (self.frontend.me.zone(), MAX_HEDGE_AFTER);
+        let (first, usual) = *zones.lock().unwrap().entry(partition).or_insert(unknown);
+        let hedge_after = (HEDGE_FACTOR * usual).clamp(MIN_HEDGE_AFTER, MAX_HEDGE_AFTER);
         let mut unasked = (0..3).map(|steps| NodeId::Replica(partition, first.plus(steps)));
         let (mut asked, mut failures) = (FuturesUnordered::new(), Vec::new());
         loop {
             if let Some(replica) = unasked.next() {
-                let asking = ask(replica);
-                asked.push(async move { (replica, asking.await) });
+                let (asked_at, asking) = (Instant::now(), ask(replica));
+                asked.push(async move { (replica, asking.await, asked_at.elapsed()) });
             }
-            match timeout(HEDGE_AFTER, asked.next()).await {
-                Ok(Some((replica, Ok(page)))) => {
-                    zones.lock().unwrap().insert(partition, replica.zone());
+            match timeout(hedge_after, asked.next()).await {
+                Ok(Some((replica, Ok(page), took))) => {
+                    zones
+                        .lock()
+                        .unwrap()
+                        .insert(partition, (replica.zone(), (7 * usual + took) / 8));
                     return Ok(page);
                 }
-                Ok(Some((replica, Err(status)))) => failures.push((replica, status)),
+                Ok(Some((replica, Err(status), _))) => failures.push((replica, status)),
                 Ok(None) => return Err(failures),
                 Err(_) => {}
             }
