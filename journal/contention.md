@@ -1,6 +1,6 @@
 # Contention without a cliff
 
-[Skew](skew.md) supersedes what this says of Zipf loads, and of what each sequencer reads.
+[Skew](skew.md) supersedes what this says of Zipf loads, and of what each sequencer reads. [Beats](beats.md) supersedes when a beat leaves.
 
 ## The problem
 

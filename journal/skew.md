@@ -1,6 +1,6 @@
 # Skew over all players
 
-This changes the treatment of skewed loads in [contention](contention.md).
+This changes the treatment of skewed loads in [contention](contention.md). [Beats](beats.md) supersedes its figures for the cadence, and which repeats are marked.
 
 ## The problem
 
