@@ -94,13 +94,15 @@ impl Nodes {
         })
     }
 
-    /// Where a node is now, unless a resize has removed it.
-    pub fn endpoint(&self, name: &str) -> Option<Endpoint> {
+    /// Where the sequencer with this place among them is now, unless a resize has removed its lane.
+    pub fn endpoint(&self, place: usize) -> Option<Endpoint> {
+        let is_sequencer = |it: &&Place| matches!(it.node.group, Some(api::node::Group::Lane(_)));
         self.places
             .read()
             .unwrap()
             .iter()
-            .find(|it| it.node.name == name)
+            .filter(is_sequencer)
+            .nth(place)
             .map(|it| it.endpoint.clone())
     }
 
