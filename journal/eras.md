@@ -17,6 +17,9 @@ Partition 0 records both, as it does any change, so the change logs of siblings 
 **Who founds the new logs.** Listing tickets, as a charter does, would need the operator. Instead a sequencer founds if its last log was intact. A copy from before the change is then an old disk of the new era, which
 recovery allows for. The first sketch made a founder of any folder that knew an earlier era. But an empty folder begins in the first era too, so a lost disk would have passed for an old one.
 
+The restart first counted as a reboot of every sequencer, so one that lost its disk during the stop blocked the whole cluster. An independent check found that.
+A sequencer that still votes in the old era cannot have run in the new one, so it now leaves its next process a note that it has promised nothing.
+
 **Logs are kept in a folder for each era.** Emptying one folder would let a restored data volume bring back logs with another number of lanes.
 
 **A node restarts by `exec`.** Its API, token gossip, upload and registrar all take the lanes at their start. The process id stays, so neither systemd nor `lockstep up` needs to know.

@@ -147,13 +147,17 @@ impl Home {
             NodeId::Replica(..) => memory::use_huge_pages(),
         }
         match run_node(file, &self.cluster_path(), options) {
-            Err(NodeError::Restart(_)) => Err(self.restart(options.name)).context("cannot restart"),
+            Err(NodeError::Restart(era)) => {
+                let is_joining = options.is_joining
+                    && era.is_some_and(|it| !it.topology().contains(options.name));
+                Err(self.restart(options.name, is_joining)).context("cannot restart")
+            }
             result => Ok(result.map(|()| Exit::Done)?),
         }
     }
 
     /// Becomes a plain `lockstep node` under the same process id, so that no supervisor need notice.
-    fn restart(&self, name: NodeId) -> io::Error {
+    fn restart(&self, name: NodeId, is_joining: bool) -> io::Error {
         // The program's file may have been replaced since the start.
         let program = env::current_exe().ok().filter(|it| it.exists());
         let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
@@ -169,7 +173,10 @@ impl Home {
         ] {
             command.args(value.into_iter().flat_map(|value| [flag.into(), value]));
         }
-        command.args(insecure.then_some("--insecure")).exec()
+        command
+            .args(insecure.then_some("--insecure"))
+            .args(is_joining.then_some("--joining"))
+            .exec()
     }
 }
 

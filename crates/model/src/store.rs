@@ -299,6 +299,16 @@ pub struct Promises {
     pub kept: KeptNotes,
 }
 
+impl Promises {
+    /// Of a founder that is known never to have run on its logs.
+    pub fn of_founder() -> Promises {
+        let Vote { term, roster, .. } = Vote::of_founder(Incarnation::default());
+        let nothing =
+            Promise { bound: RecoveryBound { term, floor: (0, 0) }, durable: Some((0, 0)), roster };
+        Promises { lane: Some(nothing), epochs: Some(nothing), ..Promises::default() }
+    }
+}
+
 /// One atomic change to a Raft log. Its parts apply in the order of the fields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogWrite {

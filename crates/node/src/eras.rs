@@ -7,6 +7,9 @@
 //! new. If its folder is an old copy, that makes an old disk of the new era, which consensus allows for. A folder
 //! that had lost its logs must catch up in the new era too. The same goes for a registrar's records.
 //!
+//! A sequencer that votes as it leaves an era, or has just been told to join, is on no old copy. It leaves a note of that
+//! for its next process, so that the new logs need only a majority to begin.
+//!
 //! Invariant: a node runs no core in an era before its folder has stored that it may not found that era again.
 
 use std::{
@@ -19,7 +22,7 @@ use lockstep_membership::founding::Founding;
 use lockstep_model::{
     Incarnation, NodeId, codec,
     era::Era,
-    store::{Fault, LogId, LogWrite, Vote},
+    store::{Fault, LogId, LogWrite, Promises, Vote},
 };
 use lockstep_platform::ClusterFile;
 use lockstep_storage::{
@@ -29,7 +32,7 @@ use lockstep_storage::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeError, node::Node, registrar::RecordsFile};
+use crate::{NodeError, node::Node, registrar::RecordsFile, sequencer::open_rollback_guard};
 
 const FILE: &str = "era";
 
@@ -104,6 +107,13 @@ pub fn leave(node: &Node, era: Era, incarnation: Incarnation) -> Result<(), Node
                 RecordsFile::of(node, charter).is_some_and(|it| it.is_complete())
             }
         };
+    if node.is_current
+        && may_found
+        && let Ok(Some(mut guard)) =
+            open_rollback_guard(node, charter.founding().in_era(era.number()))
+    {
+        guard.keep(Promises::of_founder())?;
+    }
     tracing::info!("{name} restarts, since the cluster now has {} lanes", era.topology().lanes);
     Record { founding, era: Some(era), may_found, ..record }.store(node.folder.path())
 }

@@ -127,6 +127,8 @@ pub struct Node {
     pub cluster: Arc<ClusterFile>,
     pub known: Replacements,
     pub listen: Option<Listen>,
+    /// Whether it is a sequencer whose name is known to have done nothing in a later era.
+    pub is_current: bool,
     pub folder: Folder,
     pub reactor: Reactor,
     pub transport: Transport,
@@ -201,6 +203,7 @@ pub fn run_node(
         cluster,
         known,
         listen: options.listen,
+        is_current: options.is_joining && matches!(name, NodeId::Sequencer(..)),
         folder,
         reactor,
         transport,

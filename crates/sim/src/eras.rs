@@ -8,6 +8,7 @@ use lockstep_model::{
     Config, NodeId, Zone,
     era::{Era, LaneChange, LaneStage},
     message::Watermark,
+    store::Promises,
 };
 
 use crate::{MS, SECOND, Seen, machine::Machine, network::Network, world::World};
@@ -42,6 +43,11 @@ impl World {
         {
             self.machine_mut(id).log_disk.durable.found_as(identity.incarnation());
             self.machine_mut(id).identity = identity;
+        }
+        for node in topology.sequencers() {
+            if self.dice.percent(80) {
+                self.machine_mut(node).promised = Promises::of_founder();
+            }
         }
         self.network = Network::new(self.machines.len(), &self.scenario, &mut self.dice);
         (self.epoch_members, self.era) = (topology.epoch_members(), Some(era));

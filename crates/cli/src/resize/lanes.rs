@@ -23,7 +23,11 @@ impl Operator {
         let has = prepared.topology().lanes;
         match &mut self.local {
             _ if lanes < has => {}
-            Some(local) => local.add_nodes(&self.client, &prepared).await?,
+            Some(local) => {
+                // A command that was killed may have left the sequencers of removed lanes running.
+                local.remove_nodes(&prepared)?;
+                local.add_nodes(&self.client, &prepared).await?
+            }
             None => self.ask_for_machines("seq", has..lanes),
         }
         let serving = match self.await_sequencers(lanes, join_timeout).await {
@@ -118,7 +122,7 @@ impl Operator {
     }
 }
 
-/// New logs begin only with all their members.
+/// New logs should begin with a member to spare.
 pub fn check_sequencers(reports: &[NodeReport], lanes: u16) -> anyhow::Result<()> {
     let stays =
         |it: &&NodeReport| matches!(it.node.group, Some(Group::Lane(lane)) if lane < lanes.into());

@@ -141,3 +141,24 @@ fn a_secure_cluster_gives_up_a_founding_lane_and_gets_it_back() {
     }
     site.expect(0, &format!("verify --timeout 120 {admin}"));
 }
+
+#[test]
+fn a_sequencer_that_loses_its_folder_during_the_stop_holds_up_no_other() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --partitions 2 --lanes 2 --port PORT");
+    // The pause waits a while for a dead replica.
+    kill(&site, "rep-1-2");
+    let mut nodes = Vec::new();
+    for count in [1, 2] {
+        let mut resize = site.watch(site.command(&format!("resize --dir shop --lanes {count}")));
+        let mut notes = BufReader::new(resize.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+        assert!(notes.any(|line| line.starts_with("transactions wait")));
+        resize.stop(Signal::KILL);
+        kill(&site, "seq-0-1");
+        fs::remove_dir_all(site.path("shop/seq-0-1")).unwrap();
+        eventually(|| lanes(&site) == Some(count));
+        site.expect(0, "put a 1 --timeout 120");
+        nodes.push(site.spawn("node --dir shop --name seq-0-1"));
+        (0..3 * count).for_each(|it| site.await_serving(&format!("seq-{}-{}", it / 3, it % 3)));
+    }
+}
