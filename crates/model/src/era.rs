@@ -22,7 +22,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BadChange, Config, Epoch, Genesis, LogTime, Topology, log::EpochRecord, message::Slices,
+    BadChange, Config, Epoch, Genesis, LogTime, Topology,
+    log::{Branch, EpochRecord},
+    message::Slices,
     slice::Slice,
 };
 
@@ -48,6 +50,8 @@ pub struct Era {
     time: LogTime,
     wall_ms: u64,
     pub receipts_since: LogTime,
+    /// That of the closing epoch.
+    pub branch: Branch,
     closed: Arc<Config>,
     lanes: u16,
 }
@@ -59,7 +63,8 @@ impl Era {
         let closed = &record.config_change.as_ref()?.config;
         let lanes = closed.lane_change.filter(|it| it.stage == LaneStage::Closed)?.lanes;
         let EpochRecord { epoch: after, time, wall_ms, receipts_since, .. } = *record;
-        Some(Era { after, time, wall_ms, receipts_since, closed: closed.clone(), lanes })
+        let branch = record.branch_at(after).unwrap_or_default();
+        Some(Era { after, time, wall_ms, receipts_since, branch, closed: closed.clone(), lanes })
     }
 
     pub fn number(&self) -> u32 {

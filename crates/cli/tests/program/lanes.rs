@@ -12,7 +12,7 @@ use crate::{
     feeds::{changes, position},
     harness::{Site, eventually},
     load::under_load,
-    restores::{lose, rows},
+    restores::{files_in, lose, rows},
 };
 
 fn lanes(site: &Site) -> Option<u64> {
@@ -38,6 +38,9 @@ fn ids_the_feed_the_backup_and_clients_go_on_through_changes_of_the_lanes() {
         first_answers.push(order(first_answers.len()));
     }
     assert!(!site.path("shop/seq-2-0").exists());
+    for log in files_in(&site.path("shop/logs")) {
+        assert!(!fs::read_to_string(&log).unwrap().contains("the target holds epochs"), "{log:?}");
+    }
 
     assert!(up.stop(Signal::TERM));
     let up = site.up("up --dir shop --partitions 3 --lanes 2");

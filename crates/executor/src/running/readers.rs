@@ -64,7 +64,7 @@ impl Running {
             admitted: self.admitted(),
             time: self.scheduler.time(),
             wall_ms: recording.wall_ms,
-            branch: self.branch(),
+            branch: self.branch_for_readers(),
             recorded_since: recording.start,
             hosts: recording.hosts,
             is_serving: self.impediment(now).is_none(),
@@ -131,7 +131,7 @@ impl Running {
             held,
             recorded_since: recording.start,
             is_recording,
-            branch: self.branch(),
+            branch: self.branch_for_readers(),
         })
     }
 

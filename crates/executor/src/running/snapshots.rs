@@ -142,7 +142,7 @@ impl Running {
 
     /// Gives the checkpoint that has just been stored to those who wait for it, if any do.
     pub(super) fn lease_snapshot(&mut self, view: &Arc<dyn View>, context: &mut Context) {
-        let (epoch, branch) = (self.watermark.through, self.branch());
+        let (epoch, branch) = (self.watermark.through, self.branch_for_readers());
         let lifetime = context.tuning.executor.snapshot_lease;
         for (id, config) in std::mem::take(&mut self.snapshots.storing) {
             let lease = Lease(context.random.u64(..));

@@ -24,7 +24,7 @@ use crate::moves::{Found, MoveTask, Moving, Pending, Progress, Reading, Site};
 /// What no checkpoint holds.
 pub struct MoveTasks {
     me: PartitionId,
-    settings: Settings,
+    pub settings: Settings,
     /// The slots that tasks have locked, by those tasks' order.
     locked: BTreeMap<u64, (TaskId, SlotSet)>,
     waiting: Vec<(TaskId, Wait)>,
