@@ -96,6 +96,7 @@ pub struct Running {
     next_checkpoint: Time,
     /// When the last checkpoint was taken, and when it was stored.
     last_checkpoint: (Time, Time),
+    is_checkpoint_hastened: bool,
     /// Set from a request for a checkpoint until that one has been started.
     checkpoint_wanted: bool,
     /// A retainer's request for a checkpoint that covers this epoch, until it has been considered.
@@ -169,6 +170,7 @@ impl Running {
             checkpointing: false,
             next_checkpoint: now + first_checkpoint,
             last_checkpoint: (now, now),
+            is_checkpoint_hastened: false,
             checkpoint_wanted: false,
             asked_through: None,
             admitted_since: (Epoch(0), now),
@@ -676,12 +678,17 @@ impl Running {
         let is_short_of_room = room - self.disk_room_left() > room / 4;
         // A power cut costs the replay of all since the last checkpoint.
         let is_busy = self.scheduler.slice_bytes >= tuning.busy_slice_bytes;
-        let sooner = settings.checkpoint_interval * 3 / 5 * u32::from(is_busy);
+        if is_busy && !std::mem::replace(&mut self.is_checkpoint_hastened, true) {
+            // Not at once, or a load that begins would make most replicas checkpoint together.
+            let soonest = context.now + (self.next_checkpoint - context.now) / 5;
+            self.next_checkpoint =
+                soonest.max(self.next_checkpoint - settings.checkpoint_interval * 3 / 5);
+        }
         let wants_scrub = self.scrub == Scrub::Wanted || self.inspection.is_wanted();
         if std::mem::take(&mut self.checkpoint_wanted)
             || is_asked
             || is_settled
-            || context.now + sooner >= self.next_checkpoint
+            || context.now >= self.next_checkpoint
             || cache.write_buffer_bytes() > staggered(max_bytes)
             || copied_bytes
                 .into_iter()
@@ -694,8 +701,8 @@ impl Running {
             || !self.scheduler.has_room()
         {
             self.next_checkpoint = context.now + settings.checkpoint_interval;
-            self.checkpointing = true;
             self.last_checkpoint = (context.now, context.now);
+            (self.checkpointing, self.is_checkpoint_hastened) = (true, false);
             self.disk_room.bytes = self.disk_room_left();
             let has_entries = self.scheduler.recorder().unstored_bytes() > 0;
             context.counters.add(Event::EntriesStored, usize::from(has_entries));
