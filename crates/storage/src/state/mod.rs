@@ -17,7 +17,6 @@ mod compaction;
 mod filter;
 mod manifest;
 mod merged;
-mod pace;
 mod policy;
 mod read_limit;
 mod run;
@@ -34,7 +33,7 @@ use std::{
     path::Path,
     sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -43,7 +42,6 @@ use lockstep_model::{
     change_log::ChangeLog,
     store::{Direction, Fault, Scratch, StateStore, View, Visit, Write},
 };
-use pace::Pace;
 use policy::{Backlog, Policy};
 use read_limit::ReadLimit;
 use run::Run;
@@ -67,7 +65,6 @@ pub struct TableStore {
     tree: Arc<Tree>,
     compaction: Mutex<Option<JoinHandle<()>>>,
     read_limit: ReadLimit,
-    committed_at: Mutex<Instant>,
     change_log: ChangeFiles,
 }
 
@@ -104,7 +101,6 @@ impl TableStore {
             compaction: Mutex::default(),
             read_limit: ReadLimit::new(),
             change_log: ChangeFiles::open(&dir.join(ChangeFiles::FOLDER))?,
-            committed_at: Mutex::new(Instant::now()),
         };
         store.fit_to(&store.space()?);
         Ok(store)
@@ -180,7 +176,6 @@ impl TableStore {
         &self,
         family: usize,
         writes: impl Iterator<Item = Write<'a>>,
-        pace: &mut Pace,
     ) -> Result<(Run, i64), Fault> {
         let table_bytes = policy::table_bytes(&self.tree.current().families[family]);
         let mut writer = RunWriter::new(&self.tree.directory, table_bytes);
@@ -188,7 +183,6 @@ impl TableStore {
         let (mut count, mut deletion_bytes) = (0, 0);
         for (key, value) in writes {
             writer.add((key, value))?;
-            pace.wrote(block::entry_bytes((key, value)));
             deletion_bytes += value.map_or(block::entry_bytes((key, None)), |_| 0);
             count += 1;
             if count <= MAX_SAMPLED_KEYS {
@@ -236,13 +230,10 @@ impl StateStore for TableStore {
             return Ok(());
         }
         self.wait_for_compaction(|| self.space())?;
-        let committed_at = || self.committed_at.lock().expect("no thread has panicked");
-        let mut pace = Pace::after(committed_at().elapsed());
         while let Some(family) = writes.peek().map(|(key, _)| family_of(key)) {
             let within = std::iter::from_fn(|| writes.next_if(|(key, _)| family_of(key) == family));
-            runs.push((family, self.write(family, within, &mut pace)?));
+            runs.push((family, self.write(family, within)?));
         }
-        *committed_at() = Instant::now();
         self.tree.change(|version| {
             let mut runs = runs.into_iter();
             runs.try_for_each(|(family, (run, growth))| version.families[family].add(run, growth))
@@ -250,11 +241,7 @@ impl StateStore for TableStore {
     }
 
     fn reset(&self, key: &[u8], value: &[u8]) -> Result<(), Fault> {
-        let (run, _) = self.write(
-            family_of(key),
-            [(key, Some(value))].into_iter(),
-            &mut Pace::after(Duration::ZERO),
-        )?;
+        let (run, _) = self.write(family_of(key), [(key, Some(value))].into_iter())?;
         let growth = run::bytes_of(&run) as i64;
         // A merge under way would bring its rows back.
         self.stop_compaction();
