@@ -1,6 +1,7 @@
-# 200,000 claims a second on one key
+# Toward 200,000 claims a second on one key
 
 **A drop was bound by the host's core and by the disk. The host now runs a drop's claims as *streaks*, straight from the slice, and the logs write half as much.
+That raised the limit from 150,000 to about 190,000 claims/s on the slower of two machines, so the aim is still missed.
 A one-core replica whose buyers are on disk still carries only a third of the drop.**
 
 Unless it says otherwise: 12 partitions, 4 lanes and 2.4M players on one 32-core AMD EPYC, in single runs of 8 to 25 s. An *idle* machine ran nothing else, and a *busy* one also ran compilers.
@@ -39,7 +40,15 @@ nine times. Checkpoints were 200 MB/s, and came in bursts. The host's sent log a
 With the first three, the idle machine still refused 26% of 200,000 claims/s. Its drop of 60,000/s with bots had a p99 of 14.2 ms for trades and 17.1 for claims.
 
 With data in memory on the busy machine, and real-time scheduling, a build that formed no streaks refused 11% of 200,000 claims/s. With streaks it refused none, at a p99 of 14.4 ms, and the host was 83% busy.
-The second build also had changes to the handling of overload.
+The second build also had changes to the handling of overload. With that machine's busy disk, a later build refused none either, but had a p99 of 79 ms. Its host was 71% busy, and the slowest claims waited for the logs.
+
+On the idle machine, with data in memory, streaks held 200,000 claims/s at 16 to 21 ms for the first nine measured seconds. The host was then saturated, and **3.3% of the run's claims were refused.** Why a claim grows dearer
+during a run was not found. The runs with data on disk lost 1 to 9 cores to other virtual machines. They refused 15% and 39%, and the drop had a p99 of 30 to 38 ms for trades and 36 to 44 for claims. Its quiet seconds had 12 and 14.
+
+Two further changes were aimed at the disk:
+
+- Checkpoints compress the sent log. The host's three replicas then wrote 48 to 65 MB/s, and not 79.
+- *Not kept:* a checkpoint began at 64 MB/s, for up to 400 ms. The noisy runs above were its only trial, and could not judge it. It is the commit "Spread a checkpoint's writes when there is time to spare".
 
 ## Streaks
 
@@ -54,12 +63,13 @@ saves the host's time, and leave loans as they are.
 Both kinds commit in `Performer::run`, and differ only in where their rows are (`schedule/rows.rs`). In the scratch program, 530,000 results, their returns and the state hash were the same with and without streaks.
 
 The first version formed no streak of calls, because it took the length of the module's name for the number of arguments. The simulator's story used updates, and passed. So random seeds now also get rushes of calls.
+Of 234 such seeds, one failed: 2021 passes the simulator's bound on the inbox by 5 KB, in the pool for bookings. It fails with the same bytes when streaks are off, and has not been fixed.
 
 ## Why replicas asked again for row sets
 
 A row set is asked for once it is 40 ms late, and a home cannot tell a lost return from one that its host has not made yet. So whenever a replica of the host is that far behind, every home in its pipeline asks for every return.
-At 150,000 claims/s, with no bots and a saturated host, that was 7M requests in 25 s. With bots, and a host that kept up, there were none in two runs.
-The earlier counts included the warm-up, when the procedure is still interpreted. That is the likely cause, but it was not confirmed.
+At 150,000 claims/s, with no bots and a saturated host, that was 7M requests in 25 s. With bots, and a host that kept up, there were none in three runs, and 218 in a fourth whose machine stalled.
+So bots are not the cause. They only make a claim dearer, which put the earlier, slower host behind. That last step is an inference.
 
 ## A replica of one core
 
