@@ -331,3 +331,14 @@ fn a_change_of_lanes_is_dropped_if_a_partition_is_down_and_what_has_waited_then_
     assert_eq!(shop.uncommitted, []);
     shop.world.settle();
 }
+
+#[test]
+fn an_era_does_not_close_on_what_replicas_hold_only_in_memory() {
+    let mut world = Shop::open(scenario(2)).world;
+    for zone in [Zone(0), Zone(1)] {
+        world.hang_checkpoints(NodeId::Replica(PartitionId(1), zone), 15 * SECOND);
+    }
+    world.pause_lanes(3);
+    assert!(!world.end_pause());
+    world.settle();
+}
