@@ -45,6 +45,13 @@ It still costs about half a CPU-second for each replica, so it is done only for 
 | Checkpoints three times as large | merges saved 0.4 µs, and page faults doubled. On 32 cores the p99 was 57 ms against 30 |
 | Encoding a new call by hand | kept, but the API's threads gained less than the noise |
 | Replicas at a niceness of 5 | median 11.3 against 12.2 ms, but p99 48 against 38 |
+| Spreading a checkpoint at 24 MB/s, for up to 1.5 s | p99 88 against 120 ms on eight cores, and 80 against 69 on 32. That host was slow and noisy, and the build had no fitting profile, so this decides nothing |
+
+## Other machines
+
+**400,000 trades/s on 32 cores and one disk** had none refused in six runs of about 20 s. The p99 was 30, 39 and 69 ms with the default settings, on three hosts. The slowest trades waited mostly for the syncs of the two logs.
+
+**48 processes on eight cores** gain nothing from the time slices and the allocator's changes. Of 160,000 trades/s, 1.2% failed with them, at 47.2 CPU-seconds a million and a median of 93 ms. Without them it was 0.3%, 45.8 and 74 ms, in one run each.
 
 ## Not tried
 

@@ -24,6 +24,12 @@ A repeat looks through its page, since an offset would make entries half as larg
 - **What a load finds is remembered by page,** and pages never change. By id alone, a slow load that found nothing could hide a record that was made and shelved meanwhile.
 - **A quota counts a record's bytes beyond the first 64,** whether they are in memory or not. So it still bounds the disk, and is the same on every replica.
 
+## With an eighth of the budget
+
+One partition with `--memory-mb 512` took 12,000 trades/s for 810 s, which is like 96,000/s with the default. The old records would have filled their share after four minutes.
+`record_bytes` stayed at 106 to 107 MB of 168 from the tenth minute. Eviction began in the twelfth, and resident memory was 230 to 234 MB in the last one. The folder had reached 353 MB, and had not yet been merged.
+None was refused for the quota. The machine was very busy, and 1.6% failed for overload.
+
 ## A wrong guess
 
 We thought that a move could simply keep a record twice, if its slot came back and the first copy was on disk. No outcome would change, but a snapshot then lists the record twice, which the simulator's seed 4 caught.
