@@ -271,21 +271,24 @@ impl HostedDraft {
         self.large.extend(large.map(Shared));
         self.end_of_loans = first_loan.max(borrowing.end_of_loans());
         if borrowing.is_in_streak {
-            if self.streaks.last().is_none_or(|last| last.bytes.end != start) {
+            if self.streaks.last().is_none_or(|last| last.end != start) {
                 self.streaks.push(Span {
-                    bytes: start..start,
+                    start,
+                    end: start,
                     count: 0,
-                    loans: first_loan..first_loan,
+                    first_loan,
+                    end_of_loans: first_loan,
                 });
             }
-            let Span { bytes, count, loans } = self.streaks.last_mut().expect("it is there now");
-            if loans.start == loans.end {
+            let span = self.streaks.last_mut().expect("it is there now");
+            if span.first_loan == span.end_of_loans {
                 // Lower numbers may be of the round before.
                 let new =
                     borrowing.loans.iter().map(|used| used.loan).filter(|&it| it >= first_loan);
-                loans.start = new.min().unwrap_or(first_loan);
+                span.first_loan = new.min().unwrap_or(first_loan);
             }
-            (bytes.end, *count, loans.end) = (self.run.len(), *count + 1, self.end_of_loans);
+            span.count += 1;
+            (span.end, span.end_of_loans) = (self.run.len(), self.end_of_loans);
         }
     }
 
@@ -309,12 +312,12 @@ impl<'a> HostedReader<'a> {
     pub fn take_streak(&mut self) -> Option<Streak> {
         assert!(self.is_at_stop(), "hosted transactions are read in order");
         let span = self.streaks.split_off_first()?;
-        self.go_on_from(span.bytes.end);
+        self.go_on_from(span.end);
         Some(Streak::within(self.whole, span.clone()))
     }
 
     fn go_on_from(&mut self, start: usize) {
-        let stop = self.streaks.first().map_or(self.whole.len(), |next| next.bytes.start);
+        let stop = self.streaks.first().map_or(self.whole.len(), |next| next.start);
         self.run = &self.whole[start..stop];
     }
 

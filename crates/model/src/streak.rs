@@ -22,9 +22,11 @@ use crate::{
 /// Where a streak lies in a round's encoded transactions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Span {
-    pub bytes: Range<usize>,
+    pub start: usize,
+    pub end: usize,
     pub count: u32,
-    pub loans: Range<LoanNumber>,
+    pub first_loan: LoanNumber,
+    pub end_of_loans: LoanNumber,
 }
 
 /// The members that are left, still encoded.
@@ -44,7 +46,9 @@ pub struct Member<'a> {
 }
 
 impl Streak {
-    pub(crate) fn within(round: &Bytes, Span { bytes, count, loans }: Span) -> Streak {
+    pub(crate) fn within(round: &Bytes, span: Span) -> Streak {
+        let Span { start, end, count, first_loan, end_of_loans } = span;
+        let (bytes, loans) = (start..end, first_loan..end_of_loans);
         // A short streak that waits for a dead partition must not keep a large round in memory.
         let is_most = 2 * bytes.len() >= round.len();
         let run = if is_most { round.slice(bytes) } else { Bytes::copy_from_slice(&round[bytes]) };

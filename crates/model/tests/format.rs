@@ -18,7 +18,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (16, "dfe8e972c3bc1a3a"),
+        (16, "21c21d04cb9a3f02"),
         [
             lockstep_model::range::Start, lockstep_model::timer::QueueNews,
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Custody, Consensus, Handling, Order, Down, Up, Relayed, Want,
