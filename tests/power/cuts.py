@@ -47,12 +47,15 @@ class Cluster:
         self.losses: Counter[str] = Counter()
         self.synced.mkdir()
         self.shim = self.root / "synced.so"
+        self.env = {"LD_PRELOAD": str(self.shim), "SYNCED": str(self.synced)}
+        self.env["UNSYNCED"] = args.unsynced
         subprocess.run(["cc", "-shared", "-fPIC", "-o", self.shim, HERE / "synced.c"], check=True)
 
     def start(self) -> None:
         args, output = self.args, self.root / "up.log"
-        flags = f"--partitions {args.partitions} --lanes {args.lanes} --port {args.port}".split()
-        env = {"LD_PRELOAD": str(self.shim), "SYNCED": str(self.synced), "UNSYNCED": args.unsynced}
+        flags, env = [f"--port={args.port}"], self.env
+        if not self.dir.exists():
+            flags += [f"--partitions={args.partitions}", f"--lanes={args.lanes}"]
         with output.open("w") as log:
             command = [args.lockstep, "up", "--dir", self.dir, *flags]
             self.up = subprocess.Popen(command, env=env, stdout=log, stderr=log, process_group=0)
@@ -61,6 +64,18 @@ class Cluster:
             if self.up.poll() is not None or time.monotonic() > deadline:
                 sys.exit(f"FAILED: the cluster did not return\n{output.read_text()}")
             time.sleep(0.1)
+
+    def change_lanes(self) -> subprocess.Popen[str]:
+        """Finishes the last change, and returns once the cluster has stopped for the next."""
+        command = [self.args.lockstep, "resize", "--yes", "--dir", self.dir]
+        subprocess.run([*command, f"--lanes={self.args.lanes}"], env=self.env)
+        self.args.lanes = self.rng.choice([n for n in (1, 2, 3) if n != self.args.lanes])
+        command.append(f"--lanes={self.args.lanes}")
+        resize = subprocess.Popen(
+            command, env=self.env, stderr=subprocess.PIPE, text=True, process_group=self.up.pid
+        )
+        self.losses["stops"] += any("transactions wait" in line for line in resize.stderr or ())
+        return resize
 
     def kill(self) -> None:
         with contextlib.suppress(ProcessLookupError):
@@ -80,8 +95,9 @@ class Cluster:
             old = folder.rename(self.root / "old")
             self.rebuild(old.stat().st_ino, old, folder)
             shutil.rmtree(old)
-        for lane in range(self.args.lanes):
-            self.lose_tail(self.dir / f"seq-{lane}-{self.rng.randrange(3)}/data")
+        for lane in range(len(list(self.dir.glob("seq-*-0")))):
+            for end in self.dir.glob(f"seq-{lane}-{self.rng.randrange(3)}/data/**/end"):
+                self.lose_tail(end.parent)
         shutil.rmtree(self.synced)
         self.synced.mkdir()
         for path in self.dir.rglob("*"):
@@ -153,6 +169,9 @@ def run(cluster: Cluster, args: argparse.Namespace, stack: contextlib.ExitStack)
     end, cuts = time.monotonic() + args.seconds, 0
     while time.monotonic() < end - 10:
         time.sleep(cluster.rng.uniform(1, 4))
+        if args.change_lanes:
+            stack.callback(cluster.change_lanes().kill)
+            time.sleep(cluster.rng.choice([0.3, 1, 3]) * cluster.rng.random())
         cluster.cut_power()
         cluster.start()
         cuts += 1
@@ -172,6 +191,7 @@ def main() -> None:
     for name, default in {"lanes": 1, "partitions": 2, "seconds": 120, "port": 14000}.items():
         flags.add_argument(f"--{name}", type=int, default=default)
     flags.add_argument("--unsynced", default="", help="never sync such files: .sst must fail")
+    flags.add_argument("--change-lanes", action="store_true", help="cut during changes of lanes")
     args = flags.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     cluster = Cluster(args)

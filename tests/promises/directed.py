@@ -6,6 +6,7 @@ import os, sys
 HERE = os.path.dirname(os.path.abspath(__file__))
 sys.path.insert(0, f"{os.path.dirname(HERE)}/bugs")
 from stalls import *
+from disk_mishaps import coins, pay_times
 from script_module import SCRIPT_MODULE, arguments
 from urllib.parse import quote
 import base64, contextlib, random, re, socket, traceback
@@ -608,7 +609,7 @@ def outage():
             keys = {m["key"]: n for n, body in enumerate(bodies) for m in body["mutations"]}
             counts = {row["key"]: row["value"] for row in c.read(keys=list(keys)).get("rows", [])}
             wrong = [key for key, n in keys.items() if counts.get(key) != (None if n in expired else "1")]
-            expect("A28 G7", f"repeats after a partition was {how} {dict(+heard)}, and {len(expired)} expired", (wrong, heard["another position"]), ([], 0))
+            expect("A28 A38 G7", f"repeats after a partition was {how} {dict(+heard)}, and {len(expired)} expired", (wrong, heard["another position"]), ([], 0))
 
 
 def phantoms():
@@ -782,10 +783,10 @@ def full():
         marks = {row["key"]: row["value"] for row in c.read(prefixes=["{%s}mark/" % tag for tag in tags])["rows"]}
         seen = Counter((answer["status"], *(marks.get(m["key"], "0") for m in body["mutations"][:2])) for body, answer in sent)
         allowed = {("committed", "1", "1"), ("saved", "1", "1"), ("refused", "0", "0"), ("unknown", "0", "0"), ("unknown", "1", "1")}
-        expect("O11 G6", f"answers and effects as the disks fill: {dict(seen)}", set(seen) - allowed, set())
+        expect("O11 G6 A40", f"answers and effects as the disks fill: {dict(seen)}", set(seen) - allowed, set())
         committed = [(body, answer) for body, answer in sent if answer["status"] == "committed"][-30:]
         repeats = [(c.until("POST", "/v1/update", {**body, "saved_only": False}, seconds=5), answer) for body, answer in committed]
-        expect("A25", "repeats on full disks get their outcomes", [pair for pair in repeats if pair[0] != pair[1]][:1], [])
+        expect("A25 A40", "repeats on full disks get their outcomes", [pair for pair in repeats if pair[0] != pair[1]][:1], [])
         expect("O14", "verify", (c.ready(*c.names), c.run("verify").returncode), (True, 0))
 
 
@@ -879,7 +880,7 @@ def repeats():
         counts = [(word(c.update(*body["mutations"], id=body["id"])), c.value(body["mutations"][0]["key"])) for body in bodies]
         if heard["committed"]:
             print("A25", f"unsure repeats that are {how} got {dict(heard)}")
-        expect("A25 G7", f"repeats that are {how} {dict(heard)}", set(counts), {("committed", "1")})
+        expect("A25 G7 G21", f"repeats that are {how} {dict(heard)}", set(counts), {("committed", "1")})
     payment = lambda name, *more: {"id": "{ann}" + name, "mutations": [{"key": "{ann}/" + name, "add": 1}, *more]}
     with Shop({"request_ttl_s": 10, "memory_mb": 512}, partitions=2, lanes=1) as c:
         pages = [{"key": "{%s}/page" % tag, "put": "p" * 100000} for tag in (tag_on(0, 2), tag_on(1, 2))]
@@ -981,8 +982,177 @@ def touched():
         expect("F7", "every node's peak is within 512 MiB", [n for n in c.names if c.memory_mib(n, "VmHWM") > 512], [])
 
 
+def spawned(c, *arguments):
+    """Runs a command beside the caller, and ends it with this program."""
+    endpoint = ",".join(f"127.0.0.1:{c.ports[name]}" for name in c.sequencers[:3])
+    process = subprocess.Popen([BINARY, *map(str, arguments), "--endpoint", endpoint], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    atexit.register(process.kill)
+    return process
+
+
+def counted(c, counter):
+    return sum(c.status(name).get("counters", {}).get(counter, 0) for name in c.processes)
+
+
+class LaneShop(Shop):
+    """Three partitions, with a wallet on each."""
+    WALLETS = [tag_on(partition, 3) for partition in range(3)]
+
+    def pay_all(self):
+        for tag in self.WALLETS:
+            assert coins(self, tag, seconds=60) is not None, "no read commits"
+            pay_times(self, tag, 10)
+
+    def copy_folders(self, *names):
+        for name in names:
+            self.kill(name), shutil.copytree(f"{self.dir}/{name}", f"{self.dir}/{name}.old"), self.start(name), self.ready(name)
+
+    def lose_folders(self, *names):
+        """Each gets its copy back, if it has one."""
+        self.kill(*names), self.forget_notes(*names)
+        for name in names:
+            shutil.rmtree(f"{self.dir}/{name}")
+            with contextlib.suppress(FileNotFoundError):
+                os.rename(f"{self.dir}/{name}.old", f"{self.dir}/{name}")
+
+    def judge(self, what, lanes, paid):
+        members = self.sequencers[:3 * lanes] + self.replicas
+        expect("N14", f"{what}: every node serves", serves := self.ready(*members), True)
+        if not serves:
+            print(self.run("status").stdout, self.run("recover", "--accept-data-loss")), self.ready(*members)
+        expect("N13", f"{what}: the balances and hashes", ([coins(self, tag) for tag in self.WALLETS], self.run("verify").returncode), ([paid] * 3, 0))
+
+
+def eras():
+    """A folder from before a change of lanes meets a member that has missed payments, while the one that knows better is paused."""
+    for settings in ({}, {"disks_never_restored": True}):
+        with LaneShop(settings, partitions=3, lanes=2) as c:
+            c.pay_all(), c.copy_folders("seq-0-1")
+            expect("N13", "from two lanes to one", c.run("resize", "--lanes", "1").returncode, 0)
+            c.kill("seq-0-2"), c.pay_all()
+            c.signal(signal.SIGSTOP, "seq-0-0"), c.lose_folders("seq-0-1"), c.kill(*c.replicas), c.start("seq-0-1", "seq-0-2", *c.replicas)
+            expect("N14 G8", f"a read through the old folder, with {settings}", coins(c, c.WALLETS[0], "seq-0-1", 10), None, 20)
+            c.signal(signal.SIGCONT, "seq-0-0"), c.judge("an old sequencer", 1, 20)
+
+
+def stops():
+    """Nodes lose their folders, and the command is killed, in the stop of a change of lanes. A dead replica makes that last two seconds."""
+    for lanes, victims, are_old, delay in [(1, "seq-0-1", False, 1), (1, "seq-0-1 seq-1-1", True, 1), (2, "seq-0-0 seq-1-0 seq-2-0", False, 1),
+                                           (2, "rep-0-0 rep-1-0", False, 2.2), (1, "rep-0-0 rep-1-0", True, 2.2)]:
+        with LaneShop(partitions=3, lanes=lanes + 1) as c:
+            c.copy_folders(*victims.split() * are_old), c.kill("rep-0-2"), c.pay_all()
+            resize = spawned(c, "resize", "--lanes", lanes)
+            assert any("transactions wait" in line for line in resize.stderr)
+            time.sleep(delay), resize.kill(), c.lose_folders(*victims.split())
+            time.sleep(4), c.start("rep-0-2", *victims.split())
+            c.judge(f"{'old' if are_old else 'empty'} {victims} in the stop", lanes, 10)
+
+
+def shelved():
+    """Dated ids are repeated once a flood has pushed their records out of memory, through restarts, fetches and moves."""
+    from concurrent.futures import ThreadPoolExecutor
+    with Shop({"memory_mb": 512}, partitions=2, lanes=2) as c, ThreadPoolExecutor(32) as pool:
+        new_id = c.dated_ids()
+        bodies = [{"id": new_id(f"{{a{n}}}"), "id_is_random": True, "mutations": [{"key": f"{{a{n}}}/paid", "add": 1}, {"key": "{shop}/takings", "add": 1}]} for n in range(600)]
+        def outcome(body):
+            answers = (c.until("POST", "/v1/update", body, node=random.choice(c.sequencers[:3])) for _ in range(10))
+            return next(((word(it), it.get("position")) for it in answers if word(it) != "unknown:no_answer" and "timeout" not in word(it)), None)
+        first = list(pool.map(outcome, bodies))
+        assert {it[0] for it in first} == {"committed"}
+        for _ in range(20):
+            c.run("bench", "--players", "20000", "--rate", "30000", "--seconds", "10", "--retries", "0.02")
+            if outcome(bodies[0]) != first[0] or counted(c, "record_loaded"):
+                break
+        else:
+            print("N15 unsure no record was read from the disk")
+        def repeat(what):
+            expect("N15 G7", f"repeats {what}", [(a, b) for a, b in zip(first, pool.map(outcome, bodies)) if a != b], [])
+        def resize(*flags):
+            command = spawned(c, "resize", *flags)
+            while command.poll() is None:
+                repeat(f"during {flags}")
+                if "--partitions" in flags:
+                    c.kill(victim := random.choice(c.replicas)), c.start(victim), c.ready(victim, seconds=5)
+            expect("N6", f"{flags} ends", command.returncode and command.stderr.read()[-300:], 0), repeat(f"after {flags}")
+        load = spawned(c, "bench", "--players", 20000, "--rate", 1000, "--seconds", 900)
+        repeat("from the disk")
+        c.kill(*c.names), c.start(*c.names), c.ready(*c.names), repeat("after every node was killed")
+        for name in c.replicas:
+            c.kill(name), shutil.rmtree(f"{c.dir}/{name}"), c.start(name), repeat(f"while {name} fetches state"), c.ready(name)
+        resize("--partitions", 2, "--isolate", "shop"), resize("--partitions", 2), c.ready(*c.names), resize("--lanes", 1)
+        load.kill()
+        expect("N15 G7", "each payment was made once", (c.value("{shop}/takings"), c.run("verify").returncode), ("600", 0))
+
+
+def drops():
+    """A drop with bots and repeats sells out, while replicas and sequencers are killed, paused and wiped."""
+    with Shop({"checkpoint_interval_s": 2}, partitions=4, lanes=2) as c:
+        flags = "--players 50000 --rate 1000 --drop-rate 10000 --drop-bots 0.3 --drop-stock 250000 --double-clicks 0.05 --retries 0.05 --bot-reads 200 --seconds 60 --json"
+        bench, in_streaks = spawned(c, "bench", *flags.split()), 0
+        assert any("measuring" in line for line in bench.stderr)
+        end = time.time() + 50
+        while time.time() < end:
+            time.sleep(random.uniform(0.5, 2))
+            in_streaks, zone, partition = max(in_streaks, counted(c, "ran_in_streak")), random.choice("012"), random.randrange(4)
+            fault = random.choice(["kill", "pause", "wipe", "partition"])
+            names = c.replicas[3 * partition:][:3] if fault == "partition" else [name for name in c.names if name[-1] == zone and random.random() < 0.7]
+            if fault == "pause":
+                c.signal(signal.SIGSTOP, *names), time.sleep(random.uniform(0, 2)), c.signal(signal.SIGCONT, *names)
+            else:
+                c.kill(*names), [shutil.rmtree(f"{c.dir}/{name}") for name in names if fault == "wipe"], time.sleep(random.random()), c.start(*names)
+            expect("O7", f"every node serves after {fault} {names}", c.ready(*c.names, seconds=120), True)
+        report, errors = bench.communicate(timeout=400)
+        if not in_streaks:
+            print("N16 unsure no claim ran in a streak")
+        expect("N16 A37", f"the benchmark's check, with {in_streaks} claims in streaks", bench.returncode and (re.findall(r'"problems".*?]', report), errors[-300:]), 0)
+        expect("N16 O14", "hashes agree", (c.run("verify").returncode, [name for name in c.names if re.search("differ|panicked", open(f"{c.dir}/{name}.log").read())]), (0, []))
+
+
+def deadlines():
+    """Copies that were held for over 10 s, while every node was killed."""
+    with Shop(partitions=2, lanes=1) as c:
+        date, add = int(c.dated_ids()()[2:14], 16), {"key": "{ann}/coins", "add": 1}
+        first = c.update(add, id="{ann}first", sent_after_ms=date)
+        time.sleep(22), c.kill(*c.names), c.start(*c.names), c.ready(*c.names)
+        expect("A39", "a copy of what has run", (word(first), c.update(add, id="{ann}first", sent_after_ms=date).get("position")), ("committed", first.get("position")))
+        expect("A39", "a copy of what has not", (word(c.update(add, id="{ann}second", sent_after_ms=date)), c.value("{ann}/coins")), ("refused:too_old", "1"))
+
+
+def backups():
+    """Each object of a backup is damaged in turn, and then removed."""
+    with Shop(partitions=2, lanes=1) as c:
+        vault, target = f"{c.dir}/vault", f"{c.dir}/restored"
+        for turn in range(2):
+            last = [c.update({"key": f"{{w{n}}}/coins", "add": 1}) for n in range(50)][-1]["position"]["epoch"]
+            expect("N1", "`backup --to` returns", c.run("backup", "--to", vault).returncode, 0)
+        c.kill(*c.names)
+        def restore():
+            shutil.rmtree(target, ignore_errors=True)
+            done = c.run("restore", "--from", vault, "--dir", target, "--at", str(last), "--json")
+            return done.stderr + done.stdout if done.returncode else json.loads(done.stdout)["rows_hash"]
+        whole, refused = restore(), 0
+        expect("N1", "all that was committed before it can be restored", len(glob.glob(f"{target}/rep-*")), 6)
+        for path in filter(os.path.isfile, glob.glob(f"{vault}/**", recursive=True)):
+            data, name = open(path, "rb").read(), os.path.relpath(path, vault)
+            for fault in ("damaged", "missing")[not data:]:
+                if fault == "damaged":
+                    at = random.randrange(len(data))
+                    with open(path, "wb") as file:
+                        file.write(data[:at] + bytes([data[at] ^ 1]) + data[at + 1:])
+                else:
+                    os.remove(path)
+                # A restore need not read every object.
+                if (said := restore()) != whole:
+                    refused += 1
+                    expect("N4", f"{name} is {fault}: {said.strip()[-200:]!r}", (glob.glob(f"{target}/???-*"), fault == "missing" or os.path.basename(name) in said), ([], True))
+            with open(path, "wb") as file:
+                file.write(data)
+        expect("N4", "some restores are refused", refused >= 4, True)
+
+
 groups = {group.__name__: group for group in (limits, keys, drain, revocation, discovery, catalog, lifetime, security, operations, clients, fairness, recovery,
-                                              outage, phantoms, absence, fees, rot, shares, idle, following, copies, full, repeats, remedies, versions, touched)}
+                                              outage, phantoms, absence, fees, rot, shares, idle, following, copies, full, repeats, remedies, versions, touched,
+                                              eras, stops, shelved, drops, deadlines, backups)}
 if "full" in (sys.argv[3:] or groups) and "OWN_MOUNTS" not in os.environ:
     os.execvpe("unshare", ["unshare", "-rm", sys.executable, "-B", *sys.argv], {**os.environ, "OWN_MOUNTS": "1"})
 try:

@@ -288,6 +288,7 @@ class Run:
         self.options, self.folder, self.began = options, folder, time.monotonic()
         self.cluster = Cluster(options.path.resolve(), folder / "live", options.port)
         self.stopping, self.resize, self.target = threading.Event(), None, options.partitions
+        self.lanes, self.client = options.lanes, None
         self.record = {"ttl_s": options.ttl, "events": [], "incidents": [], "attempts": []}
         self.record |= {"feed": [], "exports": [], "restores": []}
 
@@ -306,15 +307,21 @@ class Run:
 
     def resize_once(self, rng):
         cluster = self.cluster
-        self.target = rng.choice([n for n in range(1, 6) if n != self.target])
-        flags = ["--dir", cluster.folder, "--partitions", self.target]
-        if self.target > 2 and rng.random() < 0.25:
-            flags += ["--isolate", "w0"]
+        if self.options.lane_changes and rng.random() < self.options.lane_changes:
+            self.lanes = rng.choice([n for n in range(1, 4) if n != self.lanes])
+            flags = ["--dir", cluster.folder, "--lanes", self.lanes]
+            time.sleep(rng.uniform(0, 4))
+        else:
+            self.target = rng.choice([n for n in range(1, 6) if n != self.target])
+            flags = ["--dir", cluster.folder, "--partitions", self.target]
+            if self.target > 2 and rng.random() < 0.25:
+                flags += ["--isolate", "w0"]
         for _ in range(30):
             self.resize = cluster.spawn("resize", "resize", *flags)
             code = self.resize.wait(3 * PATIENCE_S)
             self.note("resize ended" if code else "resized", *flags[2:], f"exit {code}")
             if not code:
+                self.client.sequencers = list(cluster.addresses("seq").values())
                 return cluster.kill(set(cluster.by_hand) - set(cluster.addresses()))
             time.sleep(2)
         raise RuntimeError("`resize` failed 30 times in a row")
@@ -333,9 +340,22 @@ class Run:
                     cluster.by_hand[name] = cluster.spawn(name, "replace", name, *flags)
         return cluster.is_whole()
 
+    def await_stop(self):
+        """Waits a while for the next change of lanes to stop the cluster."""
+
+        def stops():
+            return self.resize and self.cluster.output("resize.err").count("transactions wait") or 0
+
+        before, end = stops(), time.monotonic() + 10
+        while stops() == before and time.monotonic() < end and not self.stopping.wait(0.01):
+            pass
+
     def fail_once(self, rng):
         cluster, zone = self.cluster, rng.randrange(3)
         fault = rng.choice(self.options.faults.split(","))
+        if self.options.lane_changes and rng.random() < 0.7 * self.options.lane_changes:
+            self.await_stop()
+            time.sleep(rng.choice([0, 0.1, 0.5, 2]) * rng.random())
         names = [n for n in sorted(cluster.pids()) if n.endswith(f"-{zone}") and rng.random() < 0.7]
         if fault == "kill-partition":
             group = rng.choice(sorted(cluster.addresses("rep")))[:-1]
@@ -424,13 +444,14 @@ class Run:
         options, cluster, record = self.options, self.cluster, self.record
         self.found()
         endpoint, client = cluster.endpoint(), Client(cluster, options.large_slots)
-        record["attempts"] = client.attempts
+        self.client, record["attempts"] = client, client.attempts
         backup = ("backup", "--to", self.folder / "backup", endpoint)
         first = json.loads(cluster.command(*backup).stdout)["epoch"]
         reader = cluster.spawn("feed", "changes", "--json", "--from", f"{first}.0", endpoint)
         coins = [{"key": f"{{w{n}}}/coins", "put": "100"} for n in range(WALLETS)]
         client.settle([{"id": "first", "mutations": coins}])
-        load = f"--players 5000 --rate {options.rate} --drop-rate {options.rate // 2} --zipf 0.5"
+        load = f"--players 5000 --rate {options.rate} --zipf 0.5"
+        load += f" --drop-rate {options.drop_rate or options.rate // 2} {options.bench}"
         # Its own check needs every replica, so it must outlast the last fault.
         load += f" --seconds {options.seconds + 15} --seed {options.seed} --json"
         bench = cluster.spawn("bench", "bench", *load.split(), endpoint)
@@ -637,6 +658,8 @@ def judge(record):
                 steps.append((outcome[0], "read", attempt))
     if [position_of(line) for line in feed] != sorted(lines):
         yield "feed", "its positions do not rise"
+    if (times := [line["time_ms"] for line in feed]) != sorted(times):
+        yield "time", "it goes back in the feed"
     for position, line in lines.items():
         for name in requests.keys() & {line["id"], *(write["key"] for write in line["writes"])}:
             told = (position, None, line.get("result"))
@@ -751,6 +774,7 @@ def doctored(record):
     yield "feed", edit("feed", is_payment, lambda line: [line, line])
     yield "feed", edit("feed", is_payment, again)
     yield "feed", edit("feed", is_payment, lambda line: [line | {"writes": line["writes"][1:]}])
+    yield "time", edit("feed", is_payment, lambda line: [line | {"time_ms": 1}])
     yield "timers", edit("feed", lambda line: line.get("timer"), again)
     for part in ("exports", "restores"):
         yield part, without(part, "/sum")
@@ -786,6 +810,9 @@ def main():
     parser.add_argument("--partitions", type=int, default=2)
     parser.add_argument("--lanes", type=int, default=2)
     parser.add_argument("--rate", type=int, default=400, help="the benchmark's trades a second")
+    parser.add_argument("--drop-rate", type=int, help="its claims a second; by default half that")
+    parser.add_argument("--bench", default="", help="more of its flags")
+    parser.add_argument("--lane-changes", type=float, default=0, help="their share of the resizes")
     parser.add_argument("--ttl", type=int, default=600, help="a dated id's window, in seconds")
     parser.add_argument("--restores", type=int, default=3, help="how many, to random epochs")
     parser.add_argument(

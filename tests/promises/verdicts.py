@@ -24,8 +24,8 @@ subprocess.check_call(["cc", "-shared", "-fPIC", "-O2", "-o", f"{built.name}/shi
 
 # The rows that each of the Go program's judgements stands for. It names a finding by the first.
 DURABILITY = "B2 G1 G8 G13 O1 O4 O8 O10"
-JUDGEMENTS = [f"A18 B3 B7 G2 A1 A2 A3 A4 A5 A6 A7 A10 A11 A16 A21 A22 A23 A35 A36 A37 S9 F2 {DURABILITY}", f"G1 A17 {DURABILITY}", "G2 B3", "G3 B4 A34", "G5 B1 B6",
-              "G6 A25", "G7 A25 A1 B5 G4", "O14 B5 G4 A36", "O7 B8 B11 G10 G11 O4 O8 O10 S10", "B7 A16", "A14", "A32", "B8", "G9", "A7", "A9", "A13", "A17", "A19", "A20",
+JUDGEMENTS = [f"A18 B3 B7 G2 A1 A2 A3 A4 A5 A6 A7 A10 A11 A16 A21 A22 A23 A35 A36 A37 S9 F2 {DURABILITY}", f"G1 A17 G20 {DURABILITY}", "G2 B3", "G3 B4 A34", "G5 B1 B6",
+              "G6 A25", "G7 A25 A1 B5 G4", "O14 B5 G4 A36", "O7 B8 B11 G10 G11 O4 O8 O10 S10", "B7 A16", "A14", "A32", "B8", "G9", "A7", "A9", "A13", "A17 G20", "A19", "A20",
               "A21", "A25", "A27", "A29", "O2", "O15", "F7", "F5"]
 JUDGED_BY = {rows.split()[0]: rows.split() for rows in JUDGEMENTS}
 # The rows that are in doubt when probes of healthy partitions fail, by the kind of round.
@@ -46,8 +46,15 @@ RANDOM = {
     "windows": ["-worlds", "mix,fee,chase,tally", "-faults", "storm,outage,majority", "-ttl", "2"],
     "doctor": ["-worlds", "mix,fee,tally", "-faults", "storm,majority", "-seconds", "30", "-doctor"],
 }
+# The rows that only some of those runs judge, by any finding.
+BY_FAULT = {"clocks": ["G17"], "folders": ["G18", "G19"], "lanes": ["G18", "G19"], "vouched": ["G18", "G19"]}
+# The runs of resizes.py, and the rows that each of its judgements stands for.
+RESIZES = {"slots": [], "relaned": ["--lane-changes", "1", "--partitions", "3"]}
+RESIZE_ROWS = {"service": "N7 N1", "restores": "N2", "restored ids": "N3", "outcomes": "N6 N8", "ids": "N6 G7", "reads": "N8 N6", "order": "N8", "saved": "G20", "refused": "G6",
+               "timers": "N9 N10", "feed": "N17", "exports": "N18 N6 N9", "time": "N19"}
 # The groups of directed.py with their cores, the longest first.
 DIRECTED = {"recovery": 4, "fairness": 4, "absence": 2, "outage": 1, "lifetime": 2, "operations": 2, "repeats": 2, "remedies": 2, "versions": 2, "touched": 1,
+            "shelved": 3, "drops": 3, "stops": 1, "eras": 1, "deadlines": 1, "backups": 1,
             "rot": 1, "clients": 2, "following": 1, "security": 1, "shares": 2,
             "revocation": 2, "fees": 2, "limits": 2, "phantoms": 1, "drain": 2, "keys": 1, "catalog": 1, "discovery": 2, "copies": 1, "idle": 1, "full": 1}
 
@@ -58,7 +65,10 @@ def parts():
         return f"{name}-{seed}", 3, lambda port: [f"{built.name}/check", "-lockstep", args.lockstep, "-marketplace", args.marketplace, "-port", str(port), "-seed", str(seed), *more]
     def directed(name):
         return name, DIRECTED[name], lambda port: [sys.executable, "-B", "-u", str(HERE / "directed.py"), args.lockstep, str(port), name]
-    every = [*map(directed, list(DIRECTED)[:3]), *(random_run(name, args.seed + 1000 * (at + 1), more) for at, (name, more) in enumerate(RANDOM.items())),
+    def resizes(name, seed):
+        return f"{name}-{seed}", 3, lambda port: [sys.executable, "-B", str(HERE / "resizes.py"), "run", args.lockstep, "--port", str(port), "--seed", str(seed), *RESIZES[name]]
+    every = [*map(directed, list(DIRECTED)[:3]), *(resizes(name, args.seed + at) for at, name in enumerate(RESIZES)),
+             *(random_run(name, args.seed + 1000 * (at + 1), more) for at, (name, more) in enumerate(RANDOM.items())),
              *(random_run("seeds", args.seed + at, ["-pace", "2"]) for at in range(args.seeds)), *map(directed, list(DIRECTED)[3:])]
     kinds = {part[0].split("-")[0] for part in every}
     chosen = set(args.only.split(",")) if args.only else kinds
@@ -107,15 +117,15 @@ results, unfinished = defaultdict(lambda: defaultdict(list)), []
 
 
 def read_random(name, output):
-    findings = re.findall(r"^BROKEN (\S+) (.*)", output, re.M)
+    findings, own_rows = re.findall(r"^BROKEN (\S+) (.*)", output, re.M), BY_FAULT.get(name.split("-")[0], [])
     if not re.search(r"^(PASSED|FAILED)$", output, re.M) or re.search(r"^doctored.*false$", output, re.M) or any(row in ("check", "open") for row, _ in findings):
         unfinished.append(name)
     else:
-        for row in {row for rows in JUDGED_BY.values() for row in rows} | ({"G17"} if name.startswith("clocks") else set()):
+        for row in {row for rows in JUDGED_BY.values() for row in rows} | set(own_rows):
             results[row]["held"].append(name)
     for row, _ in findings:
         results[row]["BROKEN"].append(name)
-        for other in JUDGED_BY.get(row, [row])[1:] + ["G17"] * name.startswith("clocks"):
+        for other in JUDGED_BY.get(row, [row])[1:] + own_rows:
             results[other]["in doubt"].append(name)
     # The count, because only the first three notes of a kind are printed.
     if re.search(r"^count +\d+ refused without a fault: partition_unavailable", output, re.M):
@@ -135,20 +145,35 @@ def read_directed(name, output):
     return re.findall(r"^(?:[A-Z]\d+ )+(?:BROKEN|unsure).*", output, re.M)
 
 
+def read_resizes(name, output):
+    findings, own_rows = re.findall(r"^BROKEN, ([a-z ]+):", output, re.M), ["N13", "N14"] * name.startswith("relaned")
+    if not re.search(r"^(every promise held, and (\d+) of \2 |FAILED)", output, re.M):
+        unfinished.append(name)
+    else:
+        for row in " ".join([*RESIZE_ROWS.values(), *own_rows]).split():
+            results[row]["held"].append(name)
+    for judgement in findings:
+        first, *others = RESIZE_ROWS[judgement].split()
+        results[first]["BROKEN"].append(name)
+        for row in others + own_rows:
+            results[row]["in doubt"].append(name)
+    return re.findall(r"^BROKEN.*", output, re.M)
+
+
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 logs, began = Path(tempfile.mkdtemp(prefix="promise-logs-")), time.monotonic()
 version = subprocess.check_output([args.lockstep, "--version"], text=True).strip()
 print(f"{version}, from seed {args.seed}, on {len(os.sched_getaffinity(0))} cores; output in {logs}", flush=True)
 with contextlib.closing(run_all(parts(), logs)) as ended:
     for name, took, output in ended:
-        lines = (read_directed if name in DIRECTED else read_random)(name, output)
+        lines = (read_directed if name in DIRECTED else read_resizes if name.split("-")[0] in RESIZES else read_random)(name, output)
         lines += [f"it did not finish, or left ids unjudged: {output.strip().splitlines()[-1]}"] * (name in unfinished)
         print(f"{name}, {took:.0f} s", *(f"    {line[:300]}" for line in lines), sep="\n", flush=True)
 
 table = tomllib.loads((HERE.parent / "bugs/bugs.toml").read_text())
 print("\n| Row | Verdict | Parts | Open bugs that break it |\n|---|---|---|---|")
 totals = defaultdict(list)
-listed = re.findall(r"^\| ([BGASFOC]\d+) \|", (HERE / "promises.md").read_text(), re.M)
+listed = re.findall(r"^\| ([BGASFOCN]\d+) \|(?!.*judged elsewhere)", (HERE / "promises.md").read_text(), re.M)
 # A finding must count even if it names no promise.
 unlisted = [row for row, result in results.items() if row not in listed and (result["BROKEN"] or result["in doubt"])]
 for row in listed + unlisted:
