@@ -340,6 +340,10 @@ class Run:
                     cluster.by_hand[name] = cluster.spawn(name, "replace", name, *flags)
         return cluster.is_whole()
 
+    def old_folder(self, name):
+        """A name that is added again on another port is another machine, with its own copies."""
+        return self.folder / "old" / f"{name}@{self.cluster.addresses().get(name)}"
+
     def await_stop(self):
         """Waits a while for the next change of lanes to stop the cluster."""
 
@@ -375,7 +379,7 @@ class Run:
         else:
             cluster.kill(names)
             for name in names:
-                old = self.folder / "old" / name
+                old = self.old_folder(name)
                 if fault == "wipe" or fault == "roll-back" and old.exists():
                     shutil.rmtree(cluster.folder / name, ignore_errors=True)
                     if fault == "roll-back":
@@ -385,7 +389,7 @@ class Run:
             cluster.start(names)
         wait_for(self.has_recovered, f"every node to serve after {fault}")
         for name in cluster.pids():
-            old = self.folder / "old" / name
+            old = self.old_folder(name)
             if not old.exists() or rng.random() < 0.1:
                 shutil.rmtree(old, ignore_errors=True)
                 cluster.signal([name], signal.SIGSTOP)
@@ -456,6 +460,8 @@ class Run:
         load += f" --seconds {options.seconds + 15} --seed {options.seed} --json"
         bench = cluster.spawn("bench", "bench", *load.split(), endpoint)
         wait_for(lambda: "measuring" in cluster.output("bench.err"), "the benchmark")
+        if options.reader_away:
+            reader.send_signal(signal.SIGSTOP)
         steps = [self.resize_once, self.fail_once, self.export_once] + [client.step] * 16
         with ThreadPoolExecutor(len(steps)) as pool:
             jobs = [pool.submit(self.repeat, step, n) for n, step in enumerate(steps)]
@@ -464,6 +470,7 @@ class Run:
             finally:
                 self.stopping.set()
         record["incidents"] += [repr(job.exception()) for job in jobs if job.exception()]
+        reader.send_signal(signal.SIGCONT)
         bench.wait(2 * PATIENCE_S)
         if not re.search(r'"checked": ?true', cluster.output("bench")):
             why = re.findall(r'"problems".*?]', cluster.output("bench"))
@@ -821,6 +828,7 @@ def main():
         help="there are also kill-partition and cancel",
     )
     parser.add_argument("--large-slots", action="store_true", help="grow three slots to many pages")
+    parser.add_argument("--reader-away", action="store_true", help="read the feed only at the end")
     parser.add_argument("--port", type=int, default=12000, help="the first of 200")
     options = parser.parse_args()
     if options.action == "check":

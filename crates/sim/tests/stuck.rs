@@ -244,6 +244,20 @@ fn a_large_write_whose_batch_is_lost_is_sent_again_by_a_sequencer_that_has_no_ot
     assert!(world.sequencer_status(via).unwrap().counters.get(Event::Resubmitted) > 0);
 }
 
+#[test]
+fn a_large_write_that_waits_at_a_dead_leaders_gate_still_commits() {
+    let mut world = started(with_small_sent_logs(0));
+    let leader = world.lane_leader(LaneId(0)).unwrap();
+    let via = NodeId::Sequencer(LaneId(0), leader.zone().plus(1));
+    world.reserve(via, 60 * SECOND);
+    world.run_for(SECOND);
+    let txn = world.seal(update(puts(&tag(&world, 0, "guild"), 28)));
+    world.kill(leader, 60 * SECOND);
+    let sent = world.submit(via, &txn, Wait::Outcome, 3 * SECOND);
+    world.run_for(3 * SECOND);
+    assert!(matches!(world.answer(sent), Some(Answer::Decided(_, Ok(_)))));
+}
+
 fn small_puts(tag: &str, rows: usize) -> impl Iterator<Item = Mutation> {
     (0..rows).map(move |row| Mutation::Put(format!("{tag}small{row}").into(), "1".into()))
 }
