@@ -1033,6 +1033,17 @@ def eras():
             c.signal(signal.SIGSTOP, "seq-0-0"), c.lose_folders("seq-0-1"), c.kill(*c.replicas), c.start("seq-0-1", "seq-0-2", *c.replicas)
             expect("N14 G8", f"a read through the old folder, with {settings}", coins(c, c.WALLETS[0], "seq-0-1", 10), None, 20)
             c.signal(signal.SIGCONT, "seq-0-0"), c.judge("an old sequencer", 1, 20)
+        # The same, but the member sleeps from the stop on, and the folder is copied then.
+        with LaneShop(settings, partitions=3, lanes=2) as c:
+            c.kill("rep-0-2"), c.pay_all()
+            resize = spawned(c, "resize", "--lanes", 1)
+            assert any("transactions wait" in line for line in resize.stderr)
+            resize.kill(), c.signal(signal.SIGSTOP, "seq-0-1", "seq-0-2")
+            shutil.copytree(f"{c.dir}/seq-0-1", f"{c.dir}/seq-0-1.old"), c.signal(signal.SIGCONT, "seq-0-1")
+            time.sleep(5), c.start("rep-0-2"), c.pay_all()
+            c.signal(signal.SIGSTOP, "seq-0-0"), c.lose_folders("seq-0-1"), c.kill(*c.replicas), c.start("seq-0-1", *c.replicas), c.signal(signal.SIGCONT, "seq-0-2")
+            expect("N14 G8", f"a read through a folder from the stop, with {settings}", coins(c, c.WALLETS[0], "seq-0-1", 10), None, 20)
+            c.signal(signal.SIGCONT, "seq-0-0"), c.judge("a sequencer from the stop", 1, 20)
 
 
 def stops():
