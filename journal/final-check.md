@@ -1,7 +1,7 @@
 # The last check from outside
 
 People who had not read the source listed what the documents promise, recorded what clients sent and got back while nodes failed under load, and checked the
-record against each promise. Every seed was run once on each build, and these are all the runs. The last full pass was on `e6a0982`, and [a shorter one](#repeated-on-f631419) on `f631419`.
+record against each promise. Every seed was run once on each build, and these are all the runs. [The latest pass](#eras-streaks-and-records-on-disk) was on `a35ddc24`.
 **No run in the two tables below lost an acknowledged write or gave a wrong answer.**
 
 ## The promises
@@ -183,3 +183,76 @@ These are all the runs, on four cores of a busy machine. **None lost an acknowle
 - Three of the store's tests were found looser than before: `rows.rs` no longer loses a whole row, `state.rs` accepts a fetch after a truncated manifest, and `bulk.rs` has only large chunks.
 - **`damaged_log_tail.py` seemed to show that a blank last block now needs a second `recover`,** and we blamed one sync. That was wrong. The script blanked the end of the log's *first* segment, which a new log soon leaves.
   That is damage in the middle of a log, so the log was rightly set aside. The script now blanks the newest segment, and allows a second `recover` only if it has blanked more than one block. The unchanged program passes.
+
+## Eras, streaks and records on disk
+
+Someone who wrote none of the changes since `a6335d4b` checked them, with real processes on a busy machine. **No run lost an acknowledged write, doubled one or gave a wrong answer.**
+The directed cases were chosen after reading the code for eras and records.
+
+### What it found
+
+| Defect | Found by | State |
+|---|---|---|
+| One sequencer that lost its folder in the stop of a change of lanes halted the whole cluster until `recover`. The others took their restart for a reboot | `directed.py stops`, and seed 610005 | fixed in `7b0dce6d` |
+| At each change of lanes, every replica said that the backup belonged to a lost history, and advised a new one | `status`, during that halt | fixed in `f1f9527a` |
+| After a killed `resize --dir` had removed lanes, adding them again waited a minute and failed | `cuts.py --change-lanes` | fixed in `7b0dce6d`. Not tried again: the script now finishes each change first |
+| `migrate` refuses format 15, which `a6335d4b` wrote, though it converts the older preview's 14 | `test_migration.py`, with that program added | so on `a35ddc24` |
+
+### The final program, `a35ddc24`
+
+| Check | Seeds | Amount | Result |
+|---|---|---|---|
+| [`make promises`](../tests/promises/verdicts.md) | 660000 | 134 rows | passed. A first start on fewer cores was stopped for time, after 19 parts had passed |
+| `checker run`, with jumping clocks; the first with `--move-slots`, the last with contended sets | 650001 to 650004 | 996,806 attempts | passed |
+| `tests/power/cuts.py`, with one lane, three, and `--change-lanes` | 670001 to 670003 | 50 cuts, 448,012 attempts | passed; for 670003, see the second mistake below. The control, which never syncs tables, failed as it must |
+| scripts of the fixed bugs of groups L and R | | 44 | clear |
+| those of H, P and V that need under six cores and are not slow | | 73 | 70 clear on two cores each. `price_list` was **OPEN** there and `star_of_hot_tags` broken, and both were clear with the four that they ask for. For `warm_key_refused`, see the third mistake |
+| the reproductions of the faults that were reported against `a27f4ec4` | | 14 | 13 right. The drill with copies predates the pinned founding, and is right once its new host gets the pin |
+| `test_migration.py`, `test_rolling.py` | | 27 cases | passed |
+
+Not run: the scripts that are slow or need more cores, those of open bugs, the simulator, the planted bugs and the fuzzers. No check had network cuts or TLS during a change of lanes, or ran on separate machines.
+
+### Runs of `resizes.py` before it
+
+| Build | Seed | Flags | Attempts, resizes | Result |
+|---|---|---|---|---|
+| `0.1.0+fac5e3c2` | 610001 | lanes | 37,038, 12 | passed |
+| `0.1.0+edb289c9` | 610003 | both kinds, a drop with bots, `--ttl 8` | 40,181, 3 | **failed:** the benchmark stops asking after 6.4 s of such a window, and never learnt 2,305 outcomes. The replay held |
+| | 610005 | lanes, `--ttl 8` | 39,914, 12 | **failed** by the first defect. After `recover`, the replay held |
+| `0.1.0+c65686cd` | 610006 | both kinds | 55,552, 12 | **void** by the first mistake, and then passed |
+| | 610007 | both kinds, `--reader-away` | 83,297, 8 | passed |
+| `0.1.0+0d240146` | 610005 | as above | 79,783, 14 | passed |
+| | 610008 | lanes, mostly lost folders | 78,030, 15 | passed |
+
+These builds also passed 13 power cuts around changes of lanes, `checker run --move-slots` from seed 640001, and 18 parts of `make promises`.
+
+**The scripts' mistakes.** Nobody else has checked these corrections.
+
+1. `resizes.py` gave a name that had been added again, on another port, a folder from its earlier life. The node refused it, as documented. Old folders now belong to an address.
+2. `cuts.py` crashed when a cut fell before a new era's log had noted its end. The cluster came back from those folders, with equal hashes. The script now skips such a log, and the seed was run again.
+3. `warm_key_refused` demanded 10,000 refusals at the gate, to show that its flood was too much. The final program refused 650,163 requests as it read them, and counted 1,792 at the gate. The script now adds the two, and is clear.
+
+### Changed tests
+
+| Test | As strict as before? |
+|---|---|
+| `damaged_log_tail.py` | Yes. It has the case of `a27f4ec4` again, with one `recover`, and a second case. A run needed no second `recover` in either |
+| `faults.go` flips `membership` too | Stricter, and it passes |
+| the lost batch, in `stuck.rs` | Stricter for a lost batch, but it had dropped the write that waits at a dead leader's gate. **Restored** as a story of its own, which passes |
+| the oracle's excuse for a forgotten id | Stricter: a move no longer excuses it |
+| a page's ended records are not compared between replicas | Looser, of necessity, since each replica evicts by itself. The oracle still judges every answer from them |
+| seeds need not reach `ran_in_streak` or `note_returned` | Looser, but a story demands each. That story needs only 21 claims in streaks, so `directed.py drops` now runs about 250,000 under faults |
+| the tests of lanes excuse trades that are refused for overload after the stop | **Looser,** after 7 and 11 `hot_key` refusals on a busy machine. That is sound for answers: the books and hashes are still checked, and any other failure counts. But the excuse has no bound, so these tests no longer show that clients wait out the stop |
+| a dropped change of lanes, in `moves.rs` | Looser by design: requests that come during the stop are now refused as `no_leader`, which clients retry |
+| `a_tick_has_one_epoch`, the queue's floods, strides, the reclaim's numbers, the reader through a shrink | Each follows a changed mechanism, with bounds as exact |
+| `heavy_slots_get…`, the mover's lapse, a node past its share of memory | Yes. The first one's isolated slot moved to a new test |
+| the writers' test, which is new | It turns off the socket's timeout, which is not its subject |
+| the checker's `feed` and `time` | Additions. Only the new auctions are left out of `replay`, and `feed` replays them |
+
+| Loosened earlier | Hides something? |
+|---|---|
+| `held_repeat.py`; the oracle's use of `RecordAges` | No longer. The first sends an undated copy again, and the second is gone |
+| the crowd's queue; the bounded logs; `slow_machines_are_routed_around` | No. Each gained a tighter bound in place of the one that it eased |
+| `verify` may fail once | No. Only for a node whose bits were flipped, and never for differing hashes |
+| 25 ms links in `exports-partition-down-delay` | No. They keep three exports in flight, which is its subject |
+| `rows.rs`, `state.rs`, `bulk.rs` | No. A lost row is now a changed block, and `verify` must still find a deleted one. A truncated manifest must cost no table. `fetch_rewrites_store.py` wrote 356 MB for 360 MB of small rows |

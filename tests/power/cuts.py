@@ -4,6 +4,7 @@
 Each cut kills every node, and drops all bytes that were not synced. Each folder keeps either its
 synced names or its latest. One sequencer of each lane also loses its last record if that has no
 note. The cluster must return unaided, and no node may find damage.
+With `--change-lanes`, each cut falls in a change of lanes, or just after it.
 It needs `cc`, `pgrep` and `make checker`.
 """
 
@@ -130,7 +131,10 @@ class Cluster:
     def lose_tail(self, data: Path) -> None:
         notes = (data / "end").read_bytes()
         number, start = max(struct.unpack_from("<QQ", notes, at + 4) for at in (0, 2 * BLOCK_BYTES))
-        path = next(it for it in data.glob("[0-9]*") if int(it.stem) == number)
+        path = next((it for it in data.glob("[0-9]*") if int(it.stem) == number), None)
+        if not path:
+            assert self.args.change_lanes, "only a log that is being founded or deleted has no end"
+            return
         log, last = bytearray(path.read_bytes()), range(0)
         while start + HEADER_BYTES <= len(log):
             length, checksum = struct.unpack_from("<QI", log, start + 16)
