@@ -39,7 +39,12 @@ test("in the demo a drop shows as a hot key, and nodes are paused, killed and br
     await shows(`[data-name=${name}].${state}`);
   };
   await page.goto(cluster.console);
+  // Its set-up outlasts the page's patience with an overview.
+  const replicas = JSON.parse(cluster.run("status", "--json")).nodes.filter(({ role }) => role === "replica");
+  replicas.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
   await page.click("#drop");
+  await page.waitForTimeout(3500);
+  replicas.forEach(({ pid }) => process.kill(pid, "SIGCONT"));
   await shows("#hot-keys", "{drop:sword");
   await shows("#committed", /[1-9]/);
   await page.click("#look-up button");

@@ -12,7 +12,9 @@ const TONES = { healthy: "good", degraded: "warn", unavailable: "bad" };
 async function ask(path, method = "GET") {
   const token = sessionStorage.getItem("token");
   const headers = token ? { authorization: `Bearer ${token}` } : {};
-  const response = await fetch(path, { method, headers, cache: "no-store", signal: AbortSignal.timeout(TIMEOUT_MS) });
+  // Giving up on one of the demo's actions would cancel it, and a drop can take longer to set up.
+  const signal = method === "GET" ? AbortSignal.timeout(TIMEOUT_MS) : null;
+  const response = await fetch(path, { method, headers, cache: "no-store", signal });
   return { code: response.status, demo: response.headers.has("lockstep-demo"), body: await response.json() };
 }
 

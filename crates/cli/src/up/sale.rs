@@ -23,14 +23,15 @@ pub struct Sale {
 
 impl Sale {
     pub async fn open(client: Client) -> anyhow::Result<Sale> {
+        // A busy machine refuses part of such a burst.
+        let retrying = Retrying { client: &client.clone(), max_wait: MAX_SET_UP_WAIT };
         // The epoch gives the drop a name that no earlier one had.
-        let epoch = client.put("{demo}/dropped", "yes").await.committed()?.position.epoch;
+        let epoch =
+            retrying.commit(Update::new().put("{demo}/dropped", "yes")).await?.position.epoch;
         let roomy = thread::available_parallelism().is_ok_and(|cores| cores.get() >= 16);
         let claims_per_second = if roomy { 20_000 } else { 2000 };
         let sale = Sale { client, name: format!("sword{epoch}"), claims_per_second };
 
-        // A busy machine refuses part of such a burst.
-        let retrying = Retrying { client: &sale.client, max_wait: MAX_SET_UP_WAIT };
         retrying.deploy("marketplace", MARKETPLACE).await?;
         let fill = |fan| retrying.commit(Update::new().put(format!("{{fan{fan}}}/coins"), "1000"));
         let wallets = stream::iter(0..sale.fans()).map(fill).buffer_unordered(WALLETS_AT_ONCE);
