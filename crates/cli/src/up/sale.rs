@@ -38,6 +38,8 @@ impl Sale {
         wallets.map_ok(drop).try_collect::<()>().await?;
         let open = Call::new("marketplace.open_drop").arg(&sale.name).number(sale.stock());
         retrying.commit(open.number(1).write(sale.key())).await?;
+        // The page offers this one for a look-up.
+        retrying.commit(sale.claim(0)).await?;
         Ok(sale)
     }
 
@@ -48,17 +50,19 @@ impl Sale {
     /// The console shows how the claims fare, so their answers are not looked at here.
     pub async fn rush(&self) {
         let mut ticks = time::interval(TICK);
-        for claim in 0..self.claims_per_second * (SECONDS_IN_STOCK + SECONDS_SOLD_OUT) {
+        for claim in 1..self.claims_per_second * (SECONDS_IN_STOCK + SECONDS_SOLD_OUT) {
             if claim.is_multiple_of(self.claims_per_second / TICKS_PER_SECOND) {
                 ticks.tick().await;
             }
-            let (fan, item) =
-                (format!("fan{}", claim % self.fans()), format!("{}-{claim}", self.name));
-            let call = Call::new("marketplace.claim").arg(&fan).arg(&self.name).arg(&item);
-            let call = call.write(format!("{{{fan}}}/coins")).write(format!("{{{fan}}}/i/{item}"));
-            let request = Request::from(call.write(self.key())).id(self.request_id(claim));
-            self.client.submit(request, drop);
+            self.client.submit(self.claim(claim), drop);
         }
+    }
+
+    fn claim(&self, claim: u32) -> Request {
+        let (fan, item) = (format!("fan{}", claim % self.fans()), format!("{}-{claim}", self.name));
+        let call = Call::new("marketplace.claim").arg(&fan).arg(&self.name).arg(&item);
+        let call = call.write(format!("{{{fan}}}/coins")).write(format!("{{{fan}}}/i/{item}"));
+        Request::from(call.write(self.key())).id(self.request_id(claim))
     }
 
     fn key(&self) -> String {
