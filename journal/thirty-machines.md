@@ -36,7 +36,7 @@ Runs of 15 s. The floor's p99 was 17 ms on the idle cluster, and 69 ms just afte
 - **One machine's failure hardly showed.** In one run of 60 s, two machines were paused for 2 s, one was cut off for 3 s and one lost its power. Each had led a lane just before the run, and one the epoch log. Nothing failed, and the worst second had 67 ms against the run's 43.
 - **A power cut of all took 22 s from the restart.** Checkpoints were restored and leaders elected within 2 s. Over 85% then failed for 12 s more, while no thread was over half busy. So replay was bound by round trips.
 
-One generator of a first run at 1M/s stopped using CPU after 4 s and printed nothing, so that run gave no result. We do not know why, and it did not happen again.
+A first run at 1M/s gave no result, because one generator ended silently. We looked for a deadlock in the client. In fact our script had started the fifth generator minutes early, and its own time limit ended it.
 
 ## The second visit: switches
 
@@ -58,3 +58,34 @@ This was `2e9e3cf0` with switches, without a compiler profile, on other machines
 We had expected the tick to be the main lever.
 
 At 95% crossing nothing was refused any more, with a p99 of 114 ms. Of 1.5M/s, 1.34M committed. Two more runs gave no result within their 38 s, while one machine had lost most of its cores.
+
+## The third visit: `a35ddc24`
+
+[The report](../docs/performance.md#thirty-machines) has these runs. Each visit had other machines, so only large differences count, and no change's own gain was measured here.
+
+| | `a6335d4b` | `a35ddc24` |
+|---|---|---|
+| 400,000/s: p99 in ms; CPU-seconds a million | 41, 50; 126 | 53, 44, 52; 145 to 149 |
+| with the drop: trades | 92 | 58, 49, 55 |
+| 95% crossing | 0.9 to 4% failed | 77, 67, 143 |
+| commits a second, of 2M offered | 1.18M | 1.57M |
+| normal after a power cut of all | 22 s | 8, 9, 10 s |
+
+**The plain load has gained nothing, and costs as much CPU as on `a27f4ec4`** (145 on the same machines). With ten trades for each partition in 5 ms, the cost is frames and wake-ups, and there are still 390,000 frames a second.
+Followers never stride there. Three pipelines of row sets make most of those frames, so that is the next thing to cut.
+
+The slowest trades spend 11 ms on their lane's commit and 14 to 19 on the epoch's. The generators themselves sent up to 6 to 11 ms late at p99, which counts in the wait and not in the floor.
+
+The script's mistake of the first visit voided one run at 1M/s and one at 2M/s again. The floor's figure beside the first round was lost.
+
+## On one machine, against `a6335d4b`
+
+In turn, on an idle machine of 32 cores. In the last round other tenants took much of it, after the even load had run. The report has that round too.
+
+| | `a6335d4b` | `a35ddc24` |
+|---|---|---|
+| 250,000/s on 8 cores | 89 ms; 138 with 0.5% failed; 134 with 0.4% | 50, 53, 51 ms |
+| its CPU-seconds a million | 28.3, 28.8, 28.9 | 26.5, 26.0, 25.9 |
+| at Zipf 0.99 | 17% failed | 8%, 11% failed |
+| 24,000/s on 12 partitions: CPU-seconds a million | 250 | 201, 188 |
+| beside the drop: trades; claims | 18; 22 ms | 20, 17; 23, 20 ms |
