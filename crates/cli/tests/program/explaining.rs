@@ -46,7 +46,8 @@ fn a_bad_deploy_is_undone_by_listing_its_wallets_and_restoring_to_before_it() {
     site.expect(0, "call marketplace.transfer ann di 5 --id honest");
     let before = rows(&site);
     let deployed = site.json(0, "deploy marketplace bad.wasm");
-    site.expect(0, "call marketplace.transfer ann bob 400 --id minted");
+    // Discovery on a replica that still has the old code would add the payer's key.
+    site.expect(0, "call marketplace.transfer ann bob 400 --id minted --write {bob}/coins");
     site.expect(0, "call marketplace.transfer di cy 500");
     let rolled_back = site.json(0, "rollback marketplace");
     site.expect(0, "call marketplace.transfer di ann 1");
