@@ -5,7 +5,7 @@ use lockstep_model::{Epoch, Event, StateHash, Time};
 use super::{
     Hashes, Need, Queued, Scheduler, Sent, TaskId, Turn,
     chains::{FOLLOWERS_PER_TASK, shares_of},
-    locks::{Claims, Kind},
+    locks::{Claims, Kind, Usage},
     task::Duty,
 };
 
@@ -163,13 +163,23 @@ impl Scheduler {
             self.release(id, &locks, turn.now);
             task
         });
-        let records = &mut self.performer.state.records;
-        if let Some(request) = task.own_request().filter(|_| records.loaded_bytes() > 0)
-            && !self.locks.is_used((Kind::Request, &request.lock_name()))
+        if let Some(request) =
+            task.own_request().filter(|_| self.state().records.loaded_bytes() > 0)
+            && !self.is_id_locked(&request.lock_name())
         {
-            records.unlocked(request);
+            self.performer.state.records.unlocked(request);
         }
         self.spares.keep(task);
+    }
+
+    /// An implicit lock is known only by its hash, which is the same for one id on different slots.
+    pub(super) fn is_id_locked(&self, name: &[u8]) -> bool {
+        match self.locks.usage((Kind::Request, name)) {
+            Usage::Implicit(holder) => {
+                self.tasks[holder.0].task.own_request().is_some_and(|it| it.lock_name() == name)
+            }
+            usage => usage != Usage::Unused,
+        }
     }
 
     #[inline]

@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{
     job::Urgency,
-    state::{CheckpointNumber, Load, LoadGroup, Loaded, Pin, State},
+    state::{CheckpointNumber, Load, LoadGroup, Loaded, Pin},
 };
 
 #[derive(Default)]
@@ -193,15 +193,18 @@ impl Scheduler {
                     self.ready.push_back(task);
                 }
             }
-            let State { cache, records, .. } = &mut self.performer.state;
+            let cache = &mut self.performer.state.cache;
             let Some(key) = loaded.load.id() else {
                 cache.fill(loaded, ticket.started);
                 continue;
             };
             cache.end_load(ticket.started);
             let is_for_move = matches!(&loaded.load, Load::Record(load) if load.is_for_move);
-            if is_for_move || self.locks.is_used((Kind::Request, &key.lock_name())) {
-                records.fill(loaded.load, loaded.rows.first().map(|(_, record)| &record[..]));
+            if is_for_move || self.is_id_locked(&key.lock_name()) {
+                self.performer
+                    .state
+                    .records
+                    .fill(loaded.load, loaded.rows.first().map(|(_, record)| &record[..]));
             }
         }
         if self.loads.waiters.is_empty() {
