@@ -22,7 +22,7 @@ Now it holds itself back, in two places:
 - Execution waits once the next checkpoint would pass the room by a quarter of the margin (`executor/running/mod.rs`).
 - Once no more than half of the margin and the largest write are left, a commit waits for as long as compaction has work (`storage/src/state.rs`).
 
-The room is reckoned for one compaction, but the next begins at once, and the first one's inputs were [kept](../../crates/storage/src/kept.rs) until the next commit.
+The room is reckoned for one compaction, but the next begins at once, and the first one's inputs were kept until the next commit.
 Writers who were refused had hidden that. A first version that let them wait filled the disks to the last byte, and replicas stopped. There were two causes:
 
 | The inputs stayed | Now |
