@@ -267,3 +267,13 @@ Other work kept the machine's load at 100 to 170 during these.
 | the demo's look-up found no commit | probably its first claim was refused, or had not run yet | the demo commits that claim before it offers the id |
 | two tests of changing lanes had 7 and 11 trades refused as `hot_key` | the backlog of the stop | **the tests were loosened,** and the system was not changed. The guide now says that part of the backlog may be refused |
 | `explain` listed one more read | by the code, discovery on a replica that still had the old module. Not reproduced | the test declares its key, with the same assertions. Nobody else has checked that |
+
+## Fresh seeds, and two cores
+
+The 169 tests of the real program passed on two cores. The rest of `make test` was not run there.
+
+Nine of the seeds 913000 to 915999 failed, and none by a wrong answer.
+
+- **Four stopped a replica** with "a receipt has outlived its lock". One id on two slots has two locks with the same hash, and an implicit lock is known only by its hash. So the first id seemed still locked, and its loaded record stayed.
+  That is fixed, and the four pass. No test but those seeds shows it, and the independent check above was not repeated afterwards.
+- **Five are open,** under T1. 913353 and 915968 waited in vain for every node to serve, and 914765 for the cluster to grow. 914770 passed the bound on slices, and 915972 that on the sent log.
