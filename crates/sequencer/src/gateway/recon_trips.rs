@@ -1,0 +1,118 @@
+//! Takes a request through its reconnaissance: each hop is admitted, and the keys found are declared.
+
+use lockstep_model::{Event, PartitionId, message::ReconQuery};
+
+use super::{
+    Answer, Gateway, Refusal,
+    recon::{Next, carried_bytes},
+    request::{Request, Stage},
+};
+use crate::context::Context;
+
+impl Gateway {
+    /// Sends out a reconnaissance query, if the request discovers its keys and the query can be
+    /// admitted at once. Otherwise the request is offered with the keys that it has.
+    #[inline]
+    pub(super) fn start_recon_or_offer(&mut self, slot: usize, context: &mut Context) {
+        if self.requests[slot].recon.is_none() || !self.start_recon(slot, context) {
+            self.offer(slot, context);
+        }
+    }
+
+    /// Returns whether the query was admitted.
+    pub(super) fn start_recon(&mut self, slot: usize, context: &mut Context) -> bool {
+        let charge = self.quote(slot, context);
+        let request = &mut self.requests[slot];
+        let recon = request.recon.as_mut().expect("the request discovers its keys");
+        let allowance = charge.allowance.min(ReconQuery::MAX_ALLOWANCE);
+        if recon.is_optimistic
+            || recon.is_searching()
+            || allowance < request.min_allowance
+            || self.admission.health_issue(&request.submission, charge.payer()).is_some()
+        {
+            return false;
+        }
+        let (recon_query, partition) = recon.query(&request.submission, allowance, context);
+        self.end_charge(slot, context);
+        (self.requests[slot].charge, self.requests[slot].stage) = (Some(charge), Stage::InRecon);
+        self.hop(slot, recon_query, partition, allowance.bytes(), context)
+    }
+
+    /// Sends a query to its next partition, and returns whether that was admitted. The first hop pays
+    /// for all the `bytes` that the query may bring back, and a later one for those that it carries.
+    fn hop(
+        &mut self,
+        slot: usize,
+        query: ReconQuery,
+        to: PartitionId,
+        bytes: usize,
+        context: &mut Context,
+    ) -> bool {
+        let Request { recon: Some(recon), submission, charge: Some(charge), .. } =
+            &mut self.requests[slot]
+        else {
+            unreachable!("it is in reconnaissance")
+        };
+        recon.has_had_query = false;
+        if self.admission.admit_hop(submission, charge.flow, (to, query.allowance), bytes, context)
+        {
+            recon.send(slot as u32, query, to, context);
+            let timeout = context.tuning.sequencer.gateway.recon_timeout;
+            self.next_expiry = self.next_expiry.min(context.now + timeout);
+        }
+        recon.has_had_query
+    }
+
+    pub fn hear_recon_query(&mut self, recon_query: ReconQuery, context: &mut Context) {
+        let slot = recon_query.hop as u32;
+        let recon = self.requests.get_mut(slot as usize).and_then(|request| request.recon.as_mut());
+        let Some(recon) =
+            recon.filter(|recon| recon.hop.is_some_and(|hop| hop.name == recon_query.hop))
+        else {
+            return;
+        };
+        let (next, slot) = (recon.arrived(recon_query, context), slot as usize);
+        let goes_on = match next {
+            Next::Hop(recon_query, partition) => {
+                let bytes = carried_bytes(&recon_query);
+                self.hop(slot, recon_query, partition, bytes, context)
+            }
+            Next::Raise(allowance) => {
+                context.counters.count(Event::ReconRaised);
+                self.requests[slot].min_allowance = allowance;
+                self.start_recon(slot, context)
+            }
+            Next::Submit => false,
+        };
+        if !goes_on {
+            self.end_recon(slot, context);
+        }
+    }
+
+    pub(super) fn end_recon(&mut self, slot: usize, context: &mut Context) {
+        if self.declare_found(slot, context) {
+            self.offer(slot, context);
+        }
+    }
+
+    /// Returns whether the request goes on. It ends if its tenant has no room for the keys.
+    pub(super) fn declare_found(&mut self, slot: usize, context: &mut Context) -> bool {
+        let request = &mut self.requests[slot];
+        let recon = request.recon.as_mut().expect("it was in reconnaissance");
+        let (submission, may_run) =
+            (recon.resubmit(&request.submission, context), request.live_copies > 0);
+        if let Some(charge) = request.charge {
+            let submissions = (&request.submission, &submission);
+            self.admission.charge_for_growth(submissions, charge.flow, context);
+        }
+        self.busiest.see(&submission, context.now);
+        let has_room = self.requests.grow(slot, submission);
+        if !has_room {
+            context.counters.count(Event::PendingFull);
+            let answer =
+                if may_run { Answer::Unknown } else { Answer::Refused(Refusal::Overloaded) };
+            self.finish(slot, answer, context);
+        }
+        has_room
+    }
+}
