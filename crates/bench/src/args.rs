@@ -167,6 +167,9 @@ pub struct Args {
     /// Count the trades that name this partition as a class of their own, `apart`.
     #[arg(long, value_name = "PARTITION", help_heading = GENERATOR)]
     pub apart: Option<u16>,
+    /// Check every balance and every item's owner, but the items' data of only one player in a hundred.
+    #[arg(long, help_heading = GENERATOR)]
+    pub sample_data: bool,
     /// Let the check pass with this many replicas dead, if each partition has two to compare.
     #[arg(long, default_value_t = 0, value_name = "REPLICAS", help_heading = GENERATOR)]
     pub allow_dead: usize,

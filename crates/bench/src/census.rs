@@ -18,6 +18,7 @@ use crate::{
     population::Population,
     report::progress,
     retrying::{Retrying, Wanted},
+    sampling,
 };
 
 /// Larger batches would count as huge. Those are admitted one at a time as soon as there is other
@@ -137,7 +138,11 @@ fn grown_to<T: Default>(list: &mut Vec<T>, index: usize) -> &mut T {
     &mut list[index]
 }
 
-fn batch_players(inventory: Inventory) -> usize {
+fn batch_players(args: &Args) -> usize {
+    if args.sample_data {
+        return sampling::BATCH_PLAYERS;
+    }
+    let inventory = args.inventory();
     let by_rows = BATCH_ROWS / (usize::from(inventory.items) + 1);
     by_rows.min(BATCH_ITEM_BYTES / inventory.bytes()).clamp(1, BATCH_PLAYERS)
 }
@@ -157,7 +162,10 @@ fn in_batches<'a, F: Future + 'a>(
     stream::iter(batches.into_iter().map(|(_, batch)| batch).map(work)).buffer_unordered(at_once)
 }
 
-async fn read(cluster: Retrying<'_>, players: &[Player]) -> Result<Vec<Row>> {
+async fn read(cluster: Retrying<'_>, players: &[Player], args: &Args) -> Result<Vec<Row>> {
+    if args.sample_data {
+        return sampling::read(cluster, players, args).await.context("cannot read the players");
+    }
     let wanted = players
         .iter()
         .map(|&player| decimal(player))
@@ -167,14 +175,8 @@ async fn read(cluster: Retrying<'_>, players: &[Player]) -> Result<Vec<Row>> {
 
 /// Creates players whose items have data of their own, which the marketplace's `seed` cannot make.
 async fn put(cluster: Retrying<'_>, players: &[Player], inventory: Inventory) -> Result<()> {
-    let mut update = Update::new();
-    for &player in players {
-        let name = decimal(player);
-        update = update.put(coins_key(&name), decimal(market::START_COINS));
-        for (item, data) in inventory.of(player) {
-            update = update.put(item_key(&name, &item.name()), data);
-        }
-    }
+    let rows = players.iter().flat_map(|&player| inventory.rows(player));
+    let update = rows.fold(Update::new(), |update, (key, value)| update.put(key, value));
     cluster.commit(update).await.map(drop).context("cannot create the players")
 }
 
@@ -201,19 +203,21 @@ pub async fn open(
 ) -> Result<Census> {
     let inventory = args.inventory();
     let seed_size = (BATCH_FILLER_BYTES / (args.filler_bytes as usize + 1)).max(1);
-    let mut batches =
-        in_batches(populations, batch_players(args.inventory()), |players| async move {
-            let rows = read(cluster, players).await?;
-            let present = players_in(&rows);
-            let absent: Vec<_> = players.iter().copied().filter(|p| !present.contains(p)).collect();
-            for players in absent.chunks(seed_size) {
-                match inventory.item_bytes {
-                    Some(_) => put(cluster, players, inventory).await?,
-                    None => seed(cluster, players, args).await?,
-                }
+    let mut batches = in_batches(populations, batch_players(args), |players| async move {
+        let rows = read(cluster, players, args).await?;
+        let present = players_in(&rows);
+        let absent: Vec<_> = players.iter().copied().filter(|p| !present.contains(p)).collect();
+        for players in absent.chunks(seed_size) {
+            match inventory.item_bytes {
+                Some(_) => put(cluster, players, inventory).await?,
+                None => seed(cluster, players, args).await?,
             }
-            anyhow::Ok((players.len(), rows, absent))
-        });
+        }
+        if args.sample_data && !absent.is_empty() {
+            return Ok((players.len(), read(cluster, players, args).await?, Vec::new()));
+        }
+        anyhow::Ok((players.len(), rows, absent))
+    });
     let (mut census, bar) =
         (Census::default(), progress("loading", ledger.player_count() + ledger.crowd().len()));
     while let Some((count, rows, absent)) = batches.try_next().await? {
@@ -240,10 +244,9 @@ pub async fn close(
     ledger: &Ledger,
     args: &Args,
 ) -> Result<Census> {
-    let mut batches =
-        in_batches(populations, batch_players(args.inventory()), |players| async move {
-            anyhow::Ok((players, read(cluster, players).await?))
-        });
+    let mut batches = in_batches(populations, batch_players(args), |players| async move {
+        anyhow::Ok((players, read(cluster, players, args).await?))
+    });
     let (mut census, bar) =
         (Census::default(), progress("checking", ledger.player_count() + ledger.crowd().len()));
     while let Some((players, rows)) = batches.try_next().await? {

@@ -141,6 +141,14 @@ impl Inventory {
             (Seeded { player, index }, data)
         })
     }
+
+    /// A new player's keys and values.
+    pub fn rows(self, player: Player) -> impl Iterator<Item = (Text, Text)> {
+        let name = decimal(player);
+        let wallet = (coins_key(&name), decimal(START_COINS));
+        let items = self.of(player).map(move |(item, data)| (item_key(&name, &item.name()), data));
+        std::iter::once(wallet).chain(items)
+    }
 }
 
 /// The names of what a run makes, so that it never meets what another run left behind.
@@ -225,10 +233,7 @@ impl Names {
         let (home, call) = match *op {
             Op::View(ref wallets) => return view(wallets.iter().map(|it| decimal(it.player))),
             Op::ViewFees { .. } => return view([self.fee_wallet()]),
-            Op::Scan(Known { player, .. }) => {
-                let call = Call::new("marketplace.inventory").number(player);
-                return call.read_prefix(item_key(&decimal(player), b"")).into();
-            }
+            Op::Scan(Known { player, .. }) => return scan(player),
             Op::Trade { deal: deal @ Deal { item: Some(Item::Crowd(_)), .. }, fee }
                 if self.crowd_prefix =>
             {
@@ -303,6 +308,12 @@ impl Names {
         let call = Call::new(procedure).number(player).arg(self.unique(listing.into()));
         call.write(self.listing_key(listing))
     }
+}
+
+/// Lists the names of a player's items.
+pub fn scan(player: Player) -> Request {
+    let call = Call::new("marketplace.inventory").number(player);
+    call.read_prefix(item_key(&decimal(player), b"")).into()
 }
 
 fn view(players: impl IntoIterator<Item = Text>) -> Request {

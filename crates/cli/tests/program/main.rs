@@ -14,6 +14,7 @@ mod engines;
 mod explaining;
 mod exports;
 mod feeds;
+mod filling;
 mod founding;
 mod harness;
 mod imports;
