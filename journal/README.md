@@ -12,6 +12,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [ranges](ranges.md) | pages of a prefix; what a shared loan must hold; deleted rows at the front |
 | [timers](timers.md) | rows in 16 queues, keys that do not depend on the time, and reads without locks |
 | [the kits, and what operators see](kits-and-operators.md) | a compiler transform; a Rust kit without `std`; metrics by procedure; the console's history |
+| [full fleet](full-fleet.md) | 10 GB on machines of one core, and then 600 of them |
 | [thirty machines](thirty-machines.md) | what the fleet showed, and which switches helped |
 | [request ids](request-ids.md) | dated ids and receipts, in place of records that age |
 | [records on disk](records-on-disk.md) | keeping only an index of dated ids in memory |

@@ -54,7 +54,8 @@ struct QueueId {
 
 #[derive(Default)]
 struct Queue {
-    groups: VecDeque<LoadGroup>,
+    /// By their turns, and then as they came.
+    groups: VecDeque<(u64, LoadGroup)>,
     /// Since when some of them have always had to wait.
     waiting_since: Option<Time>,
     /// Loads that are running or queued.
@@ -75,12 +76,11 @@ pub struct LoadTicket {
 }
 
 impl Loads {
-    /// Counts the group's loads, and gives the queue to put it in.
-    fn queue(&mut self, payer: Payer, group: &LoadGroup) -> &mut VecDeque<LoadGroup> {
+    fn enqueue(&mut self, payer: Payer, turn: u64, group: LoadGroup) {
         let urgency = if group.has_scan() { Urgency::Scan } else { Urgency::Load };
         let queue = self.queues.entry(QueueId { urgency, payer }).or_default();
         queue.unfinished += group.loads.len();
-        &mut queue.groups
+        queue.groups.insert(queue.groups.partition_point(|it| it.0 <= turn), (turn, group));
     }
 
     /// The queue's next job, with the bytes that it reserves, if the queue has room for one.
@@ -96,7 +96,7 @@ impl Loads {
         let max_groups = if id.urgency == Urgency::Scan { 1 } else { tuning.loads_per_job };
         let (mut groups, mut bytes) = (Vec::new(), 0);
         while groups.len() < max_groups
-            && let Some(group) = queue.groups.pop_front_if(|group| {
+            && let Some((_, group)) = queue.groups.pop_front_if(|(_, group)| {
                 let (own, all) = (queue.reserved_bytes + bytes, self.reserved_bytes + bytes);
                 // One large load can take all the bytes, so each queue has a few of its own.
                 own + all < load_bytes || own + group.max_bytes() <= load_bytes / OWN_BYTES_DIVISOR
@@ -124,6 +124,11 @@ impl Scheduler {
     /// which may show it what to load next. But each attempt looks at all its keys, so it waits for all
     /// of a great many, or they would take quadratic time.
     pub fn request(&mut self, wanted: LoadGroup, payer: Payer, waiter: Option<TaskId>) {
+        let order = waiter.map_or(self.queued_so_far, |task| self.tasks[task.0].order);
+        self.request_in(order, wanted, payer, waiter);
+    }
+
+    fn request_in(&mut self, order: u64, wanted: LoadGroup, payer: Payer, waiter: Option<TaskId>) {
         let LoadGroup { loads, allowance } = wanted;
         let awaited = if loads.len() > self.tuning.many_loads { loads.len() } else { 1 };
         self.loads.lacking.extend(waiter.map(|task| (task, awaited)));
@@ -137,14 +142,15 @@ impl Scheduler {
                 // These are small, and can run side by side.
                 Load::Tag(_) | Load::Receipt(_) | Load::Record(_) => {
                     let alone = LoadGroup { loads: vec![load], allowance };
-                    self.loads.queue(payer, &alone).push_back(alone)
+                    self.loads.enqueue(payer, u64::MAX, alone)
                 }
                 _ => group.loads.push(load),
             }
         }
         // Its task has rows locked in the cache already, so it goes before any that would add more.
+        // The oldest task comes first, or a replica with a backlog would never finish its oldest epoch.
         if !group.loads.is_empty() {
-            self.loads.queue(payer, &group).push_front(group);
+            self.loads.enqueue(payer, order, group);
         }
     }
 
@@ -267,7 +273,7 @@ impl Scheduler {
                 .filter(|it| it.kind.is_chosen())
                 .and_then(|it| state.records.get(it, task.as_of()).err());
             let cold = state.cold_rows(receipt, read, task.allowance());
-            self.request(cold, task.payer(), None);
+            self.request_in(self.tasks[id.0].order, cold, task.payer(), None);
         }
     }
 }
@@ -283,7 +289,7 @@ mod tests {
     fn start(loads: &mut Loads, tenant: u32, load: Load, load_bytes: usize) -> usize {
         let payer = Payer { tenant: Tenant(tenant), heavy: false };
         let group = LoadGroup { loads: vec![load], allowance: Allowance::FULL };
-        loads.queue(payer, &group).extend(vec![group.clone(); 1000]);
+        (0..1000).for_each(|turn| loads.enqueue(payer, turn, group.clone()));
         let urgency = if group.has_scan() { Urgency::Scan } else { Urgency::Load };
         let take = || loads.take_job(QueueId { urgency, payer }, load_bytes, &default_tuning());
         std::iter::from_fn(take).count()

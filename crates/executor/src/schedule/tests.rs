@@ -105,3 +105,26 @@ fn a_payers_loads_yield_the_processor_only_while_they_are_many() {
     assert!(read_cold(50).1.iter().all(|it| *it == Urgency::Load));
     assert!(read_cold(200).1.iter().all(|it| *it == Urgency::Bulk));
 }
+
+#[test]
+fn a_backlog_of_cold_scans_is_read_oldest_first() {
+    let (mut scheduler, mut jobs) = (empty(), VecDeque::new());
+    let prefixes = Vec::from_iter((0..100).map(|tag| format!("{{{tag}}}/")));
+    admit_reads(&mut scheduler, prefixes.iter().map(|it| vec![Access::read(&it[..]).as_prefix()]));
+    let mut scanned = Vec::new();
+    loop {
+        in_turn(|turn| scheduler.run_ready(usize::MAX, false, turn));
+        jobs.extend(scheduler.take_loads(Time::default()));
+        let Some((groups, ticket)) = jobs.pop_front() else { break };
+        let loaded = groups.into_iter().flat_map(|group| group.loads).map(|load| {
+            if let Load::Prefix { prefix, .. } = &load {
+                scanned.push(String::from_utf8(prefix.to_vec()).unwrap());
+            }
+            // Every tag turns out too large for its first load.
+            let stopped_at = matches!(load, Load::Tag(_)).then(Default::default);
+            Loaded { load, rows: Vec::new(), stopped_at }
+        });
+        scheduler.loaded(loaded.collect(), ticket);
+    }
+    assert_eq!((scanned, scheduler.unfinished()), (prefixes, 0));
+}
