@@ -165,9 +165,8 @@ impl Vitals {
         let before = std::mem::replace(&mut self.starved, starved());
         self.starved_percent =
             (self.starved.saturating_sub(before).as_secs_f64() * 100.0 / seconds) as u64;
-        let disk = rustix::fs::statvfs(&self.folder).ok();
-        self.disk_bytes =
-            disk.map(|disk| (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize));
+        let disk = lockstep_storage::volume::Volume::of(&self.folder).ok().flatten();
+        self.disk_bytes = disk.map(|disk| (disk.free_bytes, disk.size_bytes));
     }
 
     pub fn add_to(&self, mut report: Report, reactor: &Reactor) -> Report {

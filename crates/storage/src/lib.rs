@@ -13,6 +13,7 @@ mod retired_logs;
 mod scratch;
 pub mod sealed;
 mod state;
+pub mod volume;
 
 pub use change_log::ChangeFiles;
 pub use folder::{Folder, FolderError, Identity};

@@ -17,6 +17,7 @@ use lockstep_model::{Epoch, Position, store::Fault};
 use crate::{
     ChangeFiles,
     files::{self, disk_fault},
+    volume::Volume,
 };
 
 /// Partitions that were removed together.
@@ -57,9 +58,7 @@ impl RetiredLogs {
     }
 
     pub fn free_bytes(&self) -> Result<u64, Fault> {
-        let disk = rustix::fs::statvfs(&self.dir).map_err(|it| disk_fault(&self.dir)(it.into()))?;
-        // A file system that has no limit may give its size as 0.
-        Ok(if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail * disk.f_frsize })
+        Volume::free_bytes_at(&self.dir).map_err(disk_fault(&self.dir))
     }
 }
 

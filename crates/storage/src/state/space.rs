@@ -8,7 +8,7 @@ use std::{io, path::Path};
 
 use lockstep_model::limits;
 
-use crate::files;
+use crate::{files, volume::Volume};
 
 /// A merge may rewrite all of a small store before it frees any. Of a large one it holds a table of each input.
 const COMPACTION_BYTES: u64 = 4 << 30;
@@ -29,14 +29,12 @@ pub struct Space {
 
 impl Space {
     pub fn of(dir: &Path) -> io::Result<Space> {
-        let disk = rustix::fs::statvfs(dir)?;
+        let disk = Volume::of(dir)?.unwrap_or(Volume { size_bytes: 0, free_bytes: u64::MAX });
         // A file may be deleted meanwhile.
         let held = files::list(dir)?.into_iter().filter_map(|file| file.metadata().ok());
-        // A file system that has no limit may give its size as 0.
-        let free_bytes = if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail * disk.f_frsize };
         Ok(Space {
-            disk_bytes: disk.f_blocks * disk.f_frsize,
-            usable_bytes: free_bytes.saturating_add(held.map(|file| file.len()).sum()),
+            disk_bytes: disk.size_bytes,
+            usable_bytes: disk.free_bytes.saturating_add(held.map(|file| file.len()).sum()),
         })
     }
 
