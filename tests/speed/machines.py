@@ -124,4 +124,5 @@ def report(machines: list[Machine], start: float, seconds: int, commits: int) ->
     return {
         "busy %": max(it.busy_percent(at, at + window) for it in machines for at in starts),
         "disk GB": max(it.peak_disk_bytes for it in machines) / 1e9,
+        "replica GiB": max(it.peak_resident_bytes for it in machines) / 2**30,
     }

@@ -34,6 +34,9 @@ class Load:
 
 
 EIGHT_CORES = "--partitions 2 --lanes 1 --server-cpus 0-7 --client-cpus 8-15 --up=--cache-mb=2048"
+ONE_CORE_EACH = (
+    "--partitions 1 --lanes 1 --server-cpus 0-3 --client-cpus 4-7 --replica-cores 8,10,12"
+)
 TWELVE = "--partitions 12 --lanes 4"
 MILLION = "--players 1000000 --warmup 8"
 KESTREL = "--players 2400000 --warmup 20"
@@ -85,10 +88,8 @@ def real_size(scale: float) -> dict[str, Load]:
     `scale` shrinks the data, the memory, the times and their limits, and no rate.
     """
     memory_mb, seconds, outage = max(round(4096 * scale), 512), int(900 * scale), int(1800 * scale)
-    cluster = (
-        "--partitions 1 --lanes 1 --server-cpus 0-3 --client-cpus 4-7 --replica-cores 8,10,12"
-        f" --replica-memory-mb {memory_mb}" + (f" --up=--memory-mb={memory_mb}" * (scale != 1))
-    )
+    cluster = f"{ONE_CORE_EACH} --replica-memory-mb {memory_mb}"
+    cluster += f" --up=--memory-mb={memory_mb}" * (scale != 1)
     players = f"--players {round(200_000 * scale)} --rate 2000 --max-wait 480"
     large = f"{players} --items 8 --item-bytes 6250"
     many = f"{players} --items 200 --item-bytes 250"
@@ -135,11 +136,12 @@ def measure(load: Load, program: Path, more: list[str]) -> dict[str, float]:
     figures["worst m"] = max(minutes)
     figures |= report.get("usage", {})
     figures["serves s"] = max((it or NEVER for it in report["served_after_s"]), default=0)
-    if report.get("resized"):
-        start, took = int(report["faults"][0].split(":")[0]), figures["serves s"]
+    if set(":".join(report["faults"]).split(":")) & {"resize", "export", "backup"}:
+        (at, action, _), took = report["faults"][0].split(":"), figures["serves s"]
         p99s = [float(it["p99_ms"]) for it in classes["trade"]["per_second"]]
-        rise = mean(p99s[start : start + ceil(took)]) / mean(p99s[:start])
-        figures |= report["resized"] | {"resize s": took, "p99 rise": rise}
+        before, during = mean(p99s[: int(at)]), mean(p99s[int(at) :][: ceil(took)])
+        figures |= {f"{action} s": took, "p99 rise": during / before, "p99 was": before}
+        figures |= report["resized"]
     figures["cpu"] = report["server_cpu_s_per_million"]
     if RECORDED in load.cluster:
         figures |= report["recording"]
@@ -153,6 +155,15 @@ def measure(load: Load, program: Path, more: list[str]) -> dict[str, float]:
 
 def show(figure: float) -> str:
     return "never" if figure >= NEVER else f"{figure:.3g}"
+
+
+def misses(name: str, figure: str, limit: float, series: dict[str, list[float]]) -> bool:
+    """Prints each program's runs, and judges those of `this`."""
+    missed = max(series["this"]) > limit
+    cells = (f"{label} {', '.join(map(show, it))}" for label, it in series.items())
+    verdict = "MISS" if missed else "pass"
+    print(f"{name:<14}{figure:<12}{verdict} limit {limit:<4g}", *cells, sep=" | ", flush=True)
+    return missed
 
 
 def main() -> None:
@@ -187,11 +198,7 @@ def main() -> None:
                 runs[label].append(measure(load, program, more))
         for figure, limit in (load.limits | {"failed %": 0}).items():
             series = {label: [it.get(figure, NEVER) for it in runs[label]] for label in programs}
-            misses = max(series["this"]) > limit
-            missed |= misses
-            cells = (f"{label} {', '.join(map(show, it))}" for label, it in series.items())
-            verdict = "MISS" if misses else "pass"
-            print(f"{name:<14}{figure:<9}{verdict} limit {limit:<4}", *cells, sep=" | ", flush=True)
+            missed |= misses(name, figure, limit, series)
     sys.exit(int(missed))
 
 
