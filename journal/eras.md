@@ -27,6 +27,10 @@ A sequencer that still votes in the old era cannot have run in the new one, so i
 **Wrong guess.** That clients would wait out the restart. Sequencers are back before replicas, so they called the partitions unavailable, and clients do not retry that: 47 of 5,000 trades failed.
 A long pause passed for an overload in the same way. Through the pause, and while replicas are missing in the first ten seconds of an era, a sequencer now says that there is no leader.
 
+**The backlog was still shed.** On a busy machine, seconds of trades arrived together, and 7 to 11 of 5,000 were refused as `hot_key`. The tests were first loosened to excuse that.
+Now a gateway answers `no_leader` in place of any refusal for overload, through the pause and for 20 s of the new era, or 10 s after a dropped change. The gates still bound what enters the log, and the clients' backoff is the queue.
+Longer lines at the gates would have held the backlog in the sequencers' memory. The price is that a real overload in those seconds is retried too. The tests are strict again.
+
 **Measured** on `4f466fc5`, on an idle machine, with 12 partitions under 24,000 trades/s: from 4 lanes to 6, 3 and 4 stopped the cluster for 1.3, 1.0 and 1.0 s. None of 576,000 trades failed.
 The replicas held only seconds of request ids. Ten minutes' worth would make their restarts longer.
 

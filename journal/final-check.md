@@ -265,7 +265,7 @@ Other work kept the machine's load at 100 to 170 during these.
 |---|---|---|
 | the demo's drop never began | the page gave up after 3 s, which cancelled the set-up | fixed in the page. The test now forces the delay, and failed without the fix |
 | the demo's look-up found no commit | probably its first claim was refused, or had not run yet | the demo commits that claim before it offers the id |
-| two tests of changing lanes had 7 and 11 trades refused as `hot_key` | the backlog of the stop | **the tests were loosened,** and the system was not changed. The guide now says that part of the backlog may be refused |
+| two tests of changing lanes had 7 and 11 trades refused as `hot_key` | the backlog of the stop | **the tests were loosened,** and the system was not changed. The guide now says that part of the backlog may be refused. Superseded: [the system was fixed](eras.md), and the tests restored |
 | `explain` listed one more read | by the code, discovery on a replica that still had the old module. Not reproduced | the test declares its key, with the same assertions. Nobody else has checked that |
 
 ## Fresh seeds, and two cores

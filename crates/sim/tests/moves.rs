@@ -333,6 +333,23 @@ fn a_change_of_lanes_is_dropped_if_a_partition_is_down_and_what_has_waited_then_
 }
 
 #[test]
+fn the_backlog_of_a_change_of_lanes_is_told_to_retry_and_a_later_burst_is_shed() {
+    let mut shop = Shop::open(scenario(2));
+    shop.world.pause_lanes(3);
+    assert!(shop.world.end_pause());
+    shop.world.demand_serving();
+    for (after_us, is_retried) in [(SECOND, true), (20 * SECOND, false)] {
+        shop.world.run_for(after_us);
+        (0..20_000).for_each(|_| shop.trade());
+        shop.run_while(|shop| !shop.open.is_empty());
+        assert!(!shop.uncommitted.is_empty());
+        for answer in shop.uncommitted.drain(..) {
+            assert_eq!(answer == Answer::Refused(Refusal::NoLeader), is_retried, "{answer:?}");
+        }
+    }
+}
+
+#[test]
 fn an_era_does_not_close_on_what_replicas_hold_only_in_memory() {
     let mut world = Shop::open(scenario(2)).world;
     for zone in [Zone(0), Zone(1)] {

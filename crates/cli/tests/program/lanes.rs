@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use crate::{
     feeds::{changes, position},
     harness::{Site, eventually},
-    load::through_a_stop,
+    load::under_load,
     restores::{files_in, lose, rows},
 };
 
@@ -33,7 +33,7 @@ fn ids_the_feed_the_backup_and_clients_go_on_through_changes_of_the_lanes() {
     let order = |number: usize| site.json(0, &format!("put order-{number} 1 --id order-{number}"));
     let mut first_answers = vec![order(0)];
     for (flags, count) in [("--lanes 3", 3), ("--partitions 3 --lanes 2", 2)] {
-        through_a_stop(&site, || site.expect(0, &format!("resize --dir shop {flags}")));
+        under_load(&site, || site.expect(0, &format!("resize --dir shop {flags}")));
         assert_eq!(lanes(&site), Some(count));
         first_answers.push(order(first_answers.len()));
     }
@@ -80,7 +80,7 @@ fn nodes_catch_up_from_empty_folders_and_from_those_of_an_earlier_era() {
         );
         nodes.push(start(name));
     }
-    nodes.push(through_a_stop(&site, || {
+    nodes.push(under_load(&site, || {
         kill(&site, "rep-0-2");
         site.expect(0, "resize --dir shop --lanes 2");
         start("rep-0-2")

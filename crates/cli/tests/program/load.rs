@@ -10,16 +10,6 @@ use crate::harness::Site;
 /// every replica must equal its siblings. On a slow machine the mischief may outlast the traffic,
 /// so the benchmark's own comparison excuses dead replicas.
 pub fn under_load<T>(site: &Site, mischief: impl FnOnce() -> T) -> T {
-    trade_during(site, &[], mischief)
-}
-
-/// The same, for mischief that stops the whole cluster. The trades of those seconds then arrive
-/// together, and a slow machine sheds some. No trade may fail in any other way.
-pub fn through_a_stop<T>(site: &Site, mischief: impl FnOnce() -> T) -> T {
-    trade_during(site, &["refused: overloaded", "refused: hot_key", "unsent: throttled"], mischief)
-}
-
-fn trade_during<T>(site: &Site, excuses: &[&str], mischief: impl FnOnce() -> T) -> T {
     let flags = "--players 2000 --rate 500 --cross 0.5 --warmup 0 --seconds 10 --timeout-ms 60000";
     let mut bench = site.watch(site.command(&format!("bench --json --allow-dead 2 {flags}")));
     let mut progress = BufReader::new(bench.0.stderr.take().unwrap()).lines().map(Result::unwrap);
@@ -31,9 +21,7 @@ fn trade_during<T>(site: &Site, excuses: &[&str], mischief: impl FnOnce() -> T) 
     let report = read_to_string(bench.0.stdout.take().unwrap()).unwrap();
     let report: Value = serde_json::from_str(&report).unwrap_or_else(|_| panic!("{complaints:?}"));
     assert_eq!(report["checked"], true, "{report:#}");
-    let trades = &report["classes"]["trade"];
-    let excused: u64 = excuses.iter().filter_map(|&it| trades["reasons"][it].as_u64()).sum();
-    assert_eq!(trades["failed"], excused, "{report:#}");
+    assert_eq!(report["classes"]["trade"]["failed"], 0, "{report:#}");
     site.expect(0, "verify --timeout 120");
     kept
 }

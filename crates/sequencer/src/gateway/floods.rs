@@ -172,7 +172,8 @@ impl Gateway {
         &'a self,
         context: &'a Context,
     ) -> impl Iterator<Item = (&'a Flood, FloodRoom)> + Clone {
-        let lines = self.full_lines.iter().filter(|it| it.excess >= MIN_EXCESS && !self.draining);
+        let sheds = !self.draining && !context.is_after_stop;
+        let lines = self.full_lines.iter().filter(move |it| sheds && it.excess >= MIN_EXCESS);
         lines.map(|line| {
             let in_line = line.room(self, context).0.div_ceil(line.work_per_request);
             let for_recalls =

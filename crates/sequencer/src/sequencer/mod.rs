@@ -76,6 +76,8 @@ pub struct Sequencer {
     level_at: Time,
     /// Until then, its latency may still show a flood that it has refused.
     overloaded_until: Time,
+    /// By then, the backlog of the last change of the lanes has had time to run.
+    backlog_until: LogTime,
     catch_up: CatchUp,
     /// Once it is draining: when it leaves the epoch log at the latest.
     leave_at: Option<Time>,
@@ -95,6 +97,9 @@ impl Sequencer {
         }
         let wards = topology.wards_of(context.lane).zip(LogId::WARDS).zip(boot.ward_logs);
         let deputies = wards.map(|((ward, log), stored)| Deputy::new(ward, log, stored)).collect();
+        // Replicas have `max_pause` to restart, and the backlog as long again.
+        let (genesis, ordering) = (&context.settings.genesis, &context.tuning.sequencer.ordering);
+        let backlog_until = genesis.era.as_ref().map(|_| genesis.time + 2 * ordering.max_pause);
         Sequencer {
             gateway: Gateway::new(&context),
             gates: Gates::default(),
@@ -121,6 +126,7 @@ impl Sequencer {
             log_shares,
             level_at: now,
             overloaded_until: Time::default(),
+            backlog_until: backlog_until.unwrap_or_default(),
             catch_up: CatchUp::default(),
             leave_at: None,
             context,
@@ -335,12 +341,17 @@ impl Sequencer {
         }
         self.follow_strides();
         let Sequencer { context, chain, assembler, dispatcher, lane, .. } = self;
-        if let Some(config) = chain.config_of(chain.head())
-            && config.placement.version() != context.placement.version()
-        {
-            context.placement = config.placement.clone();
-            self.gateway.follow_placement(context);
+        if let Some(config) = chain.config_of(chain.head()) {
+            if config.placement.version() != context.placement.version() {
+                context.placement = config.placement.clone();
+                self.gateway.follow_placement(context);
+            }
+            if config.is_paused() {
+                self.backlog_until =
+                    chain.head().time + context.tuning.sequencer.ordering.max_pause;
+            }
         }
+        context.is_after_stop = chain.head().time < self.backlog_until;
         lane.poll(chain, context);
         self.config_changes.poll(chain, context);
         for deputy in &mut self.deputies {
