@@ -75,8 +75,16 @@ class Trial:
         return figures | self.start(folder)
 
     def migrate(self, folder: str) -> Figures:
-        with self.serving(self.old, folder):
-            subprocess.check_output([self.program, "bench", *self.players.split()])
+        """The old cluster is stopped with trades in its logs."""
+        command = [str(self.program), "bench", *self.players.split()]
+        with (
+            self.serving(self.old, folder),
+            subprocess.Popen(command, stderr=subprocess.PIPE) as bench,
+        ):
+            if not any(line.startswith(b"measuring") for line in bench.stderr or []):
+                sys.exit(f"the old cluster was not filled: try `{' '.join(command)}`")
+            time.sleep(QUIET_SECONDS / 2)
+            bench.terminate()
         return self.timed("migrate", "--dir", folder, "--old", self.old) | self.start(folder)
 
     def start(self, folder: str) -> Figures:
