@@ -135,7 +135,7 @@ impl ChangeFiles {
 
     fn append(&self, block: &Block) -> io::Result<()> {
         let frame = frame(block);
-        let state = &mut *self.state();
+        let mut state = self.state();
         let before = state.segments.range(..block.to).next_back();
         assert!(before.is_none_or(|(_, it)| it.to <= block.from), "blocks never overlap");
         let goes_on = |it: &Segment| it.to == block.from && !it.is_full(state.segment_bytes);
@@ -146,14 +146,17 @@ impl ChangeFiles {
         }
         let path = self.path(from, &Segment::default());
         let file = File::options().write(true).create(offset == 0).truncate(offset == 0).open(path);
-        match file {
+        let file = match file {
             Err(error) if error.kind() == io::ErrorKind::NotFound && offset > 0 => {
-                self.remove(state, from)?;
+                self.remove(&mut state, from)?;
                 return Err(error);
             }
-            file => file?.write_all_at(&frame, offset)?,
-        }
+            file => file?,
+        };
+        file.write_all_at(&frame, offset)?;
         state.segments.entry(from).or_default().push(block, frame.len());
+        drop(state);
+        files::send_pieces(&file, offset..offset + frame.len() as u64);
         Ok(())
     }
 

@@ -1,10 +1,14 @@
 //! Durable changes to files and directories. A new or renamed file survives a power cut only once
 //! the directory that names it has been synced.
+//!
+//! A sequencer may share the disk, and its fsync waits behind whatever is queued there. So a large file goes to
+//! the disk in *pieces* while it is written, and not all at its sync.
 
 use std::{
     fs,
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    ops::Range,
+    os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -12,6 +16,8 @@ use lockstep_model::store::Fault;
 
 /// The mode that leaves a file's permissions to the umask.
 pub const USUAL_MODE: u32 = 0o666;
+pub(crate) const PIECE_BYTES: usize = 256 << 10;
+const MAX_QUEUED_BYTES: u64 = 1 << 20;
 
 /// Writes the whole file or nothing, durably. At no time does it allow more than `mode`. A crash may
 /// leave a draft beside it, under `draft_extension`.
@@ -20,10 +26,41 @@ pub fn replace(path: &Path, draft_extension: &str, mode: u32, contents: &[u8]) -
     // An old draft would keep its own mode.
     _ = fs::remove_file(&draft);
     let mut file = fs::File::options().write(true).create_new(true).mode(mode).open(&draft)?;
-    file.write_all(contents)?;
+    let (pieces, rest) = contents.as_chunks::<PIECE_BYTES>();
+    for (offset, piece) in (0..).step_by(PIECE_BYTES).zip(pieces) {
+        write_piece(&file, offset, piece)?;
+    }
+    file.write_all(rest)?;
     file.sync_all()?;
     fs::rename(&draft, path)?;
     sync_dir(draft.parent().expect("a file is in a directory"))
+}
+
+/// Appends to a file of `offset` bytes, and waits while a few pieces are on their way to the disk.
+pub(crate) fn write_piece(mut file: &fs::File, offset: u64, piece: &[u8]) -> io::Result<()> {
+    let piece_at = |offset| offset..offset + PIECE_BYTES as u64;
+    file.write_all(piece)?;
+    write_back(file, piece_at(offset), libc::SYNC_FILE_RANGE_WRITE)?;
+    let Some(earlier) = offset.checked_sub(MAX_QUEUED_BYTES) else { return Ok(()) };
+    write_back(file, piece_at(earlier), libc::SYNC_FILE_RANGE_WAIT_AFTER)
+}
+
+/// Sends the pieces that an append has completed to the disk, and does not wait. The next sync reports any error.
+pub(crate) fn send_pieces(file: &fs::File, appended: Range<u64>) {
+    let [from, to] = [appended.start, appended.end].map(|it| it - it % PIECE_BYTES as u64);
+    if from < to {
+        _ = write_back(file, from..to, libc::SYNC_FILE_RANGE_WRITE);
+    }
+}
+
+/// The error of a wait must not be ignored, since the kernel may not report it again at the sync.
+#[expect(unsafe_code, reason = "rustix lacks this call")]
+fn write_back(file: &fs::File, range: Range<u64>, flags: u32) -> io::Result<()> {
+    let (offset, bytes) = (range.start as i64, (range.end - range.start) as i64);
+    // SAFETY: the file is open, and the call touches none of our memory.
+    let has_failed = unsafe { libc::sync_file_range(file.as_raw_fd(), offset, bytes, flags) } < 0;
+    let error = has_failed.then(io::Error::last_os_error);
+    error.filter(|it| it.kind() != io::ErrorKind::Unsupported).map_or(Ok(()), Err)
 }
 
 /// The file that `path` links to, or else `path`. To [`replace`] a link itself would leave whoever

@@ -6,7 +6,6 @@
 use std::{
     fs::{self, File},
     io::{self, Write as _},
-    os::fd::AsRawFd,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -21,15 +20,13 @@ use super::{
     filter,
     table::{Directory, LINES_PER_PAGE, Outline, Table, TableId},
 };
-use crate::files::disk_fault;
+use crate::files::{self, PIECE_BYTES, disk_fault};
 
 /// With its witness, such a block is usually within 8 KiB.
 const BLOCK_BYTES: usize = 8000;
 /// A block of the index ends once it has both.
 const INDEX_BLOCK_BYTES: usize = 1500;
 const MIN_INDEX_ENTRIES: usize = 16;
-const PIECE_BYTES: usize = 256 << 10;
-const MAX_QUEUED_BYTES: u64 = 1 << 20;
 
 /// Begins another table whenever one has reached its size.
 pub struct RunWriter<'a> {
@@ -218,24 +215,9 @@ struct Draft {
 
 impl Draft {
     fn append(&mut self, piece: &[u8]) -> io::Result<()> {
-        self.file.write_all(piece)?;
-        self.write_back(self.bytes, libc::SYNC_FILE_RANGE_WRITE)?;
-        if let Some(earlier) = self.bytes.checked_sub(MAX_QUEUED_BYTES) {
-            self.write_back(earlier, libc::SYNC_FILE_RANGE_WAIT_AFTER)?;
-        }
+        files::write_piece(&self.file, self.bytes, piece)?;
         self.bytes += piece.len() as u64;
         Ok(())
-    }
-
-    /// An error must not be ignored, since the kernel may not report it again at the sync.
-    #[expect(unsafe_code, reason = "rustix lacks this call")]
-    fn write_back(&self, piece_offset: u64, flags: u32) -> io::Result<()> {
-        let (file, offset) = (self.file.as_raw_fd(), piece_offset as i64);
-        // SAFETY: the file is open, and the call touches none of our memory.
-        let has_failed =
-            unsafe { libc::sync_file_range(file, offset, PIECE_BYTES as i64, flags) } < 0;
-        let error = has_failed.then(io::Error::last_os_error);
-        error.filter(|it| it.kind() != io::ErrorKind::Unsupported).map_or(Ok(()), Err)
     }
 
     /// Gives the file, opened for reading.
