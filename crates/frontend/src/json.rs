@@ -314,7 +314,7 @@ pub fn parse_row(text: &[u8]) -> serde_json::Result<api::Row> {
     parse(text).map(|Row { key, value }| api::Row { key: key.0, value: value.0 })
 }
 
-/// Appends a row as an answer has it, without the cost of a [`Value`] for text.
+/// Appends a row as an answer has it, without the cost of a [`Value`].
 pub fn write_row(out: &mut Vec<u8>, key: &[u8], value: &[u8]) {
     for (before, bytes) in [(r#"{"key":"#, key), (r#","value":"#, value)] {
         out.extend_from_slice(before.as_bytes());
@@ -325,11 +325,12 @@ pub fn write_row(out: &mut Vec<u8>, key: &[u8], value: &[u8]) {
 
 /// Appends what [`data`] gives.
 pub fn write_data(out: &mut Vec<u8>, bytes: &[u8]) {
-    let written = match str::from_utf8(bytes) {
-        Ok(text) => serde_json::to_writer(out, text),
-        Err(_) => serde_json::to_writer(out, &data(bytes)),
-    };
-    written.expect("a vector takes any bytes");
+    if let Ok(text) = str::from_utf8(bytes) {
+        return serde_json::to_writer(out, text).expect("a vector takes any bytes");
+    }
+    for part in [r#"{"base64":""#, &BASE64_STANDARD.encode(bytes), r#""}"#] {
+        out.extend_from_slice(part.as_bytes());
+    }
 }
 
 /// Leaves out what is absent or empty.
