@@ -61,6 +61,8 @@ pub struct Standing {
     pub branch: Branch,
     /// Where recording was last switched on.
     pub recorded_since: Position,
+    /// Its change log has no entry for a configuration from this epoch up to `admitted`.
+    pub unconfigured_from: Epoch,
     pub is_serving: bool,
     pub hosts: crate::changes::Hosts,
     pub active_partitions: u16,

@@ -21,7 +21,7 @@ pub struct Kind {
     name: &'static str,
     max_threads: usize,
     /// Added to the process's own.
-    niceness: i32,
+    pub niceness: i32,
 }
 
 pub const LOADS: Kind = Kind { name: "load", max_threads: Urgency::Load.max_jobs(), niceness: 0 };

@@ -17,10 +17,14 @@ const PREFETCH_DISTANCE: usize = 2048;
 /// What a backup notes of a block.
 #[derive(Default)]
 pub struct Outline {
-    pub has_entries: bool,
     /// That of the last transaction or change to a module, or 0.
     pub wall_ms: u64,
     pub shapes: Vec<(Epoch, Shape)>,
+}
+
+/// It reads only the frame's header.
+pub fn has_entries(data: &[u8]) -> bool {
+    !matches!(zstd::zstd_safe::get_frame_content_size(data), Ok(Some(0)))
 }
 
 /// It decodes only a few entries, so `data` must be a replica's.
@@ -35,7 +39,7 @@ pub fn outline(data: &[u8]) -> Result<Outline, Malformed> {
         }
     }
     notable.extend_from_slice(last_timed);
-    let mut outline = Outline { has_entries: !run.is_empty(), ..Outline::default() };
+    let mut outline = Outline::default();
     for entry in Entries::decode(&notable[..]).map_err(Malformed::of)?.entries {
         outline.wall_ms = entry.wall_ms().unwrap_or_default();
         if let Some(Kind::Config(config)) = entry.kind {

@@ -88,6 +88,12 @@ impl Upload {
             }
         }
         memory.shape = known.map(|shape| (shape, through));
+        // Time never goes back, so usually only the last block is opened.
+        for block in draft.blocks.iter().rev().filter(|it| !it.data.is_empty()) {
+            if draft.wall_ms == 0 {
+                draft.wall_ms = blocks::outline(&block.data)?.wall_ms;
+            }
+        }
         progress.wall_ms = progress.wall_ms.max(draft.wall_ms);
         if through == goal {
             // Epochs without work do not tell their time, so the clock stands in, with a margin.
@@ -160,12 +166,12 @@ impl Upload {
             check_history(Branch::to_model(progress.branch), through, page.branch)?;
             progress.branch = Branch::of(page.branch);
             for block in page.blocks {
-                let outline = blocks::outline(&block.data)?;
-                let data = if outline.has_entries { block.data } else { Bytes::new() };
+                if block.from.epoch < self.standing.get().unconfigured_from {
+                    draft.shapes.extend(blocks::outline(&block.data)?.shapes);
+                }
+                let data = if blocks::has_entries(&block.data) { block.data } else { Bytes::new() };
                 let (to, log_time_ms) = (Place::of(block.to), block.time.millis);
                 draft.bytes += data.len();
-                draft.wall_ms = draft.wall_ms.max(outline.wall_ms);
-                draft.shapes.extend(outline.shapes);
                 draft.blocks.push(SegmentBlock { to, log_time_ms, data });
                 (through, progress.through, progress.log_time_ms) = (block.to, to, log_time_ms);
             }

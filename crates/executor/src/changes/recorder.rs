@@ -40,6 +40,8 @@ pub struct Recorder {
     pub(super) appending: Range<Position>,
     /// Whether this partition records the changes that all partitions make.
     records_catalog: bool,
+    /// No configuration has been recorded in this epoch, or since.
+    pub unconfigured_from: Epoch,
     pending: BTreeMap<Epoch, Runs>,
     /// Of those that no checkpoint has taken.
     unstored_bytes: usize,
@@ -89,7 +91,9 @@ impl Recording {
 impl Recorder {
     /// `config` is in force in the epoch `next`, which has yet to be admitted.
     pub fn new(recording: Recording, records_catalog: bool, config: &Config, next: Epoch) -> Self {
-        let mut recorder = Recorder { recording, records_catalog, ..Recorder::default() };
+        let unconfigured_from = if records_catalog { next } else { Epoch(0) };
+        let mut recorder =
+            Recorder { recording, records_catalog, unconfigured_from, ..Recorder::default() };
         // A history may begin with recording on.
         recorder.switch(next, config.records());
         recorder.recording.hosts.follow(next, config);
@@ -110,6 +114,7 @@ impl Recorder {
         self.switch(epoch, config.records());
         self.recording.hosts.follow(epoch, config);
         if self.records_catalog {
+            self.unconfigured_from = epoch.next();
             self.add(epoch, |out, _| write::config(out, epoch, config));
         }
     }

@@ -66,6 +66,7 @@ impl Running {
             wall_ms: recording.wall_ms,
             branch: self.branch_for_readers(),
             recorded_since: recording.start,
+            unconfigured_from: self.scheduler.recorder().unconfigured_from,
             hosts: recording.hosts,
             is_serving: self.impediment(now).is_none(),
             active_partitions: config.placement.topology().partitions,

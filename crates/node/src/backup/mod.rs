@@ -96,6 +96,8 @@ impl Uploader {
             }
         };
         threads::spawn("backup", move || {
+            // It copies megabytes at a time, perhaps on the core that executes transactions.
+            _ = rustix::process::nice(crate::jobs::CHANGES.niceness);
             let runtime =
                 runtime::Builder::new_current_thread().thread_name("backup").enable_all().build();
             runtime.expect("the system has files to spare").block_on(async {
