@@ -11,7 +11,7 @@ use lockstep_model::{
     txn::{Draft, Mutation, Op, Txn},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
-use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, World, dated_id};
+use lockstep_sim::{Costs, Kind, MS, Micros, SECOND, Scenario, World, dated_id};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -334,13 +334,14 @@ fn a_change_of_lanes_is_dropped_if_a_partition_is_down_and_what_has_waited_then_
 
 #[test]
 fn the_backlog_of_a_change_of_lanes_is_told_to_retry_and_a_later_burst_is_shed() {
-    let mut shop = Shop::open(scenario(2));
+    let costs = Costs { transaction_ns: 400_000, ..Costs::REALISTIC };
+    let mut shop = Shop::open(Scenario { costs, ..scenario(2) });
     shop.world.pause_lanes(3);
     assert!(shop.world.end_pause());
     shop.world.demand_serving();
     for (after_us, is_retried) in [(SECOND, true), (20 * SECOND, false)] {
         shop.world.run_for(after_us);
-        (0..20_000).for_each(|_| shop.trade());
+        shop.run_for(SECOND, |shop| (0..8).for_each(|_| shop.trade()));
         shop.run_while(|shop| !shop.open.is_empty());
         assert!(!shop.uncommitted.is_empty());
         for answer in shop.uncommitted.drain(..) {
