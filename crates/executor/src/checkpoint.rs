@@ -350,6 +350,10 @@ pub mod tests {
     }
 
     impl StateStore for Disk {
+        fn get_at_once(&self, key: &[u8]) -> Option<Option<Blob>> {
+            self.get(key).ok()
+        }
+
         fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
             let mut rows = self.0.write().unwrap();
             for (key, value) in writes {

@@ -130,8 +130,8 @@ pub(crate) enum Reader {
 }
 
 pub(crate) enum Product {
-    /// With the [overdraft](StateStore::overdraft), and what the change log holds.
-    Restored(Option<Box<Restored>>, (Measurement, u64), Holdings),
+    /// With the [overdraft](StateStore::overdraft), what the change log holds, and the store for reads that do not wait.
+    Restored(Option<Box<Restored>>, (Measurement, u64), Holdings, Arc<dyn StateStore>),
     Loaded(Vec<Loaded>, LoadTicket),
     ArgumentsLoaded(TaskId, Op),
     BuildLoaded(Digest, Bytes),
@@ -200,7 +200,7 @@ impl Job {
                     log.truncate(restored.summary.recording.logged)?;
                 }
                 let room = (Measurement::of(&**store)?, store.overdraft()?);
-                Product::Restored(restored.map(Box::new), room, log.holdings())
+                Product::Restored(restored.map(Box::new), room, log.holdings(), store.clone())
             }
             Work::Load(groups, ticket) => {
                 let loaded = groups.into_iter().flat_map(|group| group.run(&**store));

@@ -167,12 +167,13 @@ impl Replica {
             assert_eq!(context.running_jobs, 0, "no job of an earlier phase outlasts a restore");
         }
         match (&mut self.phase, product) {
-            (_, Product::Restored(Some(restored), room, holdings)) => {
+            (_, Product::Restored(Some(restored), room, holdings, store)) => {
                 let summary = &restored.summary;
                 tracing::info!(epoch = %summary.admitted.epoch, "restored the checkpoint");
                 context.record_shares.recall(summary.record_shares);
-                self.phase =
-                    Phase::Running(Box::new(Running::new(*restored, room, holdings, context)));
+                self.phase = Phase::Running(Box::new(Running::new(
+                    *restored, room, holdings, store, context,
+                )));
             }
             (_, Product::SeedStored) => {
                 context.start(Work::Restore(context.settings.clone().into()))

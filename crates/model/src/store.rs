@@ -93,6 +93,13 @@ pub const FAMILY_STARTS: [u8; 5] = [0, 0x40, 0x80, 0x81, 0x82];
 /// A read that succeeds gives exactly what was last committed: a row that has vanished, is older or has come back is
 /// a [`Fault::Corrupt`]. The rows that a scan has visited must not be used unless the scan succeeds.
 pub trait StateStore: View {
+    /// The same as [`View::get`], if that is quick and needs no disk. Otherwise it gives `None`, as it does for a
+    /// fault, which the ordinary read then reports.
+    fn get_at_once(&self, key: &[u8]) -> Option<Option<Blob>> {
+        _ = key;
+        None
+    }
+
     /// Applies all of the writes or none, and returns only once they would survive a power cut.
     /// The keys are strictly ascending. A store that has nothing within their range need never write them again.
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault>;

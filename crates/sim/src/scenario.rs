@@ -27,6 +27,8 @@ pub struct Scenario {
     pub frame_bytes: usize,
     /// The longest that a healthy disk takes to sync or read.
     pub disk_us: Micros,
+    /// How many of a replica's reads of one key need not wait for its disk.
+    pub cached_percent: u64,
     /// The share of a replica's jobs that stall while the others go on.
     pub stalled_jobs_percent: u64,
     /// Whether a load that reads while another is under way may stall before it hands its rows over,
@@ -177,6 +179,7 @@ impl Scenario {
             link_us: dice.spread(100, 4 * MS),
             frame_bytes: 1 << 30,
             disk_us: dice.spread(100, 6 * MS),
+            cached_percent: if seed % 5 == 3 { 85 } else { 0 },
             stalled_jobs_percent: dice.pick(&[0, 0, 2, 10]),
             turn_us: dice.spread(10, MS),
             by_sender_percent: 50,
@@ -256,6 +259,7 @@ impl Scenario {
             distance_us: 0,
             frame_bytes: 1 << 30,
             disk_us: MS,
+            cached_percent: 0,
             stalled_jobs_percent: 0,
             stale_loads: false,
             turn_us: 100,

@@ -11,6 +11,7 @@ use lockstep_executor::{checksum, pack};
 use lockstep_model::{
     Blob, Change,
     change_log::{ChangeLog, MemoryChangeLog},
+    message::fingerprint,
     store::{Direction, Fault, Scratch, StateStore, View, Visit, Write},
     tag_of,
 };
@@ -44,6 +45,9 @@ pub struct State {
     pub overdraft: Option<u64>,
     /// Whether it has no room until a compaction ends.
     pub awaits_compaction: bool,
+    /// How many reads need not wait for the disk, and how many have tried.
+    pub cached_percent: u64,
+    quick_reads: u64,
     /// Whether scratch files read back as zeros.
     pub loses_scratch: bool,
     /// Whether anything has happened that may leave a gap in the change log.
@@ -179,6 +183,13 @@ impl View for StateDisk {
 }
 
 impl StateStore for StateDisk {
+    fn get_at_once(&self, key: &[u8]) -> Option<Option<Blob>> {
+        let (rows, mut state) = (self.readable().ok()?, self.state());
+        state.quick_reads += 1;
+        let is_cached = fingerprint(&state.quick_reads.to_le_bytes()) % 100 < state.cached_percent;
+        is_cached.then(|| rows.get(key).cloned())
+    }
+
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
         let writes: Vec<_> = writes.collect();
         assert!(

@@ -27,14 +27,21 @@ fn digest_of(key: &[u8], value: &[u8]) -> Digest {
     Digest::of(&[&(key.len() as u32).to_le_bytes(), key, value])
 }
 
+fn witnessed(
+    key: &[u8],
+    value: Option<Blob>,
+    witness: Option<Blob>,
+) -> Result<Option<Blob>, Fault> {
+    let digest = value.as_ref().map(|value| digest_of(key, value));
+    if digest.as_ref().map(|it| &it.0[..]) != witness.as_deref() {
+        return Err(disagreement(key));
+    }
+    Ok(value)
+}
+
 impl<S: View + ?Sized> View for Witnessed<S> {
     fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
-        let (value, witness) = (self.0.get(key)?, self.0.get(&witness_key(key))?);
-        let digest = value.as_ref().map(|value| digest_of(key, value));
-        if digest.as_ref().map(|it| &it.0[..]) != witness.as_deref() {
-            return Err(disagreement(key));
-        }
-        Ok(value)
+        witnessed(key, self.0.get(key)?, self.0.get(&witness_key(key))?)
     }
 
     /// The rows that `visit` has been given must not be used unless this succeeds.
@@ -73,6 +80,10 @@ impl<S: View + ?Sized> View for Witnessed<S> {
 }
 
 impl StateStore for Witnessed<dyn StateStore> {
+    fn get_at_once(&self, key: &[u8]) -> Option<Option<Blob>> {
+        witnessed(key, self.0.get_at_once(key)?, self.0.get_at_once(&witness_key(key))?).ok()
+    }
+
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
         let writes = Vec::from_iter(writes);
         let witnesses = Vec::from_iter(writes.iter().map(|(key, value)| {

@@ -28,6 +28,7 @@ mod wishes;
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
@@ -38,7 +39,7 @@ use lockstep_model::{
     message::{Leg, Message, ReconQuery, Relayed, RowSetRun, RowSets, Up, Watermark},
     moves::Wishes,
     slice::LoanId,
-    store::Fault,
+    store::{Fault, StateStore},
 };
 
 use disk_room::DiskRoom;
@@ -131,6 +132,7 @@ impl Running {
         restored: Restored,
         (measurement, disk_overdraft): (Measurement, u64),
         holdings: Holdings,
+        store: Arc<dyn StateStore>,
         context: &mut Context,
     ) -> Running {
         let summary = &restored.summary;
@@ -190,6 +192,7 @@ impl Running {
             recon_queries: VecDeque::new(),
             recon_compiling: Default::default(),
         };
+        running.scheduler.state_mut().cache.at_once.store = Some(store);
         running.cross_into_era(context);
         running
     }
@@ -265,6 +268,7 @@ impl Running {
         let replaying = !self.subscription.is_current(self.admitted(), *now);
         let turn = &mut Turn { now: *now, replaying, runtime: &mut **runtime, counters };
         self.scheduler.stopwatch().now = *now;
+        self.scheduler.state_mut().cache.at_once.renew_budget(*now, tuning);
         if self.has_starved_ready {
             self.scheduler.run_ready(tuning.max_run_per_turn, true, turn);
         }

@@ -12,7 +12,7 @@ use std::{
     ops::Bound::{Excluded, Unbounded},
 };
 
-use lockstep_model::Blob;
+use lockstep_model::{Blob, blob};
 
 use super::{CheckpointNumber, guarded::GuardedKey};
 
@@ -26,6 +26,8 @@ const FIRST_NODES_BYTES: usize = 11 * (KEY_BYTES + RANGE_BYTES) / 2;
 pub struct Coverage {
     /// Whether every row of the tag is cached.
     is_whole: bool,
+    /// The absent key that was added last. It is usually about to be written, and is not worth a tree.
+    newest_absent: Option<(GuardedKey, CheckpointNumber)>,
     parts: Option<Box<Parts>>,
 }
 
@@ -46,7 +48,8 @@ impl Coverage {
 
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.parts.as_ref().map_or(0, |parts| FIRST_NODES_BYTES + parts.bytes)
+        let newest = self.newest_absent.as_ref().map_or(0, |(key, _)| key.heap_bytes());
+        newest + self.parts.as_ref().map_or(0, |parts| FIRST_NODES_BYTES + parts.bytes)
     }
 
     /// The part of [`Coverage::bytes`] that grows with use.
@@ -79,20 +82,31 @@ impl Coverage {
             || self.range_around(key).is_some_and(|(_, end)| key < end)
     }
 
+    #[inline]
+    pub fn is_newest_absent(&self, key: &[u8]) -> bool {
+        self.newest_absent.as_ref().is_some_and(|(newest, _)| blob::equal(newest, key))
+    }
+
     pub fn is_absent(&self, key: &Blob) -> bool {
-        self.parts.as_ref().is_some_and(|parts| parts.absent.contains_key(key))
+        self.is_newest_absent(key)
+            || self.parts.as_ref().is_some_and(|parts| parts.absent.contains_key(key))
     }
 
     pub fn set_absent(&mut self, key: &Blob, stored_by: CheckpointNumber) {
-        let parts = self.parts.get_or_insert_default();
-        if parts.absent.insert(key.clone().into(), stored_by).is_none() {
-            parts.bytes += key_bytes(key);
+        self.set_present(key);
+        if let Some((key, stored_by)) = self.newest_absent.replace((key.clone().into(), stored_by))
+        {
+            let parts = self.parts.get_or_insert_default();
+            parts.bytes += key_bytes(&key);
+            parts.absent.insert(key, stored_by);
         }
     }
 
     #[inline]
     pub fn set_present(&mut self, key: &Blob) {
-        if let Some(parts) = &mut self.parts
+        if self.is_newest_absent(key) {
+            self.newest_absent = None;
+        } else if let Some(parts) = &mut self.parts
             && let Some((key, _)) = parts.absent.remove_entry(key)
         {
             parts.bytes -= key_bytes(&key);
@@ -118,7 +132,9 @@ impl Coverage {
 
     /// Forgets everything but the absent keys that `keep` chooses.
     pub fn shed(&mut self, keep: impl Fn(&[u8], CheckpointNumber) -> bool) {
-        let Some(mut parts) = std::mem::take(self).parts else { return };
+        let Coverage { newest_absent, parts, .. } = std::mem::take(self);
+        self.newest_absent = newest_absent.filter(|(key, stored_by)| keep(key, *stored_by));
+        let Some(mut parts) = parts else { return };
         parts.ranges.clear();
         parts.absent.retain(|key, stored_by| keep(key, *stored_by));
         parts.bytes = parts.absent.keys().map(|key| key_bytes(key)).sum();
@@ -127,6 +143,9 @@ impl Coverage {
 
     /// Copies the first key or range after `after` to new memory. Returns its start and its size.
     pub fn relocate_next(&mut self, after: Option<&Blob>) -> Option<(Blob, usize)> {
+        if let Some((key, _)) = self.newest_absent.as_mut().filter(|_| after.is_none()) {
+            *key = key.relocated();
+        }
         let Parts { ranges, absent, .. } = &mut **self.parts.as_mut()?;
         let rest = (after.map_or(Unbounded, Excluded), Unbounded);
         let next_absent = absent.range::<Blob, _>(rest).next().map(|(key, _)| key);
@@ -168,6 +187,11 @@ mod tests {
     fn a_deleted_key_that_has_changed_does_not_pass_for_cold() {
         let (mut coverage, key) = (Coverage::default(), Blob::from("sold"));
         coverage.set_absent(&key, CheckpointNumber(1));
+        coverage.newest_absent.as_mut().unwrap().0.flip_bit(0);
+        assert_eq!(crate::unless_cache_changes(|| coverage.contains(&key)), None);
+        coverage.newest_absent.as_mut().unwrap().0.flip_bit(0);
+
+        coverage.set_absent(&"sold later".into(), CheckpointNumber(1));
         let absent = &mut coverage.parts.as_mut().unwrap().absent;
         let (mut changed, stored_by) = absent.pop_first().unwrap();
         changed.flip_bit(0);

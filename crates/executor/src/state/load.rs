@@ -7,11 +7,12 @@
 use std::hash::{Hash, Hasher};
 
 use lockstep_model::{
-    Allowance, Blob, Row, Size, limits,
+    Allowance, Blob, Row, Size, Slot, limits,
     range::after_key,
     store::{Direction, Fault, View},
     tag_of,
 };
+use smallvec::SmallVec;
 
 use super::{RecordLoad, checksum::Checked, layout, receipts::ReceiptKey};
 
@@ -122,10 +123,15 @@ impl Load {
         }
     }
 
-    fn run(self, store: &dyn View, read: &mut Size, room: Allowance) -> Result<Loaded, Fault> {
-        let mut tag = Vec::new();
-        layout::push_tag(&mut tag, self.tag());
-        let stored = |key: &[u8]| [&tag, key].concat();
+    pub(super) fn run(
+        self,
+        store: &dyn View,
+        read: &mut Size,
+        room: Allowance,
+    ) -> Result<Loaded, Fault> {
+        let (store, tag) = (Checked(store), self.tag());
+        let tag = joined(&layout::tag_head(Slot::of_tag(tag), tag), tag);
+        let stored = |key: &[u8]| joined(&tag, key);
         // A checkpoint may land between reading a stub and its value. The key has been written
         // then, so the cache has its row, and will ignore whatever is loaded for it.
         let resolve = |key: &[u8], value: &[u8]| match value == layout::STUB {
@@ -219,6 +225,13 @@ impl Load {
     }
 }
 
+#[inline]
+fn joined(start: &[u8], end: &[u8]) -> SmallVec<[u8; 64]> {
+    let mut bytes = SmallVec::from_slice(start);
+    bytes.extend_from_slice(end);
+    bytes
+}
+
 impl LoadGroup {
     pub fn alone(load: Load) -> LoadGroup {
         LoadGroup { loads: vec![load], allowance: Allowance::MIN }
@@ -242,6 +255,6 @@ impl LoadGroup {
     /// Gives a result for every load. The first always makes progress.
     pub fn run(self, store: &dyn View) -> impl Iterator<Item = Result<Loaded, Fault>> {
         let mut read = Size::default();
-        self.loads.into_iter().map(move |load| load.run(&Checked(store), &mut read, self.allowance))
+        self.loads.into_iter().map(move |load| load.run(store, &mut read, self.allowance))
     }
 }

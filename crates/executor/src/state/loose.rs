@@ -59,6 +59,9 @@ impl Loose {
 
     #[inline]
     pub fn get(&self, key: &[u8]) -> Result<Option<&[u8]>, Load> {
+        if self.covered.is_newest_absent(key) {
+            return Ok(None);
+        }
         match self.rows.at(&self.rows.locate(key)) {
             Some(row) => Ok(row.value),
             None if self.covered.is_whole() || self.covered.contains(&key.into()) => Ok(None),
@@ -69,6 +72,7 @@ impl Loose {
     #[inline]
     pub fn need(&self, key: &[u8]) -> Result<(), Load> {
         let is_known = self.covered.is_whole()
+            || self.covered.is_newest_absent(key)
             || self.rows.locate(key).has_row()
             || self.covered.contains(&key.into());
         is_known.then_some(()).ok_or_else(|| Load::Key(key.into()))

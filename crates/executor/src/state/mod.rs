@@ -70,7 +70,7 @@ impl State {
         workspace: &mut Workspace,
     ) -> Result<(), Load> {
         let mut last = None::<cache::TagRows>;
-        for access in accesses {
+        for (index, access) in accesses.iter().enumerate() {
             let key = &access.key[..];
             if access.is_deposit() {
                 workspace.declare_key(access, None);
@@ -81,10 +81,18 @@ impl State {
                 self.gather_prefix(access, workspace)?;
             } else {
                 let rows = match last {
-                    Some(rows) if rows.covers(key) => rows,
-                    _ => self.cache.rows_of(key)?,
+                    Some(rows) if rows.covers(key) => Ok(rows),
+                    _ => self.cache.rows_of(key),
                 };
-                workspace.declare_key(access, rows.get(key)?.map(Blob::from));
+                let (value, rows) = match rows.and_then(|rows| Ok((rows.get(key)?, rows))) {
+                    Ok(found) => found,
+                    Err(load) => {
+                        self.cache.load_at_once(index, key, load)?;
+                        let rows = self.cache.rows_of(key)?;
+                        (rows.get(key)?, rows)
+                    }
+                };
+                workspace.declare_key(access, value.map(Blob::from));
                 last = Some(rows);
             }
         }
@@ -115,18 +123,19 @@ impl State {
         allowance: Allowance,
     ) -> LoadGroup {
         let accesses = accesses.filter(|access| !access.is_deposit());
-        let cold = outermost(accesses).filter_map(|access| match access.prefix {
-            true if let Some(range) = access.range() => {
-                let mut size = Size::default();
-                let goes_on = |key: &[u8], value: &[u8]| {
-                    size.add(key, value);
-                    size.rows < range.limit && !size.exceeds(allowance)
-                };
-                self.cache.walk(range, goes_on).err()
-            }
-            true => self.cache.need_prefix(&access.key).err(),
-            false => self.cache.need(&access.key).err(),
-        });
+        let cold =
+            outermost(accesses).enumerate().filter_map(|(index, access)| match access.prefix {
+                true if let Some(range) = access.range() => {
+                    let mut size = Size::default();
+                    let goes_on = |key: &[u8], value: &[u8]| {
+                        size.add(key, value);
+                        size.rows < range.limit && !size.exceeds(allowance)
+                    };
+                    self.cache.walk(range, goes_on).err()
+                }
+                true => self.cache.need_prefix(&access.key).err(),
+                false => self.cache.need_or_load(index, &access.key).err(),
+            });
         LoadGroup { loads: first.into_iter().chain(cold).collect(), allowance }
     }
 
@@ -167,7 +176,7 @@ impl State {
             !size.exceeds(portion.allowance)
         };
         let read = portion.accesses.iter().filter(|it| !it.is_deposit() && !it.is_range());
-        for Access { key, prefix, .. } in outermost(read) {
+        for (index, Access { key, prefix, .. }) in outermost(read).enumerate() {
             let mut fits = true;
             if lent.covers(key) {
                 continue;
@@ -184,8 +193,9 @@ impl State {
                     let Some(end) = end.filter(|_| fits) else { break };
                     start = layout::after_prefix(end);
                 }
-            } else if let Some(value) = self.cache.get(key)? {
-                fits = take(key, value);
+            } else {
+                self.cache.need_or_load(index, key)?;
+                fits = self.cache.get(key)?.is_none_or(|value| take(key, value));
             }
             if !fits {
                 return Ok(None);

@@ -46,7 +46,7 @@ use policy::{Backlog, Policy};
 use read_limit::ReadLimit;
 use run::Run;
 use space::Space;
-use table::Directory;
+use table::{Directory, Source};
 use tree::Tree;
 use version::family_of;
 use writer::RunWriter;
@@ -59,6 +59,7 @@ use crate::{
 
 /// A commit looks up at most this many of each family's keys, to estimate what it replaces.
 const MAX_SAMPLED_KEYS: usize = 96;
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 const WAIT_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct TableStore {
@@ -94,7 +95,9 @@ impl TableStore {
     fn without_compaction(dir: &Path, memory: &Memory) -> Result<TableStore, Fault> {
         files::create_dir(dir).map_err(disk_fault(dir))?;
         let spare_page_bytes = memory.store_bytes.into();
-        let directory = Directory { path: dir.into(), next_number: 1.into(), spare_page_bytes };
+        let is_in_memory = rustix::fs::statfs(dir).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
+        let directory =
+            Directory { path: dir.into(), next_number: 1.into(), spare_page_bytes, is_in_memory };
         let policy = Policy { checkpoint_bytes: memory.checkpoint_bytes as u64, room_bytes: 0 };
         let store = TableStore {
             tree: Arc::new(Tree::open(directory, policy)?),
@@ -224,6 +227,10 @@ impl View for TableStore {
 }
 
 impl StateStore for TableStore {
+    fn get_at_once(&self, key: &[u8]) -> Option<Option<Blob>> {
+        self.tree.current().get_from(Source::Memory, key).ok()
+    }
+
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
         let (mut writes, mut runs) = (writes.peekable(), Vec::new());
         if writes.peek().is_none() {

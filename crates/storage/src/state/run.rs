@@ -12,7 +12,7 @@ use lockstep_model::{
 
 use super::{
     block::{LENGTH_BYTES, Span},
-    table::{Found, Table},
+    table::{Found, Source, Table},
 };
 
 /// An ascending cursor doubles its reads up to this.
@@ -34,9 +34,16 @@ pub fn tables_before(run: &[Arc<Table>], key: &[u8]) -> Result<usize, Fault> {
 }
 
 #[inline]
-pub fn get(run: &[Arc<Table>], key: &[u8], hash: u64) -> Result<Option<Found>, Fault> {
+pub fn get(
+    run: &[Arc<Table>],
+    source: Source,
+    key: &[u8],
+    hash: u64,
+) -> Result<Option<Found>, Fault> {
     match run.get(tables_before(run, key)?) {
-        Some(table) if blob::compare(&table.outline.first, key).is_le() => table.get(key, hash),
+        Some(table) if blob::compare(&table.outline.first, key).is_le() => {
+            table.get(source, key, hash)
+        }
         _ => Ok(None),
     }
 }
@@ -180,7 +187,7 @@ impl<'a> Cursor<'a> {
     }
 
     fn seek(&mut self, end: Bound<&[u8]>) -> Result<(), Fault> {
-        self.buffer_offset = self.table().seek(end, &mut self.buffer)?;
+        self.buffer_offset = self.table().seek(Source::Disk, end, &mut self.buffer)?;
         self.enter_block(0..self.buffer.len())
     }
 
@@ -219,7 +226,7 @@ impl<'a> Cursor<'a> {
         }
         let wanted = (2 * self.buffer.len()).min(MAX_READ_BYTES).max(length + LENGTH_BYTES);
         let bytes = (wanted as u64).min(table.bytes().saturating_sub(offset)) as usize;
-        table.read(offset, bytes.max(length), &mut self.buffer)?;
+        table.read(Source::Disk, offset, bytes.max(length), &mut self.buffer)?;
         if bytes >= MAX_READ_BYTES {
             table.read_ahead(offset + bytes as u64, 2 * MAX_READ_BYTES);
         }

@@ -9,7 +9,7 @@
 use std::{
     borrow::Cow,
     fs::File,
-    io,
+    io::{self, IoSliceMut},
     num::NonZero,
     ops::Bound,
     os::unix::fs::FileExt,
@@ -21,7 +21,10 @@ use std::{
 };
 
 use lockstep_model::{Blob, blob, codec, store::Fault};
-use rustix::fs::{Advice, fadvise};
+use rustix::{
+    fs::{Advice, fadvise},
+    io::{ReadWriteFlags, preadv2},
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -32,6 +35,16 @@ use crate::files::disk_fault;
 
 pub const EXTENSION: &str = "sst";
 pub const LINES_PER_PAGE: u32 = 64;
+/// A longer block takes too long to copy and check for a reader that must not wait.
+const MAX_QUICK_READ_BYTES: usize = 32 << 10;
+
+/// How far a read may go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    /// Our pages and the kernel's cache. The read fails if it needs more.
+    Memory,
+    Disk,
+}
 
 /// What the tables of one store share.
 pub struct Directory {
@@ -39,6 +52,8 @@ pub struct Directory {
     pub next_number: AtomicU64,
     /// What is left of the memory for pages.
     pub spare_page_bytes: AtomicUsize,
+    /// Whether it is on a tmpfs, which refuses `RWF_NOWAIT` although it has no disk to wait for.
+    pub is_in_memory: bool,
 }
 
 impl Directory {
@@ -129,24 +144,25 @@ impl Table {
     }
 
     /// `key` is within the table's bounds, and has this [hash](filter::hash_of).
-    pub fn get(&self, key: &[u8], hash: u64) -> Result<Option<Found>, Fault> {
-        if !self.may_have(hash)? {
+    pub fn get(&self, source: Source, key: &[u8], hash: u64) -> Result<Option<Found>, Fault> {
+        if !self.may_have(source, hash)? {
             return Ok(None);
         }
         let mut bytes = Vec::new();
-        let offset = self.seek(Bound::Included(key), &mut bytes)?;
+        let offset = self.seek(source, Bound::Included(key), &mut bytes)?;
         let mut entries = self.parse(&bytes)?.entries();
         let found = entries.find(|it| blob::equal(it.0, key)).map(|it| it.1.map(Blob::from));
         self.check(&bytes, offset).map(|()| found)
     }
 
-    fn may_have(&self, hash: u64) -> Result<bool, Fault> {
+    #[inline]
+    fn may_have(&self, source: Source, hash: u64) -> Result<bool, Fault> {
         let lines = self.outline.filter_lines;
         let line = filter::line_of(hash, lines);
         let (page, within) = (line / LINES_PER_PAGE, line % LINES_PER_PAGE);
         let offset = self.outline.entry_bytes + u64::from(line - within) * LINE_BYTES as u64;
         let bytes = (lines - (line - within)).min(LINES_PER_PAGE) * LINE_BYTES as u32;
-        let page = self.page(Pointer { offset, bytes, page })?;
+        let page = self.page(source, Pointer { offset, bytes, page })?;
         let line = page.as_chunks().0.get(within as usize);
         line.and_then(|line| filter::admits(line, hash, lines, self.id.seed))
             .ok_or_else(|| self.damaged("its filter"))
@@ -154,7 +170,12 @@ impl Table {
 
     /// Reads the block that holds the last entry up to `end`, of which there must be one, and gives its offset.
     /// The caller must [check](Table::check) the block.
-    pub fn seek(&self, end: Bound<&[u8]>, bytes: &mut Vec<u8>) -> Result<u64, Fault> {
+    pub fn seek(
+        &self,
+        source: Source,
+        end: Bound<&[u8]>,
+        bytes: &mut Vec<u8>,
+    ) -> Result<u64, Fault> {
         let is_within = |key: &[u8]| match end {
             Bound::Included(end) => blob::compare(key, end).is_le(),
             Bound::Excluded(end) => blob::compare(key, end).is_lt(),
@@ -162,12 +183,12 @@ impl Table {
         };
         let mut pointer = self.outline.root;
         for _ in 0..self.outline.index_levels {
-            let page = self.page(pointer)?;
+            let page = self.page(source, pointer)?;
             let entry = self.parse(&page)?.entries().take_while(|it| is_within(it.0)).last();
             let below = entry.and_then(|(_, value)| codec::decode(value?).ok());
             pointer = below.ok_or_else(|| self.damaged("its index"))?;
         }
-        self.read(pointer.offset, pointer.bytes as usize, bytes)?;
+        self.read(source, pointer.offset, pointer.bytes as usize, bytes)?;
         // The index is not trusted. The block must show that it is the right one.
         let block = self.parse(bytes)?;
         let begins_within = block.entries().next().is_some_and(|it| is_within(it.0));
@@ -194,7 +215,7 @@ impl Table {
             visit(first, pointer.bytes);
             return Ok(());
         }
-        self.parse(&self.page(pointer)?)?.entries().try_for_each(|(key, value)| {
+        self.parse(&self.page(Source::Disk, pointer)?)?.entries().try_for_each(|(key, value)| {
             let below = value
                 .and_then(|it| codec::decode(it).ok())
                 .ok_or_else(|| self.damaged("its index"))?;
@@ -203,14 +224,14 @@ impl Table {
     }
 
     #[inline]
-    fn page(&self, pointer: Pointer) -> Result<Cow<'_, [u8]>, Fault> {
+    fn page(&self, source: Source, pointer: Pointer) -> Result<Cow<'_, [u8]>, Fault> {
         let slot =
             self.pages.get(pointer.page as usize).ok_or_else(|| self.damaged("its index"))?;
         if let Some(page) = slot.get() {
             return Ok(Cow::Borrowed(page));
         }
         let (mut page, bytes) = (Vec::new(), pointer.bytes as usize);
-        self.read(pointer.offset, bytes, &mut page)?;
+        self.read(source, pointer.offset, bytes, &mut page)?;
         let spare = &self.directory.spare_page_bytes;
         if spare.fetch_update(Relaxed, Relaxed, |spare| spare.checked_sub(bytes)).is_ok()
             && slot.set(page[..].into()).is_err()
@@ -221,11 +242,26 @@ impl Table {
     }
 
     /// Replaces `bytes` with a part of the file.
-    pub fn read(&self, offset: u64, length: usize, bytes: &mut Vec<u8>) -> Result<(), Fault> {
+    pub fn read(
+        &self,
+        source: Source,
+        offset: u64,
+        length: usize,
+        bytes: &mut Vec<u8>,
+    ) -> Result<(), Fault> {
         if offset.saturating_add(length as u64) > self.bytes() {
             return Err(self.damaged("the place of a block"));
         }
+        let would_wait = || Fault::Disk(String::new());
+        if source == Source::Memory && length > MAX_QUICK_READ_BYTES {
+            return Err(would_wait());
+        }
         bytes.resize(length, 0);
+        if source == Source::Memory && !self.directory.is_in_memory {
+            let read =
+                preadv2(&self.file, &mut [IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT);
+            return (read == Ok(length)).then_some(()).ok_or_else(would_wait);
+        }
         self.file.read_exact_at(bytes, offset).map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => self.damaged("its length"),
             _ => disk_fault(&self.path())(error),

@@ -121,10 +121,23 @@ fn it_reads_like_a_map_at_every_step_of_every_merge_and_after_restarts() {
             }
             for key in (0..50).map(|_| any_key(rng)) {
                 assert_eq!(store.get(&key), Ok(rows.get(&key).cloned()), "seed {seed}");
+                assert!(store.get_at_once(&key).is_none_or(|it| it.as_ref() == rows.get(&key)));
             }
         }
     }
     assert!(resumed > 0 && concurrent > 0 && deepest > 1, "{resumed} {concurrent} {deepest}");
+}
+
+#[test]
+fn filters_show_at_once_that_a_key_is_new_and_a_block_that_cannot_be_read_shows_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(&dir);
+    commit(&store, ["/a", "/c"].map(|key| (key.into(), Some("value".into()))));
+    store.get(b"/b").unwrap();
+    store.tree.current().tables().for_each(|table| fs::write(table.path(), "").unwrap());
+    assert_eq!(store.get_at_once(b"/b"), Some(None));
+    assert_eq!(store.get_at_once(b"/a"), None);
+    assert!(matches!(store.get(b"/a"), Err(Fault::Corrupt(_))));
 }
 
 /// An old table, and a newer one of three blocks that replaces, deletes and adds rows.

@@ -15,7 +15,7 @@ use super::{
     filter,
     merged::Merged,
     run::{self, Keys, Run},
-    table::Table,
+    table::{Source, Table},
 };
 
 /// A table that joins an older layer, or passes through a merge unchanged, may last for good. So it must be this large.
@@ -172,19 +172,23 @@ impl Version {
     pub fn live_bytes(&self) -> u64 {
         self.families.iter().map(Family::live_bytes).sum()
     }
-}
 
-impl View for Version {
-    fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
+    pub fn get_from(&self, source: Source, key: &[u8]) -> Result<Option<Blob>, Fault> {
         let hash = filter::hash_of(key);
         for (run, from) in self.families[family_of(key)].runs()? {
             if (from.is_empty() || from <= key)
-                && let Some(found) = run::get(run, key, hash)?
+                && let Some(found) = run::get(run, source, key, hash)?
             {
                 return Ok(found);
             }
         }
         Ok(None)
+    }
+}
+
+impl View for Version {
+    fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
+        self.get_from(Source::Disk, key)
     }
 
     fn scan_in(

@@ -1,14 +1,17 @@
 //! The cache and its store behave like a plain map, whatever form the tags take, however late loads run and
 //! return, and whenever checkpoints land.
 
+use std::{sync::Arc, time::Duration};
+
 use lockstep_model::{
-    Memory, StateHash,
+    Memory, StateHash, Time,
     store::{StateStore, View},
 };
 
 use super::*;
 use crate::{
-    checkpoint::tests::Disk, read_slot, repair::weight_replaced, row_order, state::LoadGroup,
+    checkpoint::tests::Disk, context::default_tuning, read_slot, repair::weight_replaced,
+    row_order, state::LoadGroup,
 };
 
 type Map = BTreeMap<Blob, Blob>;
@@ -19,7 +22,8 @@ struct Story {
     random: fastrand::Rng,
     settings: Settings,
     cache: Cache,
-    store: Disk,
+    store: Arc<Disk>,
+    now: Time,
     map: Map,
     /// Loads that have been asked for, that have started, and that have read the store.
     queued: Vec<Load>,
@@ -49,7 +53,8 @@ impl Story {
         };
         Story {
             cache: Cache::of_store(&settings, SlotSums::default(), seed),
-            store: Disk::default(),
+            store: Arc::default(),
+            now: Time::default(),
             random,
             settings,
             map: Map::new(),
@@ -86,6 +91,9 @@ impl Story {
 
     fn read_and_write(&mut self) -> Result<(), Load> {
         let (key, value) = (self.key(), self.value());
+        if self.cache.need_or_load(0, &key).is_ok() {
+            self.cache.need(&key).unwrap();
+        }
         assert_eq!(self.cache.need(&key), self.cache.get(&key).map(|_| ()));
         assert_eq!(self.cache.get(&key)?, self.map.get(&key).map(|it| &it[..]), "{key}");
         self.cache.write(&key, value.as_deref());
@@ -118,7 +126,7 @@ impl Story {
             }
             1 => {
                 let (load, started) = take_any(&mut self.started, &mut self.random)?;
-                let loaded = LoadGroup::alone(load).run(&self.store).next()?.unwrap();
+                let loaded = LoadGroup::alone(load).run(&*self.store).next()?.unwrap();
                 self.finished.push((loaded, started));
             }
             _ => {
@@ -163,14 +171,14 @@ impl Story {
             true
         };
         self.store.scan(&[], layout::RECEIPTS, &mut list).unwrap();
-        let weight = weight_replaced(&keys, &self.store, &self.settings.hash_key).unwrap();
+        let weight = weight_replaced(&keys, &*self.store, &self.settings.hash_key).unwrap();
         assert_eq!(weight, self.hash_of(map.iter()));
 
         for slot in TAGS.map(|tag| Slot::of_tag(tag.as_bytes())) {
             let (mut rows, max_bytes) = (Vec::<(Blob, Blob)>::new(), self.random.usize(..200));
             loop {
                 let after = rows.last().map(|(key, _)| &key[..]);
-                let page = read_slot(&self.store, slot, after, max_bytes).unwrap();
+                let page = read_slot(&*self.store, slot, after, max_bytes).unwrap();
                 rows.extend(page.rows);
                 if page.is_last {
                     break;
@@ -206,13 +214,21 @@ impl Story {
 #[test]
 fn the_cache_and_its_store_read_back_like_a_map() {
     let mut counters = Counters::default();
-    for seed in 0..200 {
+    let tuning = default_tuning();
+    for seed in 0..400 {
         println!("seed {seed}");
         let mut story = Story::new(seed);
-        (0..4000).for_each(|_| story.step());
+        story.cache.at_once.store = (seed >= 200).then(|| story.store.clone() as _);
+        for _ in 0..200 {
+            story.now = story.now + Duration::from_micros(seed % 30);
+            story.cache.at_once.renew_budget(story.now, &tuning);
+            (0..20).for_each(|_| story.step());
+        }
         counters.merge(&story.counters);
     }
-    for event in [Event::Unpacked, Event::Repacked, Event::Evicted, Event::Shed] {
+    for event in
+        [Event::Unpacked, Event::Repacked, Event::Evicted, Event::Shed, Event::LoadedAtOnce]
+    {
         assert!(counters.get(event) > 100, "{event:?}: {}", counters.get(event));
     }
 }

@@ -1,7 +1,7 @@
 //! A write-back cache of rows, grouped by tag.
 //!
 //! The executor never waits for a disk: a miss says what to [`Load`], and the transaction steps
-//! aside. A write changes the cache and joins a write buffer, which the next checkpoint takes
+//! aside, unless the store can answer [at once](at_once). A write changes the cache and joins a write buffer, which the next checkpoint takes
 //! whole. A small tag is one [`Pack`], and any other is [`Loose`]. A write may change a tag's form, and the
 //! same checkpoint then deletes the old form and stores the new.
 //!
@@ -16,11 +16,13 @@
 //! when no load, running or yet to start, can bring back an older value. A tag that has changed its form
 //! stays whole in the cache for as long as a load can find the old form.
 
+mod at_once;
 mod by_tag;
 mod groups;
 
 use std::{cell::Cell, collections::BTreeMap, hash::BuildHasher};
 
+use at_once::AtOnce;
 pub use by_tag::TagRows;
 use groups::Groups;
 use lockstep_model::{Blob, Counters, Event, HashKey, Settings, Slot, range::KeyRange, tag_of};
@@ -86,6 +88,7 @@ pub struct Cache {
     /// The size of the values that the buffered writes replace or delete.
     replaced_bytes: usize,
     pub hashes: RowHashes,
+    pub at_once: AtOnce,
 }
 
 /// How far the cache has come in moving its contents to new memory.
@@ -141,6 +144,7 @@ impl Cache {
             unpacked: 0,
             repacked: 0,
             replaced_bytes: 0,
+            at_once: AtOnce::default(),
             hashes: RowHashes::new(HashKey::default(), SlotSums::default()),
         }
     }
@@ -333,6 +337,11 @@ impl Cache {
 
     pub fn fill(&mut self, loaded: Loaded, started: CheckpointNumber) {
         self.end_load(started);
+        self.at_once.forget_miss(self.hasher.hash_one(&loaded.load));
+        self.take_in(loaded);
+    }
+
+    fn take_in(&mut self, loaded: Loaded) {
         let tag = loaded.load.tag();
         let at = match (self.find(tag), loaded.pack()) {
             (Some(at), _) => at,
@@ -388,6 +397,7 @@ impl Cache {
         max_steps: usize,
         counters: &mut Counters,
     ) {
+        counters.add(Event::LoadedAtOnce, std::mem::take(&mut self.at_once.loaded));
         counters.add(Event::Unpacked, std::mem::take(&mut self.unpacked));
         counters.add(Event::Repacked, std::mem::take(&mut self.repacked));
         let (settled, shed_above) = (self.settled(), self.shed_above());

@@ -203,6 +203,20 @@ fn a_slow_load_does_not_bring_back_a_deleted_key_even_after_its_tag_is_shed() {
     assert_eq!(cache.get(&key), Ok(None));
 }
 
+#[test]
+fn new_keys_need_no_job_until_they_have_taken_half_of_the_time() {
+    let (mut cache, tuning) = (with_a_large_tag(), crate::context::default_tuning());
+    cache.at_once.store = Some(std::sync::Arc::new(crate::checkpoint::tests::Disk::default()));
+    let mut keys = (0..).map(order);
+    let mut loaded_by = |micros, index| {
+        cache.at_once.renew_budget(lockstep_model::Time { micros }, &tuning);
+        keys.by_ref().take(100_000).take_while(|key| cache.need_or_load(index, key).is_ok()).count()
+    };
+    assert_eq!(loaded_by(60_000_000, 100), 0, "a wide task's later keys are left to jobs");
+    assert_eq!(loaded_by(60_000_000, 0), 5000, "a long rest saves up only a little");
+    assert_eq!(loaded_by(60_001_000, 0), 500);
+}
+
 /// The load waits in its queue while the tag is packed, stored and evicted. It then finds no such row.
 #[test]
 fn a_late_load_of_a_key_does_not_hide_the_pack_that_now_holds_it() {
