@@ -40,6 +40,10 @@ use super::{
 use crate::prefetch::Burst;
 
 const WARMED_GROUPS: usize = 1024;
+/// How many tags that cannot go eviction passes in a turn, and by how much the cache must have grown for one more.
+/// Under a backlog nearly all are locked, and looking at them again and again would make it longer.
+const MIN_PASSES: usize = 32;
+const BYTES_PER_PASS: usize = 256;
 /// In one turn, give or take a chapter of rows.
 const MAX_RELOCATED_BYTES: isize = 1 << 20;
 
@@ -72,6 +76,7 @@ pub struct Cache {
     pub ceded_bytes: usize,
     /// Where eviction looks next.
     hand: usize,
+    bytes_after_eviction: usize,
     relocation: Relocation,
     /// The checkpoint that will store what is written now.
     current: CheckpointNumber,
@@ -135,6 +140,7 @@ impl Cache {
             pack_bytes: 0,
             ceded_bytes: 0,
             hand: 0,
+            bytes_after_eviction: 0,
             relocation: Relocation::default(),
             current: CheckpointNumber(1),
             durable: CheckpointNumber(0),
@@ -401,15 +407,19 @@ impl Cache {
         counters.add(Event::Unpacked, std::mem::take(&mut self.unpacked));
         counters.add(Event::Repacked, std::mem::take(&mut self.repacked));
         let (settled, shed_above) = (self.settled(), self.shed_above());
+        let mut passes =
+            MIN_PASSES + self.bytes.saturating_sub(self.bytes_after_eviction) / BYTES_PER_PASS;
         for _ in 0..self.groups.places().min(max_steps) {
-            if self.bytes + self.ceded_bytes <= self.limit {
-                return;
+            if self.bytes + self.ceded_bytes <= self.limit || passes == 0 {
+                break;
             }
             self.hand = (self.hand + 1) % self.groups.places();
             let Some(group) = self.groups.get_mut(self.hand) else { continue };
             // The clock algorithm: a tag that was used since the hand last passed is spared once.
             let (recent, pin) = (std::mem::take(&mut group.recent), pin_of(&group.tag));
-            if !recent && pin == Pin::Nothing && group.checkpoint_number <= settled {
+            let may_go = pin == Pin::Nothing && group.checkpoint_number <= settled;
+            passes = if may_go { passes + 2 } else { passes - 1 };
+            if !recent && may_go {
                 let group = self.groups.remove(self.hand);
                 self.index.remove(self.hasher.hash_one(&group.tag[..]), self.hand as u32);
                 self.bytes -= group.bytes();
@@ -427,6 +437,7 @@ impl Cache {
                 counters.count(Event::Shed);
             }
         }
+        self.bytes_after_eviction = self.bytes;
     }
 
     /// Moves the bytes that are owed to new memory, a part at a time. Nothing else changes.

@@ -79,6 +79,19 @@ fn long_keys_that_do_not_exist_count_against_the_limit() {
 }
 
 #[test]
+fn a_cache_full_of_locked_tags_is_not_searched_in_every_turn_but_still_drops_the_others() {
+    let (mut cache, looks) = (Cache::new(0, 1), Cell::new(0));
+    (0..2000).for_each(|it| finish_load(&mut cache, Load::Tag(it.to_string().into()), None));
+    let pin = |tag: &Blob| {
+        looks.set(looks.get() + 1);
+        if tag.ends_with(b"99") { Pin::Nothing } else { Pin::SomeKeys }
+    };
+    (0..200).for_each(|_| cache.evict(pin, |_| false, 2000, &mut Counters::default()));
+    assert_eq!(cache.groups.len(), 1980);
+    assert!(looks.get() < 10_000, "{looks:?}");
+}
+
+#[test]
 fn a_busy_tag_does_not_remember_every_empty_prefix_for_ever() {
     let mut cache = Cache::new(LIMIT, 1);
     finish_load(&mut cache, Load::Tag("shop".into()), Some("{shop}/a".into()));
