@@ -9,12 +9,16 @@ use super::{
     CheckpointNumber, Load, Loaded, Pin,
     coverage::Coverage,
     flat::FlatRow,
-    guarded::GuardedRow,
+    guarded::{Checksum, GuardedRow, checksum},
     layout,
     load::PageLoad,
     pack,
     rows::{Place, Rows},
 };
+
+/// How many more rounds of eviction a tag's updated row survives. It takes about a sixteenth of a tag with one large item.
+const LINGERING_ROUNDS: u8 = 16;
+const MAX_LINGERING_VALUE_BYTES: usize = 128;
 
 #[derive(Default)]
 pub struct Loose {
@@ -25,6 +29,8 @@ pub struct Loose {
     pub forgot: CheckpointNumber,
     /// The count of [`Pin::Prefixes`] when it was last shed in spite of that.
     shed_after: u32,
+    /// The checksum of the last key whose small value was replaced, and the rounds that it has left.
+    updated: (Checksum, u8),
 }
 
 impl Loose {
@@ -133,6 +139,8 @@ impl Loose {
             let key = Blob::from(row.key);
             assert!(self.covered.contains(&key), "{key} is cold");
             self.covered.set_present(&key);
+        } else if row.value.is_some_and(|value| value.len() <= MAX_LINGERING_VALUE_BYTES) {
+            self.updated = (checksum(row.key), LINGERING_ROUNDS);
         }
         if row.value.is_none() {
             // A tag that may soon have to shed rows must remember which it has deleted.
@@ -215,9 +223,30 @@ impl Loose {
             && std::mem::replace(&mut self.shed_after, finished) != finished
     }
 
+    /// Says whether a tag that could be evicted should stay, with only the row that was last updated. That is a wallet or a
+    /// counter, which the tag's next transaction is likely to need, while items come and go.
+    pub fn linger(&mut self) -> bool {
+        let (updated, rounds) = self.updated;
+        if rounds > 0 {
+            self.updated.1 -= 1;
+            if self.covered.bytes() > 0
+                || self.rows.unopened_from(b"").any(|it| !lingers(it.open(), updated))
+            {
+                self.rows.retain(|row| lingers(row, updated));
+                self.covered = Coverage::default();
+            }
+        }
+        rounds > 0 && self.rows.bytes() > 0
+    }
+
     /// Forgets all but the keys that `keep` chooses, given the checkpoint that stores each.
     pub fn shed(&mut self, keep: impl Fn(&[u8], CheckpointNumber) -> bool) {
         self.rows.retain(|row| keep(row.key, row.checkpoint_number));
         self.covered.shed(keep);
     }
+}
+
+fn lingers(row: FlatRow, updated: Checksum) -> bool {
+    checksum(row.key) == updated
+        && row.value.is_some_and(|it| it.len() <= MAX_LINGERING_VALUE_BYTES)
 }

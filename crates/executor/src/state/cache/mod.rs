@@ -420,6 +420,14 @@ impl Cache {
             let may_go = pin == Pin::Nothing && group.checkpoint_number <= settled;
             passes = if may_go { passes + 2 } else { passes - 1 };
             if !recent && may_go {
+                if let Contents::Loose(loose) = &mut group.contents {
+                    self.bytes -= loose.bytes();
+                    let stays = loose.linger();
+                    self.bytes += loose.bytes();
+                    if stays {
+                        continue;
+                    }
+                }
                 let group = self.groups.remove(self.hand);
                 self.index.remove(self.hasher.hash_one(&group.tag[..]), self.hand as u32);
                 self.bytes -= group.bytes();

@@ -92,6 +92,23 @@ fn a_cache_full_of_locked_tags_is_not_searched_in_every_turn_but_still_drops_the
 }
 
 #[test]
+fn an_idle_players_wallet_outlasts_the_items_in_the_cache_but_not_for_ever() {
+    let mut cache = Cache::new(0, 1);
+    finish_load(&mut cache, Load::Tag("ann".into()), None);
+    for value in [b"5", b"3"] {
+        cache.write(b"{ann}/wallet", Some(value));
+    }
+    cache.write(b"{ann}/axe", Some(&[7; 6000]));
+    let (_, checkpoint_number) = cache.take_write_buffer();
+    cache.checkpointed(checkpoint_number);
+    (0..10).for_each(|_| evict(&mut cache));
+    assert_eq!(cache.get(b"{ann}/wallet"), Ok(Some(&b"3"[..])));
+    assert_eq!(cache.get(b"{ann}/axe"), Err(Load::Key("{ann}/axe".into())));
+    (0..20).for_each(|_| evict(&mut cache));
+    assert_eq!(cache.bytes(), 0);
+}
+
+#[test]
 fn a_busy_tag_does_not_remember_every_empty_prefix_for_ever() {
     let mut cache = Cache::new(LIMIT, 1);
     finish_load(&mut cache, Load::Tag("shop".into()), Some("{shop}/a".into()));
