@@ -34,18 +34,12 @@ pub fn tables_before(run: &[Arc<Table>], key: &[u8]) -> Result<usize, Fault> {
 }
 
 #[inline]
-pub fn get(
-    run: &[Arc<Table>],
-    source: Source,
+pub fn table_around<'a>(
+    run: &'a [Arc<Table>],
     key: &[u8],
-    hash: u64,
-) -> Result<Option<Found>, Fault> {
-    match run.get(tables_before(run, key)?) {
-        Some(table) if blob::compare(&table.outline.first, key).is_le() => {
-            table.get(source, key, hash)
-        }
-        _ => Ok(None),
-    }
+) -> Result<Option<&'a Arc<Table>>, Fault> {
+    let next = run.get(tables_before(run, key)?);
+    Ok(next.filter(|table| blob::compare(&table.outline.first, key).is_le()))
 }
 
 /// The keys from `from` up to `to`, which is not among them.

@@ -155,6 +155,14 @@ impl Table {
         self.check(&bytes, offset).map(|()| found)
     }
 
+    /// The filter's line for a hash, unchecked, if that is in memory.
+    #[inline]
+    pub fn cached_line(&self, hash: u64) -> Option<&filter::Line> {
+        let line = filter::line_of(hash, self.outline.filter_lines);
+        let page = self.pages.get((line / LINES_PER_PAGE) as usize)?.get()?;
+        page.as_chunks().0.get((line % LINES_PER_PAGE) as usize)
+    }
+
     #[inline]
     fn may_have(&self, source: Source, hash: u64) -> Result<bool, Fault> {
         let lines = self.outline.filter_lines;

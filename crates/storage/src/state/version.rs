@@ -7,9 +7,11 @@ use std::{ops::Range, sync::Arc};
 
 use lockstep_model::{
     Blob,
+    prefetch::Burst,
     store::{Direction, FAMILY_STARTS, Fault, View, Visit},
 };
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{
     filter,
@@ -175,10 +177,19 @@ impl Version {
 
     pub fn get_from(&self, source: Source, key: &[u8]) -> Result<Option<Blob>, Fault> {
         let hash = filter::hash_of(key);
+        // Each filter is a cache miss, so all are fetched together.
+        let (mut tables, mut lines) = (SmallVec::<[_; 32]>::new(), Burst::new());
         for (run, from) in self.families[family_of(key)].runs()? {
             if (from.is_empty() || from <= key)
-                && let Some(found) = run::get(run, source, key, hash)?
+                && let Some(table) = run::table_around(run, key)?
             {
+                table.cached_line(hash).inspect(|&line| lines.add(line));
+                tables.push(table);
+            }
+        }
+        lines.fetch();
+        for table in tables {
+            if let Some(found) = table.get(source, key, hash)? {
                 return Ok(found);
             }
         }
