@@ -157,9 +157,10 @@ impl Scheduler {
         if !(sums.is_empty() && self.performer.deposits.is_empty()) {
             self.hand_over_amounts(&sums, turn.counters);
         }
+        // A follower takes over none of these.
+        self.tasks[id.0].implicit.drain(..).for_each(|lock| self.locks.release_implicit(lock, id));
         let task = self.advance_chain(id, turn.now).unwrap_or_else(|| {
-            let Queued { task, locks, implicit, .. } = self.tasks.remove(id.0);
-            implicit.iter().for_each(|&lock| self.locks.release_implicit(lock, id));
+            let Queued { task, locks, .. } = self.tasks.remove(id.0);
             self.release(id, &locks, turn.now);
             task
         });

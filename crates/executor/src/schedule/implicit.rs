@@ -5,6 +5,9 @@
 //! each of its tags and its request id. The next task that names one of those makes the locks *explicit*
 //! before it asks for its own, and so does a task that gets [stuck](super::stuck).
 //!
+//! A task with a competitor joins the queues only of the tags for which it has one. A drop's claim so queues for the
+//! drop, and holds its buyer and its id implicitly.
+//!
 //! Invariant: a name that is locked implicitly has no queue, and no other task. So explicit locks are
 //! granted at once, and the queues are then as if the task had joined them at its admission.
 
@@ -12,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::{
     Scheduler, Task, TaskId,
-    locks::{ImplicitLock, Kind, Name, Usage},
+    locks::{Claims, ImplicitLock, Kind, Name, Usage},
 };
 
 /// Eviction looks through the keys of a task with implicit locks, so they must be few.
@@ -64,14 +67,43 @@ impl Scheduler {
         held
     }
 
+    /// Claims the locks of the tags and the id that have a queue, and takes the others implicitly. The task's competitors
+    /// must have been revealed.
+    #[inline]
+    pub(super) fn claim_contended(
+        &mut self,
+        id: TaskId,
+        task: &Task,
+        claims: &mut Claims,
+    ) -> ImplicitLocks {
+        let (mut held, mut is_contended) = (ImplicitLocks::new(), true);
+        task.for_each_lock(|name @ (kind, _), mode| {
+            // A key comes after its tag.
+            if kind != Kind::Key {
+                is_contended = kind == Kind::Loan || self.locks.lock_of(name).is_some();
+                held.extend((!is_contended).then(|| self.locks.acquire_implicit(name, id)));
+            }
+            if is_contended {
+                self.locks.claim(name, mode, claims);
+            }
+        });
+        held
+    }
+
     pub(super) fn make_explicit(&mut self, id: TaskId) {
         let (queued, locks) = (&mut self.tasks[id.0], &mut self.locks);
         if queued.implicit.is_empty() {
             return;
         }
         queued.implicit.drain(..).for_each(|lock| locks.release_implicit(lock, id));
-        queued.task.for_each_lock(|name, mode| locks.claim(name, mode, &mut queued.locks));
-        for &(lock, mode) in &queued.locks {
+        let joined = queued.locks.len();
+        queued.task.for_each_lock(|name, mode| {
+            let has_joined = |lock| queued.locks[..joined].iter().any(|it| it.0 == lock);
+            if joined == 0 || !locks.lock_of(name).is_some_and(has_joined) {
+                locks.claim(name, mode, &mut queued.locks);
+            }
+        });
+        for &(lock, mode) in &queued.locks[joined..] {
             assert!(locks.acquire(lock, mode, id).is_ok(), "no task passes an implicit lock");
         }
     }

@@ -183,6 +183,11 @@ impl Locks {
         }
     }
 
+    #[inline]
+    pub fn lock_of(&self, name: Name) -> Option<Lock> {
+        self.find(name, self.hash(name))
+    }
+
     /// The name must be unused by other tasks. So two tasks never hold names with the same hash.
     #[inline]
     pub fn acquire_implicit(&mut self, name: Name, task: TaskId) -> ImplicitLock {

@@ -92,6 +92,13 @@ impl Scheduler {
             self.tasks[id.0].implicit = implicit;
             self.ready.push_back(id);
             id
+        } else if task.may_lock_implicitly() {
+            let mut claims = Claims::new();
+            let implicit =
+                self.claim_contended(TaskId(self.tasks.vacant_key()), &task, &mut claims);
+            let id = self.join_queues(task, claims, sent, turn.now, turn.replaying, turn.counters);
+            self.tasks[id.0].implicit = implicit;
+            id
         } else {
             self.enqueue(task, sent, turn.now, turn.replaying, turn.counters)
         };
@@ -115,14 +122,28 @@ impl Scheduler {
     pub(super) fn enqueue(
         &mut self,
         task: Box<Task>,
+        sent: Sent,
+        now: Time,
+        replaying: bool,
+        counters: &mut Counters,
+    ) -> TaskId {
+        let mut locks = Claims::new();
+        task.for_each_lock(|name, mode| self.locks.claim(name, mode, &mut locks));
+        self.join_queues(task, locks, sent, now, replaying, counters)
+    }
+
+    #[inline]
+    fn join_queues(
+        &mut self,
+        task: Box<Task>,
+        mut locks: Claims,
         mut sent: Sent,
         now: Time,
         replaying: bool,
         counters: &mut Counters,
     ) -> TaskId {
         self.chains.open = None;
-        let (id, mut locks) = (TaskId(self.tasks.vacant_key()), Claims::new());
-        task.for_each_lock(|name, mode| self.locks.claim(name, mode, &mut locks));
+        let id = TaskId(self.tasks.vacant_key());
         self.claim_slots(id, &task, &mut locks, counters);
         let acquired = locks.iter().map(|&(lock, mode)| self.locks.acquire(lock, mode, id));
         let blocked: SmallVec<[Blocked; 4]> = acquired.filter_map(Result::err).collect();
