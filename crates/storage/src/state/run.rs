@@ -12,7 +12,7 @@ use lockstep_model::{
 
 use super::{
     block::{LENGTH_BYTES, Span},
-    table::{Found, Source, Table},
+    table::{Source, Table},
 };
 
 /// An ascending cursor doubles its reads up to this.
