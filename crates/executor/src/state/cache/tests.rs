@@ -93,7 +93,7 @@ fn a_cache_full_of_locked_tags_is_not_searched_in_every_turn_but_still_drops_the
 
 #[test]
 fn an_idle_players_wallet_outlasts_the_items_in_the_cache_but_not_for_ever() {
-    let mut cache = Cache::new(0, 1);
+    let mut cache = Cache { ceded_bytes: LIMIT, ..Cache::new(LIMIT, 1) };
     finish_load(&mut cache, Load::Tag("ann".into()), None);
     for value in [b"5", b"3"] {
         cache.write(b"{ann}/wallet", Some(value));
