@@ -206,6 +206,18 @@ impl Timers {
     }
 }
 
+/// Both halves must vary, since a replica's tables each hash only one half of an id.
 fn nonce(context: &mut Context) -> u128 {
-    u128::from(context.boot) << 64 | u128::from(context.random.u64(..))
+    let draw = context.random.u64(..);
+    u128::from(context.boot ^ draw) << 64 | u128::from(draw)
+}
+
+#[cfg(test)]
+#[test]
+fn firings_differ_in_both_halves_of_their_ids() {
+    let topology = lockstep_model::Topology { partitions: 1, lanes: 1 };
+    let me = topology.sequencers().next().unwrap();
+    let context = &mut Context::new(me, topology, Default::default(), 1, Time::default());
+    let difference = nonce(context) ^ nonce(context);
+    assert!(difference >> 64 != 0 && difference << 64 != 0);
 }

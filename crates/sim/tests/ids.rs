@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    LaneId, LogTime, Memory, NodeId, Output, PartitionId, Tenant, Topology, Zone,
+    Event, LaneId, LogTime, Memory, NodeId, Output, PartitionId, Tenant, Topology, Zone,
     txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, Wait};
@@ -689,6 +689,34 @@ fn a_receipt_is_not_purged_under_a_repeat_that_waits_for_another_partition() {
     world.run_for(OUTAGE);
     world.demand_serving();
     assert_eq!(coins(&mut world, &wallets[0]).unwrap(), "2");
+    world.settle();
+}
+
+/// The lock table hashes only the end of a digest. Each pair's first request has queued locks, and its second has implicit ones.
+#[test]
+fn repeats_of_ids_with_one_hash_learn_their_outcomes_and_leave_no_loaded_record() {
+    let (mut world, _) = running_with(|memory| memory.recent_record_bytes = 0);
+    let mut txns = Vec::new();
+    for pair in 0..10 {
+        let [first, mut second] = [true, false].map(|has_prefix| {
+            let tag = world.tag_on(PartitionId(0), &format!("{pair}-{has_prefix}-"));
+            let accesses =
+                Vec::from_iter(has_prefix.then(|| Access::read(tag.clone()).as_prefix()));
+            world.seal(Draft { id: None, accesses, ..payment(&[tag]) })
+        });
+        let end = &first.read_write_set.request.unwrap().id.0[8..];
+        second.read_write_set.request.as_mut().unwrap().id.0[8..].copy_from_slice(end);
+        txns.extend([first, second]);
+    }
+    let [answers, repeated] = [(); 2].map(|()| {
+        let ids =
+            Vec::from_iter(txns.iter().map(|it| world.submit(VIA, it, Wait::Outcome, SECOND)));
+        world.run_for(2 * SECOND);
+        Vec::from_iter(ids.into_iter().map(|id| world.answer(id).cloned()))
+    });
+    assert!(answers.iter().all(|it| matches!(it, Some(Answer::Decided(_, Ok(_))))));
+    assert_eq!(answers, repeated);
+    assert!(world.tally().counters.get(Event::RecordLoaded) > 0);
     world.settle();
 }
 

@@ -173,7 +173,7 @@ impl Scheduler {
         self.spares.keep(task);
     }
 
-    /// An implicit lock is known only by its hash, which is the same for one id on different slots.
+    /// An implicit lock is known only by its hash, which another id can have too.
     pub(super) fn is_id_locked(&self, name: &[u8]) -> bool {
         match self.locks.usage((Kind::Request, name)) {
             Usage::Implicit(holder) => {
