@@ -1,5 +1,7 @@
 //! What several targets share.
 
+pub mod damage;
+
 use lockstep_model::{Blob, Halt, Runtime, Workspace, catalog::Module, txn::Access};
 use lockstep_procedure::Sandbox;
 

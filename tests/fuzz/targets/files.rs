@@ -5,8 +5,9 @@
 
 use std::{fs, sync::LazyLock, time::Duration};
 
-use lockstep_platform::{ClusterFile};
+use lockstep_model::Topology;
 use lockstep_node::{NodeOptions, Protection, claimed_address};
+use lockstep_platform::ClusterFile;
 use lockstep_storage::{Folder, Identity, sealed};
 use tempfile::TempDir;
 
@@ -32,5 +33,6 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let (cluster, node, request_ttl) = ("a".into(), "rep-0-0".into(), Duration::from_secs(600));
     _ = Folder::check(folder, &Identity { cluster, node, partitions: 1, lanes: 1, request_ttl });
     let name = "rep-0-0".parse().unwrap();
-    _ = claimed_address(&NodeOptions::new(name, folder.into(), Protection::Loopback));
+    let cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7400).unwrap();
+    _ = claimed_address(&cluster, &NodeOptions::new(name, folder.into(), Protection::Loopback));
 });

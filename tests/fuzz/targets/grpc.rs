@@ -5,15 +5,15 @@
 
 use std::cell::RefCell;
 
+use lockstep_frontend::fuzz;
 use lockstep_fuzz::{module, workspace};
 use lockstep_model::{
-    Position, Runtime, ExecResult,
+    Env, ExecResult, Runtime,
     catalog::{Catalog, Module},
     evaluate,
     txn::Op,
 };
 use lockstep_procedure::Sandbox;
-use lockstep_frontend::{fuzz};
 
 thread_local! {
     static MARKETPLACE: RefCell<(Sandbox, Module)> = RefCell::new((
@@ -24,14 +24,14 @@ thread_local! {
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for txn in fuzz::grpc(bytes) {
-        let (at, mut rows) = (Position::default(), workspace(&txn.read_write_set.accesses));
+        let (env, mut rows) = (Env::default(), workspace(&txn.read_write_set.accesses));
         MARKETPLACE.with_borrow_mut(|(sandbox, marketplace)| match &txn.op {
             Op::Deploy { .. } => {}
             Op::Call { procedure, args, .. } => {
                 _ = sandbox.call(marketplace, procedure, args, &mut rows)
             }
             _ => {
-                let ran = evaluate(&txn, at, false, None, &mut rows, &Catalog::default(), sandbox);
+                let ran = evaluate(&txn, env, false, None, &mut rows, &Catalog::default(), sandbox);
                 if let (ExecResult::Decided(at, outcome), _) = ran {
                     fuzz::render(at, outcome);
                 }

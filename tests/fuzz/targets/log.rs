@@ -3,26 +3,14 @@
 
 #![no_main]
 
-use std::{collections::BTreeMap, ffi::OsString, fs, sync::LazyLock};
+use std::sync::LazyLock;
 
-use arbitrary::Arbitrary;
+use lockstep_fuzz::damage::{self, Damage, Files};
 use lockstep_model::store::{Entry, EntryId, Fault, LogId, LogWrite, StoredLog, Vote};
 use lockstep_storage::LogStore;
 use tempfile::TempDir;
 
 const SEGMENT_BYTES: u64 = 512;
-
-type Files = Vec<(OsString, Vec<u8>)>;
-
-#[derive(Arbitrary, Debug)]
-enum Damage<'a> {
-    Overwrite { at: u16, bytes: &'a [u8] },
-    Zero { at: u16, count: u8 },
-    Truncate { at: u16 },
-    Misdirect { at: u16, source: u8, from: u16, count: u16 },
-    Rename { number: u64 },
-    Delete,
-}
 
 /// Every state that a log has been in, and its files at several of those times.
 static LIFE: LazyLock<(Vec<[StoredLog; 2]>, Vec<Files>)> = LazyLock::new(|| {
@@ -39,9 +27,7 @@ static LIFE: LazyLock<(Vec<[StoredLog; 2]>, Vec<Files>)> = LazyLock::new(|| {
             states.push(logs);
         }
         drop(store);
-        let files = fs::read_dir(&dir).unwrap().map(Result::unwrap);
-        let files = files.map(|file| (file.file_name(), fs::read(file.path()).unwrap()));
-        images.push(files.collect::<BTreeMap<_, _>>().into_iter().collect());
+        images.push(damage::read(dir.path()));
     }
     (states, images)
 });
@@ -59,34 +45,9 @@ fn next_write(id: LogId, log: &StoredLog, rng: &mut fastrand::Rng) -> LogWrite {
     }
 }
 
-fn inflict(files: &mut Files, victim: u8, damage: Damage) {
-    let index = usize::from(victim) % files.len();
-    let paste = |at: u16, bytes: &[u8], files: &mut Files| {
-        let (file, at) = (&mut files[index].1, usize::from(at) % 1024);
-        file.resize(file.len().max(at + bytes.len()), 0);
-        file[at..][..bytes.len()].copy_from_slice(bytes);
-    };
-    match damage {
-        Damage::Overwrite { at, bytes } => paste(at, bytes, files),
-        Damage::Zero { at, count } => paste(at, &vec![0; count.into()], files),
-        Damage::Truncate { at } => files[index].1.truncate(usize::from(at) % 1024),
-        Damage::Misdirect { at, source, from, count } => {
-            let source = files[usize::from(source) % files.len()].1.iter().copied();
-            let bytes: Vec<_> = source.skip(usize::from(from) % 1024).take(count.into()).collect();
-            paste(at, &bytes, files);
-        }
-        Damage::Rename { number } => files[index].0 = format!("{number:012}.log").into(),
-        Damage::Delete if files.len() > 1 => drop(files.remove(index)),
-        Damage::Delete => {}
-    }
-}
-
 libfuzzer_sys::fuzz_target!(|input: (u8, Vec<(u8, Damage)>)| {
     let ((states, images), (image, damages)) = (&*LIFE, input);
-    let mut files = images[usize::from(image) % images.len()].clone();
-    damages.into_iter().for_each(|(victim, damage)| inflict(&mut files, victim, damage));
-    let dir = TempDir::new().unwrap();
-    files.iter().for_each(|(name, bytes)| fs::write(dir.path().join(name), bytes).unwrap());
+    let dir = damage::write(&damage::inflict(&images[usize::from(image) % images.len()], damages));
 
     let (mut store, lane, epochs) = match LogStore::open_with(dir.path(), SEGMENT_BYTES) {
         Err(Fault::Corrupt(_)) => return,

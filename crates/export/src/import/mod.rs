@@ -55,8 +55,8 @@ impl Checked {
         Ok(Arc::new(checked))
     }
 
-    /// Gives the digest of the rows, and whether a header is missing.
-    fn read(&self, take: Take) -> Result<(Digest, bool)> {
+    /// Passes each row to `take`. Gives the digest of the rows, and whether a header is missing.
+    pub fn read(&self, take: Take) -> Result<(Digest, bool)> {
         (&self.file).rewind()?;
         let mut digest = xxhash_rust::xxh3::Xxh3Default::new();
         let take: Take = &mut |key, value| {

@@ -8,7 +8,7 @@
 mod checks;
 mod past;
 mod restores;
-mod uploads;
+pub(crate) mod uploads;
 
 use std::{collections::BTreeMap, ops::Range};
 

@@ -86,6 +86,13 @@ struct SimulatedTarget {
     is_direct: bool,
 }
 
+/// A target in memory, whose calls take no time and never fail.
+pub fn target_holding(stored: Stored) -> Arc<dyn Target> {
+    let shared = Handle::default();
+    shared.lock().stored = stored;
+    Arc::new(SimulatedTarget { shared, is_direct: true })
+}
+
 impl Scenario {
     /// That of a seed with a backup.
     pub fn backup_plan(&self, since: LogTime) -> Option<BackupPlan> {
@@ -115,6 +122,11 @@ impl Uploads {
 }
 
 impl World {
+    /// What the backup's target holds, by name.
+    pub fn backup_objects(&self) -> Stored {
+        self.backups.uploads.shared.lock().stored.clone()
+    }
+
     pub fn fail_backup_target(&mut self, span_us: Micros) {
         self.backups.uploads.down_until = self.now + span_us;
     }
