@@ -145,12 +145,7 @@ impl Request {
         self
     }
 
-    /// Gives a write that has no id a random, undated one. That never expires, and leaves a receipt
-    /// for ever. [`Client::identify`](crate::Client::identify) gives a dated one.
-    pub fn identified(self) -> Request {
-        self.identified_at(None)
-    }
-
+    /// Gives a write that has no id a random one. Without a date, that id leaves a receipt.
     pub(crate) fn identified_at(mut self, date: Option<LogTime>) -> Request {
         if self.needs_id() {
             self.draw_id(date);
@@ -548,9 +543,17 @@ mod tests {
     #[test]
     fn only_an_id_that_the_client_made_is_called_random() {
         let write = || Request::from(Update::new().add("k", 1));
-        assert!(on_the_wire(write().identified()).id_is_random);
-        assert!(!on_the_wire(write().id("mine").identified()).id_is_random);
-        assert!(!on_the_wire(write().identified().id("mine")).id_is_random);
+        assert!(on_the_wire(write().identified_at(None)).id_is_random);
+        assert!(!on_the_wire(write().id("mine").identified_at(None)).id_is_random);
+        assert!(!on_the_wire(write().identified_at(None).id("mine")).id_is_random);
+    }
+
+    #[test]
+    fn what_cannot_write_gets_no_id_and_so_may_return_much() {
+        let has_id = |request: Request| request.identified_at(None).get_id().is_some();
+        let view = || Call::new("shop.view").read("{ann}/coins").read_prefix("{ann}/i/");
+        assert!(!has_id(Read::new().key("a").prefix("{b}").into()) && !has_id(view().into()));
+        assert!(has_id(view().discover().into()) && has_id(view().write("c").into()));
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::{
 
 use fake::{Cluster, Manner, TIMEOUT_SHORT, date_of};
 use futures::future::join_all;
-use lockstep_client::{Answer, Call, Client, Error, Options, Read, Request, Update};
+use lockstep_client::{Answer, Call, Client, Error, Options, Request, Update};
 use lockstep_model::PartitionId;
 
 fn write() -> Request {
@@ -47,7 +47,7 @@ async fn until_routed_to(cluster: &Cluster, client: &Client, leaders: [&str; 2],
         let (before, seen) = (cluster.copies_seen(), leaders.map(|it| cluster.ids_seen_by(it)));
         assert!(before < 200_000, "requests do not go to {leaders:?}");
         let write = |index: usize| Request::from(Update::new().add(&keys[index % 2], 1));
-        let round: Vec<_> = (0..writes).map(|index| write(index).identified()).collect();
+        let round: Vec<_> = (0..writes).map(|index| client.identify(write(index))).collect();
         for answer in join_all(round.iter().map(|write| client.execute(write.clone()))).await {
             answer.committed().unwrap();
         }
@@ -208,14 +208,6 @@ async fn an_id_that_may_have_run_is_never_replaced() {
     assert!(matches!(answer, Answer::Unknown(_)) && code(&answer) == "forgotten", "{answer}");
     assert_eq!(cluster.dates_seen(), [Some(10)]);
     assert!(cluster.copies_seen() <= 3, "asking again cannot help");
-}
-
-#[test]
-fn what_cannot_write_gets_no_id_and_so_may_return_much() {
-    let has_id = |request: Request| request.identified().get_id().is_some();
-    let view = || Call::new("shop.view").read("{ann}/coins").read_prefix("{ann}/i/");
-    assert!(!has_id(Read::new().key("a").prefix("{b}").into()) && !has_id(view().into()));
-    assert!(has_id(view().discover().into()) && has_id(view().write("c").into()));
 }
 
 #[tokio::test]
