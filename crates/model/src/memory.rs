@@ -71,8 +71,8 @@ pub struct Memory {
     pub module_bytes: usize,
     /// Their machine code, and the compiler while it runs.
     pub machine_code_bytes: usize,
-    /// The blocks, indexes and filters that a replica's store keeps in memory. By default it holds
-    /// the indexes and filters of 10 GB of small rows.
+    /// The indexes and filters that a replica's store keeps in memory. By default it holds
+    /// those of 10 GB of small rows.
     pub store_bytes: usize,
     /// All that callers make a replica's API hold. Replicas only answer questions about themselves.
     pub replica_api_bytes: usize,

@@ -1,7 +1,7 @@
 //! A checksum that stays with each stored row, from when it is written until it is loaded again.
 //!
-//! The store's own checksums cover only the disk. A bit that flips in memory on the way there, or
-//! during a compaction, gets a valid one. And the state hash is a running sum, which does not change
+//! The store's own checksums begin when it is given a row. A bit that flips in memory on the way
+//! there gets a valid one. And the state hash is a running sum, which does not change
 //! when a row does. So the stored value of every row, and of every chunk of idempotency records, ends
 //! with a checksum of its stored key and its value. Builds, arguments and summaries have digests.
 //!
