@@ -91,6 +91,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [a sequencer's other threads](sequencer-threads.md) | writers, a planner, flat row sets and extra epochs; why there is no reader |
 | [one sync for a lane's entries](one-sync.md) | why a lane needs no note of its end, and what a restarted member must doubt |
 | [words, layout and the edit loop](renovation.md) | the rename, the crates, and `make quick` |
+| [reading the tree before 0.2.0](reading-before-0.2.md) | what was removed, what was kept and why, and the golden files |
 | [a quicker suite](suite.md) | parts side by side, compiling once, and what stalled |
 | [delays and stages](stages.md) | a delay on every link, and timing requests without comparing clocks |
 | [security](security.md), [on call](on-call.md), [building on it](building-on-it.md) | tokens, the console, the clients |
@@ -115,8 +116,6 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [R1. A repeat that was shed for an id's whole life ran again](bugs/r1-shed-repeat.md), superseded by [request ids](request-ids.md)
 - [L12. Copies that saw no move sent clients and claims to production](bugs/l12-unmoved-copies.md)
 - [An independent check of ids, copies, founding and migration](bugs/check-of-ids-and-copies.md)
-- [R1. A payment ran twice after a long outage](bugs/r1-outage-outlasts-id.md)
-- [R1. A repeat that was shed for an id's whole life ran again](bugs/r1-shed-repeat.md)
 - [R2. A replica with a changed row answered wrongly for ever, and `verify` passed](bugs/r2-changed-row.md)
 - [R3. A call with `discover` aborted for rows that it never touched](bugs/r3-phantom-keys.md)
 - [R4. Commands reported success for a change that they never sent](bugs/r4-saved-listing.md)

@@ -4,7 +4,9 @@
 use std::time::Duration;
 
 use enum_map::EnumMap;
-use lockstep_model::{Config, HashKey, LaneId, Memory, Placement, Settings, Topology, Zone};
+use lockstep_model::{
+    Config, HashKey, LaneId, Memory, Placement, Settings, Topology, Zone, message::Message,
+};
 
 use crate::{Costs, Incident, MS, Micros, SECOND, dice::Dice, service, workload::Kind};
 
@@ -66,6 +68,8 @@ pub struct Scenario {
     pub batch_percent: u64,
     /// How often a request comes with a rush on a drop. No seed draws this.
     pub rush_percent: u64,
+    /// Is shown every message that a node sends.
+    pub overhear: fn(&Message),
 }
 
 /// What every link does to messages until the world is healed.
@@ -200,6 +204,7 @@ impl Scenario {
             request_gap_us: dice.spread(3 * MS, 40 * MS),
             batch_percent: id_dice.pick(&[0, 5, 30]),
             rush_percent: 0,
+            overhear: |_| {},
         }
     }
 
@@ -287,6 +292,7 @@ impl Scenario {
             request_gap_us: 5 * MS,
             batch_percent: 0,
             rush_percent: 0,
+            overhear: |_| {},
         }
     }
 }

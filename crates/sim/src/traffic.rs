@@ -29,6 +29,7 @@ impl World {
     }
 
     pub(crate) fn count_traffic(&mut self, node: NodeId, turn: &[(NodeId, Message, Bytes)]) {
+        turn.iter().for_each(|(_, message, _)| (self.scenario.overhear)(message));
         let traffic = &mut self.machine_mut(node).traffic;
         traffic.frames += turn.iter().map(|(to, ..)| to).collect::<BTreeSet<_>>().len() as u64;
         for (_, message, bytes) in turn {

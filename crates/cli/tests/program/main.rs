@@ -29,6 +29,7 @@ mod monitoring;
 mod ports;
 mod procedures;
 mod recovering;
+mod released;
 mod replacing;
 mod resizing;
 mod restores;

@@ -20,11 +20,16 @@ use crate::harness::{Site, eventually};
 
 const UP: &str = "up --dir shop --port PORT";
 const MIGRATE: &str = "migrate --dir shop --old /bin/false";
+pub const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/migration/golden");
 
 fn unpack(format: u32) -> Site {
+    unpack_archive(&format!("format-{format}"))
+}
+
+/// Gives the cluster in it new certificates.
+pub fn unpack_archive(name: &str) -> Site {
     let site = Site::new();
-    let root = env!("CARGO_MANIFEST_DIR");
-    let archive = format!("{root}/../../tests/migration/golden/format-{format}.tar.gz");
+    let archive = format!("{GOLDEN}/{name}.tar.gz");
     let mut tar = Command::new("tar");
     tar.args(["--no-same-owner", "-xzf", &archive, "-C"]).arg(site.path(""));
     assert!(tar.status().unwrap().success());

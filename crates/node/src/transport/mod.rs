@@ -17,6 +17,8 @@ mod founding;
 mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
+#[cfg(test)]
+mod golden_tests;
 mod hello;
 mod link;
 mod news;
