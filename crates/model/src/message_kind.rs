@@ -56,6 +56,8 @@ impl Message {
                 Order::Epochs { .. }
                 | Order::SyncedEpochs { .. }
                 | Order::BeginStride { .. }
+                | Order::Hurry
+                | Order::EndStride
                 | Order::Configure(_)
                 | Order::Wishes(..),
             ) => Kind::Epochs,

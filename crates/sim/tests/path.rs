@@ -496,9 +496,9 @@ fn followers_take_strides_only_while_no_node_is_failing() {
             }
             market.trade(SECOND);
             let healthy = market.trade(SECOND);
-            // Six followers end a stride in every eighth of 200 ticks.
+            // Three followers end a stride in every eighth of 200 ticks, and three in every sixteenth.
             let strides = healthy.count(Event::StrideEnded);
-            assert_eq!((125..175).contains(&strides), takes_strides, "{strides} strides");
+            assert_eq!((100..125).contains(&strides), takes_strides, "{strides} strides");
             let repairs = [Event::RowSetsWanted, Event::PartsPulled, Event::EpochsPulled];
             assert_eq!(repairs.map(|it| healthy.count(it)), [0; 3]);
             market.world.kill(victim(&market), FOR_GOOD);
@@ -512,6 +512,19 @@ fn followers_take_strides_only_while_no_node_is_failing() {
         assert!(striding.uncommitted <= 2 * plain.uncommitted, "{striding}");
         assert!(striding.percentile_us(99) <= plain.percentile_us(99) + 5 * MS, "{striding}");
     }
+}
+
+#[test]
+fn the_second_pipeline_covers_for_a_replica_that_stalls_and_strides_go_on() {
+    let mut market = Market { trades_per_ms: 4, ..Market::open(scenario()) };
+    TOPOLOGY.sequencers().for_each(|node| market.world.reserve(node, FOR_GOOD));
+    market.trade(SECOND);
+    let healthy = market.trade(SECOND);
+    market.world.slow_down(leaders_replica(&market), Slowness::Stutter(30 * MS), FOR_GOOD);
+    let stalling = market.trade(2 * SECOND);
+    let [hurries, strides] = [Event::Hurried, Event::StrideEnded].map(|it| stalling.count(it));
+    assert!(hurries > 10 && strides > 75, "{hurries} hurries and {strides} strides");
+    assert!(stalling.percentile_us(99) <= healthy.percentile_us(99) + 7 * MS, "{stalling}");
 }
 
 #[test]

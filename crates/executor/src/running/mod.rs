@@ -416,7 +416,7 @@ impl Running {
         } else {
             // What this turn has done must be reported even if no message follows. One usually does,
             // within a stride.
-            context.wake_by(self.next_watch + context.tuning.path.stride);
+            context.wake_by(self.next_watch + 2 * context.tuning.path.stride);
         }
         if self.scheduler.unfinished() > 0 || self.subscription.is_troubled() {
             context.wake_by(self.next_watch);

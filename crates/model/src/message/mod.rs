@@ -226,6 +226,10 @@ pub enum Order {
     BeginStride {
         after: Epoch,
     },
+    /// From a lane's leader to the epoch leader: one of its replicas is late, so a sibling should answer.
+    Hurry,
+    /// From the epoch leader to a lane's follower: take each epoch as it comes, until a stride begins.
+    EndStride,
 }
 
 /// Names the contended sets whose keys take turns to travel, by the host of the busiest of them.

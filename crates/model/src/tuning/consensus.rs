@@ -48,10 +48,13 @@ pub struct ConsensusTuning {
 
 impl ConsensusTuning {
     pub(super) fn derive(base: &Base) -> ConsensusTuning {
+        // Appends serve as heartbeats only if they come sooner, so the interval gives way to a tick that is near it.
+        let after_tick =
+            Some(base.epoch_interval * 5 / 4).filter(|&it| it <= base.election_timeout / 3);
         ConsensusTuning {
             election_timeout: base.election_timeout,
             calm_timeout: (base.election_timeout / 2).max(base.round_trip * 4),
-            heartbeat_interval: base.election_timeout / 4,
+            heartbeat_interval: (base.election_timeout / 4).max(after_tick.unwrap_or_default()),
             idle_after: base.report_interval * 10,
             idle_factor: 8,
             backoff_per_election: base.report_interval * 30,

@@ -26,7 +26,7 @@ pub struct PathTuning {
     pub quiet_after: Duration,
     /// Followers take several epochs at a time once no sequencer has been disturbed for this long.
     pub calm_after: Duration,
-    /// They then assemble once in this time.
+    /// The second pipeline then assembles once in this time, and the third half as often.
     pub stride: Duration,
 
     /// A sequencer or replica that owes something, and has said nothing for this long, is routed
@@ -63,7 +63,7 @@ impl PathTuning {
             max_joined_bytes: base.limit(64 << 10, 256),
             quiet_after: budget_period * 2,
             calm_after: base.report_interval * 5,
-            stride: (base.round_trip * 8).min(base.report_interval * 2 / 5),
+            stride: (base.round_trip.min(tick) * 8).min(base.report_interval * 2 / 5),
             silent_after,
             lease: base.report_interval * 7 / 2,
             resend: Retention { max_age: silent_after * 4, max_bytes: base.limit(2 << 20, 1024) },
@@ -80,7 +80,7 @@ pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
     require(!tuning.path.tick.is_zero(), "the epoch interval must not be zero")?;
     require(
         tuning.path.stride < tuning.executor.stuck_after,
-        "a stride's first tasks must not count as stuck once its last have been admitted",
+        "a stride's row sets must have come before its tasks count as stuck",
     )?;
     require(
         tuning.path.lease > 2 * tuning.sequencer.status.heartbeat_interval + base.round_trip,

@@ -261,7 +261,7 @@ impl OrderingTuning {
             max_open_steps: 4,
             max_uncommitted_epochs: base.limit(16, 4) as u64,
             max_announced_epochs: base.limit(32, 4),
-            epochs_per_turn: base.limit(16, 2),
+            epochs_per_turn: base.limit(20, 2),
             min_job_txns: base.limit(512, 1),
             stalled_after: base.report_interval * 3 / 2,
         }

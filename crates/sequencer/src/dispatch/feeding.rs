@@ -1,6 +1,9 @@
 //! Sends the replicas their slices and the watermarks, and covers for a replica that has stopped.
 
-use lockstep_model::{Epoch, Event, NodeId, PartitionId, Zone, message::Down};
+use lockstep_model::{
+    Epoch, Event, NodeId, PartitionId, Zone,
+    message::{Down, Order},
+};
 
 use super::{Dispatcher, FedPartition, release::watermarks_interval};
 use crate::{context::Context, epochs::Chain};
@@ -39,8 +42,12 @@ impl Dispatcher {
                 envelope.take_if(|subscriber| subscriber.has_lapsed(context));
                 let Some(subscriber) = envelope else { continue };
                 subscriber.feed(&fed.slice_buffer, chain, assembled, head, context);
-                if context.routes.calm_rank() == Some(0) && subscriber.is_late(context) {
-                    context.strides.interrupt(context.now);
+                if context.routes.calm_rank() == Some(0)
+                    && subscriber.is_late(context)
+                    && let Some(epoch_leader) = chain.leader()
+                    && context.strides.ask_to_hurry(context.now, &context.tuning.path)
+                {
+                    context.send(epoch_leader, Order::Hurry);
                 }
                 let is_awaited = subscriber.watermarks_moved_in < self.watermarks_moved_in
                     && self.lenders.has_one_from(subscriber.node);
@@ -71,7 +78,6 @@ impl FedPartition {
             return;
         }
         let (now, interval) = (context.now, context.tuning.sequencer.status.heartbeat_interval);
-        context.strides.disturb(now);
         if self.mirrored_at.is_none_or(|at| context.is_due(at + interval)) {
             let had_lapsed = self.mirrored_at.is_none_or(|at| now - at > context.tuning.path.lease);
             context.counters.add(Event::Mirrored, usize::from(had_lapsed));

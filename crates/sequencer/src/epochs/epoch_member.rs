@@ -381,7 +381,7 @@ impl EpochMember {
         assert!(record.follows(last), "the epoch log would move back, from {last:?} to {record:?}");
         context.counters.count(Event::EpochCut);
         leader_state.conductor.ordered(&record, context);
-        self.pacer.cut(&context.tuning.path);
+        self.pacer.cut(context.routes.calm_rank().is_some(), &context.tuning.path);
         let record = record.seal();
         self.group.propose(record.encoded().to_vec(), context);
         (leader_state.last, leader_state.cut_at, leader_state.clock) =

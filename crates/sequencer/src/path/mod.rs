@@ -43,7 +43,7 @@ pub use detours::Detours;
 pub use frames::{Frames, Urgency};
 pub use routes::Routes;
 pub use speed::Speed;
-pub use strides::{Announcement, Strides};
+pub use strides::{Announcement, HURRIED_RANK, Strides};
 pub use syncs::Syncs;
 pub use tick::{Pacer, Tick};
 

@@ -148,10 +148,10 @@ impl Routes {
     }
 
     /// Notes that the source in `lane` owes parts or row sets, unless it has only just sent them.
-    pub fn await_from(&mut self, lane: LaneId, now: Time, tuning: &PathTuning) {
+    pub fn await_from(&mut self, lane: LaneId, now: Time, owed_at: Time, tuning: &PathTuning) {
         let route = &mut self.routes[lane.index()];
         if lane != self.lane && now - route.members[route.source.index()].heard_at > tuning.tick {
-            route.awaited_since.get_or_insert(now);
+            route.awaited_since = Some(route.awaited_since.map_or(owed_at, |it| it.min(owed_at)));
         }
     }
 
@@ -240,7 +240,7 @@ mod tests {
     #[test]
     fn a_source_that_owes_and_is_silent_is_left_once_and_taken_back_when_it_speaks() {
         let (mut routes, tuning) = (routes_in(Zone(0)), tuning().path);
-        routes.await_from(OTHER, at(20_000), &tuning);
+        routes.await_from(OTHER, at(20_000), at(20_000), &tuning);
         let deadline = routes.deadline(&tuning).unwrap();
         assert_eq!(choose(&mut routes, at(20_001)), []);
         assert_eq!(choose(&mut routes, deadline), [NodeId::Sequencer(OTHER, Zone(1))]);
@@ -264,7 +264,7 @@ mod tests {
     #[test]
     fn a_source_that_is_late_but_talking_is_kept() {
         let (mut routes, tuning) = (routes_in(Zone(0)), tuning().path);
-        routes.await_from(OTHER, at(20_000), &tuning);
+        routes.await_from(OTHER, at(20_000), at(20_000), &tuning);
         routes.hear(OTHER, Zone(1), at(21_000));
         assert!(routes.deadline(&tuning).is_some(), "another member does not speak for it");
         routes.hear(OTHER, Zone(2), at(21_000));

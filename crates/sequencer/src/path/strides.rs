@@ -3,26 +3,39 @@
 //! Under a light load, waking for an epoch costs far more than running its few transactions. All three
 //! pipelines run each epoch, but callers are nearly always answered by the leaders'. So a follower hears
 //! of epochs, passes on parts and assembles only once in each *stride*, and its replicas sleep in between.
-//! The epoch leader tells a whole pipeline when its next stride begins, and the two pipelines take turns.
-//! No Raft log is ever held back.
+//! The epoch leader tells a whole pipeline when its next stride begins. The two pipelines take turns, and the
+//! third's strides are twice as long as the second's. No Raft log is ever held back.
 //!
-//! This lasts only while every sequencer says that it is *calm*. One that is *disturbed* by a
-//! failure, a late replica, contention, a heavy load or a caller of its own broadcasts that at once, and
-//! every pipeline then takes each epoch as it comes.
+//! A stride's row sets keep to a timetable, so that each hop takes one frame for each peer.
+//!
+//! A leader whose replica is late *hurries* the second pipeline, which then takes each epoch as it comes, and
+//! answers in that replica's place. That ends as soon as the leader stops asking. Among hundreds of replicas
+//! one is often late, so it must cost no more than that.
+//!
+//! Strides last only while every sequencer says that it is *calm*. One that is *disturbed* by a
+//! failure, contention, a heavy load or a caller of its own broadcasts that at once, and all strides end.
 
-use std::mem;
+use std::{mem, time::Duration};
 
-use lockstep_model::{Epoch, Time, tuning::PathTuning};
+use lockstep_model::{Epoch, NodeId, Time, Topology, message::Leg, tuning::PathTuning};
 
-/// With more transactions in an epoch, for each partition or in all, its fixed cost matters little, and a
-/// stride's work would keep a follower from its Raft logs for much of a tick.
-const MAX_LIGHT_TXNS_PER_PARTITION: u64 = 64;
-const MAX_LIGHT_TXNS: u64 = 1024;
+/// With more transactions in an epoch, its fixed cost matters little, and a stride's work would keep a
+/// follower from its Raft logs for much of a tick.
+const MAX_LIGHT_TXNS_PER_PARTITION: u64 = 128;
+const MAX_LIGHT_TXNS_PER_LANE: u64 = 2560;
+/// The rank of the pipeline that covers for a leader's late replica.
+pub const HURRIED_RANK: u32 = 1;
 
 #[derive(Default)]
 pub struct Strides {
     disturbed_at: Time,
     interrupted_at: Time,
+    /// For a lane's leader: when it last asked for a hurry.
+    asked_at: Time,
+    /// For the epoch leader.
+    hurried_until: Time,
+    /// When the last epoch was assembled. The timetable counts from then.
+    assembled_at: Time,
     /// Whether the epoch leader has just begun the next stride.
     has_begun: bool,
     /// In a stride: the last epoch that may be assembled.
@@ -50,20 +63,57 @@ impl Strides {
         self.disturbed_at = now;
     }
 
-    /// A late replica has usually caught up a moment later, so strides soon go on.
+    /// For what a brief stall can cause too. Strides go on soon after it has passed.
     pub fn interrupt(&mut self, now: Time) {
         self.interrupted_at = now;
     }
 
-    pub fn note_load(&mut self, txns: u64, partitions: u64, now: Time) {
-        if txns > MAX_LIGHT_TXNS.min(MAX_LIGHT_TXNS_PER_PARTITION * partitions) {
-            self.disturb(now);
+    /// For a leader whose replica is late. Returns whether to tell the epoch leader.
+    pub fn ask_to_hurry(&mut self, now: Time, tuning: &PathTuning) -> bool {
+        let is_due = now - self.asked_at >= tuning.budget_period / 2;
+        if is_due {
+            self.asked_at = now;
+        }
+        is_due
+    }
+
+    /// For the epoch leader. Returns whether the hurried pipeline must be told to end a stride.
+    pub fn hear_hurry(&mut self, now: Time, tuning: &PathTuning) -> bool {
+        self.hurried_until = now + tuning.quiet_after;
+        self.begun[HURRIED_RANK as usize].take().is_some()
+    }
+
+    pub fn note_assembled(&mut self, txns: u64, topology: Topology, now: Time) {
+        self.assembled_at = now;
+        if txns > MAX_LIGHT_TXNS_PER_LANE * u64::from(topology.lanes)
+            || txns > MAX_LIGHT_TXNS_PER_PARTITION * u64::from(topology.partitions)
+        {
+            self.interrupt(now);
         }
     }
 
     pub fn is_calm(&self, now: Time, tuning: &PathTuning) -> bool {
         now - self.disturbed_at >= tuning.calm_after
-            && now - self.interrupted_at >= tuning.quiet_after
+            && now - self.interrupted_at >= tuning.calm_after / 10
+    }
+
+    /// In a stride: when row sets leave for `to`. Those from other lanes get two steps to arrive.
+    /// One that misses its frame waits only briefly, since it may be a link in a chain of waits for one key.
+    pub fn departure(
+        &self,
+        (to, leg): (NodeId, Leg),
+        round_trip: Duration,
+        now: Time,
+        tuning: &PathTuning,
+    ) -> Time {
+        let steps = match (leg, to) {
+            (Leg::Loans, NodeId::Sequencer(..)) => 1,
+            (Leg::Loans, NodeId::Replica(..)) => 3,
+            (Leg::Returns, NodeId::Sequencer(..)) => 4,
+            (Leg::Returns, NodeId::Replica(..)) => 6,
+        };
+        let step = (tuning.stride / 20 + round_trip / 2).min(tuning.stride / 12);
+        (self.assembled_at + step * steps).max(now + tuning.wait_for_phase / 2)
     }
 
     pub fn holds(&self, epoch: Epoch) -> bool {
@@ -92,10 +142,11 @@ impl Strides {
             Some((began, next)) if began < now && now < next => {
                 Announcement::WaitsUntil(next + tuning.quiet_after)
             }
+            _ if rank == HURRIED_RANK && now < self.hurried_until => Announcement::AtOnce,
             _ if rank == 0 || now - previous > tuning.quiet_after => Announcement::AtOnce,
             _ => {
                 let (shift, length_us) =
-                    (tuning.stride * rank / 2, tuning.stride.as_micros() as u64);
+                    (tuning.stride * rank / 2, (tuning.stride * rank).as_micros() as u64);
                 let left_us = length_us - (now + shift).micros % length_us;
                 *begun = Some((now, Time { micros: now.micros + left_us }));
                 Announcement::BeginsStride
@@ -105,6 +156,10 @@ impl Strides {
 
     pub fn hear_begin(&mut self, after: Epoch) {
         (self.has_begun, self.released) = (true, after);
+    }
+
+    pub fn hear_end(&mut self, now: Time) {
+        (self.has_begun, self.ends_by) = (false, self.ends_by.and(Some(now)));
     }
 
     /// `rank` is this sequencer's, if all are calm, and a leader's is 0.
@@ -117,15 +172,14 @@ impl Strides {
             return false;
         }
         // The epochs that were held back come first, so that a whole pipeline ends at the same one.
-        let next = (follows && has_begun).then(|| now + tuning.stride + 2 * tuning.quiet_after);
+        let length = rank.filter(|_| follows && has_begun).map(|rank| tuning.stride * rank);
+        let next = length.map(|length| now + length + 2 * tuning.quiet_after);
         mem::replace(&mut self.ends_by, next).is_some() || ends_all
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::path::testing::{at, tuning};
 
@@ -152,7 +206,7 @@ mod tests {
         let (calm, each) = (Strides::default, Vec::from_iter(1..=10));
         assert_eq!(released(&mut calm(), 0, 5000), each);
         assert_eq!(released(&mut calm(), 1, 5000), [1, 2, 2, 2, 2, 6, 6, 6, 6, 10]);
-        assert_eq!(released(&mut calm(), 2, 5000), [1, 1, 1, 4, 4, 4, 4, 8, 8, 8]);
+        assert_eq!(released(&mut calm(), 2, 5000), [1, 1, 1, 4, 4, 4, 4, 4, 4, 4]);
         assert_eq!(released(&mut calm(), 2, 11_000), each);
     }
 
@@ -162,10 +216,23 @@ mod tests {
         {
             let mut strides = Strides::default();
             released(&mut strides, 2, 5000);
-            strides.note_load(txns, 1, at(now_us));
+            strides.note_assembled(txns, Topology { partitions: 1, lanes: 1 }, at(now_us));
             let has_ended = strides.follow(Some(2), at(now_us), &four_ticks());
             assert_eq!((strides.holds(Epoch(9)), has_ended), (!ends, ends));
         }
+    }
+
+    #[test]
+    fn a_hurry_spares_the_third_pipeline_and_lapses_by_itself() {
+        let (mut leader, tuning) = (Strides::default(), four_ticks());
+        let announce = |leader: &mut Strides, now_us| {
+            [1, 2].map(|rank| leader.announce(rank, at(now_us - 5000), at(now_us), &tuning))
+        };
+        announce(&mut leader, 25_000);
+        assert_eq!([26_000, 27_000].map(|it| leader.hear_hurry(at(it), &tuning)), [true, false]);
+        let waits = || Announcement::WaitsUntil(at(70_000));
+        assert_eq!(announce(&mut leader, 35_000), [Announcement::AtOnce, waits()]);
+        assert_eq!(announce(&mut leader, 40_000), [Announcement::BeginsStride, waits()]);
     }
 
     #[test]

@@ -7,7 +7,8 @@
 //! slower disk, thereby starts sooner.
 //!
 //! With many lanes, one is often late. The others wait for it only briefly, and it then gets an *extra* epoch as
-//! soon as it reports. In an overload all lanes are late, so extra epochs have a budget.
+//! soon as it reports. In an overload all lanes are late, so extra epochs have a budget. It is larger
+//! while followers take strides, since the load is then light and only one pipeline wakes for an epoch.
 //!
 //! A quiet cluster waits for no tick: a batch leaves at once if the last tick had none, and its
 //! epoch waits only for the lanes that have been busy.
@@ -18,6 +19,7 @@ use lockstep_model::{LaneId, Time, tuning::PathTuning};
 const CORRECTION_DIVISOR: i64 = 16;
 /// There may be one extra epoch in this many ticks, and so many can be saved up.
 const TICKS_PER_EXTRA: u64 = 6;
+const TICKS_PER_EXTRA_WHEN_CALM: u64 = 1;
 const MAX_SAVED_EXTRAS: u64 = 4;
 
 /// When a lane's leader may next append.
@@ -113,10 +115,11 @@ impl Pacer {
     }
 
     /// Notes that an epoch has been cut.
-    pub fn cut(&mut self, tuning: &PathTuning) {
+    pub fn cut(&mut self, is_calm: bool, tuning: &PathTuning) {
         let first_news = self.first_news.take();
         if std::mem::take(&mut self.owes_extra) {
-            self.extras_paid_by = self.extras_paid_by.max(self.next_tick) + TICKS_PER_EXTRA;
+            let ticks = if is_calm { TICKS_PER_EXTRA_WHEN_CALM } else { TICKS_PER_EXTRA };
+            self.extras_paid_by = self.extras_paid_by.max(self.next_tick) + ticks;
         } else if let Some(first_news) = first_news {
             self.next_tick = self.next_tick.max(tick_at(first_news, tuning)) + 1;
         }
@@ -153,7 +156,7 @@ mod tests {
         let mut pacer = Pacer::new(2);
         for now in [at(0), at(5000)] {
             (0..2).for_each(|lane| _ = pacer.hear(LaneId(lane), now, tuning));
-            pacer.cut(tuning);
+            pacer.cut(false, tuning);
         }
         pacer
     }
@@ -202,17 +205,18 @@ mod tests {
     fn a_late_lane_gets_an_extra_epoch_while_the_budget_lasts() {
         let tuning = tuning().path;
         let mut pacer = busy_pacer(&tuning);
-        let gets_extra = |tick: u64| {
+        let mut gets_extra = |tick: u64| {
             let [centre, late] = [0, 2200].map(|micros| at(tick * 5000 + micros));
             pacer.hear(LaneId(0), centre, &tuning);
             assert!(pacer.due(centre, &tuning) < late);
-            pacer.cut(&tuning);
+            pacer.cut(tick >= 602, &tuning);
             assert_eq!(pacer.hear(LaneId(1), late, &tuning), Some(2200));
             let is_due = pacer.due(late, &tuning) <= late;
-            is_due.then(|| pacer.cut(&tuning)).is_some()
+            is_due.then(|| pacer.cut(tick >= 602, &tuning)).is_some()
         };
-        let extras = Vec::from_iter((2..602).map(gets_extra));
+        let extras = Vec::from_iter((2..602).map(&mut gets_extra));
         assert_eq!(extras[..4], [true; 4]);
         assert!((100..=105).contains(&extras.into_iter().filter(|&it| it).count()));
+        assert!((602..702).filter(|&tick| gets_extra(tick)).count() > 90, "while all are calm");
     }
 }

@@ -380,8 +380,7 @@ impl Sequencer {
         dispatcher.assemble(assembler, chain, context, |assembled, context| {
             let Assembled { epoch, time, loan_counts, batches, own_batches, .. } = assembled;
             let txns = batches.iter().flat_map(Batch::counts).map(u64::from).sum();
-            let partitions = u64::from(context.placement.topology().partitions);
-            context.strides.note_load(txns, partitions, context.now);
+            context.strides.note_assembled(txns, context.placement.topology(), context.now);
             self.router.plan(epoch, &loan_counts, context);
             self.gateway.hear_epoch((epoch, time), own_batches, context);
             if assembled.changes_catalog {
@@ -443,9 +442,11 @@ impl Sequencer {
             || head.config_change.is_some()
             || !head.move_steps.is_empty()
             || self.gateway.draining
-            || !self.health_issues.is_empty()
         {
             context.strides.disturb(context.now);
+        }
+        if !self.health_issues.is_empty() {
+            context.strides.interrupt(context.now);
         }
         context.follow_strides(follows);
     }
@@ -459,7 +460,7 @@ impl Sequencer {
             let (path, status) = (&context.tuning.path, &context.tuning.sequencer.status);
             for source in context.routes.choose(context.now, path, status) {
                 context.counters.count(Event::SourceChanged);
-                context.strides.disturb(context.now);
+                context.strides.interrupt(context.now);
                 context.send(source, Order::Subscribe);
             }
         }

@@ -146,6 +146,8 @@ impl Sequencer {
                 self.chain.receive(leader, records, false, true, context, observe);
             }
             (Order::BeginStride { after }, _) => context.strides.hear_begin(after),
+            (Order::EndStride, _) => context.strides.hear_end(context.now),
+            (Order::Hurry, _) => context.hurry(),
             (Order::Late { late_us }, _) => context.tick.correct(late_us),
             (Order::Subscribe, _) => {
                 let (now, until) = (context.now, context.now + context.tuning.path.lease);
