@@ -3,6 +3,7 @@
 //! The core's thread only appends them, which is what the processor does fastest. A checkpoint's job must sort
 //! them, and sorting 64 MB at once is a cache miss for every comparison. So it gives each write a number that
 //! holds the start of its key and its place, and sorts those in many piles, each within the processor's cache.
+//! Writes whose keys start alike then get new numbers, from the next bytes of their keys.
 
 use std::num::Wrapping;
 
@@ -197,8 +198,9 @@ impl WriteBuffer {
 
     /// The last write to each stored key, in key order, with its checksum.
     pub fn sorted(&self, Ranked(piles): Ranked) -> impl Iterator<Item = Write<'_>> {
-        piles.into_iter().flat_map(move |pile| {
-            let ranks = self.newest_in_order(pile);
+        piles.into_iter().flat_map(move |mut pile| {
+            let mut ranks = Vec::with_capacity(pile.ranks.len());
+            self.keep_newest(&mut pile.ranks, pile.sum, 0, &mut ranks);
             (0..ranks.len()).map(move |at| {
                 let ahead = ranks.get(at + PREFETCHED_ROWS).map(|&it| self.bytes_from(it));
                 ahead.and_then(<[u8]>::first_chunk::<160>).inspect(|&it| prefetch(it));
@@ -207,20 +209,30 @@ impl WriteBuffer {
         })
     }
 
-    fn newest_in_order(&self, Pile { mut ranks, sum }: Pile) -> Vec<Rank> {
-        ranks.sort_unstable();
-        let key = |rank: &Rank| self.write_at(*rank).0;
-        for alike in ranks.chunk_by_mut(|a, b| a.key_start() == b.key_start()) {
-            if !alike[0].has_whole_key() {
-                alike.sort_by(|a, b| blob::compare(key(a), key(b)));
-            }
-        }
+    /// Adds each key's last write to `kept`, in order. The ranks leave out `skipped` bytes, in which the keys agree.
+    fn keep_newest(
+        &self,
+        ranks: &mut [Rank],
+        sum: Wrapping<u128>,
+        skipped: usize,
+        kept: &mut Vec<Rank>,
+    ) {
+        ranks.sort_unstable_by_key(|rank| rank.key_start());
         assert_eq!(sum, ranks.iter().map(|it| Wrapping(it.0)).sum(), "a bit has flipped in memory");
-        ranks.dedup_by(|next, kept| {
-            next.key_start() == kept.key_start()
-                && (kept.has_whole_key() || blob::equal(key(next), key(kept)))
-        });
-        ranks
+        for alike in ranks.chunk_by_mut(|a, b| a.key_start() == b.key_start()) {
+            if alike.len() == 1 || alike[0].has_whole_key() {
+                kept.extend(alike.iter().min());
+                continue;
+            }
+            let (skipped, mut sum) = (skipped + Rank::KEY_BYTES - 1, Wrapping(0));
+            for at in 0..alike.len() {
+                let ahead = alike.get(at + PREFETCHED_ROWS).map(|&it| self.bytes_from(it));
+                ahead.and_then(<[u8]>::first_chunk::<40>).inspect(|&it| prefetch(it));
+                alike[at] = Rank::of(&self.write_at(alike[at]).0[skipped..], alike[at].place());
+                sum += alike[at].0;
+            }
+            self.keep_newest(alike, sum, skipped, kept);
+        }
     }
 
     #[inline]
