@@ -11,6 +11,7 @@
 mod cache;
 pub mod checksum;
 mod coverage;
+mod fenced;
 mod flat;
 mod guarded;
 mod index;

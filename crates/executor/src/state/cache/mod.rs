@@ -195,10 +195,18 @@ impl Cache {
         let places: SmallVec<[u32; 128]> = hashes.iter().filter_map(find).collect();
         places.iter().for_each(|&at| burst.add(self.groups.place(at as usize)));
         burst.fetch();
+        let mut loose_tags = SmallVec::<[&Loose; 128]>::new();
         places.iter().for_each(|&at| match &self.groups[at as usize].contents {
             Contents::Packed(pack) => pack.prefetch(&mut burst),
-            Contents::Loose(loose) => loose.rows.prefetch(),
+            Contents::Loose(loose) => {
+                burst.add(&**loose);
+                loose_tags.push(loose);
+            }
         });
+        burst.fetch();
+        loose_tags.iter().for_each(|it| it.rows.prefetch_list(&mut burst));
+        burst.fetch();
+        loose_tags.iter().for_each(|it| it.rows.prefetch_page(&mut burst));
         burst.fetch();
     }
 
