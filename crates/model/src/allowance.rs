@@ -126,8 +126,13 @@ impl Default for Allowance {
 impl Size {
     #[inline]
     pub fn add(&mut self, key: &[u8], value: &[u8]) {
+        self.add_row(key.len() + value.len());
+    }
+
+    #[inline]
+    pub fn add_row(&mut self, bytes: usize) {
         self.rows += 1;
-        self.bytes += key.len() + value.len();
+        self.bytes += bytes;
     }
 
     #[inline]
