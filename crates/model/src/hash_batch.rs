@@ -97,11 +97,11 @@ impl<Label> HashBatch<Label> {
 fn compress(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> Option<[Lanes; 4]> {
     #[target_feature(enable = "avx512f")]
     fn with_avx512(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> [Lanes; 4] {
-        compress_each(key, blocks, lengths)
+        compress_each(key, &transposed(blocks), lengths)
     }
     #[target_feature(enable = "avx2")]
     fn with_avx2(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> [Lanes; 4] {
-        compress_each(key, blocks, lengths)
+        compress_each(key, &transposed(blocks), lengths)
     }
     if is_x86_feature_detected!("avx512f") {
         // SAFETY: the processor has just said that it has these instructions.
@@ -114,24 +114,52 @@ fn compress(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> Option<[Lanes; 4
     }
 }
 
+/// Each word of all the blocks. The compiler would move the words one at a time.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+#[inline]
+#[expect(unsafe_code, reason = "the standard library cannot show bytes as vectors")]
+fn transposed(blocks: &Blocks) -> [Lanes; 16] {
+    use std::{arch::x86_64::*, mem::transmute};
+    // SAFETY: all these types are plain bits.
+    let halves: [[__m256i; 2]; LANES] = unsafe { transmute(*blocks) };
+    let mut words = [[_mm256_setzero_si256(); 2]; 16];
+    // Transposes four by four words, in each half of the vectors.
+    let by_fours = |first: usize, half: usize| {
+        let (a, b) = (halves[first][half], halves[first + 1][half]);
+        let (c, d) = (halves[first + 2][half], halves[first + 3][half]);
+        let (a, b) = (_mm256_unpacklo_epi32(a, b), _mm256_unpackhi_epi32(a, b));
+        let (c, d) = (_mm256_unpacklo_epi32(c, d), _mm256_unpackhi_epi32(c, d));
+        let (a, c) = (_mm256_unpacklo_epi64(a, c), _mm256_unpackhi_epi64(a, c));
+        [a, c, _mm256_unpacklo_epi64(b, d), _mm256_unpackhi_epi64(b, d)]
+    };
+    for (eight, half) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        let (lower, upper) = (by_fours(8 * eight, half), by_fours(8 * eight + 4, half));
+        for at in 0..4 {
+            words[8 * half + at][eight] = _mm256_permute2x128_si256::<0x20>(lower[at], upper[at]);
+            words[8 * half + at + 4][eight] =
+                _mm256_permute2x128_si256::<0x31>(lower[at], upper[at]);
+        }
+    }
+    // SAFETY: likewise.
+    unsafe { transmute(words) }
+}
+
 #[cfg(not(target_arch = "x86_64"))]
 fn compress(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> Option<[Lanes; 4]> {
-    cfg!(target_feature = "neon").then(|| compress_each(key, blocks, lengths))
+    let word =
+        |at: usize| std::array::from_fn(|lane| u32::from_le_bytes(blocks[lane].as_chunks().0[at]));
+    cfg!(target_feature = "neon").then(|| compress_each(key, &std::array::from_fn(word), lengths))
 }
 
 /// Plain code for one lane, in a loop that the compiler turns into vector instructions. It does so only if
 /// every index but the lane is a constant, which is why the rounds are macros.
 #[inline(always)]
-fn compress_each(key: &HashKey, blocks: &Blocks, lengths: &Lanes) -> [Lanes; 4] {
+fn compress_each(key: &HashKey, words: &[Lanes; 16], lengths: &Lanes) -> [Lanes; 4] {
     /// The first and last block of a chunk, which is the root, with a key.
     const FLAGS: u32 = 1 | 2 | 8 | 16;
     let k: [u32; 8] = std::array::from_fn(|at| u32::from_le_bytes(key.0.as_chunks().0[at]));
-    let (mut words, mut out) = ([[0; LANES]; 16], [[0; LANES]; 4]);
-    for (lane, block) in blocks.iter().enumerate() {
-        for (word, bytes) in words.iter_mut().zip(block.as_chunks().0) {
-            word[lane] = u32::from_le_bytes(*bytes);
-        }
-    }
+    let mut out = [[0; LANES]; 4];
     for lane in 0..LANES {
         #[rustfmt::skip]
         let mut v = [
