@@ -13,6 +13,7 @@
 
 mod disk_room;
 mod health;
+mod held_results;
 mod jobs;
 mod late_row_sets;
 mod messages;
@@ -43,6 +44,7 @@ use lockstep_model::{
 };
 
 use disk_room::DiskRoom;
+use held_results::HeldResults;
 use pace::PaceMeter;
 use pileup::Pileup;
 pub use readers::MAX_RUNNING_READS;
@@ -91,6 +93,7 @@ pub struct Running {
     disk_overdraft: u64,
     has_starved_ready: bool,
     pileup: Pileup,
+    held_results: HeldResults,
     replay_window: ReplayWindow,
     /// In a replay: which replica of each partition last supplied row sets. Its siblings may be replaying too.
     suppliers: BTreeMap<PartitionId, Zone>,
@@ -168,6 +171,7 @@ impl Running {
             disk_room: DiskRoom::new(measurement, now),
             disk_overdraft,
             has_starved_ready: false,
+            held_results: HeldResults::default(),
             pileup: Pileup::default(),
             replay_window: ReplayWindow::default(),
             suppliers: BTreeMap::new(),
@@ -370,6 +374,11 @@ impl Running {
         let has_more =
             self.scheduler.has_ready() || (self.has_unadmitted() && self.idles_until().is_none());
         self.pace_meter.end_turn(outgoing.work, has_more, now);
+        let is_light = outgoing.work as usize <= context.tuning.executor.max_light_turn_work;
+        let goes_on = has_more && self.scheduler.locals_left() > 0 && self.scheduler.can_queue();
+        let max_hold = context.tuning.executor.max_result_hold * u32::from(is_light && goes_on);
+        let exec_results = self.held_results.pass(outgoing.exec_results, max_hold, now);
+        self.held_results.deadline.inspect(|&deadline| context.wake_by(deadline));
         // A mute replica drops its results. Its siblings send the same ones, if they are right.
         // One that replays beside a serving sibling would only repeat what that has long since sent.
         let is_spare = context.sibling_reports.has_one_serving(now, &context.tuning.executor);
@@ -391,7 +400,7 @@ impl Running {
                 self.mirrors.send(RowSets::of(leg, runs), dispatcher, context);
             }
         }
-        for (origin, exec_results) in outgoing.exec_results {
+        for (origin, exec_results) in exec_results {
             context.send(
                 dispatcher,
                 Message::ExecResults { origin, pace, exec_results: exec_results.into() },
