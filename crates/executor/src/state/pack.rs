@@ -165,6 +165,10 @@ impl Pack {
         burst.add(&self.memory[..self.memory.len().min(self.len() + STEP_BYTES)]);
     }
 
+    pub fn prefetch_whole(&self, burst: &mut Burst) {
+        burst.add(&self.memory[..]);
+    }
+
     /// Moves the same bytes and checksum to new memory.
     pub fn relocate(&mut self) {
         self.memory = Box::from(&self.memory[..]);

@@ -46,6 +46,8 @@ const MIN_PASSES: usize = 32;
 const BYTES_PER_PASS: usize = 256;
 /// In one turn, give or take a chapter of rows.
 const MAX_RELOCATED_BYTES: isize = 1 << 20;
+/// So many packs are fetched into the processor's cache before they are moved.
+const RELOCATED_TOGETHER: usize = 32;
 
 /// Counts checkpoints since this process restored one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -461,10 +463,24 @@ impl Cache {
         let Relocation { owed_bytes, group: at, chapter, last_covered } = &mut self.relocation;
         *owed_bytes = (*owed_bytes).min(self.bytes as isize);
         let until_bytes = (*owed_bytes - MAX_RELOCATED_BYTES).max(0);
+        let mut steps_warmed = 0;
         for _ in 0..max_steps {
             if *owed_bytes <= until_bytes {
                 return;
             }
+            if steps_warmed == 0 {
+                // As many as the debt is likely to reach.
+                steps_warmed =
+                    (*owed_bytes as usize / size_of::<Group>() / 3).clamp(1, RELOCATED_TOGETHER);
+                let mut burst = Burst::new();
+                for group in (*at..*at + steps_warmed).filter_map(|at| self.groups.get(at)) {
+                    if let Contents::Packed(pack) = &group.contents {
+                        pack.prefetch_whole(&mut burst);
+                    }
+                }
+                burst.fetch();
+            }
+            steps_warmed -= 1;
             if let Some(group) = self.groups.get_mut(*at) {
                 match &mut group.contents {
                     Contents::Packed(pack) => {
