@@ -3,19 +3,21 @@
 //! Earlier runs may have left any balances and any items anywhere, so the ledger starts from what
 //! is read, and only players who are absent are created.
 
-use std::collections::{BTreeMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::{Arc, Mutex},
+};
 
 use anyhow::{Context, Result, ensure};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
-use lockstep_client::{Call, Update, api::Row};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use lockstep_client::{Call, Options, Update, api::Row};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Args,
+    Args, Run,
     check::Problems,
-    ledger::{Account, Ledger, SetSum},
+    ledger::{Account, Ledger, SetSum, lock},
     market::{self, Inventory, Player, Seeded, coins_key, decimal, item_key, join, parse},
-    population::Population,
     report::progress,
     retrying::{Retrying, Wanted},
     sampling,
@@ -28,8 +30,13 @@ const BATCH_ROWS: usize = 250;
 const BATCH_ITEM_BYTES: usize = 128 << 10;
 /// Filler takes three fuel a byte, and a batch's rows must have some left.
 const BATCH_FILLER_BYTES: usize = 2 << 20;
+/// In flight, for each thread.
 const BATCHES_PER_PARTITION: usize = 32;
+/// In flight, for all threads together.
 const BATCHES_AT_ONCE: usize = 1024;
+/// One thread decodes about as many rows as this many partitions can read.
+const PARTITIONS_PER_THREAD: usize = 3;
+const MAX_THREADS: usize = 4;
 
 /// What some players have between them.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -147,19 +154,57 @@ fn batch_players(args: &Args) -> usize {
     by_rows.min(BATCH_ITEM_BYTES / inventory.bytes()).clamp(1, BATCH_PLAYERS)
 }
 
-/// Runs `work` on batches of players, each of one partition, keeping all partitions busy.
-fn in_batches<'a, F: Future + 'a>(
-    populations: [&'a Population; 2],
-    size: usize,
-    work: impl FnMut(&'a [Player]) -> F + 'a,
-) -> impl Stream<Item = F::Output> + 'a {
-    let partitions = populations.iter().flat_map(|population| population.by_partition());
+#[derive(Clone, Copy)]
+pub enum Pass {
+    /// Fills the ledger from the database, creating the players who are not there.
+    Opening,
+    /// Compares every player with the ledger.
+    Closing,
+}
+
+/// Reads batches of players, each of one partition, keeping all partitions busy.
+pub async fn take(run: &Arc<Run>, pass: Pass) -> Result<Census> {
+    let partitions = run.population.by_partition().len();
+    let threads = (partitions / PARTITIONS_PER_THREAD).clamp(1, MAX_THREADS);
+    let at_once = (BATCHES_PER_PARTITION * partitions).min(BATCHES_AT_ONCE / threads);
+    let verb = if let Pass::Opening = pass { "loading" } else { "checking" };
+    let bar = progress(verb, run.ledger.player_count() + run.ledger.crowd().len());
+    let census = Arc::<Mutex<Census>>::default();
+    let spawn = |thread| {
+        let (run, census, bar) = (run.clone(), census.clone(), bar.clone());
+        let work = async move || {
+            let client = &run.client.fork(Options::default());
+            let cluster = Retrying { client, ..run.cluster() };
+            let visit = async |players: &[Player]| {
+                let rows = read(cluster, players, &run.args).await?;
+                match pass {
+                    Pass::Opening => open(cluster, players, rows, &run, &census).await?,
+                    Pass::Closing => lock(&census).audit(players, &rows, &run.ledger),
+                }
+                bar.inc(players.len() as u64);
+                anyhow::Ok(())
+            };
+            let mine = batches(&run).skip(thread).step_by(threads);
+            stream::iter(mine).map(visit).buffer_unordered(at_once).try_collect::<()>().await
+        };
+        tokio::task::spawn_blocking(move || {
+            tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work())
+        })
+    };
+    for result in join_all((0..threads).map(spawn)).await {
+        result??;
+    }
+    Ok(std::mem::take(&mut lock(&census)))
+}
+
+/// The partitions take turns.
+fn batches(run: &Run) -> impl Iterator<Item = &[Player]> {
+    let size = batch_players(&run.args);
+    let partitions = [&run.population, &run.crowd].into_iter().flat_map(|it| it.by_partition());
     let mut batches: Vec<_> =
         partitions.flat_map(|players| players.chunks(size).enumerate()).collect();
     batches.sort_by_key(|&(round, _)| round);
-    let at_once =
-        (BATCHES_PER_PARTITION * populations[0].by_partition().len()).min(BATCHES_AT_ONCE);
-    stream::iter(batches.into_iter().map(|(_, batch)| batch).map(work)).buffer_unordered(at_once)
+    batches.into_iter().map(|(_, batch)| batch)
 }
 
 async fn read(cluster: Retrying<'_>, players: &[Player], args: &Args) -> Result<Vec<Row>> {
@@ -194,64 +239,37 @@ async fn seed(cluster: Retrying<'_>, players: &[Player], args: &Args) -> Result<
     Ok(())
 }
 
-/// Fills the ledger from the database, creating the players who are not there.
-pub async fn open(
+/// Enters a batch of players in the ledger, and creates those who have no rows.
+async fn open(
     cluster: Retrying<'_>,
-    populations: [&Population; 2],
-    ledger: &Ledger,
-    args: &Args,
-) -> Result<Census> {
-    let inventory = args.inventory();
+    players: &[Player],
+    mut rows: Vec<Row>,
+    Run { args, ledger, .. }: &Run,
+    census: &Mutex<Census>,
+) -> Result<()> {
+    let (inventory, present) = (args.inventory(), players_in(&rows));
     let seed_size = (BATCH_FILLER_BYTES / (args.filler_bytes as usize + 1)).max(1);
-    let mut batches = in_batches(populations, batch_players(args), |players| async move {
-        let rows = read(cluster, players, args).await?;
-        let present = players_in(&rows);
-        let absent: Vec<_> = players.iter().copied().filter(|p| !present.contains(p)).collect();
-        for players in absent.chunks(seed_size) {
-            match inventory.item_bytes {
-                Some(_) => put(cluster, players, inventory).await?,
-                None => seed(cluster, players, args).await?,
-            }
+    let mut absent: Vec<_> = players.iter().copied().filter(|p| !present.contains(p)).collect();
+    for players in absent.chunks(seed_size) {
+        match inventory.item_bytes {
+            Some(_) => put(cluster, players, inventory).await?,
+            None => seed(cluster, players, args).await?,
         }
-        if args.sample_data && !absent.is_empty() {
-            return Ok((players.len(), read(cluster, players, args).await?, Vec::new()));
-        }
-        anyhow::Ok((players.len(), rows, absent))
-    });
-    let (mut census, bar) =
-        (Census::default(), progress("loading", ledger.player_count() + ledger.crowd().len()));
-    while let Some((count, rows, absent)) = batches.try_next().await? {
-        for (player, account) in census.count_rows(&rows) {
-            *ledger.account(player) = account;
-        }
-        for player in absent {
-            *ledger.account(player) = census.count_seeded(player, inventory);
-        }
-        bar.inc(count as u64);
     }
-    Ok(census)
+    if args.sample_data && !absent.is_empty() {
+        (rows, absent) = (read(cluster, players, args).await?, Vec::new());
+    }
+    let mut census = lock(census);
+    for (player, account) in census.count_rows(&rows) {
+        *ledger.account(player) = account;
+    }
+    for player in absent {
+        *ledger.account(player) = census.count_seeded(player, inventory);
+    }
+    Ok(())
 }
 
 fn players_in(rows: &[Row]) -> HashSet<Player> {
     let wallet = |row: &Row| parse(row.key.strip_prefix(b"{")?.strip_suffix(b"}/coins")?);
     rows.iter().filter_map(wallet).collect()
-}
-
-/// Compares every player with the ledger.
-pub async fn close(
-    cluster: Retrying<'_>,
-    populations: [&Population; 2],
-    ledger: &Ledger,
-    args: &Args,
-) -> Result<Census> {
-    let mut batches = in_batches(populations, batch_players(args), |players| async move {
-        anyhow::Ok((players, read(cluster, players, args).await?))
-    });
-    let (mut census, bar) =
-        (Census::default(), progress("checking", ledger.player_count() + ledger.crowd().len()));
-    while let Some((players, rows)) = batches.try_next().await? {
-        census.audit(players, &rows, ledger);
-        bar.inc(players.len() as u64);
-    }
-    Ok(census)
 }

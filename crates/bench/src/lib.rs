@@ -29,6 +29,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 pub use args::Args;
 use breakdown::Breakdown;
+use census::Pass;
 use check::Evidence;
 use cpu_time::ProcessTime;
 use generator::Stage;
@@ -86,14 +87,14 @@ pub async fn measure(client: &Client, args: Args) -> Result<Report> {
     });
 
     run.deploy().await?;
-    let Run { population, crowd, ledger, args, .. } = &*run;
-    let before = census::open(run.cluster(), [population, crowd], ledger, args).await?;
+    let Run { crowd, ledger, args, .. } = &*run;
+    let before = census::take(&run, Pass::Opening).await?;
     let mut books = run.furnish().await?;
     share.meet(run.cluster(), &format!("{}:start", ledger.names.run), &()).await?;
     let mut results = run.trade(&mut books).await?;
 
     let closing = async {
-        let after = census::close(run.cluster(), [population, crowd], ledger, args).await?;
+        let after = census::take(&run, Pass::Closing).await?;
         crowd::clear(run.cluster(), crowd, ledger).await?;
         anyhow::Ok((
             after,
