@@ -3,6 +3,8 @@
 //! An allocation for each key and each value would cost more memory than a typical row, and a cache
 //! miss for each. So rows lie end to end, each as a fixed header, its key and its value.
 
+use lockstep_model::blob;
+
 use super::CheckpointNumber;
 
 /// The key's length in 12 bits, the value's plus one (0 for none) in 20, and the checkpoint number
@@ -42,8 +44,8 @@ impl<'a> FlatRow<'a> {
         let (header, rest) = bytes.split_at_mut(HEADER_BYTES);
         header.copy_from_slice(&self.header(0, 0));
         let (key, value) = rest.split_at_mut(self.key.len());
-        key.copy_from_slice(self.key);
-        value.copy_from_slice(self.value.unwrap_or_default());
+        blob::copy(self.key, key);
+        blob::copy(self.value.unwrap_or_default(), value);
     }
 
     /// What comes before the key and the value, if they are lengthened by so many bytes.

@@ -69,14 +69,17 @@ impl Cache {
             let tag = tag_of(key);
             let at = self.touch(tag).expect("a key is gathered before it is written");
             self.groups[at].checkpoint_number = self.current;
-            let more = || {
+            let mut more = || {
                 next = writes.next();
                 next.filter(|(key, _)| has_tag(key, tag))
             };
             let slot = Slot::of_tag(tag);
-            if let Some((key, value)) = self.write_packed((at, slot, tag), first, more) {
-                self.write_loose(at, slot, key, value);
-                next = writes.next();
+            let mut left = Some(first);
+            while let Some((key, value)) =
+                left.and_then(|it| self.write_packed((at, slot, tag), it, &mut more))
+            {
+                self.write_loose((at, slot, tag), key, value);
+                left = more();
             }
         }
     }

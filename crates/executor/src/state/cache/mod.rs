@@ -296,8 +296,13 @@ impl Cache {
     }
 
     #[inline(never)]
-    fn write_loose(&mut self, at: usize, slot: Slot, key: &[u8], value: Option<&[u8]>) {
-        let (tag, shed_above) = (tag_of(key), self.shed_above());
+    fn write_loose(
+        &mut self,
+        (at, slot, tag): (usize, Slot, &[u8]),
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) {
+        let shed_above = self.shed_above();
         let row = FlatRow { key, value, checkpoint_number: self.current };
         let (contents, buffer) = (&mut self.groups[at].contents, &mut self.write_buffer);
         let before = contents.bytes();
