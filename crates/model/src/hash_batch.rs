@@ -36,7 +36,7 @@ impl<Label> HashBatch<Label> {
         label: Label,
         done: impl FnMut(Label, StateHash),
     ) {
-        self.push_parts([&HashKey::row_head(key), key, value], label, done);
+        self.push_parts(HashKey::row_head(key), (key, value), label, done);
     }
 
     /// The labels so far, if one more row would have them hashed.
@@ -48,26 +48,27 @@ impl<Label> HashBatch<Label> {
     /// The same as [`HashBatch::push`] for the hash of [`HashKey::of_record`].
     #[inline]
     pub fn push_record(&mut self, record: &[u8], label: Label, done: impl FnMut(Label, StateHash)) {
-        self.push_parts([HashKey::RECORD_HEAD, record], label, done);
+        self.push_parts(*HashKey::RECORD_HEAD, (record, &[]), label, done);
     }
 
     #[inline(always)]
     fn push_parts<const N: usize>(
         &mut self,
-        parts: [&[u8]; N],
+        head: [u8; N],
+        (first, second): (&[u8], &[u8]),
         label: Label,
         mut done: impl FnMut(Label, StateHash),
     ) {
-        if parts.iter().map(|part| part.len()).sum::<usize>() > BLOCK_BYTES {
-            return done(label, self.key.hash(&parts));
+        let (lane, length) = (self.labels.len(), N + first.len() + second.len());
+        if length > BLOCK_BYTES {
+            // A copy, so that the head itself stays in a register.
+            return done(label, self.key.hash(&[&{ head }, first, second]));
         }
-        let (lane, mut length) = (self.labels.len(), 0);
         let block = &mut self.blocks[lane];
         *block = [0; BLOCK_BYTES];
-        for part in parts {
-            blob::copy(part, &mut block[length..]);
-            length += part.len();
-        }
+        block[..N].copy_from_slice(&head);
+        blob::copy(first, &mut block[N..]);
+        blob::copy(second, &mut block[N + first.len()..]);
         self.lengths[lane] = length as u32;
         self.labels.push(label);
         if self.labels.len() == LANES {

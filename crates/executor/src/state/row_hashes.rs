@@ -40,16 +40,21 @@ impl RowHashes {
             let [old, new] = [old, new].map(|value| value.map(Into::into));
             self.watch.seen.push(RowWrite { slot, key: key.into(), old, new });
         }
-        for (value, term) in [(old, Term::Removed(slot)), (new, Term::Added(slot))] {
-            if let Some(value) = value {
-                // Together, and while the batch is hashed: see `Burst`.
-                for &(Term::Added(slot) | Term::Removed(slot)) in self.batch.labels_if_nearly_full()
-                {
-                    self.sums.of_slots.prefetch(slot);
-                }
-                self.batch.push((key, value), term, |term, hash| self.sums.add(term, hash));
-            }
+        if let Some(old) = old {
+            self.push((key, old), Term::Removed(slot));
         }
+        if let Some(new) = new {
+            self.push((key, new), Term::Added(slot));
+        }
+    }
+
+    #[inline(always)]
+    fn push(&mut self, row: (&[u8], &[u8]), term: Term) {
+        // Together, and while the batch is hashed: see `Burst`.
+        for &(Term::Added(slot) | Term::Removed(slot)) in self.batch.labels_if_nearly_full() {
+            self.sums.of_slots.prefetch(slot);
+        }
+        self.batch.push(row, term, |term, hash| self.sums.add(term, hash));
     }
 
     /// What the writes since the last call add to the rows hash, and so to the state hash.
