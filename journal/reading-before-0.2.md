@@ -43,7 +43,7 @@ only by giving some of those up, or by a redesign.
 | `listen_anywhere`, `stored_watermark` and the change log's `lose` | other crates' tests and the simulator call them, so `cfg(test)` cannot hide them |
 | `storage/examples/disks.rs` and `procedure/examples/cost.rs` | they measure the present log, store and sandbox |
 
-Still to do: the frontend has over 50 files in one folder, and `sequencer/dispatch/mod.rs` has over 900 lines.
+Still to do: the frontend has over 50 files in one folder.
 
 ## Golden files
 
