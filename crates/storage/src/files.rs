@@ -8,6 +8,7 @@ use std::{
     fs,
     io::{self, Write},
     ops::Range,
+    os::fd::AsRawFd,
     os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
     path::{Path, PathBuf},
 };
@@ -96,4 +97,13 @@ pub(crate) fn remove_dir_if_present(dir: &Path) -> io::Result<()> {
 /// Turns an I/O error on `path` into a fault.
 pub fn disk_fault(path: &Path) -> impl Fn(io::Error) -> Fault {
     move |error| Fault::Disk(format!("{}: {error}", path.display()))
+}
+
+/// Reads what the kernel has cached of a part of a file, without waiting for the disk.
+#[allow(unsafe_code)]
+pub fn read_cached(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<usize> {
+    let part = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+    // SAFETY: the kernel writes only within `bytes`.
+    let read = unsafe { libc::preadv2(file.as_raw_fd(), &part, 1, offset as _, libc::RWF_NOWAIT) };
+    usize::try_from(read).map_err(|_| io::Error::last_os_error())
 }

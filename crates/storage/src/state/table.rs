@@ -9,7 +9,7 @@
 use std::{
     borrow::Cow,
     fs::File,
-    io::{self, IoSliceMut},
+    io,
     num::NonZero,
     ops::Bound,
     os::unix::fs::FileExt,
@@ -21,17 +21,14 @@ use std::{
 };
 
 use lockstep_model::{Blob, blob, codec, store::Fault};
-use rustix::{
-    fs::{Advice, fadvise},
-    io::{ReadWriteFlags, preadv2},
-};
+use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 
 use super::{
     block::{self, Block, Pointer},
     filter::{self, LINE_BYTES},
 };
-use crate::files::disk_fault;
+use crate::files::{self, disk_fault};
 
 pub const EXTENSION: &str = "sst";
 pub const LINES_PER_PAGE: u32 = 64;
@@ -265,10 +262,14 @@ impl Table {
             return Err(would_wait());
         }
         bytes.resize(length, 0);
-        if source == Source::Memory && !self.directory.is_in_memory {
-            let read =
-                preadv2(&self.file, &mut [IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT);
-            return (read == Ok(length)).then_some(()).ok_or_else(would_wait);
+        if source == Source::Memory {
+            match files::read_cached(&self.file, bytes, offset) {
+                Ok(read) if read == length => return Ok(()),
+                Err(error)
+                    if self.directory.is_in_memory
+                        && error.kind() == io::ErrorKind::Unsupported => {}
+                _ => return Err(would_wait()),
+            }
         }
         self.file.read_exact_at(bytes, offset).map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => self.damaged("its length"),
