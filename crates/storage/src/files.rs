@@ -8,7 +8,6 @@ use std::{
     fs,
     io::{self, Write},
     ops::Range,
-    os::fd::AsRawFd,
     os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
     path::{Path, PathBuf},
 };
@@ -100,8 +99,8 @@ pub fn disk_fault(path: &Path) -> impl Fn(io::Error) -> Fault {
 }
 
 /// Reads what the kernel has cached of a part of a file, without waiting for the disk.
-#[allow(unsafe_code)]
-pub fn read_cached(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<usize> {
+#[expect(unsafe_code, reason = "tests replace the C library's call, to imitate a cold disk")]
+pub fn read_cached(file: &fs::File, bytes: &mut [u8], offset: u64) -> io::Result<usize> {
     let part = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
     // SAFETY: the kernel writes only within `bytes`.
     let read = unsafe { libc::preadv2(file.as_raw_fd(), &part, 1, offset as _, libc::RWF_NOWAIT) };
