@@ -12,12 +12,17 @@ use lockstep_model::{Fingerprints, Time, message::Claim};
 
 /// About twenty times what a claim takes to put in. Sets of up to 3,000 expire before the next report.
 const LIFE_PER_CLAIM: Duration = Duration::from_micros(5);
+/// Larger sets are made outside the processor's cache. They last so many times longer, unless a quarter of their claims change.
+const MAX_CHEAP_CLAIMS: usize = 1 << 15;
+const LONG_LIFE_FACTOR: u32 = 6;
 
 #[derive(Clone)]
 pub struct ClaimSets {
     pub names: Fingerprints,
     pub claims: Fingerprints,
-    pub expires: Time,
+    made_at: Time,
+    /// How many claims were gone through to make them.
+    cost: usize,
 }
 
 impl ClaimSets {
@@ -25,8 +30,20 @@ impl ClaimSets {
         ClaimSets {
             names: Fingerprints::new(&names(all), max_listed),
             claims: Fingerprints::new(&claims(all), max_listed),
-            expires: now + LIFE_PER_CLAIM * all.len() as u32,
+            made_at: now,
+            cost: all.len(),
         }
+    }
+
+    pub fn chosen_from(self, claims: usize) -> ClaimSets {
+        ClaimSets { cost: claims, ..self }
+    }
+
+    /// `changes` is how many claims have begun or ended since they were made.
+    pub fn have_expired(&self, changes: usize, now: Time) -> bool {
+        let lasts_long = self.cost > MAX_CHEAP_CLAIMS && 4 * changes < self.cost;
+        let factor = if lasts_long { LONG_LIFE_FACTOR } else { 1 };
+        now - self.made_at >= LIFE_PER_CLAIM * factor * self.cost as u32
     }
 
     pub fn extend(&mut self, more: &[(Claim, u64)]) {
