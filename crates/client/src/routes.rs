@@ -4,6 +4,7 @@
 //! turn up. Any other sequencer gives the same answer a little later, so if that leader is not fit,
 //! or is far behind the others, the request goes to the lane leader that owes the fewest answers.
 //! Leaders are known from statuses, and sooner from the answers of a sequencer that has handed over.
+//! A leader that is full gets [relief](crate::relief) from its followers.
 //!
 //! A sequencer that owes answers and has sent nothing at all for a while is *quiet*, and is used
 //! only as a last resort until it speaks again. One that has been answering steadily turns quiet sooner,
@@ -14,7 +15,7 @@ use std::time::Duration;
 use lockstep_model::LaneId;
 use tokio::{sync::mpsc, time::Instant};
 
-use crate::{Request, link::Frame};
+use crate::{Request, link::Frame, relief::Relief};
 
 /// A frame is sent at the end of the multiplexer's turn, or once it is this large.
 const FRAME_BYTES: usize = 64 << 10;
@@ -34,6 +35,10 @@ pub(crate) struct Route {
     pub name: String,
     lane: u32,
     zone: u32,
+    host: String,
+    /// Of its core thread's time, by its last status.
+    busy_share: f64,
+    relief: Relief,
     stream: Option<mpsc::Sender<Frame>>,
     frame: Frame,
     pub serving: bool,
@@ -53,6 +58,9 @@ impl Route {
             name,
             lane,
             zone,
+            host: String::new(),
+            busy_share: 0.0,
+            relief: Relief::default(),
             stream: None,
             frame: Frame::new(),
             serving: true,
@@ -63,6 +71,16 @@ impl Route {
             longest_silence: 2 * MIN_SILENCE,
             heard_at: None,
         }
+    }
+
+    pub fn at(self, address: &str) -> Route {
+        Route { host: address.rsplit_once(':').map_or(address, |(host, _)| host).into(), ..self }
+    }
+
+    /// A follower on the leader's own machine would only compete for the same processors.
+    fn can_relieve(&self, leader: &Route) -> bool {
+        let is_fit = self.serving && !self.quiet && self.is_usable();
+        self.lane == leader.lane && is_fit && self.host != leader.host
     }
 
     pub fn reset(&mut self, stream: Option<mpsc::Sender<Frame>>) {
@@ -156,13 +174,26 @@ pub(crate) fn depose_quiet(routes: &mut [Route], from: usize) {
     }
 }
 
+/// The sequencer on route `from` has said how busy it is.
+pub(crate) fn hear_load(routes: &mut [Route], from: usize, busy_share: f64) {
+    routes[from].busy_share = busy_share;
+    let followers = routes.iter().filter(|it| routes[from].leader && it.can_relieve(&routes[from]));
+    let mean = followers.map(|it| it.busy_share).reduce(f64::midpoint);
+    routes[from].relief.adjust(busy_share, mean);
+}
+
 /// The best route for the first copy of a request whose home this lane feeds.
 pub(crate) fn first(routes: &[Route], lane: Option<LaneId>) -> Option<usize> {
-    best(routes, &[], |route| {
+    let first = best(routes, &[], |route| {
         let is_home = lane.is_none_or(|lane| u32::from(lane.0) == route.lane);
         let backlog = if is_home { route.owed } else { 2 * route.owed + DETOUR_REQUESTS };
         (route.quiet, !route.serving, !route.leader, backlog)
-    })
+    })?;
+    if !routes[first].relief.draw() {
+        return Some(first);
+    }
+    let followers = (0..routes.len()).filter(|&it| routes[it].can_relieve(&routes[first]));
+    followers.min_by_key(|&it| routes[it].owed).or(Some(first))
 }
 
 /// The best route that holds none of a request's `copies`, and shares the least with the route
@@ -197,6 +228,24 @@ mod tests {
             route.falls_quiet(ms(20), Some(now + ms(others_answer_for)), now + ms(12))
         };
         assert_eq!([falls(5, 11), falls(5, 4), falls(8, 11)], [true, false, false]);
+    }
+
+    #[test]
+    fn followers_on_other_machines_take_requests_only_while_their_leader_is_full() {
+        let member = |(zone, address)| Route {
+            stream: Some(mpsc::channel(1).0),
+            leader: zone == 0,
+            busy_share: 0.4,
+            ..Route::new(String::new(), 0, zone).at(address)
+        };
+        let mut routes = Vec::from_iter((0..).zip(["a:1", "a:2", "b:1"]).map(member));
+        let mut used_at = |busy_share| {
+            (0..4).for_each(|_| hear_load(&mut routes, 0, busy_share));
+            let firsts = Vec::from_iter((0..200).filter_map(|_| first(&routes, Some(LaneId(0)))));
+            [0, 1, 2].map(|route| firsts.contains(&route))
+        };
+        let (alone, relieved) = ([true, false, false], [true, false, true]);
+        assert_eq!([0.7, 0.9, 0.7, 0.5].map(&mut used_at), [alone, relieved, relieved, alone]);
     }
 
     #[test]
