@@ -435,10 +435,6 @@ fn a_steady_tick_takes_few_frames_and_syncs() {
     println!("{frames} frames and {syncs} syncs a tick");
     // Three leaders write three times, six followers once, and the epoch log's five members once more.
     assert!(syncs <= 23 && frames <= 155, "{frames} frames and {syncs} syncs a tick");
-    // By now the followers take strides, and only leaders report commits.
-    let calm = market.trade(SECOND);
-    assert_eq!([Event::EntryLearnt, Event::EpochLearnt].map(|it| calm.count(it)), [0, 0]);
-    assert!(calm.totals_per_tick[0] <= 85, "{:?} frames and syncs a tick", calm.totals_per_tick);
 }
 
 #[test]

@@ -22,8 +22,6 @@ pub struct PathTuning {
     pub budget_period: Duration,
     /// Row sets for one peer are joined into a message of up to this size.
     pub max_joined_bytes: usize,
-    /// Below this measured round trip, saving frames is worth a further hop.
-    pub short_round_trip: Duration,
     /// A link with no frame for this long has none for a message to ride in.
     pub quiet_after: Duration,
     /// Followers take several epochs at a time once no sequencer has been disturbed for this long.
@@ -63,7 +61,6 @@ impl PathTuning {
             budget_period,
             spare_frames: base.limit(32, 2) as u32,
             max_joined_bytes: base.limit(64 << 10, 256),
-            short_round_trip: Duration::from_micros(600),
             quiet_after: budget_period * 2,
             calm_after: base.report_interval * 5,
             stride: (base.round_trip.min(tick) * 8).min(base.report_interval * 2 / 5),

@@ -224,9 +224,6 @@ impl EpochMember {
         let Some((synced, leader)) = news.zip(self.group.leader()) else { return };
         let max_epochs = context.tuning.sequencer.ordering.max_uncommitted_epochs;
         let after = std::mem::replace(&mut self.reported, synced).index;
-        if !context.members_report() {
-            return;
-        }
         let first = (after + 1).clamp(synced.index.saturating_sub(max_epochs), synced.index);
         let entries = self.group.log().from(first).take_while(|(id, _)| id.index <= synced.index);
         let records: Vec<_> = entries.map(|(_, entry)| SealedRecord::of(entry)).collect();
@@ -417,9 +414,6 @@ impl EpochMember {
             // A lane's leader has usually counted the members' own reports by now.
             if chain.leader() == Some(me) && last.lane_leaders().any(|leader| leader == node) {
                 context.hold(node, epochs, Urgency::Rides);
-                if context.leaders_report() {
-                    context.frames.complete(node);
-                }
                 continue;
             }
             // Even one that leaves at once is held, so that it follows the earlier ones.

@@ -17,7 +17,6 @@
 //! | 8 | each sequencer | its replicas | loans |
 //! | 9 | each host | its sequencer | results, and returns |
 //!
-//! In a calm cluster with very short hops, the leaders alone send hops 2 and 4, once they have their majority.
 //! Returns ride in the frames of the next tick. Clients send a request to the leader of the lane
 //! that feeds its host, so the result needs no further hop.
 //!

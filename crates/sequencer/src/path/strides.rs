@@ -30,9 +30,6 @@ pub const HURRIED_RANK: u32 = 1;
 pub struct Strides {
     disturbed_at: Time,
     interrupted_at: Time,
-    /// When all sequencers were last known to be calm, and when they last were not.
-    all_calm_at: Time,
-    unrest_at: Time,
     /// For a lane's leader: when it last asked for a hurry.
     asked_at: Time,
     /// For the epoch leader.
@@ -98,15 +95,6 @@ impl Strides {
     pub fn is_calm(&self, now: Time, tuning: &PathTuning) -> bool {
         now - self.disturbed_at >= tuning.calm_after
             && now - self.interrupted_at >= tuning.calm_after / 10
-    }
-
-    /// Whether all have been calm for so long that all know it.
-    pub fn are_all_long_calm(&self, now: Time, tuning: &PathTuning) -> bool {
-        now - self.unrest_at > tuning.stride
-    }
-
-    pub fn were_all_lately_calm(&self, now: Time, tuning: &PathTuning) -> bool {
-        now - self.all_calm_at < tuning.stride
     }
 
     /// In a stride: when row sets leave for `to`. Those from other lanes get two steps to arrive.
@@ -178,10 +166,6 @@ impl Strides {
     /// Returns whether a stride has ended, so that the messages held for it must leave.
     pub fn follow(&mut self, rank: Option<u32>, now: Time, tuning: &PathTuning) -> bool {
         let rank = rank.filter(|_| self.is_calm(now, tuning));
-        match rank {
-            Some(_) => self.all_calm_at = now,
-            None => self.unrest_at = now,
-        }
         let ends_all = rank.is_none() && mem::take(&mut self.begun) != [None; 3];
         let (follows, has_begun) = (rank > Some(0), mem::take(&mut self.has_begun));
         if follows && !has_begun && self.ends_by.is_some_and(|ends_by| now < ends_by) {
