@@ -58,6 +58,7 @@ impl Message {
                 | Order::BeginStride { .. }
                 | Order::Hurry
                 | Order::EndStride
+                | Order::Rest
                 | Order::Configure(_)
                 | Order::Wishes(..),
             ) => Kind::Epochs,

@@ -230,6 +230,8 @@ pub enum Order {
     Hurry,
     /// From the epoch leader to a lane's follower: take each epoch as it comes, until a stride begins.
     EndStride,
+    /// From the epoch leader to a lane's leader: put off the next tick by a rest, as all lanes do.
+    Rest,
 }
 
 /// Names the contended sets whose keys take turns to travel, by the host of the busiest of them.

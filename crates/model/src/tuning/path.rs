@@ -9,6 +9,9 @@ use crate::Retention;
 pub struct PathTuning {
     /// Each lane appends once in this time, and one epoch is cut.
     pub tick: Duration,
+    /// What a calm cluster adds to each tick, if its measured round trip is below `max_resting_round_trip`.
+    pub rest: Duration,
+    pub max_resting_round_trip: Duration,
     /// How long the epoch leader waits for a busy lane that is late. The lane then misses the epoch.
     pub wait_for_lanes: Duration,
     /// The same, if the lane can then have an extra epoch.
@@ -55,6 +58,8 @@ impl PathTuning {
         let silent_after = tick + base.round_trip * 2;
         PathTuning {
             tick,
+            rest: tick.min(base.report_interval / 20) * 3 / 10,
+            max_resting_round_trip: Duration::from_millis(1),
             wait_for_lanes: tick * 2 / 5,
             brief_wait_for_lanes: tick / 4,
             wait_for_phase: budget_period / 5,

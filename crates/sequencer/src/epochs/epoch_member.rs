@@ -381,7 +381,14 @@ impl EpochMember {
         assert!(record.follows(last), "the epoch log would move back, from {last:?} to {record:?}");
         context.counters.count(Event::EpochCut);
         leader_state.conductor.ordered(&record, context);
-        self.pacer.cut(context.routes.calm_rank().is_some(), &context.tuning.path);
+        let is_calm = context.routes.calm_rank().is_some();
+        if is_calm
+            && context.measured_round_trip < context.tuning.path.max_resting_round_trip
+            && self.pacer.take_rest(&context.tuning.path)
+        {
+            record.lane_leaders().for_each(|to| context.hold(to, Order::Rest, Urgency::Rides));
+        }
+        self.pacer.cut(is_calm, &context.tuning.path);
         let record = record.seal();
         self.group.propose(record.encoded().to_vec(), context);
         (leader_state.last, leader_state.cut_at, leader_state.clock) =

@@ -148,6 +148,7 @@ impl Sequencer {
             (Order::BeginStride { after }, _) => context.strides.hear_begin(after),
             (Order::EndStride, _) => context.strides.hear_end(context.now),
             (Order::Hurry, _) => context.hurry(),
+            (Order::Rest, _) => context.tick.rest(&context.tuning.path),
             (Order::Late { late_us }, _) => context.tick.correct(late_us),
             (Order::Subscribe, _) => {
                 let (now, until) = (context.now, context.now + context.tuning.path.lease);
