@@ -113,7 +113,9 @@ impl Strides {
             (Leg::Returns, NodeId::Replica(..)) => 6,
         };
         let step = (tuning.stride / 20 + round_trip / 2).min(tuning.stride / 12);
-        (self.assembled_at + step * steps).max(now + tuning.wait_for_phase / 2)
+        // The replicas may be on other machines.
+        (self.assembled_at + round_trip.min(step) + step * steps)
+            .max(now + tuning.wait_for_phase / 2)
     }
 
     pub fn holds(&self, epoch: Epoch) -> bool {
