@@ -34,6 +34,8 @@ pub struct Strides {
     asked_at: Time,
     /// For the epoch leader.
     hurried_until: Time,
+    /// Since when epochs have come without a break. A short burst is not worth holding back.
+    steady_since: Time,
     /// When the last epoch was assembled. The timetable counts from then.
     assembled_at: Time,
     /// Whether the epoch leader has just begun the next stride.
@@ -139,13 +141,16 @@ impl Strides {
         now: Time,
         tuning: &PathTuning,
     ) -> Announcement {
+        if now - previous > tuning.quiet_after {
+            self.steady_since = now;
+        }
         let begun = &mut self.begun[rank as usize];
         match *begun {
             Some((began, next)) if began < now && now < next => {
                 Announcement::WaitsUntil(next + tuning.quiet_after)
             }
             _ if rank == HURRIED_RANK && now < self.hurried_until => Announcement::AtOnce,
-            _ if rank == 0 || now - previous > tuning.quiet_after => Announcement::AtOnce,
+            _ if rank == 0 || now - self.steady_since < tuning.stride => Announcement::AtOnce,
             _ => {
                 let (shift, length_us) =
                     (tuning.stride * rank / 2, (tuning.stride * rank).as_micros() as u64);
