@@ -21,7 +21,7 @@ impl Scheduler {
     /// Warms the rows and records of these tasks.
     pub(super) fn warm<'a>(&self, tasks: impl Iterator<Item = &'a Task> + Clone) {
         let State { cache, records, .. } = &self.performer.state;
-        cache.warm(tasks.clone().flat_map(Task::own_tags));
+        cache.warm(tasks.clone().flat_map(Task::own_tags_with_accesses));
         records.warm(tasks.filter_map(Task::own_request));
     }
 

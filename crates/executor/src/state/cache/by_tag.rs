@@ -50,7 +50,7 @@ impl<'cache, 'tag> TagRows<'cache, 'tag> {
 }
 
 #[inline]
-fn has_tag(key: &[u8], tag: &[u8]) -> bool {
+pub(super) fn has_tag(key: &[u8], tag: &[u8]) -> bool {
     blob::equal(tag_of(key), tag)
 }
 

@@ -25,7 +25,9 @@ use std::{cell::Cell, collections::BTreeMap, hash::BuildHasher};
 use at_once::AtOnce;
 pub use by_tag::TagRows;
 use groups::Groups;
-use lockstep_model::{Blob, Counters, Event, HashKey, Settings, Slot, range::KeyRange, tag_of};
+use lockstep_model::{
+    Blob, Counters, Event, HashKey, Settings, Slot, range::KeyRange, tag_of, txn::Access,
+};
 use smallvec::SmallVec;
 
 use super::{
@@ -44,6 +46,8 @@ const WARMED_GROUPS: usize = 1024;
 /// Under a backlog nearly all are locked, and looking at them again and again would make it longer.
 const MIN_PASSES: usize = 32;
 const BYTES_PER_PASS: usize = 256;
+/// For one task, of one loose tag.
+const WARMED_KEYS: usize = 3;
 /// In one turn, give or take a chapter of rows.
 const MAX_RELOCATED_BYTES: isize = 1 << 20;
 /// So many packs are fetched into the processor's cache before they are moved.
@@ -184,31 +188,39 @@ impl Cache {
 
     /// Has the memory of these tags fetched, all at once. One by one, each trade would wait for a
     /// chain of cache misses; in separate passes over many tags, the processor overlaps them.
-    pub fn warm<'a>(&self, tags: impl Iterator<Item = &'a [u8]>) {
-        let hashes: SmallVec<[u64; 128]> = tags.map(|tag| self.hasher.hash_one(tag)).collect();
+    /// Each tag comes with some accesses, of which the first few are its own.
+    pub fn warm<'a>(&self, tags: impl Iterator<Item = (&'a [u8], &'a [Access])>) {
+        let mut hashes = SmallVec::<[_; 128]>::new();
+        tags.for_each(|(tag, accesses)| hashes.push((self.hasher.hash_one(tag), accesses)));
         let mut burst = Burst::new();
-        hashes.iter().for_each(|&hash| burst.add(self.index.nearby(hash)));
+        hashes.iter().for_each(|&(hash, _)| burst.add(self.index.nearby(hash)));
         burst.fetch();
-        let find = |&hash: &u64| {
-            self.index
-                .find(hash, |_| true)
-                .inspect(|&at| self.warmed[hash as usize % WARMED_GROUPS].set(at))
-        };
-        let places: SmallVec<[u32; 128]> = hashes.iter().filter_map(find).collect();
-        places.iter().for_each(|&at| burst.add(self.groups.place(at as usize)));
+        let mut places = SmallVec::<[_; 128]>::new();
+        for &(hash, accesses) in &hashes {
+            if let Some(at) = self.index.find(hash, |_| true) {
+                self.warmed[hash as usize % WARMED_GROUPS].set(at);
+                burst.add(self.groups.place(at as usize));
+                places.push((at as usize, accesses));
+            }
+        }
         burst.fetch();
-        let mut loose_tags = SmallVec::<[&Loose; 128]>::new();
-        places.iter().for_each(|&at| match &self.groups[at as usize].contents {
+        let mut loose_tags = SmallVec::<[_; 128]>::new();
+        places.iter().for_each(|&(at, accesses)| match &self.groups[at].contents {
             Contents::Packed(pack) => pack.prefetch(&mut burst),
             Contents::Loose(loose) => {
                 burst.add(&**loose);
-                loose_tags.push(loose);
+                loose_tags.push((&loose.rows, accesses));
             }
         });
         burst.fetch();
-        loose_tags.iter().for_each(|it| it.rows.prefetch_list(&mut burst));
+        loose_tags.iter().for_each(|(rows, _)| rows.prefetch_list(&mut burst));
         burst.fetch();
-        loose_tags.iter().for_each(|it| it.rows.prefetch_page(&mut burst));
+        for &(rows, accesses) in &loose_tags {
+            let (tag, keys) = (tag_of(&accesses[0].key), accesses.iter().map(|it| &it.key));
+            for key in keys.take(WARMED_KEYS).take_while(|key| by_tag::has_tag(key, tag)) {
+                rows.prefetch_page(key, &mut burst);
+            }
+        }
         burst.fetch();
     }
 
