@@ -186,13 +186,13 @@ impl Exchange {
             state.cache.need(key).map_err(LoadGroup::alone)?;
         }
         let mut returned = self.inbox.remove(id);
-        for (key, value) in returned.rows() {
+        state.cache.write_all(returned.rows().iter().filter_map(|(key, value)| {
             if is_summed(key) {
                 amounts.push((key.clone(), amount_of(value.as_deref())));
-            } else {
-                state.cache.write(key, value.as_deref());
+                return None;
             }
-        }
+            Some((&key[..], value.as_deref()))
+        }));
         if let Some((request, record)) = lend.request.zip(returned.take_record()) {
             change += state.records.insert(request, record, task.as_of());
         }

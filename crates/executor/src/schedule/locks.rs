@@ -77,7 +77,15 @@ pub struct Locks {
     index: HashTable<Lock>,
     implicit: HashTable<(ImplicitLock, TaskId)>,
     hasher: RandomState,
+    /// Empty lists of waiters, kept for their memory.
+    spares: Vec<Waiting>,
 }
+
+type Waiting = VecDeque<(TaskId, Mode)>;
+
+/// Together they take 256 KiB at most, which no budget counts.
+const MAX_SPARES: usize = 512;
+const MAX_SPARE_WAITERS: usize = 32;
 
 struct Queue {
     kind: Kind,
@@ -87,7 +95,7 @@ struct Queue {
     held: [u32; 4],
     /// The holders' ids, combined by exclusive or. It is zero again once each has released its own.
     holders: usize,
-    waiting: VecDeque<(TaskId, Mode)>,
+    waiting: Waiting,
     /// The last task to ask for the lock exclusively, until that task releases it.
     last_writer: Option<TaskId>,
     /// Whether the last task to join asked for something else.
@@ -246,6 +254,9 @@ impl Locks {
             queue.grant(task, mode);
             return Ok(());
         }
+        if queue.waiting.capacity() == 0 {
+            queue.waiting = self.spares.pop().unwrap_or_default();
+        }
         queue.waiting.push_back((task, mode));
         Err(Blocked { lock, last_writer, is_behind_reader })
     }
@@ -274,7 +285,12 @@ impl Locks {
         }
         if queue.held.iter().all(|&holders| holders == 0) {
             self.index.find_entry(queue.hash, |&other| other == lock).expect("indexed").remove();
-            self.queues.remove(lock.index());
+            let Queue { waiting, .. } = self.queues.remove(lock.index());
+            if (1..=MAX_SPARE_WAITERS).contains(&waiting.capacity())
+                && self.spares.len() < MAX_SPARES
+            {
+                self.spares.push(waiting);
+            }
         }
     }
 
