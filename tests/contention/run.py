@@ -187,7 +187,9 @@ def measure(options: argparse.Namespace, delay_ms: float) -> Iterator[Run]:
                 seconds = max(options.seconds, LOADS[name].min_seconds)
                 flags = f"--rate 24000 --warmup {WARMUP_S} --seconds {seconds} {LOADS[name].flags}"
                 report, problems = bench(cluster, options, flags)
-                if not (drained := drain(cluster)):
+                # The final check has waited for every replica, so only a failed request can be left.
+                failed = any(it["failed"] for it in report.get("classes", {}).values())
+                if not (drained := not (problems or failed) or drain(cluster)):
                     problems.append("the cluster did not drain, so the next run has a new one")
                 yield Run(name, delay_ms, report, problems, time.monotonic() - start - seconds)
 
@@ -237,13 +239,14 @@ def record(path: Path, run: Run) -> None:
 
 def summarize(runs: list[Run]) -> bool:
     """Prints each run's p99 against the final B, and tells whether all required loads passed."""
-    passed = True
+    required: dict[str, list[str]] = {}
     print(f"\n{'delay':>5}  {'load':<15}{'class':<17}{'limit':>7}  p99 of each run in ms")
     for delay_ms, load in dict.fromkeys((run.delay_ms, run.load) for run in runs):
         b_ms = baseline_ms(runs, delay_ms)
         group = [run for run in runs if (run.delay_ms, run.load) == (delay_ms, load)]
         misses = [miss for run in group for miss in run.misses(b_ms)]
-        passed &= LOADS[load].extra or not misses
+        if not LOADS[load].extra and (load != BASELINE or misses):
+            required[f"{load} at {delay_ms:g} ms"] = misses
         lines = [(name, name, "p99_ms") for name in [*LOADS[load].classes.split(), "trade"]]
         lines.append(("worst partition", "trade", "worst_partition_p99_ms"))
         for label, name, field in lines:
@@ -251,7 +254,13 @@ def summarize(runs: list[Run]) -> bool:
             waits = "".join(f"{ms(run.figure(name, field)):>8}" for run in group)
             print(f"{delay_ms:>5g}  {load:<15}{label:<17}{limit:>7}{waits}")
         print(f"{delay_ms:>5g}  {load:<15}B {ms(b_ms)}, {verdict(load, misses)}\n")
-    return passed
+    missed = {case: misses for case, misses in required.items() if misses}
+    for case, misses in missed.items():
+        print(f"{case}: {'; '.join(dict.fromkeys(misses))}")
+    failing = sum(any(it["failed"] for _, it in run.classes()) for run in runs)
+    print(f"{len(required) - len(missed)} of {len(required)} required cases met their limits.")
+    print(f"Requests were refused or failed in {failing} of {len(runs)} runs.")
+    return not missed
 
 
 def main() -> None:
@@ -292,9 +301,7 @@ def main() -> None:
             show(run, baseline_ms(runs, delay_ms))
             if options.csv:
                 record(options.csv, run)
-    passed = summarize(runs)
-    print("No required load that was run missed." if passed else "A required load MISSED.")
-    sys.exit(0 if passed else 1)
+    sys.exit(0 if summarize(runs) else 1)
 
 
 if __name__ == "__main__":
