@@ -17,3 +17,4 @@ To take small blocks from the C library was tried first, and cleared the script.
 **Test.** `what_stays_in_the_cache_moves_to_new_memory_…` in `state/cache.rs`, and `sparse_rows_memory.py`.
 
 **Cost.** Two more copies of each byte that is loaded, or that takes new memory when it is written. A turn of the replica copies about a megabyte at most.
+A cache that has room [now rests between rounds](../busy-inventories.md).

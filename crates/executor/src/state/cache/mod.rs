@@ -10,7 +10,8 @@
 //! number of the checkpoint that will store it.
 //!
 //! An allocator keeps small blocks of one size together, and one that is in use holds the memory
-//! around it. So for each byte that the cache allocates, it moves two older ones to new memory.
+//! around it. So for each byte that the cache allocates, it moves two older ones to new memory. Once it has moved
+//! them all, it rests until it has allocated half as much as it has room for.
 //!
 //! Invariants: a cached row is at least as new as the stored one, and a row leaves the cache only
 //! when no load, running or yet to start, can bring back an older value. A tag that has changed its form
@@ -105,6 +106,9 @@ pub struct Cache {
 /// How far the cache has come in moving its contents to new memory.
 #[derive(Default)]
 struct Relocation {
+    /// Since the last round ended.
+    allocated_bytes: usize,
+    is_in_round: bool,
     owed_bytes: isize,
     group: usize,
     /// The group's rows come first, and then its coverage.
@@ -117,6 +121,7 @@ impl Relocation {
     #[inline]
     fn note_allocated(&mut self, bytes: usize) {
         self.owed_bytes += 2 * bytes as isize;
+        self.allocated_bytes += bytes;
     }
 }
 
@@ -477,11 +482,23 @@ impl Cache {
 
     /// Moves the bytes that are owed to new memory, a part at a time. Nothing else changes.
     pub fn relocate(&mut self, max_steps: usize) {
-        let Relocation { owed_bytes, group: at, chapter, last_covered } = &mut self.relocation;
+        let free_bytes = self.limit.saturating_sub(self.bytes + self.ceded_bytes);
+        let Relocation {
+            allocated_bytes,
+            is_in_round,
+            owed_bytes,
+            group: at,
+            chapter,
+            last_covered,
+        } = &mut self.relocation;
         *owed_bytes = (*owed_bytes).min(self.bytes as isize);
         let until_bytes = (*owed_bytes - MAX_RELOCATED_BYTES).max(0);
         let mut steps_warmed = 0;
         for _ in 0..max_steps {
+            *is_in_round |= 2 * *allocated_bytes >= free_bytes;
+            if !*is_in_round {
+                *owed_bytes = 0;
+            }
             if *owed_bytes <= until_bytes {
                 return;
             }
@@ -525,6 +542,9 @@ impl Cache {
                 *owed_bytes -= (group.bytes() - group.contents.bytes()) as isize;
             }
             (*at, *chapter, *last_covered) = ((*at + 1) % self.groups.places(), 0, None);
+            if *at == 0 {
+                (*allocated_bytes, *is_in_round) = (0, false);
+            }
         }
     }
 

@@ -69,6 +69,25 @@ fn a_writer_cannot_stay_ahead_of_the_moving_of_rows() {
 }
 
 #[test]
+fn a_roomy_cache_moves_a_row_about_once_for_each_half_of_its_limit_that_is_allocated() {
+    const ROWS_PER_LIMIT: usize = 1000;
+    let value = Blob::from(vec![7; 4000]);
+    let mut cache = Cache::new(ROWS_PER_LIMIT * value.len(), 1);
+    ["kept", "passing"]
+        .into_iter()
+        .for_each(|it| finish_load(&mut cache, Load::Tag(it.into()), None));
+    cache.write(b"{kept}", Some(&value));
+    let moves = (0..5 * ROWS_PER_LIMIT).filter(|_| {
+        let before = cache.get(b"{kept}").unwrap().unwrap().as_ptr();
+        cache.write(b"{passing}", Some(&value));
+        cache.write(b"{passing}", None);
+        cache.relocate(usize::MAX);
+        cache.get(b"{kept}").unwrap().unwrap().as_ptr() != before
+    });
+    assert_eq!(moves.count(), 10);
+}
+
+#[test]
 fn long_keys_that_do_not_exist_count_against_the_limit() {
     let mut cache = Cache::new(LIMIT, 1);
     for number in 0..1000 {
