@@ -162,9 +162,6 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
         generator.books.problems.add(format!("the outcome of {count} requests is still unknown"));
     }
     runtime.shutdown_background();
-    if let (0, Ok(path)) = (thread, std::env::var("TIMELINE")) {
-        std::fs::write(path, format!("{start:?}\n{TIMELINE:?}"))?;
-    }
     Ok(generator.books)
 }
 
@@ -348,8 +345,6 @@ impl Generator<'_> {
         }
         let Some(second) = self.stage.second_of(ticket.intended) else { return };
         let wait = at - ticket.intended;
-        TIMELINE[(ticket.intended - self.stage.start).as_millis() as usize / 10]
-            .fetch_max(wait.as_micros() as u32, std::sync::atomic::Ordering::Relaxed);
         let (ending, reason) = match answer {
             Answer::Committed(_) => (Ending::Committed(wait), None),
             Answer::Aborted(_, why) => {
@@ -383,6 +378,3 @@ impl Generator<'_> {
         }
     }
 }
-
-static TIMELINE: [std::sync::atomic::AtomicU32; 100_000] =
-    [const { std::sync::atomic::AtomicU32::new(0) }; 100_000];

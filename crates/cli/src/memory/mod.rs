@@ -162,7 +162,7 @@ pub fn set_budget(bytes: usize) {
 
 /// For a process that touches much memory at random. See [`huge_pages`].
 pub fn use_huge_pages() {
-    WANTS_HUGE_PAGES.store(std::env::var("NOHUGE").is_err(), Relaxed);
+    WANTS_HUGE_PAGES.store(true, Relaxed);
 }
 
 fn return_freed() {

@@ -103,8 +103,7 @@ impl Tree {
         let unread = Vec::from_iter(state.retired.extract_if(.., |it| Arc::strong_count(it) == 1));
         state.leaving_bytes = run::bytes_of(&unread);
         drop(state);
-        let keeps = std::env::var("KEEP").is_ok();
-        let mut paths = unread.into_iter().map(|table| table.path()).filter(|_| !keeps);
+        let mut paths = unread.into_iter().map(|table| table.path());
         let removed = paths.try_for_each(|path| fs::remove_file(&path).map_err(disk_fault(&path)));
         self.state().leaving_bytes = 0;
         removed

@@ -217,9 +217,6 @@ impl Draft {
     fn append(&mut self, piece: &[u8]) -> io::Result<()> {
         files::write_piece(&self.file, self.bytes, piece)?;
         self.bytes += piece.len() as u64;
-        if let Ok(us) = std::env::var("REST") {
-            std::thread::sleep(std::time::Duration::from_micros(us.parse().unwrap()));
-        }
         Ok(())
     }
 
