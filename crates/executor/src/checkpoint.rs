@@ -112,6 +112,8 @@ pub struct Checkpoint {
 /// round trip for each row, so a fragment is as large as a row may be.
 const FRAGMENT_BYTES: usize = limits::VALUE_BYTES;
 
+const BYTES_BETWEEN_RESTS: usize = 128 << 10;
+
 /// Stands in the summary's place while the store is a mixture of two states.
 pub const TRANSFER_IN_PROGRESS: &[u8] = b"";
 
@@ -233,7 +235,7 @@ impl Checkpoint {
             ..
         } = self;
         summary.check_slot_sums(rows_hash)?;
-        let ranked = write_buffer.check()?;
+        let ranked = write_buffer.check(|| store.rest())?;
         let entries = entries.writes(store)?;
         let receipts = receipts.writes(store, &mut summary.records.receipts, hash_key)?;
         for (key, chunk) in &mut records {
@@ -271,7 +273,15 @@ impl Checkpoint {
         if let Err(fault) = store.change_log().sync() {
             tracing::error!("the change log cannot be synced: {fault}");
         }
-        store.commit(&mut writes.inspect(|(key, _)| on_key(key)))?;
+        let mut unrested_bytes = 0;
+        store.commit(&mut writes.inspect(|(key, value)| {
+            on_key(key);
+            unrested_bytes += key.len() + value.map_or(0, <[u8]>::len);
+            if unrested_bytes >= BYTES_BETWEEN_RESTS {
+                unrested_bytes = 0;
+                store.rest();
+            }
+        }))?;
         Ok((summary.watermark(), label, summary.records.receipts))
     }
 }

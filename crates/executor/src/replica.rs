@@ -245,6 +245,12 @@ impl Replica {
         }
     }
 
+    /// Whether nothing waits for the checkpoint under way, so that it may be stored slowly.
+    pub fn checkpoint_has_time(&self) -> bool {
+        matches!(&self.phase, Phase::Running(running) if running.checkpoint_has_time(&self.context))
+            && self.offer.is_none()
+    }
+
     /// Prepares to stop, with a last checkpoint that leaves little to replay. It executes
     /// meanwhile.
     pub fn drain(&mut self) {

@@ -128,6 +128,9 @@ pub trait StateStore: View {
         Ok(u64::MAX)
     }
 
+    /// A checkpoint calls this after each small piece of its work. It may sleep, to leave the machine to requests.
+    fn rest(&self) {}
+
     /// A view that later commits leave unchanged, for long scans.
     fn snapshot(self: Arc<Self>) -> Arc<dyn View>;
 

@@ -175,6 +175,7 @@ fn run_core(
         bulk.run(take(Urgency::Bulk));
         scans.run(take(Urgency::Scan));
         changes.run(take(Urgency::Changes));
+        tables.let_checkpoint_rest(core.checkpoint_has_time());
         background.run(take(Urgency::Background));
         core.turn_took(reactor.now() - now);
         vitals.tick(now, reactor, || core.status(now).counters);

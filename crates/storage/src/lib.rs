@@ -9,6 +9,7 @@ pub mod files;
 mod folder;
 mod format_stamp;
 mod log;
+mod pace;
 mod retired_logs;
 mod scratch;
 pub mod sealed;

@@ -128,27 +128,7 @@ impl Running {
         }
         let is_asked = self.owes_retainer_a_checkpoint(context);
         context.counters.add(Event::CheckpointedOnRequest, usize::from(is_asked));
-        let (settings, cache) = (&context.settings, &self.scheduler.state().cache);
-        let tuning = &context.tuning.executor;
-        // Written rows cannot be evicted, so a small cache needs them stored sooner.
-        let max_bytes = settings
-            .memory
-            .checkpoint_bytes
-            .min(settings.memory.cache_bytes / tuning.write_buffer_cache_divisor);
-        // Lenders, sequencers and this replica each hold a copy of something until it is stored.
-        let copied_bytes = [
-            self.scheduler.exchange().inbox.used_bytes,
-            self.scheduler.slice_bytes,
-            self.scheduler.state().records.unstored_bytes(),
-            self.scheduler.recorder().unstored_bytes(),
-        ];
-        // Siblings write the same, and would otherwise all get there at the same moment.
-        let staggered =
-            |bytes: usize| bytes / 16 * tuning.checkpoint_sixteenths[context.me.zone().index()];
-        // Only a checkpoint shows how much of what was written is growth, and only checkpoints set off
-        // the compaction that frees the rest. Several must fit in the room, with what is written meanwhile.
-        let room = self.disk_room.bytes;
-        let is_short_of_room = room - self.disk_room_left() > room / 4;
+        let (settings, tuning) = (&context.settings, &context.tuning.executor);
         // A power cut costs the replay of all since the last checkpoint.
         let is_busy = self.scheduler.slice_bytes >= tuning.busy_slice_bytes;
         if is_busy && !std::mem::replace(&mut self.is_checkpoint_hastened, true) {
@@ -157,22 +137,10 @@ impl Running {
             self.next_checkpoint =
                 soonest.max(self.next_checkpoint - settings.checkpoint_interval * 3 / 5);
         }
-        let wants_scrub = self.scrub == Scrub::Wanted || self.inspection.is_wanted();
-        if std::mem::take(&mut self.checkpoint_wanted)
-            || is_asked
-            || is_settled
-            || context.now >= self.next_checkpoint
-            || cache.write_buffer_bytes() > staggered(max_bytes)
-            || copied_bytes
-                .into_iter()
-                .any(|bytes| bytes > staggered(settings.memory.checkpoint_bytes))
-            || self.scheduler.has_arguments_to_store()
-            || self.scheduler.has_spent_ration()
-            || self.donor.needs_checkpoint()
-            || wants_scrub
-            || is_short_of_room
-            || !self.scheduler.has_room()
-        {
+        let wants_scrub = self.wants_scrub();
+        let is_awaited = is_asked || is_settled || self.awaits_checkpoint();
+        if is_awaited || self.is_checkpoint_due(context) {
+            (self.checkpoint_wanted, self.is_checkpoint_awaited) = (false, is_awaited);
             self.next_checkpoint = context.now + settings.checkpoint_interval;
             self.last_checkpoint = (context.now, context.now);
             (self.checkpointing, self.is_checkpoint_hastened) = (true, false);
@@ -197,6 +165,63 @@ impl Running {
             context.start(Work::Checkpoint { checkpoint, offer, lists_keys });
         }
         context.wake_by(self.next_checkpoint);
+    }
+
+    /// Whether a checkpoint is under way that was merely due, and nothing waits for it or for the next.
+    pub fn checkpoint_has_time(&self, context: &Context) -> bool {
+        self.checkpointing
+            && !self.is_checkpoint_awaited
+            && !self.awaits_checkpoint()
+            && !self.is_checkpoint_due(context)
+            && self.asked_through.is_none_or(|asked| asked <= self.watermark.through)
+            && !self.snapshots.is_wanted()
+            && !self.donor.needs_keys()
+            && !self.is_resizing(context)
+    }
+
+    fn wants_scrub(&self) -> bool {
+        self.scrub == Scrub::Wanted || self.inspection.is_wanted()
+    }
+
+    /// Whether some work cannot go on until another checkpoint has been taken.
+    fn awaits_checkpoint(&self) -> bool {
+        // Only a checkpoint shows how much of what was written is growth, and only checkpoints set off
+        // the compaction that frees the rest. Several must fit in the room, with what is written meanwhile.
+        let room = self.disk_room.bytes;
+        let is_short_of_room = room - self.disk_room_left() > room / 4;
+        self.checkpoint_wanted
+            || self.scheduler.has_arguments_to_store()
+            || self.scheduler.has_spent_ration()
+            || self.donor.needs_checkpoint()
+            || self.wants_scrub()
+            || is_short_of_room
+            || !self.scheduler.has_room()
+    }
+
+    /// Whether enough time has passed since the last checkpoint was taken, or enough has changed.
+    fn is_checkpoint_due(&self, context: &Context) -> bool {
+        let (settings, cache) = (&context.settings, &self.scheduler.state().cache);
+        let tuning = &context.tuning.executor;
+        // Written rows cannot be evicted, so a small cache needs them stored sooner.
+        let max_bytes = settings
+            .memory
+            .checkpoint_bytes
+            .min(settings.memory.cache_bytes / tuning.write_buffer_cache_divisor);
+        // Lenders, sequencers and this replica each hold a copy of something until it is stored.
+        let copied_bytes = [
+            self.scheduler.exchange().inbox.used_bytes,
+            self.scheduler.slice_bytes,
+            self.scheduler.state().records.unstored_bytes(),
+            self.scheduler.recorder().unstored_bytes(),
+        ];
+        // Siblings write the same, and would otherwise all get there at the same moment.
+        let staggered =
+            |bytes: usize| bytes / 16 * tuning.checkpoint_sixteenths[context.me.zone().index()];
+        context.now >= self.next_checkpoint
+            || cache.write_buffer_bytes() > staggered(max_bytes)
+            || copied_bytes
+                .into_iter()
+                .any(|bytes| bytes > staggered(settings.memory.checkpoint_bytes))
     }
 
     /// Whether a checkpoint now would free some of what a retainer has asked for. A replica that has

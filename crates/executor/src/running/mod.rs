@@ -100,6 +100,8 @@ pub struct Running {
     /// The last epoch that was complete when row sets were last sent.
     sent_through: Epoch,
     checkpointing: bool,
+    /// Whether some work was waiting for the latest checkpoint when it was taken.
+    is_checkpoint_awaited: bool,
     next_checkpoint: Time,
     /// When the last checkpoint was taken, and when it was stored.
     last_checkpoint: (Time, Time),
@@ -177,6 +179,7 @@ impl Running {
             suppliers: BTreeMap::new(),
             sent_through: Epoch(0),
             checkpointing: false,
+            is_checkpoint_awaited: false,
             next_checkpoint: now + first_checkpoint,
             last_checkpoint: (now, now),
             is_checkpoint_hastened: false,

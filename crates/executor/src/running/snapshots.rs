@@ -48,6 +48,10 @@ impl Snapshots {
         self.pause.is_some()
     }
 
+    pub fn is_wanted(&self) -> bool {
+        !self.wanted.is_empty()
+    }
+
     pub fn open(&mut self, id: QueryId, context: &mut Context) {
         match self.leases.len() + self.storing.len() + self.wanted.len() < MAX_LEASES {
             true => self.wanted.push((id, context.now + context.tuning.executor.max_snapshot_wait)),

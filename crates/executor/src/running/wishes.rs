@@ -29,6 +29,13 @@ const MIN_NOTED_BYTES: usize = 64 << 10;
 const MAX_SEED_READS: usize = 2;
 
 impl Running {
+    /// Whether the partition takes part in a move, is a standby, or has paused for a change of lanes.
+    pub(super) fn is_resizing(&self, context: &Context) -> bool {
+        !self.scheduler.moving().parts.is_empty()
+            || self.scheduler.config().standby_of(context.partition).is_some()
+            || self.pause.is_some()
+    }
+
     pub(super) fn tend_moves(&mut self, context: &mut Context) {
         if std::mem::take(&mut self.scheduler.move_tasks.is_suspect) && self.scrub != Scrub::Running
         {
@@ -38,7 +45,7 @@ impl Running {
         let (config, admitted) = (self.scheduler.config(), self.admitted());
         self.pause.take_if(|(version, _)| *version != config.version);
         self.pause = self.pause.or(config.is_paused().then_some((config.version, admitted)));
-        if self.scheduler.moving().parts.is_empty() && standby.is_none() && self.pause.is_none() {
+        if !self.is_resizing(context) {
             return;
         }
         for (task, reading) in self.scheduler.move_tasks.readings.drain(..) {

@@ -171,11 +171,14 @@ impl WriteBuffer {
     }
 
     /// A row whose key has changed here would be stored elsewhere, and leave its old value in force. The same
-    /// pass ranks the writes.
-    pub fn check(&self) -> Result<Ranked, Fault> {
+    /// pass ranks the writes. It calls `rest` between runs.
+    pub fn check(&self, rest: impl Fn()) -> Result<Ranked, Fault> {
         let (mut piles, mut deleted) =
             (vec![Pile::default(); layout::RECEIPTS[0].into()], Wrapping(0));
         for (number, run) in self.full.iter().chain([&self.open]).enumerate() {
+            if number > 0 {
+                rest();
+            }
             let mut place = number * RUN_BYTES;
             for row @ FlatRow { key, value, .. } in FlatRow::read_all(run) {
                 let (rank, pile) = (Rank::of(key, place), key.first().copied());
@@ -255,11 +258,11 @@ mod tests {
     fn a_key_that_changes_before_its_checkpoint_is_noticed() {
         let mut buffer = WriteBuffer::new();
         buffer.push(Slot(0), b"k", b"key", Some(b"v"), false);
-        assert!(buffer.check().is_ok());
+        assert!(buffer.check(|| {}).is_ok());
         let run = &mut buffer.open;
         let key_end = run.len() - checksum::BYTES - 1;
         run[key_end - 1] ^= 1;
-        assert!(buffer.check().is_err());
+        assert!(buffer.check(|| {}).is_err());
     }
 
     #[test]
@@ -276,7 +279,7 @@ mod tests {
         }
         assert!(
             buffer
-                .sorted(buffer.check().unwrap())
+                .sorted(buffer.check(|| {}).unwrap())
                 .eq(expected.iter().map(|it| (&it.0[..], it.1.as_deref())))
         );
     }
@@ -285,8 +288,8 @@ mod tests {
     fn so_is_the_key_of_a_deletion() {
         let mut buffer = WriteBuffer::new();
         buffer.push(Slot(0), b"k", b"key", None, false);
-        assert!(buffer.check().is_ok());
+        assert!(buffer.check(|| {}).is_ok());
         *buffer.open.last_mut().unwrap() ^= 1;
-        assert!(buffer.check().is_err());
+        assert!(buffer.check(|| {}).is_err());
     }
 }

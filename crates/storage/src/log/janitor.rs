@@ -15,7 +15,7 @@ use std::{
 
 use rustix::fs::{Advice, fadvise};
 
-use crate::files;
+use crate::{files, pace};
 
 /// Chores waiting. Beyond it the writer keeps its dead segments, and offers them again later.
 const CHORES: usize = 16;
@@ -98,7 +98,7 @@ fn perform(dir: &Path, segment_bytes: u64, chore: Chore) -> io::Result<Option<Fi
             Some(file)
         }
         Chore::Delete(number) => {
-            fs::remove_file(segment_path(dir, number))?;
+            pace::remove_gradually(&segment_path(dir, number), || true)?;
             None
         }
     };

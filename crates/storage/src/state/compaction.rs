@@ -3,12 +3,12 @@
 //! A merge goes in *steps*. Each writes one table and saves a manifest, which lets go of the input tables that the merge
 //! has passed. So a merge needs little room however large it is, gives way to smaller ones, and goes on after a restart.
 //!
-//! Unless it is behind, the thread rests for as long as it works, which leaves the disk to others' syncs.
+//! Unless it is behind, the thread keeps a slow [pace](crate::pace).
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use lockstep_model::store::{Direction, Fault};
@@ -22,13 +22,12 @@ use super::{
     version::{Family, MIN_LASTING_BYTES, Merge},
     writer::RunWriter,
 };
+use crate::pace::Pace;
 
 /// That of the threads which store checkpoints. With less, they would outrun compaction on a busy machine.
 /// With more, it would delay trades.
 pub const NICENESS: i32 = 10;
 const BYTES_BETWEEN_RESTS: usize = 512 << 10;
-/// Work that took longer has waited for the disk or the processor, and so has let others have them.
-const MAX_REST: Duration = Duration::from_millis(5);
 /// How often to look whether the readers of a retired table have finished.
 const RETIRED_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -86,7 +85,7 @@ fn step(tree: &Tree, family: usize, layer: usize, table_bytes: u64) -> Result<()
     let mut entries = Merged::new(runs, Direction::Ascending)?;
     merge.check()?;
     let (mut output, mut is_full) = (RunWriter::new(&tree.directory, table_bytes), false);
-    let (mut worked_bytes, mut rested) = (0, Instant::now());
+    let (mut worked_bytes, mut pace) = (0, Pace::start());
     while !is_full && let Some(entry) = entries.entry() {
         if let Some(table) = entries.lone_table()?
             && table.bytes() >= MIN_LASTING_BYTES
@@ -103,10 +102,10 @@ fn step(tree: &Tree, family: usize, layer: usize, table_bytes: u64) -> Result<()
             if tree.is_stopping.load(Relaxed) {
                 return Ok(());
             }
-            if !tree.is_behind.load(Relaxed) && !tree.is_short.load(Relaxed) {
-                thread::sleep(rested.elapsed().min(MAX_REST));
+            if tree.has_time() {
+                pace.rest();
             }
-            (worked_bytes, rested) = (0, Instant::now());
+            worked_bytes = 0;
         }
     }
     let rest = entries.entry().map(|(key, _)| Merge::new(&merge.inputs, key)).transpose()?;

@@ -31,7 +31,10 @@ mod writer;
 use std::{
     io,
     path::Path,
-    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread::{self, JoinHandle},
     time::Duration,
 };
@@ -54,6 +57,7 @@ use writer::RunWriter;
 use crate::{
     ChangeFiles,
     files::{self, disk_fault},
+    pace::Pace,
     scratch::ScratchFile,
 };
 
@@ -66,6 +70,8 @@ pub struct TableStore {
     tree: Arc<Tree>,
     compaction: Mutex<Option<JoinHandle<()>>>,
     read_limit: ReadLimit,
+    checkpoint_pace: Mutex<Pace>,
+    checkpoint_has_time: AtomicBool,
     change_log: ChangeFiles,
 }
 
@@ -103,6 +109,8 @@ impl TableStore {
             tree: Arc::new(Tree::open(directory, policy)?),
             compaction: Mutex::default(),
             read_limit: ReadLimit::new(),
+            checkpoint_pace: Mutex::new(Pace::start()),
+            checkpoint_has_time: false.into(),
             change_log: ChangeFiles::open(&dir.join(ChangeFiles::FOLDER))?,
         };
         store.fit_to(&store.space()?);
@@ -112,6 +120,11 @@ impl TableStore {
     /// Runs one of a great many reads. They are [slowed down](read_limit) while compaction is behind.
     pub fn yield_to_compaction<T>(&self, read: impl FnOnce() -> T) -> T {
         if self.tree.is_behind.load(Relaxed) { self.read_limit.run(read) } else { read() }
+    }
+
+    /// Sets whether the checkpoint under way [rests](StateStore::rest) from now on.
+    pub fn let_checkpoint_rest(&self, has_time: bool) {
+        self.checkpoint_has_time.store(has_time, Relaxed);
     }
 
     /// Shows where the space goes: visits the first key and the size of each block, overwritten entries included.
@@ -245,6 +258,12 @@ impl StateStore for TableStore {
             let mut runs = runs.into_iter();
             runs.try_for_each(|(family, (run, growth))| version.families[family].add(run, growth))
         })
+    }
+
+    fn rest(&self) {
+        if self.checkpoint_has_time.load(Relaxed) {
+            self.checkpoint_pace.lock().expect("no thread has panicked").rest();
+        }
     }
 
     fn reset(&self, key: &[u8], value: &[u8]) -> Result<(), Fault> {

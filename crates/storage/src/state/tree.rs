@@ -5,8 +5,10 @@
 
 use std::{
     collections::BTreeSet,
-    fs,
-    sync::{Arc, Condvar, Mutex, MutexGuard, RwLock, Weak, atomic::AtomicBool},
+    sync::{
+        Arc, Condvar, Mutex, MutexGuard, RwLock, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use lockstep_model::store::Fault;
@@ -18,7 +20,7 @@ use super::{
     table::Directory,
     version::{Layer, Version},
 };
-use crate::files::disk_fault;
+use crate::{files::disk_fault, pace};
 
 pub struct Tree {
     pub directory: Arc<Directory>,
@@ -67,6 +69,11 @@ impl Tree {
         self.state.lock().expect("no thread has panicked")
     }
 
+    /// Whether compaction may rest.
+    pub fn has_time(&self) -> bool {
+        ![&self.is_behind, &self.is_short, &self.is_stopping].iter().any(|it| it.load(Relaxed))
+    }
+
     /// Durably makes the next version.
     pub fn change(
         &self,
@@ -104,7 +111,9 @@ impl Tree {
         state.leaving_bytes = run::bytes_of(&unread);
         drop(state);
         let mut paths = unread.into_iter().map(|table| table.path());
-        let removed = paths.try_for_each(|path| fs::remove_file(&path).map_err(disk_fault(&path)));
+        let removed = paths.try_for_each(|path| {
+            pace::remove_gradually(&path, || self.has_time()).map_err(disk_fault(&path))
+        });
         self.state().leaving_bytes = 0;
         removed
     }

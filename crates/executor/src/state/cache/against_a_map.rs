@@ -141,8 +141,8 @@ impl Story {
         if let Some(number) = self.stored.take() {
             self.cache.checkpointed(number);
         } else if let Some((writes, number, map)) = self.taken.take() {
-            writes.check().unwrap();
-            self.store.commit(&mut writes.sorted(writes.check().unwrap())).unwrap();
+            writes.check(|| {}).unwrap();
+            self.store.commit(&mut writes.sorted(writes.check(|| {}).unwrap())).unwrap();
             self.check_store(&map);
             self.stored = Some(number);
         } else {
