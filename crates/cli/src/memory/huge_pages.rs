@@ -16,6 +16,8 @@ const HUGE_BYTES: usize = 2 << 20;
 const SMALL_BYTES: usize = 4 << 10;
 /// A thread that needs a stretch while it is copied must wait, so copying takes a small part of the time.
 const REST_FACTOR: u32 = 7;
+/// The same thread keeps the process within its budget.
+const MAX_REST: Duration = Duration::from_millis(100);
 /// A new look at the process's memory is taken no more often than this.
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -54,7 +56,9 @@ impl HugePages {
                 // SAFETY: this advice changes no byte, and fails if the range is no longer mapped.
                 unsafe { libc::madvise(start as *mut _, HUGE_BYTES, libc::MADV_COLLAPSE) };
             }
-            thread::sleep((REST_FACTOR * began.elapsed()).min(end - began));
+            // Replicas that share a machine scan at about the same time, and must not all copy at once.
+            let share = self.next_scan.duration_since(began) / (self.waiting.len() as u32 + 1);
+            thread::sleep((REST_FACTOR * began.elapsed()).max(share).min(MAX_REST));
         }
         !self.waiting.is_empty()
     }
