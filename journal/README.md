@@ -17,6 +17,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [request ids](request-ids.md) | dated ids and receipts, in place of records that age |
 | [records on disk](records-on-disk.md) | keeping only an index of dated ids in memory |
 | [eight cores](eight-cores.md) | a profile of even trades at full speed: memory, time slices and many small costs |
+| [what a slow trade waits for](bursts.md) | a trace of the tail on one machine, and spreading checkpoints, merges and discards over time |
 | [procedure runtime](procedure-runtime.md) | a WebAssembly sandbox with nothing to restore (its choice of engine is superseded by compiled procedures) |
 | [storage](storage.md) | checkpoints by ingestion, and why the log is our own |
 | [our own tables](own-tables.md) | the store that replaced RocksDB: tiered merges, a witness for each block, and runs with 10 GB |
