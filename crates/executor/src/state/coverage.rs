@@ -26,8 +26,8 @@ const FIRST_NODES_BYTES: usize = 11 * (KEY_BYTES + RANGE_BYTES) / 2;
 pub struct Coverage {
     /// Whether every row of the tag is cached.
     is_whole: bool,
-    /// The absent key that was added last. It is usually about to be written, and is not worth a tree.
-    newest_absent: Option<(GuardedKey, CheckpointNumber)>,
+    /// The last key that was not found, and the last that was deleted. Most tags have no more, and need no tree.
+    newest_absent: [Option<(GuardedKey, CheckpointNumber)>; 2],
     parts: Option<Box<Parts>>,
 }
 
@@ -48,7 +48,7 @@ impl Coverage {
 
     #[inline]
     pub fn bytes(&self) -> usize {
-        let newest = self.newest_absent.as_ref().map_or(0, |(key, _)| key.heap_bytes());
+        let newest: usize = self.newest_absent.iter().flatten().map(|it| it.0.heap_bytes()).sum();
         newest + self.parts.as_ref().map_or(0, |parts| FIRST_NODES_BYTES + parts.bytes)
     }
 
@@ -84,7 +84,7 @@ impl Coverage {
 
     #[inline]
     pub fn is_newest_absent(&self, key: &[u8]) -> bool {
-        self.newest_absent.as_ref().is_some_and(|(newest, _)| blob::equal(newest, key))
+        self.newest_absent.iter().flatten().any(|(newest, _)| blob::equal(newest, key))
     }
 
     pub fn is_absent(&self, key: &Blob) -> bool {
@@ -94,8 +94,8 @@ impl Coverage {
 
     pub fn set_absent(&mut self, key: &Blob, stored_by: CheckpointNumber) {
         self.set_present(key);
-        if let Some((key, stored_by)) = self.newest_absent.replace((key.clone().into(), stored_by))
-        {
+        let newest = &mut self.newest_absent[usize::from(stored_by > CheckpointNumber(0))];
+        if let Some((key, stored_by)) = newest.replace((key.clone().into(), stored_by)) {
             let parts = self.parts.get_or_insert_default();
             parts.bytes += key_bytes(&key);
             parts.absent.insert(key, stored_by);
@@ -104,9 +104,9 @@ impl Coverage {
 
     #[inline]
     pub fn set_present(&mut self, key: &Blob) {
-        if self.is_newest_absent(key) {
-            self.newest_absent = None;
-        } else if let Some(parts) = &mut self.parts
+        let mut newest = self.newest_absent.iter_mut();
+        if !newest.any(|it| it.take_if(|(other, _)| **other == *key).is_some())
+            && let Some(parts) = &mut self.parts
             && let Some((key, _)) = parts.absent.remove_entry(key)
         {
             parts.bytes -= key_bytes(&key);
@@ -133,7 +133,8 @@ impl Coverage {
     /// Forgets everything but the absent keys that `keep` chooses.
     pub fn shed(&mut self, keep: impl Fn(&[u8], CheckpointNumber) -> bool) {
         let Coverage { newest_absent, parts, .. } = std::mem::take(self);
-        self.newest_absent = newest_absent.filter(|(key, stored_by)| keep(key, *stored_by));
+        self.newest_absent =
+            newest_absent.map(|it| it.filter(|(key, stored_by)| keep(key, *stored_by)));
         let Some(mut parts) = parts else { return };
         parts.ranges.clear();
         parts.absent.retain(|key, stored_by| keep(key, *stored_by));
@@ -143,7 +144,7 @@ impl Coverage {
 
     /// Copies the first key or range after `after` to new memory. Returns its start and its size.
     pub fn relocate_next(&mut self, after: Option<&Blob>) -> Option<(Blob, usize)> {
-        if let Some((key, _)) = self.newest_absent.as_mut().filter(|_| after.is_none()) {
+        for (key, _) in self.newest_absent.iter_mut().flatten().filter(|_| after.is_none()) {
             *key = key.relocated();
         }
         let Parts { ranges, absent, .. } = &mut **self.parts.as_mut()?;
@@ -187,9 +188,9 @@ mod tests {
     fn a_deleted_key_that_has_changed_does_not_pass_for_cold() {
         let (mut coverage, key) = (Coverage::default(), Blob::from("sold"));
         coverage.set_absent(&key, CheckpointNumber(1));
-        coverage.newest_absent.as_mut().unwrap().0.flip_bit(0);
+        coverage.newest_absent[1].as_mut().unwrap().0.flip_bit(0);
         assert_eq!(crate::unless_cache_changes(|| coverage.contains(&key)), None);
-        coverage.newest_absent.as_mut().unwrap().0.flip_bit(0);
+        coverage.newest_absent[1].as_mut().unwrap().0.flip_bit(0);
 
         coverage.set_absent(&"sold later".into(), CheckpointNumber(1));
         let absent = &mut coverage.parts.as_mut().unwrap().absent;

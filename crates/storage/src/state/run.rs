@@ -27,7 +27,7 @@ pub fn bytes_of(run: &[Arc<Table>]) -> u64 {
 /// How many tables end before `key`.
 #[inline]
 pub fn tables_before(run: &[Arc<Table>], key: &[u8]) -> Result<usize, Fault> {
-    let count = run.partition_point(|table| blob::compare(&table.outline.last, key).is_lt());
+    let count = unchecked_tables_before(run, key);
     // A damaged bound that has misled the search is next to where the search ended.
     let neighbours = run.iter().skip(count.saturating_sub(1)).take(2);
     neighbours.map(|table| table.bounds()).try_for_each(|it| it.map(drop)).map(|()| count)
@@ -38,8 +38,22 @@ pub fn table_around<'a>(
     run: &'a [Arc<Table>],
     key: &[u8],
 ) -> Result<Option<&'a Arc<Table>>, Fault> {
-    let next = run.get(tables_before(run, key)?);
-    Ok(next.filter(|table| blob::compare(&table.outline.first, key).is_le()))
+    match run.get(unchecked_tables_before(run, key)) {
+        // Tables do not overlap, so this one's bounds alone show that no other has the key.
+        Some(table)
+            if let (first, last) = table.bounds()?
+                && blob::compare(first, key).is_le()
+                && blob::compare(key, last).is_le() =>
+        {
+            Ok(Some(table))
+        }
+        _ => tables_before(run, key).map(|_| None),
+    }
+}
+
+#[inline]
+fn unchecked_tables_before(run: &[Arc<Table>], key: &[u8]) -> usize {
+    run.partition_point(|table| blob::compare(&table.outline.last, key).is_lt())
 }
 
 /// The keys from `from` up to `to`, which is not among them.

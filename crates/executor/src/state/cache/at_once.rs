@@ -14,10 +14,11 @@ use std::{hash::BuildHasher, sync::Arc};
 use lockstep_model::{
     Allowance, Blob, Size, Time,
     store::{Direction, Fault, StateStore, View, Visit},
+    tag_of,
     tuning::ExecutorTuning,
 };
 
-use super::Cache;
+use super::{Cache, CheckpointNumber, Contents};
 use crate::state::Load;
 
 /// Of one task. A wide task could otherwise take the whole budget.
@@ -97,7 +98,23 @@ impl Cache {
             loaded.rows.iter().map(|(_, value)| BLOCK_MICROS + value.len() / BYTES_PER_MICRO);
         *budget_micros = budget_micros.saturating_sub(LOOK_MICROS + rows.sum::<usize>());
         *count += 1;
-        self.take_in(loaded);
+        match load {
+            Load::Key(key) if loaded.rows.is_empty() => self.note_absent(key),
+            _ => self.take_in(loaded),
+        }
         Some(())
+    }
+
+    /// The key has only just been missed among the cached rows, so they need no second search.
+    fn note_absent(&mut self, key: &Blob) {
+        let at = self.find(tag_of(key)).expect("only a cached tag asks for one key");
+        let Contents::Loose(loose) = &mut self.groups[at].contents else {
+            unreachable!("a pack has all its tag's rows")
+        };
+        self.bytes -= loose.bytes();
+        let before = loose.covered.bytes();
+        loose.covered.set_absent(key, CheckpointNumber(0));
+        self.bytes += loose.bytes();
+        self.relocation.note_allocated(loose.covered.bytes().saturating_sub(before));
     }
 }
