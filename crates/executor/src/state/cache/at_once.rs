@@ -27,12 +27,16 @@ const MAX_KEYS: usize = 8;
 const LOOK_MICROS: usize = 1;
 const BLOCK_MICROS: usize = 4;
 const BYTES_PER_MICRO: usize = 1024;
+/// A miss makes the kernel begin to read the block.
+const MISS_MICROS: usize = 30;
 const MISSES: usize = 256;
 
 #[derive(Default)]
 pub struct AtOnce {
     pub store: Option<Arc<dyn StateStore>>,
     budget_micros: usize,
+    /// The part that first loads leave, so that a rush of cold tags does not send the new keys of cached ones to jobs.
+    reserved_micros: usize,
     renewed_at: Time,
     /// The hashes of some loads that need the disk, until they are done. A task asks for each several times.
     misses: Vec<u64>,
@@ -45,6 +49,7 @@ impl AtOnce {
         let earned = (now - std::mem::replace(&mut self.renewed_at, now)) / 2;
         self.budget_micros = (self.budget_micros + earned.as_micros() as usize)
             .min(tuning.max_loading_at_once.as_micros() as usize);
+        self.reserved_micros = tuning.max_loading_at_once.as_micros() as usize / 4;
         self.misses.resize(MISSES, 0);
     }
 
@@ -86,12 +91,13 @@ impl Cache {
     }
 
     fn run_at_once(&mut self, load: &Load) -> Option<()> {
+        let floor = if let Load::Tag(_) = load { self.at_once.reserved_micros } else { 0 };
         let AtOnce { store, budget_micros, misses, loaded: count, .. } = &mut self.at_once;
-        let store = InMemory(store.as_deref().filter(|_| *budget_micros > 0)?);
+        let store = InMemory(store.as_deref().filter(|_| *budget_micros > floor)?);
         let hash = self.hasher.hash_one(load);
         let miss = misses.get_mut(hash as usize % MISSES).filter(|miss| **miss != hash)?;
         let Ok(loaded) = load.clone().run(&store, &mut Size::default(), Allowance::MIN) else {
-            (*miss, *budget_micros) = (hash, budget_micros.saturating_sub(BLOCK_MICROS));
+            (*miss, *budget_micros) = (hash, budget_micros.saturating_sub(MISS_MICROS));
             return None;
         };
         let rows =
