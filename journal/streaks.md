@@ -73,6 +73,8 @@ So bots are not the cause. They only make a claim dearer, which put the earlier,
 
 ## A replica of one core
 
+[Loads at once](loads-at-once.md) supersede this section.
+
 With `make speed FLAGS='--loads one-core-drop --scale 0.1'`, on the idle machine, **20,000 of 60,000 claims/s committed,** and the replicas were 100% busy. Streaks do not apply, since there is one partition.
 
 A commit took 45 µs: 30 on the core thread, 10 in loads, 2 in checkpoints and 2.5 in compaction. A buyer with 50 KB of items is a loose tag. The cache cannot know that the claimed copy's key is new, so every claim
