@@ -41,6 +41,12 @@ pub struct Args {
     /// Claims a second, on one drop unless `--drops` says otherwise.
     #[arg(long, default_value_t = 0.0, value_parser = rate)]
     pub drop_rate: f64,
+    /// Claims begin at this measured second [default: with the warm-up].
+    #[arg(long, value_name = "SECOND")]
+    pub drop_from: Option<u32>,
+    /// Claims end at this measured second [default: with the run].
+    #[arg(long, value_name = "SECOND")]
+    pub drop_until: Option<u32>,
     /// The share of claims that come from 100 wallets.
     #[arg(long, default_value_t = 0.0, value_parser = share)]
     pub drop_bots: f64,

@@ -86,6 +86,7 @@ pub struct Arrivals {
     rates: Vec<f64>,
     bursts_s: Vec<Range<f64>>,
     burst_factor: f64,
+    drop_s: Range<f64>,
     now_s: f64,
     end_s: f64,
     rng: Rng,
@@ -93,19 +94,27 @@ pub struct Arrivals {
 
 impl Arrivals {
     pub fn new(args: &Args, generators: u32, rng: Rng) -> Arrivals {
-        let burst = |&at: &u32| {
-            let start_s = f64::from(args.warmup) + f64::from(at);
-            start_s..start_s + f64::from(args.burst_seconds)
-        };
+        let time_s = |measured: u32| f64::from(args.warmup) + f64::from(measured);
+        let burst = |&at: &u32| time_s(at)..time_s(at) + f64::from(args.burst_seconds);
         Arrivals {
             classes: rates(args).iter().map(|&(class, _)| class).collect(),
             rates: running_total(rates(args).iter().map(|(_, rate)| rate / f64::from(generators))),
             bursts_s: args.burst_at.iter().map(burst).collect(),
             burst_factor: args.burst,
+            drop_s: args.drop_from.map_or(0.0, time_s)..args.drop_until.map_or(f64::MAX, time_s),
             now_s: 0.0,
             end_s: f64::from(args.warmup + args.seconds),
             rng,
         }
+    }
+
+    fn next_of_any_class(&mut self) -> Option<(Duration, Class)> {
+        let bursting = self.bursts_s.iter().any(|burst| burst.contains(&self.now_s));
+        let rate = self.rates.last()? * if bursting { self.burst_factor } else { 1.0 };
+        self.now_s += -(1.0 - self.rng.f64()).ln() / rate;
+        (self.now_s < self.end_s).then(|| {
+            (Duration::from_secs_f64(self.now_s), self.classes[draw(&self.rates, &mut self.rng)])
+        })
     }
 }
 
@@ -113,12 +122,12 @@ impl Iterator for Arrivals {
     type Item = (Duration, Class);
 
     fn next(&mut self) -> Option<(Duration, Class)> {
-        let bursting = self.bursts_s.iter().any(|burst| burst.contains(&self.now_s));
-        let rate = self.rates.last()? * if bursting { self.burst_factor } else { 1.0 };
-        self.now_s += -(1.0 - self.rng.f64()).ln() / rate;
-        (self.now_s < self.end_s).then(|| {
-            (Duration::from_secs_f64(self.now_s), self.classes[draw(&self.rates, &mut self.rng)])
-        })
+        loop {
+            let (at, class) = self.next_of_any_class()?;
+            if class != Class::Claim || self.drop_s.contains(&self.now_s) {
+                return Some((at, class));
+            }
+        }
     }
 }
 
@@ -334,6 +343,17 @@ mod tests {
 
     use super::*;
     use crate::{census, market::Names, shares::Share, tests::args};
+
+    #[test]
+    fn a_drop_keeps_to_its_seconds_while_trades_go_on() {
+        let flags =
+            "--rate 1000 --drop-rate 2000 --warmup 1 --seconds 4 --drop-from 1 --drop-until 3";
+        let mut counts = [[0.0f64; 5]; 2];
+        for (at, class) in Arrivals::new(&crate::tests::args(flags), 1, Rng::with_seed(1)) {
+            counts[usize::from(class == Class::Claim)][at.as_secs() as usize] += 0.001;
+        }
+        assert_eq!(counts.map(|it| it.map(f64::round)), [[1.0; 5], [0.0, 0.0, 2.0, 2.0, 0.0]]);
+    }
 
     #[test]
     fn arrivals_keep_their_rates_and_a_burst_multiplies_them() {
