@@ -10,6 +10,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let mut catalog = Catalog::default();
     let mut entries = Entries::decode(bytes).unwrap_or_default().entries;
     entries.sort_by_key(|entry| entry.position());
+    entries.dedup_by_key(|entry| entry.position());
     for entry in entries {
         let at = entry.position();
         match entry.kind {
