@@ -36,7 +36,7 @@ use crate::{
 };
 
 pub struct Replica {
-    context: Context,
+    pub(crate) context: Context,
     phase: Phase,
     /// Set while a donor is wanted.
     donor_search: Option<DonorSearch>,

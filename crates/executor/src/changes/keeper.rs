@@ -108,9 +108,10 @@ impl Keeper {
                 Append { range, runs, reads_store, time, block_bytes: tuning.change_block_bytes }
             });
             let mut fill = std::mem::take(&mut self.filling.arrived);
-            // The log may have changed since they were asked for.
+            // The log may have changed since they were asked for, and a restart may have cut it short.
             fill.retain(|&Block { from, to, .. }| {
-                self.holdings.first_gap(from.max(recording.first)..to) == Some(from..to)
+                let within = from.max(recording.first)..to.min(recording.logged);
+                self.holdings.first_gap(within) == Some(from..to)
             });
             let retention_ms = settings.change_log_retention.as_millis() as u64;
             let since = LogTime { millis: time.millis.saturating_sub(retention_ms) };
@@ -197,6 +198,43 @@ impl Keeper {
         // On a slow link the reply may come after its timeout, and is then still of use.
         if filling.arrived.is_empty() {
             filling.arrived = blocks;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use lockstep_model::{Config, Settings, Topology, store::StateStore};
+    use lockstep_portable::blocks;
+
+    use super::*;
+    use crate::{Replica, checkpoint::tests::Disk, no_procedures::NoProcedures};
+
+    #[test]
+    fn a_reply_from_before_a_restart_fills_the_gap_and_adds_nothing_past_the_logs_end() {
+        let (topology, now) = (Topology { lanes: 1, partitions: 1 }, Time::default());
+        let (me, runtime) = (topology.replicas().next().unwrap(), Box::new(NoProcedures));
+        let context = &mut Replica::new(me, topology, Settings::default(), runtime, 1, now).context;
+        let store: Arc<dyn StateStore> = Arc::new(Disk::default());
+        let config = Config { recording: true, ..Config::first(topology) };
+        let recorder = &mut Recorder::new(Default::default(), false, &config, Epoch(1));
+        let (range, time) = (|from, to| Epoch(from).start()..Epoch(to).start(), LogTime::default());
+        recorder.logged(Epoch(5).start(), 0);
+
+        let mut keeper = Keeper::new(Holdings::default(), now);
+        let blocks = [range(1, 5), range(5, 9)].map(|it| blocks::pack(&[], it, time, 0)).concat();
+        keeper.receive(context.siblings()[0], range(1, 9), blocks, context);
+        for complete in [Epoch(4), Epoch(6)] {
+            context.now = context.now + context.tuning.executor.max_append_interval;
+            let (admitted, disk_room, is_awaited) = (complete, 1 << 30, false);
+            let situation = Situation { complete, admitted, time, disk_room, is_awaited };
+            keeper.poll(recorder, situation, context);
+            let job = context.effects.jobs.pop().unwrap();
+            let Work::WriteChanges(writing) = job.0 else { panic!("it has written nothing") };
+            keeper.written(writing.run(&store).unwrap(), recorder, context);
+            assert_eq!(keeper.holdings.ranges, [range(1, complete.0 + 1)]);
         }
     }
 }
