@@ -90,6 +90,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [the message path](message-path.md) | a common tick, one frame a phase, learners, and routing around slow machines |
 | [the fixed cost of an epoch](epoch-cost.md) | the frames, wake-ups and syncs of one tick |
 | [strides](strides.md) | why followers take several epochs at a time, sparse pings, and what a longer tick would give |
+| [fewer frames](fewer-frames.md) | strides on uneven machines, rests between ticks, and relief for a full leader; why not more lanes |
 | [a sequencer's other threads](sequencer-threads.md) | writers, a planner, flat row sets and extra epochs; why there is no reader |
 | [one sync for a lane's entries](one-sync.md) | why a lane needs no note of its end, and what a restarted member must doubt |
 | [words, layout and the edit loop](renovation.md) | the rename, the crates, and `make quick` |

@@ -1,6 +1,6 @@
 # Strides: followers take several epochs at a time
 
-The first design had strides of four epochs. [The second](#longer-strides) replaced it.
+The first design had strides of four epochs. [The second](#longer-strides) replaced it. [A later entry](fewer-frames.md) supersedes its limits, its lengths and its handling of late replicas.
 
 ## The problem
 
