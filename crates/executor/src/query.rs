@@ -74,6 +74,8 @@ pub struct Standing {
 pub struct ChangePage {
     /// Consecutive, from exactly the position that was asked for, unless they are uncut.
     pub blocks: Vec<Block>,
+    /// Uncut blocks may come in this form instead.
+    pub opened: Vec<lockstep_portable::blocks::Opened>,
     /// What the log covers, but for any gaps.
     pub held: Range<Position>,
     /// Where recording was last switched on.

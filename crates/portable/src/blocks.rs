@@ -82,26 +82,43 @@ pub fn split(mut run: &[u8]) -> impl Iterator<Item = (Position, &[u8])> {
     })
 }
 
-/// Packs all the entries of `range`, which ascend, into blocks that cover it. A block holds more than
-/// `max_bytes` of entries only if it has just one.
-pub fn pack(
-    entries: &[(Position, &[u8])],
-    range: Range<Position>,
-    time: LogTime,
-    max_bytes: usize,
-) -> Vec<Block> {
-    let (mut blocks, mut from) = (Vec::new(), range.start);
-    let mut run = Vec::with_capacity(max_bytes.min(entries.iter().map(|it| it.1.len()).sum()));
-    for &(position, entry) in entries {
-        if !run.is_empty() && run.len() + entry.len() > max_bytes {
-            blocks.push(Block { from, to: position, time, data: compress(&run) });
-            from = position;
-            run.clear();
-        }
-        run.extend_from_slice(entry);
+/// A block's entries, uncompressed. [`split`] divides them.
+#[derive(Clone, Debug)]
+pub struct Opened {
+    pub range: Range<Position>,
+    pub run: Bytes,
+}
+
+impl Opened {
+    pub fn of(block: &Block) -> Result<Opened, Malformed> {
+        Ok(Opened { range: block.from..block.to, run: decompress(&block.data)? })
     }
-    blocks.push(Block { from, to: range.end, time, data: compress(&run) });
-    blocks
+
+    pub fn pack(&self, time: LogTime) -> Block {
+        Block { from: self.range.start, to: self.range.end, time, data: compress(&self.run) }
+    }
+}
+
+/// Joins all the entries of `range`, which ascend, into blocks that cover it. A block holds more than
+/// `max_bytes` of entries only if it has just one.
+pub fn join(
+    mut entries: &[(Position, &[u8])],
+    range: Range<Position>,
+    max_bytes: usize,
+) -> impl Iterator<Item = Opened> {
+    let mut next = Some(range.start);
+    std::iter::from_fn(move || {
+        let (from, mut count, mut bytes) = (next?, 0, 0);
+        while let Some((_, entry)) = entries.get(count)
+            && (count == 0 || bytes + entry.len() <= max_bytes)
+        {
+            (count, bytes) = (count + 1, bytes + entry.len());
+        }
+        let mut run = Vec::with_capacity(bytes);
+        entries.split_off(..count)?.iter().for_each(|(_, entry)| run.extend_from_slice(entry));
+        next = entries.first().map(|(position, _)| *position);
+        Some(Opened { range: from..next.unwrap_or(range.end), run: run.into() })
+    })
 }
 
 /// The part of a block that lies within `range`, which it must overlap.

@@ -8,7 +8,7 @@ use lockstep_model::{
     change_log::{Block, ChangeLog, Holdings, Keep},
     store::{Fault, StateStore},
 };
-use lockstep_portable::blocks;
+use lockstep_portable::blocks::{self, Opened};
 
 use super::pending;
 
@@ -31,6 +31,7 @@ pub(super) struct Append {
     pub reads_store: bool,
     pub time: LogTime,
     pub block_bytes: usize,
+    pub keeps_tail: bool,
 }
 
 #[derive(Default)]
@@ -38,6 +39,7 @@ pub struct Written {
     /// Where the appended blocks end, and how much of them came from the store.
     pub(super) logged: Position,
     pub(super) stored_bytes: u64,
+    pub(super) tail: Vec<Opened>,
     pub(super) trimmed: Option<Position>,
     pub(super) holdings: Holdings,
     pub(super) failure: Option<Fault>,
@@ -56,7 +58,9 @@ impl Writing {
     pub fn run(self, store: &Arc<dyn StateStore>) -> Result<Written, Fault> {
         let (log, mut written) = (store.change_log(), Written::default());
         let mut appended = Vec::new();
-        if let Some(Append { mut range, runs, reads_store, time, block_bytes }) = self.append {
+        if let Some(Append { mut range, runs, reads_store, time, block_bytes, keeps_tail }) =
+            self.append
+        {
             let max_bytes = BLOCKS_PER_JOB * block_bytes;
             let stored = match reads_store {
                 true => pending::read(&*store.clone().snapshot(), &mut range, max_bytes)?,
@@ -68,11 +72,15 @@ impl Writing {
             let mut entries = Vec::from_iter(entries.filter(|it| range.contains(&it.0)));
             entries.sort_by_key(|(position, _)| *position);
             entries.dedup_by_key(|(position, _)| *position);
-            appended = blocks::pack(&entries, range, time, block_bytes);
+            for block in blocks::join(&entries, range, block_bytes) {
+                appended.push(block.pack(time));
+                written.tail.extend(keeps_tail.then_some(block));
+            }
         }
         let inserted = (appended.iter())
             .try_for_each(|block| log.insert(block).map(|()| written.logged = block.to))
             .and_then(|()| self.fill.iter().try_for_each(|block| log.insert(block)));
+        written.tail.retain(|block| block.range.end <= written.logged);
         let trimmed = log.trim(self.keep).map(|trimmed| written.trimmed = trimmed);
         let stored_bytes = if inserted.is_ok() { written.stored_bytes } else { 0 };
         let failure = inserted.and(trimmed).err();

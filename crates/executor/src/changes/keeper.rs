@@ -16,6 +16,7 @@ use lockstep_model::{
 use super::{
     Recorder, Writing, Written,
     jobs::{Append, BLOCKS_PER_JOB},
+    tail::Tail,
 };
 use crate::{context::Context, job::Work};
 
@@ -24,6 +25,7 @@ const ROOM_DIVISOR: u64 = 4;
 
 pub struct Keeper {
     pub holdings: Holdings,
+    pub tail: Tail,
     is_writing: bool,
     wrote_at: Time,
     /// Why the last job could not write.
@@ -58,8 +60,8 @@ pub struct Situation {
 
 impl Keeper {
     pub fn new(holdings: Holdings, now: Time) -> Keeper {
-        let (is_writing, failure, is_in_doubt, filling) = Default::default();
-        Keeper { holdings, is_writing, wrote_at: now, failure, is_in_doubt, filling }
+        let (tail, is_writing, failure, is_in_doubt, filling) = Default::default();
+        Keeper { holdings, tail, is_writing, wrote_at: now, failure, is_in_doubt, filling }
     }
 
     pub fn first_gap(&self, recorder: &Recorder) -> Option<Range<Position>> {
@@ -105,7 +107,14 @@ impl Keeper {
                 let (range, reads_store) =
                     (recording.logged..end.start(), recording.has_stored_entries());
                 recorder.appending = range.clone();
-                Append { range, runs, reads_store, time, block_bytes: tuning.change_block_bytes }
+                Append {
+                    range,
+                    runs,
+                    reads_store,
+                    time,
+                    block_bytes: tuning.change_block_bytes,
+                    keeps_tail: self.tail.is_wanted(context.now),
+                }
             });
             let mut fill = std::mem::take(&mut self.filling.arrived);
             // The log may have changed since they were asked for, and a restart may have cut it short.
@@ -126,12 +135,13 @@ impl Keeper {
     }
 
     pub fn written(&mut self, written: Written, recorder: &mut Recorder, context: &mut Context) {
-        let Written { logged, stored_bytes, trimmed, holdings, failure } = written;
+        let Written { logged, stored_bytes, tail, trimmed, holdings, failure } = written;
         if let Some(fault) = failure.as_ref().filter(|_| self.failure.is_none()) {
             tracing::error!("the change log cannot be written: {fault}");
         }
         context.counters.add(Event::ChangesTrimmed, usize::from(trimmed.is_some()));
         recorder.logged(logged, stored_bytes);
+        self.tail.extend(tail, &context.tuning.executor);
         recorder.appending = Range::default();
         recorder.recording.first = recorder.recording.first.max(trimmed.unwrap_or_default());
         (self.holdings, self.failure, self.is_writing) = (holdings, failure, false);

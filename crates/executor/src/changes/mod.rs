@@ -11,6 +11,7 @@
 //! - `pending` stores those with a checkpoint, since no replay will run their transactions again.
 //! - `jobs` write and read the log.
 //! - `keeper` decides when to append and trim, and fills gaps from a sibling.
+//! - `tail` holds the newest blocks for a feed.
 //!
 //! Invariants:
 //!
@@ -24,6 +25,7 @@ mod jobs;
 mod keeper;
 mod pending;
 mod recorder;
+mod tail;
 
 pub use hosts::Hosts;
 pub use jobs::{Reading, Writing, Written};

@@ -107,6 +107,7 @@ impl Running {
             _ if from < recording.start || is_off => Err(Unanswered::NotRecorded),
             _ if from < recording.first => Err(Unanswered::Trimmed(recording.first)),
             Some(gap) => Err(Unanswered::Gap(gap)),
+            None if !cuts && let Some(page) = self.page_of_tail(&logged, context) => Ok(page),
             None if !logged.is_empty() && self.readers.running.len() < MAX_RUNNING_READS => {
                 self.start_read(Reader::Caller(id), logged, cuts, context);
                 return true;
@@ -120,20 +121,31 @@ impl Running {
             None if self.impediment(context.now).is_some() => Err(Unanswered::NotServing),
             None => Ok(self.page_of(Vec::new())),
         };
-        context.answer(id, answer);
+        context.answer(id, answer.map(Reply::Changes));
         true
     }
 
-    fn page_of(&self, blocks: Vec<Block>) -> Reply {
+    fn page_of_tail(
+        &mut self,
+        range: &Range<Position>,
+        context: &mut Context,
+    ) -> Option<ChangePage> {
+        let opened = self.change_log.tail.read(range, context.now, &context.tuning.executor);
+        context.counters.add(Event::ChangeTailRead, opened.len());
+        (!opened.is_empty()).then(|| ChangePage { opened, ..self.page_of(Vec::new()) })
+    }
+
+    fn page_of(&self, blocks: Vec<Block>) -> ChangePage {
         let recording = &self.scheduler.recorder().recording;
         let (held, is_recording) = (recording.first..recording.logged, recording.is_on());
-        Reply::Changes(ChangePage {
+        ChangePage {
             blocks,
+            opened: Vec::new(),
             held,
             recorded_since: recording.start,
             is_recording,
             branch: self.branch_for_readers(),
-        })
+        }
     }
 
     fn start_read(
@@ -185,7 +197,7 @@ impl Running {
             }
             (Reader::Caller(id), Ok(blocks)) => {
                 context.counters.add(Event::ChangeBlocksRead, blocks.len());
-                context.answer(id, Ok(self.page_of(blocks)));
+                context.answer(id, Ok(Reply::Changes(self.page_of(blocks))));
             }
             (Reader::Caller(id), Err(fault)) => {
                 context.answer(id, Err(Unanswered::Unreadable(fault.to_string())))

@@ -8,7 +8,13 @@ use lockstep_api::{
 };
 use lockstep_executor::query::{Query, Reply, SnapshotPart, Standing};
 use lockstep_model::{Digest, Position, history::Mark};
-use lockstep_portable::{Malformed, blocks, decompress, transaction::Operation, view};
+use lockstep_portable::{
+    Malformed,
+    blocks::{self, Opened},
+    decompress,
+    transaction::Operation,
+    view,
+};
 use prost::Message;
 use tonic::{Code, Status};
 
@@ -144,25 +150,27 @@ async fn find(
         range.end = standing.recorded_since;
     } else {
         let Reply::Changes(page) = own? else { unreachable!("the core answers in kind") };
-        logs.push(page.blocks);
+        logs.push((page.opened, page.blocks));
     }
     if is_first {
         let removed = range.start..standing.hosts.complete_from;
-        logs.extend(retired::read(call.frontend, removed, max_bytes / 4)?);
+        let copies = retired::read(call.frontend, removed, max_bytes / 4)?;
+        logs.extend(copies.into_iter().map(|blocks| (Vec::new(), blocks)));
     }
 
-    let bytes = logs.iter().flatten().map(|it| it.data.len()).sum::<usize>() + 2 * max_bytes;
+    let bytes =
+        logs.iter().flat_map(|it| &it.1).map(|it| it.data.len()).sum::<usize>() + 2 * max_bytes;
     let _held = call.client.account.reserve(Purpose::Large, bytes).ok_or_else(Denial::no_room)?;
     let mut runs = Vec::new();
-    for blocks in &logs {
+    for (opened, blocks) in &logs {
         let (mut end, mut opened_bytes) = (range.start, 0);
-        for block in blocks {
-            if end >= range.end || opened_bytes > 2 * max_bytes / logs.len() {
-                break;
-            }
-            let run = decompress(&block.data).map_err(damaged)?;
-            (end, opened_bytes) = (block.to, opened_bytes + run.len());
-            runs.push(run);
+        let mut blocks = opened.iter().cloned().map(Ok).chain(blocks.iter().map(Opened::of));
+        while end < range.end
+            && opened_bytes <= 2 * max_bytes / logs.len()
+            && let Some(block) = blocks.next().transpose().map_err(damaged)?
+        {
+            (end, opened_bytes) = (block.range.end, opened_bytes + block.run.len());
+            runs.push(block.run);
         }
         range.end = range.end.min(end);
     }

@@ -13,12 +13,14 @@ pub(crate) mod uploads;
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use lockstep_executor::query::{Answer, Lease, Query, QueryId, Reply, SnapshotPart, Unanswered};
+use lockstep_executor::query::{
+    Answer, ChangePage, Lease, Query, QueryId, Reply, SnapshotPart, Unanswered,
+};
 use lockstep_model::{
     Epoch, Event as Counted, LogTime, NodeId, PartitionId, Position, Slot, Zone,
     change_log::ChangeLog,
 };
-use lockstep_portable::{SlotPage, SnapshotHead, unpack};
+use lockstep_portable::{SlotPage, SnapshotHead, blocks, unpack};
 pub use past::{Effect, Past};
 pub use uploads::Step;
 use uploads::Uploads;
@@ -118,7 +120,11 @@ impl World {
             Task::Follow { cursor: None, .. } => Query::Changes(Position::MAX..Position::MAX),
             Task::Follow { cursor: Some(from), .. } => {
                 let near = Position { epoch: Epoch(from.epoch.0 + dice.between(1, 9)), index: 1 };
-                Query::Changes(*from..dice.pick(&[near, Position::MAX, Position::MAX]))
+                let range = *from..dice.pick(&[near, Position::MAX, Position::MAX]);
+                match is_uncut(QueryId(*queries + 1)) {
+                    true => Query::UncutChanges(range),
+                    false => Query::Changes(range),
+                }
             }
             Task::Copy(None, _) => Query::OpenSnapshot,
             Task::Copy(Some(copying), _) => copying.next_query(),
@@ -138,7 +144,13 @@ impl World {
         };
         let (mut reader, now) = (self.backups.readers.remove(at), self.now);
         let goes_on = match &mut reader.task {
-            Task::Follow { cursor, strays } => self.follow(node, (cursor, *strays), answer),
+            Task::Follow { cursor, strays } => {
+                let answer = match (answer, *cursor) {
+                    (Ok(Reply::Changes(page)), Some(from)) if is_uncut(id) => Ok(cut(page, from)),
+                    (answer, _) => answer,
+                };
+                self.follow(node, (cursor, *strays), answer)
+            }
             Task::Copy(copying, checked) => self.copy(reader.partition, (copying, checked), answer),
         };
         let rest_us = match reader.task {
@@ -304,4 +316,16 @@ impl Copying {
         self.ranges.pop_if(|_| cursor.is_empty());
         self.cursor = cursor;
     }
+}
+
+/// Every other query is made as a feed makes it.
+fn is_uncut(id: QueryId) -> bool {
+    id.0.is_multiple_of(2)
+}
+
+fn cut(mut page: ChangePage, from: Position) -> Reply {
+    let packed = page.opened.drain(..).map(|it| it.pack(Default::default()));
+    let cut = |block| blocks::cut(block, &(from..Position::MAX)).expect("a block holds entries");
+    page.blocks = packed.chain(page.blocks).map(cut).collect();
+    Reply::Changes(page)
 }
