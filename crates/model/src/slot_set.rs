@@ -42,7 +42,11 @@ impl SlotSet {
     }
 
     pub fn overlaps(&self, other: &SlotSet) -> bool {
-        self.iter().any(|slot| other.contains(slot))
+        let mut others = other.iter().peekable();
+        self.iter().any(|slot| {
+            while others.next_if(|&it| it < slot).is_some() {}
+            others.peek() == Some(&slot)
+        })
     }
 }
 

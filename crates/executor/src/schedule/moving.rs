@@ -7,7 +7,7 @@
 //! Invariant: a move's task waits only for earlier epochs, for the checkpoints that free their row sets, for its own
 //! disk, or for a page of its own epoch. A page waits for no page of the same epoch. So there is no deadlock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_model::{
     Counters, Epoch, Event, PartitionId, Settings, Slot, SlotSet, StateHash, message::Watermark,
@@ -27,6 +27,10 @@ pub struct MoveTasks {
     pub settings: Settings,
     /// The slots that tasks have locked, by those tasks' order.
     locked: BTreeMap<u64, (TaskId, SlotSet)>,
+    /// The unfinished tasks of moves, by their slots. A replica that lags may have thousands.
+    queued: Vec<(SlotSet, BTreeSet<(Epoch, TaskId)>)>,
+    /// By each of those: the tasks of moves that wait for it.
+    followers: BTreeMap<TaskId, Vec<TaskId>>,
     waiting: Vec<(TaskId, Wait)>,
     progress: BTreeMap<TaskId, Progress>,
     /// For the replica to start.
@@ -51,12 +55,15 @@ enum Wait {
 
 impl MoveTasks {
     pub fn new(me: PartitionId, stored: Epoch, settings: &Settings) -> MoveTasks {
+        let (queued, followers) = Default::default();
         let (locked, waiting, progress, readings, is_suspect, unproven) = Default::default();
         let (settings, taken) = (settings.clone(), stored);
         MoveTasks {
             me,
             settings,
             locked,
+            queued,
+            followers,
             waiting,
             progress,
             readings,
@@ -65,6 +72,29 @@ impl MoveTasks {
             is_suspect,
             unproven,
         }
+    }
+
+    fn add(&mut self, slots: &SlotSet, task: (Epoch, TaskId)) {
+        match self.queued.iter_mut().find(|it| it.0 == *slots) {
+            Some((_, tasks)) => _ = tasks.insert(task),
+            None => self.queued.push((slots.clone(), [task].into())),
+        }
+    }
+
+    fn finish(&mut self, task @ (_, id): (Epoch, TaskId)) {
+        self.queued.retain_mut(|(_, tasks)| !(tasks.remove(&task) && tasks.is_empty()));
+        let followers = self.followers.remove(&id).unwrap_or_default();
+        self.waiting.extend(followers.into_iter().map(|it| (it, Wait::Turn)));
+        self.progress.remove(&id);
+        self.locked.retain(|_, (holder, _)| *holder != id);
+    }
+
+    /// The last task of a move that is before `epoch`, and on any of these slots.
+    fn last_before(&self, epoch: Epoch, slots: &SlotSet) -> Option<TaskId> {
+        let overlapping = self.queued.iter().filter(|it| it.0.overlaps(slots));
+        let lasts =
+            overlapping.filter_map(|(_, tasks)| tasks.range(..(epoch, TaskId(0))).next_back());
+        lasts.max().map(|&(_, id)| id)
     }
 
     /// Whether a task on any of these slots must queue.
@@ -126,7 +156,7 @@ impl Scheduler {
         }
     }
 
-    /// Adds the locks on slots to the claims of the next task to be queued.
+    /// Takes note of the next task to be queued, and adds the locks on slots to its claims.
     #[inline]
     pub(super) fn claim_slots(
         &mut self,
@@ -135,6 +165,7 @@ impl Scheduler {
         claims: &mut Claims,
         counters: &mut Counters,
     ) {
+        task.of_move().inspect(|it| self.move_tasks.add(&it.of.slots, (task.epoch, id)));
         let mut claim =
             |order: u64, mode| self.locks.claim((Kind::Slots, &order.to_le_bytes()), mode, claims);
         match task.of_move() {
@@ -157,10 +188,7 @@ impl Scheduler {
     }
 
     pub(super) fn attempt_move(&mut self, id: TaskId, turn: &mut Turn) -> Result<StateHash, Need> {
-        if !self.move_tasks.progress.contains_key(&id)
-            && let Some(wait) = self.last_before(id)
-        {
-            self.move_tasks.waiting.push((id, wait));
+        if !self.move_tasks.progress.contains_key(&id) && self.wait_for_earlier(id) {
             return Err(Need::Move);
         }
         let Scheduler { performer, move_tasks, tasks, tuning, .. } = self;
@@ -183,8 +211,7 @@ impl Scheduler {
         match performer.moving.work(move_task, site) {
             Ok(()) => {
                 move_tasks.is_suspect |= site.progress.is_suspect;
-                move_tasks.progress.remove(&id);
-                move_tasks.locked.retain(|_, (holder, _)| *holder != id);
+                move_tasks.finish((epoch, id));
                 move_tasks.unproven.remove(&of.id);
                 return Ok(StateHash::default());
             }
@@ -212,20 +239,23 @@ impl Scheduler {
         Err(Need::Move)
     }
 
-    /// The last of the tasks that a move's task must follow.
-    fn last_before(&self, id: TaskId) -> Option<Wait> {
+    /// Has a move's task wait for one that it must follow, and says whether there is any.
+    fn wait_for_earlier(&mut self, id: TaskId) -> bool {
         let task = &self.tasks[id.0].task;
-        let MoveTask { of, action } = task.of_move()?;
-        let as_of = action.as_of(task.epoch);
-        let earlier = self.tasks.iter().filter(|(_, queued)| match queued.task.of_move() {
-            Some(other) => queued.task.epoch < task.epoch && other.of.slots.overlaps(&of.slots),
-            None => {
-                Some(queued.task.epoch) < as_of
-                    && queued.task.own_slots().any(|slot| of.slots.contains(slot))
-            }
+        let MoveTask { of, action } = task.of_move().expect("it is of a move");
+        if let Some(last) = self.move_tasks.last_before(task.epoch, &of.slots) {
+            self.move_tasks.followers.entry(last).or_default().push(id);
+            return true;
+        }
+        let Some(as_of) = action.as_of(task.epoch) else {
+            return false;
+        };
+        let earlier = self.tasks.iter().filter(|(_, queued)| {
+            queued.task.epoch < as_of && queued.task.own_slots().any(|slot| of.slots.contains(slot))
         });
-        let (last, queued) = earlier.max_by_key(|(_, queued)| queued.order)?;
-        Some(Wait::Task(TaskId(last), queued.order))
+        let last = earlier.max_by_key(|(_, queued)| queued.order);
+        let wait = last.map(|(last, queued)| (id, Wait::Task(TaskId(last), queued.order)));
+        wait.map(|wait| self.move_tasks.waiting.push(wait)).is_some()
     }
 
     #[inline]
