@@ -77,7 +77,7 @@ impl LocalCluster {
             resized_to: Some(config.topology().partitions),
             ..before.clone()
         })?;
-        let deadline = Instant::now() + STOP_TIMEOUT;
+        let mut deadline = Instant::now() + STOP_TIMEOUT;
         for options in removed.iter().map(|it| self.options(it.name)) {
             let is_running = || matches!(check_node(&before, &options), Err(NodeError::Folder(_)));
             while is_running() && Instant::now() < deadline {
@@ -90,6 +90,8 @@ impl LocalCluster {
                 ));
             } else if options.folder.exists() {
                 fs::remove_dir_all(&options.folder)?;
+                // `up` stops them in turn.
+                deadline = Instant::now() + STOP_TIMEOUT;
             }
         }
         Ok(())

@@ -230,6 +230,7 @@ async fn look_after(
     let names = |file: &ClusterFile| BTreeSet::from_iter(file.nodes.iter().map(|node| node.name));
     let (path, mut listed, mut text) = (dir.join(ClusterFile::NAME), names(file), None);
     let (mut nodes, mut added) = (file.nodes.clone(), BTreeSet::new());
+    let (mut removed, mut next_removal) = (BTreeSet::new(), Instant::now());
     loop {
         for (node, status) in processes.reap() {
             note(format_args!("{node} ended ({status}); `lockstep node` restarts it"));
@@ -239,7 +240,8 @@ async fn look_after(
             && let Ok(file) = ClusterFile::load(&path)
         {
             let wanted = names(&file);
-            listed.difference(&wanted).for_each(|&node| processes.remove(node));
+            removed.extract_if(.., |it| wanted.contains(it)).for_each(|it| processes.remove(it));
+            removed.extend(listed.difference(&wanted).copied());
             added.retain(|node| wanted.contains(node));
             added.extend(wanted.difference(&listed));
             // A node that has been replaced is not where the file says.
@@ -249,7 +251,13 @@ async fn look_after(
             listed = wanted;
         }
         text = latest;
-        // One at a time, since each start takes the cores and the disk of the nodes that serve.
+        // One at a time, since each start or stop takes the cores and the disk of the nodes that serve.
+        if Instant::now() >= next_removal
+            && let Some(node) = removed.pop_first()
+        {
+            processes.remove(node);
+            next_removal = Instant::now() + PROBE_INTERVAL;
+        }
         if let Some(Err(error)) = added.pop_first().map(|node| processes.add(node)) {
             note(format_args!("{error:#}"));
         }
