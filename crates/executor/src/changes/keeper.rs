@@ -234,7 +234,10 @@ mod tests {
         recorder.logged(Epoch(5).start(), 0);
 
         let mut keeper = Keeper::new(Holdings::default(), now);
-        let blocks = [range(1, 5), range(5, 9)].map(|it| blocks::pack(&[], it, time, 0)).concat();
+        let blocks = Vec::from(
+            [range(1, 5), range(5, 9)]
+                .map(|range| blocks::Opened { range, run: Default::default() }.pack(time)),
+        );
         keeper.receive(context.siblings()[0], range(1, 9), blocks, context);
         for complete in [Epoch(4), Epoch(6)] {
             context.now = context.now + context.tuning.executor.max_append_interval;
