@@ -187,9 +187,7 @@ def measure(options: argparse.Namespace, delay_ms: float) -> Iterator[Run]:
                 seconds = max(options.seconds, LOADS[name].min_seconds)
                 flags = f"--rate 24000 --warmup {WARMUP_S} --seconds {seconds} {LOADS[name].flags}"
                 report, problems = bench(cluster, options, flags)
-                # The final check has waited for every replica, so only a failed request can be left.
-                failed = any(it["failed"] for it in report.get("classes", {}).values())
-                if not (drained := not (problems or failed) or drain(cluster)):
+                if not (drained := drain(cluster)):
                     problems.append("the cluster did not drain, so the next run has a new one")
                 yield Run(name, delay_ms, report, problems, time.monotonic() - start - seconds)
 
