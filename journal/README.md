@@ -61,6 +61,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [hot keys](hot-keys.md) | bundles, renewals, direct loans, floods |
 | [contention](contention.md) | gateways name a contended set's host; two rounds; a cadence for bridges; what took a backlog for a failure |
 | [skew](skew.md) | busy players stay home and their crossings keep a cadence; a summary beside each crossing trade |
+| [busy inventories](busy-inventories.md) | fences for large tags, ranks for long keys, results sent together, and quicker contended runs |
 | [beats](beats.md) | two beats on their way; no tracking of chance repeats; a backlog of skewed traffic; a crowd that flapped |
 | [states that feed themselves](self-feeding-states.md) | work that grew with an outage or a replay; where a power cut's seconds go |
 | [adds that commute](commuting-adds.md) | deposits: a fee wallet that joins no bundle, and a sum that cannot fail |

@@ -1,6 +1,6 @@
 # Overlapping beats, and what else slowed skewed and contended loads
 
-This changes the cadence of [contention](contention.md), and the marks of [skew](skew.md).
+This changes the cadence of [contention](contention.md), and the marks of [skew](skew.md). [Busy inventories](busy-inventories.md) supersede its account of what skew costs, and its trial of fetching pages ahead.
 
 ## The problem
 
