@@ -199,6 +199,7 @@ impl Speed {
         &mut self,
         log: LogId,
         rival: Option<(Duration, NodeId)>,
+        is_overloaded: bool,
         now: Time,
         tuning: &PathTuning,
     ) -> Option<NodeId> {
@@ -207,7 +208,12 @@ impl Speed {
         // it must outlast a second set.
         let is_clear =
             rival.is_some_and(|(latency, _)| self.is_outrun_by(2 * latency, now, tuning));
-        let patience = if is_clear { tuning.hand_over_after } else { 2 * sample_window(tuning) };
+        let patience = match is_clear {
+            // An overload shows in one machine's samples sooner than in the others'.
+            true if is_overloaded => sample_window(tuning),
+            true => tuning.hand_over_after,
+            false => 2 * sample_window(tuning),
+        };
         let since = &mut self.outrun_since[log as usize];
         *since = rival.map(|_| since.unwrap_or(now));
         (now - (*since)? >= patience).then_some(rival?.1)
@@ -368,7 +374,7 @@ mod tests {
         let successors = [2, 8, 2, 2].into_iter().zip(0..).map(|(rival_ms, step)| {
             let now = at(0) + tuning.hand_over_after * step;
             speed.hear_ping(Zone(1), Some(MS), now);
-            speed.successor(LogId::Lane, Some((rival_ms * MS, RIVAL)), now, &tuning)
+            speed.successor(LogId::Lane, Some((rival_ms * MS, RIVAL)), false, now, &tuning)
         });
         assert_eq!(successors.collect::<Vec<_>>(), [None, None, None, Some(RIVAL)]);
     }

@@ -41,6 +41,7 @@ impl Sequencer {
     /// in which another is much quicker.
     pub(super) fn give_way_if_slow(&mut self) {
         let is_slowed_by_load = self.is_slowed_by_load();
+        let is_overloaded = self.context.now < self.overloaded_until;
         let Sequencer { context, speed, lane, epoch_member, .. } = self;
         let (now, path, status) =
             (context.now, context.tuning.path, context.tuning.sequencer.status);
@@ -69,12 +70,13 @@ impl Sequencer {
         }
         if let Some(member) = epoch_member
             && let rival = quickest(&context.topology.epoch_members(), context)
-            && let Some(successor) = speed.successor(LogId::Epochs, rival, now, &path)
+            && let Some(successor) =
+                speed.successor(LogId::Epochs, rival, is_overloaded, now, &path)
             && member.group.hand_over(successor, context)
         {
             speed.gave_way(LogId::Epochs, now, &path);
         }
-        if let Some(successor) = speed.successor(LogId::Lane, sibling, now, &path)
+        if let Some(successor) = speed.successor(LogId::Lane, sibling, is_overloaded, now, &path)
             && context.routes.standing(successor, now, &status).is_some_and(|it| it.is_level)
             && lane.hand_over(successor, context)
         {
@@ -87,8 +89,7 @@ impl Sequencer {
     fn is_slowed_by_load(&self) -> bool {
         let Sequencer { context, speed, overloaded_until, .. } = self;
         let (now, tuning) = (context.now, &context.tuning);
-        // All members make the same writes, so a slow disk is not the load's doing.
-        if now >= *overloaded_until || speed.sync_time() > speed.round_trip(now, &tuning.path) {
+        if now >= *overloaded_until {
             return false;
         }
         let others = context.topology.sequencers().filter(|&node| node != context.me);
