@@ -5,6 +5,9 @@
 //! the core can take in [`MAX_WAIT`], each large class of its requests becomes a [`Flood`]. A class is
 //! a procedure's calls, or those among them that write one busy key. It may fill its [`quota`] of the queue,
 //! so a smaller class beside a flood always has room. Only if the small classes alone fill the queue are they floods too.
+//!
+//! The core can take requests in several times faster than the cluster runs them, and the gates need a second to find that out.
+//! So a new flood has a [`SlowStart`]: at first, it may send little more than the core has answered.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -31,6 +34,11 @@ const SAMPLES: usize = 64;
 /// A class or a key is large from this fraction of the queue.
 const LARGE_DIVISOR: usize = 5;
 
+/// A slow start ends once it has had room to spare for this long.
+pub(crate) const SLOW_START: Duration = Duration::from_secs(1);
+/// In a slow start, this many answers make room for one request more than they replace.
+const GROWTH_DIVISOR: usize = 8;
+
 /// How quickly a queue has been served since it was last forgotten.
 #[derive(Default)]
 pub struct Service {
@@ -42,11 +50,34 @@ pub struct Service {
     floods: Vec<Flood>,
     /// How many turns in a row have emptied it.
     empty_turns: usize,
+    slow_start: Option<SlowStart>,
+}
+
+/// Of the class that was most of the queue when that first overflowed.
+struct SlowStart {
+    flood: Flood,
+    /// Every request is answered in the end, so this cannot stay at zero.
+    room: usize,
+    until: Instant,
 }
 
 impl Service {
+    pub fn note_posted(&mut self, requests: usize) {
+        self.slow_start.iter_mut().for_each(|it| it.room = it.room.saturating_sub(requests));
+    }
+
+    pub fn note_answers(&mut self, answers: usize) {
+        self.slow_start
+            .iter_mut()
+            .for_each(|it| it.room += answers + answers.div_ceil(GROWTH_DIVISOR));
+    }
+
     /// The turn may take `part` of weight, and finds so many requests.
     pub fn note_turn(&mut self, part: usize, requests: usize, now: Instant) {
+        if let Some(start) = self.slow_start.as_mut().filter(|it| it.room == 0) {
+            start.until = now + SLOW_START;
+        }
+        self.slow_start.take_if(|it| it.until <= now);
         self.turn_times.truncate(REMEMBERED_TURNS - 1);
         self.last_turn.replace(now).inspect(|&last| self.turn_times.push_front(now - last));
         if self.turn_times.len() < MIN_TIMED_TURNS {
@@ -65,7 +96,9 @@ impl Service {
     /// a short gap, since a new backlog would get in while they were found again.
     pub fn outlasts_turn(&mut self, is_empty: bool) -> bool {
         self.empty_turns = if is_empty { self.empty_turns + 1 } else { 0 };
-        !is_empty || (!self.floods.is_empty() && self.empty_turns < REMEMBERED_TURNS)
+        !is_empty
+            || self.slow_start.is_some()
+            || (!self.floods.is_empty() && self.empty_turns < REMEMBERED_TURNS)
     }
 
     /// The floods of a queue with these `commands`, which hold so many `requests`.
@@ -76,22 +109,30 @@ impl Service {
         requests: usize,
     ) -> Vec<(Flood, FloodRoom)> {
         let Some(capacity) = self.capacity else { return Vec::new() };
-        if commands.is_empty() {
-            let room = FloodRoom { in_line: quota(capacity, 0) as u64, for_recalls: 0 };
-            return self.floods.iter().map(|flood| (flood.clone(), room)).collect();
-        }
-        let found = find(tenant, commands, requests, capacity);
-        self.floods = found.iter().map(|(flood, _)| flood.clone()).collect();
+        let room = |requests: usize| FloodRoom { in_line: requests as u64, for_recalls: 0 };
+        let mut found = if commands.is_empty() {
+            self.floods.iter().map(|flood| (flood.clone(), room(quota(capacity, 0)))).collect()
+        } else {
+            let (found, majority) = find(tenant, commands, requests, capacity);
+            if let Some(place) = majority.filter(|_| self.floods.is_empty()) {
+                let (flood, until) = (found[place].0.clone(), Instant::now() + SLOW_START);
+                self.slow_start = Some(SlowStart { flood, room: 0, until });
+            }
+            self.floods = found.iter().map(|(flood, _)| flood.clone()).collect();
+            found
+        };
+        found.extend(self.slow_start.iter().map(|it| (it.flood.clone(), room(it.room))));
         found
     }
 }
 
+/// The floods, and the place of the one that is most of the queue.
 fn find(
     tenant: Tenant,
     commands: &VecDeque<Command>,
     requests: usize,
     capacity: usize,
-) -> Vec<(Flood, FloodRoom)> {
+) -> (Vec<(Flood, FloodRoom)>, Option<usize>) {
     let batches =
         commands.iter().step_by(commands.len().div_ceil(SAMPLES)).filter_map(|it| match it {
             Command::Submit(batch) if !batch.submissions.is_empty() => Some(&batch.submissions),
@@ -125,7 +166,8 @@ fn find(
             FloodRoom { in_line, for_recalls: 0 },
         )
     };
-    classes.into_iter().map(flood).collect()
+    let majority = classes.values().position(|&count| 2 * count > total);
+    (classes.into_iter().map(flood).collect(), majority)
 }
 
 fn judged_keys(submission: &Submission) -> impl Iterator<Item = u64> {

@@ -14,7 +14,7 @@ use std::{
     io, panic,
     sync::{Arc, Mutex},
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tokio::{
@@ -28,9 +28,12 @@ const MAX_CREWS: usize = 8;
 /// Added to the process's own, for the threads behind [`on_helper`].
 const HELPER_NICENESS: i32 = 10;
 /// See [`nap_when_idle`]. It is under half of the default epoch.
-const NAP: Duration = Duration::from_millis(2);
+const MIN_NAP: Duration = Duration::from_millis(2);
+const MAX_NAP: Duration = Duration::from_millis(8);
+/// A nap is this many times as long as the work before it, so it grows when the processor is scarce.
+const NAP_FACTOR: u32 = 4;
 
-thread_local!(static WILL_NAP: Cell<bool> = const { Cell::new(false) });
+thread_local!(static REFUSING_SINCE: Cell<Option<Instant>> = const { Cell::new(None) });
 
 pub struct Workers {
     pub lobby: Crew,
@@ -106,8 +109,8 @@ impl Worker {
         let runtime = runtime::Builder::new_current_thread()
             .enable_all()
             .on_thread_park(|| {
-                if WILL_NAP.take() {
-                    thread::sleep(NAP);
+                if let Some(since) = REFUSING_SINCE.take() {
+                    thread::sleep((since.elapsed() * NAP_FACTOR).clamp(MIN_NAP, MAX_NAP));
                 }
             })
             // These three apply to the helper alone. On Linux, niceness belongs to a thread.
@@ -126,7 +129,7 @@ impl Worker {
 /// A wake-up with its read and write costs as much as dozens of refusals, so a flood is cheaper in bulk.
 #[inline]
 pub fn nap_when_idle() {
-    WILL_NAP.set(true);
+    REFUSING_SINCE.set(REFUSING_SINCE.get().or_else(|| Some(Instant::now())));
 }
 
 /// Runs long work on this thread's helper, which has a low priority and does one job at a time. The
