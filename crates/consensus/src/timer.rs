@@ -13,18 +13,24 @@
 //! - If elections keep happening, each further election doubles the timeout, and the backoff wears
 //!   off with time.
 //! - A busy leader gives warning, because the silences between its messages grow. The timeout is at
-//!   least a multiple of the longest recent silence.
+//!   least a multiple of the longest recent silence. A lone hiccup is forgotten sooner than one that
+//!   repeats. In an overload the next silence may be far longer than the last, so the timeout then grows
+//!   much more steeply. A leader that is still punctual gets no more time.
 //! - A group with no work is *idle*. Its heartbeats and timeouts are all slower by one factor.
 //!
 //! **Starting early.** A takeover costs only a few round trips and syncs, so nearly all that callers notice is
-//! the timeout. A follower in a *calm* group therefore waits as little as half of it. A group is calm if it has had
-//! no election for seconds, and its leader has long been punctual. So a false alarm is rare, and is not repeated.
+//! the timeout. A follower in a *calm* group therefore waits only a little longer than its leader has
+//! been silent in the last seconds, and as little as half the timeout. A group is calm if it has had no election for
+//! seconds, and no overload makes its leader late. So a false alarm is rare, and is not repeated.
 //!
 //! Nothing here affects safety. A wrong timeout costs only an election, or a longer wait for one.
 
 use std::time::Duration;
 
 use lockstep_model::{Time, tuning::ConsensusTuning};
+
+/// In an overload, the timeout is at least this many times what a heartbeat has lately been late.
+const OVERLOAD_STRETCH: u32 = 12;
 
 pub struct ElectionTimer {
     tuning: ConsensusTuning,
@@ -40,6 +46,9 @@ pub struct ElectionTimer {
     silence_fades_at: Time,
     /// The same, for the longer memory by which a group is judged to be calm.
     unrest_fades_at: Time,
+    /// The same, for the second longest silence.
+    habit_fades_at: Time,
+    overloaded_until: Time,
     leading_since: Time,
 }
 
@@ -64,6 +73,8 @@ impl ElectionTimer {
             backoff_ends_at: now,
             silence_fades_at: now,
             unrest_fades_at: now,
+            habit_fades_at: now,
+            overloaded_until: now,
             leading_since: now,
         }
     }
@@ -74,9 +85,32 @@ impl ElectionTimer {
             (self.backoff_ends_at - now).div_duration_f32(self.tuning.backoff_per_election) as u32;
         let backed_off = self.tuning.election_timeout
             * (1 << elections.saturating_sub(self.tuning.free_elections));
+        backed_off.max(self.stretched(now)) * self.idle_factor()
+    }
+
+    /// The time that a leader must be given because of its recent silences.
+    fn stretched(&self, now: Time) -> Duration {
         let silence = (self.silence_fades_at - now) / self.tuning.silence_memory_factor;
-        backed_off.max((silence * 5 / 2).min(self.tuning.max_stretched_timeout))
-            * self.idle_factor()
+        let habit = (self.habit_fades_at - now) / self.tuning.unrest_memory_factor;
+        let usual = silence.max(habit) * 5 / 2;
+        if now >= self.overloaded_until {
+            return usual.min(self.tuning.max_stretched_timeout);
+        }
+        let lateness = self.unrest(now).saturating_sub(self.tuning.heartbeat_interval);
+        usual.max(lateness * OVERLOAD_STRETCH).min(self.tuning.max_stretched_timeout * 2)
+    }
+
+    /// The longest silence of the last seconds.
+    fn unrest(&self, now: Time) -> Duration {
+        (self.unrest_fades_at - now) / self.tuning.unrest_memory_factor
+    }
+
+    pub fn note_overload(&mut self, now: Time) {
+        self.overloaded_until = now + self.tuning.overload_lasts;
+        if let Some(heard) = self.leader_heard_at {
+            let patience = self.patience(now);
+            self.campaign_at = self.campaign_at.max(heard + patience + self.stagger(patience));
+        }
     }
 
     /// How long a follower waits for a leader that it has been hearing from: the timeout, or less if the
@@ -85,8 +119,8 @@ impl ElectionTimer {
         if self.idle || now < self.backoff_ends_at {
             return self.timeout(now);
         }
-        let silence = (self.unrest_fades_at - now) / self.tuning.unrest_memory_factor;
-        (silence * 5 / 2).max(self.tuning.calm_timeout).min(self.timeout(now))
+        let after_hiccup = self.unrest(now) + self.tuning.heartbeat_interval / 2;
+        after_hiccup.max(self.tuning.calm_timeout).min(self.timeout(now)).max(self.stretched(now))
     }
 
     /// The time within which every member has had its turn to campaign.
@@ -102,6 +136,7 @@ impl ElectionTimer {
                 self.silence_fades_at.max(now + silence * self.tuning.silence_memory_factor);
             let unrest =
                 silence.min(self.tuning.election_timeout) * self.tuning.unrest_memory_factor;
+            self.habit_fades_at = self.habit_fades_at.max(self.unrest_fades_at.min(now + unrest));
             self.unrest_fades_at = self.unrest_fades_at.max(now + unrest);
         }
     }
@@ -159,5 +194,37 @@ impl ElectionTimer {
 
     fn idle_factor(&self) -> u32 {
         if self.idle { self.tuning.idle_factor } else { 1 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{Settings, tuning::Tuning};
+
+    use super::*;
+
+    /// How long the first follower waits, once its leader has had these silences and then half a punctual second.
+    fn patience_ms(silences_ms: &[u64], is_overloaded: bool) -> u128 {
+        let (tuning, mut now) = (Tuning::derive(&Settings::default()).unwrap(), Time::default());
+        let mut timer = ElectionTimer::new(tuning.consensus, 1, 3, 0, now);
+        for &silence_ms in [0].iter().chain(silences_ms).chain(&[5; 100]) {
+            now = now + Duration::from_millis(silence_ms);
+            timer.heard_from_leader(0, false, now);
+        }
+        if is_overloaded {
+            timer.note_overload(now);
+        }
+        (timer.campaign_at - now).as_millis()
+    }
+
+    #[test]
+    fn a_lone_hiccup_hardly_delays_a_takeover_and_one_that_repeats_does() {
+        assert_eq!([&[16][..], &[16, 16]].map(|it| patience_ms(it, false)), [20, 33]);
+    }
+
+    #[test]
+    fn an_overload_gives_more_time_only_to_a_leader_that_has_been_late() {
+        assert_eq!([false, true].map(|it| patience_ms(&[], it)), [20, 20]);
+        assert_eq!([false, true].map(|it| patience_ms(&[30], it)), [50, 210]);
     }
 }

@@ -185,6 +185,18 @@ fn nobody_notices_the_loss_of_the_epoch_leader() {
 }
 
 #[test]
+fn nobody_notices_the_loss_of_an_epoch_leader_that_has_had_a_hiccup() {
+    let mut market = Market::open(1);
+    let leader = market.world.epoch_leader().unwrap();
+    market.world.pause(leader, 14 * MS);
+    market.run(600 * MS);
+    market.paused = Some(leader);
+    market.world.pause(leader, 2 * SECOND);
+    let p99_us = market.worst_p99_us(1);
+    assert!(p99_us <= MAX_P99_US, "{p99_us} us");
+}
+
+#[test]
 fn nobody_notices_the_loss_of_the_leader_of_the_drops_lane() {
     assert_unnoticed(|market| market.lane_leader(home(DROP)));
 }

@@ -345,6 +345,8 @@ pub struct Standing {
     pub is_slow: bool,
     /// Whether it knows of no reason why followers should not take several epochs at a time.
     pub is_calm: bool,
+    /// Whether it has lately refused a flood.
+    pub is_overloaded: bool,
     /// What it would add to a commit. `None` until that is measured, and while it could not lead.
     pub latency: Option<Duration>,
     pub round_trip: Option<Duration>,

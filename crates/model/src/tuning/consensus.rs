@@ -25,8 +25,10 @@ pub struct ConsensusTuning {
     pub silence_memory_factor: u32,
     /// The same, for judging whether a group is calm.
     pub unrest_memory_factor: u32,
-    /// The longest that a live leader's silences can make the timeout.
+    /// The longest that a live leader's silences can make the timeout. In an overload it is twice that.
     pub max_stretched_timeout: Duration,
+    /// How long word of an overload counts.
+    pub overload_lasts: Duration,
     /// A disk has *stalled* once a write has waited this long for it. A leader then resigns, and a
     /// follower takes no more entries, since nothing else stops their writes from piling up.
     pub max_disk_delay: Duration,
@@ -63,6 +65,7 @@ impl ConsensusTuning {
             silence_memory_factor: 50,
             unrest_memory_factor: 200,
             max_stretched_timeout: base.election_timeout * 8,
+            overload_lasts: base.report_interval * 5,
             max_disk_delay: base.report_interval * 10,
             max_unsynced_bytes: (base.log_bytes / 2).max(4 << 20),
             min_tenure: base.report_interval * 20,

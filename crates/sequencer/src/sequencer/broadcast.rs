@@ -145,6 +145,7 @@ impl Sequencer {
             is_full_of_epochs: self.lane.is_full_of_epochs(&self.chain, &self.context),
             is_slow: self.speed.is_slow(now),
             is_calm: self.context.strides.is_calm(now, &tuning.path),
+            is_overloaded: now < self.overloaded_until,
             latency: self
                 .speed
                 .advertised_latency(now, &tuning.path)

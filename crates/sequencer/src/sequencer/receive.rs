@@ -202,6 +202,11 @@ impl Sequencer {
                 if broadcast.standing.leads {
                     context.routes.hear_leader(from_lane, context.now, &context.tuning.path);
                 }
+                // Every sequencer assembles every epoch, so one lane's flood is work for them all.
+                if broadcast.standing.is_overloaded {
+                    self.lane.group.note_overload(context.now);
+                    self.epoch_member.iter_mut().for_each(|it| it.group.note_overload(context.now));
+                }
                 self.has_new_standing = true;
                 for (known, &heard) in self.releasable.iter_mut().zip(&broadcast.releasable) {
                     *known = heard.max(*known);
