@@ -50,6 +50,8 @@ pub struct Service {
     floods: Vec<Flood>,
     /// How many turns in a row have emptied it.
     empty_turns: usize,
+    /// The requests that the last turn found, and how many turns in a row have found far more than the one before.
+    growth: (usize, usize),
     slow_start: Option<SlowStart>,
 }
 
@@ -78,6 +80,8 @@ impl Service {
             start.until = now + SLOW_START;
         }
         self.slow_start.take_if(|it| it.until <= now);
+        let (before, turns) = self.growth;
+        self.growth = (requests, if requests > before + part / 2 { turns + 1 } else { 0 });
         self.turn_times.truncate(REMEMBERED_TURNS - 1);
         self.last_turn.replace(now).inspect(|&last| self.turn_times.push_front(now - last));
         if self.turn_times.len() < MIN_TIMED_TURNS {
@@ -114,7 +118,9 @@ impl Service {
             self.floods.iter().map(|flood| (flood.clone(), room(quota(capacity, 0)))).collect()
         } else {
             let (found, majority) = find(tenant, commands, requests, capacity);
-            if let Some(place) = majority.filter(|_| self.floods.is_empty()) {
+            // A stall fills the queue too, but only in one turn.
+            let is_surging = self.floods.is_empty() && self.growth.1 >= MIN_TIMED_TURNS;
+            if let Some(place) = majority.filter(|_| is_surging) {
                 let (flood, until) = (found[place].0.clone(), Instant::now() + SLOW_START);
                 self.slow_start = Some(SlowStart { flood, room: 0, until });
             }
