@@ -77,6 +77,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [convoys](convoys.md) | admitting alike requests as one, and what is left of a leader's work |
 | [floods](floods.md) | refusing before decoding, and clients that slow down |
 | [levelling off](levelling-off.md) | in an overload, refuse a request when it is read or not at all |
+| [starved leaders](starved-leaders.md) | the election timer tells a lone hiccup from an overload, and a new flood starts slowly |
 | [large requests](large-requests.md) | sharing bytes instead of copying them, and what still stalls a lane |
 | [the sent log](sent-log.md) | who is stopped when a partition keeps too many loans, and what enforces the bound |
 | [honest mixes](mixes.md) | a test that the limits spare honest users, and what it took to make it see each defect |

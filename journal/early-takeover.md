@@ -1,5 +1,7 @@
 # Early takeover
 
+**What makes a group calm [changed later](starved-leaders.md).**
+
 **The problem.** The loss of any one process should leave every second's p99 within 40 ms. The election timeout alone was 40 ms.
 
 ## What shows

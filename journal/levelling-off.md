@@ -1,5 +1,7 @@
 # Levelling off in an overload
 
+**Elections and the first second were [taken up later](starved-leaders.md).**
+
 **Problem.** With [early refusals](floods.md), five times capacity still gave refusals a p99 of 460 to 840 ms, and the worst second had 56 to 90% of capacity.
 The aim is 50 ms and 90%, with normal service 2 s later (`tests/speed/overload.py`: 12 partitions and 4 lanes on 8 cores).
 
