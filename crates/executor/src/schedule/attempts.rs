@@ -48,6 +48,9 @@ impl Scheduler {
                 FOLLOWERS_PER_TASK
             });
             self.long.note_attempt(work_before, self.performer.total_work);
+            if !matches!(attempt, Err(Need::Load(_) | Need::LongTurn)) {
+                self.end_gathering(id);
+            }
             match attempt {
                 Ok(change) => {
                     shares_left =
@@ -55,9 +58,7 @@ impl Scheduler {
                     self.finish(id, change, turn)
                 }
                 Err(Need::RowSet(row_set)) => self.await_row_set(id, row_set),
-                Err(Need::Load(loads)) => {
-                    self.request(loads, self.tasks[id.0].task.payer(), Some(id))
-                }
+                Err(Need::Load(loads)) => self.gather(id, loads, turn.now),
                 Err(Need::SentLogRoom(addition)) => {
                     turn.counters.count(Event::AwaitedSentLog);
                     // The room may depend on an older task that needs the booking.
@@ -96,6 +97,7 @@ impl Scheduler {
             self.ready.is_empty() && self.long.ready.is_empty(),
             "a finished task is still ready to run"
         );
+        assert!(self.gathering.is_empty(), "a finished task is still gathering rows");
         assert!(self.stuck.is_empty(), "a finished task still counts as stuck");
         assert!(self.exchange().inbox.awaits_nothing(), "a finished task still awaits a row set");
         assert!(self.ration.is_unclaimed(), "a finished sum still claims a part of the ration");

@@ -2,6 +2,7 @@
 //!
 //! A task that waited for the disk while it held its locks would delay every task behind it. So a
 //! cold row is requested as soon as its task is queued, and the row is not evicted while it is locked.
+//! Only if locked rows far overfill the cache are they evicted too, unless their task is [gathering](super::gathering).
 //!
 //! No allowance can pay for a load, because replicas differ in what is cold, and a scan may step over
 //! any number of deleted rows. So each [`Payer`] has its own queues, and a queue may take only as much as is
@@ -60,6 +61,8 @@ struct Queue {
     waiting_since: Option<Time>,
     /// Loads that are running or queued.
     unfinished: usize,
+    /// What the groups will reserve.
+    queued_bytes: usize,
     running_jobs: usize,
     reserved_bytes: usize,
     /// The number of its latest job, among those of all queues.
@@ -80,7 +83,13 @@ impl Loads {
         let urgency = if group.has_scan() { Urgency::Scan } else { Urgency::Load };
         let queue = self.queues.entry(QueueId { urgency, payer }).or_default();
         queue.unfinished += group.loads.len();
+        queue.queued_bytes += group.max_bytes();
         queue.groups.insert(queue.groups.partition_point(|it| it.0 <= turn), (turn, group));
+    }
+
+    fn queued_bytes(&self, payer: Payer) -> usize {
+        let queue = |urgency| self.queues.get(&QueueId { urgency, payer });
+        [Urgency::Load, Urgency::Scan].into_iter().filter_map(queue).map(|it| it.queued_bytes).sum()
     }
 
     /// The queue's next job, with the bytes that it reserves, if the queue has room for one.
@@ -111,6 +120,7 @@ impl Loads {
         self.started_jobs += 1;
         self.reserved_bytes += bytes;
         queue.reserved_bytes += bytes;
+        queue.queued_bytes -= bytes;
         (queue.running_jobs, queue.latest_job) = (queue.running_jobs + 1, self.started_jobs);
         Some((groups, bytes))
     }
@@ -155,7 +165,7 @@ impl Scheduler {
     }
 
     pub fn is_loading(&self) -> bool {
-        !self.loads.queues.is_empty()
+        !self.loads.queues.is_empty() || !self.gathering.is_empty()
     }
 
     /// The jobs that can start now. The queue that has gone longest without one comes first.
@@ -221,8 +231,10 @@ impl Scheduler {
     /// The payers that have long wanted more of the disk than their share, ascending.
     pub fn over_disk_share(&self, now: Time) -> Vec<Payer> {
         let is_long = |since: Time| now - since > self.tuning.max_load_backlog;
-        let long = self.loads.queues.iter().filter(|(_, it)| it.waiting_since.is_some_and(is_long));
-        let mut payers = Vec::from_iter(long.map(|(id, _)| id.payer));
+        let queues = self.loads.queues.iter();
+        let waiting = queues.filter_map(|(id, it)| Some((id.payer, it.waiting_since?)));
+        let long = waiting.chain(self.gathering.waiting()).filter(|&(_, since)| is_long(since));
+        let mut payers = Vec::from_iter(long.map(|(payer, _)| payer));
         payers.sort_unstable();
         payers.dedup();
         payers
@@ -243,8 +255,13 @@ impl Scheduler {
         };
         let cache = &mut self.performer.state.cache;
         cache.ceded_bytes = self.performer.exchange.inbox.overdraft_bytes();
+        let is_overfull = cache.excess_bytes() > 2 * self.memory.load_bytes;
+        let pin_of = |tag: &[u8]| match is_overfull && !self.gathering.needs(tag) {
+            true => Pin::Nothing,
+            false => self.locks.pin_of(tag),
+        };
         cache.evict(
-            |tag| match self.locks.pin_of(tag) {
+            |tag| match pin_of(tag) {
                 // The queues of timers are read all the time, without locks.
                 Pin::Nothing if timer::is_queue(tag) => Pin::SomeKeys,
                 pin => pin,
@@ -273,7 +290,11 @@ impl Scheduler {
                 .filter(|it| it.kind.is_chosen())
                 .and_then(|it| state.records.get(it, task.as_of()).err());
             let cold = state.cold_rows(receipt, read, task.allowance());
-            self.request_in(self.tasks[id.0].order, cold, task.payer(), None);
+            if !cold.loads.is_empty()
+                && self.loads.queued_bytes(task.payer()) < self.memory.load_bytes
+            {
+                self.request_in(self.tasks[id.0].order, cold, task.payer(), None);
+            }
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A scheduler alone, with reads of huge and of cold rows.
 
 use lockstep_model::{
-    LaneId, NodeId, Zone,
+    Allowance, LaneId, NodeId, Size, Zone,
     codec::{self, Raw},
     limits,
     log::{BatchId, Section},
@@ -35,10 +35,19 @@ fn in_turn(act: impl FnOnce(&mut Turn)) {
 
 /// Admits a first slice, with a read of each of these lists.
 fn admit_reads(scheduler: &mut Scheduler, reads: impl IntoIterator<Item = Vec<Access>>) {
+    admit_reads_within(None, scheduler, reads);
+}
+
+fn admit_reads_within(
+    allowance: Option<Allowance>,
+    scheduler: &mut Scheduler,
+    reads: impl IntoIterator<Item = Vec<Access>>,
+) {
     let (mut txns, mut count) = (Vec::new(), 0);
     for accesses in reads {
-        let read = Draft { id: None, accesses, op: Op::Read };
-        codec::append(&mut txns, &Raw(&codec::encode(&read.seal(0).unwrap())));
+        let mut read = Draft { id: None, accesses, op: Op::Read }.seal(0).unwrap();
+        read.read_write_set.allowance = allowance.unwrap_or(read.read_write_set.allowance);
+        codec::append(&mut txns, &Raw(&codec::encode(&read)));
         count += 1;
     }
     let batch = BatchId { origin: ORIGIN, boot: 1, number: 1 };
@@ -127,4 +136,58 @@ fn a_backlog_of_cold_scans_is_read_oldest_first() {
         scheduler.loaded(loaded.collect(), ticket);
     }
     assert_eq!((scanned, scheduler.unfinished()), (prefixes, 0));
+}
+
+/// Works off reads of 20 inventories of 50 KB each, twice over the same players, with a disk that prefers one kind of job.
+/// Gives the most that the cache has held.
+fn peak_bytes_of_a_census(memory: Memory, prefers_scans: bool) -> usize {
+    let (mut scheduler, mut jobs, mut peak_bytes) = (empty(), VecDeque::new(), 0);
+    scheduler.memory = memory;
+    scheduler.performer.state.cache = Cache::new(memory.cache_bytes, 1);
+    let prefix = |player: usize| format!("{{{player}}}/");
+    let answer = |load: Load| {
+        let (rows, stopped_at) = match &load {
+            Load::Prefix { prefix, .. } => (vec![(prefix.clone(), vec![0; 50_000].into())], None),
+            _ => (Vec::new(), Some(Default::default())),
+        };
+        Loaded { load, rows, stopped_at }
+    };
+    let cache = &mut scheduler.performer.state.cache;
+    for player in (0..4000).step_by(2) {
+        let started = cache.start_loads(1);
+        cache.fill(answer(Load::Tag(prefix(player).into())), started);
+    }
+    let scans =
+        |first: usize| (first..first + 20).map(|it| Access::read(prefix(it % 4000)).as_prefix());
+    let allowance = Allowance::covering(Size { rows: 40, bytes: 1 << 20 }, 0);
+    admit_reads_within(
+        Some(allowance),
+        &mut scheduler,
+        (0..8000).step_by(20).map(|it| scans(it).collect()),
+    );
+    for _ in 0..100_000 {
+        in_turn(|turn| scheduler.run_ready(usize::MAX, false, turn));
+        scheduler.performer.outgoing = Outgoing::default();
+        jobs.extend(scheduler.take_loads(Time::default()));
+        peak_bytes = peak_bytes.max(scheduler.state().cache.bytes());
+        scheduler.evict(&mut Counters::default());
+        let next = jobs.iter().position(|it| (it.1.urgency == Urgency::Scan) == prefers_scans);
+        if let Some((groups, ticket)) = jobs.remove(next.unwrap_or(0)) {
+            let loads = groups.into_iter().flat_map(|group| group.loads);
+            scheduler.loaded(loads.map(answer).collect(), ticket);
+        } else if scheduler.unfinished() == 0 {
+            return peak_bytes;
+        }
+    }
+    panic!("{} reads have not finished", scheduler.unfinished());
+}
+
+#[test]
+fn a_backlog_of_wide_cold_reads_does_not_overfill_the_cache() {
+    let memory =
+        Memory { cache_bytes: 16 << 20, load_bytes: 4 << 20, ..Settings::default().memory };
+    for prefers_scans in [true, false] {
+        let peak_bytes = peak_bytes_of_a_census(memory, prefers_scans);
+        assert!(peak_bytes < memory.cache_bytes + 4 * memory.load_bytes, "{peak_bytes} bytes");
+    }
 }

@@ -241,6 +241,11 @@ impl LoadGroup {
         self.loads.iter().any(|load| matches!(load, Load::Prefix { .. } | Load::Page(_)))
     }
 
+    /// What its tags' first loads may bring beyond the allowance.
+    pub fn first_load_bytes(&self) -> usize {
+        TAG_BYTES * self.loads.iter().filter(|load| matches!(load, Load::Tag(_))).count()
+    }
+
     /// About the most that it can bring into memory.
     pub fn max_bytes(&self) -> usize {
         let max_bytes = self.loads.iter().map(|load| match load {

@@ -83,8 +83,10 @@ impl Cache {
     /// The same for a key that has just been found to need this load.
     #[inline(never)]
     pub fn load_at_once(&mut self, index: usize, key: &[u8], load: Load) -> Result<(), Load> {
+        // The task may have to wait all the same, and its rows then stay.
+        let is_overfull = self.excess_bytes() > self.limit / 8;
         match load {
-            _ if index >= MAX_KEYS || self.run_at_once(&load).is_none() => Err(load),
+            _ if index >= MAX_KEYS || is_overfull || self.run_at_once(&load).is_none() => Err(load),
             Load::Tag(_) => self.need_or_load(index, key),
             _ => Ok(()),
         }

@@ -1,0 +1,117 @@
+//! Bounds the tasks that are *gathering*: that have some of their cold rows, and wait for the rest.
+//!
+//! A task needs all its rows at once, so those that have come must stay in the cache. Under a backlog, thousands of tasks
+//! could each hold most of a megabyte. So a task takes a place in a window before it asks for loads, and leaves once an
+//! attempt lacks no row. The others wait their turn, oldest first. Each of the [queues of loads](super::loads) has a window.
+//!
+//! Invariant: a task in a window holds all its locks, and waits only for the disk or its turn. Its tags are never evicted. So a
+//! window always moves, even if an overfull cache drops the rows of all other tasks.
+
+use std::collections::BTreeMap;
+
+use lockstep_model::{
+    HashMap, Time,
+    message::{Payer, fingerprint},
+};
+
+use super::{Scheduler, Task, TaskId};
+use crate::state::LoadGroup;
+
+#[derive(Default)]
+pub struct Gathering {
+    /// By payer, and by whether the tasks scan. None is empty.
+    windows: BTreeMap<(Payer, bool), Window>,
+    /// The bytes that each task has in its window.
+    places: BTreeMap<TaskId, usize>,
+    /// How often those tasks name the tags with each fingerprint.
+    tags: HashMap<u64, usize>,
+}
+
+#[derive(Default)]
+struct Window {
+    bytes: usize,
+    /// By their order, with the bytes that each will take.
+    waiting: BTreeMap<u64, (TaskId, usize)>,
+    /// Since when some have always had to wait.
+    waiting_since: Time,
+}
+
+fn window_of(task: &Task) -> (Payer, bool) {
+    (task.payer(), task.own_accesses().any(|access| access.prefix))
+}
+
+impl Gathering {
+    pub fn is_empty(&self) -> bool {
+        self.windows.is_empty()
+    }
+
+    pub fn needs(&self, tag: &[u8]) -> bool {
+        self.tags.contains_key(&fingerprint(tag))
+    }
+
+    /// The payers whose tasks wait for a place, and since when.
+    pub fn waiting(&self) -> impl Iterator<Item = (Payer, Time)> {
+        let full = self.windows.iter().filter(|(_, window)| !window.waiting.is_empty());
+        full.map(|(&(payer, _), window)| (payer, window.waiting_since))
+    }
+
+    fn enter(&mut self, id: TaskId, task: &Task, bytes: usize) {
+        self.windows.entry(window_of(task)).or_default().bytes += bytes;
+        self.places.insert(id, bytes);
+        task.own_tags().for_each(|tag| *self.tags.entry(fingerprint(tag)).or_default() += 1);
+    }
+}
+
+impl Scheduler {
+    /// Asks for a task's cold rows, or has it attempted again when its window has room.
+    pub(super) fn gather(&mut self, id: TaskId, loads: LoadGroup, now: Time) {
+        let (queued, gathering) = (&self.tasks[id.0], &mut self.gathering);
+        if !gathering.places.contains_key(&id) {
+            let bytes = queued.task.allowance().bytes() + loads.first_load_bytes();
+            let window = gathering.windows.entry(window_of(&queued.task)).or_default();
+            if window.bytes >= self.memory.load_bytes.max(1) {
+                if window.waiting.is_empty() {
+                    window.waiting_since = now;
+                }
+                window.waiting.insert(queued.order, (id, bytes));
+                return;
+            }
+            gathering.enter(id, &queued.task, bytes);
+        }
+        self.request(loads, queued.task.payer(), Some(id));
+    }
+
+    /// To be called after any attempt that has lacked no row.
+    #[inline]
+    pub(super) fn end_gathering(&mut self, id: TaskId) {
+        if !self.gathering.is_empty()
+            && let Some(bytes) = self.gathering.places.remove(&id)
+        {
+            self.leave_window(id, bytes);
+        }
+    }
+
+    fn leave_window(&mut self, id: TaskId, mut bytes: usize) {
+        let (task, gathering) = (&self.tasks[id.0].task, &mut self.gathering);
+        for tag in task.own_tags().map(fingerprint) {
+            let count = gathering.tags.remove(&tag).expect("it was counted");
+            gathering.tags.extend((count > 1).then_some((tag, count - 1)));
+        }
+        let name = window_of(task);
+        loop {
+            let window = gathering.windows.get_mut(&name).expect("the task had a place in it");
+            window.bytes -= std::mem::take(&mut bytes);
+            if window.bytes >= self.memory.load_bytes.max(1) {
+                return;
+            }
+            let Some((_, (next, bytes))) = window.waiting.pop_first() else {
+                if window.bytes == 0 {
+                    gathering.windows.remove(&name);
+                }
+                return;
+            };
+            gathering.enter(next, &self.tasks[next.0].task, bytes);
+            self.ready.push_back(next);
+        }
+    }
+}
