@@ -46,6 +46,9 @@ against about 20,000 in a slight overload. Log syncs then took 400 to 1,000 ms, 
 | a lower priority for replicas | there: 774 ms, and partitions were throttled as catching up |
 | a status broadcast at once when a flood begins | dropped. It moved one story's wait from 43 to 56 ms, past its limit, although eight other seeds showed no difference. The news now takes up to 100 ms |
 
+The two bold options were then switched on and off together, twice, on 5 busy cores. With them, the first second had 64,000 and 84,000 commits, and the next three averaged 97,000 and 90,000.
+Without them, those figures were 60,000 and 63,000, and 88,000 twice.
+
 ## A whole partition paused for 2 s
 
 This was `e1107c4f`, at 24,000 trades/s, on the busy machine with real-time priority. The next second's trades had their usual p99, or 21 ms if they named that partition.
@@ -59,7 +62,7 @@ A claim whose buyer is on the paused partition holds the drop's lock, so the who
 
 ## What is left
 
-- **The first second still has 75 to 95% of the later ones' commits.** In its first 200 ms, commits stay at the earlier rate, because the wait grows from about 100 to 300 ms.
+- **The first second still has 66 to 93% of the later ones' commits.** In its first 200 ms, commits stay at the earlier rate, because the wait grows from about 100 to 300 ms.
 - **Compressing the logs takes 7% of the 8 cores,** on threads that every epoch waits for. Up to nine sequencers compress each entry.
 - **Cores that are used up, with nothing refused, still cause an election or a handover now and then.**
 - On the busy machine the generator is up to 360 ms late at 1M/s, which hides the refusals' time. On the idle one it was within 7 ms at 655,000/s.
