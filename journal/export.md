@@ -64,6 +64,11 @@ The large file has 100,000 players with 20 items of 200 bytes: 2.1 million rows,
   One round of statuses now finds those replicas first, and the same step took under 5 s.
 - A replica rests for a second between pauses, which is the 0.7 s above.
 
+`tests/speed/bulk.py` now measures both at any size. Two runs by hand had rows of 250 bytes, with the stores in memory:
+
+- 40.2 million rows were exported in 145 s, beside 2,000 trades/s on the same four busy cores. The 15.5 GB of output were discarded. The command took 55 s of CPU.
+- 1.5 million rows were imported in 5.6 s, on replicas of one core each. That is 3.3 µs a row on each replica, so one core is enough for five minutes, against the estimate above.
+
 ## Files
 
 Of 46 ways to save a CSV and 17 to save JSON lines, none was misread. The first version refused a CSV with a further named column, or with spaces in its header, and both now load.

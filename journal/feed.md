@@ -91,6 +91,32 @@ the worst was 136 ms and the p99 105 ms, in a noisier run in which checkout's ow
 Two steps were only estimated. LZ4 in the logs, with the upload compressing again, should save 1.5 µs, for 60% more disk. One replica could compress for its siblings and save 2 µs, for traffic between zones.
 No run was long enough to renew a base.
 
+### With a disk
+
+On the busy machine's disk, `e1107c4f` took 1.39 times the CPU and 1.53 times the p99. In memory it took 1.29 times the CPU. These were tried on 300,000 players, in runs of 6 to 10 s.
+
+| Change | Its own gain | Kept |
+|---|---|---|
+| logs and backups go to the disk in pieces of 256 KB, and not all at a sync | in the next table | yes |
+| the upload opens only the last block, and those that may hold a slot map | 0.4 µs a trade, by the profile | yes |
+| a replica that a feed reads keeps its newest 4 MB uncompressed | about 0.8 µs by the profile. One pair of runs went from 1.34 times to 1.22 | yes |
+| Zstandard with longer steps, or without Huffman codes | 10 to 30% quicker, for 30 to 55% more bytes | no |
+| HTTP/2 frames of 256 KB | none | no |
+| the log's threads at the core's priority | on five cores, a typical second's worst lag went from 180 ms to 120, but checkout's p99 from 26 ms to 36 | no |
+
+Compressing once for all siblings was weighed again. It would save a quarter of a core, for 29 MB/s between zones.
+
+The next runs had `e1107c4f` with the three kept changes, on an idle machine with one disk: a million players, 22 s each, in the order A, B, C, B, A, C. The first lost 2.4 s of CPU to other tenants.
+
+| | µs a trade | p99 in ms | The median second's p99 | The feed's lag at p99 |
+|---|---|---|---|---|
+| A: nothing recording | 35.5, 31.2 | 22.1, 14.4 | 13.8, 12.3 | |
+| B: a backup and a feed | 44.6, 40.3 | 18.6, 14.8 | 16.7, 14.0 | 88, 87 |
+| C: the same without pieces | 42.2, 43.6 | 17.4, 19.0 | 16.4, 17.9 | 105, 98 |
+
+Neighbouring runs of A and B give 1.26 and 1.29 times the CPU, but two runs of one kind differ by a tenth. The gain from pieces is within that noise too. The backup's lag was 1.0 s at most, and it took 114 bytes a trade.
+**No run renewed a base.** That happens once the changes pass half the base's size, so at a lasting peak the bases add up to twice those bytes, and CPU that is not in these figures.
+
 ## Explain
 
 The second run happens in the program, so no node runs old code at a caller's request. The replica gets the code through a snapshot, which pauses it for a moment. That is acceptable for a command that a person types.

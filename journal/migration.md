@@ -49,6 +49,10 @@ Half of the CPU time is BLAKE3: each row is hashed for the old state hash, for t
 The old program's time was not replay. In both runs one replica had fallen too far behind during the load, and fetched a sibling's state: 107 s of the 136. Building that replica from a sibling's store
 would save this, but only where both are on one host.
 
+**At full size,** a cluster of `a27f4ec4` had 200,000 players with 200 items of 250 bytes: 40.2 million rows, and 12 GB for each replica. It was stopped under 2,000 trades/s, with 1.1 GB in each log.
+The migration took **190 s** on four cores of a machine whose load average was near 140: 43 s for the old program, and 146 s to convert and verify three stores side by side. Each took 116 s of CPU.
+The command used 236 MB, and the largest old node 1.5 GB. For lack of room, the three old replicas shared one copy of their tables on the disk, and the new stores were written to memory.
+
 ## What went wrong
 
 - **An old node outlived a killed migration.** `--die-with-parent` takes effect only once the node has parsed its flags. The test that kills at each step found the orphan. The signal is now set between fork and exec.

@@ -100,7 +100,7 @@ since its siblings must make the same page. Two releases with different constant
 | One copy at a time, of 512 slots | about 23 MB/s | the same |
 
 On an idle machine of 32 cores, `4f466fc5` lacked only the last of those. It split the partition in 25 s in memory, while the seconds' p99 rose from 7.6 ms to about 10. With all nodes on one disk it took 27 s, and p99 rose from 10 ms to about 35,
-which misses the limit of 1.5 times. Nobody has run 10 GB.
+which misses the limit of 1.5 times.
 
 Open steps first ignored the sent log's share, and seed 1067 passed its bound. A source now allows them only while it has room for all their pages.
 
@@ -121,4 +121,18 @@ Small moves ended 15 times a second, and each took nine checkpoints of several s
 - **A move has 512 slots, and a partition one copy at a time.** That is a third as many moves. With 256, the waits were the same, and growing took 21 s.
 - **A move's checkpoint waits for eight times as long as the last one took,** so a slow disk slows the resize. On the busy disk, the median second went from about 44 ms to 35, and growing from 18 s to 30. That disk is too noisy to be sure.
 
-These three have not been measured on an idle disk.
+**On an idle machine's disk,** with the moves of `e1107c4f`, growing took 27 and 25 s, and shrinking 14 and 15 s. Nothing failed, but the worst seconds had 248 and 187 ms, and a fifth of all seconds passed 50 ms.
+Both runs had such a peak when `up` killed 36 replicas and their folders were deleted. One had another at the end of the growth, whose cause was not found. The shrink's copies reached 104 and 124 ms.
+
+| Change | On the busy machine's disk |
+|---|---|
+| `up` stops ten nodes a second | the end of a shrink has 21 to 24 ms, like the seconds before it began |
+| pages of 64 KB, not kept | growing took 46 s and not 28, and its worst second had 52 ms and not 42 |
+
+The worst second of the shrink's copies still had 44 and 62 ms there.
+
+## A replica that lags
+
+In a split of 10 GB on machines of one core, one source replica fell behind and never recovered. A move goes at the pace of a majority, so the third replica queues its steps. Each step compared its 512 slots with those of
+every other in the queue, which took 60 to 81% of the core. Smaller splits had ended before that showed. Queued steps are now indexed by their sets of slots, and each is woken by the one before it.
+A source replica that was paused for 5 s in a split of 0.4 GB then caught up in about 3 s.
