@@ -136,3 +136,4 @@ The worst second of the shrink's copies still had 44 and 62 ms there.
 In a split of 10 GB on machines of one core, one source replica fell behind and never recovered. A move goes at the pace of a majority, so the third replica queues its steps. Each step compared its 512 slots with those of
 every other in the queue, which took 60 to 81% of the core. Smaller splits had ended before that showed. Queued steps are now indexed by their sets of slots, and each is woken by the one before it.
 A source replica that was paused for 5 s in a split of 0.4 GB then caught up in about 3 s.
+In a split of 2 GB, one whose reads were delayed for 40 s fell 7,600 epochs behind. Its core stayed under 40% busy, and it then caught up and passed `lockstep verify`.
