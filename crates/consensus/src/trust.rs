@@ -182,6 +182,12 @@ impl Provenance {
 mod tests {
     use super::*;
 
+    #[test]
+    fn an_empty_log_is_not_vouched_for_where_disks_are_never_restored() {
+        let told = Provenance { disks_never_restored: true, ..Provenance::default() };
+        assert!(told.judge(0, Vote::default(), EMPTY, None).vouched.is_none());
+    }
+
     /// A peer's roster usually gives such a log away as well, so no story depends on this rule alone.
     #[test]
     fn a_former_machines_log_is_not_trusted_on_any_word_but_adopt_log() {

@@ -8,6 +8,7 @@ use lockstep_model::{
     era::{LaneChange, LaneStage},
     moves::{Cause, Phase},
     resize::{Pace, Step},
+    standby::Stage,
     txn::{Draft, Mutation, Op, Txn},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
@@ -195,6 +196,86 @@ fn dated_ids_whose_windows_have_ended_keep_their_answers_through_moves() {
         assert_eq!(Vec::from_iter(claims[1..].iter().map(|txn| shop.ask(txn))), first_answers);
         shop.world.demand_end_of_moves();
     }
+}
+
+#[test]
+fn a_target_does_not_say_that_an_id_never_ran_whose_record_its_source_has_evicted() {
+    let mut scenario = Scenario { request_gap_us: 1000 * SECOND, ..scenario(2) };
+    scenario.settings.request_ttl = Duration::from_secs(3);
+    scenario.settings.memory.closed_record_bytes = 0;
+    let mut shop = Shop::open(scenario);
+    let claim = shop.seal(Some(dated_id(b"{drop}", shop.world.log_time(), 7)), &[STOCK]);
+    assert!(matches!(shop.ask(&claim), Answer::Decided(_, Ok(_))));
+    for _ in 0..8 {
+        shop.send(&[STOCK]);
+        shop.run_for(SECOND, |_| {});
+    }
+    let evicted = shop.ask(&claim);
+    assert!(!matches!(evicted, Answer::Decided(..) | Answer::Refused(_)), "{evicted:?}");
+
+    let slot = Slot::of_key(STOCK.as_bytes());
+    let target = PartitionId(1 - shop.world.config().placement.partition_of_slot(slot).0);
+    shop.world.move_slots(GATEWAY, [slot].into_iter().collect(), target);
+    shop.run_while(|shop| shop.phase() != Some(Phase::Switched));
+    assert_eq!(shop.ask(&claim), evicted);
+}
+
+/// A payers' partition pauses and a replica of the source restarts, so that sums wait and are merged.
+#[test]
+fn a_fee_wallet_moves_under_deposits() {
+    const FEES: &str = "{house}/fees";
+    let mut scenario = scenario(3);
+    scenario.settings.limit_divisor = 32;
+    let (mut shop, slot) = (Shop::open(scenario), Slot::of_key(FEES.as_bytes()));
+    for round in 0..24 {
+        let pay = |shop: &mut Shop| {
+            if shop.random.u64(..1 + round % 3 * 10) == 0 {
+                let wallet = format!("{{p{}}}/coins", shop.random.u32(..20_000));
+                let mutations =
+                    vec![Mutation::Add(wallet.into(), -1), Mutation::Deposit(FEES.into(), 1)];
+                let op = Op::Update { checks: Vec::new(), mutations };
+                let txn = shop.world.seal(Draft { id: None, accesses: Vec::new(), op });
+                shop.world.submit(GATEWAY, &txn, Wait::Outcome, 5 * SECOND);
+            }
+        };
+        let source = shop.world.config().placement.partition_of_slot(slot);
+        let [target, payers] = [1, 2].map(|steps| PartitionId((source.0 + steps) % 3));
+        shop.world.move_slots(GATEWAY, [slot].into_iter().collect(), target);
+        shop.run_for(2 * round * MS, pay);
+        for zone in Zone::ALL {
+            shop.world.pause(NodeId::Replica(payers, zone), 400 * MS);
+        }
+        shop.world.crash(NodeId::Replica(source, Zone(2)), 100 * MS);
+        shop.run_for(800 * MS, pay);
+        shop.world.demand_end_of_moves();
+        assert_eq!(shop.world.config().placement.partition_of_slot(slot), target);
+    }
+    assert!(shop.world.tally().counters.get(Event::SumsMerged) > 0);
+    shop.world.settle();
+}
+
+#[test]
+fn a_retiring_partition_stays_while_another_needs_its_row_sets_to_replay() {
+    let mut shop = Shop::open(scenario(3));
+    for zone in Zone::ALL {
+        shop.world.hang_checkpoints(NodeId::Replica(PartitionId(1), zone), 4 * SECOND);
+    }
+    let keys = [1, 2].map(|it| shop.world.tag_on(PartitionId(it), "coins").to_string());
+    shop.send(&[&keys[0], &keys[1]]);
+    shop.world.move_slots(GATEWAY, Slot::all().skip(2).step_by(3).collect(), PartitionId(0));
+    shop.run_for(SECOND, |_| {});
+    shop.world.configure(GATEWAY, |current| {
+        let mut next = current.next();
+        next.retire_partition();
+        next
+    });
+    shop.run_for(2 * SECOND, |_| {});
+    assert_eq!(shop.world.config().standby[0].stage, Stage::Retiring);
+
+    shop.stop(1, SECOND);
+    shop.run_while(|shop| shop.world.config().standby[0].stage != Stage::Drained);
+    let txn = shop.seal(None, &[&keys[0], &keys[1]]);
+    assert!(matches!(shop.ask(&txn), Answer::Decided(_, Ok(_))));
 }
 
 #[test]

@@ -146,6 +146,17 @@ mod tests {
     }
 
     #[test]
+    fn a_pause_counts_against_the_life_of_what_is_read_after_it() {
+        let deadline_at = |millis: u64| {
+            let mut clock = started();
+            run(&mut clock, 0..=1000, 0);
+            clock.deadline(Duration::ZERO, LogTime { millis }, Time { micros: 1000 * millis })
+        };
+        let end = LogTime { millis: 900 } + Settings::default().copy_lifetime;
+        assert_eq!([end.millis, end.millis + 1].map(deadline_at), [Some(end), None]);
+    }
+
+    #[test]
     fn a_second_pause_counts_though_it_comes_after_the_clock_is_read() {
         let mut clock = started();
         run(&mut clock, 0..=1000, 0);
