@@ -2,7 +2,7 @@
 //! reported a failure. `restores` judges what the target holds.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     rc::Rc,
     sync::{Arc, Mutex, MutexGuard},
     task::{Context, Waker},
@@ -18,7 +18,7 @@ use futures::{
     future::{BoxFuture, LocalBoxFuture, ready},
 };
 use lockstep_backup::{
-    Pending, Target,
+    Pending, Target, names,
     objects::{Label, Objects},
     upload::{self, Host, Setup},
 };
@@ -65,6 +65,8 @@ struct Shared {
     wall_ms: u64,
     lots: u32,
     stored: Stored,
+    /// The objects that are on their way, or were lost.
+    unstored: Arc<Mutex<BTreeSet<String>>>,
     begun: Vec<Step>,
 }
 
@@ -307,8 +309,17 @@ impl SimulatedTarget {
 
 impl Target for SimulatedTarget {
     fn put(&self, name: &str, contents: Bytes) -> Pending<()> {
-        let name = name.to_owned();
-        self.call(|stored| _ = stored.insert(name, contents))
+        let (name, unstored) = (name.to_owned(), self.shared.lock().unstored.clone());
+        let pages = name.strip_prefix(names::BASES).map(|base| format!("{}{base}/", names::PAGES));
+        let mut others = unstored.lock().expect("no thread has panicked");
+        let is_early = pages.is_some_and(|pages| others.iter().any(|it| it.starts_with(&pages)));
+        assert!(!is_early, "`{name}` is sent before all its pages are stored");
+        others.insert(name.clone());
+        drop(others);
+        self.call(move |stored| {
+            unstored.lock().expect("no thread has panicked").remove(&name);
+            stored.insert(name, contents);
+        })
     }
 
     fn get(&self, name: &str) -> Pending<Option<Bytes>> {
