@@ -30,15 +30,16 @@ Among 600 replicas on uneven machines one is nearly always late, and that ended 
 |---|---|---|---|---|
 | wide, before | 71,200 | 2,910; 492 | 151 | 29.8 |
 | wide, after | 44,100 | 1,510; 200 | 117 | 27.4 |
-| peak, before | 39,100 | 1,500; 216 | 208 | 10.3 |
+| peak, before | 39,100 | 1,500; 216 | 208, 209 | 10.3, 10.3 |
 | peak, after | 32,100 | 1,190; 110 | 203, 179, 201: about 7% less | 9.9, 10.9, 10.0 |
-| peak, with rests | 27,300 | 1,050; 113 | 187: about 7% less again | 12.9 |
+| peak, with rests | 27,300 | 1,050; 113 | 187, 183: about 7% less again | 12.9, 11.5 |
 
 The wide cluster took strides half of the time even before, so a fleet that took none should gain more.
+**Nothing was measured on an idle machine with a fresh profile.** The same ratio would give 165 to 177 for the peak there, which leaves no room under 175.
 
 ## Rests
 
-What is left at the peak is the leaders' pipeline and Raft, which cost the same in every tick. So a calm cluster whose round trip is under 1 ms now adds a *rest* of 1.5 ms to each tick. **That buys 7% of the CPU with 1 ms of the median and 2 to 3 ms of the p99.**
+What is left at the peak is the leaders' pipeline and Raft, which cost the same in every tick. So a calm cluster whose round trip is under 1 ms now adds a *rest* of 1.5 ms to each tick. **That buys 7% of the CPU with 1 ms of the median and 1 to 3 ms of the p99.**
 
 A longer default tick would also slow the drop, which has no time to spare. Switching between two tick lengths would take the lanes out of step at the start of every drop or failure.
 With rests, the epoch leader and all lanes put off one tick at a time by the same amount, so they stay in step.
