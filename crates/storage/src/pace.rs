@@ -16,9 +16,9 @@ use std::{
 
 /// A step goes on for at least this long, since each rest costs two switches of threads.
 const MIN_STEP: Duration = Duration::from_micros(500);
-const REST_FACTOR: u32 = 5;
+const REST_FACTOR: u32 = 9;
 /// A longer step has waited for the disk or the processor, and so has let others have them.
-const MAX_REST: Duration = Duration::from_millis(5);
+const MAX_REST: Duration = Duration::from_millis(10);
 const FREED_BYTES_PER_STEP: u64 = 2 << 20;
 
 pub struct Pace {

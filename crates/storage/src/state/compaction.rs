@@ -27,7 +27,8 @@ use crate::pace::Pace;
 /// That of the threads which store checkpoints. With less, they would outrun compaction on a busy machine.
 /// With more, it would delay trades.
 pub const NICENESS: i32 = 10;
-const BYTES_BETWEEN_RESTS: usize = 512 << 10;
+/// With the longest rests, a merge still goes at about 100 MB/s.
+const BYTES_BETWEEN_RESTS: usize = 1 << 20;
 /// How often to look whether the readers of a retired table have finished.
 const RETIRED_INTERVAL: Duration = Duration::from_millis(20);
 
