@@ -12,7 +12,7 @@ The machine was an idle virtual one with 32 cores (Zen 3), and ext4 with `discar
 |---|---|
 | 250,000 trades/s on 8 cores | Checkpoints and merges took 0.7 to 2.1 cores, against 0.5 on average. In two, making huge pages took half a core. Under one core was idle. No request to the disk took over 3 ms in the whole trace |
 | 400,000/s on 32 cores | The disk was about 80% busy. In three, discards took 19 to 31% of its time, at up to 5 ms for one table. In the others, checkpoints took 18 to 26% |
-| 200,000 claims/s on one key | The host's busiest replica used 77 to 100% of its core, and checkpoints took one or two cores. The slowest claims waited 63 ms at the gate, and 16 for both logs |
+| 200,000 claims/s on one key | The host's busiest replica used 77 to 100% of its core, and checkpoints took one or two cores. In an untraced run on another host, the slowest claims waited 130 ms at the gate, and 20 for both logs |
 | the drop of 60,000/s | Nothing stood out. The p99s were 13.8 and 16.6 ms |
 
 A busy log also deleted segments after each trim, and then filled new ones with zeros: 19 MB/s for three logs.
