@@ -1,6 +1,17 @@
 # A drop on one core: loads that need no job
 
-**A replica now reads a cold key on the spot if the store can answer from memory. At a tenth of its real size, a replica of one core then refuses none of a drop.**
+**A replica now reads a cold key on the spot if the store can answer from memory. With 10 GB on a disk, a replica of one core then commits 97.7% of a drop, and is 91 to 95% busy.
+So the aim of 70% with nothing refused is still missed.**
+
+These are single runs of 30 s at `25898840`, on an idle 32-core AMD EPYC with one disk, and with no compiler profile that fitted. The load is that of `one-core-drop`, and the final checks passed.
+
+| Data, and a replica's memory | Claims refused | Trades refused | Busy | µs a commit: all, executor |
+|---|---|---|---|---|
+| 10 GB, 4 GiB | 2.3%, all in the first 4 s | none | 91 to 95% | 15, 12 |
+| 1 GB, 512 MiB | 2.7%, most in the last 3 s | none | 96 to 98% | 16, 12 |
+| the same, [before](streaks.md#a-replica-of-one-core) | two thirds | | 100% | 45, 30 |
+
+The guess is that the first seconds at full size go to reading wallets, which the benchmark has not used before. On virtual machines of one core, a build without the later changes below committed 42,000 of 62,000 requests a second.
 
 ## The problem
 
@@ -34,12 +45,13 @@ on a 32-core AMD EPYC that also ran compilers, where equal builds differ by a th
 | loads at once | nothing refused, 72 to 77% busy, 10.5 to 12 µs |
 | The filters of all layers are fetched together | A look-up's own two functions fell from 8.0% to 3.4% of the replica. The next row, in the same build, is part of that. |
 | An evicted loose tag leaves its last updated row for 16 more rounds | 30,000 evictions in place of 103,000, and half as many read calls on the executor's thread |
-| Eviction stops after a few tags that cannot go | It had taken 11% of a replica with 10,000 players on a disk, and 41% on a virtual machine with 60,000 waiting tasks. Later profiles show about 1%, but those two cases were not run again. |
+| Eviction stops after a few tags that cannot go | It had taken 11% of a replica with 10,000 players on a disk, and 41% on a virtual machine with 60,000 waiting tasks. The first is now 2%. |
 | A task queues only for the tags that it competes for | A claim behind a cold buyer joins two queues, and not six. Not measured apart. |
 | Pages grow by two rows, and a long row gets its page directly | Allocating and copying fell from 2.0 to 1.6 times the procedure's time, which is 3% of the replica. 100,000 players with items of 1,100 bytes. |
 | Fewer searches and checks for an absent key | About 2% of the executor's thread, which is within the noise |
 
-With four partitions and loose buyers, 98% of hosted transactions ran in streaks, before and after. The homes were about 30% busy in both, with 15,000 loans and 2,000 trades a second. Their caches held most buyers whole, so that run says little about cold homes.
+With four partitions and such buyers, 95% or more of hosted transactions ran in streaks, before and after. With 15,000 loans and 2,000 trades a second, a home was 35% busy in place of 66%, and the host 47% in place of 90%.
+The p99 was 15 ms in both, with real-time scheduling. The later build also had other work on loose rows. Two earlier pairs ran without real-time scheduling. There the later build waited longer, and once refused 6%. The busy machine is the suspected cause.
 
 ## A backlog that fed itself
 
@@ -48,9 +60,14 @@ It now makes no report then, and keeps a large one for longer. Beside two busy l
 
 Admitting nothing while thousands of tasks wait for the disk would be simpler. But one token's cold reads could then stop checkout on all three replicas.
 
+The same backlog killed two replicas of 4 GiB for lack of memory. Each task scanned 20 inventories, and three things had no bound: tasks that held a part of their rows, prefetches that were queued, and rows that a later task had locked.
+Tasks now gather their rows in a window (`schedule/gathering.rs`), and an overfull cache evicts the rows of the others. A unit test of such a backlog had put 105 MB in a cache of 16 MiB, and now stays under 32 MiB.
+A cluster with 1 GB did not show the fault, so the fix has not been seen at full size.
+
 ## Wrong guesses
 
-- The earlier entry held that a list of keys, local chains and fewer stored rows were all needed before nothing would be refused. None was.
+- The earlier entry held that a list of keys, local chains and fewer stored rows were all needed. Two thirds of the cost went without them.
+- Runs of 8 s in memory refused nothing, and promised about 70%. A disk and 30 s added 4 µs to a commit.
 - The first version made its system call directly. The scripts that imitate a slow disk replace the C library's calls, so their disks would have seemed cached.
 - A miss was first charged 4 µs. But it starts the disk read, which takes about 40 µs of CPU on a virtual machine.
 
