@@ -8,3 +8,33 @@ These need separate machines:
 1. **Does one partition hold** on three machines of one core, 4 GiB and 20 GB of disk? How busy are they, and how long do catching up, export, backup, restore and a split take? That needs three such machines for each trial.
 2. **Does a backup of 200 partitions** keep up at Kestrel's peak, and survive a power cut of all? That needs [the thirty machines](thirty-machines.md).
 3. **Does the whole fleet hold** 2 TB at 400,000 trades/s with the drop, and through failures? Nothing smaller has 600 disks whose slowest read counts, or a drop's host on one core with buyers on 199 other partitions.
+
+## Filling and checking terabytes
+
+A lane takes about 100 MB/s, so loading through the API would have held the fleet idle for over half an hour, and each of the benchmark's two censuses for about as long.
+
+- **Each host builds its own store** (`crates/cli/examples/fill.rs`), with the builder that a restore uses. That took 30 to 83 s for 10 GB on one core. So these runs say nothing of loading through the API, but for the import below.
+- **`--sample-data` lists every player's items by name,** and reads the data of one player in a hundred. Each replica still scans its whole store, which takes two to four minutes.
+
+## One partition
+
+Six groups of three machines, with one core and 4 GiB each. A group's three sequencers and its generator shared a fourth machine. The machines' network tunnel takes 5 to 15% of the core, and a read of the disk about 40 µs of it.
+Each trial ran once, on the first build that was ready for it. [The report](../docs/performance.md#one-partition-of-10-gb) has the figures.
+
+The trials found five defects that one large machine had hidden. Four need a replica that is slower than its siblings, and admission follows the quickest.
+
+| What was seen | Cause | Change | Tried again there? |
+|---|---|---|---|
+| During a census, slower replicas never finished their oldest epoch, and stopped serving | Scans were read newest first | Oldest task first | Yes. They lag, but advance |
+| Those replicas then took many minutes to catch up | Eviction stepped over 60,000 pinned tags in every turn (41% of the core), and the report of stuck locks went through them all (25%) | [Both are cheap now](loads-at-once.md) | On the fleet |
+| **Two lagging replicas were killed for lack of memory,** at 3.9 GB, in a census after a drop | Tasks that had part of their rows were not bounded | [A window for each payer](loads-at-once.md) | No. A unit test shows the growth, but a cluster of 1 GB did not |
+| A replica that lagged during a split never recovered | Queued tasks of moves were compared in pairs | [They are indexed](moves.md) | No, only with 2 GB |
+| Merges never rested, and 5% of the trades were refused beside an export and a backup | The disks had 24 GB free but a size of 252 GB, mostly reserved. A store keeps a twentieth of the size free | Reserved blocks are no part of the size, as in `df` | The plain load, but not the export or the backup |
+
+**Large items miss the aim of 60% busy.** For the first four minutes the process took 35 to 38% of the core. The merge of the whole store then began, and went on for good at about 100 MB/s.
+Nearly all of its 30% is the kernel's, for the page cache. Direct reads and writes for merges of large values are the thing to try. Our earlier trial was too short to get that far.
+
+**A replica that was 30 minutes behind took 279 s to fetch its state,** and about 320 s to serve. The trades ended after 240 s, and the census followed. The donor's core was full, and sent 60 MB/s.
+Only two donors, or whole tables in place of rows, could halve that.
+
+An empty replica with 200 small items a player fetched its state in 150 s. Our script started it late, so its donor was running the census and not the trades.
