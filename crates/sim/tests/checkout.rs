@@ -711,7 +711,8 @@ fn checkout_does_not_wait_for_the_loads_of_another_token_which_is_held_back_inst
 #[test]
 fn a_drop_gets_no_request_for_another_busy_key_refused() {
     const TWO: Topology = Topology { lanes: 1, partitions: 2 };
-    for is_from_abroad in [true, false] {
+    // Payments that come together are judged together, so only a longer burst finds many in line.
+    for (is_from_abroad, burst_ms) in [(true, 1), (false, 1), (false, 10)] {
         let mut world = quiet(TWO, |it| it.costs = SLOW);
         let [stock, seller] = ["stock", "seller"].map(|name| world.tag_on(PartitionId(0), name));
         let (mut claims, mut payments) = (Class::default(), Class::default());
@@ -719,7 +720,8 @@ fn a_drop_gets_no_request_for_another_busy_key_refused() {
             let buyer = world.tag_on(PartitionId(is_from_abroad.into()), &format!("b{millis}-"));
             let mut payment = spin(&seller, 1);
             payment.accesses.push(Access::write(buyer));
-            let count = if is_from_abroad { 1 } else { 60 * usize::from(millis % 20 == 0) };
+            let is_in_burst = millis % (20 * burst_ms) < burst_ms;
+            let count = if is_from_abroad { 1 } else { 60 * usize::from(is_in_burst) };
             (0..count).for_each(|_| payments.send(&mut world, GAME, VIA, payment.clone()));
             for _ in (0..50).filter(|_| millis >= 500) {
                 claims.send(&mut world, GAME, VIA, spin(&stock, 1));
