@@ -49,7 +49,10 @@ libfuzzer_sys::fuzz_target!(|input: ([u8; 3], Vec<(u8, Damage)>)| {
         Err(Fault::Corrupt(_)) => return,
         opened => opened.unwrap(),
     };
-    (from % 4..=u8::MAX).step_by(4).for_each(|it| check(&store, |view| view.get(&key(it))));
+    for key in (from % 4..=u8::MAX).step_by(4).map(key) {
+        check(&store, |view| view.get(&key));
+        assert!(store.get_at_once(&key).is_none_or(|it| it.as_ref() == STORE.0.get(&key)));
+    }
     for direction in [Direction::Ascending, Direction::Descending] {
         check(&store, |view| {
             let mut rows = Vec::new();
