@@ -115,7 +115,8 @@ impl From<EncodedPlacement> for Placement {
     fn from(EncodedPlacement { version, topology, period, runs }: EncodedPlacement) -> Placement {
         let entries = runs.iter().flat_map(|&(owner, count)| (0..count).map(move |_| owner));
         let entries = Vec::from_iter(entries.take(Slot::COUNT.into()));
-        let mut owners = entries.clone();
+        // No node writes a period of 0, which would encode as an empty map.
+        let (mut owners, period) = (entries.clone(), period.max(1));
         dealt(period, entries.len()).zip(entries).for_each(|(at, owner)| owners[at] = owner);
         Placement { version, topology, owners: owners.into(), period }
     }

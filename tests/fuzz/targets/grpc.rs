@@ -26,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for txn in fuzz::grpc(bytes) {
         let (env, mut rows) = (Env::default(), workspace(&txn.read_write_set.accesses));
         MARKETPLACE.with_borrow_mut(|(sandbox, marketplace)| match &txn.op {
-            Op::Deploy { .. } => {}
+            op if op.changes_catalog() => {}
             Op::Call { procedure, args, .. } => {
                 _ = sandbox.call(marketplace, procedure, args, &mut rows)
             }
