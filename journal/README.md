@@ -56,7 +56,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [copied folders](copied-folders.md) | a copy of a folder is not the node |
 | [pinned founding](pinned-founding.md) | one cluster file founds one cluster |
 | [protocol in the driver](protocol-in-the-driver.md) | making fencing, gossip, request ageing and shedding pure, and simulating them |
-| [bugs](bugs.md), [fuzzing](fuzzing.md), [the latest check](final-check.md) | what was wrong, and what found it |
+| [bugs](bugs.md), [fuzzing](fuzzing.md), [seeds and planted bugs](seeds-and-planted-bugs.md), [the latest check](final-check.md) | what was wrong, and what found it |
 | [simulated costs](simulated-costs.md) | work takes time in the simulator; bounds on memory; service during a fault; the crowd's collapse |
 | [hot keys](hot-keys.md) | bundles, renewals, direct loans, floods |
 | [contention](contention.md) | gateways name a contended set's host; two rounds; a cadence for bridges; what took a backlog for a failure |

@@ -275,5 +275,5 @@ The 169 tests of the real program passed on two cores. The rest of `make test` w
 Nine of the seeds 913000 to 915999 failed, and none by a wrong answer.
 
 - **Four stopped a replica** with "a receipt has outlived its lock". One id on two slots has two locks with the same hash, and an implicit lock is known only by its hash. So the first id seemed still locked, and its loaded record stayed.
-  That is fixed, and the four pass. No test but those seeds shows it, and the independent check above was not repeated afterwards.
+  That is fixed, and the four pass. The independent check above was not repeated afterwards. **Superseded:** [the ids were different ones, of timers](seeds-and-planted-bugs.md#fixed).
 - **Five are open,** under T1. 913353 and 915968 waited in vain for every node to serve, and 914765 for the cluster to grow. 914770 passed the bound on slices, and 915972 that on the sent log.

@@ -36,5 +36,27 @@ slow for their fuel.
 
 ## Choices
 
-The server links RocksDB, which no target reaches. Rather than split crates or compile it again, the script
-links the library that `make build` left. With no sanitizer, the stable compiler is enough.
+Only the migration links RocksDB. Its target includes the readers' sources, with a map in the place of that library, so nothing
+compiles it again. Its seeds are cut from the golden folders. With no sanitizer, the stable compiler is enough.
+
+## Before 0.2.0
+
+Two targets no longer compiled, and five are new. Each ran for 300 s on `6f0b74a6`, and `grpc` and `peer` for 240 s after their fixes. The new ones had
+already run for 900 s or so on `c5984422`, at about a quarter of a core each.
+
+| Target | Runs | Edges covered | Found |
+|---|---|---|---|
+| `import` | 387,446 | 2,068 | |
+| `backup` | 35,657 | 5,826 | |
+| `entries` | 30,857,006 | 2,644 | the harness gave the catalog two changes at one position, which no replica writes |
+| `migration` | 3,195,000 | 4,629 | |
+| `tables` | 204,368 | 3,210 | |
+| `grpc` | 3,306,170 | 12,532 | the harness evaluated a roll-back, which a replica gives to the catalog |
+| `peer` | 2,358,105 | 7,339 | a slot map with a period of 0 did not decode to itself. No node writes one. Fixed |
+| `http` | 3,678,077 | 11,946 | |
+| `log` | 384,940 | 1,600 | |
+| `files` | 1,663,396 | 4,054 | |
+| `module` | 976,441 | 11,953 | |
+| `generated_module` | 65,487 | 20,921 | |
+
+`backup` is slow, since each run restores all 16,384 slots. No target reads the change log's files, or the small files of an old folder.
