@@ -208,3 +208,4 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [T2. The model check ran out of memory](bugs/t2-model-check-memory.md)
 - [T2. The story of an overload passed by luck](bugs/t2-overload-story.md)
 - [T2. Stories that passed by their draw](bugs/t2-stories-by-draw.md)
+- [The trial of 0.2](trial-of-0.2.md): A new operator's trial of 0.2, from the documents alone.
