@@ -94,6 +94,24 @@ print("answered", client.get("k"))
 """,
         ["this process was forked", "answered", "answered"],
     ),
+    "a fork during other threads' calls is explained too": (
+        """
+async def read():
+    client.get("k")
+def keep_reading():
+    while not done.is_set():
+        client.get("k")
+client, done = lockstep.connect_blocking(os.environ["LOCKSTEP_ENDPOINT"]), threading.Event()
+for _ in range(8):
+    threading.Thread(target=keep_reading).start()
+try:
+    for _ in range(40):
+        fork(read)
+finally:
+    done.set()
+""",
+        ["this process was forked"] * 40,
+    ),
     "threads have clients of their own": (
         """
 for _ in range(3):
