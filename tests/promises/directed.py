@@ -8,8 +8,9 @@ sys.path.insert(0, f"{os.path.dirname(HERE)}/bugs")
 from stalls import *
 from disk_mishaps import coins, pay_times
 from script_module import SCRIPT_MODULE, arguments
+from pathlib import Path
 from urllib.parse import quote
-import base64, contextlib, random, re, socket, traceback
+import base64, contextlib, copy, random, re, socket, traceback
 
 SCRIPT = open(f"{HERE}/script.wasm", "rb").read()
 build = lambda n: SCRIPT.replace("BUILD00000".encode("utf-16le"), f"BUILD{n:05}".encode("utf-16le"))
@@ -1161,9 +1162,237 @@ def backups():
         expect("N4", "some restores are refused", refused >= 4, True)
 
 
+class GrownShop(Shop):
+    """Two partitions and a lane, with a backup and steady payments. Each node that joins has a machine, and so a cluster file, of its own."""
+    PARTITION, LANE = [f"rep-2-{zone}" for zone in range(3)], [f"seq-1-{zone}" for zone in range(3)]
+    TAGS = [f"w{n}" for n in range(24)]
+
+    def __init__(self):
+        self.joined, self.sent, self.first, self.is_paying, self.next_port = [], [], {}, False, PORT + 20
+        super().__init__({"memory_mb": 512, "request_ttl_s": 6}, partitions=2, lanes=1)
+        self.vault = f"{self.dir}/vault"
+        assert not self.run("backup", "--to", self.vault).returncode
+
+    def home(self, name):
+        return f"{self.dir}/host-{name}" if name in self.joined else self.dir
+
+    def spawn(self, name, *arguments):
+        with open(f"{self.dir}/{name}.log", "a") as log:
+            self.processes[name] = subprocess.Popen([BINARY, *arguments, "--dir", self.home(name)], stdout=log, stderr=log)
+
+    def join(self, *names):
+        for name in names:
+            self.spawn(name, "join", name, "--endpoint", f"127.0.0.1:{self.ports['seq-0-0']}", "--host", "127.0.0.1", "--port", str(self.ports[name]))
+
+    def grow(self, names, *flags):
+        resize = spawned(self, "resize", *flags)
+        for name in set(names) - set(self.joined):
+            self.ports[name], self.next_port = self.next_port, self.next_port + 2
+            self.joined.append(name)
+        time.sleep(4), self.join(*names)
+        while resize.poll() is None:
+            time.sleep(0.5), self.join(*(name for name in names if self.processes[name].poll() is not None))
+        assert not resize.returncode and self.ready(*self.processes), resize.stderr.read()
+
+    def grow_both(self):
+        with self.paying():
+            self.grow(self.PARTITION, "--partitions", 3), self.grow(self.LANE, "--lanes", 2)
+
+    def payment(self, tag, new_id=lambda prefix: prefix + secrets.token_hex(8)):
+        self.sent.append({"id": new_id(f"{{{tag}}}"), "timeout_ms": 1000, "mutations": [{"key": f"{{{tag}}}/{secrets.token_hex(8)}", "add": 1}]})
+        return self.sent[-1]
+
+    def attempt(self, body, node=None):
+        answer = self.send("POST", "/v1/update", body, node or random.choice([n for n in self.sequencers + self.joined if "seq" in n]), patience=3)
+        if answer["status"] == "committed" and self.first.setdefault(body["id"], answer["position"]) != answer["position"]:
+            expect("G7", f"the position of {body['id']}", answer["position"], self.first[body["id"]])
+        return word(answer)
+
+    @contextlib.contextmanager
+    def paying(self):
+        def pay():
+            while self.is_paying:
+                with contextlib.suppress(OSError, http.client.HTTPException):
+                    self.attempt(self.payment(random.choice(self.TAGS), *[self.dated_ids()] * random.randrange(2)))
+                    self.attempt(random.choice(self.sent))
+                time.sleep(0.02)
+        self.is_paying, payer = True, threading.Thread(target=pay, daemon=True)
+        payer.start()
+        yield
+        time.sleep(1)
+        self.is_paying = False
+        payer.join()
+
+    def audit(self, row, what):
+        """Repeats every payment. Each that was acknowledged must then have been made once, and no stranger's at all."""
+        from concurrent.futures import ThreadPoolExecutor
+        def settle(body):
+            return next((it for it in (self.attempt(body) for _ in range(60)) if it in ("committed", "refused:expired", "unknown:forgotten") or time.sleep(0.2)), None)
+        members = self.names + self.joined
+        expect(row, f"{what}: every node serves", serves := self.ready(*members) or self.run("status").stdout, True)
+        assert serves is True
+        with ThreadPoolExecutor(16) as pool:
+            ends = list(pool.map(settle, self.sent))
+        rows = {it["key"]: it["value"] for it in self.read(prefixes=[f"{{{tag}}}/" for tag in self.TAGS])["rows"]}
+        allowed = {("committed", True, "1"), ("refused:expired", False, None), ("unknown:forgotten", True, "1"), ("unknown:forgotten", False, "1"), ("unknown:forgotten", False, None)}
+        seen = Counter((end, body["id"] in self.first, rows.pop(body["mutations"][0]["key"], None)) for body, end in zip(self.sent, ends))
+        expect(f"{row} G7", f"{what}: {dict(Counter(ends))}", (set(seen) - allowed, rows, self.run("verify").returncode), (set(), {}, 0))
+
+    def founds_anew(self):
+        file = Path(self.dir, "cluster.toml")
+        before, done = file.read_text(), self.run("init", "--json", "--cluster", file)
+        return file.read_text() != before or not done.returncode and json.loads(done.stdout)["new"]
+
+    def twin(self):
+        """The same payments and addresses, with a folder of its own and no processes."""
+        twin = copy.copy(self)
+        twin.dir, twin.processes = tempfile.mkdtemp(prefix="repro-"), {}
+        twin.joined, twin.sent, twin.first, twin.ports = map(copy.copy, (self.joined, self.sent, self.first, self.ports))
+        atexit.register(twin.close)
+        return twin
+
+    def snapshot(self):
+        """All folders at one instant. Each cluster file gets new ports for the nodes that it lists."""
+        self.signal(signal.SIGSTOP, *self.processes), time.sleep(0.2)
+        twin = self.twin()
+        shutil.copytree(self.dir, twin.dir, dirs_exist_ok=True, ignore=shutil.ignore_patterns("vault", "???-?-?.log"))
+        self.signal(signal.SIGCONT, *self.processes)
+        twin.ports = {name: port + 100 for name, port in self.ports.items()}
+        for file in Path(twin.dir).rglob("cluster.toml"):
+            file.write_text(re.sub(r"(?<=127.0.0.1:)\d+", lambda port: str(int(port[0]) + 100), file.read_text()))
+        return twin
+
+    def list_all(self):
+        """Gives every machine one file, which lists the added nodes too."""
+        added = (f'\n[[node]]\nname = "{name}"\napi = "127.0.0.1:{self.ports[name]}"\npeer = "127.0.0.1:{self.ports[name] + 1}"\n' for name in self.joined)
+        text = "resized_to = 3\n" + Path(self.dir, "cluster.toml").read_text() + "".join(added)
+        [file.write_text(text) for file in Path(self.dir).rglob("cluster.toml")]
+        return self
+
+    def meddle(self, seconds):
+        """Writes that must not reach another cluster, over HTTP and through a client that follows `Describe`. Gives how many commit."""
+        end, commits = time.time() + seconds, 0
+        while time.time() < end:
+            for tag in random.sample(self.TAGS, 3):
+                commits += not self.run("put", f"{{{tag}}}/stranger", "1", "--timeout", "1").returncode
+            commits += self.attempt(self.payment(tag)) == "committed"
+        return commits
+
+    def start_apart(self, *names):
+        """As on other machines, which have other notes in /dev/shm. The folder may be in there too, so it is reached from within."""
+        for name in names:
+            with open(f"{self.dir}/{name}.log", "a") as log:
+                apart = 'mount -t tmpfs none /dev/shm && mkdir -p "$1" && mount -c --bind . "$1" && exec "$0" node --dir "$1" --name "$2"'
+                self.processes[name] = subprocess.Popen(["unshare", "-rm", "sh", "-c", apart, BINARY, self.home(name), name], cwd=self.home(name), stdout=log, stderr=log)
+
+
+def drills():
+    """Copies of a cluster that has grown run beside it: whole, in part, and from the midst of a move and of a change of lanes."""
+    with GrownShop() as c:
+        def beside(twin, what, names, *commands):
+            with c.paying():
+                twin.start_apart(*names)
+                commits = twin.meddle(8)
+                for command in commands:
+                    process = spawned(twin, *command)
+                    commits += twin.meddle(6)
+                    process.kill()
+            c.audit("G22", f"beside {what}, which committed {commits}")
+            twin.kill(*names)
+        young = c.snapshot()
+        c.grow_both()
+        beside(young, "a copy from before it grew", c.names, ("resize", "--partitions", 1))
+        beside(c.snapshot(), "copies of the founders", c.names, ("resize", "--lanes", 1))
+        beside(c.snapshot(), "copies of those that joined", c.joined)
+        beside(c.snapshot(), "copies of all", c.names + c.joined, ("resize", "--partitions", 2))
+        moved = c.snapshot().list_all()
+        moved.start_apart(*c.names, *c.joined), moved.audit("G22", "a whole copy whose file lists every node")
+        beside(moved, "that copy", [], ("resize", "--lanes", 1)), moved.kill(*moved.processes)
+        for flags, sign, leaving in ((("--partitions", 2), "slots", c.PARTITION), (("--lanes", 1), "transactions wait", c.LANE)):
+            resize = spawned(c, "resize", *flags)
+            assert any(sign in line for line in resize.stderr)
+            twin = c.snapshot().list_all()
+            twin.start_apart(*twin.names, *twin.joined)
+            expect("G22", f"{flags} ends beside a copy from its midst", resize.wait() and resize.stderr.read(), 0)
+            c.joined = [name for name in c.joined if name not in leaving]
+            beside(twin, "that copy", []), twin.kill(*twin.processes), c.kill(*leaving)
+        c.kill(*c.names), c.forget_notes("*"), c.start(*c.names), c.audit("G22", "after a reboot")
+
+
+def rejoins():
+    """Added groups lose all their volumes and join again. Later they are removed, and added on old folders, and then on new machines."""
+    with GrownShop() as c:
+        c.grow_both()
+        for names, start in ((c.PARTITION, c.join), (c.LANE, c.join), (c.sequencers + c.LANE, c.start), (c.names + c.joined, c.start)):
+            with c.paying():
+                time.sleep(1)
+            folders = [c.home(name) + f"/{name}" * (start == c.start) for name in names]
+            c.kill(*names), c.forget_notes(*names), [os.rename(it, it + ".away") for it in folders], start(*names), time.sleep(6)
+            expect("G18", f"`init` founds anew while {names} are empty", c.founds_anew(), False)
+            whole = {"prefixes": [f"{{{tag}}}/" for tag in c.TAGS], "timeout_ms": 1000}
+            reads = [c.send("POST", "/v1/read", whole, node, patience=3)["status"] for node in c.sequencers + c.LANE]
+            expect("G18", "no read of all partitions commits then", "committed" in reads, False)
+            [c.attempt(c.payment(tag)) for tag in c.TAGS[:8]]
+            c.kill(*names), [(shutil.rmtree(it, ignore_errors=True), os.rename(it + ".away", it)) for it in folders], c.start(*names)
+            c.audit("G18", "with the volumes back")
+        c.kill(*c.joined)
+        former = c.twin()
+        [shutil.copytree(c.home(name), former.home(name)) for name in c.joined], c.start(*c.joined), c.ready(*c.joined)
+        def shrink():
+            with c.paying():
+                expect("N6", "it shrinks", c.run("resize", "--partitions", "2", "--lanes", "1").returncode, 0)
+            c.kill(*c.joined), c.forget_notes(*c.joined), [shutil.rmtree(c.home(name)) for name in c.joined]
+        shrink(), [shutil.copytree(former.home(name), c.home(name)) for name in c.joined]
+        c.grow_both(), c.audit("G8", "grown again on the folders of the first time")
+        shrink(), c.joined.clear(), c.grow_both()
+        with c.paying():
+            former.start_apart(*former.joined), time.sleep(5)
+        for node in c.LANE:
+            # It may pass a payment on, which then counts.
+            former.attempt(c.payment("w0"), node)
+        c.first |= former.first
+        c.audit("G22", "beside the former machines of its added names")
+
+
+def revivals():
+    """A cluster is restored at its own addresses while its added nodes still run, grows again, and is restored once more."""
+    with GrownShop() as old:
+        old.grow_both()
+        for turn in range(2):
+            old.audit("N3", "before the loss")
+            epoch = json.loads(old.run("backup", "--to", old.vault, "--json").stdout)["epoch"]
+            old.kill(*old.names)
+            c = old.twin()
+            c.joined, c.vault, file = [], f"{c.dir}/vault", Path(c.dir, "cluster.toml")
+            def restore(folder, *flags):
+                done = c.run("restore", "--from", old.vault, "--dir", folder, "--cluster", file, "--host", "127.0.0.1", *flags)
+                return done.returncode == 0, len(glob.glob(f"{folder}/rep-?-?"))
+            shutil.copy(f"{old.dir}/cluster.toml", file)
+            expect("G23", "a restore under the old pin", restore(f"{c.dir}/other"), (False, 0))
+            file.write_text(re.sub(r"(?m)^founding = .*\n", "", file.read_text()))
+            expect("N3", "a restore under the old id", restore(c.dir), (True, 6))
+            expect("G23", "another host restores another epoch", restore(f"{c.dir}/other", "--at", str(epoch - 20)), (False, 0))
+            os.remove(f"{c.dir}/restore.deed")
+            expect("G23", "a second restore with that file", restore(f"{c.dir}/other"), (False, 0))
+            c.start(*c.names), c.ready(*c.names)
+            expect("G23", "`init` founds the restored cluster anew", c.founds_anew(), False)
+            expect("N20", "the old sequencers commit nothing", "committed" in [old.attempt(old.payment("w0"), node) for node in c.LANE], False)
+            expect("N20", "it cannot use the old target", (bool(c.run("backup", "--to", old.vault).returncode), c.run("backup", "--check", old.vault).returncode), (True, 0))
+            c.audit("N3", "once restored")
+            for name in ("seq-0-1", "rep-0-1"):
+                c.kill(name), shutil.rmtree(f"{c.dir}/{name}"), shutil.copytree(f"{old.dir}/{name}", f"{c.dir}/{name}"), c.start(name)
+                expect("N20", f"{name} serves on the old cluster's folder", c.ready(name, seconds=3), False)
+                c.kill(name), shutil.rmtree(f"{c.dir}/{name}"), c.start(name), c.ready(name)
+            assert not c.run("backup", "--to", c.vault).returncode
+            c.forget_notes(*c.LANE), c.grow_both(), c.audit("N3", "restored and grown")
+            old.kill(*old.processes)
+            old = c
+        c.kill(*c.processes)
+
+
 groups = {group.__name__: group for group in (limits, keys, drain, revocation, discovery, catalog, lifetime, security, operations, clients, fairness, recovery,
                                               outage, phantoms, absence, fees, rot, shares, idle, following, copies, full, repeats, remedies, versions, touched,
-                                              eras, stops, shelved, drops, deadlines, backups)}
+                                              eras, stops, shelved, drops, deadlines, backups, drills, rejoins, revivals)}
 if "full" in (sys.argv[3:] or groups) and "OWN_MOUNTS" not in os.environ:
     os.execvpe("unshare", ["unshare", "-rm", sys.executable, "-B", *sys.argv], {**os.environ, "OWN_MOUNTS": "1"})
 try:

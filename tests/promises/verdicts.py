@@ -54,7 +54,7 @@ RESIZE_ROWS = {"service": "N7 N1", "restores": "N2", "restored ids": "N3", "outc
                "timers": "N9 N10", "feed": "N17", "exports": "N18 N6 N9", "time": "N19"}
 # The groups of directed.py with their cores, the longest first.
 DIRECTED = {"recovery": 4, "fairness": 4, "absence": 2, "outage": 1, "lifetime": 2, "operations": 2, "repeats": 2, "remedies": 2, "versions": 2, "touched": 1,
-            "shelved": 3, "drops": 3, "stops": 1, "eras": 1, "deadlines": 1, "backups": 1,
+            "drills": 2, "rejoins": 1, "revivals": 1, "shelved": 3, "drops": 3, "stops": 1, "eras": 1, "deadlines": 1, "backups": 1,
             "rot": 1, "clients": 2, "following": 1, "security": 1, "shares": 2,
             "revocation": 2, "fees": 2, "limits": 2, "phantoms": 1, "drain": 2, "keys": 1, "catalog": 1, "discovery": 2, "copies": 1, "idle": 1, "full": 1}
 
