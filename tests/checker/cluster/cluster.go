@@ -34,6 +34,7 @@ type Cluster struct {
 	program, dir, id  string
 	clockShifter      string
 	recorder          *history.Recorder
+	movesSlots        bool
 }
 
 // Start runs every node, and founds the cluster. Each node delays what it sends to its peers by linkDelay.

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,6 +16,7 @@ import (
 // A fault may stop a resize, but no copy may turn out wrong. Call finish once every node is back: the resize
 // that is under way must then succeed within patience, if need be by being run once more.
 func (c *Cluster) MoveSlots(patience time.Duration) (finish func()) {
+	c.movesSlots = true
 	ctx, cancel := context.WithCancel(context.Background())
 	var healed atomic.Bool
 	ended := make(chan struct{})
@@ -43,6 +45,24 @@ func (c *Cluster) MoveSlots(patience time.Duration) (finish func()) {
 		defer time.AfterFunc(patience, cancel).Stop()
 		<-ended
 	}
+}
+
+// SlotOwners gives the node's slot map, in which slot S belongs to the partition at S modulo the length.
+func (c *Cluster) SlotOwners(node *Node) (owners []int, err error) {
+	if !c.movesSlots {
+		for partition := range c.Partitions {
+			owners = append(owners, partition)
+		}
+		return owners, nil
+	}
+	var config struct {
+		Owners []int `json:"slot_owners"`
+	}
+	output, err := exec.Command(c.program, "config", "--json", "--endpoint", node.Address()).CombinedOutput()
+	if err != nil || json.Unmarshal(output, &config) != nil || len(config.Owners) == 0 {
+		return nil, fmt.Errorf("%s gives no slot map (%v): %s", node, err, output)
+	}
+	return config.Owners, nil
 }
 
 func (c *Cluster) resize(ctx context.Context, drainsLast bool) (string, error) {

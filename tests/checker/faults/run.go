@@ -239,10 +239,10 @@ func (r *run) recordMinority(faulty ...*Node) {
 
 func pick[T any](r *run, choices []T) T { return choices[r.Intn(len(choices))] }
 
-func filter(nodes []*Node, keep func(*Node) bool) (kept []*Node) {
-	for _, node := range nodes {
-		if keep(node) {
-			kept = append(kept, node)
+func filter[T any](items []T, keep func(T) bool) (kept []T) {
+	for _, item := range items {
+		if keep(item) {
+			kept = append(kept, item)
 		}
 	}
 	return kept

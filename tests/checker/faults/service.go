@@ -156,10 +156,16 @@ func deadLane(r *run) {
 	demand := func(partitions []int, status history.Status, code string) {
 		for _, node := range living {
 			must(r.await(func() error {
-				if len(partitions) == 0 {
-					return nil
+				owners, err := r.SlotOwners(node)
+				hasSlots := map[int]bool{}
+				for _, owner := range owners {
+					hasSlots[owner] = true
 				}
-				if answer := r.load.WriteThrough(node.Name, partitions...); answer.Status != status || answer.Code() != code {
+				partitions := filter(partitions, func(partition int) bool { return hasSlots[partition] })
+				if len(partitions) == 0 {
+					return err
+				}
+				if answer := r.load.WriteThrough(node.Name, owners, partitions...); answer.Status != status || answer.Code() != code {
 					return fmt.Errorf("with lane %d dead, a write to partitions %v through %s was not %s %s in %v: %s",
 						dead, partitions, node, status, code, load.Deadline, history.JSON(answer))
 				}

@@ -11,10 +11,11 @@ import (
 )
 
 // WriteThrough sends one write to the given partitions through the named sequencer.
-func (l *Load) WriteThrough(name string, partitions ...int) Answer {
+// Slot S belongs to owners[S % length], and each of the partitions must have one.
+func (l *Load) WriteThrough(name string, owners []int, partitions ...int) Answer {
 	request := update()
 	for _, partition := range partitions {
-		key := fmt.Sprintf("{%s}/%s/%d", l.tagOn(partition), l.name, l.unique())
+		key := fmt.Sprintf("{%s}/%s/%d", tagOn(partition, owners), l.name, l.unique())
 		request.Mutations = append(request.Mutations, Mutation{Key: key, Add: Ptr[int64](1)})
 	}
 	op := l.newOperation("", "", request)
@@ -27,9 +28,9 @@ func (l *Load) WriteThrough(name string, partitions ...int) Answer {
 	panic("there is no sequencer " + name)
 }
 
-func (l *Load) tagOn(partition int) string {
+func tagOn(partition int, owners []int) string {
 	for number := 0; ; number++ {
-		if tag := fmt.Sprintf("p%07d", number); int(xxh3([]byte(tag))%16384)%l.partitions == partition {
+		if tag := fmt.Sprintf("p%07d", number); owners[int(xxh3([]byte(tag))%16384)%len(owners)] == partition {
 			return tag
 		}
 	}
