@@ -277,3 +277,74 @@ Nine of the seeds 913000 to 915999 failed, and none by a wrong answer.
 - **Four stopped a replica** with "a receipt has outlived its lock". One id on two slots has two locks with the same hash, and an implicit lock is known only by its hash. So the first id seemed still locked, and its loaded record stayed.
   That is fixed, and the four pass. The independent check above was not repeated afterwards. **Superseded:** [the ids were different ones, of timers](seeds-and-planted-bugs.md#fixed).
 - **Five are open,** under T1. 913353 and 915968 waited in vain for every node to serve, and 914765 for the cluster to grow. 914770 passed the bound on slices, and 915972 that on the sent log.
+
+## Before 0.2.0
+
+A model that wrote none of the product checked the program of `267afb84`, with real processes and folders in memory. **No run lost an acknowledged write, doubled one or gave a wrong answer.**
+The checks shared 32 cores with each other and with other work. The load was 250 to 390 during the first runs, and 30 to 200 later.
+
+| Check | Seeds | Amount | Result |
+|---|---|---|---|
+| [`make promises`](../tests/promises/verdicts.md) | 790000 | 137 rows | passed |
+| `resizes.py`, with both kinds of resize and the reader away; with large slots, dead partitions and cancellations | 780021, 780022 | | passed |
+| `checker run --move-slots` | 780001 | 5 hands | **failed** in one hand, by the checker's mistake below. Passed once that was corrected |
+| `checker run`, with one lane and with three | 780002, 780003 | 10 hands | **each failed** `enough` in one hand of about 2,000 writes: no roll-back, or no switch of a procedure, succeeded. All other judgements passed |
+| `checker run`: contended sets; eight dead lanes among moves; three lanes under less load | 780004 to 780006 | | passed |
+| `cuts.py`, with one lane and with `--change-lanes` | 780011, 780013 | 25 cuts | passed |
+| `cuts.py`, with three lanes | 780012 | 14 cuts | **failed** `enough` in the same way, so its last `verify` did not run. All other judgements passed |
+| the same, under less load | 780014 | 23 cuts | passed, with 38,611 writes against 5,903 |
+| every script of `make bugs` | | 158 | 146 of fixed bugs were clear, and **two failed:** see below. Of the open bugs' scripts, seven showed, and H19's two did not. `hostile_together` did not finish in time |
+| the reproductions of the faults that were reported against `a27f4ec4` | | 14 | 13 right. The drill with copies gives no verdict until its hosts get the pin, and is then right |
+| `make migrations`, with the old clients | | 29 cases | passed. The old examples first hung in `npm install`, for want of a network, and were run again from npm's cache |
+| `make mixes` | 780032 | | passed |
+| `make hostile`, which needs at least 176 s | 780031 | 180 s | **missed** five limits, beside other work. p99 was 188 ms under `memory`, 107 under `bursts`, and 114 and 105 under all attacks, against 100. The roll-back took up to 2.6 s, against 2. None of 711,635 trades failed, no node passed 642 of 1,024 MiB, and `cold` and `absent` gave 21 and 34 ms |
+
+`star_of_hot_tags` was broken by its own control, which found the machine too busy. `overloaded_drop`, which needs 24 idle cores, was **OPEN** at a load of 110: the trades' median went from 7 to 12 ms, and none failed.
+Just afterwards it went from 6 to 24 ms on `e1107c4f`, and from 6 to 7 on `a27f4ec4`, which refused over three times as many claims as this program. Each script was run once more, at a load of 36, and was clear. The median then went from 7 to 8 ms.
+
+An earlier build, `25898840`, passed `cuts.py` from seed 770001 and the scripts of groups L and R. Two other scripts failed on it, on four crowded cores, and were clear on the final program.
+`second_token_drop` was OPEN, with nearly all failed trades refused by the benchmark's own full client. `slow_procedure` lost a connection, probably because opening all 1,000 took over the 10 s that a silent caller gets.
+
+Not run: the simulator, the planted bugs, the fuzzers, the control of `cuts.py`, `make hostile-wide`, and anything on a real disk under load or on separate machines.
+
+**The checker's mistake.** `dead-lane` chose its keys by the founding slot map. A resize was draining partition 1, so the cluster refused the key for 90 s, naming the dead lane's partition 2.
+In the record, the slots near it were refused alike, while two others of partition 1 committed. The checker now reads the present map. Nobody else has checked that correction.
+It could still fail wrongly if the lane dies during the switch of that very slot.
+
+### Copies, late repeats and founding
+
+These three promises were last attacked before backups, moves, joins and changes of lanes existed. Three new groups of `directed.py` combine them, under payments with chosen ids and with dated ids of a 6 s window. Every payment is repeated after each step.
+
+| Group | Tries |
+|---|---|
+| `drills` | copies beside a grown cluster: from before it grew, of the founders, of the added nodes, of all, and from the midst of a move and of a change of lanes. Some copies are told to resize |
+| `rejoins` | whole groups on empty volumes, with `join` and `init`; removed names that are added again on their old folders, and then on new machines beside the old ones |
+| `revivals` | restores under the old id and addresses while the old added nodes run; old pins, old folders, the old target, two epochs for two hosts, and a restore of a restore |
+
+They found one gap, in the guide. A cluster that had grown by `join` could not be moved by its steps: each machine's file lists other nodes, so they took each other for different copies and nothing served. The guide now has the missing step.
+
+The first drafts had three mistakes. They wanted `init` to fail where it only repeats the old pin. They did not expect a retired replica that still runs to be taken back. And the copies could not start a program that lay in `/dev/shm`.
+
+### Changed tests
+
+No Rust test has been deleted since `e1107c4f`, and none needed restoring.
+
+| Test | As strict as before? |
+|---|---|
+| the tests of lanes | Stricter: no refused trade is excused |
+| the count of strides, from 125..175 to 100..125, and the third pipeline's sequence | Yes. Three followers now end 25 strides a second and three end 12.5, which makes 112.5. The band is narrower |
+| three scripts' slow disks also fail `preadv2` | Yes. Otherwise the new reads from memory would bypass the slow disk. So these scripts say nothing of a flood of those reads, which `make hostile` sends |
+| a fifth of the simulator's seeds read most keys at once | Those seeds have fewer slow loads. The others have as many as before |
+| the cache against a map, fences' flipped bits, the busy seller, the pacer | Additions. The old cases remain |
+| the client's test of ids, the dispatcher's tests, formats' pins, the verdicts of `make contention` and `make speed` | Moved or renumbered, with the same conditions |
+| the benchmark's census | Yes, unless `--sample-data` is given |
+
+| Changed earlier | Hides something? |
+|---|---|
+| `founding.rs` | Not about founding twice. Its cases of remembered foundings went with that mechanism, and two expected failures became tests that pass. **One test has no successor:** that founders do not all call on each other, which concerns the start of hundreds of nodes |
+| `deliver_test.go`, `isolation_tests.rs`, `ids.rs` | No. They lost tests of clocks, reminders and renewals, which are gone. Repeats that are shed, held or cut off must still run once |
+| `explaining.rs` declares its key | No. The assertions are the same, the feed's guide says that reads include unused discovered keys, and a discovered call is still run again |
+| `resizes.py`: a forgotten saved id | Very little. The model must abort it at the saved position, and a doctored loss is caught. A lost request that would have aborted passes, which no client can tell |
+| `resizes.py`: postponed timers, the longer benchmark, old folders by address | No. A timer may only be later, and only with its reason. Folders from a name's earlier life are now in `rejoins` |
+| `cuts.py` skips a log without an end | No. It only deals one fault less, and only with `--change-lanes` |
+| `warm_key_refused` | No. Its verdict is unchanged, and the gate must still have been full |
