@@ -293,7 +293,7 @@ The checks shared 32 cores with each other and with other work. The load was 250
 | `cuts.py`, with one lane and with `--change-lanes` | 780011, 780013 | 25 cuts | passed |
 | `cuts.py`, with three lanes | 780012 | 14 cuts | **failed** `enough` in the same way, so its last `verify` did not run. All other judgements passed |
 | the same, under less load | 780014 | 23 cuts | passed, with 38,611 writes against 5,903 |
-| every script of `make bugs` | | 158 | 146 of fixed bugs were clear, and **two failed:** see below. Of the open bugs' scripts, seven showed, and H19's two did not. `hostile_together` did not finish in time |
+| every script of `make bugs` | | 158 | 146 of fixed bugs were clear, and **three failed:** see below. Of the open bugs' scripts, seven showed, and H19's two did not |
 | the reproductions of the faults that were reported against `a27f4ec4` | | 14 | 13 right. The drill with copies gives no verdict until its hosts get the pin, and is then right |
 | `make migrations`, with the old clients | | 29 cases | passed. The old examples first hung in `npm install`, for want of a network, and were run again from npm's cache |
 | `make mixes` | 780032 | | passed |
@@ -301,6 +301,8 @@ The checks shared 32 cores with each other and with other work. The load was 250
 
 `star_of_hot_tags` was broken by its own control, which found the machine too busy. `overloaded_drop`, which needs 24 idle cores, was **OPEN** at a load of 110: the trades' median went from 7 to 12 ms, and none failed.
 Just afterwards it went from 6 to 24 ms on `e1107c4f`, and from 6 to 7 on `a27f4ec4`, which refused over three times as many claims as this program. Each script was run once more, at a load of 36, and was clear. The median then went from 7 to 8 ms.
+
+`hostile_together` also needs 24 idle cores, which it did not have, and was **OPEN**. No trade failed, but p99 was 114 ms overall, and 971 ms under `bursts`, against 100. It was not run again, so a regression is not ruled out.
 
 An earlier build, `25898840`, passed `cuts.py` from seed 770001 and the scripts of groups L and R. Two other scripts failed on it, on four crowded cores, and were clear on the final program.
 `second_token_drop` was OPEN, with nearly all failed trades refused by the benchmark's own full client. `slow_procedure` lost a connection, probably because opening all 1,000 took over the 10 s that a silent caller gets.
