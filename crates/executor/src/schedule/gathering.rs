@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    HashMap, Time,
+    HashMap, Time, limits,
     message::{Payer, fingerprint},
 };
 
@@ -37,7 +37,22 @@ struct Window {
 }
 
 fn window_of(task: &Task) -> (Payer, bool) {
-    (task.payer(), task.own_accesses().any(|access| access.prefix))
+    (task.payer(), scans(task))
+}
+
+fn scans(task: &Task) -> bool {
+    task.own_accesses().any(|access| access.prefix)
+}
+
+/// A call may have a large allowance only for its fuel, and too few keys to fill it.
+fn max_held_bytes(task: &Task) -> usize {
+    let allowed = task.allowance().bytes();
+    if scans(task) {
+        return allowed;
+    }
+    // One more for its receipt. So it is never zero, which would make its window look empty.
+    let rows = task.own_accesses().count() + 1;
+    allowed.min(rows * (limits::KEY_BYTES + limits::VALUE_BYTES))
 }
 
 impl Gathering {
@@ -67,7 +82,7 @@ impl Scheduler {
     pub(super) fn gather(&mut self, id: TaskId, loads: LoadGroup, now: Time) {
         let (queued, gathering) = (&self.tasks[id.0], &mut self.gathering);
         if !gathering.places.contains_key(&id) {
-            let bytes = queued.task.allowance().bytes() + loads.first_load_bytes();
+            let bytes = max_held_bytes(&queued.task) + loads.first_load_bytes();
             let window = gathering.windows.entry(window_of(&queued.task)).or_default();
             if window.bytes >= self.memory.load_bytes.max(1) {
                 if window.waiting.is_empty() {
