@@ -12,6 +12,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [ranges](ranges.md) | pages of a prefix; what a shared loan must hold; deleted rows at the front |
 | [timers](timers.md) | rows in 16 queues, keys that do not depend on the time, and reads without locks |
 | [the kits, and what operators see](kits-and-operators.md) | a compiler transform; a Rust kit without `std`; metrics by procedure; the console's history |
+| [the trial of 0.2](trial-of-0.2.md) | a new operator's trial, from the documents alone |
 | [full fleet](full-fleet.md) | 10 GB on machines of one core, and then 600 of them |
 | [thirty machines](thirty-machines.md) | what the fleet showed, and which switches helped |
 | [request ids](request-ids.md) | dated ids and receipts, in place of records that age |
@@ -208,4 +209,3 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [T2. The model check ran out of memory](bugs/t2-model-check-memory.md)
 - [T2. The story of an overload passed by luck](bugs/t2-overload-story.md)
 - [T2. Stories that passed by their draw](bugs/t2-stories-by-draw.md)
-- [The trial of 0.2](trial-of-0.2.md): A new operator's trial of 0.2, from the documents alone.

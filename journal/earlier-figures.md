@@ -301,3 +301,30 @@ with the same faults, which topped out at 1.12M. **A later commit did [much wors
 ![The fleet's p99 in each second](figures/fleet-by-second.png)
 
 The last fault paused a whole partition, and claims waited up to its 2 s, or were refused.
+
+## Checkout at a35ddc24
+
+`make speed` runs [these loads](../tests/speed/run.py), each for 30 s on a new cluster. The machine was a 32-core virtual machine (AMD EPYC, Zen 3) with one disk. The loads on 12 partitions had a shortened warm-up of 5 or 10 s.
+In the runs marked †, other tenants took much of that machine: from one core to about half of them.
+
+| Load | Measured | Target |
+|---|---|---|
+| 8 cores, 1M players, 15% crossing, 250,000 trades/s | **50, 53, 51 ms** | 25 ms |
+| its CPU-seconds a million | **26.5, 26.0, 25.9** | 25 |
+| the same at 200,000/s, on another such machine | **42, 52, 55 ms** | |
+| 250,000/s at Zipf 0.99 | **8%, 11%, 38%† failed** | 25 ms |
+| 200,000 claims/s on one key, with buyers on 12 partitions | **66 ms, 100 ms, 39%† failed** | 25 ms |
+| 12 partitions, 4 lanes, 24,000 trades/s | 11, 10, **66†** ms | 15 ms |
+| its CPU-seconds a million | **201, 188, 330†** | 175 |
+| beside a drop of 60,000/s with bots: trades | **20, 17, 182† ms** | 15 ms |
+| its claims | **23, 20.1, 253† ms** | 20 ms |
+
+These had one run each, on that other machine. The failures had a warm-up of 8 s.
+
+| Load | Measured | Target |
+|---|---|---|
+| beside the drop, the epoch leader is paused for 2 s, and later killed and restarted: the worst second | **47 ms** | 40 ms |
+| the same for the drop's lane leader; another; a follower; the drop's replica; another | 23; 37; 21; 19; 32 ms | 40 ms |
+| growing from 2 partitions to 16 and shrinking to 4, beside a drop: the worst second | **241† ms** | 50 ms |
+| with the backup and a feed at 120,000/s: CPU; p99 | **1.5†; 6† times as much, and 0.4% failed** | 1.3; 1.2 times |
+| there, the feed's lag at p99; the backup's | **4.4† s;** 1.3† s | 0.1; 5 s |

@@ -38,3 +38,27 @@ Nearly all of its 30% is the kernel's, for the page cache. Direct reads and writ
 Only two donors, or whole tables in place of rows, could halve that.
 
 An empty replica with 200 small items a player fetched its state in 150 s. Our script started it late, so its donor was running the census and not the trades.
+
+## 471 machines
+
+No more than 500 machines could be had, so the fleet had 157 partitions, 24 sequencers of six cores and four generators. [The report](../docs/performance.md#471-machines) has the figures.
+
+- **Loans of 6 KB items filled the network.** Each sequencer sent about 130 MB/s through its tunnel, and a hop took 7 ms. Leaders changed about 800 times. Large row sets should go straight between replicas.
+- **The drop collapsed to 3,000 claims/s,** although its host's core was not full. The host stayed 165 epochs behind, and kept asking for late row sets. A drop needs every partition of a pipeline, and some always lagged.
+  The branch `widedrop` mirrors a lagging replica, which halves simulated waits. The simulator did not reproduce the collapse, so that is not merged.
+- **Nine machines were lost.** Three were replaced on empty disks, and caught up. One was a generator, so the totals of coins could not be pooled.
+
+A second run, of `267afb84` with 50 items of 1 KB, had a median of 32 to 42 ms and a p99 of 70 to 108 at the sequencers. Its one sample of the drop had nearly all claims refused again, so congestion is probably not the cause.
+Its report and check were not fetched before the machines were taken back. The second question was never run.
+
+## One machine, against `e1107c4f`
+
+In turn with the report's runs. `a27f4ec4` and `05f85b6` gave no result there, probably because our script cut their builds short.
+
+| | `e1107c4f` | `267afb84` |
+|---|---|---|
+| 250,000/s on 8 cores | 42, 61 ms; 1.2% failed | 49, 29, 28 ms |
+| its CPU-seconds a million | 27.9, 25.9, 30.4 | 26.7, 27.0, 26.8 |
+| at Zipf 0.99, failed | 1.4% | 2.4%, 10%, 0.1% |
+| 24,000/s: CPU-seconds a million | 202 | 161, 161, 158 |
+| beside the drop: trades; claims | 27; 30 ms | 13 to 15; 15 to 17 ms |
