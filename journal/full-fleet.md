@@ -62,3 +62,6 @@ In turn with the report's runs. `a27f4ec4` and `05f85b6` gave no result there, p
 | at Zipf 0.99, failed | 1.4% | 2.4%, 10%, 0.1% |
 | 24,000/s: CPU-seconds a million | 202 | 161, 161, 158 |
 | beside the drop: trades; claims | 27; 30 ms | 13 to 15; 15 to 17 ms |
+
+`make compare` on `267afb84` committed all of 200,000, 200,000 and 160,000 a second, at p99s of 18, 38 and 21 ms. PostgreSQL committed 16,100, 4,990 and 1,071.
+Of 29,950 seeds from 3000000 on, 48 failed on that commit, none by a wrong answer. With the earlier builds, that makes 45,625 seeds and 69 failures.
