@@ -73,7 +73,7 @@ test-clients: all-targets
 # The quick reproductions of bugs that are fixed.
 test-bugs: all-targets
 	@tools/setup.sh python openssl
-	tests/bugs/run target/release/lockstep --quick --cores $$(( $$(nproc) > 1 ? 2 : 1 )) --seconds 300
+	target/python/bin/python tests/bugs/run target/release/lockstep --quick --cores $$(( $$(nproc) > 1 ? 2 : 1 )) --seconds 300
 
 test-checker: all-targets checker
 	cd tests/checker && go test ./...
@@ -86,12 +86,12 @@ test-console: all-targets
 # The open bugs are expected to show, and to be those that the README lists.
 known-issues: build
 	@tools/setup.sh python openssl
-	tests/bugs/run target/release/lockstep --expected-failures --seconds 200
+	target/python/bin/python tests/bugs/run target/release/lockstep --expected-failures --seconds 200
 
 # Every reproduction of a known bug, open or fixed, compared with tests/bugs/bugs.toml. BUGS names some.
 bugs: build
 	@tools/setup.sh python openssl
-	tests/bugs/run target/release/lockstep $(BUGS) $(FLAGS)
+	target/python/bin/python tests/bugs/run target/release/lockstep $(BUGS) $(FLAGS)
 
 # Migrations from each earlier release, which is built from the repository's history once, its clients against this server, and a rolling upgrade.
 migrations: all-targets

@@ -1,0 +1,32 @@
+"""`lockstep backup --to` says that all can be restored, although a page of the only base is gone
+and nothing can.
+
+A backup runs. One file under pages/ is lost, as by a clean-up job or a faulty store. The operator
+runs the command again, as one does before risky work. If it exits 0, a restore should succeed.
+
+CONTROL=1 removes no file.
+"""
+
+import glob
+import os
+import time
+
+from local import CONTROL, DIR, main, run, up
+
+
+def story():
+    up("cluster")
+    run("put", "{a}/coins", 100)
+    run("backup", "--to", f"{DIR}/backup")
+    if not CONTROL:
+        os.remove(max(glob.glob(f"{DIR}/backup/pages/*/*/*"), key=os.path.getsize))
+    run("put", "{b}/coins", 100)
+    time.sleep(20)
+    told = run("backup", "--to", f"{DIR}/backup", check=False)
+    print(*(line for line in run("status", check=False).stdout.splitlines() if "backup" in line))
+    restored = run("restore", "--from", f"{DIR}/backup", "--dir", f"{DIR}/copy", check=False)
+    if told.returncode == 0 and restored.returncode:
+        return f"{told.stdout.strip()!r}, and then {restored.stderr.strip().splitlines()[-1]!r}"
+
+
+main(story)

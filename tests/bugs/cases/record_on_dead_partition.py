@@ -1,0 +1,39 @@
+"""While one partition of three is down, a third of the calls that declare nothing and have no id
+are refused, whatever their keys.
+
+Each call adds 1 to one key on a partition that is up. CONTROL=1 gives the calls an id with that
+key's tag.
+"""
+
+import collections
+import time
+
+from common import CONTROL
+from harness import Cluster, conclude, tag_on, word
+from script_module import SCRIPT_MODULE, arguments
+
+cluster = Cluster(partitions=3)
+assert word(cluster.send("PUT", "/v1/modules/m", SCRIPT_MODULE)) == "committed"
+tag, new_id = f"{{{tag_on(0, 3)}}}", cluster.dated_ids()
+
+
+def calls(count):
+    body = {
+        "procedure": "m.run",
+        "args": arguments([("add", tag + "/coins", "1")]),
+        "timeout_ms": 2000,
+    }
+
+    def send():
+        return cluster.send("POST", "/v1/call", {**body, "id": new_id(tag)} if CONTROL else body)
+
+    return collections.Counter(word(send()) for _ in range(count))
+
+
+assert calls(20)["committed"] == 20
+time.sleep(1)
+cluster.kill(*[f"rep-2-{zone}" for zone in range(3)])
+time.sleep(3)
+answers = calls(60)
+assert answers["committed"], "the key is stuck"
+conclude(answers["committed"] < 57, f"calls whose only key is on partition 0 got {dict(answers)}")
