@@ -72,7 +72,7 @@ impl Client {
     /// Proposes the moves and partitions of `next`. Returns false if another change has come first.
     pub async fn propose_resize(&self, next: &Config) -> Result<bool, Error> {
         let (mut sequencer, _) = self.first_with_config().await?;
-        let (format, config) = (codec::FORMAT_VERSION, codec::encode(next));
+        let (format, config) = (next.format, codec::encode(next));
         let proposal = api::EncodedConfig { format, config, ..Default::default() };
         match within(CHANGE_TIMEOUT, sequencer.resize(proposal)).await {
             Err(status) if status.code() == Code::Aborted => Ok(false),

@@ -14,7 +14,7 @@ use axum::{
 use lockstep_api::{self as api, configuration_server::SERVICE_NAME};
 use lockstep_model::{
     BackupPlan, BadChange, Config, LogTime,
-    codec::{self, FORMAT_VERSION, FORMATS},
+    codec::{self, FORMATS},
 };
 use lockstep_sequencer::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer};
 use tokio::{sync::oneshot, time::timeout};
@@ -68,9 +68,10 @@ async fn call(
         "GetEncoded" => {
             let get = |encoded| async move {
                 let api::GetConfigRequest {} = wire::message(encoded)?;
+                let config = current(frontend).await?;
                 Ok(api::EncodedConfig {
-                    format: FORMAT_VERSION,
-                    config: codec::encode(&current(frontend).await?),
+                    format: config.format,
+                    config: codec::encode(&config),
                     epoch: frontend.history.head().0,
                     cluster_file: frontend.cluster.to_text(),
                 })
@@ -81,7 +82,7 @@ async fn call(
             let resize = |encoded| async move {
                 let api::EncodedConfig { format, config, .. } = wire::message(encoded)?;
                 let wanted =
-                    codec::decode::<Config>(&config).ok().filter(|_| format == FORMAT_VERSION);
+                    codec::decode::<Config>(&config).ok().filter(|_| FORMATS.contains(&format));
                 let wanted = wanted.ok_or_else(|| {
                     Status::invalid_argument("use the program that the cluster runs")
                 })?;

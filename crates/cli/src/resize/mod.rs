@@ -18,7 +18,7 @@ use anyhow::{Context, bail, ensure};
 use lockstep_client::{Client, Error, api::node::Group};
 use lockstep_model::{
     Config, Epoch, PartitionId, Topology,
-    codec::{self, FORMAT_VERSION},
+    codec::{self, FORMATS},
     era::MAX_LANES,
     resize::{Mover, Pace, Step},
     standby::{MAX_PARTITIONS, Stage},
@@ -172,7 +172,7 @@ async fn read_any_config(client: &Client) -> anyhow::Result<(Config, Epoch)> {
             result => break result?,
         }
     };
-    ensure!(encoded.format == FORMAT_VERSION, "the cluster runs another release: use its program");
+    ensure!(FORMATS.contains(&encoded.format), "the cluster runs another release: use its program");
     Ok((
         codec::decode(&encoded.config).context("the configuration cannot be read")?,
         Epoch(encoded.epoch),

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Blob;
 
 /// The newest version of every format and of the engine's behaviour, which new clusters use.
-pub const FORMAT_VERSION: u32 = 17;
+pub const FORMAT_VERSION: u32 = 18;
 
 /// The formats that this build speaks. A cluster uses the one in its [`Config`](crate::Config). Nodes
 /// and folders that share none of them are refused.

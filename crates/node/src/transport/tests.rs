@@ -447,7 +447,7 @@ fn a_change_to_what_surrounds_the_messages_comes_with_a_new_version() {
     let mut hello = Hello::new(&cluster::<0>().0, name).addressed_to(name, Some(greeting), false);
     hello.founding = "0".parse().ok();
     lockstep_model::assert_formats!(
-        (17, "2c6370f0cf917d10"),
+        (18, "2c6370f0cf917d10"),
         [NodeId],
         hello,
         Item::NotAtYourAddress,
