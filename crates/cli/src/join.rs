@@ -12,7 +12,7 @@ use lockstep_model::{Config, NodeId, codec};
 use lockstep_node::{NodeOptions, await_lane, claim_name, claimed_address};
 use lockstep_platform::{ClusterFile, NodeEntry, membership::Claim};
 
-use crate::{exit::Exit, node::Home, resize::read_config, shape::DEFAULT_PORT};
+use crate::{edit_lock::EditLock, exit::Exit, node::Home, resize::read_config, shape::DEFAULT_PORT};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -52,6 +52,7 @@ pub struct Claims {
 }
 
 pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Exit> {
+    home.refuse_unready(name)?;
     let node = NodeEntry::at(name, &host, port.into()).map_err(anyhow::Error::msg)?;
     let (file, config, claims, has_joined) = crate::block_on(async {
         let client = Client::connect(&endpoint).await?;
@@ -62,12 +63,7 @@ pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Ex
         let has_joined = client.cluster().nodes.iter().any(is_it);
         Ok((file, read_config(&client).await?.0, Claims::ask(&client).await?, has_joined))
     })?;
-    let is_joining = match name {
-        NodeId::Replica(partition, _) => config.is_joining(partition),
-        NodeId::Sequencer(lane, _) => config
-            .lane_change
-            .is_some_and(|it| (config.topology().lanes..it.lanes).contains(&lane.0)),
-    };
+    let is_joining = config.is_adding(name);
     ensure!(
         is_joining || has_joined,
         "{name} is not joining. To add it, run `lockstep resize` first. To restart \
@@ -76,9 +72,7 @@ pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Ex
     let path = home.cluster_path();
     path.parent().map(fs::create_dir_all).transpose()?;
     // Several nodes of one machine may join at once.
-    let lock = fs::File::create(path.with_extension("lock"))
-        .and_then(|lock| lock.lock().map(|()| lock))
-        .with_context(|| format!("cannot write beside {}", path.display()))?;
+    let lock = EditLock::take(&path)?;
     if !path.exists() {
         file.save(&path)?;
     }

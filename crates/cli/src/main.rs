@@ -6,6 +6,7 @@ mod certs;
 mod changes;
 mod config;
 mod connect;
+mod edit_lock;
 mod exit;
 mod explain;
 mod export;

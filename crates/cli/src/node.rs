@@ -117,14 +117,15 @@ impl Home {
         NodeOptions { listen: self.listen, ..NodeOptions::new(name, folder, protection) }
     }
 
-    /// Fails with the command to run, if the node's folder is an earlier version's.
-    fn refuse_old(&self, name: NodeId) -> anyhow::Result<()> {
+    /// Fails with the command to run, if the node's folder is an earlier version's, or a restore has not finished.
+    pub fn refuse_unready(&self, name: NodeId) -> anyhow::Result<()> {
         let flag = |name, path: &Option<PathBuf>| {
             path.as_ref().map_or(String::new(), |path| format!(" --{name} {}", path.display()))
         };
         let insecure = if self.insecure { " --insecure" } else { "" };
         let flags = flag("cluster", &self.cluster) + &flag("certs", &self.certs) + insecure;
-        crate::migrate::refuse_old(&self.dir, name, &flags)
+        crate::migrate::refuse_old(&self.dir, name, &flags)?;
+        crate::restore::refuse_unfinished(&self.dir)
     }
 
     pub fn serve(&self, file: &ClusterFile, options: &NodeOptions) -> anyhow::Result<Exit> {
@@ -190,7 +191,6 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         "--trust-disk skips every check of this disk, and can lose acknowledged writes. Try \
          `lockstep recover` first. If a majority has lost its disks, add --accept-data-loss"
     );
-    home.refuse_old(name)?;
-    crate::restore::refuse_unfinished(&home.dir)?;
+    home.refuse_unready(name)?;
     home.serve(&home.cluster_file()?, &NodeOptions { trust_disk, is_joining, ..home.options(name) })
 }

@@ -71,6 +71,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     let Args { name, host, port, accept_data_loss, adopt_log, home } = args;
+    home.refuse_unready(name)?;
     let file = home.cluster_file()?;
     let options = NodeOptions { adopt_log, ..home.options(name) };
     let listed = file.node(name).map(NodeEntry::api_port);

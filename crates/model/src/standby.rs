@@ -17,7 +17,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BadChange, Config, LaneId, PartitionId, Topology};
+use crate::{BadChange, Config, LaneId, NodeId, PartitionId, Topology, era::LaneStage};
 
 pub const MAX_PARTITIONS: u16 = 1024;
 
@@ -55,6 +55,22 @@ impl Config {
 
     pub fn is_joining(&self, partition: PartitionId) -> bool {
         self.standby_of(partition).is_some_and(|it| it.stage == Stage::Joining)
+    }
+
+    /// Whether a resize is waiting for the node, so that a machine may join under its name.
+    pub fn is_adding(&self, node: NodeId) -> bool {
+        match node {
+            NodeId::Replica(partition, _) => self.is_joining(partition),
+            NodeId::Sequencer(lane, _) => self.lane_change.is_some_and(|it| {
+                it.stage == LaneStage::Preparing
+                    && (self.topology().lanes..it.lanes).contains(&lane.0)
+            }),
+        }
+    }
+
+    pub fn joining_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let lanes = self.lane_change.map_or(0, |it| it.lanes);
+        Topology { lanes, ..self.topology() }.nodes().filter(|&it| self.is_adding(it))
     }
 }
 

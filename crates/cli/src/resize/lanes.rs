@@ -15,18 +15,18 @@ use crate::output::note;
 
 impl Operator {
     pub(super) async fn change_lanes(
-        &mut self,
+        &self,
         lanes: u16,
         join_timeout: Duration,
     ) -> anyhow::Result<()> {
         let prepared = self.advance(LaneChange { lanes, stage: LaneStage::Preparing }).await?;
         let has = prepared.topology().lanes;
-        match &mut self.local {
+        match &self.local {
             _ if lanes < has => {}
             Some(local) => {
                 // A command that was killed may have left the sequencers of removed lanes running.
-                local.remove_nodes(&prepared)?;
-                local.add_nodes(&self.client, &prepared).await?
+                self.remove_nodes(local).await?;
+                self.add_nodes(local).await?
             }
             None => self.ask_for_machines("seq", has..lanes),
         }
@@ -35,9 +35,7 @@ impl Operator {
                 Vec::from_iter(reports.into_iter().filter(is_serving).map(|it| it.node.name))
             }
             Err(error) => {
-                if self.has_turn(&read_config(&self.client).await?.0) {
-                    self.cancel().await?;
-                }
+                self.give_up().await?;
                 return Err(error);
             }
         };
@@ -52,7 +50,7 @@ impl Operator {
             }
         };
         if after.era == prepared.era {
-            self.cancel().await?;
+            self.give_up().await?;
             bail!(
                 "some partition did not store a checkpoint in time, so the cluster goes on with {has} lanes. \
                  See `lockstep status`"
@@ -84,10 +82,9 @@ impl Operator {
                 return Ok(config);
             } else if !self.has_turn(&config) {
                 // The first answers may come from a sequencer that has yet to hear of this command.
-                ensure!(
-                    began.elapsed() < BEAT_INTERVAL,
-                    "the resize was cancelled, or another has taken over"
-                );
+                if began.elapsed() >= BEAT_INTERVAL {
+                    self.check_turn(&config)?;
+                }
             } else if self.propose(&next).await? {
                 return Ok(next);
             }

@@ -1,10 +1,14 @@
 //! The nodes of a cluster that `lockstep up` runs. A resize edits the cluster file, and `up` starts and stops nodes to match.
+//!
+//! A command may be paused anywhere, and other resizes may come and go meanwhile. So each edit takes the [`EditLock`],
+//! and only then reads the file and has the cluster confirm its configuration.
+//!
+//! Invariant: a folder is deleted only if the configuration did not need it at a moment since which no node can have run in it.
 
 use std::{
-    fs,
+    fs::{self, File},
     path::{Path, PathBuf},
-    thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
@@ -12,103 +16,158 @@ use lockstep_client::Client;
 use lockstep_model::{Config, NodeId, Topology};
 use lockstep_node::{NodeError, NodeOptions, Protection, check_node};
 use lockstep_platform::{Certs, ClusterFile, NodeEntry};
+use tokio::time::{Instant, sleep};
 
-use crate::{join::Claims, up};
+use super::{Operator, POLL_INTERVAL, TURN_TIMEOUT};
+use crate::{edit_lock::EditLock, join::Claims, output::note, up};
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct LocalCluster {
     dir: PathBuf,
-    file: ClusterFile,
+    /// As the command first read it. It says which cluster this is, but its nodes may have changed.
+    first_file: ClusterFile,
+}
+
+impl Operator {
+    /// Has `up` start the nodes of the joining partitions and lanes.
+    pub(super) async fn add_nodes(&self, local: &LocalCluster) -> anyhow::Result<()> {
+        let _lock = EditLock::take(&local.path())?;
+        let (before, config) = (local.load()?, self.confirm().await?);
+        self.check_turn(&config)?;
+        let file = listing(&before, config.joining_nodes(), config.topology().partitions)?;
+        let added = Vec::from_iter(file.nodes.iter().filter(|it| before.node(it.name).is_none()));
+        if !added.is_empty() {
+            let claims = Claims::ask(&self.client).await?;
+            added.into_iter().try_for_each(|it| {
+                claims.claim(&file, &local.options(it.name), it.clone(), &config)
+            })?;
+            local.certs().map(|certs| certs.issue(&file, &[])).transpose()?;
+        }
+        local.save(&before, &file)
+    }
+
+    /// Has `up` stop the nodes of removed partitions and lanes, and deletes their folders. Registrars go on running.
+    pub(super) async fn remove_nodes(&self, local: &LocalCluster) -> anyhow::Result<()> {
+        let _lock = EditLock::take(&local.path())?;
+        let before = local.load()?;
+        let shrunk = self.with_needed_nodes(&before, &self.confirm().await?);
+        local.save(&before, &shrunk)?;
+        let mut stopped = Vec::new();
+        let mut deadline = Instant::now() + STOP_TIMEOUT;
+        for name in before.nodes.iter().map(|it| it.name).filter(|&it| shrunk.node(it).is_none()) {
+            if let Some(folder_lock) = local.lock_folder(&before, name, deadline).await {
+                stopped.push((name, folder_lock));
+                // `up` stops them in turn.
+                deadline = Instant::now() + STOP_TIMEOUT;
+            }
+        }
+        if shrunk.nodes == before.nodes {
+            return Ok(());
+        }
+
+        // A resize without --dir takes no lock, and may have put these nodes to use again before they stopped.
+        let file = self.with_needed_nodes(&before, &self.confirm().await?);
+        stopped.retain(|&(name, _)| file.node(name).is_none());
+        local.save(&local.load()?, &file)?;
+        for (name, _folder_lock) in stopped {
+            fs::remove_dir_all(local.options(name).folder)?;
+        }
+        Ok(())
+    }
+
+    /// The sequencers of a lane that this command is itself adding are not needed: it starts them anew.
+    fn with_needed_nodes(&self, file: &ClusterFile, config: &Config) -> ClusterFile {
+        let is_needed = |it: &&NodeEntry| {
+            config.topology().contains(it.name)
+                || config.registrars.contains(&it.name)
+                || (config.is_adding(it.name) && !self.has_turn(config))
+        };
+        ClusterFile {
+            nodes: file.nodes.iter().filter(is_needed).cloned().collect(),
+            resized_to: Some(config.topology().partitions),
+            ..file.clone()
+        }
+    }
 }
 
 impl LocalCluster {
     pub fn open(dir: &Path) -> anyhow::Result<LocalCluster> {
-        let file = ClusterFile::load(&dir.join(ClusterFile::NAME))?;
+        let first_file = ClusterFile::load(&dir.join(ClusterFile::NAME))?;
         ensure!(
             up::runs_in(dir),
             "no `lockstep up` runs in {}: start it, or for other clusters give --endpoint",
             dir.display()
         );
-        Ok(LocalCluster { dir: dir.into(), file })
+        Ok(LocalCluster { dir: dir.into(), first_file })
     }
 
     pub async fn connect(&self) -> anyhow::Result<Client> {
-        let client = up::connect(&self.file, self.certs().as_ref()).await??;
-        ensure!(client.cluster().id == self.file.id, "another cluster runs at this folder's ports");
+        let client = up::connect(&self.first_file, self.certs().as_ref()).await??;
+        ensure!(
+            client.cluster().id == self.first_file.id,
+            "another cluster runs at this folder's ports"
+        );
         Ok(client)
     }
 
-    /// Whether the nodes that are to be added could have their ports.
-    pub fn check(&self, wanted: Topology) -> anyhow::Result<()> {
-        let file = self.listing(wanted)?;
-        let mut added = file.nodes.iter().filter(|it| self.file.node(it.name).is_none());
+    /// Whether the folder is free to be edited, and the nodes that are to be added could have their ports.
+    pub async fn check(&self, has: Topology, wanted: Topology) -> anyhow::Result<()> {
+        let deadline = Instant::now() + TURN_TIMEOUT;
+        while EditLock::try_take(&self.path())?.is_none() {
+            ensure!(
+                Instant::now() < deadline,
+                "another command is changing {}: wait for it, or end it if it is paused",
+                self.dir.display()
+            );
+            sleep(POLL_INTERVAL).await;
+        }
+        let before = self.load()?;
+        let new = wanted.nodes().filter(|&it| !has.contains(it));
+        let file = listing(&before, new, wanted.partitions)?;
+        let mut added = file.nodes.iter().filter(|it| before.node(it.name).is_none());
         added
             .try_for_each(|it| check_node(&file, &self.options(it.name)))
             .context("cannot add a node")
     }
 
-    /// Has `up` start the nodes of the joining partitions and lanes.
-    pub async fn add_nodes(&mut self, client: &Client, config: &Config) -> anyhow::Result<()> {
-        let lanes = config.lane_change.map_or(0, |it| it.lanes);
-        let file = self.listing(Topology { lanes, ..config.topology() })?;
-        let added =
-            Vec::from_iter(file.nodes.iter().filter(|it| self.file.node(it.name).is_none()));
-        if !added.is_empty() {
-            let claims = Claims::ask(client).await?;
-            added.into_iter().try_for_each(|it| {
-                claims.claim(&file, &self.options(it.name), it.clone(), config)
-            })?;
-            self.certs().map(|certs| certs.issue(&file, &[])).transpose()?;
-        }
-        self.save(file)
-    }
-
-    /// Has `up` stop the replicas of removed partitions, and deletes their folders. Registrars go on running.
-    pub fn remove_nodes(&mut self, config: &Config) -> anyhow::Result<()> {
-        self.file = ClusterFile::load(&self.path())?;
-        let stays = |it: &NodeEntry| {
-            config.topology().contains(it.name) || config.registrars.contains(&it.name)
-        };
-        let (before, (nodes, removed)) =
-            (self.file.clone(), self.file.nodes.iter().cloned().partition::<Vec<_>, _>(stays));
-        self.save(ClusterFile {
-            nodes,
-            resized_to: Some(config.topology().partitions),
-            ..before.clone()
-        })?;
-        let mut deadline = Instant::now() + STOP_TIMEOUT;
-        for options in removed.iter().map(|it| self.options(it.name)) {
-            let is_running = || matches!(check_node(&before, &options), Err(NodeError::Folder(_)));
-            while is_running() && Instant::now() < deadline {
-                thread::sleep(Duration::from_millis(20));
+    /// Waits until `up` has stopped the node. `None` if it has no folder, or none that may be deleted.
+    async fn lock_folder(
+        &self,
+        file: &ClusterFile,
+        name: NodeId,
+        deadline: Instant,
+    ) -> Option<File> {
+        let options = self.options(name);
+        while options.folder.exists() {
+            if !matches!(check_node(file, &options), Err(NodeError::Folder(_)))
+                && let Ok(lock) = up::lock(&options.folder)
+            {
+                return Some(lock);
+            } else if Instant::now() >= deadline {
+                note(format_args!("{name} holds no rows any more: stop it, and delete its folder"));
+                break;
             }
-            if is_running() {
-                crate::output::note(format_args!(
-                    "{} holds no rows any more: stop it, and delete its folder",
-                    options.name
-                ));
-            } else if options.folder.exists() {
-                fs::remove_dir_all(&options.folder)?;
-                // `up` stops them in turn.
-                deadline = Instant::now() + STOP_TIMEOUT;
-            }
+            sleep(POLL_INTERVAL).await;
         }
-        Ok(())
+        None
     }
 
-    /// The cluster file with all these nodes too.
-    fn listing(&self, wanted: Topology) -> anyhow::Result<ClusterFile> {
-        let nodes = up::with_nodes(&self.file, wanted)?;
-        Ok(ClusterFile { nodes, resized_to: Some(wanted.partitions), ..self.file.clone() })
+    fn load(&self) -> anyhow::Result<ClusterFile> {
+        let file = ClusterFile::load(&self.path())?;
+        ensure!(
+            (&file.id, file.founding) == (&self.first_file.id, self.first_file.founding),
+            "{} holds another cluster than when this command began",
+            self.dir.display()
+        );
+        Ok(file)
     }
 
-    fn save(&mut self, file: ClusterFile) -> anyhow::Result<()> {
-        if file.nodes != self.file.nodes
-            || file.resized_to != self.file.resized_to.or(Some(file.partitions))
+    fn save(&self, before: &ClusterFile, file: &ClusterFile) -> anyhow::Result<()> {
+        if file.nodes != before.nodes
+            || file.resized_to != before.resized_to.or(Some(file.partitions))
         {
             file.save(&self.path())?;
-            self.file = file;
         }
         Ok(())
     }
@@ -124,4 +183,14 @@ impl LocalCluster {
     fn options(&self, name: NodeId) -> NodeOptions {
         NodeOptions::new(name, self.dir.join(name.to_string()), Protection::Loopback)
     }
+}
+
+/// The cluster file of a resize to so many partitions, with these nodes too.
+fn listing(
+    file: &ClusterFile,
+    names: impl Iterator<Item = NodeId>,
+    partitions: u16,
+) -> anyhow::Result<ClusterFile> {
+    let nodes = up::with_nodes(file, names)?;
+    Ok(ClusterFile { nodes, resized_to: Some(partitions), ..file.clone() })
 }

@@ -36,8 +36,8 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const BEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// A resize that has missed this many beats is taken for dead. It stops if it comes back.
-const MAX_MISSED_BEATS: u32 = 4;
+/// A resize that has been silent for this long is taken for dead. It stops if it comes back.
+const TURN_TIMEOUT: Duration = Duration::from_secs(4);
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// For how long the cluster may be out of reach.
 const MAX_OUTAGE: Duration = Duration::from_secs(120);
@@ -99,9 +99,9 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         Some(local) => local.connect().await?,
         None => args.connection.open().await?,
     };
-    let mut operator = Operator { client, name: lockstep_platform::entropy(), local };
+    let operator = Operator { client, name: lockstep_platform::entropy(), local };
     if args.cancel {
-        let config = operator.cancel().await?;
+        let config = operator.cancel(|_| true).await?;
         say(format_args!(
             "cancelled: the cluster has {} partitions",
             config.placement.topology().partitions
@@ -133,7 +133,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         let answer = stdin().lines().next().transpose()?.unwrap_or_default();
         ensure!(answer.trim().eq_ignore_ascii_case("y"), "nothing was changed");
     }
-    operator.take_turn(before.moves.operator).await?;
+    operator.take_turn(&before).await?;
     let default_s = if operator.local.is_some() { 60 } else { 600 };
     let join_timeout = Duration::from_secs(args.join_timeout.unwrap_or(default_s).into());
     if let Some(goal) = goal {
@@ -143,6 +143,10 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         operator.change_lanes(lanes, join_timeout).await?;
     }
     let after = operator.finish().await?;
+    ensure!(
+        after.placement.topology() == Topology { partitions, lanes },
+        "another resize has taken over, and has changed the cluster since"
+    );
     let and_lanes = args.lanes.map_or(String::new(), |lanes| format!(" and {lanes} lanes"));
     say(format_args!("done: the cluster has {partitions} partitions{and_lanes}"));
     if operator.local.is_none() {
@@ -208,7 +212,7 @@ impl Operator {
     /// Fails if another resize is running.
     async fn await_turn(&self) -> anyhow::Result<Config> {
         let (first, _) = read_config(&self.client).await?;
-        let deadline = Instant::now() + MAX_MISSED_BEATS * BEAT_INTERVAL;
+        let deadline = Instant::now() + TURN_TIMEOUT;
         loop {
             let (config, _) = read_config(&self.client).await?;
             check_alone(&config, first.moves.operator)?;
@@ -237,14 +241,22 @@ impl Operator {
         if wanted.lanes != config.topology().lanes {
             lanes::check_sequencers(&reports, wanted.lanes)?;
         }
-        self.local.iter().try_for_each(|local| local.check(wanted))
+        match &self.local {
+            Some(local) => local.check(config.placement.topology(), wanted).await,
+            None => Ok(()),
+        }
     }
 
-    /// Takes the place of `dead`, the resize that was last seen to be running.
-    async fn take_turn(&self, dead: Option<(u64, u32)>) -> anyhow::Result<()> {
+    /// Takes the place of any resize that was last seen in `planned`, the configuration that the plan was made for.
+    async fn take_turn(&self, planned: &Config) -> anyhow::Result<()> {
         let take = |config: &Config| {
             if !self.has_turn(config) {
-                check_alone(config, dead)?;
+                check_alone(config, planned.moves.operator)?;
+                ensure!(
+                    config.version < planned.version
+                        || (config.era, config.topology()) == (planned.era, planned.topology()),
+                    "another `lockstep resize` has run since this plan was made. Nothing was changed: run this again"
+                );
             }
             Ok((!self.has_turn(config)).then(|| self.beat(config.next())))
         };
@@ -253,6 +265,11 @@ impl Operator {
 
     fn has_turn(&self, config: &Config) -> bool {
         config.moves.operator.is_some_and(|(name, _)| name == self.name)
+    }
+
+    fn check_turn(&self, config: &Config) -> anyhow::Result<()> {
+        ensure!(self.has_turn(config), "the resize was cancelled, or another has taken over");
+        Ok(())
     }
 
     fn beat(&self, mut next: Config) -> Config {
@@ -280,7 +297,7 @@ impl Operator {
         }
     }
 
-    async fn drive(&mut self, mut mover: Mover, join_timeout: Duration) -> anyhow::Result<()> {
+    async fn drive(&self, mut mover: Mover, join_timeout: Duration) -> anyhow::Result<()> {
         let (mut beat_at, mut reported_at) = (Instant::now(), Instant::now());
         // What is on standby, and the time and the epoch at which that was first seen.
         let mut standby = (Vec::new(), Instant::now(), Epoch(0));
@@ -294,7 +311,7 @@ impl Operator {
                 continue;
             }
             newest = config.version;
-            ensure!(self.has_turn(&config), "the resize was cancelled, or another has taken over");
+            self.check_turn(&config)?;
             if config.standby != standby.0 {
                 standby = (config.standby.clone(), Instant::now(), epoch);
                 self.call_for_machines(&config).await?;
@@ -306,13 +323,13 @@ impl Operator {
                     || !self.logs_are_read(&config, standby.2, standby.1).await);
             let next = match if is_held { Step::Wait } else { mover.next(&config) } {
                 _ if is_at(Stage::Joining) && standby.1.elapsed() > join_timeout => {
-                    let partition = self.cancel().await?.placement.topology().partitions;
+                    let partition = self.give_up().await?.placement.topology().partitions;
                     bail!(
                         "not all replicas of partition {partition} came to serve, so the cluster stays at {partition} partitions. See their logs"
                     );
                 }
                 Step::Failed(cause) => {
-                    self.cancel().await?;
+                    self.give_up().await?;
                     bail!("the resize has stopped, because a move was cancelled: {cause}");
                 }
                 Step::Done => return Ok(()),
@@ -338,11 +355,11 @@ impl Operator {
         }
     }
 
-    async fn call_for_machines(&mut self, config: &Config) -> anyhow::Result<()> {
+    async fn call_for_machines(&self, config: &Config) -> anyhow::Result<()> {
         let (active, all) = (config.placement.topology().partitions, config.topology().partitions);
-        match &mut self.local {
+        match &self.local {
             _ if !config.is_joining(PartitionId(active)) => {}
-            Some(local) => local.add_nodes(&self.client, config).await?,
+            Some(local) => self.add_nodes(local).await?,
             None => self.ask_for_machines("rep", active..all),
         }
         Ok(())
@@ -359,7 +376,7 @@ impl Operator {
 
     /// Whether any backup, and partition 0 for the feed, have the change logs of the partitions on standby, up to an epoch.
     async fn logs_are_read(&self, config: &Config, epoch: Epoch, drained_at: Instant) -> bool {
-        let may_have_readers = config.recording && drained_at.elapsed() < MAX_FEED_GRACE;
+        let may_have_readers = config.records() && drained_at.elapsed() < MAX_FEED_GRACE;
         let copying = async { !may_have_readers || self.copy_retired_logs(epoch).await };
         let (is_copied, reports) = tokio::join!(copying, self.client.statuses(STATUS_TIMEOUT));
         if !is_copied {
@@ -388,29 +405,48 @@ impl Operator {
         false
     }
 
-    /// Stops any resize, without waiting for the purges.
-    async fn cancel(&mut self) -> anyhow::Result<Config> {
+    /// Stops the resize that is under way if `is_meant` says so, without waiting for the purges.
+    async fn cancel(&self, is_meant: impl Fn(&Config) -> bool) -> anyhow::Result<Config> {
         let stop = |config: &Config| {
             let mut next = Mover::cancel(config).unwrap_or(config.next());
             next.moves.operator = None;
-            Ok(Some(next).filter(|next| *next != config.next()))
+            Ok(Some(next).filter(|next| is_meant(config) && *next != config.next()))
         };
         self.change(stop).await?;
         self.finish().await
     }
 
-    async fn finish(&mut self) -> anyhow::Result<Config> {
-        // A change that this command has made itself is sure to be the newest, unlike one that it has read.
-        let config = loop {
-            let mut next = read_config(&self.client).await?.0.next();
+    /// Stops this command's resize, and leaves alone any that has taken over.
+    async fn give_up(&self) -> anyhow::Result<Config> {
+        self.cancel(|config| config.moves.operator.is_none() || self.has_turn(config)).await
+    }
+
+    async fn finish(&self) -> anyhow::Result<Config> {
+        let release = |mut next: Config| {
             next.moves.operator.take_if(|(name, _)| *name == self.name);
             next.lane_change.take_if(|_| next.moves.operator.is_none());
-            if self.propose(&next).await? {
-                break next;
-            }
+            next
         };
-        self.local.iter_mut().try_for_each(|local| local.remove_nodes(&config))?;
+        let config = self.commit(release).await?;
+        if let Some(local) = &self.local {
+            self.remove_nodes(local).await?;
+        }
         Ok(config)
+    }
+
+    /// A configuration that was in force at some moment during the call.
+    async fn confirm(&self) -> anyhow::Result<Config> {
+        self.commit(|next| if self.has_turn(&next) { self.beat(next) } else { next }).await
+    }
+
+    /// Makes a next version. Unlike one that is only read, it cannot come from a sequencer that lags.
+    async fn commit(&self, edit: impl Fn(Config) -> Config) -> anyhow::Result<Config> {
+        loop {
+            let next = edit(read_config(&self.client).await?.0.next());
+            if self.propose(&next).await? {
+                return Ok(next);
+            }
+        }
     }
 }
 

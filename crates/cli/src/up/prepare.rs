@@ -16,7 +16,7 @@ use lockstep_platform::{Certs, ClusterFile, NodeEntry};
 use tokio::net::{TcpListener, TcpSocket};
 
 use super::Args;
-use crate::shape::DEFAULT_PORT;
+use crate::{edit_lock::EditLock, shape::DEFAULT_PORT};
 
 /// For `--port 0`. They are below those that the kernel gives to outgoing connections.
 const ANY_PORTS: Range<u16> = 10_240..14_336;
@@ -45,7 +45,13 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
 
     fs::create_dir_all(dir).with_context(unusable)?;
     let lock = held.map_or_else(|| lock(dir), Ok).with_context(unusable)?;
+    ensure!(
+        existing.is_some() || !path.exists(),
+        "another command has just put a cluster in {}: run this again",
+        dir.display()
+    );
     if existing.as_ref() != Some(&file) {
+        let _edit_lock = existing.as_ref().map(|read| lock_unchanged(&path, read)).transpose()?;
         file.save(&path)?;
     }
     if args.secure {
@@ -61,6 +67,14 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
         }
     }
     Ok(Prepared { file, front_door, _lock: lock })
+}
+
+/// A resize may have outlived the last `up`.
+fn lock_unchanged(path: &Path, read: &ClusterFile) -> anyhow::Result<EditLock> {
+    match EditLock::try_take(path)? {
+        Some(lock) if ClusterFile::load(path)? == *read => Ok(lock),
+        _ => bail!("another command is changing {}: let it finish, or end it", path.display()),
+    }
 }
 
 fn options(dir: &Path, name: NodeId) -> NodeOptions {
@@ -147,12 +161,12 @@ fn on_loopback(name: NodeId, port: u32) -> anyhow::Result<NodeEntry> {
     NodeEntry::at(name, "127.0.0.1", port).map_err(anyhow::Error::msg)
 }
 
-/// The file's nodes and those of `wanted`. Each new one gets the first ports that no other has.
-pub fn with_nodes(file: &ClusterFile, wanted: Topology) -> anyhow::Result<Vec<NodeEntry>> {
+/// The file's nodes and those of `names`. Each new one gets the first ports that no other has.
+pub fn with_nodes(file: &ClusterFile, names: impl Iterator<Item = NodeId>) -> anyhow::Result<Vec<NodeEntry>> {
     let taken = BTreeSet::from_iter(file.nodes.iter().map(|it| u32::from(it.api_port())));
     let free =
         (u32::from(front_door_port(file)?) + 1..).step_by(2).filter(|it| !taken.contains(it));
-    let added = wanted.nodes().filter(|&name| file.node(name).is_none()).zip(free);
+    let added = names.filter(|&name| file.node(name).is_none()).zip(free);
     let mut nodes =
         added.map(|(name, port)| on_loopback(name, port)).collect::<anyhow::Result<Vec<_>>>()?;
     nodes.extend_from_slice(&file.nodes);

@@ -109,8 +109,10 @@ impl Certs {
         cluster: &ClusterFile,
         aliases: &[String],
     ) -> Result<Issued, CertsError> {
-        let trusted = read(&self.ca())?;
+        // Locking would create the folder.
+        read(&self.ca())?;
         let (_lock, hosts) = (self.lock()?, self.all_hosts(aliases)?);
+        let trusted = read(&self.ca())?;
         // Some clients try only the first CA of a name.
         let name = format!("Lockstep CA {:016x}", crate::entropy());
         let (key, certificate) = Authority::generate(&name).map_err(unusable(&self.ca()))?;
