@@ -1,7 +1,8 @@
 //! `lockstep join`: starts a node that `lockstep resize` is adding.
 //!
-//! The node claims its name as a replacement does. So every node learns its address, and no other machine's
-//! cluster file changes. Its own lists it, so that it knows its address even on an empty folder.
+//! The node claims its name, and a sequencer [accepts](lockstep_membership::joining) that while the resize waits. So every
+//! node learns its address, and no other machine's cluster file changes.
+//! Its own lists it, so that it knows its address even on an empty folder.
 
 use std::{fs, time::Duration};
 
@@ -12,7 +13,9 @@ use lockstep_model::{Config, NodeId, codec};
 use lockstep_node::{NodeOptions, await_lane, claim_name, claimed_address};
 use lockstep_platform::{ClusterFile, NodeEntry, membership::Claim};
 
-use crate::{edit_lock::EditLock, exit::Exit, node::Home, resize::read_config, shape::DEFAULT_PORT};
+use crate::{
+    edit_lock::EditLock, exit::Exit, node::Home, resize::read_config, shape::DEFAULT_PORT,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -115,12 +118,13 @@ impl Claims {
         let counts =
             self.standings.iter().filter_map(|it| it.replacements.get(&node.name.to_string()));
         let earlier = counts.copied().max().unwrap_or(0);
-        if claimed_address(file, options)?.is_none_or(|(at, number)| at != node || number < earlier)
-        {
-            claim_name(file, options, node, Claim { site: self.site, earlier, is_join: true })?;
+        let held = claimed_address(file, options)?;
+        if held.is_none_or(|it| it.node != node || it.incarnation.number < earlier) {
+            let claim = Claim { site: self.site, earlier, is_join: true };
+            claim_name(file, options, node, claim, |_| anyhow::Ok(()))?;
         }
         if let NodeId::Sequencer(..) = options.name {
-            await_lane(&options.folder, file.founding, config.era + 1)?;
+            await_lane(file, options, config.era + 1)?;
         }
         Ok(())
     }

@@ -2,20 +2,23 @@
 //!
 //! A claim to a name shuts the old machine out for good, along with whatever only its disk holds.
 //! So the claim waits until the node's peers are known to hold everything that it did.
+//!
+//! That holds only for the moment. So running nodes store the claim at once, before the folder does. Otherwise a machine
+//! that cannot reach its peers would keep a claim that nobody knows of, and could shut out a successor with it later.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use lockstep_client::{
     Client, NodeReport,
-    api::{Node, NodeStatus, Standing},
+    api::{Announcement, Node, NodeStatus, Standing},
 };
 use lockstep_membership::layout::Site;
-use lockstep_model::{NodeId, Topology, Zone};
+use lockstep_model::{NodeId, Topology, Zone, codec};
 use lockstep_node::{NodeError, NodeOptions, claim_name, claimed_address};
 use lockstep_platform::{
     ClusterFile, NodeEntry,
-    membership::{Claim, HIDDEN_ADDRESS},
+    membership::{Claim, HIDDEN_ADDRESS, Replacement, is_join},
 };
 
 use crate::{
@@ -27,6 +30,10 @@ use crate::{
 
 /// How long a node has to answer before it counts as dead.
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// A round of checks waits for silent nodes up to four times.
+const MAX_CHECK_AGE: Duration = Duration::from_secs(20);
+/// So many nodes store a claim before the folder does, in case one of them dies before it has told the others.
+const WITNESSES: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Run a dead machine's node on this machine instead
@@ -85,16 +92,49 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
 
     // A folder that was itself replaced while it was down does not know that.
     let is_restart = match claimed_address(&file, &options)? {
-        Some((claimed, number)) if claimed == node => {
-            crate::block_on(count_replacements(&file, name))? <= number
+        Some(claim) if claim.node == node && !is_join(&claim) => {
+            crate::block_on(count_replacements(&file, name))? <= claim.incarnation.number
         }
         _ => false,
     };
     if !is_restart {
-        let claim = crate::block_on(await_replaceable(&file, name, accept_data_loss))?;
-        claim_name(&file, &options, node, claim)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let permit = runtime.block_on(await_replaceable(&file, name, accept_data_loss))?;
+        claim_name(&file, &options, node, permit.claim, |it| {
+            runtime.block_on(permit.announce(it))
+        })?;
     }
     home.serve(&file, &options)
+}
+
+/// The finding that a node may be replaced.
+struct Permit {
+    client: Client,
+    claim: Claim,
+    checked_at: Instant,
+    /// The nodes that answer where the cluster file lists them. Any other address may lead from a copy to its original.
+    listed: Vec<String>,
+}
+
+impl Permit {
+    /// A node may be unable to take the claim, as one of release 0.2.0 is. It then hears from the new machine.
+    async fn announce(&self, claim: &Replacement) -> anyhow::Result<()> {
+        ensure!(
+            self.checked_at.elapsed() < MAX_CHECK_AGE,
+            "the command was held up after its checks. Nothing was changed: run it again"
+        );
+        let announcement =
+            Announcement { claim: codec::encode(claim), site: codec::encode(&self.claim.site) };
+        let mut witnesses = 0;
+        for name in &self.listed {
+            let is_stored = self.client.announce(name, announcement.clone(), TIMEOUT).await;
+            witnesses += usize::from(is_stored.map_err(anyhow::Error::msg)?);
+            if witnesses == WITNESSES {
+                break;
+            }
+        }
+        Ok(())
+    }
 }
 
 async fn connect(file: &ClusterFile) -> anyhow::Result<Client> {
@@ -124,18 +164,19 @@ async fn replacements_of(client: &Client, node: &Node) -> anyhow::Result<u32> {
     counts.max().context("no node answers")
 }
 
-/// Waits until the node may be replaced, and returns the claim to make.
+/// Waits until the node may be replaced.
 /// Fails as soon as the node answers, which saves a healthy node from a slip of the hand.
 async fn await_replaceable(
     file: &ClusterFile,
     name: NodeId,
     accept_data_loss: bool,
-) -> anyhow::Result<Claim> {
+) -> anyhow::Result<Permit> {
     let client = connect(file).await?;
     check_pin(&client, file).await?;
     let (mut explained, mut alone_since) = (None, None);
     loop {
         let reports = client.statuses(TIMEOUT).await;
+        let checked_at = Instant::now();
         let report = reports.iter().find(|report| report.node.name == name.to_string());
         let NodeReport { node, .. } =
             report.with_context(|| format!("the running cluster has no {name}"))?;
@@ -153,7 +194,13 @@ async fn await_replaceable(
         let Some(risk) = risk.filter(|_| !accept_data_loss) else {
             let site = site_to_join(&client, file, name).await?;
             let earlier = replacements_of(&client, node).await?;
-            return Ok(Claim { site, earlier, is_join: false });
+            let answers_at = |listed: &&NodeEntry| {
+                let is_it = |it: &NodeReport| it.node.address == listed.api && it.status.is_ok();
+                reports.iter().any(|it| it.node.name == listed.name.to_string() && is_it(it))
+            };
+            let listed = file.nodes.iter().filter(answers_at).map(|it| it.name.to_string());
+            let claim = Claim { site, earlier, is_join: false };
+            return Ok(Permit { client, claim, checked_at, listed: listed.collect() });
         };
         if explained.replace(risk.clone()).as_ref() != Some(&risk) {
             note(format_args!(

@@ -1,4 +1,4 @@
-//! The calls behind `lockstep init` and `lockstep recover`. Use those commands instead.
+//! The calls behind `lockstep init`, `recover` and `replace`. Use those commands instead.
 
 use std::time::Duration;
 
@@ -56,6 +56,21 @@ impl Client {
         match within(timeout, RecoveryClient::new(channel).found(charter)).await {
             Ok(standing) => Ok(standing.charter),
             Err(status) => refusal(&status).map_or(Ok(None), Err),
+        }
+    }
+
+    /// Tells the node of that name of a replacement, and says whether it has stored that. Fails if another has come first.
+    pub async fn announce(
+        &self,
+        name: &str,
+        announcement: api::Announcement,
+        timeout: Duration,
+    ) -> Result<bool, String> {
+        let found = self.nodes.channels().into_iter().find(|(node, _)| node.name == name);
+        let Some((_, channel)) = found else { return Ok(false) };
+        match within(timeout, RecoveryClient::new(channel).announce(announcement)).await {
+            Err(status) if status.code() == tonic::Code::Aborted => Err(explain(&status)),
+            reply => Ok(reply.is_ok()),
         }
     }
 

@@ -1,5 +1,5 @@
 //! A node's side of `lockstep recover`: it gives its evidence, and takes the operator's voucher.
-//! And of `lockstep init`: it gives its standing, and takes a charter.
+//! And of `lockstep init`: it gives its standing, and takes a charter. And of `lockstep replace`: it takes a claim.
 //!
 //! These calls go straight to the core's thread and not through the log, since they are needed
 //! exactly when the log has no quorum. The judgements are in [`lockstep_sequencer::recovery`] and
@@ -20,13 +20,15 @@ use lockstep_model::{
     codec::{self, FORMATS},
     store::RecoveryBound,
 };
+use lockstep_platform::membership::Replacement;
 use lockstep_sequencer::recovery::Voucher;
 use tonic::Status;
 
 use crate::{Command, Frontend, frontend::CORE_IS_BUSY, grpc, guard::Denial, wire};
 
-/// How long a node may take to store a charter before the caller is told that it has none.
+/// How long a node may take to store a charter or a claim before the caller is told that it has none.
 const STORE_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub fn routes(frontend: Arc<Frontend>) -> Router {
     Router::new().route(&format!("/{SERVICE_NAME}/{{method}}"), post(call)).with_state(frontend)
@@ -53,6 +55,11 @@ async fn call(
             };
             grpc::unary(request, found).await
         }
+        "Announce" => {
+            let announce =
+                |encoded| async move { announce(frontend, wire::message(encoded)?).await };
+            grpc::unary(request, announce).await
+        }
         _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
     }
 }
@@ -69,10 +76,7 @@ async fn evidence(frontend: &Frontend) -> Result<api::NodeEvidence, Status> {
 }
 
 async fn vouch(frontend: &Frontend, voucher: api::Voucher) -> Result<api::Vouched, Status> {
-    // The caller's token may have been revoked while this node was down.
-    if frontend.keyring.as_ref().is_some_and(|keyring| !keyring.is_confirmed()) {
-        return Err(Denial::unconfirmed().into());
-    }
+    require_confirmed_tokens(frontend)?;
     let api::Voucher { boot, term, floor_term, floor_index } = voucher;
     let voucher = Voucher { boot, bound: RecoveryBound { term, floor: (floor_term, floor_index) } };
     match frontend.query(|reply| Command::Vouch(voucher, reply)).await {
@@ -110,6 +114,43 @@ fn standing(frontend: &Frontend) -> Result<api::Standing, Status> {
             .map(|latest| (latest.node.name.to_string(), latest.incarnation.number))
             .collect(),
     })
+}
+
+async fn announce(frontend: &Frontend, told: api::Announcement) -> Result<api::Standing, Status> {
+    require_confirmed_tokens(frontend)?;
+    let (Ok(claim), Ok(site)) =
+        (codec::decode::<Replacement>(&told.claim), codec::decode(&told.site))
+    else {
+        return Err(Status::invalid_argument("use the program that the cluster runs"));
+    };
+    let (name, known) = (claim.node.name, &frontend.replacements);
+    let is_here = known.site().is_some_and(|own| own.is_same(&site));
+    let inbox = frontend.announced.as_ref().filter(|_| is_here && name != frontend.me);
+    let inbox = inbox.ok_or_else(|| Status::failed_precondition("tell another node"))?;
+    let is_rival =
+        |it: Replacement| it != claim && it.incarnation.number >= claim.incarnation.number;
+    if known.of(name).is_some_and(is_rival) {
+        return Err(Status::aborted(format!(
+            "another machine has just replaced {name}: see `lockstep status`"
+        )));
+    }
+    inbox.post(claim.clone());
+    let stored = async {
+        while known.of(name).as_ref() != Some(&claim) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    };
+    let stored = tokio::time::timeout(STORE_TIMEOUT, stored).await;
+    stored.map_err(|_| Status::unavailable(CORE_IS_BUSY))?;
+    standing(frontend)
+}
+
+/// The caller's token may have been revoked while this node was down.
+fn require_confirmed_tokens(frontend: &Frontend) -> Result<(), Status> {
+    match &frontend.keyring {
+        Some(keyring) if !keyring.is_confirmed() => Err(Denial::unconfirmed().into()),
+        _ => Ok(()),
+    }
 }
 
 /// Unlike a voucher, it needs no confirmed table of tokens, since a new cluster has none.

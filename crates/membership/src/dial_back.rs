@@ -51,8 +51,7 @@ pub struct Greeting<Node> {
 
 impl<Node: Named> Greeting<Node> {
     pub fn new(fence: &Fence<Node>, site: Site, process: u64, is_listed: bool) -> Greeting<Node> {
-        let claim = fence.replacement_of(fence.name()).filter(|it| it.incarnation == fence.mine());
-        Greeting { name: fence.name(), process, site, claim: claim.cloned(), is_listed }
+        Greeting { name: fence.name(), process, site, claim: fence.own_claim().cloned(), is_listed }
     }
 
     pub fn incarnation(&self) -> Incarnation {

@@ -22,7 +22,7 @@
 //! The driver must deliver each connection's items in order and without gaps, as TCP does. If it
 //! cannot queue the news on a connection, it must close that connection.
 //!
-//! A node that a resize adds claims its name too, to make its address known. It must be able to restart on an
+//! A node that a resize adds claims its name too, [if it is accepted](crate::joining). It must be able to restart on an
 //! empty or old folder as a founder does, so its claim belongs to its address ([`Fence::resume`]).
 //!
 //! # The invariant
@@ -120,6 +120,11 @@ impl<Node: Named> Fence<Node> {
     /// This machine's incarnation of its name, which it states on every connection.
     pub fn mine(&self) -> Incarnation {
         self.mine
+    }
+
+    /// This machine's claim, unless it has made none or knows of a later one.
+    pub fn own_claim(&self) -> Option<&Replacement<Node>> {
+        self.latest.get(&self.me).filter(|it| it.incarnation == self.mine)
     }
 
     /// The latest known replacement of each name.

@@ -2,7 +2,7 @@
 //! commit.
 //!
 //! - [`founding`] begins a cluster's history, once.
-//! - [`fencing`] decides which machine holds each node's name.
+//! - [`fencing`] decides which machine holds each node's name, and [`joining`] which gets a new one.
 //! - [`layout`] and [`dial_back`] keep a copy of a node's folder away from the original's cluster.
 //! - [`gossip`] spreads the table of callers' tokens, and [`copy`] lets the catalog overrule it.
 //!
@@ -13,4 +13,5 @@ pub mod dial_back;
 pub mod fencing;
 pub mod founding;
 pub mod gossip;
+pub mod joining;
 pub mod layout;

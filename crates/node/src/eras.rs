@@ -85,13 +85,26 @@ pub fn found_logs(dir: &Path, incarnation: Incarnation) -> Result<(), Fault> {
     store.write(&[write(LogId::Lane), write(LogId::Epochs)]).map(drop)
 }
 
-/// Makes the folder that of a sequencer whose lane a resize is adding with this era.
+/// Makes the folder that of a sequencer whose lane a resize is adding with this era, unless it is in that era already.
 pub fn await_lane(
-    folder: &Path,
+    folder: &Folder,
     founding: Option<Founding>,
     joins_in: u32,
 ) -> Result<(), NodeError> {
-    Record { founding, may_found: true, joins_in, ..Record::read(folder, founding)? }.store(folder)
+    let record = Record::read(folder.path(), founding)?;
+    match &record.era {
+        Some(era) if era.number() >= joins_in => Ok(()),
+        _ => Record { founding, may_found: true, joins_in, ..record }.store(folder.path()),
+    }
+}
+
+/// For a folder that replaces another. Whatever it was to found, the other has founded.
+pub fn renounce(folder: &Folder, founding: Option<Founding>) -> Result<(), NodeError> {
+    let record = Record::read(folder.path(), founding)?;
+    match record.may_found {
+        true => Record { may_found: false, joins_in: 0, ..record }.store(folder.path()),
+        false => Ok(()),
+    }
 }
 
 /// Stores the era in which the node must restart. Its core must have stopped.

@@ -26,11 +26,10 @@ mod sequencer;
 mod transport;
 
 pub use backup::open_target;
-pub use eras::await_lane;
 pub use listen::Listen;
 pub use node::{
-    NodeError, NodeOptions, Protection, check_node, claim_name, claimed_address, make_founder,
-    run_node,
+    NodeError, NodeOptions, Protection, await_lane, check_node, claim_name, claimed_address,
+    make_founder, run_node,
 };
 #[cfg(fuzzing)]
 pub use transport::fuzz;

@@ -27,7 +27,7 @@ use crate::{
 use lockstep_frontend::{Commands, Frontend, History, LeaderHint, LogClock, Server, Shape};
 use lockstep_platform::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
-    membership::{Claim, Membership, MembershipError, Replacements},
+    membership::{Claim, Membership, MembershipError, Replacement, Replacements},
     reactor::Reactor,
     security::{self, Gossip, Keyring, LiveIdentity},
 };
@@ -151,7 +151,7 @@ pub fn run_node(
     await_names(&local);
     let [api, peers] = listen(&local)?;
     let tls = protect(options, [&api, &peers])?;
-    let claimed = claimed_address(cluster, options)?.map(|(claimed, _)| claimed);
+    let claimed = claimed_address(cluster, options)?.map(|claim| claim.node);
     claimed.iter().try_for_each(|claimed| check_host(options, claimed))?;
     let folder = Folder::open(&options.folder, &identity(cluster, name))?;
 
@@ -172,6 +172,7 @@ pub fn run_node(
     let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
     let mut transport = Transport::new(cluster.clone(), name, membership, peers, &reactor)?;
     frontend.retired_logs = Some(lockstep_storage::RetiredLogs::new(&folder.data_dir()).into());
+    frontend.announced = Some(transport.announced.clone());
     frontend.stamp = Some(folder.stamp());
     transport.keep_promises_of(folder.stamp());
     crate::format_watch::start(folder.stamp(), commands.clone());
@@ -295,21 +296,41 @@ fn protect(
     Ok(None)
 }
 
-/// Makes the folder the home of its node, at the addresses in `node`.
-/// The cluster hears of it once [`run_node`] is called. Any log in the
+/// Makes the folder the home of its node, at the addresses in `node`, unless `announce` fails. The cluster hears
+/// of the claim from `announce`, or else once [`run_node`] is called. Any log in the
 /// folder is an earlier incarnation's from then on, and is not trusted.
-pub fn claim_name(
+pub fn claim_name<E: From<NodeError>>(
     cluster: &ClusterFile,
     options: &NodeOptions,
     node: NodeEntry,
     claim: Claim,
-) -> Result<(), NodeError> {
+    announce: impl FnOnce(&Replacement) -> Result<(), E>,
+) -> Result<(), E> {
+    let (folder, mut membership) = open_to_claim(cluster, options, &node)?;
+    announce(&membership.claim(node, claim, &cluster.nodes).map_err(NodeError::from)?)?;
+    if !claim.is_join && !options.adopt_log {
+        eras::renounce(&folder, cluster.founding)?;
+    }
+    Ok(membership.store_news().map(drop).map_err(NodeError::from)?)
+}
+
+/// Makes the folder that of a sequencer whose lane a resize is adding with this era.
+pub fn await_lane(cluster: &ClusterFile, options: &NodeOptions, era: u32) -> Result<(), NodeError> {
+    let folder = Folder::open(&options.folder, &identity(cluster, options.name))?;
+    eras::await_lane(&folder, cluster.founding, era)
+}
+
+fn open_to_claim(
+    cluster: &ClusterFile,
+    options: &NodeOptions,
+    node: &NodeEntry,
+) -> Result<(Folder, Membership), NodeError> {
     // A claim stops the old machine for good, so it is made only by a node that can start.
-    let ports = listen(&local_addresses(&node, options.listen))?;
+    let ports = listen(&local_addresses(node, options.listen))?;
     protect(options, ports.each_ref())?;
-    check_host(options, &node)?;
-    let _lock = Folder::open(&options.folder, &identity(cluster, options.name))?;
-    Ok(Membership::load(&options.folder, options.name)?.claim(node, claim, &cluster.nodes)?)
+    check_host(options, node)?;
+    let folder = Folder::open(&options.folder, &identity(cluster, options.name))?;
+    Ok((folder, Membership::load(&options.folder, options.name)?))
 }
 
 /// No cluster file names a replacement's host, so a certificate can easily lack it.
@@ -318,21 +339,18 @@ fn check_host(options: &NodeOptions, node: &NodeEntry) -> Result<(), NodeError> 
     Ok(security::Identity::check_host(certs, node.name, address::host_of(&node.api))?)
 }
 
-/// The addresses that the folder was given by [`claim_name`], and which replacement of its node
-/// that was, counting from one. A move of the whole cluster changes the addresses. `None` if the folder
+/// The claim that the folder was given by [`claim_name`].
+/// A move of the whole cluster changes its addresses. `None` if the folder
 /// knows of a later claim, or cannot run with this cluster file without a new one.
 pub fn claimed_address(
     cluster: &ClusterFile,
     options: &NodeOptions,
-) -> Result<Option<(NodeEntry, u32)>, NodeError> {
+) -> Result<Option<Replacement>, NodeError> {
     let mut membership = Membership::load(&options.folder, options.name)?;
     if membership.follow(&cluster.nodes).is_err() {
         return Ok(None);
     }
-    let latest = membership.known.of(options.name);
-    Ok(latest
-        .filter(|latest| latest.incarnation == membership.fence.mine())
-        .map(|latest| (latest.node, latest.incarnation.number)))
+    Ok(membership.fence.own_claim().cloned())
 }
 
 /// What the folder knows of machines, if it may run with this cluster file. Changes nothing.

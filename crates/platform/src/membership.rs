@@ -20,6 +20,7 @@ use std::{
 use lockstep_membership::{
     dial_back::{self, DialBack, Verdict},
     fencing::{self, Duty, Fence, Named, Record, Then},
+    joining::Applications,
     layout::{Layout, Located, PartlyMoved, Site},
 };
 pub use lockstep_model::Incarnation;
@@ -91,6 +92,11 @@ pub struct Claim {
 /// The lot of a join follows from its addresses, so that whoever runs there can recognise the claim.
 fn lot_of_join(node: &NodeEntry) -> u32 {
     Digest::of(&[node.api.as_bytes(), node.peer.as_bytes()]).short() as u32
+}
+
+/// False for a join from before the whole cluster last moved.
+pub fn is_join(claim: &Replacement) -> bool {
+    claim.incarnation.lot == lot_of_join(&claim.node)
 }
 
 /// Why a peer does not take this node for the holder of its name.
@@ -208,6 +214,8 @@ pub struct Membership {
     /// After [`Fence::learn`], call [`Membership::store_news`] before sending or writing anything.
     pub fence: Fence<NodeEntry>,
     pub known: Replacements,
+    /// Only a sequencer reviews them.
+    pub applications: Applications<NodeEntry>,
     /// `None` until the folder has joined a cluster or claimed a name.
     place: Option<(Layout, DialBack)>,
     /// What the file holds, unless it needs mending, so that an ordinary start need not write it.
@@ -248,6 +256,7 @@ impl Membership {
         let mut membership = Membership {
             fence: Fence::restore(me, record),
             known: Replacements::default(),
+            applications: Applications::default(),
             place: None,
             stored_layout: layout.clone().filter(|_| is_whole),
             here: None,
@@ -282,24 +291,24 @@ impl Membership {
         if self.layout() == self.stored_layout.as_ref() { Ok(()) } else { self.store() }
     }
 
-    /// Makes this folder the holder of its name, at new addresses.
+    /// Makes this folder the holder of its name, at new addresses. [`Membership::store_news`] must follow.
     pub fn claim(
         &mut self,
         node: NodeEntry,
         Claim { site, earlier, is_join }: Claim,
         file: &[NodeEntry],
-    ) -> Result<(), MembershipError> {
+    ) -> Result<Replacement, MembershipError> {
         let is_elsewhere = |it: &Membership| it.known.site().is_some_and(|own| !own.is_same(&site));
         if is_elsewhere(self) && (self.follow(file).is_err() || is_elsewhere(self)) {
             return Err(MembershipError::OtherSite);
         }
         let lot = if is_join { lot_of_join(&node) } else { crate::entropy() as u32 };
-        self.fence.claim(node, earlier, lot);
+        self.fence.claim(node.clone(), earlier, lot);
         let layout = self.layout().cloned();
         let mut layout = layout.unwrap_or_else(|| Layout::new(site, &self.fence, file));
         layout.stay(&self.fence, file);
         self.set_layout(Some(layout));
-        self.store_news().map(drop)
+        Ok(Replacement { incarnation: self.fence.mine(), node })
     }
 
     /// `None` until the folder has joined a cluster or claimed a name.
@@ -309,11 +318,19 @@ impl Membership {
         Some(Greeting::new(&self.fence, layout.site, self.process, is_listed))
     }
 
-    /// See [`DialBack::greeted`].
-    pub fn greeted(&mut self, peer: &Greeting, was_dialled: bool) {
-        if let Some((_, dial_back)) = &mut self.place {
-            dial_back.greeted(&mut self.fence, peer, was_dialled);
+    /// See [`DialBack::greeted`]. Says whether the peer is only [applying](lockstep_membership::joining) for its name.
+    pub fn greeted(&mut self, peer: &Greeting, was_dialled: bool) -> bool {
+        let Some((layout, dial_back)) = &mut self.place else { return false };
+        let mut peer = peer.clone();
+        let is_news = layout.site.is_same(&peer.site)
+            && peer.incarnation() > self.fence.incarnation_of(peer.name);
+        let application = peer.claim.take_if(|claim| is_news && is_join(claim));
+        dial_back.greeted(&mut self.fence, &peer, was_dialled);
+        let Some(claim) = application else { return false };
+        if claim.node.name == peer.name && (was_dialled || peer.is_listed) {
+            self.applications.add(claim);
         }
+        true
     }
 
     pub fn judge(&self, peer: &Greeting) -> Option<Verdict> {
@@ -348,9 +365,8 @@ impl Membership {
     /// Makes what was learnt durable, and fails if this node must stop. It waits for the disk, but
     /// only once for each machine replaced.
     pub fn store_news(&mut self) -> Result<Option<Announcement>, MembershipError> {
-        let has_resumed = self.fence.resume(|Replacement { incarnation, node }| {
-            Some(node) == self.here.as_ref() && incarnation.lot == lot_of_join(node)
-        });
+        let has_resumed =
+            self.fence.resume(|claim| Some(&claim.node) == self.here.as_ref() && is_join(claim));
         let Some(Duty { then, .. }) = self.fence.take_duty() else { return Ok(None) };
         self.publish();
         self.store()?;

@@ -62,8 +62,8 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
     }
     let listed = file.clone();
     for node in &mut file.nodes {
-        if let Some((moved, _)) = claimed_address(&listed, &options(dir, node.name))? {
-            *node = moved;
+        if let Some(claim) = claimed_address(&listed, &options(dir, node.name))? {
+            *node = claim.node;
         }
     }
     Ok(Prepared { file, front_door, _lock: lock })
@@ -162,7 +162,10 @@ fn on_loopback(name: NodeId, port: u32) -> anyhow::Result<NodeEntry> {
 }
 
 /// The file's nodes and those of `names`. Each new one gets the first ports that no other has.
-pub fn with_nodes(file: &ClusterFile, names: impl Iterator<Item = NodeId>) -> anyhow::Result<Vec<NodeEntry>> {
+pub fn with_nodes(
+    file: &ClusterFile,
+    names: impl Iterator<Item = NodeId>,
+) -> anyhow::Result<Vec<NodeEntry>> {
     let taken = BTreeSet::from_iter(file.nodes.iter().map(|it| u32::from(it.api_port())));
     let free =
         (u32::from(front_door_port(file)?) + 1..).step_by(2).filter(|it| !taken.contains(it));

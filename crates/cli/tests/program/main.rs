@@ -33,6 +33,7 @@ mod released;
 mod replacing;
 mod resizing;
 mod restores;
+mod rivals;
 mod rolling;
 mod rows;
 mod secrets;

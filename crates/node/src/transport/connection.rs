@@ -33,6 +33,8 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
 const IDLE_BEFORE_PROBE: Duration = Duration::from_secs(10);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+/// A refused caller's connection stays open this long, so that it does not call again at once.
+pub const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 /// Reads in one turn, so that one fast sender cannot starve the core.
 const READS_PER_TURN: usize = 32;
 
@@ -130,6 +132,8 @@ pub struct Connection {
     pub era: Option<Era>,
     /// See [`Hello::awaits_lane`].
     pub awaits_lane: bool,
+    /// Whether the other side has a join's claim that no sequencer is known to have accepted.
+    pub is_applicant: bool,
     pub dialled: bool,
     pub heard_at: Option<Time>,
     /// Whether the other side has closed, so that a short read does not mean there is no more.
@@ -184,6 +188,7 @@ impl Connection {
             offered: None,
             era: None,
             awaits_lane: false,
+            is_applicant: false,
             dialled: false,
             heard_at: None,
             closing: false,
@@ -324,7 +329,7 @@ impl Connection {
                 _ => Kinship::Unknown,
             };
             (self.stage, self.greeting, self.awaits_lane) = (Stage::Greeted, greeting, awaits_lane);
-            self.weigh_greeting(membership);
+            self.weigh_greeting(now, membership);
         }
         if !self.is_pending() {
             self.heard_at = Some(now);
@@ -340,24 +345,28 @@ impl Connection {
         Ok(())
     }
 
-    fn weigh_greeting(&mut self, membership: &mut Membership) {
+    fn weigh_greeting(&mut self, now: Time, membership: &mut Membership) {
         if self.is_probe && !self.dialled {
             // The prober learns who is here, and nothing else happens.
             self.kinship = Kinship::Unknown;
         }
         match (self.kinship, &self.greeting) {
             (Kinship::SameFounding | Kinship::OtherEra, Some(greeting)) => {
-                membership.greeted(greeting, self.dialled)
+                self.is_applicant = membership.greeted(greeting, self.dialled)
             }
-            // An empty folder greets only if it has claimed its name, by `lockstep replace`.
+            // An empty folder greets only if it has claimed its name, by `lockstep replace` or `join`.
             (Kinship::PeerIsEmpty, Some(greeting)) => {
-                membership.greeted(greeting, false);
+                self.is_applicant = membership.greeted(greeting, false);
                 // It hears nobody yet, but has found this process at the name's address.
-                if !self.dialled {
+                if !self.dialled && !self.is_applicant {
                     membership.known.set_accepted_by(greeting.name, greeting.incarnation());
                 }
             }
             _ => {}
+        }
+        if self.is_applicant {
+            (self.kinship, self.check) =
+                (Kinship::Unknown, Check::Failed { until: now + REFUSAL_PAUSE });
         }
         match self.verdict(membership).filter(|_| !self.dialled) {
             Some(Verdict::Hear | Verdict::Replaced) => self.admit(membership),
@@ -382,6 +391,11 @@ impl Connection {
                 self.opinion = Some(Ok(()));
                 membership.fence.learn(news);
                 return self.is_heard(membership);
+            }
+            // It may be the only node that this one can find, and can say where to ask about its claim.
+            Item::Replacements(mut news) if self.is_applicant && self.dialled => {
+                news.retain(|it| Some(it.node.name) != self.peer);
+                membership.fence.learn(news);
             }
             Item::NotAtYourAddress if is_heard => {
                 self.opinion = Some(Err(Rejection::NotAtItsAddress))

@@ -12,14 +12,12 @@ use lockstep_platform::membership::Rejection;
 
 use super::{
     Transport,
-    connection::{Check, Connection, Item},
+    connection::{Check, Connection, Item, REFUSAL_PAUSE},
     peer_entry,
 };
 
 /// A probe waits this long at a time for a host name to be looked up.
 const LOOK_UP_PAUSE: Duration = Duration::from_millis(2);
-/// A refused caller's connection stays open this long, so that it does not call again at once.
-const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
 impl Transport {
     /// Acts on what has just been read from a connection.
@@ -49,6 +47,9 @@ impl Transport {
                      cluster that this one was copied or moved from"
                 ),
             );
+        }
+        if dialled && self.connections[key].is_applicant {
+            self.call_on_first_lane();
         }
         if dialled {
             self.review(now, peer);

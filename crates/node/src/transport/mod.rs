@@ -20,6 +20,7 @@ pub mod fuzz;
 #[cfg(test)]
 mod golden_tests;
 mod hello;
+mod joining;
 mod link;
 mod news;
 mod peer;
@@ -46,8 +47,8 @@ use writers::Writers;
 use crate::NodeError;
 use lockstep_platform::{
     ClusterFile,
-    membership::Membership,
-    reactor::{self, Reactor},
+    membership::{Membership, Replacement},
+    reactor::{self, Inbox, Reactor},
     security::{Gossip, LiveIdentity},
 };
 
@@ -70,6 +71,8 @@ pub struct Transport {
     hello: Hello,
     cluster: Arc<ClusterFile>,
     membership: Membership,
+    /// From `lockstep replace`, by way of the API.
+    pub announced: Arc<Inbox<Replacement>>,
     registry: Registry,
     listener: TcpListener,
     connections: Slab<Connection>,
@@ -117,6 +120,7 @@ impl Transport {
             release_at: NEVER,
             cluster,
             membership,
+            announced: reactor.inbox(),
             registry: reactor.registry().try_clone()?,
             listener,
             connections: Slab::new(),
@@ -145,6 +149,11 @@ impl Transport {
         (self.identity, self.gossip) = (Some(identity), gossip);
     }
 
+    /// This process's claim to its name. The machine in the cluster file needs none.
+    pub fn own_claim(&self) -> Option<&Replacement> {
+        self.membership.fence.own_claim()
+    }
+
     pub fn traffic(&self) -> Traffic {
         let (backlog_bytes, foreigner) = (self.backlog_bytes() as u64, self.foreigner());
         let rejection = self.membership.known.rejections().pop_first();
@@ -169,6 +178,8 @@ impl Transport {
         let deadline = deadline.min(gossip.map_or(NEVER, Gossip::deadline));
         let now = self.wait(reactor, deadline.min(self.chores_at).min(self.release_at))?;
         self.writers.note_load(now, || reactor.busy());
+        self.membership.fence.learn(self.announced.take());
+        self.spread_news(now)?;
         let mut called = false;
         for event in reactor.events().iter().filter(|event| event.token() != reactor::WAKE) {
             called |= event.token() == LISTENER;
@@ -304,6 +315,9 @@ impl Transport {
         self.follow_era(key)?;
         self.check_callers(now, key, was_greeted);
         let Some(connection) = self.connections.get(key) else { return Ok(()) };
+        if connection.is_applicant {
+            self.chores_at = self.chores_at.min(connection.deadline().unwrap_or(NEVER));
+        }
         let is_heard = connection.is_heard(&self.membership);
         if (!is_heard || connection.has_tls) && connection.link.has_unsent() {
             self.to_write.push(key);

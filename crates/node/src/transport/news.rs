@@ -54,6 +54,7 @@ impl Transport {
             // Its connections stay open, so that the old machine hears too, but carry nothing more.
             self.peers.remove(&node.name);
             self.note_opinion(now, node.name, None);
+            self.dismiss_applicants(now, node.name);
         }
         match self.me {
             _ if !has_resumed => {}

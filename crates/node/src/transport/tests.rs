@@ -48,6 +48,7 @@ impl End {
         node.peer = listener.local_addr().unwrap().to_string();
         let mut membership = Membership::load(folder.path(), node.name).unwrap();
         membership.claim(node, Default::default(), &cluster.nodes).unwrap();
+        membership.store_news().unwrap();
         End::in_folder(cluster, index, listener, folder)
     }
 
