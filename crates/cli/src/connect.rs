@@ -1,6 +1,10 @@
 //! The flags that every client command shares.
 
-use std::{env, fs, path::PathBuf, time::Duration};
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use lockstep_client::{Client, Credentials, Error, Options};
 use lockstep_model::text;
@@ -38,6 +42,15 @@ impl Connection {
             }
             return Ok(Credentials::default());
         };
+        self.credentials_for(&ca)
+    }
+
+    pub fn has_token(&self) -> bool {
+        self.token_file.is_some() || !Credentials::token_in_env().trim().is_empty()
+    }
+
+    /// The caller's token, for the cluster that has this CA.
+    pub fn credentials_for(&self, ca: &Path) -> Result<Credentials, Error> {
         // The error leaves out the path, which may be the token given by mistake.
         let unreadable = |error| Error::Credentials(format!("--token-file: {error}"));
         let token = match &self.token_file {
@@ -49,7 +62,7 @@ impl Connection {
         if self.token_file.is_some() && token.trim().is_empty() {
             return Err(Error::Credentials("--token-file: the file is empty".into()));
         }
-        Credentials::new(&ca, &token)
+        Credentials::new(ca, &token)
     }
 }
 

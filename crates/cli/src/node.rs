@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use lockstep_model::NodeId;
-use lockstep_node::{Listen, NodeError, NodeOptions, Protection, run_node};
+use lockstep_node::{Listen, NodeOptions, Protection, run_node};
 use lockstep_platform::{Certs, ClusterFile};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
@@ -57,6 +57,9 @@ pub struct Args {
     /// For `up`: a resize is adding the node's partition or lane
     #[arg(long, hide = true)]
     joining: bool,
+    /// For a node of `lockstep replace --adopt-log` that restarts by itself
+    #[arg(long, hide = true)]
+    adopt_log: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -147,18 +150,15 @@ impl Home {
             NodeId::Sequencer(..) => lockstep_platform::threads::prefer_short_slices(),
             NodeId::Replica(..) => memory::use_huge_pages(),
         }
-        match run_node(file, &self.cluster_path(), options) {
-            Err(NodeError::Restart(era)) => {
-                let is_joining = options.is_joining
-                    && era.is_some_and(|it| !it.topology().contains(options.name));
-                Err(self.restart(options.name, is_joining)).context("cannot restart")
-            }
-            result => Ok(result.map(|()| Exit::Done)?),
+        match run_node(file, &self.cluster_path(), options)? {
+            Some(again) => Err(self.restart(&again)).context("cannot restart"),
+            None => Ok(Exit::Done),
         }
     }
 
     /// Becomes a plain `lockstep node` under the same process id, so that no supervisor need notice.
-    fn restart(&self, name: NodeId, is_joining: bool) -> io::Error {
+    fn restart(&self, options: &NodeOptions) -> io::Error {
+        let &NodeOptions { name, trust_disk, adopt_log, is_joining, .. } = options;
         // The program's file may have been replaced since the start.
         let program = env::current_exe().ok().filter(|it| it.exists());
         let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
@@ -177,6 +177,8 @@ impl Home {
         command
             .args(insecure.then_some("--insecure"))
             .args(is_joining.then_some("--joining"))
+            .args(adopt_log.then_some("--adopt-log"))
+            .args(["--trust-disk", "--accept-data-loss"].into_iter().filter(|_| trust_disk))
             .exec()
     }
 }
@@ -185,12 +187,16 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     if args.die_with_parent {
         set_parent_process_death_signal(Some(Signal::KILL))?;
     }
-    let Args { home, name, trust_disk, accept_data_loss, joining: is_joining, .. } = args;
+    let Args { home, name, trust_disk, accept_data_loss, joining: is_joining, adopt_log, .. } =
+        args;
     ensure!(
         accept_data_loss || !trust_disk,
         "--trust-disk skips every check of this disk, and can lose acknowledged writes. Try \
          `lockstep recover` first. If a majority has lost its disks, add --accept-data-loss"
     );
     home.refuse_unready(name)?;
-    home.serve(&home.cluster_file()?, &NodeOptions { trust_disk, is_joining, ..home.options(name) })
+    home.serve(
+        &home.cluster_file()?,
+        &NodeOptions { trust_disk, adopt_log, is_joining, ..home.options(name) },
+    )
 }

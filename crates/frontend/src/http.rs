@@ -441,18 +441,19 @@ async fn hash(Caller { frontend, client }: Caller, Params(at): Params<AtEpoch>) 
     Ok(Reply(StatusCode::OK, body))
 }
 
-async fn ready(frontend: Shared, known: Option<Extension<Client>>) -> (StatusCode, String) {
+/// A node that serves also says how many partitions and lanes are active, so that `lockstep up` needs no token.
+async fn ready(frontend: Shared, known: Option<Extension<Client>>) -> Response {
     let report = match &known {
         Some(client) => frontend.report_for(client).await,
         None => frontend.report(&frontend.tenants.strangers).await,
     };
-    match report {
-        report if frontend.is_ready(&report) => (StatusCode::OK, "ok\n".into()),
-        _ if known.is_none() => (StatusCode::SERVICE_UNAVAILABLE, "not serving\n".into()),
-        report => {
-            (StatusCode::SERVICE_UNAVAILABLE, format!("not serving: {}\n", report.notes.join("; ")))
-        }
+    if frontend.is_ready(&report) {
+        let active = frontend.shape.get().placement.topology();
+        let size = [("lockstep-partitions", active.partitions), ("lockstep-lanes", active.lanes)];
+        return (size, "ok\n").into_response();
     }
+    let reasons = known.map_or(String::new(), |_| format!(": {}", report.notes.join("; ")));
+    (StatusCode::SERVICE_UNAVAILABLE, format!("not serving{reasons}\n")).into_response()
 }
 
 async fn scrape(Caller { frontend, client }: Caller) -> impl IntoResponse {

@@ -7,8 +7,7 @@
 //! new. If its folder is an old copy, that makes an old disk of the new era, which consensus allows for. A folder
 //! that had lost its logs must catch up in the new era too. The same goes for a registrar's records.
 //!
-//! A sequencer that votes as it leaves an era, or has just been told to join, is on no old copy. It leaves a note of that
-//! for its next process, so that the new logs need only a majority to begin.
+//! With [founders' notes](crate::founders_note), the new logs need only a majority to begin.
 //!
 //! Invariant: a node runs no core in an era before its folder has stored that it may not found that era again.
 
@@ -22,7 +21,7 @@ use lockstep_membership::founding::Founding;
 use lockstep_model::{
     Incarnation, NodeId, codec,
     era::Era,
-    store::{Fault, LogId, LogWrite, Promises, Vote},
+    store::{Fault, LogId, LogWrite, Promise, Promises, Vote},
 };
 use lockstep_platform::ClusterFile;
 use lockstep_storage::{
@@ -32,7 +31,10 @@ use lockstep_storage::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeError, node::Node, registrar::RecordsFile, sequencer::open_rollback_guard};
+use crate::{
+    NodeError, founders_note::Seniority, node::Node, registrar::RecordsFile,
+    sequencer::open_rollback_guard,
+};
 
 const FILE: &str = "era";
 
@@ -78,11 +80,15 @@ fn era_of(path: &Path) -> Option<u32> {
     path.file_name()?.to_str()?.strip_prefix("era-")?.parse().ok()
 }
 
-pub fn found_logs(dir: &Path, incarnation: Incarnation) -> Result<(), Fault> {
-    let vote = Some(Vote::of_founder(incarnation));
-    let write = |log| LogWrite { log, vote, clear: false, base: None, entries: Vec::new() };
+/// The logs begin with the rosters of the founder's note.
+pub fn found_logs(dir: &Path, incarnation: Incarnation, note: Promises) -> Result<(), Fault> {
+    let write = |log, promise: Option<Promise>| {
+        let roster = promise.map(|it| it.roster).unwrap_or_default();
+        let vote = Some(Vote { roster, ..Vote::of_founder(incarnation) });
+        LogWrite { log, vote, clear: false, base: None, entries: Vec::new() }
+    };
     let (mut store, ..) = LogStore::open(dir)?;
-    store.write(&[write(LogId::Lane), write(LogId::Epochs)]).map(drop)
+    store.write(&[write(LogId::Lane, note.lane), write(LogId::Epochs, note.epochs)]).map(drop)
 }
 
 /// Makes the folder that of a sequencer whose lane a resize is adding with this era, unless it is in that era already.
@@ -108,31 +114,38 @@ pub fn renounce(folder: &Folder, founding: Option<Founding>) -> Result<(), NodeE
 }
 
 /// Stores the era in which the node must restart. Its core must have stopped.
-pub fn leave(node: &Node, era: Era, incarnation: Incarnation) -> Result<(), NodeError> {
+pub fn leave(node: &Node, era: Era) -> Result<(), NodeError> {
     let (name, charter) = (node.name, node.transport.charter().expect("the node has joined"));
     let (founding, dir) = (Some(charter.founding()), log_dir(&node.folder, &node.cluster));
-    let is_intact = |vote: Vote| vote.intact_for == Some(incarnation) && !vote.is_outdated;
+    // `--trust-disk` marks even an empty log as intact. In the new era that must be a lost log again, since the flag does
+    // not apply to an outdated one.
+    let min_term =
+        Vote::of_founder(node.provenance.incarnation).term + u64::from(node.provenance.trust_disk);
+    let is_intact = |vote: Vote| node.provenance.is_trusted(vote) && vote.term >= min_term;
     let record = Record::read(node.folder.path(), founding)?;
     let may_found = record.may_found
         || match name {
-            NodeId::Sequencer(..) => LogStore::open(&dir).is_ok_and(|it| is_intact(it.1.vote)),
+            NodeId::Sequencer(..) => match LogStore::open(&dir) {
+                Err(Fault::Corrupt(_)) => false,
+                opened => is_intact(opened?.1.vote),
+            },
             NodeId::Replica(..) => {
                 RecordsFile::of(node, charter).is_some_and(|it| it.is_complete())
             }
         };
-    if node.is_current
+    if let Some(seniority) = node.seniority
+        && era.number() == node.cluster.era_number() + 1
         && may_found
-        && let Ok(Some(mut guard)) =
-            open_rollback_guard(node, charter.founding().in_era(era.number()))
+        && let Ok(Some(mut guard)) = open_rollback_guard(node, era.number())
     {
-        guard.keep(Promises::of_founder())?;
+        guard.keep(seniority.note(name, era.topology()))?;
     }
     tracing::info!("{name} restarts, since the cluster now has {} lanes", era.topology().lanes);
     Record { founding, era: Some(era), may_found, ..record }.store(node.folder.path())
 }
 
 /// Founds the node's logs or records if that is due, and deletes the logs of earlier eras.
-pub fn enter(node: &Node, incarnation: Incarnation) -> Result<(), NodeError> {
+pub fn enter(node: &Node) -> Result<(), NodeError> {
     let charter = node.transport.charter().expect("the node has joined");
     let record = Record::read(node.folder.path(), Some(charter.founding()))?;
     if record.era.is_none() {
@@ -151,7 +164,11 @@ pub fn enter(node: &Node, incarnation: Incarnation) -> Result<(), NodeError> {
         };
         make_room().map_err(disk_fault(&dir))?;
         if record.may_found {
-            found_logs(&dir, incarnation)?;
+            let (name, topology) = (node.name, node.cluster.topology());
+            let guard = open_rollback_guard(node, node.cluster.era_number()).ok().flatten();
+            let seniority = guard.and_then(|it| Seniority::in_note(name, topology, it.promises()));
+            let note = seniority.unwrap_or_default().note(name, topology);
+            found_logs(&dir, node.provenance.incarnation, note)?;
         }
     } else if let Some(file) = RecordsFile::of(node, charter).filter(|_| record.may_found) {
         file.found(node.cluster.topology())?;

@@ -14,6 +14,7 @@ mod doubted;
 mod drain;
 mod eras;
 mod format_watch;
+mod founders_note;
 mod founding;
 mod jobs;
 mod listen;
@@ -23,6 +24,7 @@ mod registrar;
 mod replica;
 mod rollback_guard;
 mod sequencer;
+mod stop_signals;
 mod transport;
 
 pub use backup::open_target;

@@ -18,10 +18,13 @@ use lockstep_storage::{Folder, FolderError, Identity};
 
 use crate::{
     backup::Uploader,
-    eras, founding,
+    eras,
+    founders_note::Seniority,
+    founding,
     listen::{Listen, await_names, listen, local_addresses},
     registrar::RegistrarDriver,
     replica, sequencer,
+    stop_signals::StopSignals,
     transport::Transport,
 };
 use lockstep_frontend::{Commands, Frontend, History, LeaderHint, LogClock, Server, Shape};
@@ -114,7 +117,7 @@ pub enum NodeError {
     Folder(#[from] FolderError),
     #[error(transparent)]
     Fault(#[from] Fault),
-    /// The caller must run the node again, in a new process. [`run_node`] has stored any new era by then.
+    /// Ends the node's core, with any era that it has heard of. [`run_node`] never returns this.
     #[error("the node must restart")]
     Restart(Option<Box<Era>>),
     #[error("the operating system refused")]
@@ -127,8 +130,10 @@ pub struct Node {
     pub cluster: Arc<ClusterFile>,
     pub known: Replacements,
     pub listen: Option<Listen>,
-    /// Whether it is a sequencer whose name is known to have done nothing in a later era.
-    pub is_current: bool,
+    /// An operator's word stays in it only for as long as it holds.
+    pub provenance: Provenance,
+    /// Set as a sequencer's core ends, if that knows what it has promised.
+    pub seniority: Option<Seniority>,
     pub folder: Folder,
     pub reactor: Reactor,
     pub transport: Transport,
@@ -141,11 +146,13 @@ pub struct Node {
 
 /// Runs a node on the calling thread, until SIGINT or SIGTERM or until it fails. It logs through
 /// `tracing`. `cluster_path` is where the cluster file was read, and where a pin is awaited.
+///
+/// If it returns options, the caller must run the node again with those, in a new process.
 pub fn run_node(
     cluster: &ClusterFile,
     cluster_path: &Path,
     options: &NodeOptions,
-) -> Result<(), NodeError> {
+) -> Result<Option<NodeOptions>, NodeError> {
     let (name, started) = (options.name, Instant::now());
     let local = check_folder(cluster, options)?;
     await_names(&local);
@@ -197,14 +204,19 @@ pub fn run_node(
     let (leader_hint, log_clock) = (frontend.leader_hint.clone(), frontend.log_clock.clone());
     let (history, shape) = (frontend.history.clone(), frontend.shape.clone());
     let server = Server::start(api, started, frontend)?;
+    let signals = StopSignals::watch()?;
     server.stop_on_signals()?;
+    if signals.has_come() {
+        return Ok(None);
+    }
 
     let mut node = Node {
         name,
         cluster,
         known,
         listen: options.listen,
-        is_current: options.is_joining && matches!(name, NodeId::Sequencer(..)),
+        provenance,
+        seniority: None,
         folder,
         reactor,
         transport,
@@ -214,34 +226,40 @@ pub fn run_node(
         history,
         shape,
     };
-    let result = serve(&mut node, record, cluster_path, (provenance, options), publish);
-    if let Err(NodeError::Restart(Some(era))) = &result {
-        eras::leave(&node, Era::clone(era), provenance.incarnation)?;
+    let era = match serve(&mut node, record, cluster_path, options, publish) {
+        Err(NodeError::Restart(era)) => era,
+        result => return result.map(|()| None),
+    };
+    era.iter().try_for_each(|era| eras::leave(&node, Era::clone(era)))?;
+    if !signals.allow_restart() {
+        tracing::info!("{name} stops, as it was asked to");
+        return Ok(None);
     }
-    result
+    let is_joining = options.is_joining && era.is_some_and(|it| !it.topology().contains(name));
+    let Provenance { trust_disk, adopt_log, .. } = node.provenance;
+    Ok(Some(NodeOptions { trust_disk, adopt_log, is_joining, ..options.clone() }))
 }
 
 fn serve(
     node: &mut Node,
     record: founding::Record,
     cluster_path: &Path,
-    (mut provenance, options): (Provenance, &NodeOptions),
+    options: &NodeOptions,
     publish: impl Fn(Standing),
 ) -> Result<(), NodeError> {
     let name = node.name;
-    let Some(founding) =
-        founding::join(node, record, cluster_path, (provenance, options.is_joining), publish)?
+    let Some(founding) = founding::join(node, record, cluster_path, options.is_joining, publish)?
     else {
         tracing::info!("{name} stops, as it was asked to");
         return Ok(());
     };
     let mut inspected = None;
-    let mut registrar = RegistrarDriver::start(node, provenance.trust_disk)?;
+    let mut registrar = RegistrarDriver::start(node, node.provenance.trust_disk)?;
     let is_secure = matches!(options.protection, Protection::Secure(_));
     let mut uploader = Uploader::new(node, founding.into(), is_secure);
     loop {
         let result = match name {
-            NodeId::Sequencer(..) => sequencer::run(node, founding, provenance),
+            NodeId::Sequencer(..) => sequencer::run(node, founding),
             NodeId::Replica(..) => {
                 replica::run(node, registrar.as_mut(), &mut uploader, &mut inspected)
             }
@@ -252,7 +270,7 @@ fn serve(
         tracing::error!("{fault}. {name} sets its data aside, and will catch up from its peers");
         node.folder.set_data_aside()?;
         // The operator vouched for the data that was there, not for the empty store in its place.
-        provenance.trust_disk = false;
+        node.provenance.trust_disk = false;
     }
 }
 

@@ -291,6 +291,15 @@ impl Membership {
         if self.layout() == self.stored_layout.as_ref() { Ok(()) } else { self.store() }
     }
 
+    /// For an empty folder that is about to join a cluster which has moved, and has been told of this claim to its name.
+    /// A move hides which claims were joins, so the folder takes up any that is for its addresses.
+    pub fn take_up(&mut self, claim: Replacement) {
+        if self.place.is_none() && Some(&claim.node) == self.here.as_ref() {
+            self.fence.learn(vec![claim]);
+            self.fence.resume(|_| true);
+        }
+    }
+
     /// Makes this folder the holder of its name, at new addresses. [`Membership::store_news`] must follow.
     pub fn claim(
         &mut self,
@@ -365,8 +374,12 @@ impl Membership {
     /// Makes what was learnt durable, and fails if this node must stop. It waits for the disk, but
     /// only once for each machine replaced.
     pub fn store_news(&mut self) -> Result<Option<Announcement>, MembershipError> {
-        let has_resumed =
-            self.fence.resume(|claim| Some(&claim.node) == self.here.as_ref() && is_join(claim));
+        // Two joins at one address have the same lot, even after a move.
+        let own_lot = self.fence.mine().lot;
+        let has_resumed = self.fence.resume(|claim| {
+            Some(&claim.node) == self.here.as_ref()
+                && (is_join(claim) || claim.incarnation.lot == own_lot)
+        });
         let Some(Duty { then, .. }) = self.fence.take_duty() else { return Ok(None) };
         self.publish();
         self.store()?;

@@ -12,14 +12,14 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use lockstep_client::Client;
+use lockstep_client::{Client, Credentials, Options};
 use lockstep_model::{Config, NodeId, Topology};
 use lockstep_node::{NodeError, NodeOptions, Protection, check_node};
 use lockstep_platform::{Certs, ClusterFile, NodeEntry};
 use tokio::time::{Instant, sleep};
 
-use super::{Operator, POLL_INTERVAL, TURN_TIMEOUT};
-use crate::{edit_lock::EditLock, join::Claims, output::note, up};
+use super::{Operator, POLL_INTERVAL, TURN_TIMEOUT, read_config};
+use crate::{connect::Connection, edit_lock::EditLock, join::Claims, output::note, up};
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -102,12 +102,34 @@ impl LocalCluster {
         Ok(LocalCluster { dir: dir.into(), first_file })
     }
 
-    pub async fn connect(&self) -> anyhow::Result<Client> {
-        let client = up::connect(&self.first_file, self.certs().as_ref()).await??;
+    /// Connects with the caller's token, or with the folder's root token if the caller's is not an admin's of this cluster.
+    pub async fn connect(&self, caller: &Connection) -> anyhow::Result<Client> {
+        let Some(certs) = self.certs() else {
+            return self.connect_as(Credentials::default()).await;
+        };
+        let as_root = async { self.connect_as(up::credentials(Some(&certs))?).await };
+        if !caller.has_token() {
+            let advice =
+                "cannot connect with the root token. To use another admin's, set LOCKSTEP_TOKEN";
+            return as_root.await.context(advice);
+        }
+        match self.connect_as(caller.credentials_for(&certs.ca())?).await {
+            Err(error) => as_root.await.or(Err(error)),
+            connected => connected,
+        }
+    }
+
+    async fn connect_as(&self, credentials: Credentials) -> anyhow::Result<Client> {
+        let nodes = self.first_file.nodes.iter();
+        let sequencers = nodes.filter(|node| matches!(node.name, NodeId::Sequencer(..)));
+        let endpoints = Vec::from_iter(sequencers.map(|node| node.api.as_str())).join(",");
+        let client = Client::connect_as(&endpoints, credentials, Options::default()).await?;
         ensure!(
             client.cluster().id == self.first_file.id,
             "another cluster runs at this folder's ports"
         );
+        // Only an admin may read it.
+        read_config(&client).await?;
         Ok(client)
     }
 

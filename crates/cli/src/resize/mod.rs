@@ -60,7 +60,7 @@ Examples:
   lockstep resize --endpoint a1:7400 --partitions 12 --isolate drop-7
   lockstep resize --dir /tmp/shop --cancel")]
 pub struct Args {
-    /// The folder of a running `lockstep up`. It takes the place of --endpoint and the credentials
+    /// The folder of a running `lockstep up`. It takes the place of --endpoint and --ca, and of a token while the root token is in force
     #[arg(long)]
     dir: Option<PathBuf>,
     /// How many partitions the cluster should have
@@ -96,7 +96,7 @@ struct Operator {
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let local = args.dir.as_deref().map(LocalCluster::open).transpose()?;
     let client = match &local {
-        Some(local) => local.connect().await?,
+        Some(local) => local.connect(&args.connection).await?,
         None => args.connection.open().await?,
     };
     let operator = Operator { client, name: lockstep_platform::entropy(), local };

@@ -86,8 +86,8 @@ async fn best(addresses: &[String], turn: usize) -> Option<&str> {
     let (mut deadline, mut alive) = (Instant::now() + TIMEOUT, None);
     while let Ok(Some((address, health))) = timeout_at(deadline, probes.next()).await {
         match health {
-            Ok(true) => return Some(address),
-            Ok(false) => {
+            Ok(Some(_)) => return Some(address),
+            Ok(None) => {
                 alive = Some(address);
                 deadline = deadline.min(Instant::now() + TIMEOUT_FOR_BETTER);
             }

@@ -11,19 +11,20 @@ mod processes;
 mod sale;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs,
+    iter::zip,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use clap::value_parser;
 use futures::future::join_all;
 use lockstep_client::{Client, Credentials, Error, Options};
 use lockstep_membership::founding::Founding;
-use lockstep_model::{Config, NodeId, Topology, codec, text};
+use lockstep_model::{NodeId, text};
 use lockstep_platform::{Certs, ClusterFile, Overrides};
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -166,11 +167,14 @@ async fn start(
         }
         sleep(PROBE_INTERVAL).await;
         let probes = waiting.iter().map(|node| timeout(PROBE_TIMEOUT, health::probe(&node.api)));
-        let mut answers = join_all(probes).await.into_iter();
-        waiting.retain(|_| is_new || !matches!(answers.next(), Some(Ok(Ok(true)))));
-        if let Some(active) = active(file, certs).await {
-            waiting.retain(|node| active.contains(node.name));
-        }
+        let answers = join_all(probes).await.into_iter().map(|it| it.ok()?.ok()?);
+        let serving = zip(&waiting, answers).filter_map(|(node, it)| Some((node.name, it?)));
+        let serving = BTreeMap::from_iter(serving.filter(|_| !is_new));
+        // The file may also list nodes that a resize has retired, or has yet to add.
+        let active = serving.iter().find(|(name, _)| matches!(name, NodeId::Sequencer(..)));
+        waiting.retain(|node| {
+            !serving.contains_key(&node.name) && active.is_none_or(|it| it.1.contains(node.name))
+        });
         if let Some((node, status)) = processes.reap().first() {
             bail!("{node} ended while starting ({status}). {}", last_words(processes, *node));
         }
@@ -178,26 +182,13 @@ async fn start(
     Ok(())
 }
 
-/// Connects as the cluster's admin. The inner error is the connection's.
-pub async fn connect(
-    file: &ClusterFile,
-    certs: Option<&Certs>,
-) -> anyhow::Result<Result<Client, Error>> {
-    let sequencers = file.nodes.iter().filter(|node| matches!(node.name, NodeId::Sequencer(..)));
-    let endpoints = Vec::from_iter(sequencers.map(|node| node.api.as_str())).join(",");
-    Ok(Client::connect_as(&endpoints, credentials(certs)?, Options::default()).await)
-}
-
-fn credentials(certs: Option<&Certs>) -> anyhow::Result<Credentials> {
+/// Those of the root token, if the cluster is secure.
+pub fn credentials(certs: Option<&Certs>) -> anyhow::Result<Credentials> {
     let Some(certs) = certs else { return Ok(Credentials::default()) };
-    Ok(Credentials::new(&certs.ca(), &text::decode(&fs::read(certs.root_token())?)?)?)
-}
-
-/// The nodes of a resized cluster that are active, once its sequencers can say. No others need serve.
-async fn active(file: &ClusterFile, certs: Option<&Certs>) -> Option<Topology> {
-    file.resized_to?;
-    let encoded = connect(file, certs).await.ok()?.ok()?.encoded_config().await.ok()?;
-    Some(codec::decode::<Config>(&encoded.config).ok()?.placement.topology())
+    let path = certs.root_token();
+    let token = fs::read(&path).and_then(|saved| text::decode(&saved));
+    let token = token.with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(Credentials::new(&certs.ca(), &token)?)
 }
 
 /// Tries to do what `lockstep init` does, and returns the founding to pin.

@@ -128,6 +128,8 @@ pub struct Connection {
     pub kinship: Kinship,
     /// The other side's charter, kept while this node has none.
     pub offered: Option<Charter>,
+    /// The latest claim to this node's name that the other side knows of, kept likewise.
+    pub offered_claim: Option<Replacement>,
     /// The other side's era, if that is not this node's.
     pub era: Option<Era>,
     /// See [`Hello::awaits_lane`].
@@ -186,6 +188,7 @@ impl Connection {
             is_probe: false,
             kinship: Kinship::Unknown,
             offered: None,
+            offered_claim: None,
             era: None,
             awaits_lane: false,
             is_applicant: false,
@@ -396,6 +399,10 @@ impl Connection {
             Item::Replacements(mut news) if self.is_applicant && self.dialled => {
                 news.retain(|it| Some(it.node.name) != self.peer);
                 membership.fence.learn(news);
+            }
+            Item::Replacements(news) if self.kinship == Kinship::Unknown => {
+                let own = news.into_iter().find(|it| it.node.name == membership.fence.name());
+                self.offered_claim = own.or(self.offered_claim.take());
             }
             Item::NotAtYourAddress if is_heard => {
                 self.opinion = Some(Err(Rejection::NotAtItsAddress))

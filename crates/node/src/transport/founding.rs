@@ -28,6 +28,15 @@ impl Transport {
 
     /// Stores where the folder runs. A folder that has not run yet joins `site`.
     pub fn settle(&mut self, site: Site) -> Result<(), NodeError> {
+        let is_of_site = |it: &&Connection| {
+            let is_here = it.greeting.as_ref().is_some_and(|peer| peer.site.is_same(&site));
+            site.moves > 0 && is_here && it.offered.is_some()
+        };
+        let peers = self.connections.iter().map(|(_, it)| it).filter(is_of_site);
+        let claims = peers.filter_map(|it| it.offered_claim.clone());
+        if let Some(latest) = claims.max_by_key(|it| it.incarnation) {
+            self.membership.take_up(latest);
+        }
         Ok(self.membership.settle(site, &self.cluster.nodes)?)
     }
 
@@ -115,6 +124,8 @@ impl Transport {
         let Some(from) = connection.peer.filter(|_| !connection.is_probe) else { return };
         match (connection.kinship, &self.charter) {
             (Kinship::PeerIsEmpty, Some(charter)) if !was_greeted => {
+                let claim = self.membership.fence.replacement_of(from).cloned();
+                connection.push(&Item::Replacements(claim.into_iter().collect()));
                 connection.push(&Item::Charter(charter.clone()));
             }
             (Kinship::OtherEra, _) if !was_greeted && let Some(era) = &self.cluster.era => {
