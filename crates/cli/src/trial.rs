@@ -2,7 +2,8 @@
 //!
 //! It runs in the replicas' own sandbox, twice. The first run may touch anything, as in
 //! reconnaissance, and so finds the keys. The second declares exactly those, as a caller would, so
-//! its outcome and its fuel are the ones that a cluster with these rows gives.
+//! its outcome and its fuel are the ones that a cluster with these rows gives. It is [evaluated](evaluate) as
+//! on a replica, so the same limits hold.
 
 use std::{
     collections::BTreeMap, ffi::OsString, fs, os::unix::ffi::OsStrExt, path::PathBuf,
@@ -12,10 +13,12 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use lockstep_frontend::data_json;
 use lockstep_model::{
-    Abort, Blob, Digest, Env, Halt, Runtime, Seed, Surroundings, Workspace,
-    catalog::Module,
+    Abort, AbortCode, Blob, Digest, Env, ExecResult, Output, Position, Runtime, Seed, Surroundings,
+    Workspace,
+    catalog::{Catalog, Module},
+    evaluate,
     range::KeyRange,
-    txn::{Access, AccessKind, Draft, Op},
+    txn::{Access, AccessKind, Draft, Invalid, Op},
 };
 use lockstep_procedure::{Sandbox, limits::CALL_FUEL};
 use serde_json::{Value, json};
@@ -89,9 +92,13 @@ pub fn run(
     let wall_ms =
         now.unwrap_or_else(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
     let seed = Digest::of(&[&seed.unwrap_or_else(lockstep_platform::entropy).to_le_bytes()]);
-    let env = Env { wall_ms, seed: Seed::Known(seed), ..Env::default() };
+    let env = Env {
+        wall_ms,
+        seed: Seed::Known(seed),
+        ..Env::at(Position { index: 1, ..Position::default() })
+    };
 
-    let trial = Trial::run(&module, &procedure.into(), &args, &rows, env)?;
+    let trial = Trial::run((&module, &code), &procedure.into(), &args, &rows, env)?;
     if json {
         say(trial.json());
     } else {
@@ -102,7 +109,7 @@ pub fn run(
 
 impl Trial {
     fn run(
-        module: &Module,
+        (module, code): (&Module, &[u8]),
         procedure: &Blob,
         args: &[Blob],
         rows: &BTreeMap<Blob, Blob>,
@@ -116,21 +123,27 @@ impl Trial {
         _ = sandbox.call(module, procedure, args, &mut open);
         let touched = open.take_touched();
         let draft = Draft { id: None, accesses: touched.clone(), op: Op::Read };
-        draft.seal(0).context("it touches more than a call can declare")?;
-
         let mut declared = Workspace::default();
-        declared.surroundings = Surroundings::new(env, None);
-        for access in &touched {
-            declared.declare_from(access, rows);
-        }
-        sandbox.take_logged();
-        let (outcome, changes) = match sandbox.call(module, procedure, args, &mut declared) {
-            Ok(result) => (Ok(result), declared.take_changes_to(rows)),
-            Err(Halt::Abort(abort)) => (Err(abort), Vec::new()),
-            Err(Halt::Undeclared(Access { key, .. })) => {
-                bail!("it touches too many rows to follow, `{key}` among them: try a smaller call")
+        let outcome = match draft.seal(0) {
+            Err(Invalid(why)) => Err(Abort::new(AbortCode::TooLarge, why)),
+            Ok(mut txn) => {
+                let (mut catalog, name) = (Catalog::default(), &module.info.name);
+                let deploy =
+                    Op::Deploy { name: name.clone(), version: 1, code: code.to_vec().into() };
+                catalog.change(&deploy, Position::default(), &mut Default::default());
+                let (procedure, args) = (procedure.clone(), args.to_vec());
+                // So that a key which the first run did not list makes this one stale, and is no abort.
+                txn.op = Op::Call { module: name.clone(), procedure, args, discover: true };
+                touched.iter().for_each(|access| declared.declare_from(access, rows));
+                sandbox.take_logged();
+                match evaluate(&txn, env, false, None, &mut declared, &catalog, &mut sandbox).0 {
+                    ExecResult::Decided(_, Ok(Output::Value(result))) => Ok(result),
+                    ExecResult::Decided(_, Err(abort)) => Err(abort),
+                    _ => bail!("it touches too many rows to follow: try a smaller call"),
+                }
             }
         };
+        let changes = declared.take_changes_to(rows);
         Ok(Trial {
             outcome,
             touched,
