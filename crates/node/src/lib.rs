@@ -26,6 +26,7 @@ mod rollback_guard;
 mod sequencer;
 mod stop_signals;
 mod transport;
+mod wall_clock;
 
 pub use backup::open_target;
 pub use listen::Listen;

@@ -33,7 +33,7 @@ use lockstep_platform::{
 };
 
 pub const SHARED_MEMORY: &str = "/dev/shm";
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+pub(crate) const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const MAX_BYTES: u64 = 1 << 20;
 /// Follows a note's name in that of a mark which voids the note.
 const VOID: &str = ".void-";

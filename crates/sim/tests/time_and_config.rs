@@ -58,17 +58,40 @@ fn the_first_epoch_after_a_power_cut_has_the_true_time() {
 }
 
 #[test]
-fn time_waits_for_clocks_that_were_all_set_back_even_across_a_restart() {
+fn time_goes_on_slowly_beside_clocks_that_were_all_set_back_even_across_a_restart() {
     let mut world = serving(Scenario::calm(3, TOPOLOGY));
     Zone::ALL.into_iter().for_each(|zone| world.set_wall_clocks(zone, -HOUR_MS));
     world.run_for(SECOND);
-    let stopped_ms = world.logged_wall_ms();
     TOPOLOGY.nodes().for_each(|node| world.crash(node, SECOND));
     world.run_for(2 * SECOND);
     world.demand_serving();
-    assert_eq!(world.logged_wall_ms(), stopped_ms);
+    let before_ms = world.logged_wall_ms();
+    world.run_for(10 * SECOND);
+    let gained_ms = world.logged_wall_ms() - before_ms;
+    assert!(gained_ms.abs_diff(9000) < 500, "it gained {gained_ms} ms");
     Zone::ALL.into_iter().for_each(|zone| world.set_wall_clocks(zone, 0));
     world.settle();
+}
+
+#[test]
+fn time_ignores_a_step_forward_of_all_clocks_even_if_the_leader_restarts_meanwhile() {
+    let mut world = serving(Scenario::calm(8, TOPOLOGY));
+    Zone::ALL.into_iter().for_each(|zone| world.set_wall_clocks(zone, 9000 * HOUR_MS));
+    world.run_for(3 * SECOND);
+    world.crash(epoch_leader(&world), SECOND);
+    world.run_for(5 * SECOND);
+    assert_true_time(&world);
+    Zone::ALL.into_iter().for_each(|zone| world.set_wall_clocks(zone, 0));
+    world.settle();
+}
+
+#[test]
+#[should_panic(expected = "follows a wrong clock")]
+fn known_issue_r16_time_follows_clocks_that_are_all_ahead_when_their_machines_boot() {
+    let mut world = serving(Scenario::calm(9, TOPOLOGY));
+    Zone::ALL.into_iter().for_each(|zone| world.set_wall_clocks(zone, 9000 * HOUR_MS));
+    TOPOLOGY.nodes().for_each(|node| world.crash(node, SECOND));
+    world.run_for(10 * SECOND);
 }
 
 #[test]

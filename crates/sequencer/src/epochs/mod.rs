@@ -5,15 +5,17 @@
 //! for a cluster of any size. A few sequencers are members of that group (`epoch_member`), and its
 //! leader cuts the epochs. Every sequencer, member or not, follows the committed epochs (`chain`).
 //!
-//! An epoch also gives procedures their time (`wall_clocks`), and names the cluster's configuration, which
+//! An epoch also gives procedures their time (`wall_clocks`, `steady_clock`), and names the cluster's configuration, which
 //! any sequencer can ask the leader to change (`config_changes`). The leader also drives the moves of slots (`conductor`).
 
 mod chain;
 mod conductor;
 mod config_changes;
 mod epoch_member;
+mod steady_clock;
 mod wall_clocks;
 
 pub use chain::Chain;
 pub use config_changes::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer, ConfigChanges};
 pub use epoch_member::EpochMember;
+pub use steady_clock::{MAX_STEP_MS, SteadyClock};

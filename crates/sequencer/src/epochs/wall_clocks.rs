@@ -8,12 +8,16 @@
 //! A silent member counts as agreeing with the log, whose time it takes to go on at the usual pace. So
 //! when one machine is down and another's clock is wrong, the wrong one is still outvoted.
 //!
+//! If most clocks are a little behind the log, the time waits for them. If they are far behind, it goes on at
+//! nine tenths of the usual pace until they catch up, so that timers still come due.
+//!
 //! Invariant: the result is never earlier than the last epoch's.
 
 use std::time::Duration;
 
 use lockstep_model::{NodeId, Time, log::EpochRecord};
 
+use super::MAX_STEP_MS;
 use crate::context::Context;
 
 /// A reading counts for this many broadcasts, so that a few lost ones hold up no epoch.
@@ -68,7 +72,12 @@ impl WallClocks {
         }
         times.resize(members, paced_ms);
         times.sort_unstable();
-        Some(times[(members - 1) / 2].max(last.wall_ms))
+        let agreed_ms = times[(members - 1) / 2];
+        if agreed_ms >= last.wall_ms.saturating_sub(MAX_STEP_MS) {
+            return Some(agreed_ms.max(last.wall_ms));
+        }
+        let [before_ms, after_ms] = [last.time, last.time + step].map(|it| it.millis * 9 / 10);
+        Some(last.wall_ms + after_ms - before_ms)
     }
 }
 
@@ -106,8 +115,9 @@ mod tests {
     }
 
     #[test]
-    fn time_stands_still_while_the_clocks_are_behind_it() {
-        assert_eq!(agreed(NOON, [Some(NOON - HOUR); 3], 0), Some(NOON));
+    fn time_stands_still_for_clocks_just_behind_it_and_slows_down_for_those_far_behind() {
+        assert_eq!(agreed(NOON, [Some(NOON - MAX_STEP_MS); 3], 0), Some(NOON));
+        assert_eq!(agreed(NOON, [Some(NOON - HOUR); 3], 0), Some(NOON + 4));
     }
 
     #[test]

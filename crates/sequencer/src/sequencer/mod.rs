@@ -29,7 +29,7 @@ use crate::{
     context::Context,
     deputy::Deputy,
     dispatch::{Dispatcher, Router},
-    epochs::{Chain, ConfigChanges, EpochMember},
+    epochs::{Chain, ConfigChanges, EpochMember, SteadyClock},
     gateway::{Flood, FloodRoom, Gates, Gateway, Leader, Outlook, Submission, SubmissionId},
     lane::Lane,
     path::{Speed, Syncs},
@@ -55,6 +55,7 @@ pub struct Sequencer {
     speed: Speed,
     syncs: Syncs,
     timers: Timers,
+    pub steady_clock: SteadyClock,
     /// Epochs whose slices are on their way. Looking for contention in them waits for the next poll,
     /// so that it does not delay those.
     unobserved: Vec<(LogTime, Vec<Batch>)>,
@@ -115,6 +116,7 @@ impl Sequencer {
             speed: Speed::new(now),
             syncs: Syncs::default(),
             timers: Timers::default(),
+            steady_clock: SteadyClock::default(),
             unobserved: Vec::new(),
             unanswered: 0,
             next_broadcast: now,
@@ -153,9 +155,10 @@ impl Sequencer {
         );
     }
 
-    /// The driver calls this before each poll, with the milliseconds since 1970 in UTC.
-    pub fn set_wall_clock(&mut self, wall_ms: u64) {
-        self.context.wall_ms = wall_ms;
+    /// The driver calls this before each poll, with the milliseconds since 1970 in UTC, and since the machine booted.
+    pub fn set_wall_clock(&mut self, wall_ms: u64, uptime_ms: u64) {
+        self.context.wall_ms =
+            self.steady_clock.read(wall_ms, uptime_ms, self.chain.head().wall_ms);
     }
 
     /// The configuration in force, if epochs are arriving.
@@ -342,6 +345,7 @@ impl Sequencer {
         self.follow_strides();
         let Sequencer { context, chain, assembler, dispatcher, lane, .. } = self;
         if let Some(config) = chain.config_of(chain.head()) {
+            context.format = config.format;
             if config.placement.version() != context.placement.version() {
                 context.placement = config.placement.clone();
                 self.gateway.follow_placement(context);

@@ -7,7 +7,7 @@ use lockstep_model::{Time, store::LogId};
 use super::Sequencer;
 use crate::{Status, deputy::Deputy, slowness, stand_in::StandIn};
 
-const MIN_NOTED_CLOCK_ERROR_S: u64 = 5;
+const MIN_NOTED_CLOCK_ERROR_S: u64 = crate::epochs::MAX_STEP_MS / 1000;
 
 impl Sequencer {
     pub fn status(&self, now: Time) -> Status {
@@ -67,7 +67,7 @@ impl Sequencer {
 
     /// One wrong clock does no harm, but an operator should set it right before another goes wrong.
     fn clock_note(&self, now: Time) -> Option<String> {
-        let (own_ms, logged_ms) = (self.context.wall_ms, self.chain.head().wall_ms);
+        let (own_ms, logged_ms) = (self.steady_clock.wall_ms, self.chain.head().wall_ms);
         let seconds = own_ms.abs_diff(logged_ms) / 1000;
         let side = if own_ms > logged_ms { "ahead of" } else { "behind" };
         let is_current = self.chain.is_in_touch(now) && !self.context.must_spare_epochs();

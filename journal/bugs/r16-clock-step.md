@@ -1,0 +1,31 @@
+# R16. A step of the clocks stopped procedures' time for a year
+
+**Found by** an independent test of documented defaults, by a model.
+
+**How it showed.** All clocks were a year ahead for three seconds. `now()` followed, so a year's timers came due, and it then stood still, also after a restart.
+
+**Cause.** Time was the latest that a majority had reached, and never goes back. Machines share a time source, so a majority is no defence.
+
+**Fix.** Each sequencer reports a *steady* clock (`sequencer/epochs/steady_clock.rs`). It follows a step forward of over 5 s only once that has lasted a whole window of five minutes, and until then
+goes by the machine's uptime. It keeps the trusted boot time in the file `clock`, with the kernel's boot id, so a restart or a change of lanes does not accept the step.
+While most clocks are far behind the log, time goes on at nine tenths of the pace of log time, so a cluster whose time has already leapt gets its timers again.
+
+**Other designs,** argued and not built:
+
+| Design | Why not |
+|---|---|
+| The leader limits each epoch's gain | A new leader cannot tell a step from the outage before it |
+| Gain a tenth on the monotonic clock for as long as the step lasts | A true step of a day would take ten days |
+| Report the uptime's time alone | Two monotonic clocks that jump would then move the time |
+| Hold back a large gap after a reboot too | After a true outage, bids would pass on auctions that have ended |
+
+**What remains.** If most members *boot* with clocks that are ahead, that looks exactly like an outage of that length, and time follows. So it does after ten minutes of a wrong source.
+It then stays ahead for ten times the error. An operator's way to set it back would break "never goes back", and has not been tried.
+`known_issue_r16_…` in `crates/sim/tests/time_and_config.rs` is the expected failure.
+
+**Elsewhere.** Reconnaissance takes its time from the steady clock too. The backup's use of the uploader's clock is R11. Log time uses no wall clock.
+
+**Tests.** The unit tests of `steady_clock.rs`, `time_ignores_a_step_forward_of_all_clocks…` and `clock_step_stops_time.py`. Two tests asserted that time stands still beside clocks
+that are an hour behind, which is half of this bug. They now assert its pace.
+
+**Cost.** A true step forward, as when a virtual machine with all the members is resumed, is followed 5 to 10 minutes late. Timers are late by then, and never early.
