@@ -8,13 +8,15 @@ use std::sync::{
 };
 
 use arc_swap::{ArcSwap, Guard};
-use lockstep_model::{Config, NodeId, era::Era};
+use lockstep_model::{Config, NodeId, codec::FORMAT_VERSION, era::Era};
 use lockstep_platform::ClusterFile;
 
 pub struct Shape {
     /// The first configuration that was seen with the present shape.
     config: ArcSwap<Config>,
     seen_version: AtomicU32,
+    /// This build's newest, until the core knows the cluster's.
+    format: AtomicU32,
 }
 
 impl Shape {
@@ -23,12 +25,19 @@ impl Shape {
             .era
             .as_ref()
             .map_or_else(|| Config::first(cluster.topology()), Era::first_config);
-        Shape { seen_version: first.version.into(), config: ArcSwap::from_pointee(first) }
+        Shape {
+            format: FORMAT_VERSION.into(),
+            seen_version: first.version.into(),
+            config: ArcSwap::from_pointee(first),
+        }
     }
 
     /// The core's thread calls this in every turn.
     #[inline]
     pub fn publish(&self, config: &Arc<Config>) {
+        if config.format != self.format() {
+            self.format.store(config.format, Relaxed);
+        }
         if config.version > self.seen_version.load(Relaxed) {
             self.seen_version.store(config.version, Relaxed);
             let old = self.get();
@@ -38,6 +47,11 @@ impl Shape {
                 self.config.store(config.clone());
             }
         }
+    }
+
+    #[inline]
+    pub(crate) fn format(&self) -> u32 {
+        self.format.load(Relaxed)
     }
 
     #[inline]

@@ -22,11 +22,15 @@
 //! The call may then touch thousands of keys under a prefix that has been dropped, and each of them has
 //! to be declared. So keys under the caller's prefixes have [room of their own](Room). A call that
 //! passes that is too large even while its prefix is kept, or its outcome would tell which it was.
+//! Ranges under those prefixes have room of their own too, and a further one is traced as its whole prefix.
 //!
 //! Invariant: a call aborts for its size only because of accesses that it makes at its position in
 //! the order, or that were declared by a caller who may read.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    slice,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -68,8 +72,10 @@ struct Room {
     prefixes: Prefixes,
     names: BTreeSet<(Blob, bool)>,
     ranges: Vec<Access>,
+    ranges_under_prefixes: Vec<Access>,
     keys_under_prefixes: usize,
     name_bytes: usize,
+    format: u32,
 }
 
 /// The accesses that a run needs beyond its caller's, in the order of their first use.
@@ -172,7 +178,7 @@ impl Discovery {
         }
         let trace = workspace.take_trace();
         let needs_too_much = if undeclared.is_empty() {
-            tracing.room_for(&trace) < trace.len()
+            tracing.room_for(&trace, workspace.surroundings.format()) < trace.len()
         } else {
             let certain = trace.get(..=depth as usize);
             certain.is_some_and(|certain| tracing.too_large == Some(Tracing::digest(certain)))
@@ -217,8 +223,8 @@ impl Tracing {
     }
 
     /// How much of a trace can be declared within the limit on keys.
-    pub fn room_for(&self, trace: &[Access]) -> usize {
-        let mut room = Room::new(self);
+    pub fn room_for(&self, trace: &[Access], format: u32) -> usize {
+        let mut room = Room::new(self, format);
         let fitting = trace.iter().take_while(|access| {
             room.take(access);
             !room.is_passed()
@@ -228,15 +234,19 @@ impl Tracing {
 
     /// The caller's accesses and these, as a transaction holds them.
     pub fn with(&self, traced: &[Access]) -> Vec<Access> {
-        let mut accesses = [&self.declared, traced].concat();
-        Access::normalize(&mut accesses);
-        accesses
+        merged(&self.declared, traced)
     }
 }
 
+fn merged(some: &[Access], others: &[Access]) -> Vec<Access> {
+    let mut accesses = [some, others].concat();
+    Access::normalize(&mut accesses);
+    accesses
+}
+
 impl Room {
-    fn new(Tracing { declared, permitted, prefixes, .. }: &Tracing) -> Room {
-        let mut room = Room::default();
+    fn new(Tracing { declared, permitted, prefixes, .. }: &Tracing, format: u32) -> Room {
+        let mut room = Room { format, ..Room::default() };
         let permitted = prefixes_of(permitted.as_deref().unwrap_or_default());
         permitted.chain(prefixes.iter().cloned()).for_each(|prefix| room.prefixes.insert(&prefix));
         declared.iter().for_each(|access| room.take(access));
@@ -244,13 +254,30 @@ impl Room {
     }
 
     fn take(&mut self, access @ Access { key, prefix, .. }: &Access) {
+        let is_under_prefixes = self.is_under_prefixes(access);
         if access.is_range() {
-            self.ranges.push(access.clone());
-            Access::normalize(&mut self.ranges);
+            let ranges =
+                if is_under_prefixes { &mut self.ranges_under_prefixes } else { &mut self.ranges };
+            *ranges = merged(ranges, slice::from_ref(access));
         } else if self.names.insert((key.clone(), *prefix)) {
-            self.keys_under_prefixes += usize::from(!prefix && self.prefixes.covers(key));
+            self.keys_under_prefixes += usize::from(is_under_prefixes);
             self.name_bytes += key.len();
         }
+    }
+
+    fn is_under_prefixes(&self, access: &Access) -> bool {
+        (!access.prefix || self.format >= 18) && self.prefixes.covers(access.stem())
+    }
+
+    /// What to declare for an access: itself, or the prefix of a range that has no room.
+    fn declarable(&self, access: Access) -> Access {
+        let lacks_room = access.is_range()
+            && self.is_under_prefixes(&access)
+            && merged(&self.ranges_under_prefixes, slice::from_ref(&access)).len() > limits::RANGES;
+        if !lacks_room {
+            return access;
+        }
+        Access { key: access.stem().into(), prefix: true, kind: access.kind.plain() }
     }
 
     /// The names take no more bytes than those of any other transaction can.
@@ -263,12 +290,12 @@ impl Room {
 }
 
 impl Trace {
-    pub(crate) fn new(tracing: &Tracing) -> Trace {
+    pub(crate) fn new(tracing: &Tracing, format: u32) -> Trace {
         Trace {
             accesses: Vec::new(),
             known: Allowed::by(&tracing.declared),
             permitted: tracing.permitted.as_deref().map(Allowed::by),
-            room: Room::new(tracing),
+            room: Room::new(tracing, format),
         }
     }
 
@@ -284,6 +311,7 @@ impl Trace {
     /// Returns how many accesses are listed.
     pub(crate) fn note(&mut self, access: Access) -> u32 {
         if !self.room.is_passed() && !self.known.allows(&access) && access.validate().is_ok() {
+            let access = self.room.declarable(access);
             self.known.allow(&access);
             self.room.take(&access);
             self.accesses.push(access);
@@ -340,7 +368,11 @@ mod tests {
         let full = keys("a", limits::TXN_ROWS).chain(keys("b", limits::KEYS));
         for (last, fits) in [("{a}/0", true), ("{b}/0", true), ("{a}/x", false), ("{b}/x", false)] {
             let trace = Vec::from_iter(full.clone().chain([Access::write(last)]));
-            assert_eq!(tracing.room_for(&trace), trace.len() - usize::from(!fits), "{last}");
+            assert_eq!(
+                tracing.room_for(&trace, codec::FORMAT_VERSION),
+                trace.len() - usize::from(!fits),
+                "{last}"
+            );
         }
     }
 }

@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    AbortCode, Blob, Halt, Workspace,
+    AbortCode, Blob, Env, ExecResult, Halt, Outcome, Output, Position, Runtime, Surroundings,
+    Topology, Workspace,
+    catalog::{Catalog, Module},
+    codec, evaluate, limits,
     range::KeyRange,
     timer::Timer,
-    txn::{Access, Draft, Op},
+    txn::{Access, Draft, Mutation, Op, Sealed, Txn},
 };
 use proptest::{collection::vec, prelude::*};
 
@@ -99,4 +102,112 @@ fn a_procedure_cannot_forge_or_remove_a_timer_by_its_key() {
     timer.set(5, &mut workspace).unwrap();
     assert_eq!(workspace.get(&key), Ok(Some(&"5".into())));
     assert_eq!(Timer::of_key(&key), Some(timer));
+}
+
+fn numbered(count: usize) -> BTreeMap<Blob, Blob> {
+    BTreeMap::from_iter((0..count).map(|it| (format!("{{a}}/{it:05}").into(), "1".into())))
+}
+
+/// Reads the first row of `{a}/`, then the next and so on, and at last a page of `{b}/`.
+struct Leafing(usize);
+
+impl Runtime for Leafing {
+    fn call(
+        &mut self,
+        _: &Module,
+        _: &Blob,
+        _: &[Blob],
+        rows: &mut Workspace,
+    ) -> Result<Blob, Halt> {
+        let mut last = Blob::from("{a}/");
+        for _ in 0..self.0 {
+            let page = rows.page(KeyRange { after: Some(&last), ..KeyRange::first(b"{a}/", 1) })?;
+            last = page[0].0.clone();
+        }
+        rows.page(KeyRange::first(b"{b}/", 1)).map(|_| last)
+    }
+}
+
+fn run(txn: &Txn, format: u32, pages: usize, rows: &mut BTreeMap<Blob, Blob>) -> Outcome {
+    let (mut catalog, at) = (Catalog::default(), |index| Position { index, ..Position::default() });
+    let deploy = Op::Deploy { name: "m".into(), version: 1, code: "code".into() };
+    catalog.change(&deploy, at(0), &mut Default::default());
+    let mut workspace = workspace(txn.read_write_set.accesses.clone(), rows);
+    let env = Env { format, ..Env::at(at(1)) };
+    let (result, _) =
+        evaluate(txn, env, false, None, &mut workspace, &catalog, &mut Leafing(pages));
+    let ExecResult::Decided(_, outcome) = result else { panic!("it ended as {result:?}") };
+    for (key, value) in workspace.take_changes() {
+        rows.remove(&key);
+        rows.extend(value.map(|value| (key, value)));
+    }
+    outcome
+}
+
+fn update(mutations: &[Mutation], format: u32) -> Txn {
+    let op = Op::Update { checks: Vec::new(), mutations: mutations.into() };
+    let mut sealed = Sealed::new(Some(b"id"), Vec::new(), op, || 0).unwrap();
+    sealed.widen_ranges(format);
+    codec::decode(&sealed.encode_for(Default::default()).1).unwrap()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(3000))]
+
+    #[test]
+    fn an_update_does_what_its_mutations_do_one_by_one_and_keeps_its_fingerprint(
+        keys in vec(KEY, 0..40),
+        steps in vec((0..3, r"\{a\}([./][ab]{0,2})?", 1..4u32), 1..8),
+    ) {
+        let mutations = Vec::from_iter(steps.into_iter().map(|(kind, key, rows)| match kind {
+            0 => Mutation::Put(key.into(), "new".into()),
+            1 => Mutation::Delete(key.into()),
+            _ => Mutation::DeleteFirst(key.into(), rows),
+        }));
+        let mut rows = BTreeMap::from_iter(keys.into_iter().map(|it| (it.into(), "old".into())));
+        let mut expected = rows.clone();
+        for one in mutations.chunks(1) {
+            run(&update(one, 17), 17, 0, &mut expected).unwrap();
+        }
+        let [old, new] = [17, 18].map(|format| update(&mutations, format));
+        run(&new, 18, 0, &mut rows).unwrap();
+        prop_assert_eq!(rows, expected);
+        prop_assert_eq!(old.read_write_set.request, new.read_write_set.request);
+    }
+}
+
+#[test]
+fn the_longest_page_may_follow_a_removal_and_is_never_short_of_rows_that_exist() {
+    let longest = KeyRange::first(b"{a}/", limits::TXN_ROWS);
+    let page = |access: &Access, count, format| {
+        let mut rows =
+            workspace(vec![access.clone(), Access::write("{a}/00000")], &numbered(count));
+        rows.surroundings = Surroundings::new(Env { format, ..Env::default() }, None);
+        rows.set(b"{a}/00000", None).unwrap();
+        rows.page(longest).map(|page| page.len()).map_err(|halt| match halt {
+            Halt::Abort(abort) => abort.code,
+            Halt::Undeclared(access) => panic!("it wants {access:?}"),
+        })
+    };
+    let (prefix, range) = (Access::read("{a}/").as_prefix(), longest.access().unwrap());
+    for access in [&prefix, &range] {
+        assert_eq!(page(access, 3, 17), Err(AbortCode::UndeclaredKey));
+        assert_eq!(page(access, 3, 18), Ok(2));
+    }
+    assert_eq!(page(&prefix, limits::TXN_ROWS, 18), Ok(limits::TXN_ROWS - 1));
+    assert_eq!(page(&range, limits::TXN_ROWS + 1, 18), Err(AbortCode::TooLarge));
+}
+
+#[test]
+fn a_caller_who_may_not_read_gets_any_number_of_pages_under_its_prefix() {
+    let accesses =
+        vec![Access::read("{a}/").as_prefix(), KeyRange::first(b"{b}/", 1).access().unwrap()];
+    let op = Op::Call { module: "m".into(), procedure: "p".into(), args: vec![], discover: false };
+    let mut txn = Draft { id: None, accesses, op }.seal(0).unwrap();
+    txn.conceal_untouched_rows(&Topology { partitions: 1, lanes: 1 }.into());
+    for pages in [16, 17, 100] {
+        let [old, new] = [17, 18].map(|format| run(&txn, format, pages, &mut numbered(200)));
+        assert_eq!(old.unwrap_err().code, AbortCode::TooLarge);
+        assert_eq!(new, Ok(Output::Value(format!("{{a}}/{:05}", pages - 1).into())));
+    }
 }

@@ -2,16 +2,18 @@
 //!
 //! A page shows the transaction's own writes. Each key that it has deleted may have been on the page, so
 //! the declared range must be longer by that many rows. That holds even if the key lay far beyond
-//! the page, so that a declaration which works on some data works on all.
+//! the page, so that a declaration which works on some data works on all. The longest range will always do,
+//! unless the page needs rows beyond it, which are more than a transaction may read.
 
 use std::collections::BTreeMap;
 
 use super::{Cell, Contents, Halt};
-use crate::{AbortCode, Blob, Row, range::KeyRange, txn::Access};
+use crate::{AbortCode, Blob, Row, limits, range::KeyRange, txn::Access};
 
 #[derive(Debug, Default)]
 pub(super) struct Pages {
-    declared: Vec<Access>,
+    /// Each with its last key, if more rows may follow that.
+    declared: Vec<(Access, Option<Blob>)>,
     /// The keys that pages have given, each with whether it may be written. They need no access of their own.
     given: BTreeMap<Blob, bool>,
 }
@@ -27,9 +29,9 @@ impl Contents {
     #[inline(never)]
     pub fn declare_range(&mut self, access: &Access, rows: impl IntoIterator<Item = Row>) {
         let limit = access.range().expect("it is a range").limit;
-        self.pages.get_or_insert_default().declared.push(access.clone());
-        let mut new = Vec::new();
-        for (key, value) in rows.into_iter().take(limit) {
+        let (mut new, mut last) = (Vec::new(), None);
+        for (number, (key, value)) in (1..=limit).zip(rows) {
+            last = (number == limit).then(|| key.clone());
             if self.overfull() {
                 break;
             }
@@ -38,6 +40,7 @@ impl Contents {
                 new.push(Cell { key, value: Some(value), writable: false, changed: false });
             }
         }
+        self.pages.get_or_insert_default().declared.push((access.clone(), last));
         self.cells.append(&mut new);
         self.cells.sort_by(|a, b| a.key.cmp(&b.key));
     }
@@ -72,13 +75,25 @@ impl Contents {
         let rows = found.into_iter().filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
         let rows = Vec::from_iter(rows.take(range.limit));
 
-        let needed = KeyRange { limit: range.limit + deleted, ..range };
+        let mut needed = KeyRange { limit: range.limit + deleted, ..range };
+        let is_cut = needed.limit > limits::TXN_ROWS && self.surroundings.format() >= 18;
+        if is_cut {
+            needed.limit = limits::TXN_ROWS;
+        }
         let prefixes = if range.write { &self.writable } else { &self.readable };
-        let allowed = prefixes.covers(range.prefix)
-            || self.pages.iter().flat_map(|it| &it.declared).any(|it| it.serves(needed));
+        let has_all = prefixes.covers(range.prefix);
+        let declared = self.pages.iter().flat_map(|it| &it.declared).find(|it| it.0.serves(needed));
+        let allowed = has_all || declared.is_some();
+        let last = declared.and_then(|it| it.1.as_deref()).filter(|_| is_cut && !has_all);
+        let beyond = KeyRange { after: last, ..range };
+        let lacks_rows =
+            last.is_some() && rows.get(range.limit - 1).is_none_or(|row| beyond.contains(&row.0));
         let access = needed.access().map_err(invalid)?;
         self.touch(&access.key, allowed, |_| access.clone())?;
         self.has_scanned = true;
+        if lacks_rows {
+            return Err(super::too_large("reads", ""));
+        }
         let given = &mut self.pages.get_or_insert_default().given;
         for (key, _) in &rows {
             *given.entry(key.clone()).or_default() |= range.write;

@@ -7,9 +7,9 @@
 use std::{env, fmt::Write, fs};
 
 use lockstep_model::{
-    Blob, Epoch, ExecResult, Position, Workspace,
+    Blob, Env, Epoch, ExecResult, Position, Workspace,
     catalog::{Catalog, Revision},
-    codec::FORMAT_VERSION,
+    codec::{FORMAT_VERSION, FORMATS},
     evaluate,
     txn::{Check, Condition, Draft, Mutation, Op},
 };
@@ -59,10 +59,19 @@ const ARGUMENTS: [&[u8]; 4] = [b"number", b"text", b"{other}/", b"\"\n\xc3\xa9\x
 struct Transcript {
     catalog: Catalog,
     epoch: u64,
+    format: u32,
     text: String,
 }
 
 impl Transcript {
+    fn of(format: u32, text: String) -> Transcript {
+        let mut transcript = Transcript { format, text, ..Transcript::default() };
+        transcript.procedures();
+        transcript.updates();
+        transcript.changes_to_the_catalog();
+        transcript
+    }
+
     fn run(&mut self, name: &str, op: Op) {
         self.epoch += 1;
         let position = Position { epoch: Epoch(self.epoch), index: 0 };
@@ -78,7 +87,7 @@ impl Transcript {
             }
             evaluate(
                 &txn,
-                lockstep_model::Env::at(position),
+                Env { format: self.format, ..Env::at(position) },
                 false,
                 None,
                 &mut workspace,
@@ -165,10 +174,7 @@ fn interpreter_versions() -> String {
 fn a_change_to_any_outcome_or_to_the_interpreter_comes_with_a_new_version() {
     let heading = format!("format version {FORMAT_VERSION}\n");
     let text = format!("{heading}{}\n", interpreter_versions());
-    let mut transcript = Transcript { text, ..Transcript::default() };
-    transcript.procedures();
-    transcript.updates();
-    transcript.changes_to_the_catalog();
+    let transcript = Transcript::of(FORMAT_VERSION, text);
 
     let pinned = fs::read_to_string(PINNED).unwrap();
     if env::var_os("UPDATE_OUTCOMES").is_some() && !pinned.starts_with(&heading) {
@@ -179,4 +185,10 @@ fn a_change_to_any_outcome_or_to_the_interpreter_comes_with_a_new_version() {
         assert_eq!(now, pinned, "an outcome has changed: {advice}");
     }
     assert_eq!(transcript.text.len(), pinned.len(), "the cases have changed: {advice}");
+}
+
+#[test]
+fn these_cases_end_alike_in_the_format_before() {
+    let text = |format| Transcript::of(format, String::new()).text;
+    assert_eq!(text(*FORMATS.start()), text(FORMAT_VERSION));
 }

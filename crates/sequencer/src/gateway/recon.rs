@@ -165,7 +165,7 @@ impl Recon {
             self.depth = self.depth.max(Some(wanted.depth));
         }
         match &mut self.search {
-            Some(search) => search.learn(wanted),
+            Some(search) => search.learn(wanted, context.format),
             None => (self.found, self.is_too_large) = (wanted.accesses, wanted.is_too_large),
         }
         self.stale_runs < context.tuning.sequencer.gateway.max_stale_runs

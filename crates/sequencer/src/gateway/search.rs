@@ -37,11 +37,11 @@ impl Search {
     }
 
     /// Takes in what the last run found.
-    pub fn learn(&mut self, Wanted { accesses, depth, is_too_large }: Wanted) {
+    pub fn learn(&mut self, Wanted { accesses, depth, is_too_large }: Wanted, format: u32) {
         self.tracing.too_large = None;
         if !is_too_large {
             self.trace = accesses;
-            let room = self.tracing.room_for(&self.trace);
+            let room = self.tracing.room_for(&self.trace, format);
             self.fitted = room.min(depth as usize);
             self.max_guesses = (2 * self.max_guesses + 1).min(limits::KEYS);
             self.length = room.min(self.fitted + 1 + self.max_guesses);
