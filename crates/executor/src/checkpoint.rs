@@ -147,12 +147,12 @@ impl Summary {
         }
     }
 
-    fn check_slot_sums(&self, total: StateHash) -> Result<(), Fault> {
+    pub fn check_slot_sums(&self, total: StateHash) -> Result<(), Fault> {
         let adds_up = total == self.sums.total().rows + self.moving.foreign;
         adds_up.then_some(()).ok_or_else(|| corrupt("the slots' hashes do not add up to it"))
     }
 
-    fn stored_hash(&self) -> StateHash {
+    pub fn stored_hash(&self) -> StateHash {
         let mut hash = self.sums.total().state + self.moving.foreign;
         hash -= self.records.unstored_hash() + self.catalog.hash();
         let builds = self.catalog.stored_builds();

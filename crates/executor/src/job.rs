@@ -23,7 +23,10 @@ use crate::{
     exchange::Route,
     moves,
     query::{QueryId, SnapshotPage, SnapshotPart},
-    repair::{self, DigestScan, Donation, KeyRun, Place, Retrieval, Shelving},
+    repair::{
+        self, Attempt, DigestScan, Donation, KeyRun, Place, Progress, Retrieval, Selection,
+        Shelving, Survey,
+    },
     running,
     schedule::{LoadTicket, StoredArguments, TaskId},
     state::{
@@ -103,7 +106,20 @@ pub(crate) enum Work {
     },
     /// For a state transfer too: delete all but the mark that it is in progress.
     Empty,
+    /// Before an offer.
+    CheckStore,
     Donate(Donation),
+    /// Reads what is left of a damaged store.
+    Survey,
+    Mend(Box<Attempt>),
+    /// For a sibling that mends its store: rows from this view, or else from the store as it is.
+    Lend {
+        to: NodeId,
+        view: Option<Arc<dyn View>>,
+        request: u64,
+        range: Range<Blob>,
+        chunk_bytes: usize,
+    },
     Shelve(Shelving),
     Retrieve(Box<Retrieval>),
     /// A stored summary, and a snapshot of the store that holds it.
@@ -153,7 +169,11 @@ pub(crate) enum Product {
         replaced: StateHash,
         digest_scan: Option<DigestScan>,
     },
+    StoreChecked,
     Donated(NodeId, Rows),
+    Surveyed(Result<Arc<Survey>, Fault>),
+    Attempted(Progress),
+    Lent(NodeId, Rows),
     Shelved(Option<Vec<Place>>),
     Retrieved(Vec<(NodeId, Message)>),
     Scrubbed,
@@ -265,12 +285,24 @@ impl Job {
                 Product::Patched { stream: 0, replaced: StateHash::default(), digest_scan: None }
             }
             Work::Donate(donation) => Product::Donated(donation.to, donation.run(hash_key)?),
+            Work::CheckStore => store.check().map(|()| Product::StoreChecked)?,
+            Work::Survey => Product::Surveyed(Survey::of(&**store, hash_key).map(Arc::new)),
+            Work::Mend(attempt) => Product::Attempted(attempt.run(&**store, hash_key)?),
+            Work::Lend { to, view, request, range, chunk_bytes } => {
+                let view = view.unwrap_or_else(|| store.clone().snapshot());
+                let (rows, kept, is_outdated, has_many_changes) = Default::default();
+                let (until, selection) = (range.end.clone(), Selection::AllBut(Vec::new()));
+                let reply = Rows { request, until, rows, kept, is_outdated, has_many_changes };
+                let donation = Donation { to, view, range, selection, chunk_bytes, reply };
+                Product::Lent(to, donation.run(hash_key)?)
+            }
             Work::Shelve(shelving) => Product::Shelved(shelving.run(&**store)),
             Work::Retrieve(retrieval) => Product::Retrieved(retrieval.run()),
             Work::Scrub(summary, view) => {
                 repair::scrub(&summary, &*view, hash_key).map(|()| Product::Scrubbed)?
             }
             Work::Inspect(summary, view) => {
+                store.check()?;
                 repair::scrub(&summary, &*view, hash_key).map(|()| Product::Inspected)?
             }
             Work::Recheck => {

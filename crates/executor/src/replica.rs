@@ -8,16 +8,17 @@
 //!                                                    +----------------+
 //! ```
 //!
-//! A running replica that comes under suspicion goes back to `Restoring`, by way of a scrub.
+//! A running replica that comes under suspicion goes back to `Restoring`, by way of a scrub. One whose store is
+//! damaged begins at `Mending`, and goes on to `Restoring` or `Transferring`.
 //!
 //! A state transfer rewrites the store that loads and checkpoints use, so a transfer starts only
 //! while no job is running. Until a donor has made an offer, a running replica keeps its state: its
 //! checkpoint may be one that the partition still depends on.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use lockstep_model::{
-    Config, Counters, Epoch, Event, NodeId, Runtime, Settings, Time, Topology, Zone,
+    Blob, Config, Counters, Epoch, Event, NodeId, Runtime, Settings, Time, Topology, Zone,
     message::{Message, Relayed, Sibling, Up, Watermark},
     store::Fault,
     tuning::Tuning,
@@ -26,10 +27,10 @@ use lockstep_model::{
 use crate::{
     Effects, Status,
     context::Context,
-    job::{Done, Product, Work},
+    job::{Done, Job, Product, Work},
     moves::SeedSearch,
     query::{Query, QueryId, Unanswered},
-    repair::{DonorSearch, Offer, Siblings, StateTransfer},
+    repair::{ANY_CHECKPOINT, DonorSearch, Mending, Offer, Siblings, StateTransfer},
     running::Running,
     schedule::{Hashes, NoHash},
     state::RecordShares,
@@ -43,6 +44,8 @@ pub struct Replica {
     /// An offer that waits for the running jobs to end.
     offer: Option<Offer>,
     seed_search: SeedSearch,
+    /// The damaged siblings for which a job reads rows.
+    borrowers: Vec<NodeId>,
     reported: Option<(Watermark, Time)>,
     /// When to tell the siblings this replica's share for records again.
     next_record_share: Time,
@@ -53,6 +56,7 @@ pub struct Replica {
 }
 
 enum Phase {
+    Mending(Box<Mending>),
     Restoring,
     Running(Box<Running>),
     /// See [`Replica::recheck`]. The scrub waits for the running jobs to end.
@@ -101,12 +105,20 @@ impl Replica {
             donor_search: None,
             offer: None,
             seed_search: SeedSearch::default(),
+            borrowers: Vec::new(),
             reported: None,
             next_record_share: now,
             next_recheck: now,
             draining: false,
             fault: None,
         }
+    }
+
+    /// Makes a replica that has not been polled yet mend its store, before it reads the checkpoint.
+    pub fn mend_first(&mut self) {
+        self.context.effects.jobs.pop().expect("the restore has not begun");
+        self.context.running_jobs = 0;
+        self.phase = Phase::Mending(Box::new(Mending::begin(&mut self.context)));
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {
@@ -129,6 +141,19 @@ impl Replica {
                         context.next_progress = now;
                     }
                 }
+            }
+            (
+                _,
+                Message::Sibling(Sibling::WantRows {
+                    ticket: ANY_CHECKPOINT,
+                    request,
+                    from: start,
+                    to,
+                    ..
+                }),
+            ) => self.lend(from, request, start..to),
+            (Phase::Mending(mending), Message::Sibling(Sibling::Rows(rows))) => {
+                mending.receive(from, rows, context)
             }
             (Phase::Transferring(transfer), Message::Sibling(message))
                 if from == transfer.donor =>
@@ -161,6 +186,10 @@ impl Replica {
     pub fn finished(&mut self, now: Time, Done(product): Done) {
         let context = &mut self.context;
         context.now = now;
+        if let Product::Lent(to, rows) = product {
+            self.borrowers.retain(|&it| it != to);
+            return context.send(to, Sibling::Rows(rows));
+        }
         context.running_jobs -= 1;
         if matches!(product, Product::Restored(..)) {
             assert!(matches!(self.phase, Phase::Restoring), "a restore replaces no live state");
@@ -182,6 +211,16 @@ impl Replica {
             (Phase::Transferring(transfer), Product::Patched { stream, replaced, digest_scan }) => {
                 transfer.patched(stream, replaced, digest_scan, context);
             }
+            (Phase::Mending(mending), Product::Surveyed(survey)) => {
+                mending.surveyed(survey, context)
+            }
+            (Phase::Mending(mending), Product::Attempted(progress)) => {
+                if mending.attempted(progress, context) {
+                    tracing::warn!("the store is whole again");
+                    context.start(Work::Restore(context.settings.clone().into()));
+                    self.phase = Phase::Restoring;
+                }
+            }
             (Phase::Rechecking { since, .. }, Product::Rechecked) => {
                 let tuning = &context.tuning.executor;
                 let rest = (now - *since) * tuning.recheck_rest_factor;
@@ -198,15 +237,15 @@ impl Replica {
     /// Adds to `effects` what is to be done, and returns when to poll again at the latest. It does
     /// a bounded amount of work, and returns `now` if more is ready.
     ///
-    /// After [`Fault::Corrupt`], from here or from a job, the driver should drop the replica, set
-    /// its store aside and start a new one on an empty store.
+    /// After [`Fault::Corrupt`], from here or from a job, the driver should drop the replica, and start a new
+    /// one that [mends](Replica::mend_first) the store. After [`Fault::Superseded`] it should set the store aside.
     pub fn poll(&mut self, now: Time, effects: &mut Effects) -> Result<Time, Fault> {
         if let Some(fault) = &self.fault {
             return Err(fault.clone());
         }
         self.context.now = now;
         self.context.wake = now + self.context.tuning.executor.checkpoint_report_interval;
-        self.search_for_donor();
+        self.search_for_donor()?;
         let context = &mut self.context;
         match &mut self.phase {
             Phase::Running(running) => {
@@ -223,6 +262,7 @@ impl Replica {
                 self.phase = Phase::Stateless;
             }
             Phase::Transferring(transfer) => transfer.poll(context),
+            Phase::Mending(mending) => mending.poll(context),
             Phase::Rechecking { has_begun, .. } if !*has_begun && context.running_jobs == 0 => {
                 *has_begun = true;
                 context.start(Work::Recheck);
@@ -318,6 +358,7 @@ impl Replica {
             Phase::Rechecking { .. } => {
                 status.notes.push("ALARM: replicas' results differed: checking its rows".into())
             }
+            Phase::Mending(mending) => status.notes.push(mending.note()),
             Phase::Stateless => status.notes.push("has no state: looking for a donor".into()),
             Phase::Transferring(transfer) => status.notes.push(transfer.progress()),
             Phase::Running(running) => {
@@ -385,29 +426,52 @@ impl Replica {
         }
     }
 
+    /// Gives a sibling that mends its store the rows that this replica can read, whatever state it is in.
+    fn lend(&mut self, to: NodeId, request: u64, range: Range<Blob>) {
+        let view = match &self.phase {
+            Phase::Mending(mending) => mending.readable_rows().map(Some),
+            _ => Some(None),
+        };
+        if let Some(view) = view.filter(|_| !self.borrowers.contains(&to)) {
+            self.borrowers.push(to);
+            let Settings { fetch_chunk_bytes: chunk_bytes, hash_key, .. } = self.context.settings;
+            // It reads only a snapshot, so it is not among the running jobs for which a change of phase waits.
+            let work = Work::Lend { to, view, request, range, chunk_bytes };
+            self.context.effects.jobs.push(Job(work, hash_key));
+        }
+    }
+
     /// Looks for a donor while one is needed. A running replica keeps its state until an offer
     /// comes.
-    fn search_for_donor(&mut self) {
+    fn search_for_donor(&mut self) -> Result<(), Fault> {
         let context = &mut self.context;
         let needed = match &self.phase {
             Phase::Running(running) => running.is_stranded(),
             Phase::Stateless => true,
+            Phase::Mending(mending) => mending.wants_donor(context),
             Phase::Restoring | Phase::Transferring(_) | Phase::Rechecking { .. } => false,
         };
         if !needed {
             (self.donor_search, self.offer) = (None, None);
             self.seed_search = SeedSearch::default();
-            return;
+            return Ok(());
         }
         let too_old =
             if let Phase::Running(running) = &self.phase { running.too_old() } else { Epoch(0) };
-        if let Some(seed) = self.seed_search.poll(too_old, context) {
+        if !matches!(self.phase, Phase::Mending(_))
+            && let Some(seed) = self.seed_search.poll(too_old, context)
+        {
             context.counters.count(Event::Seeded);
             context.start(Work::StoreSeed(Box::new((seed, context.settings.clone()))));
             self.phase = Phase::Restoring;
-            return;
+            return Ok(());
         }
         let donor_search = self.donor_search.get_or_insert_with(|| DonorSearch::new(context));
+        if matches!(&self.phase, Phase::Mending(it) if !it.can_be_overwritten())
+            && let Some(offer) = self.offer.take().filter(|it| donor_search.has_asked_for(it))
+        {
+            return Err(Fault::Superseded(format!("{} offers a sound copy", offer.donor)));
+        }
         if let Some(offer) = self.offer.take_if(|_| context.running_jobs == 0)
             && let Some(transfer) = donor_search.accept(offer, context)
         {
@@ -415,6 +479,7 @@ impl Replica {
         } else {
             donor_search.poll(context);
         }
+        Ok(())
     }
 
     /// Tells all three dispatchers what this replica would need after a restart.
@@ -424,7 +489,9 @@ impl Replica {
             Phase::Running(running) if !running.is_checked() => return,
             Phase::Running(running) => (&running.watermark, true),
             Phase::Transferring(transfer) => (transfer.watermark(), false),
-            Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => return,
+            Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } | Phase::Mending(_) => {
+                return;
+            }
         };
         if self.reported.as_ref().is_none_or(|(old, at)| {
             old != watermark
@@ -456,7 +523,9 @@ impl Replica {
                 (running.progress(), running.archived_after(context))
             }
             Phase::Transferring(transfer) => (transfer.watermark().clone(), None),
-            Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => Default::default(),
+            Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } | Phase::Mending(_) => {
+                Default::default()
+            }
         };
         let is_serving = !self.draining
             && matches!(&self.phase, Phase::Running(running) if running.impediment(context.now).is_none());

@@ -57,6 +57,7 @@ const SIZES: &[(&str, &str)] = &[
     ),
     ("sent_log_bytes", "Loans and returns kept for other partitions to replay"),
     ("compiled_modules", "Modules that this replica runs as machine code"),
+    ("damage_found", "How often this process has found its replica's rows or files damaged"),
     ("hash_disputes", "Siblings whose state hash differs from this replica's now"),
     ("certificate_expiring", "1 if the node's certificate ends within 60 days, or has ended"),
     ("slow", "1 if the sequencer has lately been much slower than another member of its lane"),

@@ -17,9 +17,13 @@ use crate::{Blob, Change, Digest, Incarnation, change_log::ChangeLog, codec};
 /// A failure of this node alone. It stops or repairs the node, and never becomes an abort.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
-    /// Stored data fails its checksum. The cure is to set it aside and catch up from peers.
+    /// Stored data fails its checksum. A replica then mends its store. A sequencer sets its logs aside, and
+    /// catches up from its peers.
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
+    /// A replica's store is wrong, and a sibling has a better one. The cure is to set it aside and fetch that.
+    #[error("stored data is corrupt: {0}")]
+    Superseded(String),
     /// The disk is full or failing. The node must stop.
     #[error("the disk failed: {0}. Free some space or repair it, and start the node again")]
     Disk(String),
@@ -131,6 +135,17 @@ pub trait StateStore: View {
     /// A checkpoint calls this after each small piece of its work. It may sleep, to leave the machine to requests.
     fn rest(&self) {}
 
+    /// Reads all of the store's files, and fails if any is damaged.
+    fn check(&self) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    /// Makes a damaged store hold what can still be read. Nothing on the disk is given up before the next commit.
+    fn salvage(&self, is_sound: IsSound) -> Result<Arc<dyn Salvage>, Fault> {
+        _ = is_sound;
+        Err(Fault::Corrupt("nothing can be read".into()))
+    }
+
     /// A view that later commits leave unchanged, for long scans.
     fn snapshot(self: Arc<Self>) -> Arc<dyn View>;
 
@@ -143,6 +158,20 @@ pub trait StateStore: View {
         _ = spare_bytes;
         Ok(Arc::new(Bytes::from(parts.concat())))
     }
+}
+
+/// Says whether a key and a value that were found among damaged bytes are as they were written.
+pub type IsSound<'a> = &'a dyn Fn(&[u8], &[u8]) -> bool;
+
+/// What is left of a damaged store.
+pub trait Salvage: View {
+    fn has_found_damage(&self) -> bool;
+
+    /// The ranges in which a row may be missing, older, or back from its deletion. They may overlap.
+    fn holes(&self) -> Vec<Range<Blob>>;
+
+    /// Whether a read of this key gives what was last committed. It can within a hole, too.
+    fn is_certain(&self, key: &[u8]) -> Result<bool, Fault>;
 }
 
 /// Bytes that take room on a disk until this is dropped, or the process ends. Reads are not checked.

@@ -253,7 +253,7 @@ fn serve(
         tracing::info!("{name} stops, as it was asked to");
         return Ok(());
     };
-    let mut inspected = None;
+    let mut damage = replica::Damage::default();
     let mut registrar = RegistrarDriver::start(node, node.provenance.trust_disk)?;
     let is_secure = matches!(options.protection, Protection::Secure(_));
     let mut uploader = Uploader::new(node, founding.into(), is_secure);
@@ -261,10 +261,11 @@ fn serve(
         let result = match name {
             NodeId::Sequencer(..) => sequencer::run(node, founding),
             NodeId::Replica(..) => {
-                replica::run(node, registrar.as_mut(), &mut uploader, &mut inspected)
+                replica::run(node, registrar.as_mut(), &mut uploader, &mut damage)
             }
         };
-        let Err(NodeError::Fault(fault @ Fault::Corrupt(_))) = result else {
+        let Err(NodeError::Fault(fault @ (Fault::Corrupt(_) | Fault::Superseded(_)))) = result
+        else {
             return result.inspect(|()| tracing::info!("{name} stops, as it was asked to"));
         };
         tracing::error!("{fault}. {name} sets its data aside, and will catch up from its peers");

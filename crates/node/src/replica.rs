@@ -27,35 +27,53 @@ use crate::{
 };
 use lockstep_frontend::{Command, HashQuery, Report, Vitals};
 
-/// Begins again from the store whenever a bit has flipped in the cache.
+/// What a replica remembers of damage to its store, from one run of its core to the next.
+#[derive(Default)]
+pub struct Damage {
+    /// How often the process has found some.
+    finds: u64,
+    /// The latest epoch since which anyone has demanded a scrub.
+    inspected: Option<Epoch>,
+    /// The demands up to this one have failed, however well the repair goes.
+    failed: Option<Epoch>,
+    /// Whether the next demand fails too. Whatever has deleted a file may do so again while the replica is stopped.
+    has_lost_file: bool,
+}
+
+/// Begins again from the store whenever a bit has flipped in the cache, and mends the store if that is damaged.
 pub fn run(
     node: &mut Node,
     mut registrar: Option<&mut RegistrarDriver>,
     uploader: &mut Uploader,
-    inspected: &mut Option<Epoch>,
+    damage: &mut Damage,
 ) -> Result<(), NodeError> {
+    let mut is_damaged = false;
     loop {
-        if let Some(result) = lockstep_executor::unless_cache_changes(|| {
-            run_core(node, registrar.as_deref_mut(), uploader, inspected)
-        }) {
-            return result;
+        let result = lockstep_executor::unless_cache_changes(|| {
+            run_core(node, registrar.as_deref_mut(), uploader, damage, is_damaged)
+        });
+        let name = node.name;
+        (is_damaged, damage.failed) = (result.is_some(), damage.inspected);
+        damage.finds += 1;
+        match result {
+            Some(Err(NodeError::Fault(fault @ Fault::Corrupt(_)))) => {
+                tracing::error!("{fault}. {name} stops serving until it has mended its store")
+            }
+            Some(result) => return result,
+            None => tracing::error!(
+                "a cached row has changed in memory, so {name} replays from its store: test the machine's memory"
+            ),
         }
-        tracing::error!(
-            "a cached row has changed in memory, so {} replays from its store: test the machine's memory",
-            node.name
-        );
     }
 }
 
-/// `inspected` is the latest epoch since which anyone has demanded a scrub. A core runs again only
-/// after damage, so every demand from before this run has failed, however well the repair goes.
 fn run_core(
     node: &mut Node,
     mut registrar: Option<&mut RegistrarDriver>,
     uploader: &mut Uploader,
-    inspected: &mut Option<Epoch>,
+    damage: &mut Damage,
+    is_damaged: bool,
 ) -> Result<(), NodeError> {
-    let failed = *inspected;
     let Node { name, cluster, folder, reactor, transport, commands, shape, .. } = node;
     let genesis = transport
         .charter()
@@ -65,7 +83,8 @@ fn run_core(
         .in_era(cluster.era.as_ref());
     let (topology, settings) = (cluster.topology(), cluster.settings_of(*name).founded_on(genesis));
     let hash_key = settings.hash_key;
-    let tables = Arc::new(TableStore::open_within(&folder.data_dir(), &settings.memory)?);
+    let open = if is_damaged { TableStore::open_damaged } else { TableStore::open_within };
+    let tables = Arc::new(open(&folder.data_dir(), &settings.memory)?);
     let store: Arc<dyn StateStore> = tables.clone();
     let finished = reactor.inbox();
     let run = move |job: Job| job.run(&store);
@@ -84,6 +103,9 @@ fn run_core(
     let mut deadline = reactor.now();
     let mut core =
         Replica::new(*name, topology, settings, sandbox, lockstep_platform::entropy(), deadline);
+    if is_damaged {
+        core.mend_first();
+    }
     let mut effects = Effects::default();
     let mut vitals = Vitals::new(folder.data_dir(), reactor);
     let mut doubted = Doubted::find(folder)?;
@@ -102,24 +124,31 @@ fn run_core(
             core.finished(now, done?);
         }
         measured.take().into_iter().collect::<Result<(), _>>()?;
+        let restored_files = tables.take_restored_files();
+        damage.finds += restored_files;
+        damage.has_lost_file |= restored_files > 0;
         for command in commands.take_turn() {
             match command {
                 Command::Submit(_) => unreachable!("only sequencers are given transactions"),
                 Command::Report(reply) => {
                     let status @ Status { time, .. } = core.status(now);
-                    let report =
-                        uploader.add_to(report(status), time).with_traffic(transport.traffic());
+                    let report = uploader
+                        .add_to(report(status, damage.finds), time)
+                        .with_traffic(transport.traffic());
                     let format = core.config().map(|(_, config)| config.format);
                     _ = reply.send(vitals.add_to(Report { format, ..report }, reactor));
                 }
                 Command::Hash(HashQuery { epoch, scrubbed_since }, reply) => {
+                    if scrubbed_since.is_some() && std::mem::take(&mut damage.has_lost_file) {
+                        damage.failed = scrubbed_since.max(damage.failed);
+                    }
                     let scrubbed = match scrubbed_since {
-                        Some(_) if scrubbed_since <= failed => Err(NoHash::Damaged),
+                        Some(_) if scrubbed_since <= damage.failed => Err(NoHash::Damaged),
                         Some(since) => core.inspect(now, since),
                         None => Ok(()),
                     };
                     if scrubbed == Err(NoHash::Scrubbing) {
-                        *inspected = scrubbed_since.max(*inspected);
+                        damage.inspected = scrubbed_since.max(damage.inspected);
                     }
                     let hash = match epoch {
                         Some(epoch) => core.hash_at(epoch).map(|hash| (epoch, hash)),
@@ -209,7 +238,7 @@ fn compile(compilation: Compilation) {
     });
 }
 
-fn report(status: Status) -> Report {
+fn report(status: Status, damage_found: u64) -> Report {
     Report {
         serving: status.serving,
         epoch: status.complete,
@@ -231,6 +260,7 @@ fn report(status: Status) -> Report {
             ("compiled_modules", status.compiled_modules),
             ("restartable", status.restartable.into()),
             ("hash_disputes", status.hash_disputes),
+            ("damage_found", damage_found),
         ],
         ..Report::default()
     }

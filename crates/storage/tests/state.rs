@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc, thread};
 
 use fastrand::Rng;
 use lockstep_model::{
-    Blob,
+    Blob, Memory,
     store::{Direction, Fault, StateStore, View, writes_of},
 };
 use lockstep_storage::TableStore;
@@ -93,6 +93,49 @@ proptest! {
     }
 
     #[test]
+    fn a_check_finds_any_damage_and_a_salvage_is_wrong_only_where_it_says_so(seed: u64) {
+        let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(seed));
+        let (mut rows, mut written) = (Rows::new(), Vec::new());
+        let store = TableStore::open(dir.path()).unwrap();
+        for _ in 0..rng.usize(1..14) {
+            commit_some(&store, &mut rows, rng);
+            written.extend(rows.clone());
+        }
+        drop(store);
+        let memory = Memory::of(Memory::MIN_BUDGET_BYTES);
+        let manifest = fs::read(dir.path().join("MANIFEST")).unwrap();
+        for _ in 0..rng.u8(1..4) {
+            damage_one_file(dir.path(), rng);
+            fs::write(dir.path().join("MANIFEST"), &manifest).unwrap();
+        }
+
+        let is_sound = |key: &[u8], value: &[u8]| written.contains(&(key.into(), value.into()));
+        let (before, store) = (tables(dir.path()), TableStore::open_damaged(dir.path(), &memory));
+        let store = store.unwrap();
+        let salvage = store.salvage(&is_sound).unwrap();
+        let mut lost = Vec::new();
+        for key in (0..300).map(|it| Blob::from(format!("key{it:03}"))) {
+            if salvage.get(&key).unwrap().as_ref() != rows.get(&key) {
+                prop_assert!(!salvage.is_certain(&key).unwrap());
+                prop_assert!(salvage.holes().iter().any(|hole| hole.contains(&key)));
+                lost.push((key.clone(), rows.get(&key).cloned()));
+            }
+        }
+        drop(store);
+        prop_assert_eq!(tables(dir.path()), before);
+        prop_assert!(lost.is_empty() || TableStore::open(dir.path()).and_then(|it| it.check()).is_err());
+
+        let store = TableStore::open_damaged(dir.path(), &memory).unwrap();
+        store.salvage(&is_sound).unwrap();
+        lost.push(("none".into(), None));
+        store.commit(&mut writes_of(&lost)).unwrap();
+        drop(store);
+        let store = TableStore::open(dir.path()).unwrap();
+        store.check().unwrap();
+        assert_holds(&store, &rows, rng);
+    }
+
+    #[test]
     fn a_damaged_file_is_reported_or_harmless(seed: u64) {
         let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(seed));
         let mut rows = Rows::new();
@@ -107,6 +150,25 @@ proptest! {
             Ok(found) => prop_assert!(found == rows),
             Err(fault) => prop_assert!(matches!(fault, Fault::Corrupt(_)), "{fault}"),
         }
+    }
+}
+
+#[test]
+fn any_one_flipped_bit_of_a_table_is_found_and_costs_no_row() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::of(Memory::MIN_BUDGET_BYTES));
+    let rows = Rows::from(["a", "b", "c"].map(|key| (key.into(), key.repeat(20).into())));
+    let mut writes = rows.iter().map(|(key, value)| (&key[..], Some(&value[..])));
+    TableStore::open(dir.path()).unwrap().commit(&mut writes).unwrap();
+    let path = &tables(dir.path())[0];
+    let good = fs::read(path).unwrap();
+    for at in 0..good.len() {
+        let mut bytes = good.clone();
+        bytes[at] ^= 1 << (at % 8);
+        fs::write(path, bytes).unwrap();
+        assert!(TableStore::open(dir.path()).and_then(|it| it.check()).is_err());
+        let store = TableStore::open_damaged(dir.path(), &memory).unwrap();
+        let salvage = store.salvage(&|_, _| false).unwrap();
+        assert_eq!((read_all(&*salvage).unwrap(), salvage.holes()), (rows.clone(), vec![]));
     }
 }
 

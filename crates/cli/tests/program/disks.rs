@@ -171,7 +171,7 @@ fn a_limit_on_file_size_stops_a_replica() {
 
 /// Flips a bit early in each of the node's files of this kind. In a table that is a block of rows,
 /// so the store still opens, and the damage is met while serving.
-fn rots_and_is_fetched_again(name: &str, extension: &str) {
+fn rots_and_is_repaired(name: &str, extension: &str, cure: &str) {
     let site = Site::new();
     let _up = site.up(UP);
     kill(&site, name);
@@ -200,20 +200,17 @@ fn rots_and_is_fetched_again(name: &str, extension: &str) {
     eventually(|| !site.path(&format!("shop/{name}/doubted-1")).exists());
     site.signal(name, Signal::TERM);
     let (code, log) = node.end();
-    assert!(
-        code == Some(0) && log.contains("corrupt") && log.contains("sets its data aside"),
-        "{log}"
-    );
+    assert!(code == Some(0) && log.contains("corrupt") && log.contains(cure), "{log}");
 }
 
 #[test]
 fn a_sequencer_discards_a_corrupt_log() {
-    rots_and_is_fetched_again(SEQUENCER, "log");
+    rots_and_is_repaired(SEQUENCER, "log", "sets its data aside");
 }
 
 #[test]
-fn a_replica_discards_corrupt_tables() {
-    rots_and_is_fetched_again(REPLICA, "sst");
+fn a_replica_mends_corrupt_tables() {
+    rots_and_is_repaired(REPLICA, "sst", "the store is whole again");
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod config;
 mod control;
 #[cfg(target_os = "linux")]
 mod copies;
+mod damage;
 mod delay;
 mod disks;
 #[cfg(target_arch = "x86_64")]

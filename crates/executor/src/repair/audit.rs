@@ -93,7 +93,7 @@ impl Audit {
                 if third.dispute.as_ref().is_some_and(|d| (d.epoch, d.theirs) == (epoch, theirs)) {
                     let message =
                         format!("at epoch {epoch} both siblings have hash {theirs}, not {mine}");
-                    return Err(Fault::Corrupt(message));
+                    return Err(Fault::Superseded(message));
                 }
                 if peer.dispute.is_none() {
                     tracing::error!(%from, %epoch, %mine, %theirs, "state hashes differ");

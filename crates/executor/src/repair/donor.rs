@@ -5,6 +5,9 @@
 //! that checkpoint. A request names its checkpoint with a ticket, so rows of two checkpoints are
 //! never mixed. The donor never resends: the recipient asks again for whatever is lost.
 //!
+//! A recipient gives up its own checkpoint for the one that is offered. So the donor first reads its whole store, and
+//! makes no offer if that is damaged.
+//!
 //! The recipient may later move on to a newer checkpoint, which begins another *round*. For that,
 //! the donor remembers which keys it writes. If they pass their share of memory it forgets them all,
 //! and the recipient has to compare the two stores again.
@@ -30,6 +33,9 @@ pub struct Donor {
     sessions: BTreeMap<NodeId, Session>,
     /// The requests that jobs are working on.
     scans: Vec<(NodeId, u64)>,
+    is_checking: bool,
+    /// When the store was last found to be sound.
+    checked_at: Option<Time>,
 }
 
 struct Session {
@@ -44,6 +50,7 @@ struct Session {
 }
 
 enum Stage {
+    Unchecked,
     Asked,
     Checkpointing,
     Offered(Offered),
@@ -88,10 +95,21 @@ impl Donor {
             session.heard = heard;
             session.offer().into_iter().for_each(|offer| context.send(from, offer));
         } else {
-            let (stage, served) = (Stage::Asked, false);
+            let lifetime = context.tuning.pull.donor_search_lifetime;
+            let is_checked = self.checked_at.is_some_and(|it| heard - it < lifetime);
+            if !is_checked && !std::mem::replace(&mut self.is_checking, true) {
+                context.start(Work::CheckStore);
+            }
+            let (stage, served) = (if is_checked { Stage::Asked } else { Stage::Unchecked }, false);
             self.sessions
                 .insert(from, Session { id, heard, stage, served, previous: None, written: None });
         }
+    }
+
+    pub fn store_checked(&mut self, now: Time) {
+        (self.is_checking, self.checked_at) = (false, Some(now));
+        let waiting = self.sessions.values_mut().filter(|it| matches!(it.stage, Stage::Unchecked));
+        waiting.for_each(|session| session.stage = Stage::Asked);
     }
 
     pub fn want_newer(&mut self, from: NodeId, ticket: u64, round: u32, context: &mut Context) {

@@ -6,6 +6,7 @@
 //!
 //! - `audit` compares hashes between siblings, and finds the replica that is outvoted.
 //! - `scrub` lets a replica check its own disk against its hash.
+//! - `mend` fills the holes of a damaged store from both siblings, and needs neither to be whole.
 //! - `state_transfer` is the recipient's side, `donor` is the donor's, and `digest_scan` finds the
 //!   rows that differ. `changed_keys` lets a transfer follow a donor that goes on writing.
 //! - `archive` keeps the inputs that a recipient must replay afterwards, and often spares it the
@@ -19,6 +20,7 @@ mod audit;
 mod changed_keys;
 mod digest_scan;
 mod donor;
+mod mend;
 mod retrieval;
 mod scrub;
 mod siblings;
@@ -29,6 +31,7 @@ pub use audit::Audit;
 pub use changed_keys::KeyRun;
 pub use digest_scan::{DigestScan, Donation, Selection, weight_replaced};
 pub use donor::Donor;
+pub use mend::{ANY_CHECKPOINT, Attempt, Mending, Progress, Survey};
 pub use retrieval::{Place, Query, Retrieval};
 pub use scrub::{Inspection, Scrub, scrub, scrub_stored};
 pub use siblings::Siblings;

@@ -162,10 +162,14 @@ impl DonorSearch {
         context.wake_by(self.pull.due());
     }
 
+    pub fn has_asked_for(&self, offer: &Offer) -> bool {
+        offer.session == self.session
+    }
+
     /// Starts the transfer, if this is the offer that was asked for. No job may be running.
     pub fn accept(&self, offer: Offer, context: &mut Context) -> Option<StateTransfer> {
+        let label = Label::decode(&offer.summary).ok().filter(|_| self.has_asked_for(&offer))?;
         let Offer { donor, session, summary } = offer;
-        let label = Label::decode(&summary).ok().filter(|_| session == self.session)?;
         tracing::warn!(%donor, epoch = %label.watermark.through, "fetching a sibling's state");
         context.counters.count(Event::TransferStarted);
         let writes = vec![(layout::SUMMARY.into(), Some(TRANSFER_IN_PROGRESS.into()))];

@@ -85,6 +85,7 @@ impl Running {
             Product::Inspected => {
                 self.inspection.pass(context.now, context.tuning.executor.min_inspection_rest);
             }
+            Product::StoreChecked => self.donor.store_checked(context.now),
             Product::Donated(to, rows) => self.donor.scanned(to, rows, context),
             Product::Shelved(places) => self.archive.stored(places, context),
             Product::Retrieved(replies) => self.archive.retrieved(replies, context),
@@ -97,6 +98,9 @@ impl Running {
             Product::SnapshotRead(id, page) => self.snapshots.page_read(id, page, context),
             Product::Restored(..)
             | Product::SeedStored
+            | Product::Surveyed(_)
+            | Product::Attempted(_)
+            | Product::Lent(..)
             | Product::Patched { .. }
             | Product::Rechecked => {
                 unreachable!("not started while running")

@@ -81,6 +81,11 @@ pub fn user_key(stored: &[u8]) -> Option<&[u8]> {
     (high < RECEIPTS[0]).then(|| rest.get(usize::from(u16::from_be_bytes(length))..))?
 }
 
+/// A row's stored key without the user's key. For all but a large value, that is the key of its tag's pack.
+pub fn pack_key(stored: &[u8]) -> Option<&[u8]> {
+    user_key(stored).map(|key| &stored[..stored.len() - key.len()])
+}
+
 /// The tag within the stored key of its pack.
 pub fn tag_of_pack(stored: &[u8]) -> &[u8] {
     &stored[size_of::<u32>()..]

@@ -83,6 +83,11 @@ impl<'a> Block<'a> {
     }
 }
 
+/// The length of the block at the start of `bytes`, unchecked.
+pub fn length(bytes: &[u8]) -> Option<usize> {
+    bytes.first_chunk().map(|&length| u32::from_le_bytes(length) as usize)
+}
+
 /// Whether these are the bytes that were sealed with `seed`.
 pub fn is_intact(bytes: &[u8], seed: u64) -> bool {
     let checked = bytes.split_last_chunk();

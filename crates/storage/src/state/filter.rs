@@ -29,7 +29,12 @@ pub fn line_of(hash: u64, lines: u32) -> u32 {
 #[inline]
 pub fn admits(line: &Line, hash: u64, lines: u32, seed: u64) -> Option<bool> {
     let admits = has_bits(line, hash);
-    (line[BITS_BYTES..] == checksum(line, line_of(hash, lines), lines, seed)).then_some(admits)
+    is_intact(line, line_of(hash, lines), lines, seed).then_some(admits)
+}
+
+#[inline]
+pub fn is_intact(line: &Line, number: u32, lines: u32, seed: u64) -> bool {
+    line[BITS_BYTES..] == checksum(line, number, lines, seed)
 }
 
 /// `None` if a bit has flipped meanwhile, in the filter or in `hashes`, which must add up to `sum`.

@@ -5,7 +5,7 @@
 use std::{
     collections::BTreeSet,
     fs, io,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -22,11 +22,11 @@ use super::{
 use crate::files::{self, disk_fault};
 
 /// It holds a CRC-32 of the rest, and a [`Manifest`].
-const NAME: &str = "MANIFEST";
+pub const NAME: &str = "MANIFEST";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Manifest {
-    families: [Vec<Layer<TableId>>; FAMILY_STARTS.len()],
+    pub families: [Vec<Layer<TableId>>; FAMILY_STARTS.len()],
 }
 
 pub fn save(dir: &Path, version: &Version) -> Result<(), Fault> {
@@ -42,34 +42,61 @@ pub fn save(dir: &Path, version: &Version) -> Result<(), Fault> {
 
 /// Opens the listed tables and removes all others, or begins an empty store.
 pub fn load(directory: &Arc<Directory>) -> Result<Version, Fault> {
-    let (dir, path) = (&directory.path, directory.path.join(NAME));
-    let corrupt = |why| Fault::Corrupt(format!("{}: {why}", path.display()));
-    let mut unlisted = BTreeSet::from_iter(files::list(dir).map_err(disk_fault(dir))?);
-    unlisted.retain(|path| path.extension().is_some_and(|it| it == table::EXTENSION));
-    let mut version = Version::default();
-    let stored = match fs::read(&path) {
-        Ok(stored) => stored,
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(disk_fault(&path)(error))?,
-        Err(_) if unlisted.is_empty() => return save(dir, &version).map(|()| version),
-        Err(_) => return Err(corrupt("it is missing")),
-    };
-    let (_, encoded) = (stored.split_first_chunk())
-        .filter(|&(&checksum, rest)| crc32fast::hash(rest) == u32::from_le_bytes(checksum))
-        .ok_or_else(|| corrupt("it fails its checksum"))?;
-    // Damage makes a node set its data aside, so a sound file must not pass for it.
-    let manifest: Manifest = codec::decode(encoded)
-        .map_err(|_| Fault::Disk(format!("{}: another version wrote it", path.display())))?;
+    let (manifest, mut version) = (read(directory)?, Version::default());
     for (family, listed) in version.families.iter_mut().zip(&manifest.families) {
         family.layers = convert(listed, |&id| Table::open(directory, id).map(Arc::new))?;
     }
-    for table in version.tables() {
-        unlisted.remove(&table.path());
-        directory.next_number.fetch_max(table.id.number + 1, Relaxed);
+    remove_unlisted(&directory.path, &version).map(|()| version)
+}
+
+/// Reads the manifest, or writes that of an empty store. Later tables get numbers that no file has.
+pub fn read(directory: &Directory) -> Result<Manifest, Fault> {
+    let (dir, path) = (&directory.path, directory.path.join(NAME));
+    let present = table_files(dir)?;
+    let stored = match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && present.is_empty() => {
+            return save(dir, &Version::default()).map(|()| Manifest::default());
+        }
+        stored => stored.map_err(table::read_fault(&path))?,
+    };
+    let encoded = checked(&stored).ok_or_else(|| table::damage(&path, "it fails its checksum"))?;
+    // Damage can make a node set its data aside, so a sound file must not pass for it.
+    let manifest: Manifest = codec::decode(encoded)
+        .map_err(|_| Fault::Disk(format!("{}: another version wrote it", path.display())))?;
+    let avoid = |number: u64| directory.next_number.fetch_max(number + 1, Relaxed);
+    for layers in &manifest.families {
+        convert(layers, |id| Ok(avoid(id.number)))?;
     }
+    let numbers = present.iter().filter_map(|it| it.file_stem()?.to_str()?.parse::<u32>().ok());
+    numbers.for_each(|number| _ = avoid(number.into()));
+    Ok(manifest)
+}
+
+/// Whether the manifest is missing or damaged.
+pub fn is_lost(dir: &Path) -> bool {
+    match fs::read(dir.join(NAME)) {
+        Ok(stored) => checked(&stored).is_none(),
+        Err(error) => error.kind() == io::ErrorKind::NotFound,
+    }
+}
+
+/// `version` is what the manifest lists, and no table is being written.
+pub fn remove_unlisted(dir: &Path, version: &Version) -> Result<(), Fault> {
+    let mut unlisted = table_files(dir)?;
+    version.tables().for_each(|table| _ = unlisted.remove(&table.path()));
     // The last process may have ended before the manifest's name was durable.
     files::sync_dir(dir).map_err(disk_fault(dir))?;
-    unlisted.iter().try_for_each(|path| fs::remove_file(path).map_err(disk_fault(path)))?;
-    Ok(version)
+    unlisted.iter().try_for_each(|path| fs::remove_file(path).map_err(disk_fault(path)))
+}
+
+fn table_files(dir: &Path) -> Result<BTreeSet<PathBuf>, Fault> {
+    let files = files::list(dir).map_err(disk_fault(dir))?.into_iter();
+    Ok(files.filter(|path| path.extension().is_some_and(|it| it == table::EXTENSION)).collect())
+}
+
+fn checked(stored: &[u8]) -> Option<&[u8]> {
+    let (&checksum, rest) = stored.split_first_chunk()?;
+    (crc32fast::hash(rest) == u32::from_le_bytes(checksum)).then_some(rest)
 }
 
 fn convert<A, B>(

@@ -6,6 +6,7 @@
 //! - [block], [filter], [table] and [writer] are the files, and the checks that make a read certain.
 //! - [run], [merged] and [version] read many tables as one map.
 //! - [tree] holds the current version, [policy] chooses what to merge, and [compaction] merges it.
+//! - [scrub] looks for damage, and [salvage] reads what damage has left.
 //!
 //! `journal/own-tables.md` compares it with RocksDB.
 //!
@@ -20,6 +21,8 @@ mod merged;
 mod policy;
 mod read_limit;
 mod run;
+mod salvage;
+mod scrub;
 mod space;
 mod table;
 #[cfg(test)]
@@ -32,7 +35,7 @@ use std::{
     io,
     path::Path,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread::{self, JoinHandle},
@@ -43,15 +46,17 @@ use bytes::Bytes;
 use lockstep_model::{
     Blob, Memory,
     change_log::ChangeLog,
-    store::{Direction, Fault, Scratch, StateStore, View, Visit, Write},
+    store::{Direction, Fault, IsSound, Salvage, Scratch, StateStore, View, Visit, Write},
 };
 use policy::{Backlog, Policy};
 use read_limit::ReadLimit;
 use run::Run;
+use salvage::Salvaged;
+use scrub::Scrub;
 use space::Space;
 use table::{Directory, Source};
 use tree::Tree;
-use version::family_of;
+use version::{Version, family_of};
 use writer::RunWriter;
 
 use crate::{
@@ -69,6 +74,9 @@ const WAIT_INTERVAL: Duration = Duration::from_millis(10);
 pub struct TableStore {
     tree: Arc<Tree>,
     compaction: Mutex<Option<JoinHandle<()>>>,
+    scrub: Mutex<Option<Scrub>>,
+    /// While the store is damaged: the tables that no manifest lists yet.
+    salvaged: Mutex<Option<Run>>,
     read_limit: ReadLimit,
     checkpoint_pace: Mutex<Pace>,
     checkpoint_has_time: AtomicBool,
@@ -94,19 +102,40 @@ impl TableStore {
     /// Like [`TableStore::open`], for a replica with these shares of memory.
     pub fn open_within(dir: &Path, memory: &Memory) -> Result<TableStore, Fault> {
         let store = TableStore::without_compaction(dir, memory)?;
-        store.start_compaction();
+        store.start_threads();
+        Ok(store)
+    }
+
+    /// Opens a store in which damage has been found. It must be [salvaged](StateStore::salvage) before any other use.
+    pub fn open_damaged(dir: &Path, memory: &Memory) -> Result<TableStore, Fault> {
+        let store = TableStore::holding(dir, memory, |_| Ok(Version::default()))?;
+        store.tree.state().failure = Some(table::damage(dir, "it has not been salvaged"));
         Ok(store)
     }
 
     fn without_compaction(dir: &Path, memory: &Memory) -> Result<TableStore, Fault> {
+        TableStore::holding(dir, memory, manifest::load)
+    }
+
+    fn holding(
+        dir: &Path,
+        memory: &Memory,
+        version: impl FnOnce(&Arc<Directory>) -> Result<Version, Fault>,
+    ) -> Result<TableStore, Fault> {
         files::create_dir(dir).map_err(disk_fault(dir))?;
         let spare_page_bytes = memory.store_bytes.into();
         let is_in_memory = rustix::fs::statfs(dir).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
-        let directory =
-            Directory { path: dir.into(), next_number: 1.into(), spare_page_bytes, is_in_memory };
+        let directory = Arc::new(Directory {
+            path: dir.into(),
+            next_number: 1.into(),
+            spare_page_bytes,
+            is_in_memory,
+        });
         let policy = Policy { checkpoint_bytes: memory.checkpoint_bytes as u64, room_bytes: 0 };
         let store = TableStore {
-            tree: Arc::new(Tree::open(directory, policy)?),
+            tree: Arc::new(Tree::new(directory.clone(), version(&directory)?, policy)),
+            scrub: Mutex::default(),
+            salvaged: Mutex::default(),
             compaction: Mutex::default(),
             read_limit: ReadLimit::new(),
             checkpoint_pace: Mutex::new(Pace::start()),
@@ -132,6 +161,20 @@ impl TableStore {
         let version = self.tree.current();
         let layers = version.families.iter().flat_map(|family| &family.layers);
         layers.flat_map(|layer| layer.tables()).try_for_each(|table| table.each_block(&mut visit))
+    }
+
+    /// How many of its files have been deleted under it, and written again, since the last call.
+    pub fn take_restored_files(&self) -> u64 {
+        self.tree.restored_files.swap(0, Relaxed)
+    }
+
+    fn start_threads(&self) {
+        self.start_compaction();
+        *self.scrub.lock().expect("no thread has panicked") = Some(Scrub::start(self.tree.clone()));
+    }
+
+    fn salvaged(&self) -> MutexGuard<'_, Option<Run>> {
+        self.salvaged.lock().expect("no thread has panicked")
     }
 
     fn start_compaction(&self) {
@@ -220,6 +263,7 @@ impl TableStore {
 impl Drop for TableStore {
     fn drop(&mut self) {
         self.stop_compaction();
+        self.salvaged().iter().flatten().for_each(|table| _ = std::fs::remove_file(table.path()));
     }
 }
 
@@ -249,7 +293,10 @@ impl StateStore for TableStore {
         if writes.peek().is_none() {
             return Ok(());
         }
-        self.wait_for_compaction(|| self.space())?;
+        let was_damaged = self.salvaged().take().is_some();
+        if !was_damaged {
+            self.wait_for_compaction(|| self.space())?;
+        }
         while let Some(family) = writes.peek().map(|(key, _)| family_of(key)) {
             let within = std::iter::from_fn(|| writes.next_if(|(key, _)| family_of(key) == family));
             runs.push((family, self.write(family, within)?));
@@ -257,7 +304,29 @@ impl StateStore for TableStore {
         self.tree.change(|version| {
             let mut runs = runs.into_iter();
             runs.try_for_each(|(family, (run, growth))| version.families[family].add(run, growth))
-        })
+        })?;
+        if was_damaged {
+            manifest::remove_unlisted(&self.tree.directory.path, &self.tree.current())?;
+            self.start_threads();
+        }
+        // Only now, so that the newest rows are stored before the replica stops to mend the others.
+        self.tree.damage.get().cloned().map_or(Ok(()), Err)
+    }
+
+    fn check(&self) -> Result<(), Fault> {
+        scrub::restore_deleted_files(&self.tree)?;
+        scrub::check_tables(&self.tree, || true)
+    }
+
+    fn salvage(&self, is_sound: IsSound) -> Result<Arc<dyn Salvage>, Fault> {
+        let salvaged = Salvaged::read(&self.tree.directory, is_sound)?;
+        *self.salvaged() = Some(salvaged.rewritten.clone());
+        self.tree.state().failure = None;
+        self.tree.rearrange(|version| {
+            *version = salvaged.version.clone();
+            Ok(())
+        })?;
+        Ok(Arc::new(salvaged))
     }
 
     fn rest(&self) {

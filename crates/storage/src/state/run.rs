@@ -11,7 +11,7 @@ use lockstep_model::{
 };
 
 use super::{
-    block::{LENGTH_BYTES, Span},
+    block::{self, LENGTH_BYTES, Span},
     table::{Source, Table},
 };
 
@@ -220,8 +220,7 @@ impl<'a> Cursor<'a> {
         }
         let offset = self.buffer_offset + self.block.end as u64;
         let start = self.fetch(offset, LENGTH_BYTES)?;
-        let length = self.buffer[start..].first_chunk().expect("it was fetched");
-        let length = u32::from_le_bytes(*length) as usize;
+        let length = block::length(&self.buffer[start..]).expect("it was fetched");
         let start = self.fetch(offset, length)?;
         self.enter_block(start..start + length).map(|()| true)
     }

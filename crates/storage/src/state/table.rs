@@ -13,7 +13,7 @@ use std::{
     num::NonZero,
     ops::Bound,
     os::unix::fs::FileExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -84,6 +84,29 @@ pub struct Outline {
     pub pages: u32,
 }
 
+impl Outline {
+    /// From a table's last block, if that is intact.
+    pub fn parse(bytes: &[u8], id: TableId) -> Option<Outline> {
+        Block::parse(bytes)
+            .filter(|_| block::is_intact(bytes, id.seed ^ id.outline.offset))
+            .and_then(|block| codec::decode(block.entries().next()?.1?).ok())
+    }
+}
+
+pub fn damage(path: &Path, why: impl std::fmt::Display) -> Fault {
+    Fault::Corrupt(format!("{}: {why}", path.display()))
+}
+
+/// Tells damage to one file, such as a sector that cannot be read, from a failure of the system.
+pub fn read_fault(path: &Path) -> impl Fn(io::Error) -> Fault {
+    move |error| match error.kind() {
+        io::ErrorKind::NotFound => damage(path, "it is missing"),
+        io::ErrorKind::UnexpectedEof => damage(path, "it is too short"),
+        _ if error.raw_os_error() == Some(libc::EIO) => damage(path, error),
+        _ => disk_fault(path)(error),
+    }
+}
+
 pub struct Table {
     pub id: TableId,
     pub outline: Outline,
@@ -99,19 +122,11 @@ impl Table {
     /// A missing file is damage.
     pub fn open(directory: &Arc<Directory>, id: TableId) -> Result<Table, Fault> {
         let path = directory.path_of(id.number);
-        let damaged = |why| Fault::Corrupt(format!("{}: {why}", path.display()));
-        let fault = |error: io::Error| match error.kind() {
-            io::ErrorKind::NotFound => damaged("it is missing"),
-            io::ErrorKind::UnexpectedEof => damaged("it is too short"),
-            _ => disk_fault(&path)(error),
-        };
-        let (file, mut bytes) =
-            (File::open(&path).map_err(fault)?, vec![0; id.outline.bytes as usize]);
+        let (fault, mut bytes) = (read_fault(&path), vec![0; id.outline.bytes as usize]);
+        let file = File::open(&path).map_err(&fault)?;
         file.read_exact_at(&mut bytes, id.outline.offset).map_err(fault)?;
-        let outline = Block::parse(&bytes)
-            .filter(|_| block::is_intact(&bytes, id.seed ^ id.outline.offset))
-            .and_then(|block| codec::decode(block.entries().next()?.1?).ok())
-            .ok_or_else(|| damaged("its last block fails its checksum"))?;
+        let outline = Outline::parse(&bytes, id)
+            .ok_or_else(|| damage(&path, "its last block fails its checksum"))?;
         Ok(Table::new(directory, id, outline, file))
     }
 
@@ -271,10 +286,7 @@ impl Table {
                 _ => return Err(would_wait()),
             }
         }
-        self.file.read_exact_at(bytes, offset).map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => self.damaged("its length"),
-            _ => disk_fault(&self.path())(error),
-        })
+        self.file.read_exact_at(bytes, offset).map_err(|error| read_fault(&self.path())(error))
     }
 
     /// Has the kernel fetch a part of the file, without waiting for it.
@@ -294,7 +306,7 @@ impl Table {
 
     #[cold]
     pub fn damaged(&self, part: &str) -> Fault {
-        Fault::Corrupt(format!("{}: {part} has changed", self.path().display()))
+        damage(&self.path(), format_args!("{part} has changed"))
     }
 }
 

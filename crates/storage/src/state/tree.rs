@@ -5,9 +5,10 @@
 
 use std::{
     collections::BTreeSet,
+    path::Path,
     sync::{
-        Arc, Condvar, Mutex, MutexGuard, RwLock, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        Arc, Condvar, Mutex, MutexGuard, OnceLock, RwLock, Weak,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -33,6 +34,9 @@ pub struct Tree {
     pub is_behind: AtomicBool,
     pub is_short: AtomicBool,
     pub is_stopping: AtomicBool,
+    /// What the [scrub](super::scrub) has found, and how many files it has put back.
+    pub damage: OnceLock<Fault>,
+    pub restored_files: AtomicU64,
 }
 
 pub struct State {
@@ -52,13 +56,28 @@ pub enum Task {
 }
 
 impl Tree {
-    pub fn open(directory: Directory, policy: Policy) -> Result<Tree, Fault> {
-        let directory = Arc::new(directory);
-        let current = RwLock::new(Arc::new(manifest::load(&directory)?));
+    pub fn new(directory: Arc<Directory>, version: Version, policy: Policy) -> Tree {
         let (failure, retired, leaving_bytes, earlier) = Default::default();
         let state = Mutex::new(State { policy, failure, retired, leaving_bytes, earlier });
-        let (changed, is_behind, is_short, is_stopping) = Default::default();
-        Ok(Tree { directory, current, state, changed, is_behind, is_short, is_stopping })
+        let (changed, is_behind, is_short, is_stopping, damage, restored_files) =
+            Default::default();
+        let current = RwLock::new(Arc::new(version));
+        Tree {
+            directory,
+            current,
+            state,
+            changed,
+            is_behind,
+            is_short,
+            is_stopping,
+            damage,
+            restored_files,
+        }
+    }
+
+    pub fn note_restored(&self, path: &Path) {
+        tracing::error!("{} was lost while in use, and has been written again", path.display());
+        self.restored_files.fetch_add(1, Relaxed);
     }
 
     pub fn current(&self) -> Arc<Version> {

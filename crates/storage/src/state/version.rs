@@ -156,7 +156,7 @@ impl Family {
     }
 
     /// Newest first, each with the key from which it counts.
-    fn runs(&self) -> Result<impl Iterator<Item = (&[Arc<Table>], &[u8])>, Fault> {
+    pub fn runs(&self) -> Result<impl Iterator<Item = (&[Arc<Table>], &[u8])>, Fault> {
         self.layers.iter().flat_map(|layer| &layer.merge).try_for_each(Merge::check)?;
         Ok(self.layers.iter().rev().flat_map(Layer::runs))
     }

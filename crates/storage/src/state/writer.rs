@@ -23,7 +23,7 @@ use super::{
 use crate::files::{self, PIECE_BYTES, disk_fault};
 
 /// With its witness, such a block is usually within 8 KiB.
-const BLOCK_BYTES: usize = 8000;
+pub const BLOCK_BYTES: usize = 8000;
 /// A block of the index ends once it has both.
 const INDEX_BLOCK_BYTES: usize = 1500;
 const MIN_INDEX_ENTRIES: usize = 16;
@@ -95,12 +95,10 @@ struct TableWriter {
 impl TableWriter {
     fn create(directory: &Directory) -> Result<TableWriter, Fault> {
         let number = directory.next_number.fetch_add(1, Relaxed);
-        let path = directory.path_of(number);
-        let file = File::create_new(&path).map_err(disk_fault(&path))?;
         Ok(TableWriter {
             number,
             seed: fastrand::u64(..),
-            file: Draft { file, path, bytes: 0, is_complete: false },
+            file: Draft::create(directory.path_of(number))?,
             blocks: BlockBuilder::default(),
             index: Vec::new(),
             last_key: Vec::new(),
@@ -206,7 +204,7 @@ fn changed_in_memory() -> Fault {
 }
 
 /// A file that is removed unless it is completed, so that a failed write gives its room back.
-struct Draft {
+pub struct Draft {
     file: File,
     path: PathBuf,
     bytes: u64,
@@ -214,14 +212,19 @@ struct Draft {
 }
 
 impl Draft {
-    fn append(&mut self, piece: &[u8]) -> io::Result<()> {
+    pub fn create(path: PathBuf) -> Result<Draft, Fault> {
+        let file = File::create_new(&path).map_err(disk_fault(&path))?;
+        Ok(Draft { file, path, bytes: 0, is_complete: false })
+    }
+
+    pub fn append(&mut self, piece: &[u8]) -> io::Result<()> {
         files::write_piece(&self.file, self.bytes, piece)?;
         self.bytes += piece.len() as u64;
         Ok(())
     }
 
     /// Gives the file, opened for reading.
-    fn complete(&mut self, rest: &[u8]) -> io::Result<File> {
+    pub fn complete(&mut self, rest: &[u8]) -> io::Result<File> {
         self.file.write_all(rest)?;
         self.file.sync_data()?;
         self.is_complete = true;

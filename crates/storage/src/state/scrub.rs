@@ -1,0 +1,202 @@
+//! Finds damage that no read has met.
+//!
+//! Most rows are cold, so damage could lie unseen until the siblings' copies were damaged too. A thread therefore reads
+//! all tables again and again, slowly, and checks every byte. It reads past the kernel's cache, which would hide what
+//! the disk holds, and would lose its hot pages to the scrub.
+//!
+//! A deleted file can still be read through its descriptor, but only until the process ends. So it is put back at once.
+
+use std::{
+    fs::File,
+    io,
+    ops::Range,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    sync::{
+        Arc,
+        atomic::Ordering::Relaxed,
+        mpsc::{self, RecvTimeoutError},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use lockstep_model::store::Fault;
+
+use super::{
+    block::{self, LENGTH_BYTES},
+    compaction,
+    filter::{self, LINE_BYTES},
+    manifest,
+    table::{self, Source, Table},
+    tree::Tree,
+    writer::Draft,
+};
+use crate::files::{self, PIECE_BYTES, disk_fault};
+
+const READ_BYTES: usize = 256 << 10;
+/// After each read. That gives 4 MiB a second, or 10 GB in 40 minutes.
+const REST: Duration = Duration::from_micros(62_500);
+const REST_BETWEEN_PASSES: Duration = Duration::from_secs(30);
+/// How often to look for deleted files.
+const NAMES_INTERVAL: Duration = Duration::from_secs(1);
+/// Of the offset, the length and the memory of a read that passes the cache.
+const ALIGNMENT: usize = 4096;
+
+/// The thread. Dropping this ends it.
+pub struct Scrub(Option<(mpsc::Sender<()>, JoinHandle<()>)>);
+
+impl Scrub {
+    /// What it finds is left for the next commit to report.
+    pub fn start(tree: Arc<Tree>) -> Scrub {
+        let (stop, stopped) = mpsc::channel();
+        let scrub = move || {
+            // On Linux this changes the calling thread alone.
+            _ = rustix::process::nice(compaction::NICENESS);
+            let report = |result: Result<(), Fault>| result.map_err(|it| tree.damage.set(it));
+            let mut looked = Instant::now();
+            let mut rest = |time| {
+                let goes_on = stopped.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
+                if !goes_on || looked.elapsed() >= NAMES_INTERVAL {
+                    _ = report(restore_deleted_files(&tree));
+                    looked = Instant::now();
+                }
+                goes_on
+            };
+            let rests = REST_BETWEEN_PASSES.as_secs() / NAMES_INTERVAL.as_secs();
+            while (0..rests).all(|_| rest(NAMES_INTERVAL)) {
+                _ = report(check_tables(&tree, || rest(REST)));
+            }
+        };
+        let thread = thread::Builder::new().name("scrub".into()).spawn(scrub);
+        Scrub(Some((stop, thread.expect("the system has a thread to spare"))))
+    }
+}
+
+impl Drop for Scrub {
+    fn drop(&mut self) {
+        let (stop, thread) = self.0.take().expect("it is dropped once");
+        drop(stop);
+        _ = thread.join();
+    }
+}
+
+/// Checks the present tables, for as long as `goes_on` says so before each read.
+pub fn check_tables(tree: &Tree, mut goes_on: impl FnMut() -> bool) -> Result<(), Fault> {
+    // A table that has been merged away must not be kept on the disk.
+    let mut tables = Vec::from_iter(tree.current().tables().map(Arc::downgrade));
+    // In a fixed order, a replica that often restarts would never get to the last.
+    fastrand::shuffle(&mut tables);
+    let mut is_stopped = false;
+    while !is_stopped && let Some(table) = tables.pop() {
+        let is_current = |table: &_| tree.current().tables().any(|it| Arc::ptr_eq(it, table));
+        let Some(table) = table.upgrade().filter(is_current) else { continue };
+        if is_gone(&table) {
+            restore_deleted_files(tree)?;
+        }
+        check(&table, || {
+            is_stopped = !goes_on();
+            !is_stopped && is_current(&table)
+        })?;
+    }
+    Ok(())
+}
+
+/// Checks the file that has the table's name, for as long as `goes_on` says so before each read.
+pub fn check(table: &Table, mut goes_on: impl FnMut() -> bool) -> Result<(), Fault> {
+    let (path, seed, lines) = (table.path(), table.id.seed, table.outline.filter_lines);
+    let fault = table::read_fault(&path);
+    let mut file = Uncached::open(table).map_err(&fault)?;
+    let (mut offset, mut allowed) = (0, 0);
+    while offset < table.bytes() {
+        while allowed <= offset {
+            if !goes_on() {
+                return Ok(());
+            }
+            allowed += READ_BYTES as u64;
+        }
+        let line = offset.checked_sub(table.outline.entry_bytes).map(|it| it / LINE_BYTES as u64);
+        if let Some(number) = line.filter(|&it| it < lines.into()) {
+            let line = file.read(offset, LINE_BYTES).map_err(&fault)?.first_chunk();
+            if !line.is_some_and(|it| filter::is_intact(it, number as u32, lines, seed)) {
+                return Err(table.damaged("its filter"));
+            }
+            offset += LINE_BYTES as u64;
+        } else {
+            let length = block::length(file.read(offset, LENGTH_BYTES).map_err(&fault)?)
+                .filter(|&it| offset + it as u64 <= table.bytes())
+                .ok_or_else(|| table.damaged("a block"))?;
+            table.check(file.read(offset, length).map_err(&fault)?, offset)?;
+            offset += length as u64;
+        }
+    }
+    Ok(())
+}
+
+/// Writes every table again whose name is gone, and the manifest unless it is intact.
+pub fn restore_deleted_files(tree: &Tree) -> Result<(), Fault> {
+    let (directory, dir) = (&tree.directory, &tree.directory.path);
+    for table in tree.current().tables().filter(|it| is_gone(it)) {
+        // It has a table's name, so that the next start removes it.
+        let path = directory.path_of(directory.next_number.fetch_add(1, Relaxed));
+        let (mut draft, mut piece) = (Draft::create(path.clone())?, Vec::new());
+        for offset in (0..table.bytes()).step_by(PIECE_BYTES) {
+            let length = PIECE_BYTES.min((table.bytes() - offset) as usize);
+            table.read(Source::Disk, offset, length, &mut piece)?;
+            draft.append(&piece).map_err(disk_fault(&path))?;
+        }
+        (draft.complete(&[]).and_then(|_| std::fs::rename(&path, table.path())))
+            .and_then(|()| files::sync_dir(dir))
+            .map_err(disk_fault(&path))?;
+        tree.note_restored(&table.path());
+    }
+    if manifest::is_lost(dir) {
+        tree.change(|_| Ok(()))?;
+        tree.note_restored(&dir.join(manifest::NAME));
+    }
+    Ok(())
+}
+
+fn is_gone(table: &Table) -> bool {
+    matches!(table.path().try_exists(), Ok(false))
+}
+
+/// A file that is read past the kernel's cache, if its file system allows that.
+struct Uncached {
+    file: File,
+    buffer: Vec<u8>,
+    /// The part of the file that the buffer holds, from its first aligned byte on.
+    held: Range<u64>,
+}
+
+impl Uncached {
+    fn open(table: &Table) -> io::Result<Uncached> {
+        let file = match File::options().read(true).custom_flags(libc::O_DIRECT).open(table.path())
+        {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => File::open(table.path()),
+            file => file,
+        };
+        Ok(Uncached { file: file?, buffer: Vec::new(), held: 0..0 })
+    }
+
+    /// Offsets must ascend.
+    fn read(&mut self, offset: u64, length: usize) -> io::Result<&[u8]> {
+        let end = offset + length as u64;
+        if end > self.held.end {
+            let start = offset - offset % ALIGNMENT as u64;
+            let bytes = ((end - start) as usize).next_multiple_of(ALIGNMENT).max(READ_BYTES);
+            self.buffer.resize(bytes + ALIGNMENT, 0);
+            let skipped = self.buffer.as_ptr().align_offset(ALIGNMENT);
+            let aligned = &mut self.buffer[skipped..][..bytes];
+            self.held = start..start;
+            while self.held.end < end {
+                let rest = &mut aligned[(self.held.end - start) as usize..];
+                match self.file.read_at(rest, self.held.end)? {
+                    0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                    read => self.held.end += read as u64,
+                }
+            }
+        }
+        let skipped = self.buffer.as_ptr().align_offset(ALIGNMENT);
+        Ok(&self.buffer[skipped + (offset - self.held.start) as usize..][..length])
+    }
+}

@@ -1,0 +1,39 @@
+# L25. Two flipped bits cost a partition all three stores
+
+**Found by** an independent test of durability and recovery, by a model.
+
+**How it showed.** One replica was away, and each sibling had one flipped bit in a cold row. The first came back and gave up its checkpoint to fetch state. Its donor read the bad block and set its whole store aside, and then so did the other.
+No replica served, though every row had two sound copies.
+
+**Cause.** There were three.
+
+- The only cure for damage was a whole store from a whole sibling, and a replica gave up its own before it knew that there was one.
+- A donor offered a checkpoint that it had never read.
+- Nothing read cold rows, so the flips could be months apart.
+
+**Designs that were weighed, and not built.**
+
+| Design | Why not |
+|---|---|
+| A transfer from two donors | Siblings have no checkpoint in common, and damaged ones cannot run to one |
+| Parity in each table | It needs a new format, leaves old tables bare, and does nothing for a missing file |
+| Serving on from a damaged store | A transaction that needs a lost row must wait, and every later one on its keys too |
+
+**Fix.**
+
+- A replica that finds damage keeps its store, and *salvages* it (`storage/state/salvage.rs`). Intact blocks need no index, one flipped bit is found by its checksum, and the other rows of a damaged block have checksums of their own. What may be missing is a *hole*.
+- It asks both siblings for their rows within the holes, and chooses among the versions until each slot adds up to its checkpoint's keyed hash (`executor/repair/mend`). A replica answers that in every phase.
+  The request is `WantRows` under ticket 0, which 0.2.0 ignores, so no format has changed. A real ticket is a 64-bit fingerprint.
+- If that fails, it waits for a donor, and transfers only the rows that differ. A donor reads its whole store before it makes an offer. A store is set aside only if its damage cannot be located and there is an offer, or if it is outvoted.
+- A thread reads every table at 4 MiB a second, past the kernel's cache (`storage/state/scrub.rs`).
+
+**Where else.** `verify` on three damaged stores had the same end, and has the same cure. A sector that cannot be read stopped the replica each time it was met, and is damage now.
+Sequencers set their logs aside too. Those are read only at a start and are trimmed within seconds, so their damage cannot add up unseen for long. They were left as they are.
+
+**Tests.** `scattered_damage.py`, `cli/tests/program/damage.rs`, and two tests of salvage in `storage/tests/state.rs`. In an exploratory run, all three replicas were killed under load, and a random table of each got a flipped bit, a changed byte,
+a zeroed sector, a cut or its removal. All 28 clusters came back with every row right.
+
+**Cost.** The scrub reads 4 MiB a second, with 30 s between passes. A state transfer begins only after its donor has read its store once. A damaged replica does not serve while it reads its store twice. None of these was measured on a large store.
+
+**What remains.** One of the three must be able to make its own checkpoint whole. It cannot if more than one bit of a block is wrong in a part that only it has: its newest summary, pending entries of its change log, or a chunk of dated ids' records, which siblings cut differently.
+Nor can it without its manifest. If that holds for all three at once, or all have lost the same row, they keep their files and do not serve.
