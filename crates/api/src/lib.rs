@@ -14,6 +14,9 @@ pub const URGENT_HEADER: &str = "lockstep-urgent";
 /// The header in which a caller presents the greatest `history` of its answers. HTTP replies have it too.
 pub const HISTORY_HEADER: &str = "lockstep-history";
 
+/// The header in which a call names the one node that may answer it, and in which that node then names itself.
+pub const NODE_HEADER: &str = "lockstep-node";
+
 /// The proto files as an encoded `FileDescriptorSet`, for reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 

@@ -9,16 +9,16 @@ use tonic::{
     Request, Status,
     metadata::AsciiMetadataValue,
     service::{Interceptor, interceptor::InterceptedService},
-    transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
+    transport::{Certificate, ClientTlsConfig, Endpoint},
 };
 
-use crate::Error;
+use crate::{Error, NodeChannel};
 
 /// A frozen node's kernel accepts a connection and then says nothing, and no reset may ever follow.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A channel that sends the token with every call.
-pub(crate) type Signed = InterceptedService<Channel, Bearer>;
+pub(crate) type Signed = InterceptedService<NodeChannel, Bearer>;
 
 /// The default is for an open cluster. It is not `Debug`, so that it cannot end up in a log.
 #[derive(Clone, Default)]
@@ -82,7 +82,7 @@ impl Credentials {
         })
     }
 
-    pub(crate) fn sign(&self, channel: Channel) -> Signed {
+    pub(crate) fn sign(&self, channel: NodeChannel) -> Signed {
         InterceptedService::new(channel, self.bearer.clone())
     }
 }

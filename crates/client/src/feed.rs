@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep_until};
 use tonic::Code;
 
 use crate::{
-    Client,
+    Client, NodeChannel,
     nodes::{explain, within},
 };
 
@@ -57,7 +57,9 @@ impl Feed {
     pub async fn next(&mut self) -> Result<FeedPage, FeedError> {
         sleep_until(self.next_call).await;
         self.next_call = Instant::now() + MIN_PAGE_INTERVAL;
-        let mut sequencers = self.client.nodes.channels();
+        let names_history = self.request.cursor.contains('@');
+        let kind = if names_history { NodeChannel::unnamed } else { NodeChannel::clone };
+        let mut sequencers = self.client.nodes.channels_as(kind);
         sequencers.retain(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
         let mut reasons = Vec::new();
         for _ in 0..sequencers.len().min(3) {

@@ -14,9 +14,9 @@ use futures::future::{join_all, select_ok};
 use lockstep_api::{self as api, lockstep_client::LockstepClient};
 use lockstep_model::{PartitionId, Placement, Slot, Topology};
 use tokio::{runtime::Handle, sync::Semaphore};
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Endpoint;
 
-use crate::{Client, Credentials, Error, credentials::Signed, tokens::refusal};
+use crate::{Client, Credentials, Error, NodeChannel, credentials::Signed, tokens::refusal};
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -45,16 +45,17 @@ pub(crate) struct Nodes {
 struct Place {
     node: api::Node,
     endpoint: Endpoint,
-    /// For statuses and hashes. It connects when it is first used.
-    channel: Channel,
+    /// For all but pipelines. It connects when it is first used.
+    channel: NodeChannel,
 }
 
 impl Place {
-    fn new(node: &api::Node, credentials: &Credentials) -> Result<Place, Error> {
+    fn new(cluster_id: &str, node: &api::Node, credentials: &Credentials) -> Result<Place, Error> {
         // One address that cannot be read must not cost the whole cluster.
         let endpoint =
             endpoint(&node.address, credentials).or_else(|_| endpoint(NOWHERE, credentials))?;
-        Ok(Place { node: node.clone(), channel: endpoint.connect_lazy(), endpoint })
+        let channel = NodeChannel::to(cluster_id, &node.name, endpoint.connect_lazy());
+        Ok(Place { node: node.clone(), channel, endpoint })
     }
 }
 
@@ -69,7 +70,7 @@ impl Nodes {
     pub async fn describe(addresses: &str, credentials: Credentials) -> Result<Nodes, Error> {
         let ask = async |address: &str| {
             let channel = endpoint(address.trim(), &credentials)?.connect_lazy();
-            let mut node = LockstepClient::new(credentials.sign(channel));
+            let mut node = LockstepClient::new(credentials.sign(NodeChannel::to_anyone(channel)));
             let cluster = within(DESCRIBE_TIMEOUT, node.describe(api::DescribeRequest {})).await;
             let unreachable =
                 |status| Error::Unreachable(format!("{address}: {}", explain(&status)));
@@ -80,7 +81,7 @@ impl Nodes {
         let Some(placement) = placement_of(&cluster) else {
             return Err(Error::Unreachable(format!("{addresses} describes an impossible cluster")));
         };
-        let places = cluster.nodes.iter().map(|node| Place::new(node, &credentials));
+        let places = cluster.nodes.iter().map(|node| Place::new(&cluster.id, node, &credentials));
         let places = RwLock::new(places.collect::<Result<_, _>>()?);
         let topology = placement.topology();
         Ok(Nodes {
@@ -107,8 +108,12 @@ impl Nodes {
     }
 
     pub fn channels(&self) -> Vec<(api::Node, Signed)> {
+        self.channels_as(NodeChannel::clone)
+    }
+
+    pub fn channels_as(&self, kind: fn(&NodeChannel) -> NodeChannel) -> Vec<(api::Node, Signed)> {
         let sign =
-            |place: &Place| (place.node.clone(), self.credentials.sign(place.channel.clone()));
+            |place: &Place| (place.node.clone(), self.credentials.sign(kind(&place.channel)));
         self.places.read().unwrap().iter().map(sign).collect()
     }
 
@@ -152,14 +157,16 @@ impl Nodes {
                     places.drain(..).map(|it| (it.node.name.clone(), it)),
                 );
                 places.extend(cluster.nodes.iter().map_while(|node| {
-                    known.remove(&node.name).or_else(|| Place::new(node, &self.credentials).ok())
+                    known
+                        .remove(&node.name)
+                        .or_else(|| Place::new(&cluster.id, node, &self.credentials).ok())
                 }));
                 *self.latest.write().unwrap() = (cluster.clone().into(), placement);
             }
             for (place, node) in places.iter_mut().zip(&cluster.nodes) {
                 if node.name == place.node.name
                     && node.replacements > place.node.replacements
-                    && let Ok(moved) = Place::new(node, &self.credentials)
+                    && let Ok(moved) = Place::new(&cluster.id, node, &self.credentials)
                 {
                     *place = moved;
                 }
@@ -243,8 +250,8 @@ async fn join_paced<Task: Future>(tasks: Vec<Task>, patience: Duration) -> Vec<T
 
 impl Credentials {
     /// A channel to one node, which connects when it is first used. It does not send the token.
-    pub fn channel(&self, address: &str) -> Result<Channel, Error> {
-        Ok(endpoint(address, self)?.connect_lazy())
+    pub fn channel(&self, cluster_id: &str, node: &api::Node) -> Result<NodeChannel, Error> {
+        Ok(NodeChannel::to(cluster_id, &node.name, endpoint(&node.address, self)?.connect_lazy()))
     }
 }
 

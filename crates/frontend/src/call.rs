@@ -16,7 +16,8 @@ use axum::{
     response::Response,
 };
 use bytes::Bytes;
-use lockstep_api::MAX_MESSAGE_BYTES;
+use lockstep_api::{MAX_MESSAGE_BYTES, NODE_HEADER};
+use lockstep_client::node_identity;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tower::ServiceExt;
 
@@ -112,7 +113,13 @@ pub fn start(
     let frontend = &connection.site.frontend;
     let was_stranger = connection.is_stranger();
     let mut client = None;
-    let verdict = guard::admit(frontend, &head, encrypted).and_then(|grant| match grant {
+    let wanted = head.headers.get(NODE_HEADER);
+    let identity = wanted.map(|_| node_identity(&frontend.cluster.id, &frontend.me.to_string()));
+    let admitted = match wanted == identity.as_ref() {
+        true => guard::admit(frontend, &head, encrypted),
+        false => Err(Denial::for_another_node()),
+    };
+    let verdict = admitted.and_then(|grant| match grant {
         Some(grant) => admit(&connection, client.insert(connection.client(grant)), &mut head),
         None => admit_without_token(&connection, &head),
     });
@@ -138,10 +145,13 @@ pub fn start(
             tokio::task::yield_now().await;
         }
         // Boxed, because a task keeps the size of its largest state even if the call is refused.
-        let response = match verdict {
+        let mut response = match verdict {
             Ok(head) => Box::pin(call.route(head, body)).await,
             Err(refusal) => call.refuse(refusal, call.chunks(body)),
         };
+        if let Some(identity) = identity {
+            response.headers_mut().insert(NODE_HEADER, identity);
+        }
         call.send(response)
     }
 }

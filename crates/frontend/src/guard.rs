@@ -284,6 +284,12 @@ impl Denial {
         Denial { http, grpc, ..denial("not_serving", format!("the node waits: {why}")) }
     }
 
+    /// The call names the node that it is for, and this one has only taken over the address.
+    pub fn for_another_node() -> Denial {
+        let (http, grpc) = (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable);
+        Denial { http, grpc, ..denial("not_serving", "the call is for another node") }
+    }
+
     pub fn no_room() -> Denial {
         let (http, grpc) = (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted);
         Denial { http, grpc, ..denial("overloaded", NO_ROOM) }

@@ -442,3 +442,23 @@ async fn a_refusal_and_unanswered_requests_do_not_hold_back_the_rest_of_a_pipeli
     send(0);
     assert_eq!(send(10).iter().map(Command::submissions).sum::<usize>(), 10);
 }
+
+#[tokio::test]
+async fn a_call_for_another_node_or_cluster_has_no_effect_and_says_who_answers() {
+    let reactor = Reactor::new().unwrap();
+    let frontend = frontend("seq-0-0", &reactor);
+    let id = frontend.cluster.id.clone();
+    let node = serve(frontend, reactor, vec![Answer::Decided(AT, Ok(Output::Rows(Vec::new())))]);
+    let ask = async |cluster_id: &str, name: &str| {
+        let (name, address) = (name.into(), node.address.clone());
+        let wanted = api::Node { name, address, ..Default::default() };
+        let channel = lockstep_client::Credentials::default().channel(cluster_id, &wanted).unwrap();
+        let answer = LockstepClient::new(channel).execute(read(0, "a")).await;
+        answer.map(drop).map_err(|status| (status.code(), status.message().to_owned()))
+    };
+    let taken_by = |who| Err((tonic::Code::Unavailable, format!("{who} answers at its address")));
+    assert_eq!(ask(&id, "seq-0-1").await, taken_by("seq-0-0"));
+    assert_eq!(ask("other", "seq-0-0").await, taken_by("a node of another cluster"));
+    assert_eq!(node.submitted.load(SeqCst), 0);
+    assert_eq!(ask(&id, "seq-0-0").await, Ok(()));
+}

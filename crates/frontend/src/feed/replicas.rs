@@ -9,10 +9,10 @@ use std::{
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lockstep_api::{self as api, PartitionFeedPage, PartitionFeedRequest, feed_client::FeedClient};
-use lockstep_client::Credentials;
+use lockstep_client::{Credentials, NodeChannel};
 use lockstep_model::{NodeId, PartitionId, Tenant, Zone, history::Verdict};
 use tokio::time::timeout;
-use tonic::{Code, Request, Response, Status, metadata::AsciiMetadataValue, transport::Channel};
+use tonic::{Code, Request, Response, Status, metadata::AsciiMetadataValue};
 
 use super::cursor::from_api;
 use crate::{Client, Frontend};
@@ -27,7 +27,7 @@ const MAX_CHANNEL_IDLE: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Routes {
     /// With when each was last used. A replica charges a connection to one token, so tokens share none.
-    channels: Mutex<BTreeMap<(Tenant, String), (Channel, Instant)>>,
+    channels: Mutex<BTreeMap<(Tenant, NodeId, String), (NodeChannel, Instant)>>,
     /// Whose replica answered last, and a moving average of how long answers take.
     zones: Mutex<BTreeMap<PartitionId, (Zone, Duration)>>,
 }
@@ -125,7 +125,7 @@ impl Replicas {
         &self,
         replica: NodeId,
         message: Message,
-        send: impl FnOnce(Channel, Request<Message>) -> Sending,
+        send: impl FnOnce(NodeChannel, Request<Message>) -> Sending,
     ) -> Result<Reply, Status> {
         let channel = self.channel(replica).map_err(|it| Status::unavailable(it.to_string()))?;
         let mut request = Request::new(message);
@@ -136,8 +136,9 @@ impl Replicas {
         Ok(reply.map_err(|_| Status::unavailable("it does not answer"))??.into_inner())
     }
 
-    fn channel(&self, replica: NodeId) -> Result<Channel, lockstep_client::Error> {
-        let key = (self.tenant, self.frontend.node(replica).address);
+    fn channel(&self, replica: NodeId) -> Result<NodeChannel, lockstep_client::Error> {
+        let node = self.frontend.node(replica);
+        let key = (self.tenant, replica, node.address.clone());
         let mut channels = self.frontend.merger.routes.channels.lock().unwrap();
         if let Some((channel, used_at)) = channels.get_mut(&key) {
             *used_at = Instant::now();
@@ -145,7 +146,7 @@ impl Replicas {
         }
         channels.retain(|_, (_, used_at)| used_at.elapsed() < MAX_CHANNEL_IDLE);
         let trust = self.frontend.ca.as_ref().map(|ca| Credentials::new(ca, "")).transpose()?;
-        let channel = trust.unwrap_or_default().channel(&key.1)?;
+        let channel = trust.unwrap_or_default().channel(&self.frontend.cluster.id, &node)?;
         channels.insert(key, (channel.clone(), Instant::now()));
         Ok(channel)
     }
