@@ -10,7 +10,11 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use lockstep_api::{
     self as api, backup_client::BackupClient, feed_client::FeedClient, snapshot_request::Part,
 };
-use lockstep_model::{Digest, Epoch, NodeId, PartitionId, Position, Slot, Zone};
+use lockstep_model::{
+    Digest, Epoch, NodeId, PartitionId, Position, Slot, Zone,
+    history::{Branches, Verdict},
+    log::Branch,
+};
 use tonic::{Code, Status};
 
 use crate::{
@@ -206,39 +210,61 @@ impl ChangeReader {
         let mut failures = Vec::new();
         for replica in replicas(self.partition, self.zone) {
             let mut stub = self.client.backup_stub(replica)?;
-            match within(CHANGES_TIMEOUT, stub.read_changes(request)).await {
-                Ok(page) if self.cursor.advance(&page)? => {
+            let page = within(CHANGES_TIMEOUT, stub.read_changes(request)).await;
+            match page.and_then(|page| self.cursor.advance(&page).map(|()| page.blocks)) {
+                Ok(blocks) => {
                     // A log grows even while the cluster is idle, so this one may be stuck.
-                    self.zone = replica.zone().plus(page.blocks.is_empty().into());
-                    return Ok(page.blocks);
+                    self.zone = replica.zone().plus(blocks.is_empty().into());
+                    return Ok(blocks);
                 }
-                Ok(_) => failures.push((replica, Status::unavailable("it is behind a recovery"))),
                 Err(status) => failures.push((replica, unless_refused(status)?)),
             }
+        }
+        // The siblings have been asked first, since that replica may be the one that is on a lost history.
+        if failures.iter().any(|(_, status)| status.code() == Code::Aborted) {
+            return Err(BackupError::HistoryChanged);
         }
         Err(self.client.all_failed(failures).await)
     }
 }
 
 impl ChangeCursor {
-    /// Moves past a page, unless that is from a replica which has yet to reach the cursor's branch.
-    fn advance(&mut self, page: &api::ChangePage) -> Result<bool, BackupError> {
-        if let (Some(known), Some(given)) = (&self.origin, &page.origin) {
-            let has_branched =
-                (given.branch_epoch, given.branch_lot) != (known.branch_epoch, known.branch_lot);
-            if given.founding != known.founding {
-                return Err(BackupError::HistoryChanged);
-            } else if given.branch_epoch < known.branch_epoch {
-                return Ok(false);
-            } else if has_branched && self.next > Epoch(given.branch_epoch).start() {
-                return Err(BackupError::HistoryChanged);
+    /// Whether the history of a page's replica has all that was read before the cursor.
+    fn judge(&self, page: &api::ChangePage) -> Verdict {
+        let (Some(known), Some(given)) = (&self.origin, &page.origin) else { return Verdict::Fits };
+        if given.founding != known.founding {
+            return Verdict::Changed;
+        }
+        let newest = [api::Branch { epoch: given.branch_epoch, lot: given.branch_lot }];
+        let listed = if page.branches.is_empty() { &newest[..] } else { &page.branches };
+        let branches = listed.iter().map(|it| Branch { epoch: Epoch(it.epoch), lot: it.lot });
+        let last_read = self.next.epoch.back((self.next.index == 0).into());
+        let logged = page.end.map_or(0, |end| end.epoch);
+        let is_behind = given.branch_epoch < known.branch_epoch && logged <= known.branch_epoch;
+        let epoch = last_read.max(Epoch(known.branch_epoch));
+        match is_behind {
+            true => Verdict::Ahead,
+            false => Branches::from_iter(branches).judge(epoch, known.branch_lot, epoch),
+        }
+    }
+
+    /// Moves past a page, if that is known to be of the cursor's history.
+    fn advance(&mut self, page: &api::ChangePage) -> Result<(), Status> {
+        match self.judge(page) {
+            Verdict::Fits => {}
+            Verdict::Ahead => return Err(Status::unavailable("it is behind a recovery")),
+            Verdict::Changed => return Err(Status::aborted("it is on another history")),
+            Verdict::Forgotten => {
+                return Err(Status::out_of_range(
+                    "it cannot tell whether the cursor is of its history",
+                ));
             }
         }
         self.origin.clone_from(&page.origin);
         if let Some(api::LogPosition { epoch, index }) = page.blocks.last().and_then(|it| it.to) {
             self.next = Position { epoch: Epoch(epoch), index };
         }
-        Ok(true)
+        Ok(())
     }
 }
 
@@ -304,19 +330,27 @@ mod tests {
         let origin = |founding: &str, branch_epoch, branch_lot| {
             Some(api::Origin { founding: founding.into(), partition: 0, branch_epoch, branch_lot })
         };
-        let advance = |origin_of_page| {
+        let advance = |founding, branches: &[(u64, u64)], logged| {
             let mut cursor = ChangeCursor { next: Epoch(50).start(), origin: origin("a", 10, 1) };
-            let to = Some(api::LogPosition { epoch: 60, index: 0 });
-            let blocks = vec![api::ChangeBlock { to, ..Default::default() }];
-            let page = api::ChangePage { origin: origin_of_page, blocks, ..Default::default() };
-            (cursor.advance(&page), cursor.next.epoch.0)
+            let to = Some(api::LogPosition { epoch: logged, index: 0 });
+            let &(epoch, lot) = branches.last().unwrap();
+            let page = api::ChangePage {
+                origin: origin(founding, epoch, lot),
+                blocks: vec![api::ChangeBlock { to, ..Default::default() }],
+                end: to,
+                branches: branches.iter().map(|&(epoch, lot)| api::Branch { epoch, lot }).collect(),
+                ..Default::default()
+            };
+            (cursor.advance(&page).map_err(|status| status.code()), cursor.next.epoch.0)
         };
-        for same_so_far in [origin("a", 10, 1), origin("a", 50, 2)] {
-            assert_eq!(advance(same_so_far), (Ok(true), 60));
+        for same_so_far in [&[(10, 1)][..], &[(10, 1), (50, 2), (55, 3)]] {
+            assert_eq!(advance("a", same_so_far, 60), (Ok(()), 60));
         }
-        assert_eq!(advance(origin("a", 0, 0)), (Ok(false), 50));
-        for other in [origin("b", 10, 1), origin("a", 10, 2), origin("a", 49, 2)] {
-            assert_eq!(advance(other), (Err(BackupError::HistoryChanged), 50));
+        assert_eq!(advance("a", &[(1, 5)], 9), (Err(Code::Unavailable), 50));
+        assert_eq!(advance("a", &[(50, 2)], 60), (Err(Code::OutOfRange), 50), "too old to tell");
+        assert_eq!(advance("b", &[(10, 1)], 60), (Err(Code::Aborted), 50));
+        for other in [&[(10, 2)][..], &[(49, 2)], &[(5, 2)], &[(10, 1), (49, 2), (55, 3)]] {
+            assert_eq!(advance("a", other, 60), (Err(Code::Aborted), 50), "{other:?}");
         }
     }
 }

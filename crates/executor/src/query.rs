@@ -6,7 +6,9 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use lockstep_model::{Digest, Epoch, LogTime, Position, Slot, change_log::Block, log::Branch};
+use lockstep_model::{
+    Digest, Epoch, LogTime, Position, Slot, change_log::Block, history::Branches, log::Branch,
+};
 
 /// Chosen by the driver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,6 +21,8 @@ pub struct Lease(pub u64);
 #[derive(Clone, Debug)]
 pub enum Query {
     Standing,
+    /// All that the replica knows of the branches of its history.
+    Branches,
     /// The first entries of a range. If there are none yet, the answer waits a while.
     Changes(Range<Position>),
     /// The same, but the first and the last block may pass the range's ends. Cutting one means compressing it again.
@@ -39,6 +43,10 @@ pub enum SnapshotPart {
 #[derive(Debug)]
 pub enum Reply {
     Standing(Standing),
+    Branches {
+        branches: Branches,
+        admitted: Epoch,
+    },
     Changes(ChangePage),
     /// It is exactly the state after `epoch`, and is dropped once it has not been read for `lifetime`.
     Snapshot {

@@ -88,6 +88,10 @@ impl<'a> Call<'a> {
         let Reply::Changes(page) = self.ask(Query::Changes(from..to)).await? else {
             unreachable!("the core answers in kind")
         };
+        // Asked second, so that they cover the page.
+        let Reply::Branches { branches, .. } = self.ask(Query::Branches).await? else {
+            unreachable!("the core answers in kind")
+        };
         let at = |it: Position| Some(api::LogPosition { epoch: it.epoch.0, index: it.index });
         let blocks = page.blocks.into_iter();
         Ok(api::ChangePage {
@@ -99,6 +103,10 @@ impl<'a> Call<'a> {
             end: at(page.held.end),
             recording: page.is_recording,
             recorded_since: at(page.recorded_since),
+            branches: branches
+                .iter()
+                .map(|it| api::Branch { epoch: it.epoch.0, lot: it.lot })
+                .collect(),
         })
     }
 

@@ -221,6 +221,7 @@ fn describe(config: &Config) -> api::Config {
         recording: _,
         recording_until,
         backup,
+        branches: _,
     } = config;
     let lanes = placement.topology().all_partitions().map(|it| placement.dispatcher_of(it));
     api::Config {

@@ -11,7 +11,7 @@
 use std::{
     sync::{
         RwLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -19,9 +19,9 @@ use std::{
 use axum::http::{HeaderMap, StatusCode};
 use lockstep_api::HISTORY_HEADER;
 use lockstep_model::{
-    Epoch,
+    Config, Epoch, Genesis,
     history::{Lineage, Mark, NoMark, Verdict},
-    log::Branch,
+    log::{Branch, EpochRecord},
     txn::{Draft, Op},
 };
 use lockstep_sequencer::{Answer, Wait};
@@ -39,6 +39,8 @@ const ORDERING_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct History {
     /// `None` on a replica, and until the core runs.
     lineage: RwLock<Option<Lineage>>,
+    /// Whether `lineage` lacks the older branches only until the configuration has arrived. It changes like `head`.
+    is_partial: AtomicBool,
     /// The newest epoch. It passes a branch only while `lineage` is locked for writing.
     head: AtomicU64,
     /// When the last such read was sent, and its epoch. Callers that wait together share one.
@@ -50,25 +52,29 @@ pub struct History {
 /// The core's end. It publishes before it hands out a turn's answers.
 pub struct HistoryPublisher<'a> {
     history: &'a History,
-    lineage: Lineage,
+    founding: u64,
+    genesis: Genesis,
     head: Epoch,
+    /// The newest branch and the version of the configuration that the lineage was made from.
+    source: (Option<Branch>, Option<u32>),
 }
 
 impl History {
     /// Begins at the genesis, whatever an earlier core had reached.
-    pub fn publisher(&self, lineage: Lineage) -> HistoryPublisher<'_> {
-        self.replace(&lineage, Epoch(0));
-        HistoryPublisher { history: self, lineage, head: Epoch(0) }
+    pub fn publisher(&self, founding: u64, genesis: Genesis) -> HistoryPublisher<'_> {
+        let publisher = HistoryPublisher {
+            history: self,
+            founding,
+            genesis,
+            head: Epoch(0),
+            source: (None, None),
+        };
+        publisher.replace(&[], None);
+        publisher
     }
 
     pub(crate) fn head(&self) -> Epoch {
         Epoch(self.head.load(Relaxed))
-    }
-
-    fn replace(&self, lineage: &Lineage, head: Epoch) {
-        let mut shared = self.lineage.write().unwrap();
-        *shared = Some(lineage.clone());
-        self.head.store(head.0, Relaxed);
     }
 
     fn read<T>(&self, read: impl FnOnce(&Lineage, Epoch) -> T) -> Option<T> {
@@ -81,13 +87,8 @@ impl History {
         self.read(Lineage::mark).flatten().map(|mark| mark.to_string()).unwrap_or_default()
     }
 
-    /// The mark of any epoch, even one whose branch has been forgotten.
     pub(crate) fn mark_at(&self, epoch: Epoch) -> Option<Mark> {
-        let mark = |lineage: &Lineage, head| {
-            lineage.mark(head)?;
-            Some(lineage.mark(epoch).unwrap_or(Mark::new(epoch, 0, lineage.founding)))
-        };
-        self.read(mark).flatten()
+        self.read(|lineage, _| lineage.mark(epoch)).flatten()
     }
 
     /// The first epoch after this one that is of another branch, or is not known here yet.
@@ -99,22 +100,37 @@ impl History {
     }
 
     pub(crate) fn judge(&self, mark: Mark) -> Verdict {
-        self.read(|lineage, head| lineage.judge(mark, head)).unwrap_or(Verdict::Ahead)
+        let judge = |lineage: &Lineage, head| match lineage.judge(mark, head) {
+            Verdict::Forgotten if self.is_partial.load(Relaxed) => Verdict::Ahead,
+            verdict => verdict,
+        };
+        self.read(judge).unwrap_or(Verdict::Ahead)
     }
 }
 
 impl HistoryPublisher<'_> {
-    pub fn publish(&mut self, head: Epoch, branches: &[Branch]) {
+    pub fn publish(&mut self, head: &EpochRecord, config: Option<&Config>) {
         // A store in every turn would take the cache line from the threads that read it.
-        if std::mem::replace(&mut self.head, head) == head {
+        if std::mem::replace(&mut self.head, head.epoch) == head.epoch {
             return;
         }
-        if self.lineage.branches == branches {
-            self.history.head.store(head.0, Relaxed);
+        let source = (head.branches.last().copied(), config.map(|it| it.version));
+        if std::mem::replace(&mut self.source, source) == source {
+            self.history.head.store(head.epoch.0, Relaxed);
         } else {
-            self.lineage.branches = branches.to_vec();
-            self.history.replace(&self.lineage, head);
+            self.replace(&head.branches, config);
         }
+    }
+
+    fn replace(&self, recent: &[Branch], config: Option<&Config>) {
+        let branches = match config {
+            Some(config) => config.branches_with(recent, &self.genesis),
+            None => recent.iter().copied().collect(),
+        };
+        let mut shared = self.history.lineage.write().unwrap();
+        *shared = Some(Lineage { founding: self.founding, parent: self.genesis.parent, branches });
+        self.history.is_partial.store(config.is_none(), Relaxed);
+        self.history.head.store(self.head.0, Relaxed);
     }
 }
 
@@ -139,16 +155,17 @@ impl Frontend {
     pub(crate) async fn check_history(&self, headers: &HeaderMap) -> Result<(), Denial> {
         // A replica refuses the transaction itself, and names a sequencer.
         let Some(mark) = presented(headers)?.filter(|_| self.is_sequencer()) else { return Ok(()) };
-        self.check_mark(mark).await
+        self.check_mark(mark).await.map(drop)
     }
 
-    pub(crate) async fn check_mark(&self, mark: Mark) -> Result<(), Denial> {
+    /// Gives [`Verdict::Fits`] or [`Verdict::Forgotten`].
+    pub(crate) async fn check_mark(&self, mark: Mark) -> Result<Verdict, Denial> {
         let verdict = match self.history.judge(mark) {
             Verdict::Ahead => Box::pin(self.judge_mark_ahead(mark)).await,
             verdict => verdict,
         };
         match verdict {
-            Verdict::Fits => Ok(()),
+            Verdict::Fits | Verdict::Forgotten => Ok(verdict),
             Verdict::Ahead => Err(Denial {
                 http: StatusCode::SERVICE_UNAVAILABLE,
                 grpc: Code::Unavailable,

@@ -10,11 +10,11 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     BackupPlan, LogTime, NodeId, PartitionId, Placement, Topology, Zone, codec::FORMAT_VERSION,
-    era::LaneChange, moves::Moves, standby::Standby,
+    era::LaneChange, history::Branches, moves::Moves, standby::Standby,
 };
 
 const REGISTRARS_PER_ZONE: u16 = 3;
@@ -40,8 +40,38 @@ pub struct Config {
     /// Set while recording is on only under a lease. The epoch leader switches it off at this time.
     pub recording_until: Option<LogTime>,
     pub backup: Option<BackupPlan>,
+    /// The branches of the history, up to the epoch that began this version. See [`Config::list_branches`].
+    #[serde(skip)]
+    pub branches: Branches,
 }
-crate::first_variant!(Config);
+
+/// How a [`Config`] is encoded.
+#[derive(Serialize, Deserialize)]
+enum AnyConfig {
+    First(#[serde(with = "Config")] Config),
+    /// From format 18.
+    WithBranches(#[serde(with = "Config")] Config, Branches),
+}
+
+impl Serialize for Config {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut config = self.clone();
+        match std::mem::take(&mut config.branches) {
+            branches if branches.is_empty() => AnyConfig::First(config),
+            branches => AnyConfig::WithBranches(config, branches),
+        }
+        .serialize(serializer)
+    }
+}
+
+impl<'a> Deserialize<'a> for Config {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Config, D::Error> {
+        Ok(match AnyConfig::deserialize(deserializer)? {
+            AnyConfig::First(config) => config,
+            AnyConfig::WithBranches(config, branches) => Config { branches, ..config },
+        })
+    }
+}
 
 /// A proposal to make `config` the next version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +92,8 @@ pub enum BadChange {
     Resize(&'static str),
     #[error("the registrars cannot be changed")]
     Registrars,
+    #[error("only the cluster can list the branches of its history")]
+    Branches,
     #[error("the format can only rise, and no higher than {FORMAT_VERSION}")]
     Format,
 }
@@ -84,6 +116,7 @@ impl Config {
             recording: false,
             recording_until: None,
             backup: None,
+            branches: Branches::default(),
         }
     }
 
@@ -129,6 +162,7 @@ impl Config {
             recording: _,
             recording_until: _,
             backup: _,
+            branches,
         } = next;
         if version.checked_sub(1) != Some(self.version) {
             Err(BadChange::Conflict(self.version))
@@ -136,6 +170,8 @@ impl Config {
             Err(BadChange::Format)
         } else if *registrars != self.registrars {
             Err(BadChange::Registrars)
+        } else if *branches != self.branches {
+            Err(BadChange::Branches)
         } else {
             self.check_lanes(next)?;
             self.check_partitions(next).and_then(|()| self.check_moves(next))

@@ -101,7 +101,8 @@ impl Genesis {
     /// more, but they hold only two changes to the configuration.
     pub fn bridge(&self, admitted: Epoch, config: &Config) -> Option<Slices> {
         let era @ &Era { after, time, wall_ms, receipts_since, .. } = self.era.as_ref()?;
-        if *config != *era.closed && !(config.is_paused() && config.closed() == *era.closed) {
+        let closed = Config { branches: era.closed.branches.clone(), ..config.closed() };
+        if *config != *era.closed && !(config.is_paused() && closed == *era.closed) {
             return None;
         }
         let changes = [(after, era.closed.clone()), (self.epoch, era.first_config().into())];

@@ -6,11 +6,21 @@
 //! [branch](crate::log::Branch). A history that has lost committed epochs goes on under a new branch,
 //! so a mark can be checked long after its epoch has been trimmed.
 //!
+//! An epoch lists only the recent branches. The [`Config`] lists them all, and so takes them to the replicas, into the
+//! next era, and into a cluster that is restored.
+//!
 //! Invariant: a mark that this history has given out is never judged [`Verdict::Changed`].
 
-use std::{fmt, str::FromStr};
+use std::{fmt, ops::Deref, str::FromStr};
 
-use crate::{Epoch, genesis::Parent, log::Branch};
+use serde::{Deserialize, Serialize};
+
+use crate::{Config, Epoch, Genesis, genesis::Parent, log::Branch};
+
+/// The first format in which the configuration lists the branches.
+const LISTING_FORMAT: u32 = 18;
+/// It takes a power cut, a sequencer's reboot or a change of lanes to add one.
+const MAX_BRANCHES: usize = 4096;
 
 /// A point in one history. Its text sorts by epoch, so a client keeps the greatest without parsing it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,50 +31,128 @@ pub struct Mark {
     founding: u64,
 }
 
+/// The branches of one history, ascending. The oldest may be forgotten, but none is missing after the first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branches(Vec<Branch>);
+
 /// What a sequencer knows of its history.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Lineage {
     pub founding: u64,
     pub parent: Option<Parent>,
-    /// The branches that the newest epoch lists.
-    pub branches: Vec<Branch>,
+    /// After a restore, these begin with the parent's.
+    pub branches: Branches,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// This history has the mark, or the mark is too old to tell.
+    /// This history has the mark.
     Fits,
-    /// The mark is beyond the newest epoch. Either this sequencer lags, or the history has gone back.
+    /// The mark is beyond the newest epoch. Either this node lags, or the history has gone back.
     Ahead,
     Changed,
+    /// The mark is older than the first branch that is known, so it is too old to tell.
+    Forgotten,
 }
 
 impl Mark {
     pub fn new(epoch: Epoch, lot: u64, founding: u64) -> Mark {
         Mark { epoch, lot, founding }
     }
+
+    /// Another epoch on the same branch.
+    pub fn moved_to(self, epoch: Epoch) -> Mark {
+        Mark { epoch, ..self }
+    }
+}
+
+impl Branches {
+    /// The branch that an epoch is on, unless that is forgotten.
+    pub fn at(&self, epoch: Epoch) -> Option<Branch> {
+        self.iter().copied().rfind(|branch| branch.epoch <= epoch)
+    }
+
+    /// Whether this history, which is known up to `head`, has `epoch` on the branch with that lot.
+    pub fn judge(&self, epoch: Epoch, lot: u64, head: Epoch) -> Verdict {
+        match self.at(epoch) {
+            _ if epoch > head => Verdict::Ahead,
+            Some(branch) if branch.lot == lot => Verdict::Fits,
+            Some(_) => Verdict::Changed,
+            // See `Lineage::mark`.
+            None if self.iter().any(|branch| branch.lot == lot) => Verdict::Fits,
+            None => Verdict::Forgotten,
+        }
+    }
+}
+
+impl Deref for Branches {
+    type Target = [Branch];
+
+    fn deref(&self) -> &[Branch] {
+        &self.0
+    }
+}
+
+impl FromIterator<Branch> for Branches {
+    fn from_iter<All: IntoIterator<Item = Branch>>(ascending: All) -> Branches {
+        let mut all = Vec::from_iter(ascending);
+        all.drain(..all.len().saturating_sub(MAX_BRANCHES));
+        Branches(all)
+    }
+}
+
+impl Config {
+    /// All that is known of the branches in an epoch with this configuration, whose last few are `recent`.
+    pub fn branches_with(&self, recent: &[Branch], genesis: &Genesis) -> Branches {
+        let closing = genesis.era.as_ref().map(|era| era.branch);
+        let listed = if self.branches.is_empty() { closing.as_slice() } else { &self.branches };
+        let is_earlier = |branch: &&Branch| recent.first().is_none_or(|it| branch.epoch < it.epoch);
+        let has_gap = recent.first().is_some_and(|first| !follows(listed, first, genesis));
+        let earlier = listed.iter().filter(|_| !has_gap).take_while(is_earlier);
+        earlier.chain(recent).copied().collect()
+    }
+
+    /// Whether the epoch leader has yet to list the branches up to the newest.
+    pub fn lacks_branch(&self, newest: Branch, genesis: &Genesis) -> bool {
+        self.format >= LISTING_FORMAT && !follows(&self.branches, &newest, genesis)
+    }
+
+    /// Lists all the branches up to the epoch that begins this version. Only the epoch leader may.
+    pub fn list_branches(&mut self, recent: &[Branch], genesis: &Genesis) {
+        if self.format >= LISTING_FORMAT {
+            self.branches = self.branches_with(recent, genesis);
+        }
+    }
+}
+
+/// Whether no branch can be missing between those that are listed and this one. An era's first needs no version of its
+/// own, since the epoch that closed the last era has listed all before it.
+fn follows(listed: &[Branch], branch: &Branch, genesis: &Genesis) -> bool {
+    branch.epoch == genesis.epoch.next() || listed.iter().rev().any(|it| it == branch)
 }
 
 impl Lineage {
-    /// The mark of the newest epoch, `head`. There is none before the first epoch.
-    pub fn mark(&self, head: Epoch) -> Option<Mark> {
-        Some(Mark { epoch: head, lot: self.branch_at(head)?.lot, founding: self.founding })
+    /// There is none before the first epoch. An epoch whose branch is forgotten is marked as leading to the first that
+    /// is known.
+    pub fn mark(&self, epoch: Epoch) -> Option<Mark> {
+        let branch = self.branches.at(epoch).or(self.branches.first().copied())?;
+        Some(Mark { epoch, lot: branch.lot, founding: self.founding })
     }
 
     pub fn judge(&self, mark: Mark, head: Epoch) -> Verdict {
-        if mark.founding != self.founding {
-            let is_kept = |it: Parent| it.founding == mark.founding && mark.epoch <= it.through;
-            return if self.parent.is_some_and(is_kept) { Verdict::Fits } else { Verdict::Changed };
+        if mark.founding == self.founding {
+            return self.branches.judge(mark.epoch, mark.lot, head);
         }
-        match self.branch_at(mark.epoch) {
-            _ if mark.epoch > head => Verdict::Ahead,
-            Some(branch) if branch.lot != mark.lot => Verdict::Changed,
-            _ => Verdict::Fits,
+        let Some(Parent { through, .. }) = self.parent.filter(|it| it.founding == mark.founding)
+        else {
+            return Verdict::Changed;
+        };
+        match self.branches.judge(mark.epoch, mark.lot, through) {
+            Verdict::Fits => Verdict::Fits,
+            // A migration knows none of its parent's branches.
+            Verdict::Forgotten if self.branches.at(through).is_none() => Verdict::Forgotten,
+            _ => Verdict::Changed,
         }
-    }
-
-    fn branch_at(&self, epoch: Epoch) -> Option<&Branch> {
-        self.branches.iter().rfind(|branch| branch.epoch <= epoch)
     }
 }
 
@@ -108,20 +196,51 @@ mod tests {
         let judge = |branches: &[_], head| lineage(1, branches).judge(mark, Epoch(head));
         assert_eq!(judge(&[(1, 7)], 50), Fits);
         assert_eq!(judge(&[(1, 7), (51, 8)], 99), Fits);
-        assert_eq!(judge(&[(60, 8)], 99), Fits, "its branch has been forgotten");
+        assert_eq!(judge(&[(60, 8)], 99), Forgotten);
         assert_eq!([judge(&[], 0), judge(&[(1, 7)], 49)], [Ahead; 2]);
         assert_eq!(judge(&[(1, 7), (50, 8)], 99), Changed);
     }
 
     #[test]
+    fn the_mark_that_a_history_gives_for_a_forgotten_epoch_fits_no_other() {
+        let mark = lineage(1, &[(60, 8)]).mark(Epoch(50)).unwrap();
+        let judge = |branches: &[_]| lineage(1, branches).judge(mark, Epoch(99));
+        assert_eq!([judge(&[(60, 8), (70, 9)]), judge(&[(60, 9)])], [Fits, Forgotten]);
+    }
+
+    #[test]
     fn a_new_founding_takes_only_the_marks_that_it_has_kept_of_its_parent() {
-        let judge = |founding, epoch, parent| {
-            let mark = lineage(founding, &[(1, 7)]).mark(Epoch(epoch)).unwrap();
-            Lineage { parent, ..lineage(2, &[(41, 9)]) }.judge(mark, Epoch(99))
+        let judge = |(founding, epoch, lot), parent, branches: &[_]| {
+            let mark = Mark::new(Epoch(epoch), lot, founding);
+            Lineage { parent, ..lineage(2, branches) }.judge(mark, Epoch(99))
         };
         let parent = Some(Parent { founding: 1, through: Epoch(40) });
-        assert_eq!(judge(1, 40, parent), Fits);
-        assert_eq!([judge(1, 41, parent), judge(3, 40, parent), judge(1, 40, None)], [Changed; 3]);
+        let restored = &[(10, 6), (20, 7), (41, 9)];
+        for kept in [(1, 40, 7), (1, 19, 6)] {
+            assert_eq!(judge(kept, parent, restored), Fits);
+        }
+        for other in [(1, 41, 7), (3, 40, 7), (1, 20, 6), (1, 9, 5)] {
+            assert_eq!(judge(other, parent, restored), Changed, "{other:?}");
+        }
+        assert_eq!(judge((1, 40, 7), None, restored), Changed);
+        assert_eq!(judge((1, 40, 7), parent, &[(42, 9)]), Forgotten, "it was migrated");
+    }
+
+    #[test]
+    fn the_configuration_keeps_the_branches_that_epochs_forget_and_never_hides_a_gap() {
+        let all = lineage(1, &[(1, 5), (10, 6), (20, 7), (30, 8)]).branches;
+        let (genesis, topology) =
+            (&Genesis::default(), crate::Topology { partitions: 1, lanes: 1 });
+        let mut config = Config::first(topology);
+        assert!(!config.lacks_branch(all[0], genesis) && config.lacks_branch(all[1], genesis));
+        config.list_branches(&all[..2], genesis);
+        assert_eq!(crate::codec::decode::<Config>(&crate::codec::encode(&config)).unwrap(), config);
+        assert_eq!(config.branches_with(&all[1..], genesis), all);
+        assert_eq!(*config.branches_with(&all[3..], genesis), all[3..]);
+
+        let mut released = Config { format: 17, ..Config::first(topology) };
+        released.list_branches(&all, genesis);
+        assert!(released.branches.is_empty() && !released.lacks_branch(all[3], genesis));
     }
 
     #[test]

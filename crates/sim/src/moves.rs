@@ -264,6 +264,8 @@ impl World {
 
 /// A change is an operator's, or else one by which the epoch leader moves some moves on to their next phase.
 pub fn check_change(before: &Config, after: &Config) {
+    assert!(after.branches.starts_with(&before.branches), "the leader has forgotten a branch");
+    let after = &Config { branches: before.branches.clone(), ..after.clone() };
     let ends_pause =
         || [before.closed(), Config { lane_change: None, ..before.next() }].contains(after);
     if before.check_change(after).is_ok() || (before.is_paused() && ends_pause()) {

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use lockstep_model::{
-    Event, NodeId, Position, Time, change_log::Block, message::Sibling, store::Fault,
+    Event, NodeId, Position, Time, change_log::Block, log::Branch, message::Sibling, store::Fault,
 };
 
 use super::Running;
@@ -13,7 +13,7 @@ use crate::{
     changes::{Reading, Situation},
     context::Context,
     job::{Reader, Work},
-    query::{ChangePage, Query, QueryId, Reply, Standing, Unanswered},
+    query::{Answer, ChangePage, Query, QueryId, Reply, Standing, Unanswered},
 };
 
 pub const MAX_RUNNING_READS: usize = 3;
@@ -42,6 +42,7 @@ impl Running {
                 context.answer(id, Err(Unanswered::NotServing))
             }
             Query::Standing => context.answer(id, Ok(Reply::Standing(self.standing(context.now)))),
+            Query::Branches => context.answer(id, self.branches()),
             Query::Changes(_) | Query::UncutChanges(_)
                 if self.readers.waiting.len() >= MAX_WAITING_READS =>
             {
@@ -72,6 +73,17 @@ impl Running {
             active_partitions: config.placement.topology().partitions,
             unremoved_partitions: unremoved.count() as u16,
         }
+    }
+
+    /// It has no answer in the few epochs between a new branch and the configuration that lists it.
+    fn branches(&self) -> Answer {
+        let (config, admitted) = (self.scheduler.config(), self.admitted());
+        let genesis = &self.scheduler.move_tasks.settings.genesis;
+        let newest = Some(self.branch()).filter(|it| *it != Branch::default());
+        if newest.is_some_and(|it| config.lacks_branch(it, genesis)) {
+            return Err(Unanswered::NotServing);
+        }
+        Ok(Reply::Branches { branches: config.branches_with(newest.as_slice(), genesis), admitted })
     }
 
     /// A replica that is behind may, since its past is true.

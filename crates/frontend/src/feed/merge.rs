@@ -14,7 +14,7 @@ use axum::http::HeaderMap;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use lockstep_api::{FeedFilter, FeedRequest, PartitionFeedRequest, partition_feed_page::Item};
-use lockstep_model::{Epoch, PartitionId, Position};
+use lockstep_model::{Epoch, PartitionId, Position, history::Verdict};
 use tokio::{task::JoinSet, time::sleep};
 use tonic::{Code, Status};
 
@@ -109,16 +109,21 @@ pub async fn read(
 /// Fails unless all that comes before the cursor is part of this history.
 async fn check(frontend: &Frontend, Cursor { next, mark }: &Cursor) -> Result<(), Status> {
     if let Some(mark) = *mark {
-        frontend.check_mark(mark).await.map_err(|denial| match denial.grpc {
+        let verdict = frontend.check_mark(mark).await.map_err(|denial| match denial.grpc {
             Code::FailedPrecondition => Status::failed_precondition(
                 "the cursor is of another history: the cluster was restored or founded anew, or is \
                  another one. Transactions that this reader was given may be gone",
             ),
             _ => denial.into(),
         })?;
+        if verdict == Verdict::Forgotten {
+            return Err(Status::out_of_range(
+                "the cursor is so old that the cluster cannot tell whether it is of this history",
+            ));
+        }
     }
     let own = frontend.history.mark_at(last_epoch_before(*next)).ok_or_else(out_of_touch)?;
-    frontend.check_mark(own).await.map_err(|denial| match denial.grpc {
+    frontend.check_mark(own).await.map(drop).map_err(|denial| match denial.grpc {
         Code::FailedPrecondition => Status::failed_precondition(format!(
             "the position {next} is of another history: this one has only reached epoch {}",
             frontend.history.head()

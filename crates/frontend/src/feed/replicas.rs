@@ -10,12 +10,15 @@ use axum::http::{HeaderMap, header::AUTHORIZATION};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lockstep_api::{self as api, PartitionFeedPage, PartitionFeedRequest, feed_client::FeedClient};
 use lockstep_client::{Credentials, NodeChannel};
-use lockstep_model::{NodeId, PartitionId, Tenant, Zone, history::Verdict};
+use lockstep_model::{
+    Epoch, NodeId, PartitionId, Position, Tenant, Zone,
+    history::{Mark, Verdict},
+};
 use tokio::time::timeout;
 use tonic::{Code, Request, Response, Status, metadata::AsciiMetadataValue};
 
-use super::cursor::from_api;
-use crate::{Client, Frontend};
+use super::cursor::{from_api, to_api};
+use crate::{Client, Frontend, History};
 
 /// A log grows even while the cluster is idle. So after a silence of several usual answers, a sibling is asked too.
 const HEDGE_FACTOR: u32 = 3;
@@ -109,15 +112,13 @@ impl Replicas {
         replica: NodeId,
         request: PartitionFeedRequest,
     ) -> Result<PartitionFeedPage, Status> {
+        let start = from_api(request.start);
         let page = self.call(replica, request, |channel, request| async {
             let stub = FeedClient::new(channel);
             stub.max_decoding_message_size(api::MAX_MESSAGE_BYTES).read_partition(request).await
         });
-        let page = page.await?;
-        match page.history.parse().map(|mark| self.frontend.history.judge(mark)) {
-            Ok(Verdict::Fits) => Ok(page),
-            _ => Err(Status::unavailable("it is not on this sequencer's history")),
-        }
+        let shared = shared_part(page.await?, start, &self.frontend.history);
+        shared.ok_or_else(|| Status::unavailable("it is not on this sequencer's history"))
     }
 
     /// Makes one call with the caller's token.
@@ -150,4 +151,55 @@ impl Replicas {
         channels.insert(key, (channel.clone(), Instant::now()));
         Ok(channel)
     }
+}
+
+/// As much of a replica's page from `start` on as is known to be of this sequencer's history.
+///
+/// A replica that was cut off when the history went back has run epochs that the cluster has since given up, or will
+/// give to other transactions. Its branch shows the former, and nothing can show the latter yet.
+fn shared_part(
+    mut page: PartitionFeedPage,
+    start: Position,
+    history: &History,
+) -> Option<PartitionFeedPage> {
+    let branch: Mark = page.history.parse().ok()?;
+    let both_have = history.head().min(Epoch(page.known_epoch)).max(branch.epoch);
+    if history.judge(branch.moved_to(both_have)) != Verdict::Fits {
+        return None;
+    }
+    let end = from_api(page.end).min(both_have.next().start().max(start));
+    page.items.retain(|it| from_api(it.position) < end);
+    Some(PartitionFeedPage { end: to_api(end), known_epoch: both_have.0, ..page })
+}
+
+#[test]
+fn a_page_counts_only_as_far_as_its_replica_is_known_to_share_the_history() {
+    use lockstep_model::{
+        Genesis, Topology,
+        log::{Branch, EpochRecord},
+    };
+
+    let (history, genesis) = (History::default(), Genesis::default());
+    let first = EpochRecord::genesis(Topology { partitions: 1, lanes: 1 }, &genesis);
+    let branches = [(1, 7), (50, 8)].map(|(epoch, lot)| Branch { epoch: Epoch(epoch), lot });
+    let head = EpochRecord { epoch: Epoch(60), branches: branches.into(), ..first };
+    history.publisher(1, genesis).publish(&head, head.restated_config.as_deref());
+
+    let shared = |(begun, lot), known_epoch| {
+        let at = |epoch| to_api(Epoch(epoch).start());
+        let item =
+            |epoch| api::partition_feed_page::Item { position: at(epoch), ..Default::default() };
+        let page = PartitionFeedPage {
+            items: (41..=known_epoch).map(item).collect(),
+            end: at(known_epoch + 1),
+            history: Mark::new(Epoch(begun), lot, 1).to_string(),
+            known_epoch,
+            ..Default::default()
+        };
+        let page = shared_part(page, Epoch(41).start(), &history)?;
+        Some((page.items.len(), from_api(page.end).epoch.0))
+    };
+    assert_eq!(shared((1, 7), 49), Some((9, 50)), "it is only behind");
+    assert_eq!(shared((50, 8), 70), Some((20, 61)), "it is ahead");
+    assert_eq!([shared((1, 7), 50), shared((50, 9), 55), shared((65, 9), 70)], [None; 3]);
 }

@@ -160,7 +160,8 @@ fn the_frames_of_0_2_0_mean_the_same() {
     assert!(lines.clone().count() > 60, "the recording has lost some frames");
     for (frame, meaning) in lines {
         let item: Item = codec::decode(&payload(frame)).expect(meaning);
-        assert_eq!(Meaning::of(&item), meaning);
+        // A field of a later format must be empty.
+        assert_eq!(Meaning::of(&item).replace(", branches: Branches([])", ""), meaning);
         assert_eq!(framed(&item), frame, "{meaning}");
     }
 }

@@ -18,7 +18,7 @@
 //! truncation point never passes what some lane still needs. The records from the truncation point on
 //! hold the value of every configuration that they name.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use lockstep_consensus::{Group, Learner, generation_of};
 use lockstep_model::{
@@ -291,6 +291,14 @@ impl EpochMember {
             let (nonce, config) = (context.random.u64(..), config.with_recording(false).into());
             self.config_change = Some(ConfigChange { nonce, config });
         }
+        if let Some((config, &newest)) = in_force.zip(last.branches.last())
+            && config.lacks_branch(newest, &context.settings.genesis)
+            && self.config_change.is_none()
+            && !is_paused
+        {
+            let (nonce, config) = (context.random.u64(..), config.next().into());
+            self.config_change = Some(ConfigChange { nonce, config });
+        }
         let (move_steps, advanced) = in_force
             .filter(|_| self.config_change.is_none())
             .map(|config| leader_state.conductor.decide(config, context))
@@ -370,6 +378,10 @@ impl EpochMember {
         record.absent.retain(|_| leader_state.lane_stage < Some(LaneStage::Paused));
         if leader_state.cut_at == Time::default() {
             record.resume(last, context.boot);
+        }
+        if let Some(change) = &mut record.config_change {
+            Arc::make_mut(&mut change.config)
+                .list_branches(&record.branches, &context.settings.genesis);
         }
         record.forget_branches(self.oldest_watermark);
         for ((lane, zone), nonce) in self.fences.drain(..) {

@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use lockstep_model::{
     Config, Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Placement, Settings, Time,
     Topology,
-    log::{Batch, Branch, EpochRecord},
+    log::{Batch, EpochRecord},
     message::{HealthIssue, Order, Standing},
     store::{Fault, LogId, Promises},
 };
@@ -292,9 +292,10 @@ impl Sequencer {
         self.chain.head().time
     }
 
-    /// The newest epoch known, and its branches.
-    pub fn history(&self) -> (Epoch, &[Branch]) {
-        (self.chain.head().epoch, &self.chain.head().branches)
+    /// The newest epoch known, and its configuration unless that has yet to arrive.
+    pub fn history(&self) -> (&EpochRecord, Option<&Config>) {
+        let head = self.chain.head();
+        (head, self.chain.config_of(head).map(|config| &**config))
     }
 
     /// The next era, once this one is known to be closed. The driver must then restart the node in it.
