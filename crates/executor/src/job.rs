@@ -130,6 +130,8 @@ pub(crate) enum Work {
     Recheck,
     WriteChanges(Box<Writing>),
     ReadChanges(Reader, Reading),
+    /// Unlike a load, it need not find the build.
+    ReadCode(QueryId, Digest),
     ReadSnapshot {
         id: QueryId,
         snapshot: bulk::Snapshot,
@@ -182,6 +184,7 @@ pub(crate) enum Product {
     ChangesWritten(Written),
     ChangesRead(Reader, Range<Position>, Result<Vec<Block>, Fault>),
     SnapshotRead(QueryId, Option<SnapshotPage>),
+    CodeRead(QueryId, Bytes),
 }
 
 pub(crate) struct Measurement {
@@ -205,6 +208,7 @@ impl Job {
             Work::WriteChanges(_)
             | Work::ReadSlots(..)
             | Work::ReadChanges(..)
+            | Work::ReadCode(..)
             | Work::ReadSnapshot { .. } => Urgency::Changes,
             _ => Urgency::Background,
         }
@@ -312,6 +316,14 @@ impl Job {
             Work::ReadChanges(reader, reading) => {
                 let found = reading.run(store.change_log());
                 Product::ChangesRead(reader, reading.range, found)
+            }
+            Work::ReadCode(id, digest) => {
+                let code = store.get(&layout::build_key(digest))?;
+                let code = code.filter(|code| Digest::of(&[code]) == digest);
+                Product::CodeRead(
+                    id,
+                    code.map(|it| Bytes::copy_from_slice(&it)).unwrap_or_default(),
+                )
             }
             Work::ReadSnapshot { id, snapshot, part, max_bytes } => {
                 Product::SnapshotRead(id, bulk::read_page(&snapshot, part, hash_key, max_bytes)?)

@@ -7,12 +7,35 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Digest, Epoch, LogTime, Position, Slot, change_log::Block, history::Branches, log::Branch,
+    Digest, Epoch, LogTime, Position, Slot, Tenant, change_log::Block, history::Branches,
+    log::Branch, quota,
 };
 
 /// Chosen by the driver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct QueryId(pub u64);
+
+/// Whose query it is. Askers share the places for waiting reads, jobs and leases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Asker {
+    /// The node's own part in the backup.
+    Uploader,
+    Token(Tenant),
+}
+
+impl Asker {
+    /// Whether it may have one more of so many places, beside their present holders. A token gets its [`quota`] of
+    /// them. The uploader has places of its own, as many as a token that is alone.
+    pub(crate) fn has_place(self, places: usize, holders: impl Iterator<Item = Asker>) -> bool {
+        let (mut own, mut others) = (0, 0);
+        for holder in holders {
+            own += usize::from(holder == self);
+            others += usize::from(holder != self && ![holder, self].contains(&Asker::Uploader));
+        }
+        // In fifths, since the quota is rounded down to those.
+        own < quota(5 * places, 5 * others) / 5
+    }
+}
 
 /// Names an open snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +53,8 @@ pub enum Query {
     OpenSnapshot,
     ReadSnapshot(Lease, SnapshotPart),
     CloseSnapshot(Lease),
+    /// The code of a build that the catalog keeps.
+    Code(Digest),
 }
 
 #[derive(Clone, Debug)]
@@ -57,6 +82,25 @@ pub enum Reply {
     },
     SnapshotPage(SnapshotPage),
     Closed,
+    /// Empty if the build is not kept.
+    Code(Bytes),
+}
+
+impl Reply {
+    /// The size of the data in it.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Reply::Changes(page) => {
+                let opened = page.opened.iter().map(|it| it.run.len());
+                page.blocks.iter().map(|it| it.data.len()).chain(opened).sum()
+            }
+            Reply::SnapshotPage(SnapshotPage { data, .. }) | Reply::Code(data) => data.len(),
+            Reply::Standing(_)
+            | Reply::Branches { .. }
+            | Reply::Snapshot { .. }
+            | Reply::Closed => 0,
+        }
+    }
 }
 
 /// How far the replica has got.
@@ -72,6 +116,8 @@ pub struct Standing {
     /// Its change log has no entry for a configuration from this epoch up to `admitted`.
     pub unconfigured_from: Epoch,
     pub is_serving: bool,
+    /// Whether a dispatcher is feeding it, and so vouches for its history.
+    pub is_in_touch: bool,
     pub hosts: crate::changes::Hosts,
     pub active_partitions: u16,
     /// Those, and the ones that have retired and are still running.
@@ -136,3 +182,17 @@ pub enum Unanswered {
 }
 
 pub type Answer = Result<Reply, Unanswered>;
+
+#[test]
+fn greedy_tokens_leave_places_for_another_and_take_none_of_the_uploaders() {
+    let mut holders = Vec::new();
+    let mut take_all = |asker: Asker| {
+        let before = holders.len();
+        while asker.has_place(14, holders.iter().copied()) {
+            holders.push(asker);
+        }
+        holders.len() - before
+    };
+    assert_eq!([2, 3, 4, 5, 6].map(|it| take_all(Asker::Token(Tenant(it)))), [8, 3, 1, 1, 0]);
+    assert_eq!(take_all(Asker::Uploader), 8);
+}

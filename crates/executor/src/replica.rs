@@ -29,7 +29,7 @@ use crate::{
     context::Context,
     job::{Done, Job, Product, Work},
     moves::SeedSearch,
-    query::{Query, QueryId, Unanswered},
+    query::{Asker, Query, QueryId, Unanswered},
     repair::{ANY_CHECKPOINT, DonorSearch, Mending, Offer, Siblings, StateTransfer},
     running::Running,
     schedule::{Hashes, NoHash},
@@ -175,10 +175,10 @@ impl Replica {
     }
 
     /// The answer is among the effects of a later poll.
-    pub fn query(&mut self, now: Time, id: QueryId, query: Query) {
+    pub fn query(&mut self, now: Time, id: QueryId, asker: Asker, query: Query) {
         self.context.now = now;
         match &mut self.phase {
-            Phase::Running(running) => running.query(id, query, &mut self.context),
+            Phase::Running(running) => running.query(id, asker, query, &mut self.context),
             _ => self.context.answer(id, Err(Unanswered::NotServing)),
         }
     }

@@ -14,12 +14,11 @@ use axum::{
 use lockstep_api::{self as api, backup_server::SERVICE_NAME, snapshot_request::Part};
 use lockstep_executor::query::{Lease, Query, Reply, SnapshotPart, Standing, Unanswered};
 use lockstep_model::{Digest, Epoch, NodeId, PartitionId, Position, Slot, log::Branch};
-use tokio::sync::oneshot;
 use tonic::{Code, Status};
 
 use crate::{
-    Client, Command, Frontend, feed::retired, frontend::CORE_IS_BUSY, grpc, guard, guard::Denial,
-    wire,
+    Client, Command, Frontend, Inquirer, feed::retired, frontend::CORE_IS_BUSY, grpc, guard,
+    guard::Denial, page_room::PageRoom, wire,
 };
 
 /// Longer than the core makes any query wait, and a checkpoint usually takes.
@@ -42,13 +41,14 @@ async fn call(
     };
     match method.as_str() {
         "ReadChanges" => {
-            grpc::unary(request, |it| async { call.changes(wire::message(it)?).await }).await
+            grpc::page(&client, request, |it| async { call.changes(wire::message(it)?).await })
+                .await
         }
         "OpenSnapshot" => {
             grpc::unary(request, |it| async { call.open(wire::message(it)?).await }).await
         }
         "ReadSnapshot" => {
-            grpc::unary(request, |it| async { call.read(wire::message(it)?).await }).await
+            grpc::page(&client, request, |it| async { call.read(wire::message(it)?).await }).await
         }
         "CloseSnapshot" => {
             grpc::unary(request, |it| async { call.close(wire::message(it)?).await }).await
@@ -78,14 +78,17 @@ impl<'a> Call<'a> {
         Ok(Call { frontend, client, partition })
     }
 
-    async fn changes(&self, request: api::ChangesRequest) -> Result<api::ChangePage, Status> {
+    async fn changes(
+        &self,
+        request: api::ChangesRequest,
+    ) -> Result<(api::ChangePage, PageRoom), Status> {
         let [from, to] = [request.from, request.to].map(|it| {
             it.map_or(Position::MAX, |it| Position { epoch: Epoch(it.epoch), index: it.index })
         });
         if request.from.is_some() && from > to {
             return Err(Status::invalid_argument("`to` is before `from`"));
         }
-        let Reply::Changes(page) = self.ask(Query::Changes(from..to)).await? else {
+        let (Reply::Changes(page), room) = self.ask_to_send(Query::Changes(from..to)).await? else {
             unreachable!("the core answers in kind")
         };
         // Asked second, so that they cover the page.
@@ -94,7 +97,7 @@ impl<'a> Call<'a> {
         };
         let at = |it: Position| Some(api::LogPosition { epoch: it.epoch.0, index: it.index });
         let blocks = page.blocks.into_iter();
-        Ok(api::ChangePage {
+        let page = api::ChangePage {
             origin: Some(self.origin(page.branch)),
             blocks: blocks
                 .map(|it| api::ChangeBlock { from: at(it.from), to: at(it.to), data: it.data })
@@ -107,7 +110,8 @@ impl<'a> Call<'a> {
                 .iter()
                 .map(|it| api::Branch { epoch: it.epoch.0, lot: it.lot })
                 .collect(),
-        })
+        };
+        Ok((page, room))
     }
 
     async fn open(&self, _: api::OpenSnapshotRequest) -> Result<api::Snapshot, Status> {
@@ -120,7 +124,10 @@ impl<'a> Call<'a> {
         Ok(api::Snapshot { origin, epoch: epoch.0, lease: lease.0, lease_ms })
     }
 
-    async fn read(&self, request: api::SnapshotRequest) -> Result<api::SnapshotPage, Status> {
+    async fn read(
+        &self,
+        request: api::SnapshotRequest,
+    ) -> Result<(api::SnapshotPage, PageRoom), Status> {
         let part = match request.part {
             None => SnapshotPart::Head,
             Some(Part::Slots(api::SlotRange { from, to, cursor })) => {
@@ -135,12 +142,12 @@ impl<'a> Call<'a> {
                 SnapshotPart::Build(Digest(digest[..].try_into().map_err(wrong_size)?))
             }
         };
-        let Reply::SnapshotPage(page) =
-            self.ask(Query::ReadSnapshot(Lease(request.lease), part)).await?
+        let (Reply::SnapshotPage(page), room) =
+            self.ask_to_send(Query::ReadSnapshot(Lease(request.lease), part)).await?
         else {
             unreachable!("the core answers in kind")
         };
-        Ok(api::SnapshotPage { data: page.data, cursor: page.cursor })
+        Ok((api::SnapshotPage { data: page.data, cursor: page.cursor }, room))
     }
 
     async fn close(
@@ -167,15 +174,33 @@ impl<'a> Call<'a> {
         }
     }
 
-    pub async fn ask(&self, query: Query) -> Result<Reply, Status> {
+    /// For a reply that holds no data.
+    async fn ask(&self, query: Query) -> Result<Reply, Status> {
+        Ok(self.ask_within(query, PageRoom::of(self.client)).await?.0)
+    }
+
+    /// With room to encode the reply.
+    async fn ask_to_send(&self, query: Query) -> Result<(Reply, PageRoom), Status> {
+        let (reply, mut room) = self.ask_within(query, PageRoom::of(self.client)).await?;
+        room.need(reply.bytes())?;
+        Ok((reply, room))
+    }
+
+    /// Gives `room` back, grown to cover the reply.
+    pub async fn ask_within(
+        &self,
+        query: Query,
+        room: PageRoom,
+    ) -> Result<(Reply, PageRoom), Status> {
         // The caller's token may have been revoked while this node was down.
         if guard::doubt_about_tokens(self.frontend).is_some() {
             return Err(Denial::unconfirmed().into());
         }
-        let (reply, answer) = oneshot::channel();
+        let (reply, answer) = Inquirer::caller(self.client, room);
         self.frontend.commands.post(self.client.tenancy.tenant, Command::Backup(query, reply));
         let answer = tokio::time::timeout(TIMEOUT, answer).await.ok().and_then(Result::ok);
-        answer.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))?.map_err(|reason| {
+        let (answer, room) = answer.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))??;
+        answer.map(|reply| (reply, room)).map_err(|reason| {
             let code = match reason {
                 Unanswered::NotRecorded => Code::FailedPrecondition,
                 Unanswered::Trimmed(_) => Code::OutOfRange,

@@ -18,11 +18,13 @@ use std::{
 
 use lockstep_model::Tenant;
 use rustix::process::{Resource, getrlimit};
+use tokio::sync::Semaphore;
 
 use crate::{
     budget::{Pool, PoolAccount, Purpose, Reservation},
     frontend::Queries,
     guard::Errand,
+    page_room::{MAX_OVERDRAFTS, Overdraft},
     workers::Crew,
 };
 
@@ -39,6 +41,7 @@ pub struct Tenancy {
     connections: Arc<PoolAccount>,
     /// Counts the part of `memory` that is held for HTTP/2's tables.
     pub tables: Arc<PoolAccount>,
+    pub overdraft: Overdraft,
     pub crew: OnceLock<Arc<Crew>>,
     pub queries: tokio::sync::Mutex<Queries>,
 }
@@ -49,6 +52,7 @@ struct Pools {
     monitoring: Arc<Pool>,
     administration: Arc<Pool>,
     connections: Arc<Pool>,
+    overdrafts: Arc<Semaphore>,
 }
 
 pub struct Tenancies {
@@ -90,6 +94,7 @@ impl Tenancies {
             // The largest module must fit, even at the smallest budget.
             administration: Pool::new(spare_bytes / 8 * 3),
             connections: Pool::new(max_connections - max_strangers - 1),
+            overdrafts: Semaphore::new(MAX_OVERDRAFTS).into(),
         };
         let apart = |tenant, bytes| {
             Tenancy::new(tenant, &Pools { memory: Pool::new(bytes), ..pools.clone() })
@@ -155,6 +160,7 @@ impl Tenancy {
             administration: pools.administration.open_account(),
             connections: pools.connections.open_account(),
             tables: Pool::new(usize::MAX).open_account(),
+            overdraft: Overdraft::new(pools.overdrafts.clone()),
             crew: OnceLock::new(),
             queries: Default::default(),
         })

@@ -161,7 +161,7 @@ fn run_core(
                 }
                 Command::Backup(query, reply) => {
                     queries += 1;
-                    core.query(now, QueryId(queries), query);
+                    core.query(now, QueryId(queries), reply.asker(), query);
                     askers.insert(QueryId(queries), reply);
                     // The core never answers what it was asked before it gave up its state.
                     askers.retain(|_, reply| !reply.is_closed());
@@ -196,7 +196,9 @@ fn run_core(
         core.config().into_iter().for_each(|(_, config)| shape.publish(config));
         transport.send(now, effects.messages.drain(..));
         for (id, answer) in effects.answers.drain(..) {
-            _ = askers.remove(&id).map(|reply| reply.send(answer));
+            if let Some(reply) = askers.remove(&id) {
+                reply.send(answer);
+            }
         }
         let mut take =
             |urgency| effects.jobs.extract_if(.., |it| it.urgency() == urgency).collect();

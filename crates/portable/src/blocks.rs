@@ -27,6 +27,11 @@ pub fn has_entries(data: &[u8]) -> bool {
     !matches!(zstd::zstd_safe::get_frame_content_size(data), Ok(Some(0)))
 }
 
+/// The size of a block's entries. It reads only the frame's header, so `data` must be a replica's.
+pub fn opened_bytes(data: &[u8]) -> usize {
+    zstd::zstd_safe::get_frame_content_size(data).ok().flatten().unwrap_or(0) as usize
+}
+
 /// It decodes only a few entries, so `data` must be a replica's.
 pub fn outline(data: &[u8]) -> Result<Outline, Malformed> {
     let run = decompress(data)?;

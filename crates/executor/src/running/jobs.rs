@@ -7,6 +7,7 @@ use crate::{
     checkpoint::Checkpoint,
     context::Context,
     job::{Product, Work},
+    query::{Reply, Unanswered},
     repair::Scrub,
 };
 
@@ -95,7 +96,13 @@ impl Running {
             Product::ChangesRead(reader, range, found) => {
                 self.changes_read(reader, range, found, context)
             }
-            Product::SnapshotRead(id, page) => self.snapshots.page_read(id, page, context),
+            Product::SnapshotRead(id, page) => {
+                let answer = page.map(Reply::SnapshotPage).ok_or(Unanswered::NoSuchPart);
+                self.snapshots.page_read(id, answer, context)
+            }
+            Product::CodeRead(id, code) => {
+                self.snapshots.page_read(id, Ok(Reply::Code(code)), context)
+            }
             Product::Restored(..)
             | Product::SeedStored
             | Product::Surveyed(_)

@@ -13,28 +13,31 @@ use crate::{
     changes::{Reading, Situation},
     context::Context,
     job::{Reader, Work},
-    query::{Answer, ChangePage, Query, QueryId, Reply, Standing, Unanswered},
+    query::{Answer, Asker, ChangePage, Query, QueryId, Reply, Standing, Unanswered},
 };
 
-pub const MAX_RUNNING_READS: usize = 3;
-const MAX_WAITING_READS: usize = 256;
+/// Askers [share](Asker::has_place) these, and one that is alone gets three fifths.
+pub const MAX_RUNNING_READS: usize = 5;
+const MAX_WAITING_READS: usize = 430;
 
 #[derive(Default)]
 pub struct Readers {
     /// For entries that are not in the log yet, or for a job.
     waiting: Vec<Waiting>,
-    running: Vec<Reader>,
+    /// A sibling is no asker.
+    running: Vec<(Reader, Option<Asker>)>,
 }
 
 struct Waiting {
     id: QueryId,
+    asker: Asker,
     range: Range<Position>,
     cuts: bool,
     deadline: Time,
 }
 
 impl Running {
-    pub fn query(&mut self, id: QueryId, query: Query, context: &mut Context) {
+    pub fn query(&mut self, id: QueryId, asker: Asker, query: Query, context: &mut Context) {
         let deadline = context.now + context.tuning.executor.max_read_wait;
         let cuts = matches!(query, Query::Changes(_));
         match query {
@@ -44,16 +47,25 @@ impl Running {
             Query::Standing => context.answer(id, Ok(Reply::Standing(self.standing(context.now)))),
             Query::Branches => context.answer(id, self.branches()),
             Query::Changes(_) | Query::UncutChanges(_)
-                if self.readers.waiting.len() >= MAX_WAITING_READS =>
+                if !asker.has_place(
+                    MAX_WAITING_READS,
+                    self.readers.waiting.iter().map(|it| it.asker),
+                ) =>
             {
                 context.answer(id, Err(Unanswered::Busy))
             }
             Query::Changes(range) | Query::UncutChanges(range) => {
-                self.readers.waiting.push(Waiting { id, range, cuts, deadline })
+                self.readers.waiting.push(Waiting { id, asker, range, cuts, deadline })
             }
-            Query::OpenSnapshot => self.snapshots.open(id, context),
-            Query::ReadSnapshot(lease, part) => self.snapshots.read(id, lease, part, context),
+            Query::OpenSnapshot => self.snapshots.open(id, asker, context),
+            Query::ReadSnapshot(lease, part) => {
+                self.snapshots.read(id, asker, lease, part, context)
+            }
             Query::CloseSnapshot(lease) => self.snapshots.close(id, lease, context),
+            Query::Code(digest) => match self.scheduler.state().catalog.code_in_memory(digest) {
+                Some(code) => context.answer(id, Ok(Reply::Code(code))),
+                None => self.snapshots.queue(id, asker, Work::ReadCode(id, digest), context),
+            },
         }
     }
 
@@ -69,6 +81,7 @@ impl Running {
             recorded_since: recording.start,
             unconfigured_from: self.scheduler.recorder().unconfigured_from,
             hosts: recording.hosts,
+            is_in_touch: self.subscription.lag(self.admitted(), now).is_some(),
             is_serving: self.impediment(now).is_none(),
             active_partitions: config.placement.topology().partitions,
             unremoved_partitions: unremoved.count() as u16,
@@ -108,20 +121,22 @@ impl Running {
 
     /// Whether the query has been answered, or given to a job.
     fn serve(&mut self, query: &Waiting, context: &mut Context) -> bool {
-        let Waiting { id, ref range, cuts, deadline } = *query;
+        let Waiting { id, asker, ref range, cuts, deadline } = *query;
         let (recording, from) = (self.scheduler.recorder().recording, range.start);
         let logged = from..range.end.min(recording.logged);
         let gap = self.change_log.holdings.first_gap(from..recording.logged);
         // A later epoch may switch recording on.
         let is_off = from >= recording.end && from.epoch <= self.admitted();
+        let running = self.readers.running.iter().filter_map(|it| it.1);
+        let may_run = asker.has_place(MAX_RUNNING_READS, running);
         let answer = match gap.filter(|gap| gap.start == from) {
             _ if range.is_empty() => Ok(self.page_of(Vec::new())),
             _ if from < recording.start || is_off => Err(Unanswered::NotRecorded),
             _ if from < recording.first => Err(Unanswered::Trimmed(recording.first)),
             Some(gap) => Err(Unanswered::Gap(gap)),
             None if !cuts && let Some(page) = self.page_of_tail(&logged, context) => Ok(page),
-            None if !logged.is_empty() && self.readers.running.len() < MAX_RUNNING_READS => {
-                self.start_read(Reader::Caller(id), logged, cuts, context);
+            None if !logged.is_empty() && may_run => {
+                self.start_read((Reader::Caller(id), Some(asker)), logged, cuts, context);
                 return true;
             }
             None if context.now < deadline => {
@@ -162,12 +177,12 @@ impl Running {
 
     fn start_read(
         &mut self,
-        reader: Reader,
+        (reader, asker): (Reader, Option<Asker>),
         range: Range<Position>,
         cuts: bool,
         context: &mut Context,
     ) {
-        self.readers.running.push(reader);
+        self.readers.running.push((reader, asker));
         let max_bytes = context.tuning.executor.page_bytes / 4;
         context.start(Work::ReadChanges(reader, Reading { range, max_bytes, cuts }));
     }
@@ -179,9 +194,9 @@ impl Running {
         range: Range<Position>,
         context: &mut Context,
     ) {
-        let is_busy = self.readers.running.contains(&Reader::Sibling(to));
+        let is_busy = self.readers.running.contains(&(Reader::Sibling(to), None));
         if self.may_give_data(context.now) && !is_busy && !range.is_empty() {
-            self.start_read(Reader::Sibling(to), range, true, context);
+            self.start_read((Reader::Sibling(to), None), range, true, context);
         }
     }
 
@@ -192,7 +207,7 @@ impl Running {
         found: Result<Vec<Block>, Fault>,
         context: &mut Context,
     ) {
-        self.readers.running.retain(|it| *it != reader);
+        self.readers.running.retain(|it| it.0 != reader);
         let start = found.iter().flatten().next().map_or(range.end, |first| first.from);
         // The job has come across damage, or the blocks have just been trimmed.
         let is_missing = found.is_ok() && start > range.start;

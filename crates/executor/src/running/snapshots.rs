@@ -20,27 +20,28 @@ use crate::{
     bulk::Snapshot,
     context::Context,
     job::Work,
-    query::{Lease, QueryId, Reply, SnapshotPage, SnapshotPart, Unanswered},
+    query::{Answer, Asker, Lease, QueryId, Reply, SnapshotPart, Unanswered},
 };
 
-/// Each keeps the rows that have been overwritten since on the disk.
-const MAX_LEASES: usize = 8;
+/// Each keeps the rows that have been overwritten since on the disk. Askers [share](Asker::has_place) them, and one that
+/// is alone gets eight.
+const MAX_LEASES: usize = 14;
 pub const MAX_RUNNING_PAGES: usize = 2;
-const MAX_QUEUED_PAGES: usize = 32;
+const MAX_QUEUED_PAGES: usize = 54;
 
 #[derive(Default)]
 pub struct Snapshots {
     /// The queries for a new one, each with the time by which its pause must have begun.
-    wanted: Vec<(QueryId, Time)>,
+    wanted: Vec<(QueryId, Asker, Time)>,
     /// While set, no slice is admitted. It holds the time at which the replica gives up.
     pause: Option<Time>,
     rest_until: Time,
     /// The queries that get the checkpoint which is being stored, each with its configuration.
-    storing: Vec<(QueryId, Arc<Config>)>,
+    storing: Vec<(QueryId, Asker, Arc<Config>)>,
     /// Each with its end.
-    leases: BTreeMap<Lease, (Snapshot, Time)>,
-    queued_pages: VecDeque<(QueryId, Snapshot, SnapshotPart)>,
-    running_pages: usize,
+    leases: BTreeMap<Lease, (Snapshot, Asker, Time)>,
+    queued_pages: VecDeque<(QueryId, Asker, Work)>,
+    running_pages: Vec<(QueryId, Asker)>,
 }
 
 impl Snapshots {
@@ -52,23 +53,36 @@ impl Snapshots {
         !self.wanted.is_empty()
     }
 
-    pub fn open(&mut self, id: QueryId, context: &mut Context) {
-        match self.leases.len() + self.storing.len() + self.wanted.len() < MAX_LEASES {
-            true => self.wanted.push((id, context.now + context.tuning.executor.max_snapshot_wait)),
+    pub fn open(&mut self, id: QueryId, asker: Asker, context: &mut Context) {
+        let opening = self.storing.iter().map(|it| it.1).chain(self.wanted.iter().map(|it| it.1));
+        let deadline = context.now + context.tuning.executor.max_snapshot_wait;
+        match asker.has_place(MAX_LEASES, self.leases.values().map(|it| it.1).chain(opening)) {
+            true => self.wanted.push((id, asker, deadline)),
             false => context.answer(id, Err(Unanswered::Busy)),
         }
     }
 
-    pub fn read(&mut self, id: QueryId, lease: Lease, part: SnapshotPart, context: &mut Context) {
-        match self.leases.get_mut(&lease) {
-            None => context.answer(id, Err(Unanswered::NoSnapshot)),
-            _ if self.queued_pages.len() >= MAX_QUEUED_PAGES => {
-                context.answer(id, Err(Unanswered::Busy))
-            }
-            Some((snapshot, end)) => {
-                *end = context.now + context.tuning.executor.snapshot_lease;
-                self.queued_pages.push_back((id, snapshot.clone(), part));
-            }
+    pub fn read(
+        &mut self,
+        id: QueryId,
+        asker: Asker,
+        lease: Lease,
+        part: SnapshotPart,
+        context: &mut Context,
+    ) {
+        let Some((snapshot, _, end)) = self.leases.get_mut(&lease) else {
+            return context.answer(id, Err(Unanswered::NoSnapshot));
+        };
+        *end = context.now + context.tuning.executor.snapshot_lease;
+        let (snapshot, max_bytes) = (snapshot.clone(), context.tuning.executor.page_bytes);
+        self.queue(id, asker, Work::ReadSnapshot { id, snapshot, part, max_bytes }, context);
+    }
+
+    /// Queues a job that ends in [`Snapshots::page_read`].
+    pub fn queue(&mut self, id: QueryId, asker: Asker, work: Work, context: &mut Context) {
+        match asker.has_place(MAX_QUEUED_PAGES, self.queued_pages.iter().map(|it| it.1)) {
+            true => self.queued_pages.push_back((id, asker, work)),
+            false => context.answer(id, Err(Unanswered::Busy)),
         }
     }
 
@@ -77,35 +91,37 @@ impl Snapshots {
         context.answer(id, Ok(Reply::Closed));
     }
 
-    pub fn page_read(&mut self, id: QueryId, page: Option<SnapshotPage>, context: &mut Context) {
-        self.running_pages -= 1;
-        context.answer(id, page.map(Reply::SnapshotPage).ok_or(Unanswered::NoSuchPart));
+    pub fn page_read(&mut self, id: QueryId, answer: Answer, context: &mut Context) {
+        self.running_pages.retain(|it| it.0 != id);
+        context.answer(id, answer);
     }
 
+    /// An asker that has no job running goes first.
     pub fn start_jobs(&mut self, context: &mut Context) {
-        while self.running_pages < MAX_RUNNING_PAGES
-            && let Some((id, snapshot, part)) = self.queued_pages.pop_front()
-        {
-            self.running_pages += 1;
-            let max_bytes = context.tuning.executor.page_bytes;
-            context.start(Work::ReadSnapshot { id, snapshot, part, max_bytes });
+        while self.running_pages.len() < MAX_RUNNING_PAGES {
+            let is_idle = |asker| self.running_pages.iter().all(|it| it.1 != asker);
+            let next = self.queued_pages.iter().position(|it| is_idle(it.1)).unwrap_or(0);
+            let Some((id, asker, work)) = self.queued_pages.remove(next) else { return };
+            self.running_pages.push((id, asker));
+            context.start(work);
         }
     }
 
     /// Ends the pause, since the checkpoint that is being taken is settled.
     pub fn taken(&mut self, config: &Arc<Config>, context: &Context) {
-        self.storing = self.end_pause(context).map(|id| (id, config.clone())).collect();
+        self.storing =
+            self.end_pause(context).map(|(id, asker)| (id, asker, config.clone())).collect();
     }
 
-    fn end_pause(&mut self, context: &Context) -> impl Iterator<Item = QueryId> + use<> {
+    fn end_pause(&mut self, context: &Context) -> impl Iterator<Item = (QueryId, Asker)> + use<> {
         if self.pause.take().is_some() {
             self.rest_until = context.now + context.tuning.executor.min_snapshot_rest;
         }
-        std::mem::take(&mut self.wanted).into_iter().map(|(id, _)| id)
+        std::mem::take(&mut self.wanted).into_iter().map(|(id, asker, _)| (id, asker))
     }
 
     fn refuse(&mut self, reason: Unanswered, context: &mut Context) {
-        self.end_pause(context).for_each(|id| context.answer(id, Err(reason.clone())));
+        self.end_pause(context).for_each(|(id, _)| context.answer(id, Err(reason.clone())));
     }
 }
 
@@ -118,8 +134,8 @@ impl Running {
     /// Begins a pause or gives one up, and ends the leases that have run out.
     pub(super) fn tend_snapshots(&mut self, context: &mut Context) {
         let now = context.now;
-        self.snapshots.leases.retain(|_, (_, end)| now < *end);
-        let Some(&(_, deadline)) = self.snapshots.wanted.first() else { return };
+        self.snapshots.leases.retain(|_, (.., end)| now < *end);
+        let Some(&(.., deadline)) = self.snapshots.wanted.first() else { return };
         let can_pause = !self.checkpointing && now >= self.snapshots.rest_until;
         match self.snapshots.pause {
             Some(end) if now < end => context.wake_by(end),
@@ -148,10 +164,10 @@ impl Running {
     pub(super) fn lease_snapshot(&mut self, view: &Arc<dyn View>, context: &mut Context) {
         let (epoch, branch) = (self.watermark.through, self.branch_for_readers());
         let lifetime = context.tuning.executor.snapshot_lease;
-        for (id, config) in std::mem::take(&mut self.snapshots.storing) {
+        for (id, asker, config) in std::mem::take(&mut self.snapshots.storing) {
             let lease = Lease(context.random.u64(..));
             let snapshot = Snapshot { view: view.clone(), config, partition: context.partition };
-            self.snapshots.leases.insert(lease, (snapshot, context.now + lifetime));
+            self.snapshots.leases.insert(lease, (snapshot, asker, context.now + lifetime));
             context.counters.count(Event::SnapshotOpened);
             context.answer(id, Ok(Reply::Snapshot { lease, epoch, branch, lifetime }));
         }

@@ -23,13 +23,7 @@ use super::{
     filter,
     replicas::{Replicas, Routes},
 };
-use crate::{
-    Client, Frontend,
-    budget::{Purpose, Reservation},
-    config,
-    guard::{self, Denial},
-    workers::Crew,
-};
+use crate::{Client, Frontend, config, guard, page_room::PageRoom, workers::Crew};
 
 /// A page is larger only by its first transaction.
 pub const PAGE_BYTES: usize = 3 << 20;
@@ -59,6 +53,12 @@ pub struct Page {
     pub cursor: String,
 }
 
+impl Page {
+    pub fn bytes(&self) -> usize {
+        self.transactions.iter().map(Bytes::len).sum()
+    }
+}
+
 impl Default for Merger {
     fn default() -> Merger {
         Merger {
@@ -75,7 +75,7 @@ pub async fn read(
     client: &Client,
     headers: &HeaderMap,
     FeedRequest { cursor, filter }: FeedRequest,
-) -> Result<(Page, Reservation), Status> {
+) -> Result<(Page, PageRoom), Status> {
     if !frontend.is_sequencer() {
         return Err(Status::unimplemented(format!(
             "{} is a replica: ask a sequencer",
@@ -85,13 +85,13 @@ pub async fn read(
     guard::permit(frontend, &client.grant, None)?;
     let filter = filter.unwrap_or_default();
     filter::check(&filter)?;
-    let held =
-        client.account.reserve(Purpose::Large, 2 * PAGE_BYTES).ok_or_else(Denial::no_room)?;
+    let mut room = PageRoom::of(client);
+    room.need(2 * PAGE_BYTES)?;
     if cursor.is_empty() {
         // The lease's epoch is later than every transaction that has been answered.
         let start = lease(frontend.clone()).await?.start();
         check(frontend, &Cursor { next: start, mark: None }).await?;
-        return Ok((page(frontend, Vec::new(), start)?, held));
+        return Ok((page(frontend, Vec::new(), start)?, room));
     }
     let cursor: Cursor = cursor.parse()?;
     check(frontend, &cursor).await?;
@@ -103,7 +103,9 @@ pub async fn read(
     let thread = frontend.merger.crew.next_worker();
     task.spawn_on(merge, &thread.map_err(|error| Status::unavailable(error.to_string()))?);
     let page = task.join_next().await.and_then(Result::ok);
-    Ok((page.ok_or_else(|| Status::unavailable("the node is stopping"))??, held))
+    let page = page.ok_or_else(|| Status::unavailable("the node is stopping"))??;
+    room.need(2 * page.bytes().saturating_sub(PAGE_BYTES))?;
+    Ok((page, room))
 }
 
 /// Fails unless all that comes before the cursor is part of this history.

@@ -16,23 +16,27 @@ mod partition;
 mod replicas;
 pub mod retired;
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
 use axum::{
     Extension, Router,
+    body::Body,
     extract::{Request, State},
-    http::{HeaderMap, StatusCode, header::CONTENT_TYPE},
+    http::{
+        HeaderMap, StatusCode,
+        header::{CONTENT_LENGTH, CONTENT_TYPE},
+    },
     response::{IntoResponse, Response},
     routing::post,
 };
 pub use filter::feed_writes;
+use futures::stream;
 use lockstep_api::feed_server::SERVICE_NAME;
 pub use merge::Merger;
 use tonic::{Code, Status};
 
 use crate::{
-    Client, Frontend, backup, budget::Purpose, grpc, guard::Denial, http::Params, wire,
-    workers::on_helper,
+    Client, Frontend, backup, budget, grpc, guard::Denial, http::Params, wire, workers::on_helper,
 };
 
 /// JSON can be six times the size of the bytes that it stands for.
@@ -53,22 +57,22 @@ async fn call(
     match method.as_str() {
         "ReadFeed" => {
             let read = |encoded| async move {
-                Ok(merge::read(frontend, client, headers, wire::message(encoded)?).await?.0)
+                merge::read(frontend, client, headers, wire::message(encoded)?).await
             };
-            grpc::unary(request, read).await
+            grpc::page(client, request, read).await
         }
         "ReadPartition" => {
             let read = |encoded| async move {
                 partition::read(backup::Call::new(frontend, client)?, wire::message(encoded)?).await
             };
-            grpc::unary(request, read).await
+            grpc::page(client, request, read).await
         }
         "GetRecord" => {
             let get = |encoded| async move {
                 partition::record(backup::Call::new(frontend, client)?, wire::message(encoded)?)
                     .await
             };
-            grpc::unary(request, get).await
+            grpc::page(client, request, get).await
         }
         _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
     }
@@ -83,13 +87,18 @@ pub async fn over_http(
 ) -> Result<Response, Denial> {
     let request =
         json::request(params).map_err(|why| Denial::invalid(StatusCode::BAD_REQUEST, why))?;
-    let (page, _held) = merge::read(&frontend, &client, &headers, request).await.map_err(denial)?;
-    let bytes: usize = page.transactions.iter().map(|it| it.len()).sum();
-    let _text =
-        client.account.reserve(Purpose::Large, JSON_GROWTH * bytes).ok_or_else(Denial::no_room)?;
-    let text = on_helper(move || json::page(&page)).await;
+    let (page, mut room) =
+        merge::read(&frontend, &client, &headers, request).await.map_err(denial)?;
+    room.need(JSON_GROWTH * page.bytes())?;
+    // The helper holds the room, since it goes on if the caller goes away.
+    let (text, mut room) = on_helper(move || (json::page(&page), room)).await;
     let text = text.map_err(|error| denial(Status::unavailable(error.to_string())))?;
-    Ok(([(CONTENT_TYPE, "application/json")], text).into_response())
+    room.keep_only(text.len());
+    let headers =
+        [(CONTENT_TYPE, "application/json".into()), (CONTENT_LENGTH, text.len().to_string())];
+    // As a stream, so that no room is sought for it again.
+    let body = stream::iter([Ok::<_, Infallible>(budget::attach(text, room))]);
+    Ok((headers, Body::from_stream(body)).into_response())
 }
 
 fn denial(status: Status) -> Denial {

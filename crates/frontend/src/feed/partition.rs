@@ -6,12 +6,11 @@ use bytes::Bytes;
 use lockstep_api::{
     self as api, PartitionFeedPage, PartitionFeedRequest, partition_feed_page::Item,
 };
-use lockstep_executor::query::{Query, Reply, SnapshotPart, Standing};
-use lockstep_model::{Digest, Position, history::Mark};
+use lockstep_executor::query::{Query, Reply, Standing, Unanswered};
+use lockstep_model::{Digest, Position, Tenant, change_log::Block, history::Mark};
 use lockstep_portable::{
     Malformed,
     blocks::{self, Opened},
-    decompress,
     transaction::Operation,
     view,
 };
@@ -24,16 +23,12 @@ use super::{
     merge::PAGE_BYTES,
     retired,
 };
-use crate::{
-    backup::Call,
-    budget::{Purpose, Reservation},
-    guard::Denial,
-};
+use crate::{backup::Call, page_room::PageRoom};
 
 pub async fn read(
     call: Call<'_>,
     request: PartitionFeedRequest,
-) -> Result<PartitionFeedPage, Status> {
+) -> Result<(PartitionFeedPage, PageRoom), Status> {
     request.filter.iter().try_for_each(filter::check)?;
     let start = from_api(request.start);
     let max_bytes = PAGE_BYTES.min(request.max_bytes as usize);
@@ -42,14 +37,15 @@ pub async fn read(
     let founding = call.frontend.standing.borrow().as_ref().and_then(|standing| standing.pin);
     let founding = founding.ok_or_else(|| Status::unavailable("the replica knows no founding"))?;
     let (items, end) = select(&found, request, max_bytes);
-    Ok(PartitionFeedPage {
+    let page = PartitionFeedPage {
         items,
         end: to_api(end),
         begins_later: found.begins_later,
         history: Mark::new(branch.epoch, branch.lot, founding.into()).to_string(),
         hosts: hosts.since(start).into(),
         known_epoch: admitted.0,
-    })
+    };
+    Ok((page, found.room))
 }
 
 fn select(found: &Found, request: PartitionFeedRequest, max_bytes: usize) -> (Vec<Item>, Position) {
@@ -73,40 +69,43 @@ fn select(found: &Found, request: PartitionFeedRequest, max_bytes: usize) -> (Ve
     (places.into_iter().map(item).collect(), end)
 }
 
-pub async fn record(call: Call<'_>, at: api::Position) -> Result<api::TransactionRecord, Status> {
+pub async fn record(
+    call: Call<'_>,
+    at: api::Position,
+) -> Result<(api::TransactionRecord, PageRoom), Status> {
     let start = from_api(Some(at));
     let found =
         find(&call, start..Position { index: start.index.saturating_add(1), ..start }, 0).await?;
     if found.range.is_empty() {
         return Err(Status::unavailable("its change log has not reached that position"));
     }
-    let entry = found.entries().first().map(|it| Bytes::copy_from_slice(it.1));
-    let Some(ran) = blocks::transaction(entry.unwrap_or_default()).map_err(damaged)? else {
-        return Ok(Default::default());
-    };
-    let code = match &ran.operation {
-        Some(Operation::Call(called)) => match called.digest[..].try_into() {
-            Ok(digest) => code(&call, Digest(digest)).await?,
-            Err(_) => Bytes::new(),
-        },
-        _ => Bytes::new(),
-    };
-    Ok(api::TransactionRecord { transaction: ran.encode_to_vec().into(), code })
-}
-
-/// Empty if the build is no longer kept.
-async fn code(call: &Call<'_>, digest: Digest) -> Result<Bytes, Status> {
-    let Reply::Snapshot { lease, .. } = call.ask(Query::OpenSnapshot).await? else {
-        unreachable!("the core answers in kind")
-    };
-    let build = call.ask(Query::ReadSnapshot(lease, SnapshotPart::Build(digest))).await;
-    _ = call.ask(Query::CloseSnapshot(lease)).await;
-    match build {
-        Ok(Reply::SnapshotPage(page)) => decompress(&page.data).map_err(damaged),
-        Ok(_) => unreachable!("the core answers in kind"),
-        Err(status) if status.code() == Code::InvalidArgument => Ok(Bytes::new()),
-        Err(status) => Err(status),
+    // No sequencer checks this answer, and a replica that is cut off may be on a history that has been given up.
+    if !found.standing.is_in_touch {
+        return Err(Status::unavailable(Unanswered::NotServing.to_string()));
     }
+    let Found { runs, room, .. } = found;
+    let entry = runs.into_iter().find_map(|run| {
+        blocks::split(&run).find(|it| it.0 == start).map(|(_, entry)| run.slice_ref(entry))
+    });
+    let Some(mut ran) = blocks::transaction(entry.unwrap_or_default()).map_err(damaged)? else {
+        return Ok((Default::default(), room));
+    };
+    if !call.client.is_admin() && Tenant(ran.tenant) != Tenant::TIMERS {
+        ran.tenant = Tenant::ANYONE.0;
+    }
+    let digest = match &ran.operation {
+        Some(Operation::Call(called)) => called.digest[..].try_into().ok().map(Digest),
+        _ => None,
+    };
+    let (code, mut room) = match digest {
+        Some(digest) => match call.ask_within(Query::Code(digest), room).await? {
+            (Reply::Code(code), room) => (code, room),
+            _ => unreachable!("the core answers in kind"),
+        },
+        None => (Bytes::new(), room),
+    };
+    room.need(code.len())?;
+    Ok((api::TransactionRecord { transaction: ran.encode_to_vec().into(), code }, room))
 }
 
 /// All that the replica has to say of the first part of a range.
@@ -117,7 +116,8 @@ struct Found {
     /// Whether there are none because the partition's log begins only at its end.
     begins_later: bool,
     standing: Standing,
-    _held: Reservation,
+    /// It also covers one copy of the runs.
+    room: PageRoom,
 }
 
 impl Found {
@@ -138,43 +138,71 @@ async fn find(
     mut range: Range<Position>,
     max_bytes: usize,
 ) -> Result<Found, Status> {
-    let own = call.ask(Query::UncutChanges(range.clone())).await;
+    let own = call.ask_within(Query::UncutChanges(range.clone()), PageRoom::of(call.client)).await;
     // Asked second, so that it covers the page.
     let standing = call.standing().await?;
     let is_first = call.partition.0 == 0;
     let begins_later = !is_first
         && range.start < standing.recorded_since
         && own.as_ref().is_err_and(|status| status.code() == Code::FailedPrecondition);
-    let mut logs = Vec::new();
+    let (mut logs, mut runs, mut room) = (Vec::new(), Vec::new(), PageRoom::of(call.client));
     if begins_later {
         range.end = standing.recorded_since;
     } else {
-        let Reply::Changes(page) = own? else { unreachable!("the core answers in kind") };
-        logs.push((page.opened, page.blocks));
+        let (Reply::Changes(page), covering) = own? else {
+            unreachable!("the core answers in kind")
+        };
+        room = covering;
+        let opened = page.opened.into_iter().map(Source::Opened);
+        logs.push(Vec::from_iter(opened.chain(page.blocks.into_iter().map(Source::Packed))));
     }
     if is_first {
         let removed = range.start..standing.hosts.complete_from;
-        let copies = retired::read(call.frontend, removed, max_bytes / 4)?;
-        logs.extend(copies.into_iter().map(|blocks| (Vec::new(), blocks)));
+        let copies = retired::read(call.frontend, removed, max_bytes / 4, &mut room)?;
+        logs.extend(copies.into_iter().map(|it| it.into_iter().map(Source::Packed).collect()));
     }
 
-    let bytes =
-        logs.iter().flat_map(|it| &it.1).map(|it| it.data.len()).sum::<usize>() + 2 * max_bytes;
-    let _held = call.client.account.reserve(Purpose::Large, bytes).ok_or_else(Denial::no_room)?;
-    let mut runs = Vec::new();
-    for (opened, blocks) in &logs {
+    let max_opened_bytes = 2 * max_bytes / logs.len().max(1);
+    for blocks in logs {
         let (mut end, mut opened_bytes) = (range.start, 0);
-        let mut blocks = opened.iter().cloned().map(Ok).chain(blocks.iter().map(Opened::of));
-        while end < range.end
-            && opened_bytes <= 2 * max_bytes / logs.len()
-            && let Some(block) = blocks.next().transpose().map_err(damaged)?
-        {
+        for block in blocks {
+            if end >= range.end || opened_bytes > max_opened_bytes {
+                break;
+            } else if end == range.start {
+                room.need(block.further_bytes())?;
+            } else if !room.want(block.further_bytes()) {
+                break;
+            }
+            let block = block.open().map_err(damaged)?;
             (end, opened_bytes) = (block.range.end, opened_bytes + block.run.len());
             runs.push(block.run);
         }
         range.end = range.end.min(end);
     }
-    Ok(Found { range, runs, begins_later, standing, _held })
+    Ok(Found { range, runs, begins_later, standing, room })
+}
+
+/// A block as the replica has it.
+enum Source {
+    Opened(Opened),
+    Packed(Block),
+}
+
+impl Source {
+    /// The memory that it takes to open the block and copy its entries. A small block may open to many megabytes.
+    fn further_bytes(&self) -> usize {
+        match self {
+            Source::Opened(block) => block.run.len(),
+            Source::Packed(block) => 2 * blocks::opened_bytes(&block.data),
+        }
+    }
+
+    fn open(self) -> Result<Opened, Malformed> {
+        match self {
+            Source::Opened(block) => Ok(block),
+            Source::Packed(block) => Opened::of(&block),
+        }
+    }
 }
 
 fn damaged(error: Malformed) -> Status {

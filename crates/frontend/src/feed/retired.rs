@@ -25,7 +25,7 @@ use tokio::time::timeout;
 use tonic::{Code, Status};
 
 use super::replicas::Replicas;
-use crate::{Frontend, backup::Call, workers::on_helper};
+use crate::{Frontend, backup::Call, page_room::PageRoom, workers::on_helper};
 
 /// One call copies for about this long.
 const TURN: Duration = Duration::from_millis(500);
@@ -40,6 +40,7 @@ pub fn read(
     frontend: &Frontend,
     Range { start, mut end }: Range<Position>,
     max_bytes: usize,
+    room: &mut PageRoom,
 ) -> Result<Vec<Vec<Block>>, Status> {
     let lacking = || {
         Status::data_loss(
@@ -55,6 +56,7 @@ pub fn read(
             let blocks =
                 log.read(start, max_bytes / retirement.partitions.len()).map_err(failed)?;
             blocks.first().filter(|first| first.from <= start).ok_or_else(lacking)?;
+            room.need(blocks.iter().map(|it| it.data.len()).sum())?;
             all.push(blocks);
         }
         end = retirement.epochs.start.start();

@@ -115,6 +115,12 @@ impl Catalog {
         self.builds.stored.iter().copied()
     }
 
+    /// The code of a build, unless that is only on disk or is not kept.
+    pub fn code_in_memory(&self, digest: Digest) -> Option<Bytes> {
+        let mut all = self.modules.values().flat_map(|it| &it.versions).map(|it| &it.module);
+        all.find(|it| it.info.digest == digest && it.has_code()).map(|it| it.code.clone())
+    }
+
     /// A copy for a checkpoint's summary.
     pub fn without_code(&self) -> Catalog {
         let mut copy = self.clone();

@@ -18,7 +18,7 @@ use lockstep_backup::{
     upload::{self, Host, Inheritance, Setup},
 };
 use lockstep_executor::query::{Answer, Query, Unanswered};
-use lockstep_frontend::{Command, Commands, Report};
+use lockstep_frontend::{Command, Commands, Inquirer, Report};
 use lockstep_model::{BackupPlan, Config, LogTime, NodeId, Time};
 use lockstep_platform::{ClusterFile, threads};
 use tokio::{
@@ -132,7 +132,7 @@ impl Uploader {
 impl Host for Machine {
     fn ask(&self, query: Query) -> BoxFuture<'static, Answer> {
         let (reply, answer) = oneshot::channel();
-        self.commands.post(None, Command::Backup(query, reply));
+        self.commands.post(None, Command::Backup(query, Inquirer::uploader(reply)));
         let answer = timeout(QUERY_TIMEOUT, answer).map(|it| it.ok().and_then(Result::ok));
         answer.map(|answer| answer.unwrap_or(Err(Unanswered::NotServing))).boxed()
     }
