@@ -142,6 +142,10 @@ async fn find(
     // Asked second, so that it covers the page.
     let standing = call.standing().await?;
     let is_first = call.partition.0 == 0;
+    // The sequencer takes partition 0's page to say that recording has been on ever since.
+    if is_first && range.start < standing.recorded_since {
+        return Err(Status::failed_precondition(Unanswered::NotRecorded.to_string()));
+    }
     let begins_later = !is_first
         && range.start < standing.recorded_since
         && own.as_ref().is_err_and(|status| status.code() == Code::FailedPrecondition);
