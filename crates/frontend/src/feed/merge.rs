@@ -95,6 +95,7 @@ pub async fn read(
     }
     let cursor: Cursor = cursor.parse()?;
     check(frontend, &cursor).await?;
+    renew_lease(frontend);
 
     let replicas = Replicas::new(frontend, client, headers);
     // The set ends the task if the caller goes away.
@@ -140,11 +141,19 @@ async fn lease(frontend: Arc<Frontend>) -> Result<Epoch, Status> {
     leased.map(|it| Epoch(it.epoch)).map_err(|status| Status::unavailable(status.message()))
 }
 
+/// Keeps recording on for a reader that asks, whether or not it can be given a page.
 fn renew_lease(frontend: &Arc<Frontend>) {
     let mut leased_at = frontend.merger.leased_at.lock().unwrap();
     if leased_at.is_none_or(|it| it.elapsed() >= RENEWAL_PERIOD) {
         *leased_at = Some(Instant::now());
-        tokio::spawn(lease(frontend.clone()));
+        let frontend = frontend.clone();
+        tokio::spawn(async move {
+            // Switching it on again would drop what this reader has yet to read.
+            match frontend.query(Command::Config).await.flatten().is_some_and(|it| it.records()) {
+                true => _ = lease(frontend).await,
+                false => *frontend.merger.leased_at.lock().unwrap() = None,
+            }
+        });
     }
 }
 
@@ -158,7 +167,6 @@ async fn await_page(
         frontend.log_clock.present_millis(Instant::now()).ok_or_else(out_of_touch)?;
         let (transactions, end) = round(replicas, filter, next).await?;
         if !transactions.is_empty() || called.elapsed() >= MAX_WAIT {
-            renew_lease(frontend);
             return page(frontend, transactions, end);
         }
         next = end;
