@@ -6,7 +6,7 @@
 //!
 //! A node holds no token, so it asks with a viewer's. The caller must have admitted each viewer.
 
-use std::{path::PathBuf, sync::OnceLock, thread, time::Duration};
+use std::{fs, path::PathBuf, sync::OnceLock, thread, time::Duration};
 
 use bytes::Bytes;
 use lockstep_client::{Client, Credentials, Error, Options, api::BAD_TOKEN};
@@ -80,10 +80,15 @@ impl Watch {
 }
 
 async fn serve(door: &Door, mut queue: mpsc::Receiver<Viewer>) {
-    let mut last = None;
+    let (mut last, mut trusted) = (None, None);
     loop {
         match timeout(UNWATCHED_AFTER, queue.recv()).await {
             Ok(Some((token, reply))) => {
+                // A client keeps the CAs that it was made with.
+                let ca = door.ca.as_ref().and_then(|path| fs::read(path).ok());
+                if ca.is_some() && ca != trusted {
+                    (last, trusted) = (None, ca);
+                }
                 let round = fresh(last.take(), door, &token).await;
                 _ = reply
                     .send(round.as_ref().map(|round| round.json.clone()).map_err(Error::clone));

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    error::Error,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
@@ -27,10 +28,13 @@ const MAX_HEDGE_AFTER: Duration = Duration::from_millis(200);
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CHANNEL_IDLE: Duration = Duration::from_secs(60);
 
+/// A token, a replica and its address.
+type Route = (Tenant, NodeId, String);
+
 #[derive(Default)]
 pub struct Routes {
     /// With when each was last used. A replica charges a connection to one token, so tokens share none.
-    channels: Mutex<BTreeMap<(Tenant, NodeId, String), (NodeChannel, Instant)>>,
+    channels: Mutex<BTreeMap<Route, (NodeChannel, Instant)>>,
     /// Whose replica answered last, and a moving average of how long answers take.
     zones: Mutex<BTreeMap<PartitionId, (Zone, Duration)>>,
 }
@@ -128,27 +132,37 @@ impl Replicas {
         message: Message,
         send: impl FnOnce(NodeChannel, Request<Message>) -> Sending,
     ) -> Result<Reply, Status> {
-        let channel = self.channel(replica).map_err(|it| Status::unavailable(it.to_string()))?;
+        let node = self.frontend.node(replica);
+        let key = (self.tenant, replica, node.address.clone());
+        let channel =
+            self.channel(&key, &node).map_err(|it| Status::unavailable(it.to_string()))?;
         let mut request = Request::new(message);
         if let Some(header) = &self.authorization {
             request.metadata_mut().insert("authorization", header.clone());
         }
         let reply = timeout(REPLICA_TIMEOUT, send(channel, request)).await;
-        Ok(reply.map_err(|_| Status::unavailable("it does not answer"))??.into_inner())
+        let reply = reply.map_err(|_| Status::unavailable("it does not answer"))?;
+        // Only a failed connection gives a cause. The next is made with the CAs of that time.
+        if reply.as_ref().is_err_and(|status| status.source().is_some()) {
+            self.frontend.merger.routes.channels.lock().unwrap().remove(&key);
+        }
+        Ok(reply?.into_inner())
     }
 
-    fn channel(&self, replica: NodeId) -> Result<NodeChannel, lockstep_client::Error> {
-        let node = self.frontend.node(replica);
-        let key = (self.tenant, replica, node.address.clone());
+    fn channel(
+        &self,
+        key: &Route,
+        node: &api::Node,
+    ) -> Result<NodeChannel, lockstep_client::Error> {
         let mut channels = self.frontend.merger.routes.channels.lock().unwrap();
-        if let Some((channel, used_at)) = channels.get_mut(&key) {
+        if let Some((channel, used_at)) = channels.get_mut(key) {
             *used_at = Instant::now();
             return Ok(channel.clone());
         }
         channels.retain(|_, (_, used_at)| used_at.elapsed() < MAX_CHANNEL_IDLE);
         let trust = self.frontend.ca.as_ref().map(|ca| Credentials::new(ca, "")).transpose()?;
-        let channel = trust.unwrap_or_default().channel(&self.frontend.cluster.id, &node)?;
-        channels.insert(key, (channel.clone(), Instant::now()));
+        let channel = trust.unwrap_or_default().channel(&self.frontend.cluster.id, node)?;
+        channels.insert(key.clone(), (channel.clone(), Instant::now()));
         Ok(channel)
     }
 }
