@@ -1,7 +1,7 @@
 //! The feed in JSON, for HTTP and for `lockstep changes`. It is written without a tree of values, which would cost
 //! several times as much.
 
-use std::io::Write;
+use std::{collections::BTreeSet, io::Write};
 
 use lockstep_api::{FeedFilter, FeedRequest, FeedTransaction, FeedWrite, Position};
 use prost::{DecodeError, Message};
@@ -12,9 +12,13 @@ use crate::json::write_data;
 /// From the parameters of a query.
 pub fn request(params: Vec<(String, String)>) -> Result<FeedRequest, String> {
     let (mut cursor, mut filter) = (String::new(), FeedFilter::default());
+    let mut given = BTreeSet::new();
     for (name, value) in params {
         let number = || value.parse().map_err(|_| format!("`{name}` must be a number"));
         match name.as_str() {
+            "from" | "share" | "shares" if !given.insert(name.clone()) => {
+                return Err(format!("duplicate field `{name}`"));
+            }
             "from" => cursor = value,
             "prefix" => filter.prefixes.push(value.into()),
             "procedure" => filter.procedures.push(value),
@@ -97,4 +101,11 @@ fn list<T>(out: &mut Vec<u8>, items: &[T], write: impl Fn(&mut Vec<u8>, &T)) {
         write(out, item);
     }
     out.push(b']');
+}
+
+#[test]
+fn only_prefixes_and_procedures_can_be_repeated() {
+    let twice = |name: &str| request(vec![(name.into(), "1".into()); 2]).is_ok();
+    assert_eq!(["from", "share", "shares"].map(twice), [false; 3]);
+    assert_eq!(["prefix", "procedure"].map(twice), [true; 2]);
 }
