@@ -22,6 +22,7 @@ use super::{
     cursor::{Cursor, from_api, last_epoch_before, to_api},
     filter,
     replicas::{Replicas, Routes},
+    retired::Copying,
 };
 use crate::{Client, Frontend, config, guard, page_room::PageRoom, workers::Crew};
 
@@ -36,8 +37,8 @@ const RENEWAL_PERIOD: Duration = Duration::from_secs(300);
 
 pub struct Merger {
     pub(super) routes: Routes,
-    /// The end of the last retirement whose logs this replica has copied. It is locked during the copying.
-    pub(super) copied: Arc<tokio::sync::Mutex<Epoch>>,
+    /// It is locked during the copying.
+    pub(super) copying: Arc<tokio::sync::Mutex<Copying>>,
     /// Merging has a thread of its own, so that it delays no request on the API's.
     crew: Crew,
     /// When this sequencer last asked for a lease on recording, unless that failed.
@@ -63,7 +64,7 @@ impl Default for Merger {
     fn default() -> Merger {
         Merger {
             routes: Routes::default(),
-            copied: Arc::default(),
+            copying: Arc::default(),
             crew: Crew::new(1),
             leased_at: Mutex::default(),
         }

@@ -7,6 +7,7 @@
 //! Invariant: a replica that lacks any part of a copy says so, and never gives a page without it.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
     sync::Arc,
     time::{Duration, Instant},
@@ -16,8 +17,8 @@ use axum::http::HeaderMap;
 use lockstep_api::{self as api, backup_client::BackupClient};
 use lockstep_executor::query::Standing;
 use lockstep_model::{
-    Epoch, NodeId, PartitionId, Position,
-    change_log::{Block, ChangeLog, Holdings},
+    Epoch, LogTime, NodeId, PartitionId, Position,
+    change_log::{Block, ChangeLog, Holdings, Keep},
     store::Fault,
 };
 use lockstep_storage::{ChangeFiles, RetiredLogs, Retirement};
@@ -34,6 +35,15 @@ const BYTES_PER_SECOND: f64 = 50e6;
 /// A retirement's copies take at most this part of the free disk.
 const ROOM_DIVISOR: u64 = 8;
 const MIN_STRETCH_EPOCHS: u64 = 4096;
+
+/// How far this process has got with the latest retirement. All else follows from what the copies hold.
+#[derive(Default)]
+pub struct Copying {
+    end: Epoch,
+    is_done: bool,
+    /// By partition: nothing earlier is of any use, since what comes just before is lost or has found no room.
+    floors: BTreeMap<u16, Position>,
+}
 
 /// The first blocks from `start` on of each partition that was removed since. All of those had retired by `end`.
 pub fn read(
@@ -80,19 +90,21 @@ pub async fn copy(
         return Err(Status::unavailable("the replica is behind"));
     }
     let (_, end) = standing.hosts.retired();
-    let mut copied = match frontend.merger.copied.clone().try_lock_owned() {
-        Ok(copied) if *copied != end => copied,
-        other => return Ok(api::RetiredLogsCopied { done: other.is_ok() }),
+    let Ok(mut copying) = frontend.merger.copying.clone().try_lock_owned() else {
+        return Ok(api::RetiredLogsCopied { done: false });
     };
+    if copying.end != end {
+        *copying = Copying { end, ..Copying::default() };
+    } else if copying.is_done {
+        return Ok(api::RetiredLogsCopied { done: true });
+    }
     let (replicas, origin) =
         (Replicas::new(frontend, call.client, headers), call.origin(standing.branch));
     // It outlives the call, so that a slow disk or a silent replica cannot keep it from ever finishing a step.
     let turn = tokio::spawn(async move {
-        let done = Copier { replicas, logs, standing, origin }.take_turn().await?;
-        if done {
-            *copied = end;
-        }
-        Ok::<_, Status>(done)
+        let copier = Copier { replicas, logs, standing, origin };
+        copying.is_done = copier.take_turn(&mut copying.floors).await?;
+        Ok::<_, Status>(copying.is_done)
     });
     let done = timeout(2 * TURN, turn).await.ok().and_then(Result::ok).unwrap_or(Ok(false))?;
     Ok(api::RetiredLogsCopied { done })
@@ -107,7 +119,7 @@ struct Copier {
 
 impl Copier {
     /// Says whether all is copied.
-    async fn take_turn(&self) -> Result<bool, Status> {
+    async fn take_turn(&self, floors: &mut BTreeMap<u16, Position>) -> Result<bool, Status> {
         let (hosts, logs, began) = (self.standing.hosts, self.logs.clone(), Instant::now());
         let (partitions, end) = hosts.retired();
         let new = Retirement { epochs: hosts.complete_from.epoch..end, partitions };
@@ -124,10 +136,8 @@ impl Copier {
         let max_bytes = limit.min(free_bytes / ROOM_DIVISOR) / retirement.partitions.len() as u64;
         for partition in retirement.partitions.clone() {
             let log = self.logs.log(&retirement, partition).map_err(failed)?;
-            let mut has_time = true;
-            while has_time
-                && log.holdings().bytes < max_bytes
-                && self.copy_page(PartitionId(partition), &log, end).await?
+            let (floor, mut has_time) = (floors.entry(partition).or_default(), true);
+            while has_time && self.copy_page(PartitionId(partition), &log, floor, max_bytes).await?
             {
                 has_time = began.elapsed() < TURN;
             }
@@ -139,15 +149,17 @@ impl Copier {
         Ok(true)
     }
 
-    /// Says whether there was one.
+    /// Copies a page, or raises the floor. Says whether anything was missing.
     async fn copy_page(
         &self,
         partition: PartitionId,
         log: &Arc<ChangeFiles>,
-        end: Epoch,
+        floor: &mut Position,
+        max_bytes: u64,
     ) -> Result<bool, Status> {
-        let wanted = newest_missing(&log.holdings(), end);
-        if wanted.end <= self.standing.recorded_since {
+        let (_, end) = self.standing.hosts.retired();
+        let wanted = newest_missing(&log.holdings(), *floor, end);
+        if wanted.is_empty() || wanted.end <= self.standing.recorded_since {
             return Ok(false);
         }
         let blocks =
@@ -158,15 +170,26 @@ impl Copier {
                 let is_lost = |code| {
                     matches!(code, Code::OutOfRange | Code::DataLoss | Code::FailedPrecondition)
                 };
+                let is_gap = failures.iter().any(|it| it.1.code() == Code::DataLoss);
                 // One replica that is down must not hold up the resize.
                 let mut others = failures.into_iter().filter(|it| !is_lost(it.1.code()));
-                return others.nth(1).map_or(Ok(false), |(replica, status)| {
-                    Err(Status::unavailable(format!("{replica}: {}", status.message())))
-                });
+                if let Some((replica, status)) = others.nth(1) {
+                    return Err(Status::unavailable(format!("{replica}: {}", status.message())));
+                }
+                *floor = if is_gap { wanted.start.epoch.next().start() } else { wanted.end };
+                return Ok(true);
             }
         };
         let (log, bytes) = (log.clone(), blocks.iter().map(|it| it.data.len()).sum::<usize>());
-        on_helper(move || blocks.iter().try_for_each(|it| log.insert(it))).await.map_err(failed)?;
+        let keep = Keep { from: Position::default(), since: LogTime::default(), max_bytes };
+        let trimmed = on_helper(move || {
+            // Trimming also sets the size of the segments, so it follows each block.
+            blocks.iter().try_fold(None, |trimmed, block| {
+                log.insert(block)?;
+                Ok(log.trim(keep)?.max(trimmed))
+            })
+        });
+        *floor = trimmed.await.map_err(failed)?.unwrap_or_default().max(*floor);
         tokio::time::sleep(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)).await;
         Ok(true)
     }
@@ -225,12 +248,15 @@ impl Copier {
     }
 }
 
-/// Each stretch is copied forwards, and the next lies before it.
-fn newest_missing(holdings: &Holdings, end: Epoch) -> Range<Position> {
+/// Each stretch is copied forwards, and the next lies before it. Stretches go only halfway to a floor, and so find the
+/// end of a gap in few tries.
+fn newest_missing(holdings: &Holdings, floor: Position, end: Epoch) -> Range<Position> {
     let mut ranges = holdings.ranges.iter().rev().peekable();
     let to = ranges.next_if(|it| it.end >= end.start()).map_or(end.start(), |it| it.start);
     let epochs = MIN_STRETCH_EPOCHS.max((end.0 - to.epoch.0) / 8);
-    ranges.next().map_or(Epoch(to.epoch.0.saturating_sub(epochs)).start(), |it| it.end)..to
+    let from = ranges.next().map_or(to.epoch.back(epochs).start(), |it| it.end);
+    let halfway = Epoch(floor.epoch.0.midpoint(to.epoch.0)).start();
+    if from < floor { floor.max(halfway)..to } else { from..to }
 }
 
 fn position(field: Option<api::LogPosition>) -> Position {
@@ -246,7 +272,7 @@ fn failed(fault: Fault) -> Status {
 fn a_copy_finishes_each_stretch_and_then_goes_further_back() {
     let next = |held: &[(u64, u64)]| {
         let parts = held.iter().map(|it| (Epoch(it.0).start()..Epoch(it.1).start(), 0));
-        let missing = newest_missing(&Holdings::of(parts), Epoch(9000));
+        let missing = newest_missing(&Holdings::of(parts), Position::default(), Epoch(9000));
         (missing.start.epoch.0, missing.end.epoch.0)
     };
     assert_eq!(next(&[]), (4904, 9000));
@@ -254,4 +280,22 @@ fn a_copy_finishes_each_stretch_and_then_goes_further_back() {
     assert_eq!(next(&[(4904, 9000)]), (808, 4904));
     assert_eq!(next(&[(808, 900), (4904, 9000)]), (900, 4904));
     assert_eq!(next(&[(0, 9000)]), (0, 0));
+}
+
+#[test]
+fn a_copy_gets_all_that_follows_a_gap_in_few_tries() {
+    let (gap, end) = (Epoch(5000).start()..Epoch(7777).start(), Epoch(9000));
+    let (mut held, mut floor) = (BTreeMap::new(), Position::default());
+    let holdings =
+        |held: &BTreeMap<_, _>| Holdings::of(held.iter().map(|(&from, &to)| (from..to, 0)));
+    for _ in 0..20 {
+        match newest_missing(&holdings(&held), floor, end) {
+            wanted if wanted.is_empty() => {}
+            wanted if gap.contains(&wanted.start) => floor = wanted.start.epoch.next().start(),
+            wanted if wanted.start < gap.start => _ = held.insert(wanted.start, gap.start),
+            wanted => _ = held.insert(wanted.start, wanted.end),
+        }
+    }
+    assert!(newest_missing(&holdings(&held), floor, end).is_empty());
+    assert_eq!(holdings(&held).ranges.pop(), Some(gap.end..end.start()));
 }
