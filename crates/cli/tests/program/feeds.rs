@@ -10,10 +10,12 @@ use std::{
 
 use futures::future::join_all;
 use lockstep_client::{
-    Answer, Client, Feed, FeedError, Request, Update,
+    Answer, ChangeCursor, Client, Feed, FeedError, Request, Update,
     api::{FeedFilter, FeedPage, FeedTransaction},
 };
-use lockstep_model::{Epoch, Position};
+use lockstep_model::{Epoch, PartitionId, Position, Tenant, Topology, limits};
+use lockstep_platform::ClusterFile;
+use lockstep_portable as portable;
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -72,6 +74,13 @@ fn replay(transactions: &[FeedTransaction]) -> Rows {
 pub fn changes(site: &Site, flags: &str) -> Vec<Value> {
     let printed = site.expect(0, &format!("changes --json {flags}")).out;
     printed.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+pub fn over_http(site: &Site, query: &str) -> Value {
+    let mut socket = TcpStream::connect(("127.0.0.1", site.port)).unwrap();
+    write!(socket, "GET /v1/changes{query} HTTP/1.0\r\n\r\n").unwrap();
+    let reply = read_to_string(socket).unwrap();
+    serde_json::from_str(reply.split_once("\r\n\r\n").unwrap().1).unwrap()
 }
 
 pub fn position(object: &Value) -> String {
@@ -165,6 +174,57 @@ async fn a_reader_that_is_far_behind_gets_large_transactions_whole() {
     client.put("end", "").await.committed().unwrap();
     let fed = follow(&client, start).await;
     assert!(fed.len() == 40 && replay(&fed) == stored);
+}
+
+#[tokio::test]
+async fn the_largest_transaction_can_be_read_in_every_way_at_the_smallest_memory() {
+    let site = Site::new();
+    let mut file = ClusterFile::local(Topology { lanes: 1, partitions: 1 }, site.port).unwrap();
+    file.settings.memory_mb = Some(512);
+    std::fs::create_dir(site.path("shop")).unwrap();
+    file.save(&site.path("shop/cluster.toml")).unwrap();
+    let _up = site.up("up --dir shop");
+    let client = connect(&site).await;
+    let (start, mut last) = (now(&client).await, Position::default());
+    // The second one's entry has each value three times, and does not compress.
+    for _ in 0..2 {
+        let value = || Vec::from_iter((0..limits::VALUE_BYTES).map(|_| fastrand::u8(..)));
+        let update = (0..31).fold(Update::new(), |it, row| it.put(format!("{{a}}/{row}"), value()));
+        let request = Request::from(update).timeout(Duration::from_secs(120));
+        last = client.execute(request).await.committed().unwrap().position;
+    }
+    let stored = rows(&site);
+    client.put("end", "").await.committed().unwrap();
+    assert!(replay(&follow(&client, start).await) == stored);
+
+    eventually(|| {
+        let page = over_http(&site, &format!("?from={last}"));
+        page["transactions"][0]["writes"].as_array().is_some_and(|it| it.len() == 31)
+    });
+    eventually(|| site.command(&format!("explain {last}")).output().unwrap().status.success());
+    let mut log = client.changes(PartitionId(0), ChangeCursor { next: last, origin: None });
+    for attempt in 0.. {
+        let page = log.next().await.map(drop);
+        if log.cursor.next > last {
+            break;
+        }
+        assert!(attempt < 100, "{page:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_record_names_its_callers_token_only_to_an_admin() {
+    let shop = Shop::open(1);
+    let admin = shop.client(&shop.root).await;
+    let developer = shop.client(&shop.token("developer", "--role explain")).await;
+    shop.site.expect(0, "config --recording on");
+    let position = admin.put("a", "1").await.committed().unwrap().position;
+    shop.site.expect(0, &format!("explain {position} --token-file developer"));
+    for (client, shown) in [(admin, Tenant::ROOT), (developer, Tenant::ANYONE)] {
+        let record = client.transaction_record(position).await.unwrap().unwrap().transaction;
+        let record: portable::Transaction = portable::unpack(&portable::compress(&record)).unwrap();
+        assert_eq!(Tenant(record.tenant), shown);
+    }
 }
 
 #[tokio::test]
@@ -278,12 +338,7 @@ fn the_program_follows_filters_shares_and_resumes_with_a_right_of_its_own() {
 fn a_cursor_outlasts_a_restart_and_is_refused_once_its_changes_or_its_history_are_gone() {
     let site = Site::new();
     let up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
-    let get = |query: &str| {
-        let mut socket = TcpStream::connect(("127.0.0.1", site.port)).unwrap();
-        write!(socket, "GET /v1/changes{query} HTTP/1.0\r\n\r\n").unwrap();
-        let reply = read_to_string(socket).unwrap();
-        serde_json::from_str::<Value>(reply.split_once("\r\n\r\n").unwrap().1).unwrap()
-    };
+    let get = |query: &str| over_http(&site, query);
     let start = get("")["cursor"].as_str().unwrap().to_owned();
     site.expect(0, "put a 1");
     drop(up);

@@ -7,11 +7,14 @@ use std::{
     process::Command,
 };
 
-use lockstep_model::Topology;
+use lockstep_model::{Topology, log::RECENT_BRANCHES};
 use lockstep_platform::ClusterFile;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{Running, Site, eventually};
+use crate::{
+    feeds::over_http,
+    harness::{Running, Site, eventually},
+};
 
 const ONE_LANE: Topology = Topology { lanes: 1, partitions: 1 };
 const TWO_LANES: Topology = Topology { lanes: 2, partitions: 2 };
@@ -149,6 +152,49 @@ fn await_line(process: &mut Running, words: &str) {
     let mut lines = lines.map(Result::unwrap);
     let found = lines.find(|line| line.contains(words) || line.contains("serves clients"));
     assert!(found.as_ref().is_some_and(|line| line.contains(words)), "{found:?}");
+}
+
+/// Epochs list only the last few branches, and a new era's list none of the old one's.
+#[test]
+fn a_lost_history_stays_refused_through_many_power_cuts_and_a_change_of_lanes() {
+    let mut cluster = Cluster::new(TWO_LANES, |_, _| {});
+    let ask = |cluster: &Cluster, query: &str| {
+        let mut page = serde_json::Value::Null;
+        eventually(|| {
+            page = over_http(&cluster.site, query);
+            page["reason"]["code"] != "not_serving"
+        });
+        page["cursor"].as_str().or(page["reason"]["code"].as_str()).unwrap().to_owned()
+    };
+    let reboot = |cluster: &mut Cluster, meanwhile: &str| {
+        cluster.cut_all_power();
+        let mut shell = Command::new("sh");
+        assert!(
+            shell
+                .args(["-c", meanwhile])
+                .current_dir(cluster.site.path(""))
+                .status()
+                .unwrap()
+                .success()
+        );
+        cluster.start_all_but(&[]);
+        cluster.put("bob");
+    };
+    let kept = ask(&cluster, "");
+    reboot(&mut cluster, "cp -a shop copy");
+    let lost = ask(&cluster, "");
+    reboot(&mut cluster, "rm -r shop && mv copy shop");
+    (0..=RECENT_BRANCHES).for_each(|_| reboot(&mut cluster, ""));
+    let position = lost.split('@').next().unwrap();
+    eventually(|| ask(&cluster, &format!("?from={position}")).contains('@'));
+    let check = || {
+        assert_eq!(ask(&cluster, &format!("?from={lost}")), "history_changed");
+        assert!(ask(&cluster, &format!("?from={kept}")).contains('@'));
+    };
+    check();
+    cluster.site.expect(0, "resize --lanes 1 --yes");
+    cluster.site.await_serving(A);
+    check();
 }
 
 #[test]

@@ -24,7 +24,12 @@ use super::{
     replicas::{Replicas, Routes},
     retired::Copying,
 };
-use crate::{Client, Frontend, config, guard, page_room::PageRoom, workers::Crew};
+use crate::{
+    Client, Command, Frontend, config,
+    guard::{self, Denial},
+    page_room::PageRoom,
+    workers::Crew,
+};
 
 /// A page is larger only by its first transaction.
 pub const PAGE_BYTES: usize = 3 << 20;
@@ -87,7 +92,9 @@ pub async fn read(
     let filter = filter.unwrap_or_default();
     filter::check(&filter)?;
     let mut room = PageRoom::of(client);
-    room.need(2 * PAGE_BYTES)?;
+    if !room.want(2 * PAGE_BYTES) {
+        return Err(Denial::no_room().into());
+    }
     if cursor.is_empty() {
         // The lease's epoch is later than every transaction that has been answered.
         let start = lease(frontend.clone()).await?.start();
