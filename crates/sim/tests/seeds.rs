@@ -15,6 +15,9 @@ const BY_A_STORY: &str = "transfer_differed";
 const BY_ANNOUNCED_STOPS: &str = "note_returned";
 /// It takes a busy drop. `a_busy_drop_runs_in_streaks…`, in `contention.rs`, demands it.
 const BY_A_DROP: &str = "ran_in_streak";
+/// It takes a late replica during a stride, and few seeds are calm enough for any stride.
+/// `the_second_pipeline_covers_for_a_replica…`, in `path.rs`, demands it more than ten times.
+const BY_A_STALL: &str = "hurried";
 
 /// Few scenarios have what it takes to reach `too_large`, `rot_repaired` or `throttled_busy_catalog`. So
 /// later seeds that do are played as well. A quarter to a half of them reach their path.
@@ -59,7 +62,7 @@ fn hundreds_of_seeds_pass_and_reach_every_rare_path() {
 
     let counts = sweep.tally.sections().into_iter().flat_map(|(_, counts)| counts);
     let owed = counts.filter(|(name, _)| {
-        ![ONLY_BY_ROT, BY_A_STORY, BY_ANNOUNCED_STOPS, BY_A_DROP].contains(name)
+        ![ONLY_BY_ROT, BY_A_STORY, BY_ANNOUNCED_STOPS, BY_A_DROP, BY_A_STALL].contains(name)
     });
     let missed: Vec<_> = owed.filter(|&(_, count)| count == 0).collect();
     assert_eq!(missed, [], "\n{}", sweep.tally);
