@@ -108,7 +108,7 @@ impl Reply {
 pub struct Standing {
     pub admitted: Epoch,
     pub time: LogTime,
-    /// That of the last epoch in which the partition had work.
+    /// The latest that it knows an admitted epoch to have.
     pub wall_ms: u64,
     pub branch: Branch,
     /// Where recording was last switched on.

@@ -68,6 +68,7 @@ impl Message {
             | Message::Down(Down::Gone(_) | Down::Forked) => Kind::CatchUp,
             Message::Order(Order::StatusBroadcast(_) | Order::Reclaims(_) | Order::Subscribe)
             | Message::Down(Down::Watermarks(_) | Down::Mirror | Down::RoundTrip(_))
+            | Message::Down(Down::WallTime(..))
             | Message::Order(Order::Checkpoint { .. })
             | Message::Down(Down::WantCheckpoint(_))
             | Message::Up(Up::Checkpoint { .. } | Up::Reclaims(_))

@@ -48,6 +48,9 @@ impl Running {
                     context.tuning = tuning;
                 }
             }
+            Message::Down(Down::WallTime(epoch, wall_ms)) => {
+                self.wall_time.hear(epoch, wall_ms, self.admitted())
+            }
             Message::Down(Down::WantCheckpoint(through)) => self.asked_through = Some(through),
             Message::Down(Down::Mirror) => self.mirrors.subscribe(from, context),
             Message::Down(Down::Forked) => {

@@ -25,6 +25,7 @@ mod replay;
 mod snapshots;
 mod timers;
 mod trailing;
+mod wall_time;
 mod wishes;
 
 use std::{
@@ -80,6 +81,7 @@ pub struct Running {
     pub change_log: Keeper,
     readers: Readers,
     snapshots: Snapshots,
+    wall_time: wall_time::WallTime,
     /// What it last told the epoch leader of its moves, and when.
     wished: (Wishes, Time),
     /// The version of a paused configuration, and the epoch at which it was first seen.
@@ -190,6 +192,7 @@ impl Running {
             has_stopped_short: false,
             next_reclaim: now,
             next_watch: now,
+            wall_time: Default::default(),
             timer_reads: Default::default(),
             oldest_open_when_asked: Epoch(0),
             gone_through: Epoch(0),

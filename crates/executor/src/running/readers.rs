@@ -76,7 +76,7 @@ impl Running {
         Standing {
             admitted: self.admitted(),
             time: self.scheduler.time(),
-            wall_ms: recording.wall_ms,
+            wall_ms: recording.wall_ms.max(self.wall_time.by(self.admitted())),
             branch: self.branch_for_readers(),
             recorded_since: recording.start,
             unconfigured_from: self.scheduler.recorder().unconfigured_from,

@@ -368,6 +368,8 @@ pub enum Down {
     Mirror,
     /// What sequencers have measured, for the replica's [timers](crate::tuning::Tuning::following).
     RoundTrip(Duration),
+    /// An epoch's wall time, which a partition without slices would not learn. From format 18.
+    WallTime(Epoch, u64),
 }
 
 /// All the slices that are not empty, after one epoch and up to another.

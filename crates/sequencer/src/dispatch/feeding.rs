@@ -37,6 +37,10 @@ impl Dispatcher {
         if send_watermarks {
             self.next_watermarks = context.now + watermarks_interval(context);
         }
+        let newest = chain.get(assembled).filter(|_| send_watermarks);
+        let timed = newest.filter(|record| {
+            chain.config_of(record).is_some_and(|it| it.format >= 18 && it.backup.is_some())
+        });
         for (&partition, fed) in &mut self.partitions {
             for envelope in &mut fed.subscribers {
                 envelope.take_if(|subscriber| subscriber.has_lapsed(context));
@@ -57,6 +61,9 @@ impl Dispatcher {
                 }
                 if send_watermarks {
                     context.send(subscriber.node, Down::RoundTrip(context.measured_round_trip));
+                }
+                if let Some(record) = timed {
+                    context.send(subscriber.node, Down::WallTime(record.epoch, record.wall_ms));
                 }
             }
             if head.is_some() {
