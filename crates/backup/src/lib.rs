@@ -7,8 +7,8 @@
 //! partitions need not agree on when to take bases, and slots may move between them.
 //!
 //! - [`names`] and [`objects`] are the layout of a target, and [`Target`] is all that is asked of one.
-//! - [`upload`] runs beside each replica. It writes segments and bases, and deletes what is past the retention.
-//! - [`inventory`] finds what can be restored, and from which objects.
+//! - [`inventory`] defines what can be restored, and from which objects. All else asks it.
+//! - [`upload`] runs beside each replica. It writes segments, bases and promises, and deletes what is past the retention.
 //! - [`restore`] reads those, through the [`merge`], which exports use too.
 //!
 //! The crate has no sockets and no clock, so the simulator runs all of it.
@@ -18,8 +18,11 @@
 //! - An object is true by itself, whichever replica wrote it and however late. So segments may overlap, and
 //!   replicas need no election. Only a partition's progress is overwritten, and an old one loses no entry.
 //! - A base counts only once its manifest is there, which is written last and deleted first.
+//! - Whatever the cluster has vouched for is named in a stored *promise*, and only pruning withdraws that. So an object
+//!   that is lost never looks like one that was pruned, or never written.
 //! - No transaction waits for a backup.
 
+mod history;
 pub mod inventory;
 pub mod merge;
 pub mod names;
@@ -38,6 +41,9 @@ pub type Pending<T> = BoxFuture<'static, Result<T>>;
 pub trait Target: Send + Sync {
     /// Stores the whole object or nothing, durably. After an error it may yet do so.
     fn put(&self, name: &str, contents: Bytes) -> Pending<()>;
+
+    /// The same, unless there is such an object already. Says whether there was none.
+    fn create(&self, name: &str, contents: Bytes) -> Pending<bool>;
 
     fn get(&self, name: &str) -> Pending<Option<Bytes>>;
 

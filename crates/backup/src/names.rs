@@ -8,6 +8,7 @@
 //! pages/P/EPOCH-TIME-WALL-LOT/NUMBER         its pages
 //! shapes/EPOCH                               the slot map from that epoch on
 //! gaps/P-FROM-TO-TIME                        epochs whose changes no replica could supply
+//! promises/NUMBER                            what the target is known to have held
 //! ```
 //!
 //! Names say enough to plan a restore without reading a segment. They can never change.
@@ -23,6 +24,7 @@ pub const SHAPES: &str = "shapes";
 pub const BASES: &str = "bases";
 pub const PAGES: &str = "pages";
 pub const GAPS: &str = "gaps";
+pub const PROMISES: &str = "promises";
 /// About an hour and a half under load.
 const EPOCHS_PER_GROUP: u64 = 1_000_000;
 
@@ -30,7 +32,7 @@ const EPOCHS_PER_GROUP: u64 = 1_000_000;
 pub struct SegmentName {
     pub partition: PartitionId,
     pub range: Range<Position>,
-    /// That of its last transaction or change to a module, or 0.
+    /// None of its transactions has a later time, and no epoch from its end on an earlier one.
     pub wall_ms: u64,
 }
 
@@ -45,8 +47,8 @@ pub struct BaseName {
     pub lot: u64,
 }
 
-/// The two epochs may be partly missing, and those between them are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The changes go on with the epoch `to`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Gap {
     pub partition: PartitionId,
     pub from: Epoch,
@@ -70,6 +72,10 @@ pub fn progress(partition: PartitionId) -> String {
 
 pub fn shape(epoch: Epoch) -> String {
     format!("{SHAPES}/{epoch}")
+}
+
+pub fn promise(number: u64) -> String {
+    format!("{PROMISES}/{number}")
 }
 
 impl SegmentName {

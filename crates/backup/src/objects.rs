@@ -3,12 +3,12 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use lockstep_model::{PartitionId, Position, log};
+use lockstep_model::{PartitionId, Position};
 pub use lockstep_portable::Label;
-use lockstep_portable::Object;
+use lockstep_portable::{Object, Promise};
 use prost::Message;
 
 use crate::{
@@ -24,6 +24,24 @@ pub struct Objects {
     pub founding: u64,
 }
 
+/// What is wrong with an object. Any other error is the target's, and may pass.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Flaw {
+    #[error("the backup is incomplete: `{0}` is missing")]
+    Missing(String),
+    #[error("the backup is incomplete: the segment in `{0}` that holds position {1} is missing")]
+    MissingSegment(String, Position),
+    #[error("the backup is damaged: `{0}` {1}")]
+    Damaged(String, String),
+    #[error("`{0}` belongs to the backup of another cluster (founding {1:016x}, not {2:016x})")]
+    Foreign(String, u64, u64),
+}
+
+/// Tells an object's flaw from the target's failure.
+pub(crate) fn or_flaw<T>(result: Result<T>) -> Result<Result<T, Flaw>> {
+    result.map(Ok).or_else(|error| error.downcast().map(Err))
+}
+
 /// A partition's segments, by their ends.
 pub(crate) struct Segments<'a> {
     objects: &'a Objects,
@@ -35,29 +53,40 @@ pub(crate) struct Segments<'a> {
 }
 
 impl Objects {
-    /// Those of whichever founding has labelled the target.
-    pub async fn find(target: Arc<dyn Target>) -> Result<Option<(Objects, Label)>> {
-        let Some(stored) = target.get(names::LABEL).await? else {
-            let is_unused = target.list(names::PROGRESS).await?.is_empty();
-            ensure!(is_unused, "the backup is incomplete: `{}` is missing", names::LABEL);
-            return Ok(None);
-        };
-        let Object { founding, body, .. } = open(names::LABEL, stored)?;
-        Ok(Some((Objects { target, founding }, Label::decode(body)?)))
+    /// Those of whichever founding has uploaded to the target, or else has labelled it.
+    pub async fn find(target: Arc<dyn Target>) -> Result<Option<Objects>> {
+        let mut flaw = None;
+        for name in [&names::progress(PartitionId(0)), names::LABEL] {
+            match target.get(name).await?.map(|stored| open(name, stored)) {
+                Some(Ok(Object { founding, .. })) => return Ok(Some(Objects { target, founding })),
+                found => flaw = flaw.or(found.and_then(Result::err)),
+            }
+        }
+        if flaw.is_some() || !target.list(names::PROGRESS).await?.is_empty() {
+            bail!(flaw.unwrap_or(Flaw::Missing(names::LABEL.into())));
+        }
+        Ok(None)
     }
 
-    /// Labels the target, unless it already holds this founding's backup.
-    pub async fn claim(&self, label: Label) -> Result<()> {
-        let Some((found, theirs)) = Objects::find(self.target.clone()).await? else {
-            return self.put(names::LABEL, &label).await;
-        };
+    /// Labels a target that is unused, or that holds this founding's backup and has lost its label.
+    pub async fn claim(&self, mut label: Label) -> Result<()> {
+        let mut owner = Objects::find(self.target.clone()).await?;
+        if owner.is_none() {
+            // Its answer is no use, since a request that is repeated may meet its own object.
+            self.create(names::LABEL, &label).await?;
+            owner = Objects::find(self.target.clone()).await?;
+        }
+        let Objects { founding, .. } = owner.ok_or(Flaw::Missing(names::LABEL.into()))?;
         ensure!(
-            found.founding == self.founding,
-            "it holds the backup of another cluster ({}, founding {:016x}). Choose another folder or \
-             prefix. A restored or migrated cluster needs its own too",
-            theirs.cluster,
-            found.founding
+            founding == self.founding,
+            "it holds the backup of another cluster (founding {founding:016x}). Choose another folder \
+             or prefix. A restored or migrated cluster needs its own too"
         );
+        if or_flaw(self.get::<Label>(names::LABEL).await)?.is_err() {
+            let oldest = self.bases(names::BASES).await?.first().map(|base| base.epoch.0);
+            label.since_epoch = oldest.unwrap_or(label.since_epoch);
+            self.put(names::LABEL, &label).await?;
+        }
         Ok(())
     }
 
@@ -66,11 +95,30 @@ impl Objects {
     }
 
     pub(crate) fn put_bytes(&self, name: &str, body: Bytes) -> Pending<()> {
+        self.target.put(name, self.wrap(name, body))
+    }
+
+    pub(crate) fn create(&self, name: &str, message: &impl Message) -> Pending<bool> {
+        self.target.create(name, self.wrap(name, message.encode_to_vec().into()))
+    }
+
+    fn wrap(&self, name: &str, body: Bytes) -> Bytes {
         let object = Object { founding: self.founding, name: name.into(), body };
         let mut stored = Vec::with_capacity(object.encoded_len() + size_of::<u32>());
         object.encode(&mut stored).expect("a vector grows");
         stored.extend(crc32fast::hash(&stored).to_le_bytes());
-        self.target.put(name, stored.into())
+        stored.into()
+    }
+
+    /// The numbers of the promises that are stored.
+    pub(crate) async fn promises(&self) -> Result<Vec<u64>> {
+        self.list(names::PROMISES, |name| name.parse().ok()).await
+    }
+
+    /// With its number.
+    pub(crate) async fn last_promise(&self) -> Result<Option<(u64, Result<Promise, Flaw>)>> {
+        let Some(number) = self.promises().await?.into_iter().max() else { return Ok(None) };
+        Ok(Some((number, or_flaw(self.get(&names::promise(number)).await)?)))
     }
 
     pub(crate) async fn get<M: Message + Default>(&self, name: &str) -> Result<M> {
@@ -85,10 +133,19 @@ impl Objects {
     pub(crate) fn get_bytes(&self, name: &str) -> Pending<Bytes> {
         let (stored, name, founding) = (self.target.get(name), name.to_owned(), self.founding);
         let check = move |stored: Result<Option<Bytes>>| {
-            let missing = || format!("the backup is incomplete: `{name}` is missing");
-            body_of(&name, stored?.with_context(missing)?, founding)
+            body_of(&name, stored?.ok_or_else(|| Flaw::Missing(name.clone()))?, founding)
         };
         stored.map(check).boxed()
+    }
+
+    /// Reads the objects only for their checksums, and tells `count` the size of each.
+    pub(crate) async fn verify(
+        &self,
+        names: impl Iterator<Item = String>,
+        count: impl Fn(usize),
+    ) -> Result<()> {
+        let bodies = stream::iter(names).map(|name| self.get_bytes(&name)).buffered(CALLS_AT_ONCE);
+        bodies.map_ok(|body| count(body.len())).try_collect().await
     }
 
     /// What `parse` makes of the names in a folder.
@@ -157,36 +214,24 @@ impl Segments<'_> {
     }
 }
 
-fn open(name: &str, stored: Bytes) -> Result<Object> {
+fn open(name: &str, stored: Bytes) -> Result<Object, Flaw> {
     let whole =
         stored.split_last_chunk().filter(|(it, sum)| crc32fast::hash(it).to_le_bytes() == **sum);
-    let object = whole.and_then(|(encoded, _)| Object::decode(stored.slice_ref(encoded)).ok());
-    let object =
-        object.with_context(|| format!("the backup is damaged: `{name}` fails its checksum"))?;
-    ensure!(
-        object.name == name,
-        "the backup is damaged: `{name}` was written as `{}`",
-        object.name
-    );
-    Ok(object)
+    match whole.and_then(|(encoded, _)| Object::decode(stored.slice_ref(encoded)).ok()) {
+        Some(object) if object.name == name => Ok(object),
+        Some(object) => {
+            Err(Flaw::Damaged(name.into(), format!("was written as `{}`", object.name)))
+        }
+        None => Err(Flaw::Damaged(name.into(), "fails its checksum".into())),
+    }
 }
 
 fn body_of(name: &str, stored: Bytes, founding: u64) -> Result<Bytes> {
     let object = open(name, stored)?;
-    ensure!(
-        object.founding == founding,
-        "`{name}` belongs to the backup of another cluster (founding {:016x}, not {founding:016x})",
-        object.founding
-    );
+    ensure!(object.founding == founding, Flaw::Foreign(name.into(), object.founding, founding));
     Ok(object.body)
 }
 
 fn decode<M: Message + Default>(name: &str, body: Bytes) -> Result<M> {
-    M::decode(body).with_context(|| format!("the backup is damaged: cannot decode `{name}`"))
-}
-
-/// Whether what was read under the branch `known`, up to `through`, goes beyond the start of a `later` branch.
-/// Those epochs are then of a history that the cluster has given up.
-pub(crate) fn has_forked(known: log::Branch, through: Position, later: log::Branch) -> bool {
-    known != later && known.epoch <= later.epoch && through > later.epoch.start()
+    Ok(M::decode(body).map_err(|_| Flaw::Damaged(name.into(), "cannot be decoded".into()))?)
 }

@@ -1,46 +1,43 @@
 //! `lockstep backup`: starts, stops or checks a continuous backup. The replicas do the uploading.
 
 use std::{
-    cell::Cell,
-    collections::BTreeMap,
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
     fs::DirBuilder,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, ensure};
 use chrono::{DateTime, SecondsFormat};
 use indicatif::{DecimalBytes, HumanCount};
 use lockstep_backup::{
-    inventory::{Inventory, Unrestorable},
+    inventory::{Arrival, Inventory, Span},
     objects::{Label, Objects},
     restore::{Checked, check},
-    upload::FAILURE_NOTE,
+    upload::{FAILURE_NOTE, MENDING_NOTE},
 };
 use lockstep_client::{
     Client, NodeReport,
     api::{self, node::Group},
 };
-use lockstep_model::{BackupPlan, Epoch};
+use lockstep_model::{BackupPlan, Epoch, PartitionId};
 use lockstep_node::open_target;
 use serde_json::json;
-use tokio::{
-    task::spawn_blocking,
-    time::{sleep, timeout},
-};
+use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{
     config::describe_backup,
     connect::Connection,
     exit::Exit,
-    output::{note, say, with_progress},
+    output::{say, with_progress},
     restore,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// For how long all of a partition's replicas may fail, and for how long nothing at all may happen.
+/// For how long all of a partition's replicas may fail, and for how long those that are awaited may upload nothing.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -62,7 +59,7 @@ pub struct Args {
     /// A folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PATH_OR_URL", group = "action")]
     to: Option<String>,
-    /// How far back a restore can go, such as 36h or 30d [default: as before, or 7d]
+    /// How far back a restore can go, such as 36h or 30d [default: what this target had, or 7d]
     #[arg(long, value_name = "TIME", conflicts_with_all = ["stop", "check"], value_parser = retention_s)]
     retention: Option<u32>,
     /// Stop uploading. What the target holds stays there
@@ -79,6 +76,14 @@ pub struct Args {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 struct Unusable(String);
+
+/// What a command has last learnt from the target.
+#[derive(Default)]
+struct Wait {
+    /// Those that have yet to upload something.
+    partitions: BTreeSet<PartitionId>,
+    error: Option<anyhow::Error>,
+}
 
 fn retention_s(text: &str) -> Result<u32, &'static str> {
     let seconds = humantime::parse_duration(text).ok().and_then(|it| it.as_secs().try_into().ok());
@@ -116,12 +121,17 @@ pub fn target_of(text: &str) -> Result<String> {
 
 pub async fn inventory_of(target: &str) -> Result<Inventory> {
     let found = Objects::find(open_target(target)?).await?;
-    Inventory::load(found.with_context(|| format!("there is no backup in {target}"))?.0).await
+    Inventory::load(found.with_context(|| format!("there is no backup in {target}"))?).await
 }
 
 pub fn rfc3339(wall_ms: u64) -> String {
     let time = DateTime::from_timestamp_millis(wall_ms as i64).unwrap_or_default();
     time.to_rfc3339_opts(SecondsFormat::Millis, true)
+}
+
+pub fn describe_span(Span { epochs, wall_ms }: &Span) -> String {
+    let (since, until) = (rfc3339(*wall_ms.start()), rfc3339(*wall_ms.end()));
+    format!("from epoch {} ({since}) to epoch {} ({until})", epochs.start(), epochs.end())
 }
 
 async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) -> Result<()> {
@@ -136,14 +146,27 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
             DirBuilder::new().recursive(true).mode(0o700).create(target)?;
             lockstep_storage::files::sync_dir(parent)?;
         }
-        objects.claim(Label { cluster: client.cluster().id.clone(), since_epoch }).await
+        objects.claim(Label { cluster: client.cluster().id.clone(), since_epoch }).await?;
+        match retention_s.or((earlier.target == target).then_some(earlier.retention_s)) {
+            Some(retention_s) => Ok(retention_s),
+            None => usual_retention_s(&objects, &earlier).await,
+        }
     };
-    claim.await.with_context(|| format!("cannot back up to {target}"))?;
+    let retention_s = claim.await.with_context(|| format!("cannot back up to {target}"))?;
 
-    let wanted = api::BackupPlan { target: target.into(), retention_s: retention_s.unwrap_or(0) };
-    let (plan, epoch) = match flush(&client, &objects, wanted).await {
+    let plan = api::BackupPlan { target: target.into(), retention_s };
+    let (epoch, wait) = (change(&client, Some(plan.clone())).await?, RefCell::default());
+    let uploaded = Cell::new(0);
+    let flushed = async {
+        tokio::select! {
+            flushed = flush(&client, &objects, (target, epoch), &wait) => flushed,
+            trouble = watch(&client, &uploaded, &wait) => Err(trouble),
+        }
+    };
+    let status = || format!("waiting for the backup: {} uploaded", DecimalBytes(uploaded.get()));
+    let epoch = match with_progress(status, flushed).await {
         Err(error) if error.is::<Unusable>() && earlier.target != target => {
-            set_plan(&client, earlier).await?;
+            replace_plan(&client, target, earlier).await?;
             return Err(error.context("the backup was not started"));
         }
         flushed => {
@@ -161,6 +184,16 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
     Ok(())
 }
 
+/// For a target that is not in use. No other target's retention may shorten it.
+async fn usual_retention_s(objects: &Objects, running: &api::BackupPlan) -> Result<u32> {
+    let inventory = Inventory::load(objects.clone()).await?;
+    let for_new = running.retention_s.max(BackupPlan::DEFAULT_RETENTION_S);
+    inventory.retention_s().or(inventory.bases.is_empty().then_some(for_new)).context(
+        "it holds a backup that has not recorded its retention. Give --retention, and whatever is \
+         older will be deleted",
+    )
+}
+
 async fn stop(connection: &Connection) -> Result<()> {
     let client = connection.open().await?;
     let Some(plan) = client.config().await?.backup else {
@@ -171,106 +204,129 @@ async fn stop(connection: &Connection) -> Result<()> {
         });
         return Ok(());
     };
+    let (target, wait) = (plan.target, RefCell::<Wait>::default());
     let last_flush = async {
-        let objects =
-            Objects { target: open_target(&plan.target)?, founding: client.founding().await? };
-        flush(&client, &objects, plan.clone()).await
+        let objects = Objects { target: open_target(&target)?, founding: client.founding().await? };
+        flush(&client, &objects, (&target, change(&client, None).await?), &wait).await
     };
-    let flushed =
-        timeout(STOP_TIMEOUT, last_flush).await.unwrap_or_else(|_| bail!("it is too far behind"));
-    set_plan(&client, api::BackupPlan::default()).await?;
-    let warn =
-        |error: &_| note(format_args!("warning: the backup may lack the last changes: {error:#}"));
-    let epoch = flushed.inspect_err(warn).ok().map(|(_, epoch)| epoch);
+    let flushed = async {
+        tokio::select! {
+            flushed = last_flush => flushed,
+            () = sleep(STOP_TIMEOUT) => {
+                let failure = failure(&client.statuses(STATUS_TIMEOUT).await);
+                Err(failure.map_or_else(|| wait.take().into_error(), anyhow::Error::msg))
+            }
+        }
+    };
+    let flushed = with_progress(|| "waiting for the last changes".into(), flushed).await;
+    replace_plan(&client, &target, api::BackupPlan::default()).await?;
     if connection.json {
-        say(json!({"target": plan.target, "epoch": epoch}));
-    } else {
-        let end = epoch.map(|epoch| format!(" All up to epoch {epoch} can be restored."));
-        say(format_args!("Stopped backing up to {}.{}", plan.target, end.unwrap_or_default()));
+        say(json!({"target": target, "epoch": flushed.as_ref().ok()}));
+    } else if let Ok(epoch) = flushed {
+        say(format_args!(
+            "Stopped backing up to {target}. All up to epoch {epoch} can be restored."
+        ));
+    }
+    let lack = || format!("the backup to {target} has stopped, but may lack the last changes");
+    flushed.map(drop).with_context(lack)
+}
+
+/// Gives the epoch of the change. Without a plan, nothing else changes.
+async fn change(client: &Client, backup: Option<api::BackupPlan>) -> Result<Epoch> {
+    let change = api::ConfigChange { backup, ..Default::default() };
+    Ok(Epoch(client.change_config(change).await?.epoch))
+}
+
+/// Ends the backup to `target`, and leaves alone one that another command has started meanwhile.
+async fn replace_plan(client: &Client, target: &str, plan: api::BackupPlan) -> Result<()> {
+    if client.config().await?.backup.is_some_and(|running| running.target == target) {
+        change(client, Some(plan)).await?;
     }
     Ok(())
 }
 
-async fn set_plan(client: &Client, plan: api::BackupPlan) -> Result<(api::BackupPlan, Epoch)> {
-    let change = api::ConfigChange { backup: Some(plan), ..Default::default() };
-    let api::ChangedConfig { config, epoch } = client.change_config(change).await?;
-    Ok((config.and_then(|config| config.backup).unwrap_or_default(), Epoch(epoch)))
-}
-
-/// Puts the plan in force, and waits until the epoch of that change can be restored. Such an epoch has an entry in
-/// every partition's log, so it rests on segments alone, which are never overwritten.
+/// Waits until the epoch of a change can be restored, or that of a later change. It outlasts the target's errors.
 async fn flush(
     client: &Client,
     objects: &Objects,
-    plan: api::BackupPlan,
-) -> Result<(api::BackupPlan, Epoch)> {
-    let restorable = async {
-        loop {
-            let (plan, epoch) = set_plan(client, plan.clone()).await?;
-            // The first bases are later than the change that asks for them.
-            if is_restorable(reach(objects, epoch).await?.plan(epoch).await)?.is_some() {
-                return Ok((plan, epoch));
-            }
-        }
-    };
-    let uploaded = Cell::new(0);
-    let work = async {
-        tokio::select! { done = restorable => done, trouble = watch(client, &uploaded) => Err(trouble) }
-    };
-    with_progress(
-        || format!("waiting for the backup: {} uploaded", DecimalBytes(uploaded.get())),
-        work,
-    )
-    .await
-}
-
-async fn reach(objects: &Objects, epoch: Epoch) -> Result<Inventory> {
+    (target, mut epoch): (&str, Epoch),
+    wait: &RefCell<Wait>,
+) -> Result<Epoch> {
     loop {
-        let mut inventory = Inventory::load(objects.clone()).await?;
-        if is_restorable(inventory.newest().await)?.is_some_and(|plan| plan.epoch >= epoch) {
-            return Ok(inventory);
+        let mut news = Wait::default();
+        match async { Inventory::load(objects.clone()).await?.arrival(epoch).await }.await {
+            Ok(Arrival::Confirmed) if is_own_history(client, epoch).await => return Ok(epoch),
+            Ok(Arrival::Confirmed) => news.partitions = [PartitionId(0)].into(),
+            Ok(Arrival::Missed) => epoch = change(client, None).await?,
+            Ok(Arrival::Awaited(partitions)) => news.partitions = partitions,
+            Err(error) => news.error = Some(error),
+        }
+        wait.replace(news);
+        if let Ok(config) = client.config().await {
+            let is_on = config.backup.is_some_and(|running| running.target == target);
+            ensure!(is_on, "another command has stopped or moved it");
         }
         sleep(POLL_INTERVAL).await;
     }
 }
 
-fn is_restorable<T>(plan: Result<T>) -> Result<Option<T>> {
-    match plan {
-        Err(error) if error.is::<Unrestorable>() => Ok(None),
-        plan => plan.map(Some),
-    }
+/// The target may have that epoch from another copy of the cluster. The replicas can tell.
+async fn is_own_history(client: &Client, epoch: Epoch) -> bool {
+    let reports = client.statuses(STATUS_TIMEOUT).await;
+    counters(&reports, "backup_epoch").any(|(partition, it)| partition.0 == 0 && it >= epoch.0)
+}
+
+fn counters(reports: &[NodeReport], name: &str) -> impl Iterator<Item = (PartitionId, u64)> {
+    reports.iter().filter_map(move |NodeReport { node, status }| match (node.group, status) {
+        (Some(Group::Partition(partition)), Ok(status)) => {
+            Some((PartitionId(partition.try_into().ok()?), *status.counters.get(name)?))
+        }
+        _ => None,
+    })
 }
 
 /// Ends once waiting has become pointless.
-async fn watch(client: &Client, uploaded: &Cell<u64>) -> anyhow::Error {
+async fn watch(client: &Client, uploaded: &Cell<u64>, wait: &RefCell<Wait>) -> anyhow::Error {
     let (mut worked_at, mut moved_at) = (Instant::now(), Instant::now());
+    let mut earlier_bytes = BTreeMap::new();
     loop {
         sleep(STATUS_TIMEOUT).await;
-        let reports = client.statuses(STATUS_TIMEOUT).await;
-        let statuses = reports.iter().flat_map(|report| &report.status);
-        let bytes = statuses.filter_map(|status| status.counters.get("backup_bytes")).sum();
-        if uploaded.replace(bytes) != bytes {
+        let (reports, mut bytes) = (client.statuses(STATUS_TIMEOUT).await, BTreeMap::new());
+        for (partition, more) in counters(&reports, "backup_bytes") {
+            *bytes.entry(partition).or_insert(0) += more;
+        }
+        if wait.borrow().partitions.iter().any(|it| bytes.get(it) != earlier_bytes.get(it)) {
             moved_at = Instant::now();
         }
+        uploaded.set(bytes.values().sum());
+        earlier_bytes = bytes;
         match failure(&reports) {
             Some(failure) if worked_at.elapsed() > FAILURE_TIMEOUT => {
                 return Unusable(failure).into();
             }
             Some(_) => {}
-            None if moved_at.elapsed() > STALL_TIMEOUT => {
-                return anyhow!("it stands still. Is a partition down?");
-            }
+            None if moved_at.elapsed() > STALL_TIMEOUT => return wait.take().into_error(),
             None => worked_at = Instant::now(),
         }
     }
 }
 
-/// Why some partition uploads nothing, if all of its replicas that answer say why.
+impl Wait {
+    fn into_error(self) -> anyhow::Error {
+        self.error.unwrap_or_else(|| match self.partitions.first() {
+            Some(partition) => anyhow!("it waits for partition {partition}. Is that down?"),
+            None => anyhow!("the target does not answer"),
+        })
+    }
+}
+
+/// Why some partition cannot upload, if all of its replicas that answer say why.
 fn failure(reports: &[NodeReport]) -> Option<String> {
     let mut by_partition = BTreeMap::new();
     for NodeReport { node, status } in reports {
         if let (Some(Group::Partition(partition)), Ok(status)) = (node.group, status) {
-            let failure = status.notes.iter().find_map(|note| note.strip_prefix(FAILURE_NOTE));
+            let mut failures = status.notes.iter().filter_map(|it| it.strip_prefix(FAILURE_NOTE));
+            let failure = failures.find(|failure| !failure.ends_with(MENDING_NOTE));
             let failure = failure.map(|failure| format!("{}: {failure}", node.name));
             let known = by_partition.entry(partition).or_insert(failure.clone());
             *known = failure.and(known.take());
@@ -280,31 +336,34 @@ fn failure(reports: &[NodeReport]) -> Option<String> {
 }
 
 async fn report_on(target: &str, as_json: bool) -> Result<()> {
-    let (mut inventory, means) =
-        (inventory_of(target).await?, restore::means(std::env::temp_dir()));
+    let (inventory, means) = (inventory_of(target).await?, restore::means(std::env::temp_dir()));
     let status = restore::status("checking", &means);
-    let checked =
-        with_progress(status, spawn_blocking(move || check(&mut inventory, &means))).await??;
-    let Checked { epochs, wall_ms, gaps, rows, proof } = checked;
-    let ((first, last), (since, until)) = (epochs.into_inner(), wall_ms.into_inner());
-    let (since, until) = (rfc3339(since), rfc3339(until));
+    let checked = with_progress(status, spawn_blocking(move || check(inventory, &means))).await??;
+    let Checked { spans, gaps, rows, proof } = checked;
+    let (first, last) = (&spans[0], &spans[spans.len() - 1]);
+    let whole = Span {
+        epochs: *first.epochs.start()..=*last.epochs.end(),
+        wall_ms: *first.wall_ms.start()..=*last.wall_ms.end(),
+    };
     if as_json {
-        let gaps =
-            Vec::from_iter(gaps.iter().map(|it| json!({"from_epoch": it.from, "to_epoch": it.to})));
-        say(json!({
-            "first_epoch": first, "last_epoch": last, "first_time": since, "last_time": until, "gaps": gaps,
-            "rows": rows, "rows_hash": proof.rows_hash.map(|hash| hash.to_string()),
-        }));
+        let of_span = |Span { epochs, wall_ms }: &Span| {
+            json!({
+                "first_epoch": epochs.start(), "last_epoch": epochs.end(),
+                "first_time": rfc3339(*wall_ms.start()), "last_time": rfc3339(*wall_ms.end()),
+            })
+        };
+        let mut report = of_span(&whole);
+        report["spans"] = spans.iter().map(of_span).collect();
+        report["gaps"] =
+            gaps.iter().map(|it| json!({"from_epoch": it.from, "to_epoch": it.to})).collect();
+        report["rows"] = rows.into();
+        report["rows_hash"] = proof.rows_hash.map(|hash| hash.to_string()).into();
+        say(report);
         return Ok(());
     }
-    say(format_args!(
-        "The backup is sound, from epoch {first} ({since}) to epoch {last} ({until})."
-    ));
-    for gap in gaps {
-        say(format_args!(
-            "It has a gap from epoch {} until the bases after epoch {}.",
-            gap.from, gap.to
-        ));
+    say(format_args!("The backup is sound, {}.", describe_span(first)));
+    for span in &spans[1..] {
+        say(format_args!("It has a gap, and goes on {}.", describe_span(span)));
     }
     say(format_args!("Its end has {} rows. {}", HumanCount(rows), restore::describe(&proof)));
     Ok(())

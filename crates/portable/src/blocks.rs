@@ -19,6 +19,8 @@ const PREFETCH_DISTANCE: usize = 2048;
 pub struct Outline {
     /// That of the last transaction or change to a module, or 0.
     pub wall_ms: u64,
+    /// That of the same entry if it is a transaction, or 0.
+    pub log_time_ms: u64,
     pub shapes: Vec<(Epoch, Shape)>,
 }
 
@@ -47,8 +49,12 @@ pub fn outline(data: &[u8]) -> Result<Outline, Malformed> {
     let mut outline = Outline::default();
     for entry in Entries::decode(&notable[..]).map_err(Malformed::of)?.entries {
         outline.wall_ms = entry.wall_ms().unwrap_or_default();
-        if let Some(Kind::Config(config)) = entry.kind {
-            outline.shapes.extend(config.shape.map(|shape| (Epoch(entry.epoch), shape)));
+        match entry.kind {
+            Some(Kind::Transaction(transaction)) => outline.log_time_ms = transaction.log_time_ms,
+            Some(Kind::Config(config)) => {
+                outline.shapes.extend(config.shape.map(|shape| (Epoch(entry.epoch), shape)))
+            }
+            _ => {}
         }
     }
     Ok(outline)

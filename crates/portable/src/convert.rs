@@ -12,7 +12,8 @@ use lockstep_model::{
 
 use crate::{
     Access, Branch, Check, Deposit, Entry, IdRecord, Malformed, ModuleChange, Mutation, Place,
-    Transaction, access, check, entry::Kind, module_change, mutation, transaction::Operation,
+    Progress, Transaction, access, check, entry::Kind, module_change, mutation,
+    transaction::Operation,
 };
 
 pub fn hash_bytes(hash: StateHash) -> Bytes {
@@ -63,6 +64,15 @@ impl Place {
     pub fn to_model(field: Option<Place>) -> Position {
         let Place { epoch, index } = field.unwrap_or_default();
         Position { epoch: Epoch(epoch), index }
+    }
+}
+
+impl Progress {
+    /// The log time up to which the partition has uploaded all. 0.2.0 gave only one that may be later.
+    pub fn reached(&self) -> LogTime {
+        LogTime {
+            millis: if self.inheritance.is_some() { self.reached_ms } else { self.log_time_ms },
+        }
     }
 }
 

@@ -49,7 +49,7 @@ mod witness;
 mod workload;
 mod world;
 
-pub use backups::uploads::target_holding;
+pub use backups::target::target_holding;
 pub use cost::Costs;
 pub use id_rules::dated_id;
 pub use machine::Backup;

@@ -80,6 +80,16 @@ impl LogHistory {
         record.map_or(0, |(record, _)| record.cuts[lane.index()].entry.index)
     }
 
+    /// A released epoch, unless it is a genesis.
+    pub fn record_at(&self, epoch: Epoch) -> Option<&EpochRecord> {
+        self.candidates.get(&(epoch, self.hash_of(epoch))).map(|(record, _)| &**record)
+    }
+
+    /// The epoch in which the present configuration began.
+    pub fn last_change(&self) -> Epoch {
+        *self.configs.keys().next_back().expect("the genesis has one")
+    }
+
     pub fn config_at(&self, epoch: Epoch) -> &Config {
         let mut begun = self.configs.range(..=epoch.max(self.genesis));
         &begun.next_back().expect("the genesis has one").1.0

@@ -53,6 +53,9 @@ pub enum Seen {
     ChangeGapReported,
     RestoreChecked,
     RestoredPastGap,
+    /// What the backup had vouched for was restored later, or a check reported that it had been lost.
+    ClaimRestored,
+    LossReported,
     /// A call to the backup's target failed, and took effect later.
     BackupCallCameLate,
     ServedDespiteMinority,

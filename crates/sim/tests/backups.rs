@@ -1,11 +1,13 @@
 //! The change log and snapshots through the faults that they must outlast. The world's readers compare all that
 //! they are given with the serial run, so each story only has to say that nothing may be missing.
 
+use std::{sync::Mutex, thread};
+
 use lockstep_model::{
-    Event, NodeId, PartitionId, Topology, Zone,
+    Config, Event, LaneId, NodeId, PartitionId, Topology, Zone,
     resize::{Pace, Step},
 };
-use lockstep_sim::{Backup, Kind, MS, SECOND, Scenario, Seen, World};
+use lockstep_sim::{Backup, Kind, MS, SECOND, Scenario, Seen, World, sweep};
 
 const PARTITIONS: u16 = 3;
 
@@ -208,4 +210,94 @@ fn a_partition_that_retires_and_joins_again_leaves_a_gap_only_if_it_could_not_up
     world.fail_backup_target(0);
     world.demand("the gap is declared", |world| world.backup_gaps() == 1);
     demand_backup(&mut world);
+}
+
+/// Its backup has been stopped, and will take only the bases that it needs.
+fn after_a_stop() -> World {
+    let mut world = recording(|it| it.backup_retention_s = Some(3600));
+    demand_backup(&mut world);
+    world.renew_no_bases();
+    world.configure(NodeId::Sequencer(LaneId(0), Zone(0)), |config| Config {
+        backup: None,
+        recording: false,
+        ..config.next()
+    });
+    world.demand("the backup has stopped", |world| world.config().backup.is_none());
+    world
+}
+
+/// Asks for the backup's claims, and restores them, all through that time.
+fn check_for(world: &mut World, span_us: u64) {
+    for _ in 0..span_us / (100 * MS) {
+        world.run_for(100 * MS);
+        world.check_restores();
+    }
+}
+
+#[test]
+fn a_slot_that_moves_past_both_its_owners_bases_gets_another() {
+    let mut world = after_a_stop();
+    world.refuse_backup_objects("pages/2", 1000 * SECOND);
+    world.demand("the backup has started", |world| world.config().backup.is_some());
+    check_for(&mut world, SECOND);
+    resize(&mut world, PARTITIONS - 1);
+    world.refuse_backup_objects("pages/2", 0);
+    check_for(&mut world, 2 * SECOND);
+    demand_backup(&mut world);
+}
+
+#[test]
+fn a_partition_that_joins_again_and_cannot_upload_takes_no_claim_back() {
+    let mut world = recording(|it| it.backup_retention_s = Some(3600));
+    resize(&mut world, PARTITIONS - 1);
+    check_for(&mut world, SECOND);
+    for folder in ["progress/2", "changes/2"] {
+        world.refuse_backup_objects(folder, 1000 * SECOND);
+    }
+    check_for(&mut world, 2 * SECOND);
+    resize(&mut world, PARTITIONS);
+    check_for(&mut world, SECOND);
+    world.settle();
+}
+
+#[test]
+fn a_backup_makes_up_for_any_object_that_it_has_lost() {
+    let mut world = after_a_stop();
+    for folder in
+        ["pages/1", "bases/0", "changes/2", "progress/0", "progress/1", "promises", "label"]
+    {
+        demand_backup(&mut world);
+        check_for(&mut world, SECOND);
+        for name in world.backup_objects().keys().filter(|name| name.starts_with(folder)) {
+            world.lose_backup_object(name);
+        }
+    }
+    world.demand("it has a label", |world| world.backup_objects().contains_key("label"));
+    world.settle();
+    assert!(world.tally().seen[Seen::LossReported] > 0);
+}
+
+/// Only a quarter of all seeds have one.
+#[test]
+#[ignore = "it is long: BACKUP_SEEDS=FIRST..END chooses the seeds"]
+fn the_seeds_with_a_backup_pass() {
+    let chosen = std::env::var("BACKUP_SEEDS").unwrap_or("0..8000".into());
+    let ends = chosen.split_once("..").expect("give FIRST..END");
+    let seeds = ends.0.parse::<u64>().unwrap()..ends.1.parse().unwrap();
+    let seeds = Mutex::new(seeds.filter(|&it| Scenario::draw(it).backup_retention_s.is_some()));
+    let (next, counts) = (|| seeds.lock().unwrap().next(), Mutex::new((0, Vec::new())));
+    thread::scope(|threads| {
+        for _ in 0..thread::available_parallelism().unwrap().get() {
+            threads.spawn(|| {
+                while let Some(seed) = next() {
+                    let has_passed = sweep(seed..seed + 1, 1, 1, |_| {}).failures.is_empty();
+                    let (played, failed) = &mut *counts.lock().unwrap();
+                    *played += 1;
+                    failed.extend((!has_passed).then_some(seed));
+                    eprintln!("{played} seeds played; failed: {failed:?}");
+                }
+            });
+        }
+    });
+    assert_eq!(counts.into_inner().unwrap().1, [0; 0]);
 }

@@ -64,7 +64,7 @@ impl Sink for Restored {
 fn restore(files: Files, epoch: Option<Epoch>) -> Result<(Epoch, Restored)> {
     let stored = files.into_iter().map(|(name, bytes)| (name, bytes.into())).collect();
     let found = block_on(Objects::find(lockstep_sim::target_holding(stored)))?;
-    let mut inventory = block_on(Inventory::load(found.context("there is no backup")?.0))?;
+    let mut inventory = block_on(Inventory::load(found.context("there is no backup")?))?;
     let plan = match epoch {
         Some(epoch) => block_on(inventory.plan(epoch))?,
         None => block_on(inventory.newest())?,

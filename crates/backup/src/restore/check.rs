@@ -1,92 +1,146 @@
 //! Checks a whole backup: every object is there and passes its checksum, and its end proves itself.
+//!
+//! The cluster may prune meanwhile. So after a failure the check takes stock again, and goes on if a base has been
+//! withdrawn since it last did.
 
-use std::{ops::RangeInclusive, sync::atomic::Ordering::Relaxed};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering::Relaxed,
+};
 
-use anyhow::{Result, anyhow};
-use futures::{StreamExt, TryStreamExt, executor::block_on, stream};
-use lockstep_model::{Epoch, LogTime, Settings, Slot, txn::IdempotencyRecord};
+use anyhow::{Result, anyhow, bail};
+use futures::executor::block_on;
+use lockstep_model::{Epoch, LogTime, PartitionId, Settings, Slot, txn::IdempotencyRecord};
 
-use super::{Means, Proof, Replay, Sink, slots::build_pages};
+use super::{Means, Proof, Replay, Sink};
 use crate::{
-    inventory::{Inventory, Plan, Unrestorable},
-    names::Gap,
-    objects::{CALLS_AT_ONCE, Objects},
+    inventory::{Inventory, Plan, Span, Unrestorable},
+    names::{self, BaseName, Gap},
+    objects::{Flaw, Objects},
 };
 
 pub struct Checked {
-    pub epochs: RangeInclusive<Epoch>,
-    pub wall_ms: RangeInclusive<u64>,
-    /// From each of these until all partitions have new bases, no epoch can be restored.
+    /// Ascending. There is one at least.
+    pub spans: Vec<Span>,
+    /// From each of these until there are new bases, no epoch can be restored.
     pub gaps: Vec<Gap>,
     pub rows: u64,
     pub proof: Proof,
 }
 
-struct Count(u64);
-
-pub fn check(inventory: &mut Inventory, means: &Means) -> Result<Checked> {
-    let explain = |error: anyhow::Error| match error.is::<Unrestorable>() {
-        true => anyhow!("the backup is incomplete: {error}"),
-        false => error,
-    };
-    let (newest, oldest) =
-        (block_on(inventory.newest()).map_err(explain)?, block_on(inventory.oldest())?);
-    block_on(read_older(inventory, &oldest, &newest, means))?;
-    let time = block_on(newest.time())?;
-    let mut replay = Replay::begin(&newest, time, |_| true, &Settings::default(), means)?;
-    replay.catalog()?;
-    let base = newest.catalog_base();
-    block_on(read(&newest.objects, build_pages(base).map(|it| base.name.page(it)), means))?;
-    let mut count = Count(0);
-    replay.read(|_| true, &mut count)?;
-    Ok(Checked {
-        epochs: oldest.epoch..=newest.epoch,
-        wall_ms: oldest.bases_wall_ms()..=replay.wall_ms().max(inventory.end_wall_ms()),
-        gaps: inventory.gaps.iter().filter(|gap| gap.to > oldest.epoch).copied().collect(),
-        rows: count.0,
-        proof: replay.prove()?,
-    })
+/// What has been found to be sound so far.
+#[derive(Default)]
+struct Check {
+    /// With its rows.
+    end: Option<(Plan, u64, Proof)>,
+    bases: BTreeSet<BaseName>,
+    /// The epoch before which the partition's segments have been read.
+    logs: BTreeMap<PartitionId, Epoch>,
 }
 
-/// Reads what a restore to the end does not.
-async fn read_older(
-    inventory: &mut Inventory,
-    oldest: &Plan,
-    newest: &Plan,
-    means: &Means,
-) -> Result<()> {
-    let is_in = |plan: &Plan, name| plan.bases.iter().any(|base| base.name == name);
-    for name in inventory.bases.clone() {
-        if (name.epoch > oldest.epoch || is_in(oldest, name)) && !is_in(newest, name) {
-            let pages = 0..build_pages(&*inventory.open(name).await?).end;
-            read(&inventory.objects, pages.map(|number| name.page(number)), means).await?;
+struct Count(u64);
+
+pub fn check(mut inventory: Inventory, means: &Means) -> Result<Checked> {
+    let mut check = Check::default();
+    loop {
+        let error = match check.go_on(&mut inventory, means) {
+            Ok(checked) => return Ok(checked),
+            Err(error) if error.is::<Unrestorable>() => {
+                anyhow!("the backup is incomplete: {error}")
+            }
+            Err(error) => error,
+        };
+        let fresh = block_on(Inventory::load(inventory.objects.clone()))?;
+        if inventory.bases.is_subset(&fresh.bases) {
+            return Err(error);
         }
+        // Its bases have been withdrawn, so its epoch may have been too.
+        check.end.take_if(|(plan, ..)| plan.bases.iter().any(|it| !fresh.bases.contains(&it.name)));
+        inventory = fresh;
     }
-    for (partition, epochs) in oldest.shapes.hosting(oldest.floor().next()..newest.floor().next()) {
-        let (mut from, mut pieces) = (epochs.start, Vec::new());
-        while let Err(error) =
-            inventory.cover(partition, from.start()..epochs.end.start(), &mut pieces).await
-        {
-            let Some(&Unrestorable::NoChanges(_, at)) = error.downcast_ref() else {
-                return Err(error);
-            };
-            let around =
-                inventory.gaps.iter().filter(|it| it.partition == partition && it.from <= at);
-            let Some(end) = around.map(|gap| gap.to).max().filter(|&end| end >= at) else { break };
-            from = end.next();
+}
+
+impl Check {
+    fn go_on(&mut self, inventory: &mut Inventory, means: &Means) -> Result<Checked> {
+        let (plan, ..) = match &mut self.end {
+            Some(end) => end,
+            end => end.insert(prove(block_on(inventory.newest())?, means)?),
+        };
+        self.bases.extend(plan.bases.iter().map(|base| base.name));
+        let (floor, last) = (plan.floor(), plan.epoch);
+        let spans = block_on(spans_up_to(inventory, last))?;
+        block_on(self.read_older(inventory, floor, means))?;
+        let (_, rows, proof) = self.end.take().expect("it has been set");
+        let gaps = inventory.gaps.iter().filter(|gap| gap.to > *spans[0].epochs.start());
+        Ok(Checked { gaps: gaps.copied().collect(), spans, rows, proof })
+    }
+
+    /// Reads what a restore to the end does not. That begins at `floor`.
+    async fn read_older(
+        &mut self,
+        inventory: &mut Inventory,
+        floor: Epoch,
+        means: &Means,
+    ) -> Result<()> {
+        for name in &inventory.bases - &self.bases {
+            if let Some(base) = inventory.open(name).await? {
+                read(&inventory.objects, base.page_names(), means).await?;
+                self.bases.insert(name);
+            }
         }
-        read(&inventory.objects, pieces.iter().map(|piece| piece.segment.path()), means).await?;
+        let oldest = inventory.bases.first().map_or(floor, |base| base.epoch);
+        for (partition, epochs) in inventory.shapes.hosting(oldest.next()..floor.next()) {
+            let done = self.logs.entry(partition).or_default();
+            let unread = epochs.start.max(*done)..epochs.end;
+            let (pieces, _) = inventory.follow_log(partition, unread).await?;
+            read(&inventory.objects, pieces.iter().map(|it| it.segment.path()), means).await?;
+            *done = epochs.end.max(*done);
+        }
+        Ok(())
     }
-    Ok(())
+}
+
+fn prove(plan: Plan, means: &Means) -> Result<(Plan, u64, Proof)> {
+    let time = block_on(plan.time())?;
+    let mut replay = Replay::begin(&plan, time, |_| true, &Settings::default(), means)?;
+    replay.catalog()?;
+    let base = plan.catalog_base();
+    block_on(read(&plan.objects, base.build_pages().map(|it| base.name.page(it)), means))?;
+    let mut count = Count(0);
+    replay.read(|_| true, &mut count)?;
+    let proof = replay.prove()?;
+    Ok((plan, count.0, proof))
+}
+
+/// It fails if listings show that anything has been lost.
+async fn spans_up_to(inventory: &mut Inventory, last: Epoch) -> Result<Vec<Span>> {
+    let survey = inventory.survey(Epoch(0)).await?;
+    let promised = inventory.promise.as_ref().map(|it| Epoch(it.first_epoch)).filter(|it| it.0 > 0);
+    if let Some(first) = promised {
+        inventory.plan(first).await?;
+    }
+    // An upload declares no gap until there is a base, and one may have been on its way.
+    let first = promised.min(survey.spans.first().map(|span| *span.start()));
+    let mut holes = survey.holes.iter().filter(|hole| Some(hole.epochs.start) > first);
+    // Later promises may have replaced one since it was listed.
+    let is_harmless =
+        |it: &&Flaw| matches!(it, Flaw::Missing(it) if it.starts_with(names::PROMISES));
+    let flaw = inventory.flaws.values().find(|flaw| !is_harmless(flaw)).cloned();
+    if let Some(flaw) = flaw.or_else(|| holes.find_map(|hole| hole.flaw())) {
+        bail!(flaw);
+    }
+    let mut spans = Vec::new();
+    for span in survey.spans.iter().filter(|span| *span.start() <= last) {
+        spans.push(inventory.with_times(*span.start()..=last.min(*span.end())).await?);
+    }
+    if spans.is_empty() {
+        bail!(Unrestorable::NoBase(last));
+    }
+    Ok(spans)
 }
 
 async fn read(objects: &Objects, names: impl Iterator<Item = String>, means: &Means) -> Result<()> {
-    let mut bodies =
-        stream::iter(names).map(|name| objects.get_bytes(&name)).buffered(CALLS_AT_ONCE);
-    while let Some(body) = bodies.try_next().await? {
-        means.read_bytes.fetch_add(body.len() as u64, Relaxed);
-    }
-    Ok(())
+    objects.verify(names, |bytes| _ = means.read_bytes.fetch_add(bytes as u64, Relaxed)).await
 }
 
 impl Sink for Count {

@@ -102,7 +102,7 @@ impl Logs {
     }
 
     fn add_piece(&mut self, piece: &Piece, scope: Scope, means: &Means) -> Result<()> {
-        let blocks = block_on(scope.plan.read(piece))?;
+        let blocks = block_on(scope.plan.read(piece))?.blocks;
         let added = blocks.iter().try_for_each(|block| {
             means.read_bytes.fetch_add(block.data.len() as u64, Relaxed);
             let entries = entries(block)?;

@@ -98,7 +98,7 @@ impl<'a> Replay<'a> {
 
     /// The latest time that any transaction up to the epoch has seen.
     pub fn wall_ms(&self) -> u64 {
-        self.plan.bases_wall_ms().max(self.logs.wall_ms)
+        self.plan.bases.iter().map(|base| base.name.wall_ms).fold(self.logs.wall_ms, u64::max)
     }
 
     /// The modules and the tokens. [`Replay::code`] has the builds that it counts as stored.
@@ -125,8 +125,7 @@ impl<'a> Replay<'a> {
         let base = self.plan.catalog_base();
         let number = base.head.builds.iter().position(|it| it[..] == digest.0);
         let number = number.with_context(|| format!("the base lacks the build {digest}"))? as u32;
-        let page =
-            self.plan.objects.get_bytes(&base.name.page(slots::build_pages(base).start + number));
+        let page = self.plan.objects.get_bytes(&base.name.page(base.build_pages().start + number));
         Ok(decompress(&block_on(page)?)?)
     }
 

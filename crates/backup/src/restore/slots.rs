@@ -11,12 +11,12 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use lockstep_executor::query::Section;
 use lockstep_model::{LogTime, Slot, codec, txn::IdempotencyRecord};
-use lockstep_portable::{IdRecord, Manifest, Row, SlotPage, unpack};
+use lockstep_portable::{IdRecord, Row, SlotPage, unpack};
 
 use super::{Means, Replay, Sink, all_slots};
 use crate::{
     Pending,
-    inventory::{Base, FIRST, Plan},
+    inventory::{Base, Plan},
     merge::SlotMerge,
 };
 
@@ -32,18 +32,6 @@ struct Reader<'a, T> {
     coming: VecDeque<Pending<Bytes>>,
     items: VecDeque<(Slot, T)>,
     items_of: fn(SlotPage) -> VecDeque<(Slot, T)>,
-}
-
-fn section_pages(manifest: &Manifest, section: Section) -> Range<u32> {
-    let counts = [manifest.row_pages, manifest.receipt_pages, manifest.record_pages];
-    let start = counts[..section as usize].iter().sum();
-    start..start + counts[section as usize]
-}
-
-/// They are a base's last.
-pub fn build_pages(base: &Base) -> Range<u32> {
-    let start = section_pages(&base.manifest, Section::Records).end;
-    start..start + if base.name.partition == FIRST { base.head.builds.len() as u32 } else { 0 }
 }
 
 fn by_slot(records: Vec<IdRecord>) -> VecDeque<(Slot, IdRecord)> {
@@ -66,8 +54,7 @@ impl<'a> Replay<'a> {
     ) -> Vec<Reader<'a, T>> {
         let Replay { plan, means, .. } = *self;
         let reader = |base: &'a Base| {
-            let (unasked, (coming, items)) =
-                (section_pages(&base.manifest, section), Default::default());
+            let (unasked, (coming, items)) = (base.section_pages(section), Default::default());
             Reader { plan, means, base, unasked, coming, items, items_of }
         };
         plan.bases.iter().map(|base| reader(base)).collect()

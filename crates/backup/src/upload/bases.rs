@@ -1,30 +1,31 @@
 //! Uploads bases. A new one spares a restore the changes before it, and lets those be deleted in time.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
-use lockstep_executor::query::{Lease, Query, Reply, Section, SnapshotPage, SnapshotPart};
-use lockstep_model::{Digest, LogTime, Slot, Time, log};
-use lockstep_portable::{Branch, Label, Manifest, Place, Progress, SnapshotHead, unpack};
+use lockstep_executor::query::{
+    Lease, Query, Reply, Section, SnapshotPage, SnapshotPart, Unanswered,
+};
+use lockstep_model::{Digest, LogTime, Slot, log};
+use lockstep_portable::{Label, Manifest, Place, SnapshotHead, unpack};
 
 use super::{Job, Upload};
 use crate::{
     Pending,
+    history::History,
     inventory::FIRST,
-    names::{self, BaseName, Gap},
-    objects::has_forked,
+    names::{self, BaseName},
+    objects::or_flaw,
 };
 
 const PAGES_AT_ONCE: usize = 4;
 
-/// What the target had of this partition's bases.
+/// The partition's newest base.
 #[derive(Clone, Copy)]
-pub struct Survey {
-    at: Time,
-    /// Set if none is later than every gap.
-    pub unbased_since: Option<LogTime>,
-    /// The newest, and the progress's `change_bytes` at which it is to be renewed.
-    newest: Option<(BaseName, u64)>,
+struct Newest {
+    name: BaseName,
+    /// The progress's `change_bytes` at which it is to be renewed.
+    renewal_bytes: u64,
 }
 
 /// The pages of one base on their way to the target.
@@ -39,71 +40,74 @@ struct Pages<'a> {
 impl Upload {
     pub(super) async fn upload_bases(&self) {
         let tuning = &self.setup.tuning;
-        let mut rest = tuning.interval / 4;
+        let (mut rest, mut newest, mut answered_at) = (tuning.interval / 4, None, self.host.now());
         loop {
             self.host.sleep(rest).await;
-            rest = match self.note(Job::Bases, self.renew_base().await) {
+            let renewed = match self.renew_base(&mut newest).await {
+                Err(refusal) if refusal.is::<Unanswered>() && self.is_wanted(newest) => {
+                    let is_lasting = self.host.now() - answered_at >= tuning.gap_timeout;
+                    Err(if is_lasting {
+                        anyhow!("it cannot take a base: {refusal}")
+                    } else {
+                        refusal
+                    })
+                }
+                renewed => {
+                    answered_at = self.host.now();
+                    renewed
+                }
+            };
+            rest = match self.note(Job::Bases, renewed) {
                 Some(()) => tuning.interval / 4,
                 None => tuning.min_turn.min(2 * rest),
             };
         }
     }
 
-    async fn renew_base(&self) -> Result<()> {
-        let last = self.survey.get();
-        if !self.has_turn.get() {
-            self.survey.set(None);
-            self.knows_retired.set(false);
-        } else if last.is_none_or(|it| {
-            self.is_due(it) || self.host.now() - it.at >= self.setup.tuning.min_turn
-        }) {
-            let survey = self.look(last).await?;
-            self.survey.set(Some(survey));
-            if self.is_due(survey) {
-                self.take_base().await?;
-                self.survey.set(Some(self.look(last).await?));
-            }
+    async fn renew_base(&self, newest: &mut Option<Newest>) -> Result<()> {
+        // A sibling may have taken one.
+        if self.is_due(*newest) {
+            *newest = self.look().await?;
+        }
+        if self.is_due(*newest) {
+            self.objects.get::<Label>(names::LABEL).await?;
+            self.take_base().await?;
         }
         Ok(())
     }
 
-    async fn look(&self, last: Option<Survey>) -> Result<Survey> {
-        let (objects, at) = (&self.objects, self.host.now());
-        objects.get::<Label>(names::LABEL).await?;
-        if !self.is_active(&self.standing.get()) {
-            return Ok(Survey { at, unbased_since: None, newest: None });
-        }
-        let name = objects.bases_of(names::BASES, self.setup.partition).await?.into_iter().max();
-        let mut newest = last.and_then(|it| it.newest).filter(|(known, _)| Some(*known) == name);
-        if let Some(name) = name.filter(|_| newest.is_none()) {
-            let Manifest { bytes, change_bytes, .. } = objects.get(&name.manifest()).await?;
-            newest =
-                Some((name, change_bytes + self.setup.tuning.min_renewal_bytes.max(bytes / 2)));
-        }
-        if self.setup.partition == FIRST && !self.knows_retired.replace(true) {
-            let is_final = self.declare_for_removed().await;
-            self.knows_retired.update(|knows| knows && matches!(is_final, Ok(true)));
-            is_final?;
-        }
-        let gaps = objects.list(names::GAPS, Gap::parse).await?.into_iter();
-        let recorded_since = self.standing.get().recorded_since.epoch;
-        let unbased_since = match name.filter(|name| name.epoch.next() >= recorded_since) {
-            Some(name) => gaps.filter(|gap| gap.to > name.epoch).map(|gap| gap.time).min(),
-            None => {
-                let Progress { unbased_since_ms, log_time_ms, .. } = self.progress.get();
-                Some(LogTime { millis: unbased_since_ms.unwrap_or(log_time_ms) })
-            }
-        };
-        Ok(Survey { at, unbased_since, newest })
+    async fn look(&self) -> Result<Option<Newest>> {
+        let all = self.objects.bases_of(names::BASES, self.setup.partition).await?;
+        let Some(name) = all.into_iter().max() else { return Ok(None) };
+        let manifest = or_flaw(self.objects.get(&name.manifest()).await)?.ok();
+        Ok(manifest.map(|Manifest { bytes, change_bytes, .. }| Newest {
+            name,
+            renewal_bytes: change_bytes + self.setup.tuning.min_renewal_bytes.max(bytes / 2),
+        }))
     }
 
-    fn is_due(&self, survey: Survey) -> bool {
+    fn is_due(&self, newest: Option<Newest>) -> bool {
+        let standing = self.standing.get();
         let max_age = self.setup.tuning.max_base_age.min(self.setup.plan.retention());
-        survey.unbased_since.is_some()
-            || survey.newest.is_some_and(|(name, renewal_bytes)| {
-                self.standing.get().time >= name.time + max_age
-                    || self.progress.get().change_bytes >= renewal_bytes
-            })
+        let is_old = |Newest { name, renewal_bytes }| {
+            standing.time >= name.time + max_age
+                || self.progress.borrow().change_bytes >= renewal_bytes
+        };
+        self.has_turn.get()
+            && self.is_active(&standing)
+            && newest.is_none_or(|newest| newest.name.epoch < standing.admitted)
+            && (self.is_wanted(newest) || newest.is_some_and(is_old))
+    }
+
+    /// Whether a restore of the present needs another.
+    fn is_wanted(&self, newest: Option<Newest>) -> bool {
+        let Some(Newest { name: BaseName { epoch, partition, .. }, .. }) = newest else {
+            return true;
+        };
+        let promise = self.promise.borrow();
+        let mut wanted = promise.1.iter().flat_map(|promise| &promise.wanted);
+        epoch.next().0 < self.progress.borrow().resumed_epoch
+            || wanted.any(|it| it.partition == u32::from(partition.0) && it.after_epoch >= epoch.0)
     }
 
     async fn take_base(&self) -> Result<()> {
@@ -127,18 +131,18 @@ impl Upload {
     /// show the loss.
     async fn await_changes(&self, name: BaseName, branch: log::Branch) -> Result<()> {
         let end = name.epoch.next().start();
-        while Place::to_model(self.progress.get().through) < end {
+        while Place::to_model(self.progress.borrow().through) < end {
             self.host.sleep(self.setup.tuning.interval / 20).await;
         }
-        let later = Branch::to_model(self.progress.get().branch);
-        ensure!(!has_forked(branch, end, later), "the cluster has given up epoch {}", name.epoch);
+        let fork = History::on(branch, end).fork(&History::of(&self.progress.borrow()));
+        ensure!(fork.is_none(), "the cluster has given up epoch {}", name.epoch);
         Ok(())
     }
 
     async fn copy(&self, lease: Lease) -> Result<(BaseName, Manifest)> {
         let mut manifest = Manifest {
             head: self.page(lease, SnapshotPart::Head).await?.data,
-            change_bytes: self.progress.get().change_bytes,
+            change_bytes: self.progress.borrow().change_bytes,
             inheritance: Some(self.setup.inheritance),
             ..Manifest::default()
         };

@@ -5,25 +5,22 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use bytes::Bytes;
-use lockstep_executor::query::{Query, Reply, Standing, Unanswered};
-use lockstep_model::{Epoch, LogTime, Position, Time, Zone, log};
-use lockstep_portable::{Branch, Label, Place, Progress, Segment, SegmentBlock, Shape, blocks};
+use lockstep_executor::query::{Query, Reply, Unanswered};
+use lockstep_model::{Epoch, LogTime, Position, Time};
+use lockstep_portable::{Branch, Place, Progress, Segment, SegmentBlock, Shape, blocks};
 
-use super::{
-    Job, Upload,
-    turn::{Seen, Turn},
-};
+use super::{Job, Upload, stock::Stock};
 use crate::{
+    inventory::FIRST,
     names::{self, SegmentName},
-    objects::has_forked,
 };
 
 /// What one round leaves to the next.
 #[derive(Default)]
 struct Memory {
-    turn: Turn,
+    stock: Stock,
     /// The position that this replica's log lacks, and since when the upload has waited there.
     lacking: Option<(Position, Time)>,
     /// The last that was stored, and up to where the log is known to have no other.
@@ -35,7 +32,6 @@ struct Memory {
 struct Draft {
     blocks: Vec<SegmentBlock>,
     bytes: usize,
-    wall_ms: u64,
     shapes: Vec<(Epoch, Shape)>,
 }
 
@@ -52,15 +48,16 @@ impl Upload {
 
     /// Gives the time from its start to that of the next.
     async fn round(&self, memory: &mut Memory) -> Result<Duration> {
-        let (tuning, clock_ms) = (&self.setup.tuning, self.host.wall_ms());
-        let turn = self.take_stock(&mut memory.turn).await;
+        let tuning = &self.setup.tuning;
+        let turn = self.take_stock(&mut memory.stock).await;
         self.has_turn.set(matches!(turn, Ok(true)));
         if !turn? {
             return Ok(tuning.interval / 2);
         }
-        let (standing, before) = (self.standing.get(), self.progress.get());
-        let (mut progress, mut draft) = (before, Draft::default());
-        let (from, goal) = (Place::to_model(before.through), standing.admitted.next().start());
+        let (standing, mut before) = (self.standing.get(), self.progress.borrow().clone());
+        let (from, present) = (Place::to_model(before.through), standing.admitted.next().start());
+        let goal = present.min(self.follow_settings(&mut before).await?);
+        let (mut progress, mut draft) = (before.clone(), Draft::default());
         let read = self.read(goal, &mut progress, &mut draft).await;
         if progress.through == before.through {
             let Err(error) = read else { return Ok(tuning.interval) };
@@ -69,7 +66,7 @@ impl Upload {
                     standing.recorded_since,
                     self.is_needed(from.epoch..standing.recorded_since.epoch).await?,
                 ),
-                Some(Unanswered::Trimmed(_) | Unanswered::Gap(_)) => (goal, None),
+                Some(Unanswered::Trimmed(_) | Unanswered::Gap(_)) => (present, None),
                 _ => return Err(error),
             };
             let is_gap = is_gap.or(self.has_waited(from, memory).then_some(true)).ok_or(error)?;
@@ -78,10 +75,7 @@ impl Upload {
 
         let through = Place::to_model(progress.through);
         let mut known = memory.shape.take().filter(|(_, until)| *until == from).map(|it| it.0);
-        let mut may_have_shrunk = false;
         for (epoch, shape) in std::mem::take(&mut draft.shapes) {
-            may_have_shrunk |=
-                known.as_ref().is_none_or(|it| it.partitions.len() > shape.partitions.len());
             if known.as_deref() != Some(&shape) {
                 self.objects.put(&names::shape(epoch), &shape).await?;
                 known = Some(shape.into());
@@ -90,67 +84,38 @@ impl Upload {
         memory.shape = known.map(|shape| (shape, through));
         // Time never goes back, so usually only the last block is opened.
         for block in draft.blocks.iter().rev().filter(|it| !it.data.is_empty()) {
-            if draft.wall_ms == 0 {
-                draft.wall_ms = blocks::outline(&block.data)?.wall_ms;
+            let blocks::Outline { wall_ms, log_time_ms, .. } = blocks::outline(&block.data)?;
+            progress.reached_ms = progress.reached_ms.max(log_time_ms);
+            progress.wall_ms = progress.wall_ms.max(wall_ms);
+            if wall_ms > 0 {
+                break;
             }
         }
-        progress.wall_ms = progress.wall_ms.max(draft.wall_ms);
-        if through == goal {
-            // Epochs without work do not tell their time, so the clock stands in, with a margin.
-            let clock_ms = clock_ms.saturating_sub(tuning.interval.as_millis() as u64 / 2);
-            let reached_ms = standing.wall_ms.max(if standing.is_serving { clock_ms } else { 0 });
-            progress.wall_ms = progress.wall_ms.max(reached_ms);
+        if through == present {
+            progress.wall_ms = progress.wall_ms.max(standing.wall_ms);
+            progress.reached_ms = standing.time.millis;
         }
+        self.note_history(&mut progress);
         if draft.bytes > 0 {
             self.seal(&before, &mut progress, draft).await?;
         }
-        let stored = self.store(progress).await;
-        self.knows_retired.update(|knows| knows && !may_have_shrunk);
-        stored?;
-        Ok(if through < goal && read.is_ok() { Duration::ZERO } else { tuning.interval })
+        self.store(progress).await?;
+        Ok(if through < present && read.is_ok() { Duration::ZERO } else { tuning.interval })
     }
 
-    /// Learns how far the replica and the backup are, and says whether this replica is to upload.
-    async fn take_stock(&self, turn: &mut Turn) -> Result<bool> {
-        let stored = self.objects.get_if_any(&names::progress(self.setup.partition)).await?;
-        let Reply::Standing(standing) = self.host.ask(Query::Standing).await? else {
-            unreachable!("the core answers in kind")
-        };
-        let progress = match stored {
-            Some(progress) => progress,
-            None => self.first_progress(&standing).await?,
-        };
-        let (known, through) =
-            (Branch::to_model(progress.branch), Place::to_model(progress.through));
-        if standing.admitted < known.epoch {
-            return Ok(false);
+    /// Gives the progress this process's settings, once it has reached the epochs that ran under those. Says up to
+    /// where the progress's settings hold.
+    async fn follow_settings(&self, progress: &mut Progress) -> Result<Position> {
+        let since = self.setup.started_after.next().start();
+        match progress.inheritance {
+            Some(same) if same == self.setup.inheritance => {}
+            Some(_) if Place::to_model(progress.through) < since => return Ok(since),
+            Some(_) => self.seal_silence(progress).await?,
+            // 0.2.0 took the wall time from the uploader's clock.
+            None => (progress.wall_ms, progress.reached_ms) = (0, progress.log_time_ms),
         }
-        check_history(known, through, standing.branch)?;
-        self.standing.set(standing);
-        self.publish(progress);
-        let lag = Duration::from_millis(standing.time.millis.saturating_sub(progress.log_time_ms));
-        let seen = Seen { writer: Zone(0).plus(progress.zone), through, lag };
-        Ok(turn.is_mine(self.setup.zone, seen, self.host.now(), &self.setup.tuning))
-    }
-
-    async fn first_progress(&self, standing: &Standing) -> Result<Progress> {
-        let label: Label = self.objects.get_if_any(names::LABEL).await?.context(
-            "the target has no label. A folder must be the same one on every host, so check that it \
-             is mounted. If it was emptied on purpose, run lockstep backup again",
-        )?;
-        let start = Place::of(Epoch(label.since_epoch).next().start());
-        let since_ms =
-            if self.is_active(standing) { self.setup.plan.since } else { standing.time }.millis;
-        Ok(Progress {
-            // So that the zones share the work.
-            zone: self.setup.partition.0.into(),
-            sealed: start,
-            through: start,
-            branch: Branch::of(standing.branch),
-            log_time_ms: since_ms,
-            unbased_since_ms: Some(since_ms),
-            ..Progress::default()
-        })
+        progress.inheritance = Some(self.setup.inheritance);
+        Ok(Position::MAX)
     }
 
     /// Reads on from `progress` and advances it, until `goal` or a full segment.
@@ -160,11 +125,10 @@ impl Upload {
             let Reply::Changes(page) = self.host.ask(Query::Changes(through..goal)).await? else {
                 unreachable!("the core answers in kind")
             };
-            if page.blocks.is_empty() {
+            // Only the branches up to the round's start have been compared with the target's.
+            if page.blocks.is_empty() || page.branch != self.standing.get().branch {
                 break;
             }
-            check_history(Branch::to_model(progress.branch), through, page.branch)?;
-            progress.branch = Branch::of(page.branch);
             for block in page.blocks {
                 if block.from.epoch < self.standing.get().unconfigured_from {
                     draft.shapes.extend(blocks::outline(&block.data)?.shapes);
@@ -181,17 +145,27 @@ impl Upload {
 
     /// Stores the draft as a segment, behind the stretch without entries that only the progress has told of.
     async fn seal(&self, before: &Progress, progress: &mut Progress, draft: Draft) -> Result<()> {
-        let Draft { mut blocks, bytes, wall_ms, .. } = draft;
+        let Draft { mut blocks, bytes, .. } = draft;
         if before.sealed != before.through {
             let (to, log_time_ms) = (before.through, before.log_time_ms);
             blocks.insert(0, SegmentBlock { to, log_time_ms, data: Bytes::new() });
         }
         let range = Place::to_model(before.sealed)..Place::to_model(progress.through);
-        let name = SegmentName { partition: self.setup.partition, range, wall_ms };
-        self.objects.put(&name.path(), &Segment { branch: progress.branch, blocks }).await?;
+        let name =
+            SegmentName { partition: self.setup.partition, range, wall_ms: progress.wall_ms };
+        let segment =
+            Segment { branch: progress.branch, blocks, inheritance: progress.inheritance };
+        self.objects.put(&name.path(), &segment).await?;
         self.report(|report| report.uploaded_bytes += bytes as u64);
         progress.sealed = progress.through;
         progress.change_bytes += bytes as u64;
+        Ok(())
+    }
+
+    async fn seal_silence(&self, progress: &mut Progress) -> Result<()> {
+        if progress.sealed != progress.through {
+            self.seal(&progress.clone(), progress, Draft::default()).await?;
+        }
         Ok(())
     }
 
@@ -201,48 +175,43 @@ impl Upload {
         now - memory.lacking.get_or_insert((at, now)).1 >= self.setup.tuning.gap_timeout
     }
 
-    async fn skip(&self, before: Progress, to: Position, is_gap: bool) -> Result<()> {
-        let (mut progress, from) = (before, Place::to_model(before.through));
-        if before.sealed != before.through {
-            self.seal(&before, &mut progress, Draft::default()).await?;
-        }
+    async fn skip(&self, mut progress: Progress, to: Position, is_gap: bool) -> Result<()> {
+        self.seal_silence(&mut progress).await?;
         if is_gap {
-            let time =
-                LogTime { millis: *progress.unbased_since_ms.get_or_insert(before.log_time_ms) };
-            self.declare(self.setup.partition, from.epoch..to.epoch, time).await?;
+            let from = Place::to_model(progress.through).epoch;
+            let millis = *progress.unbased_since_ms.get_or_insert(progress.reached_ms);
+            self.declare(self.setup.partition, from..to.epoch, LogTime { millis }).await?;
         }
-        let Standing { branch, time: now, .. } = self.standing.get();
         (progress.sealed, progress.through) = (Place::of(to), Place::of(to));
-        (progress.branch, progress.log_time_ms) = (Branch::of(branch), now.millis);
+        (progress.resumed_epoch, progress.log_time_ms) =
+            (to.epoch.0, self.standing.get().time.millis);
+        self.note_history(&mut progress);
         self.store(progress).await
+    }
+
+    fn note_history(&self, progress: &mut Progress) {
+        let history = self.history.borrow();
+        let begun = history.up_to(Place::to_model(progress.through).epoch).len();
+        let branches = history.branches.iter().take(begun.max(1));
+        progress.branches = branches.flat_map(|&branch| Branch::of(branch)).collect();
+        progress.branch = progress.branches.last().copied();
     }
 
     async fn store(&self, mut progress: Progress) -> Result<()> {
         progress.zone = self.setup.zone.0.into();
-        if let Some(survey) = self.survey.get() {
-            progress.unbased_since_ms = survey.unbased_since.map(|time| time.millis);
+        if let (number, Some(promise)) = &*self.promise.borrow() {
+            let stuck_since_ms = promise.stuck_since_ms.filter(|_| self.audits.get());
+            let is_unbased = promise.last_epoch + 1 < progress.resumed_epoch.max(2);
+            let own = progress.unbased_since_ms.filter(|_| is_unbased);
+            progress.unbased_since_ms = own.into_iter().chain(stuck_since_ms).min();
+            progress.last_promise = if self.setup.partition == FIRST { *number } else { 0 };
         }
+        self.report(|report| {
+            let failures = [Job::Bases, Job::Audit].map(|job| &report.failures[job as usize]);
+            progress.failure = failures.into_iter().flatten().next().cloned().unwrap_or_default();
+        });
         self.objects.put(&names::progress(self.setup.partition), &progress).await?;
         self.publish(progress);
         Ok(())
     }
-
-    fn publish(&self, progress: Progress) {
-        self.progress.set(progress);
-        self.report(|report| {
-            report.epoch = Place::to_model(progress.through).epoch.back(1);
-            let millis = progress.unbased_since_ms.unwrap_or(progress.log_time_ms);
-            report.restorable = Some(LogTime { millis });
-        });
-    }
-}
-
-/// `given` is the branch of a replica that has reached the start of `known`.
-fn check_history(known: log::Branch, through: Position, given: log::Branch) -> Result<()> {
-    ensure!(
-        given.epoch >= known.epoch && !has_forked(known, through, given),
-        "the target holds epochs that this cluster does not have, because it has lost writes or is a \
-         copy. Keep that backup, and start another at a new target"
-    );
-    Ok(())
 }

@@ -6,11 +6,12 @@
 use std::ops::Range;
 
 use anyhow::Result;
+use lockstep_executor::query::Standing;
 use lockstep_model::{Epoch, LogTime, PartitionId};
 
 use super::Upload;
 use crate::{
-    inventory::{FIRST, Inventory},
+    inventory::{Cause, FIRST, Inventory, Survey},
     names::Gap,
 };
 
@@ -18,12 +19,13 @@ impl Upload {
     /// Whether a restore may need this partition's log in these epochs. `None` until partition 0 has told of them.
     pub(super) async fn is_needed(&self, epochs: Range<Epoch>) -> Result<Option<bool>> {
         let mut inventory = Inventory::load(self.objects.clone()).await?;
-        if inventory.bases.first().is_none_or(|oldest| oldest.epoch.next() >= epochs.end) {
-            return Ok(Some(false));
-        }
+        let oldest = inventory.bases.first().filter(|oldest| oldest.epoch.next() < epochs.end);
+        let Some(&oldest) = oldest else { return Ok(Some(false)) };
+        // For its shape.
+        inventory.open(oldest).await?;
+        let hosting = inventory.shapes.hosting(epochs.start.max(oldest.epoch.next())..epochs.end);
+        let was_active = hosting.iter().any(|(partition, _)| *partition == self.setup.partition);
         let is_known = inventory.through(FIRST).epoch >= epochs.end;
-        let was_active =
-            stretches(&mut inventory, epochs).await?.iter().any(|it| it.0 == self.setup.partition);
         Ok((was_active || is_known).then_some(was_active))
     }
 
@@ -37,44 +39,28 @@ impl Upload {
         tracing::warn!(
             "the backup lacks epochs {from} to {to} of partition {partition}, and needs new bases"
         );
-        self.objects
-            .put_bytes(&Gap { partition, from, to, time }.path(), Default::default())
-            .await?;
-        self.survey.set(None);
-        Ok(())
+        self.objects.put_bytes(&Gap { partition, from, to, time }.path(), Default::default()).await
     }
 
-    /// Speaks for the partitions that were removed before they had uploaded all. Says whether that is final.
-    pub(super) async fn declare_for_removed(&self) -> Result<bool> {
-        let mut inventory = Inventory::load(self.objects.clone()).await?;
-        let (standing, now) = (self.standing.get(), inventory.through(FIRST).epoch);
-        let mut is_final = true;
-        for (partition, epochs) in stretches(&mut inventory, Epoch(0)..now).await? {
-            let is_declared = |gap: &Gap| gap.partition == partition && gap.to >= epochs.end;
-            let reached = inventory.through(partition).epoch;
-            if epochs.end == now || reached >= epochs.end || inventory.gaps.iter().any(is_declared)
+    /// Speaks for the partitions that were removed before they had uploaded all. `standing` is older than the survey.
+    pub(super) async fn declare_for_removed(
+        &self,
+        inventory: &Inventory,
+        survey: &Survey,
+        standing: &Standing,
+    ) -> Result<()> {
+        let on_standby = standing.active_partitions..standing.unremoved_partitions;
+        for hole in survey.holes.iter().filter(|hole| matches!(hole.cause, Cause::Pending)) {
+            let mut hosts =
+                inventory.shapes.at(hole.epochs.end).into_iter().flat_map(|it| it.hosts());
+            if hole.epochs.end <= standing.admitted.min(inventory.through(FIRST).epoch)
+                && !hosts.any(|host| host == hole.partition)
+                && !on_standby.contains(&hole.partition.0)
             {
-                continue;
-            } else if (standing.active_partitions..standing.unremoved_partitions)
-                .contains(&partition.0)
-            {
-                is_final = false;
-            } else {
-                self.declare(partition, reached.max(epochs.start)..epochs.end, standing.time)
-                    .await?;
+                let time = inventory.log_time_by(hole.epochs.start.back(1));
+                self.declare(hole.partition, hole.epochs.clone(), time).await?;
             }
         }
-        Ok(is_final)
+        Ok(())
     }
-}
-
-/// In which of these epochs after the oldest base each partition was active.
-async fn stretches(
-    inventory: &mut Inventory,
-    epochs: Range<Epoch>,
-) -> Result<Vec<(PartitionId, Range<Epoch>)>> {
-    let Some(&oldest) = inventory.bases.first() else { return Ok(Vec::new()) };
-    let shape = inventory.open(oldest).await?.shape.clone();
-    inventory.shapes.0.insert(oldest.epoch, shape);
-    Ok(inventory.shapes.hosting(epochs.start.max(oldest.epoch.next())..epochs.end))
 }

@@ -2,23 +2,26 @@
 //!
 //! A partition's three replicas share the work through the target alone. Each watches the partition's progress, and
 //! whoever wrote that last has the *turn* (`turn`). Two that both believe so only waste some work. The one whose turn
-//! it is does three things side by side:
+//! it is does four things side by side:
 //!
-//! - `changes` uploads the change log, once a second. `gaps` declares what it cannot get.
-//! - `bases` uploads a snapshot at the start, after a gap, and whenever the last has become too old.
-//! - `prune` deletes what is past the retention. Partition 0 does that for all.
+//! - `changes` uploads the change log, once a second, after taking `stock`. `gaps` declares what it cannot get.
+//! - `bases` uploads a snapshot whenever a restore needs one, or the last has become too old.
+//! - `audit` finds what can be restored, and stores that as a promise. Partition 0 does that for all.
+//! - `prune` deletes what is past the retention. Partition 0 does that for all too.
 //!
-//! It is one future, which meets the world only through a [`Host`] and a [`Target`](crate::Target). It keeps nothing
+//! It is one future, which meets the world only through a [`Host`] and a [`Target`](crate::Target). It needs nothing
 //! that the target does not have, so it may be dropped at any point.
 
+mod audit;
 mod bases;
 mod changes;
 mod gaps;
 mod prune;
+mod stock;
 mod turn;
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     collections::BTreeSet,
     rc::Rc,
     sync::{Arc, Mutex},
@@ -26,16 +29,18 @@ use std::{
 };
 
 use anyhow::Result;
-use futures::future::{BoxFuture, join3};
+use futures::future::{BoxFuture, join4};
 use lockstep_executor::query::{Answer, Query, Standing, Unanswered};
 use lockstep_model::{BackupPlan, Epoch, LogTime, PartitionId, Time, Zone, tuning::BackupTuning};
 pub use lockstep_portable::Inheritance;
-use lockstep_portable::Progress;
+use lockstep_portable::{Place, Progress, Promise};
 
-use crate::objects::Objects;
+use crate::{history::History, names::BaseName, objects::Objects};
 
 /// What a node's status puts before each of a [`Report`]'s failures.
 pub const FAILURE_NOTE: &str = "its backup fails: ";
+/// How the failure ends that tells of a lost object, while the upload makes up for that.
+pub const MENDING_NOTE: &str = ". New bases are being taken";
 
 /// The replica, and its machine.
 pub trait Host {
@@ -43,7 +48,6 @@ pub trait Host {
     fn ask(&self, query: Query) -> BoxFuture<'static, Answer>;
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn now(&self) -> Time;
-    fn wall_ms(&self) -> u64;
     fn random(&self) -> u32;
 }
 
@@ -52,7 +56,9 @@ pub struct Setup {
     pub zone: Zone,
     pub plan: BackupPlan,
     pub tuning: BackupTuning,
+    /// This process's settings, and the last epoch that ran before it started.
     pub inheritance: Inheritance,
+    pub started_after: Epoch,
 }
 
 /// What one replica knows of its partition's backup.
@@ -60,52 +66,60 @@ pub struct Setup {
 pub struct Report {
     /// The target has the partition's changes up to this epoch.
     pub epoch: Epoch,
-    /// The partition can be restored up to this time, if that is known.
+    /// As far as this partition knows, the backup can be restored up to this time.
     restorable: Option<LogTime>,
     /// By this replica.
     pub uploaded_bytes: u64,
     /// By [`Job`].
-    failures: [Option<String>; 3],
+    failures: [Option<String>; 5],
 }
 
 #[derive(Clone, Copy)]
 enum Job {
     Changes,
     Bases,
+    Audit,
     Prune,
+    /// Those of the sibling that has the turn.
+    Sibling,
 }
 
-/// What the three jobs share.
+/// What the jobs share.
 struct Upload {
     host: Rc<dyn Host>,
     objects: Objects,
     setup: Setup,
     report: Arc<Mutex<Report>>,
     standing: Cell<Standing>,
-    /// As it was last read or written.
-    progress: Cell<Progress>,
+    history: RefCell<History>,
+    /// The furthest that was read or written.
+    progress: RefCell<Progress>,
     has_turn: Cell<bool>,
-    /// Unset until the bases have been looked at in this turn, and after a gap.
-    survey: Cell<Option<bases::Survey>>,
-    /// Whether every partition that has retired is known to have uploaded all, or has a gap.
-    knows_retired: Cell<bool>,
+    /// Whether the audit comes with this partition's turn.
+    audits: Cell<bool>,
+    /// The number of the last promise that is known, and what the last audit has found.
+    promise: RefCell<(u64, Option<Promise>)>,
+    /// A horizon and its bases, until a promise has withdrawn the other bases up to it.
+    withdrawal: RefCell<Option<(Epoch, Vec<BaseName>)>>,
 }
 
 /// It never ends.
 pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc<Mutex<Report>>) {
-    let (standing, progress, has_turn, survey, knows_retired) = Default::default();
+    let (standing, history, progress, has_turn, audits, promise, withdrawal) = Default::default();
     let upload = Upload {
         host,
         objects,
         setup,
         report,
         standing,
+        history,
         progress,
         has_turn,
-        survey,
-        knows_retired,
+        audits,
+        promise,
+        withdrawal,
     };
-    join3(upload.upload_changes(), upload.upload_bases(), upload.prune()).await;
+    join4(upload.upload_changes(), upload.upload_bases(), upload.audit(), upload.prune()).await;
 }
 
 impl Upload {
@@ -115,6 +129,17 @@ impl Upload {
 
     fn report(&self, edit: impl FnOnce(&mut Report)) {
         edit(&mut self.report.lock().expect("no thread has panicked"));
+    }
+
+    fn publish(&self, progress: Progress) {
+        self.report(|report| {
+            // Later epochs may be of a history that this replica will not have.
+            let uploaded = Place::to_model(progress.through).epoch.back(1);
+            report.epoch = uploaded.min(self.standing.get().admitted);
+            let millis = progress.unbased_since_ms.unwrap_or(progress.reached().millis);
+            report.restorable = Some(LogTime { millis });
+        });
+        self.progress.replace(progress);
     }
 
     /// Shows how a job's last step has ended. The replica reports its own troubles.
@@ -136,7 +161,9 @@ impl Upload {
 impl Report {
     /// For a target that cannot even be tried.
     pub fn failing(error: &anyhow::Error) -> Report {
-        Report { failures: [Some(format!("{error:#}")), None, None], ..Report::default() }
+        let mut report = Report::default();
+        report.failures[Job::Changes as usize] = Some(format!("{error:#}"));
+        report
     }
 
     /// How much a restore would lose if the cluster were lost at `now`.

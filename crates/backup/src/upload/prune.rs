@@ -3,7 +3,11 @@
 //! The *horizon* is the epoch of the newest base that is older than the retention. Every later epoch is restored from
 //! the horizon's bases or from later ones. So the other bases can go, and the segments before the oldest that stays.
 //!
-//! Invariant: nothing is deleted unless the horizon itself can be restored. A backup that has stopped keeps its end.
+//! # Invariants
+//!
+//! - The horizon moves only to an epoch that can be restored, and whose pages have been read back. So a backup that
+//!   has stopped keeps its end, and a damaged base never replaces a sound one.
+//! - Nothing is deleted until a stored promise has withdrawn it.
 
 use anyhow::Result;
 use lockstep_model::{Epoch, Position};
@@ -11,7 +15,8 @@ use lockstep_model::{Epoch, Position};
 use super::{Job, Upload};
 use crate::{
     inventory::{FIRST, Inventory, Unrestorable},
-    names::{self, BaseName, Gap},
+    names::{self, Gap},
+    objects::Flaw,
 };
 
 const SEGMENTS_AT_A_TIME: usize = 1000;
@@ -29,24 +34,48 @@ impl Upload {
     }
 
     async fn prune_once(&self) -> Result<()> {
-        let (objects, now) = (&self.objects, self.standing.get().time);
-        let mut inventory = Inventory::load(objects.clone()).await?;
-        let is_old = |base: &&BaseName| base.time + self.setup.plan.retention() <= now;
-        let Some(horizon) = inventory.bases.iter().rfind(is_old).map(|base| base.epoch) else {
-            return Ok(());
+        let mut inventory = Inventory::load(self.objects.clone()).await?;
+        if self.move_horizon(&mut inventory).await? {
+            inventory = Inventory::load(self.objects.clone()).await?;
+        }
+        self.delete_withdrawn(&inventory).await
+    }
+
+    /// Says whether it may have moved.
+    async fn move_horizon(&self, inventory: &mut Inventory) -> Result<bool> {
+        let (now, retention) = (self.standing.get().time, self.setup.plan.retention());
+        let earlier = Epoch(inventory.promise.as_ref().map_or(0, |promise| promise.horizon));
+        let old = inventory.bases.iter().rfind(|base| base.time + retention <= now);
+        let Some(horizon) = old.map(|base| base.epoch).filter(|&epoch| epoch > earlier) else {
+            return Ok(false);
         };
         let plan = match inventory.plan(horizon).await {
-            Err(error) if error.is::<Unrestorable>() => return Ok(()),
+            Err(error) if error.is::<Unrestorable>() || error.is::<Flaw>() => return Ok(false),
             plan => plan?,
         };
-        let is_needed =
-            |name: &BaseName| name.epoch > horizon || plan.bases.iter().any(|it| it.name == *name);
-        // Oldest first, so that the bases that are left at any point have their changes.
-        for base in inventory.bases.iter().filter(|name| !is_needed(name)) {
-            objects.delete([base.manifest()]).await?;
-            objects.delete_pages(*base).await?;
+        for base in plan.bases.iter().filter(|base| base.name.epoch > earlier) {
+            self.objects.verify(base.page_names(), drop).await?;
         }
-        let floor = plan.floor();
+        self.withdrawal.replace(Some((horizon, plan.bases.iter().map(|it| it.name).collect())));
+        while self.withdrawal.borrow().is_some() && self.has_turn.get() {
+            self.host.sleep(self.setup.tuning.interval / 4).await;
+        }
+        Ok(self.withdrawal.take().is_none())
+    }
+
+    async fn delete_withdrawn(&self, inventory: &Inventory) -> Result<()> {
+        let Inventory { objects, bases, promise, .. } = inventory;
+        let horizon = Epoch(promise.as_ref().map_or(0, |promise| promise.horizon));
+        let Some(floor) = bases.first().map(|base| base.epoch).filter(|&it| it <= horizon) else {
+            return Ok(());
+        };
+        // Oldest first, so that the bases that are left at any point have their changes.
+        for base in objects.bases(names::BASES).await? {
+            if base.epoch <= horizon && !bases.contains(&base) {
+                objects.delete([base.manifest()]).await?;
+                objects.delete_pages(base).await?;
+            }
+        }
         for unfinished in
             objects.bases(names::PAGES).await?.into_iter().filter(|it| it.epoch < floor)
         {

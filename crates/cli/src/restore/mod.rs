@@ -20,15 +20,16 @@ use indicatif::{DecimalBytes, HumanCount};
 use lockstep_backup::{
     inventory::{Inventory, Plan, Unrestorable},
     restore::{Means, Proof, Replay},
+    upload::Inheritance,
 };
 use lockstep_membership::founding::Founding;
-use lockstep_model::{Epoch, NodeId, Placement, Topology};
+use lockstep_model::{Epoch, NodeId, Placement, Position, Topology, catalog::TOKENS};
 use lockstep_platform::{Certs, ClusterFile, address::host_of};
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
 use crate::{
-    backup::{inventory_of, rfc3339, target_of},
+    backup::{describe_span, inventory_of, rfc3339, target_of},
     exit::Exit,
     output::{say, with_progress},
     shape::{DEFAULT_PORT, Shape},
@@ -84,6 +85,8 @@ enum When {
 /// All that the blocking part needs.
 struct Job {
     plan: Plan,
+    /// Unset if the backup has them only as of its bases.
+    settings: Option<Inheritance>,
     deed: Deed,
     cluster: ClusterFile,
     cluster_path: PathBuf,
@@ -162,7 +165,7 @@ async fn prepare(args: &Args) -> Result<Job> {
                 "the first host was restored to epoch {}: leave out --at",
                 deed.epoch()
             );
-            inventory.bases.clone_from(&deed.bases);
+            inventory.bases = deed.bases.iter().copied().collect();
             (inventory.plan(deed.epoch()).await?, deed)
         }
         None => {
@@ -171,8 +174,9 @@ async fn prepare(args: &Args) -> Result<Job> {
         }
     };
 
-    let inherited = plan.catalog_base().manifest.inheritance.unwrap_or_default();
-    let cluster = given.map_or_else(|| local_cluster(&args.shape, &plan), Ok)?;
+    let settings = plan.settings().await?;
+    let inherited = settings.unwrap_or(plan.base_settings());
+    let cluster = given.map_or_else(|| local_cluster(&args.shape, &plan, inherited), Ok)?;
     ensure!(
         cluster.settings().request_ttl.as_secs() == inherited.request_ttl_s,
         "request ids need the old cluster's window: put `request_ttl_s = {}` under [settings] in {}",
@@ -185,7 +189,16 @@ async fn prepare(args: &Args) -> Result<Job> {
     let names = Vec::from_iter(here.map(|node| node.name));
     ensure!(!names.is_empty(), "{} has no node on that --host", cluster_path.display());
     let (folders, means) = (Folders::claim(&args.dir, names)?, means(args.dir.clone()));
-    Ok(Job { plan, deed, cluster, cluster_path, is_one_of_many: host.is_some(), folders, means })
+    Ok(Job {
+        plan,
+        settings,
+        deed,
+        cluster,
+        cluster_path,
+        is_one_of_many: host.is_some(),
+        folders,
+        means,
+    })
 }
 
 async fn choose(inventory: &mut Inventory, at: Option<When>) -> Result<Plan> {
@@ -196,24 +209,20 @@ async fn choose(inventory: &mut Inventory, at: Option<When>) -> Result<Plan> {
     };
     match plan {
         Err(error) if error.is::<Unrestorable>() => {
-            let incomplete = "the backup is incomplete";
-            let (last, first) =
-                (inventory.newest().await.context(incomplete)?, inventory.oldest().await?);
-            let (since, until) = (rfc3339(first.bases_wall_ms()), rfc3339(inventory.end_wall_ms()));
-            Err(anyhow!(
-                "{error}. It goes from epoch {} ({since}) to epoch {} ({until})",
-                first.epoch,
-                last.epoch
-            ))
+            let mut spans = Vec::new();
+            for epochs in inventory.survey(Epoch(0)).await?.spans {
+                spans.push(describe_span(&inventory.with_times(epochs).await?));
+            }
+            ensure!(!spans.is_empty(), "the backup is incomplete: {error}");
+            Err(anyhow!("{error}. It goes {}", spans.join(", and ")))
         }
         plan => plan,
     }
 }
 
 /// It has the old cluster's shape, unless the flags give another.
-fn local_cluster(shape: &Shape, plan: &Plan) -> Result<ClusterFile> {
-    let (old, inherited) =
-        (plan.shape(), plan.catalog_base().manifest.inheritance.unwrap_or_default());
+fn local_cluster(shape: &Shape, plan: &Plan, inherited: Inheritance) -> Result<ClusterFile> {
+    let old = plan.shape();
     let old =
         Topology { partitions: old.partitions.len().try_into()?, lanes: old.lanes.try_into()? };
     let mut cluster = ClusterFile::local(shape.topology_or(old), DEFAULT_PORT + 1)?;
@@ -228,6 +237,7 @@ impl Job {
     fn run(self) -> Result<Restored> {
         let Job {
             ref plan,
+            settings,
             mut deed,
             ref cluster,
             ref cluster_path,
@@ -244,15 +254,22 @@ impl Job {
             deed.complete(replay.wall_ms(), cluster.topology());
         }
         let (charter, catalog) = (&deed.charter, replay.catalog()?);
-        let founding = charter.founding();
+        let (founding, certs) = (charter.founding(), Certs::beside(cluster_path));
+        let has_tokens = || catalog.read(TOKENS.as_bytes(), 0, Position::MAX).is_some();
+        let is_secure =
+            settings.map_or_else(|| plan.base_settings().secure || has_tokens(), |it| it.secure);
+        ensure!(
+            !(is_secure && is_one_of_many) || certs.clone().if_present().is_some(),
+            "the cluster was secure, so put certificates beside {}: `lockstep certs` makes them",
+            cluster_path.display()
+        );
 
         let stores = folders.found(cluster, charter)?;
         let settings = cluster.settings().founded_on(charter.genesis.clone());
         let rows = stores::fill(&stores, &mut replay, &catalog, &placement, &settings)?;
         let proof = replay.prove()?;
 
-        let certs = Certs::beside(cluster_path);
-        if !is_one_of_many && plan.catalog_base().manifest.inheritance.is_some_and(|it| it.secure) {
+        if is_secure && !is_one_of_many {
             certs.issue(cluster, &[])?;
         }
         certs.if_present().map(|certs| folders.give_tokens(&certs, &catalog)).transpose()?;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use lockstep_backup::{Pending, Target};
 use object_store::{
-    ClientConfigKey, Error, ObjectStore, ObjectStoreExt, RetryConfig,
+    ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key},
     path::Path,
     prefix::PrefixStore,
@@ -96,6 +96,24 @@ impl Target for Bucket {
             name,
             |store, path| async move { store.put(&path, contents.into()).await.map(drop) },
         )
+    }
+
+    fn create(&self, name: &str, contents: Bytes) -> Pending<bool> {
+        self.call(name, |store, path| async move {
+            match store.put_opts(&path, contents.clone().into(), PutMode::Create.into()).await {
+                Err(Error::AlreadyExists { .. }) => Ok(false),
+                // Not every server that speaks S3 has conditional writes.
+                Err(error) if error.to_string().contains("501 Not Implemented") => {
+                    match store.head(&path).await {
+                        Err(Error::NotFound { .. }) => {
+                            store.put(&path, contents.into()).await.map(|_| true)
+                        }
+                        found => found.map(|_| false),
+                    }
+                }
+                created => created.map(|_| true),
+            }
+        })
     }
 
     fn get(&self, name: &str) -> Pending<Option<Bytes>> {

@@ -42,14 +42,37 @@ fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+fn write(path: &Path, contents: &[u8]) -> io::Result<()> {
+    files::create_dir(path.parent().expect("it is in the root"))?;
+    let draft = draft_extension();
+    let written = files::replace(path, &draft, files::USUAL_MODE, contents);
+    written.inspect_err(|_| _ = fs::remove_file(path.with_extension(draft)))
+}
+
+/// Siblings may write one name at once.
+fn draft_extension() -> String {
+    format!("{:x}.tmp", lockstep_platform::entropy())
+}
+
 impl Target for Folder {
     fn put(&self, name: &str, contents: Bytes) -> Pending<()> {
+        self.call("write", name, move |path| write(path, &contents))
+    }
+
+    fn create(&self, name: &str, contents: Bytes) -> Pending<bool> {
         self.call("write", name, move |path| {
-            files::create_dir(path.parent().expect("it is in the root"))?;
-            // Siblings may write one name at once.
-            let draft = format!("{:x}.tmp", lockstep_platform::entropy());
-            let written = files::replace(path, &draft, files::USUAL_MODE, &contents);
-            written.inspect_err(|_| _ = fs::remove_file(path.with_extension(draft)))
+            let draft = path.with_extension(draft_extension());
+            write(&draft, &contents)?;
+            let is_new = match fs::hard_link(&draft, path) {
+                Ok(()) => Ok(true),
+                Err(error) if error.kind() == ErrorKind::AlreadyExists || path.exists() => {
+                    Ok(false)
+                }
+                // Not every network file system has links.
+                Err(_) => fs::rename(&draft, path).map(|()| true),
+            };
+            _ = fs::remove_file(draft);
+            files::sync_dir(path.parent().expect("it is in the root")).and(is_new)
         })
     }
 

@@ -8,7 +8,7 @@ mod folder;
 use std::{
     rc::Rc,
     sync::{Arc, Mutex},
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 
 use futures::{FutureExt, future::BoxFuture};
@@ -19,7 +19,7 @@ use lockstep_backup::{
 };
 use lockstep_executor::query::{Answer, Query, Unanswered};
 use lockstep_frontend::{Command, Commands, Inquirer, Report};
-use lockstep_model::{BackupPlan, Config, LogTime, NodeId, Time};
+use lockstep_model::{BackupPlan, Config, Epoch, LogTime, NodeId, Time};
 use lockstep_platform::{ClusterFile, threads};
 use tokio::{
     runtime::{self, Handle},
@@ -45,6 +45,8 @@ pub struct Uploader {
     commands: Arc<Commands>,
     founding: u64,
     is_secure: bool,
+    /// The last epoch that the replica had run before this process started.
+    started_after: Option<Epoch>,
     running: Option<Running>,
 }
 
@@ -63,10 +65,19 @@ struct Machine {
 impl Uploader {
     pub fn new(node: &crate::node::Node, founding: u64, is_secure: bool) -> Uploader {
         let (cluster, commands) = (node.cluster.clone(), node.commands.clone());
-        Uploader { name: node.name, cluster, commands, founding, is_secure, running: None }
+        Uploader {
+            name: node.name,
+            cluster,
+            commands,
+            founding,
+            is_secure,
+            started_after: None,
+            running: None,
+        }
     }
 
-    pub fn follow(&mut self, config: &Config) {
+    pub fn follow(&mut self, admitted: Epoch, config: &Config) {
+        self.started_after.get_or_insert(admitted);
         if config.backup.as_ref() != self.running.as_ref().map(|it| &it.plan) {
             self.running = config.backup.clone().map(|plan| self.start(plan));
         }
@@ -81,7 +92,9 @@ impl Uploader {
             receipt_retention_s: settings.receipt_retention.map(|it| it.as_secs()),
             secure: self.is_secure,
         };
-        let setup = Setup { partition, zone, plan: plan.clone(), tuning, inheritance };
+        let started_after = self.started_after.unwrap_or_default();
+        let setup =
+            Setup { partition, zone, plan: plan.clone(), tuning, inheritance, started_after };
         let machine = Machine { commands: self.commands.clone(), started: Instant::now() };
         let (_stop, stopped) = oneshot::channel();
         let running = Running { plan, report: Arc::default(), _stop };
@@ -143,10 +156,6 @@ impl Host for Machine {
 
     fn now(&self) -> Time {
         Time::default() + self.started.elapsed()
-    }
-
-    fn wall_ms(&self) -> u64 {
-        UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
     }
 
     fn random(&self) -> u32 {

@@ -3,22 +3,24 @@
 //! They ask any replica, whatever state it is in. A refusal is always allowed, but whatever a replica gives must be
 //! what the serial run did: `past` remembers that, and `checks` compares. At the end the readers must get through.
 //!
-//! Some seeds also run the real backup: see `uploads` and `restores`.
+//! Some seeds also run the real backup: see `uploads`, `target`, `ledger` and `restores`.
 
 mod checks;
+mod ledger;
 mod past;
 mod restores;
-pub(crate) mod uploads;
+pub(crate) mod target;
+mod uploads;
 
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
+use ledger::Ledger;
 use lockstep_executor::query::{
     Answer, ChangePage, Lease, Query, QueryId, Reply, SnapshotPart, Unanswered,
 };
 use lockstep_model::{
-    Epoch, Event as Counted, LogTime, NodeId, PartitionId, Position, Slot, Zone,
-    change_log::ChangeLog,
+    Epoch, Event as Counted, NodeId, PartitionId, Position, Slot, Zone, change_log::ChangeLog,
 };
 use lockstep_portable::{SlotPage, SnapshotHead, blocks, unpack};
 pub use past::{Effect, Past};
@@ -43,8 +45,7 @@ pub struct Backups {
     /// By partition: the ranges of its log that have been read.
     read: Vec<Vec<Range<Position>>>,
     uploads: Uploads,
-    /// An epoch that could be restored, and until when it must stay so.
-    restorable: Option<(Epoch, LogTime)>,
+    ledger: Ledger,
 }
 
 struct Reader {
@@ -88,7 +89,7 @@ impl Backups {
             readers: readers.collect(),
             queries: 0,
             uploads: Uploads::new(scenario),
-            restorable: None,
+            ledger: Ledger::default(),
             hosts: BTreeMap::new(),
             read: vec![Vec::new(); scenario.topology.partitions.into()],
         }
@@ -271,7 +272,7 @@ impl World {
         });
         self.check_nothing_is_missing();
         if self.scenario.backup_retention_s.is_some() {
-            self.demand("the backup has caught up", |world| world.backup_end() >= Some(head));
+            self.demand_claims(head);
             self.check_restores();
         }
     }

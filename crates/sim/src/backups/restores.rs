@@ -1,13 +1,13 @@
-//! Restores the backup at any moment of a run, as if the cluster had just been lost, and compares with the serial run.
+//! Restores a plan, and compares with the serial run.
 
 use anyhow::Result;
 use futures::executor::block_on;
 use lockstep_backup::{
-    inventory::{Inventory, Plan, Unrestorable},
+    inventory::Plan,
     restore::{Means, Replay, Sink},
 };
 use lockstep_executor::row_order;
-use lockstep_model::{Digest, Epoch, LogTime, Position, Row, Slot, txn::IdempotencyRecord};
+use lockstep_model::{Digest, LogTime, Position, Row, Slot, txn::IdempotencyRecord};
 use lockstep_portable::{IdRecord, SlotPage, SnapshotHead};
 
 use crate::{Seen, world::World};
@@ -19,69 +19,8 @@ struct Found {
 }
 
 impl World {
-    fn inventory(&self) -> Inventory {
-        block_on(Inventory::load(self.backups.uploads.objects(true))).expect("the backup is whole")
-    }
-
-    /// The last epoch that the backup can be restored to.
-    pub fn backup_end(&self) -> Option<Epoch> {
-        if_restorable(block_on(self.inventory().newest())).map(|plan| plan.epoch)
-    }
-
-    pub fn backup_gaps(&self) -> usize {
-        self.inventory().gaps.len()
-    }
-
-    /// To its end, to an epoch and to a time.
-    pub(super) fn check_restores(&mut self) {
-        let (mut inventory, now) = (self.inventory(), self.log_history.head().time);
-        if let Some((epoch, _)) =
-            self.backups.restorable.filter(|(_, kept_until)| now < *kept_until)
-        {
-            let error = block_on(inventory.plan(epoch)).err();
-            // A late write of an old progress may hide a stretch without entries for a moment.
-            let is_kept = matches!(
-                error.as_ref().map(|it| it.downcast_ref()),
-                None | Some(Some(Unrestorable::NoChanges(..)))
-            );
-            assert!(is_kept, "epoch {epoch} has not lasted its retention: {error:?}");
-        } else {
-            self.backups.restorable = None;
-        }
-        let Some(newest) = if_restorable(block_on(inventory.newest())) else { return };
-        let retention = self.scenario.backup_plan(now).expect("it has a backup").retention();
-        self.backups
-            .restorable
-            .get_or_insert((newest.epoch, newest.bases[0].name.time + retention));
-        self.tally.seen[Seen::RestoredPastGap] +=
-            u64::from(inventory.gaps.iter().any(|it| it.to < newest.epoch));
-        self.check_restore(&newest);
-
-        // Earlier epochs are past the retention.
-        let kept = inventory.bases.iter().rfind(|base| base.time + retention <= now);
-        let first = kept.map_or(self.genesis(), |base| base.epoch).min(newest.epoch);
-        let epoch = Epoch(self.backups.uploads.dice.between(first.0, newest.epoch.0));
-        if_restorable(block_on(inventory.plan(epoch))).inspect(|plan| self.check_restore(plan));
-
-        let effects = &self.past().effects;
-        let Some((_, effect)) =
-            effects.range(epoch.next().start()..newest.epoch.next().start()).next()
-        else {
-            return;
-        };
-        if let Some(plan) = if_restorable(block_on(inventory.at_time(effect.wall_ms))) {
-            for (position, other) in effects.range(..newest.epoch.next().start()) {
-                assert_eq!(
-                    position.epoch <= plan.epoch,
-                    other.wall_ms <= effect.wall_ms,
-                    "{position} and the time"
-                );
-            }
-        }
-    }
-
     /// Of some of the slots, as one host of another shape would.
-    fn check_restore(&mut self, plan: &Plan) {
+    pub(super) fn check_restore(&mut self, plan: &Plan) {
         if self.has_any_rot() {
             return;
         }
@@ -131,11 +70,6 @@ impl World {
         }
         self.tally.saw(Seen::RestoreChecked);
     }
-}
-
-/// No fault of the cluster or of the target may leave a backup damaged.
-fn if_restorable(plan: Result<Plan>) -> Option<Plan> {
-    plan.inspect_err(|error| assert!(error.is::<Unrestorable>(), "{error:#}")).ok()
 }
 
 impl Sink for Found {

@@ -1,5 +1,5 @@
-//! Runs the real upload beside each replica, on a target that is slow, fails, and stores objects long after it has
-//! reported a failure. `restores` judges what the target holds.
+//! Runs the real upload beside each replica, on targets that are slow, fail, lose objects, and store objects long after
+//! they have reported a failure. The `ledger` judges what they hold.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,22 +9,20 @@ use std::{
     time::Duration,
 };
 
-use anyhow::anyhow;
-use bytes::Bytes;
 use futures::{
     FutureExt,
     channel::oneshot,
     executor::block_on,
-    future::{BoxFuture, LocalBoxFuture, ready},
+    future::{BoxFuture, LocalBoxFuture},
 };
 use lockstep_backup::{
-    Pending, Target, names,
     objects::{Label, Objects},
-    upload::{self, Host, Setup},
+    upload::{self, Host, Report, Setup},
 };
 use lockstep_executor::query::{Answer, Query, QueryId, Unanswered};
 use lockstep_model::{BackupPlan, Config, LogTime, NodeId, Time, tuning::BackupTuning};
 
+use super::target::{SimulatedTarget, Stored};
 use crate::{
     MS, Micros, SECOND, Scenario, Seen,
     dice::Dice,
@@ -33,6 +31,7 @@ use crate::{
 };
 
 const FOUNDING: u64 = 7;
+pub const TARGETS: [&str; 2] = ["/vault", "/spare"];
 const QUERY_TIMEOUT_US: Micros = 6 * SECOND;
 /// A tenth of the usual timers or less, so that a storm of seconds sees takeovers, gaps and renewals.
 const TUNING: BackupTuning = BackupTuning {
@@ -46,60 +45,65 @@ const TUNING: BackupTuning = BackupTuning {
     segment_bytes: 2 << 10,
 };
 
+/// A renewed base soon hides whatever the backup has failed to notice.
+const NO_RENEWALS: BackupTuning =
+    BackupTuning { max_base_age: Duration::MAX, min_renewal_bytes: 1 << 40, ..TUNING };
+
 pub struct Uploads {
     pub dice: Dice,
     shared: Handle,
-    /// Each with the life of its process, and its plan.
-    running: BTreeMap<NodeId, (u32, BackupPlan, LocalBoxFuture<'static, ()>)>,
+    running: BTreeMap<NodeId, Running>,
     queries: BTreeMap<QueryId, oneshot::Sender<Answer>>,
+    tuning: BackupTuning,
     /// Until then, every call to the target fails.
     down_until: Micros,
+    /// Until when it refuses to store the objects whose names begin so.
+    refused: BTreeMap<String, Micros>,
     failures_percent: u64,
+    us_per_kb: Micros,
+    loses_objects: bool,
 }
 
-type Stored = BTreeMap<String, Bytes>;
+struct Running {
+    /// Of its process.
+    life: u32,
+    plan: BackupPlan,
+    report: Arc<Mutex<Report>>,
+    upload: LocalBoxFuture<'static, ()>,
+}
 
 #[derive(Default)]
-struct Shared {
+pub struct Shared {
     now: Micros,
-    wall_ms: u64,
     lots: u32,
-    stored: Stored,
+    pub stored: Stored,
     /// The objects that are on their way, or were lost.
-    unstored: Arc<Mutex<BTreeSet<String>>>,
+    pub unstored: Arc<Mutex<BTreeSet<String>>>,
     begun: Vec<Step>,
 }
 
 #[derive(Clone, Default)]
-struct Handle(Arc<Mutex<Shared>>);
+pub struct Handle(Arc<Mutex<Shared>>);
 
 /// What an upload waits for.
 pub enum Step {
     Sleep(Duration, oneshot::Sender<()>),
     Ask(Query, oneshot::Sender<Answer>),
     GiveUp(QueryId),
-    /// Its effect on the target, and the caller's leave to go on, whose loss is a failure.
-    Call(Box<dyn FnOnce(&mut Stored) + Send>, Option<oneshot::Sender<()>>),
-}
-
-struct SimulatedTarget {
-    shared: Handle,
-    /// For the checks, whose calls take no time and never fail.
-    is_direct: bool,
-}
-
-/// A target in memory, whose calls take no time and never fail.
-pub fn target_holding(stored: Stored) -> Arc<dyn Target> {
-    let shared = Handle::default();
-    shared.lock().stored = stored;
-    Arc::new(SimulatedTarget { shared, is_direct: true })
+    Call {
+        name: String,
+        sent_bytes: usize,
+        effect: Box<dyn FnOnce(&mut Stored) + Send>,
+        /// The caller's leave to go on, whose loss is a failure.
+        leave: Option<oneshot::Sender<()>>,
+    },
 }
 
 impl Scenario {
     /// That of a seed with a backup.
     pub fn backup_plan(&self, since: LogTime) -> Option<BackupPlan> {
         self.backup_retention_s.map(|retention_s| BackupPlan {
-            target: "/vault".into(),
+            target: TARGETS[0].into(),
             retention_s,
             since,
         })
@@ -110,33 +114,94 @@ impl Uploads {
     pub fn new(scenario: &Scenario) -> Uploads {
         let mut dice = Dice::new(scenario.seed.rotate_left(23));
         let failures_percent = if scenario.storm_us > 0 { dice.pick(&[0, 1, 5]) } else { 0 };
-        let (shared, running, queries) = Default::default();
-        let uploads = Uploads { dice, shared, running, queries, down_until: 0, failures_percent };
-        let label = Label { since_epoch: scenario.settings.genesis.epoch.0, ..Label::default() };
-        block_on(uploads.objects(true).claim(label)).expect("it is empty");
+        let (us_per_kb, loses_objects) = (dice.pick(&[0, 0, 3 * MS]), dice.percent(30));
+        let tuning = if scenario.storm_us > 0 && dice.percent(50) { NO_RENEWALS } else { TUNING };
+        let (shared, running, queries, down_until, refused) = Default::default();
+        let uploads = Uploads {
+            dice,
+            shared,
+            running,
+            queries,
+            tuning,
+            down_until,
+            refused,
+            failures_percent,
+            us_per_kb,
+            loses_objects,
+        };
+        TARGETS.iter().for_each(|target| uploads.label(target, scenario));
         uploads
     }
 
-    pub fn objects(&self, is_direct: bool) -> Objects {
-        let target = Arc::new(SimulatedTarget { shared: self.shared.clone(), is_direct });
-        Objects { target, founding: FOUNDING }
+    /// As `lockstep backup --to` does.
+    pub fn label(&self, target: &str, scenario: &Scenario) {
+        let label = Label { since_epoch: scenario.settings.genesis.epoch.0, ..Label::default() };
+        block_on(self.objects(target, true).claim(label)).expect("no other cluster uses it");
+    }
+
+    pub fn objects(&self, target: &str, is_direct: bool) -> Objects {
+        let (shared, folder) = (self.shared.clone(), format!("{target}/"));
+        Objects {
+            target: Arc::new(SimulatedTarget { shared, folder, is_direct }),
+            founding: FOUNDING,
+        }
     }
 }
 
 impl World {
+    /// The one in use, or else the usual one.
+    pub(super) fn backup_target(&self) -> &'static str {
+        let plan = self.config().backup.as_ref();
+        TARGETS[usize::from(plan.is_some_and(|plan| plan.target == TARGETS[1]))]
+    }
+
     /// What the backup's target holds, by name.
     pub fn backup_objects(&self) -> Stored {
-        self.backups.uploads.shared.lock().stored.clone()
+        let (folder, shared) =
+            (format!("{}/", self.backup_target()), self.backups.uploads.shared.lock());
+        let all = shared.stored.iter();
+        all.filter_map(|(path, it)| Some((path.strip_prefix(&folder)?.into(), it.clone())))
+            .collect()
+    }
+
+    pub fn lose_backup_object(&mut self, name: &str) {
+        tracing::info!("the backup loses `{name}`");
+        let target = self.backup_target();
+        self.backups.uploads.shared.lock().stored.remove(&format!("{target}/{name}"));
+        self.backups.ledger.note_loss(target);
+    }
+
+    /// What a replica's status says of its backup, with the plan that it follows.
+    pub(super) fn backup_report(&self, node: NodeId) -> Option<(&BackupPlan, Report)> {
+        let running = self.backups.uploads.running.get(&node)?;
+        let machine = self.machine(node);
+        let report = || running.report.lock().expect("no thread has panicked").clone();
+        (running.life == machine.life && machine.serving(self.now))
+            .then(|| (&running.plan, report()))
+    }
+
+    /// From the next start of the backup.
+    pub fn renew_no_bases(&mut self) {
+        self.backups.uploads.tuning = NO_RENEWALS;
+    }
+
+    pub fn refuse_backup_objects(&mut self, prefix: &str, span_us: Micros) {
+        self.backups.uploads.refused.insert(prefix.into(), self.now + span_us);
     }
 
     pub fn fail_backup_target(&mut self, span_us: Micros) {
         self.backups.uploads.down_until = self.now + span_us;
     }
 
-    pub(super) fn set_backup(&mut self, is_on: bool) {
+    pub fn set_backup(&mut self, is_on: bool) {
+        self.move_backup(is_on.then_some(TARGETS[0]));
+    }
+
+    fn move_backup(&mut self, target: Option<&str>) {
         let sequencers = Vec::from_iter(self.scenario.topology.sequencers());
         let via = self.backups.uploads.dice.pick(&sequencers);
-        let backup = self.scenario.backup_plan(self.log_history.head().time).filter(|_| is_on);
+        let usual = self.scenario.backup_plan(self.log_history.head().time);
+        let backup = usual.zip(target).map(|(usual, it)| BackupPlan { target: it.into(), ..usual });
         self.configure(via, |current| Config { backup, ..current.next() });
     }
 
@@ -158,8 +223,38 @@ impl World {
         if switches && (is_stormy || !is_on) {
             self.set_backup(!is_on);
         }
+        if is_stormy {
+            self.trouble_target(span_us);
+        }
         if restores {
             self.check_restores();
+        }
+    }
+
+    fn trouble_target(&mut self, span_us: Micros) {
+        let Uploads { dice, loses_objects, .. } = &mut self.backups.uploads;
+        let [refuses, moves, loses] =
+            [8, 2, if *loses_objects { 8 } else { 0 }].map(|it| dice.per_mille(it));
+        let partition = dice.between(0, u64::from(self.scenario.topology.partitions) - 1);
+        let prefix =
+            match dice.pick(&["pages", "pages", "bases", "changes", "progress", "promises"]) {
+                "promises" => "promises".into(),
+                folder => format!("{folder}/{partition}"),
+            };
+        let (target, lot) = (dice.pick(&TARGETS), dice.between(0, 1 << 30) as usize);
+        let folder =
+            dice.pick(&["", "pages", "bases", "changes", "progress", "shapes", "gaps", "label"]);
+        if refuses {
+            self.refuse_backup_objects(&prefix, span_us);
+        }
+        if moves {
+            self.move_backup(Some(target));
+        }
+        if loses {
+            let names = Vec::from_iter(
+                self.backup_objects().into_keys().filter(|it| it.starts_with(folder)),
+            );
+            lot.checked_rem(names.len()).inspect(|&at| self.lose_backup_object(&names[at]));
         }
     }
 
@@ -176,12 +271,20 @@ impl World {
         };
         let uploads = &mut self.backups.uploads;
         let Some(plan) = plan else { return drop(uploads.running.remove(&node)) };
-        if uploads.running.get(&node).is_none_or(|it| (it.0, &it.1) != (life, &plan)) {
-            let inheritance = Default::default();
-            let setup = Setup { partition, zone, plan: plan.clone(), tuning: TUNING, inheritance };
-            let host = Rc::new(uploads.shared.clone());
-            let upload = upload::run(host, uploads.objects(false), setup, Arc::default());
-            uploads.running.insert(node, (life, plan, upload.boxed_local()));
+        if uploads.running.get(&node).is_none_or(|it| (it.life, &it.plan) != (life, &plan)) {
+            let (inheritance, started_after) = Default::default();
+            let setup = Setup {
+                partition,
+                zone,
+                plan: plan.clone(),
+                tuning: uploads.tuning,
+                inheritance,
+                started_after,
+            };
+            let (host, report) = (Rc::new(uploads.shared.clone()), Arc::<Mutex<_>>::default());
+            let objects = uploads.objects(&plan.target, false);
+            let upload = upload::run(host, objects, setup, report.clone()).boxed_local();
+            uploads.running.insert(node, Running { life, plan, report, upload });
             self.poll_upload(node);
         }
     }
@@ -191,8 +294,10 @@ impl World {
         match step.map(|step| *step) {
             Some(Step::Sleep(_, wake)) => _ = wake.send(()),
             Some(Step::GiveUp(id)) => _ = uploads.queries.remove(&id),
-            Some(Step::Call(effect, leave)) => {
-                effect(&mut uploads.shared.lock().stored);
+            Some(Step::Call { name, effect, leave, .. }) => {
+                let stored = &mut uploads.shared.lock().stored;
+                effect(stored);
+                self.backups.ledger.note_call(&name, stored);
                 _ = leave.map(|leave| leave.send(()));
             }
             Some(Step::Ask(..)) | None => {}
@@ -208,28 +313,32 @@ impl World {
     }
 
     fn poll_upload(&mut self, node: NodeId) {
-        let (machine, now, wall_ms) = (self.machine(node), self.now, self.wall_ms(node));
+        let (machine, now) = (self.machine(node), self.now);
         let (life, is_up, paused_us) =
             (machine.life, machine.process.is_some(), machine.paused_until.saturating_sub(now));
         let Uploads { shared, running, .. } = &mut self.backups.uploads;
-        let Some((.., upload)) = running.get_mut(&node).filter(|it| it.0 == life && is_up) else {
+        let Some(Running { upload, .. }) =
+            running.get_mut(&node).filter(|it| it.life == life && is_up)
+        else {
             return;
         };
         if paused_us > 0 {
             return self.after(paused_us.min(100 * MS), Event::Upload(node, None));
         }
         shared.lock().now = now;
-        shared.lock().wall_ms = wall_ms;
         assert!(upload.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending());
         let begun = std::mem::take(&mut shared.lock().begun);
         begun.into_iter().for_each(|step| self.begin_step(node, step));
     }
 
     fn begin_step(&mut self, node: NodeId, step: Step) {
-        let Uploads { dice, queries, down_until, failures_percent, .. } = &mut self.backups.uploads;
+        let Uploads { dice, queries, down_until, refused, failures_percent, us_per_kb, .. } =
+            &mut self.backups.uploads;
         let (usual_us, late_us) = (dice.spread(100, 10 * MS), dice.spread(MS, 2 * SECOND));
         let is_unlucky = !self.healed && dice.percent(*failures_percent);
-        let failure = || Step::Call(Box::new(|_| {}), None);
+        let failure = || Step::Sleep(Duration::ZERO, oneshot::channel().0);
+        let is_refused =
+            |name: &str| refused.iter().any(|it| name.starts_with(it.0) && self.now < *it.1);
         let steps = match step {
             Step::Sleep(duration, _) => vec![(duration.as_micros() as Micros, step)],
             Step::Ask(query, asker) => {
@@ -239,10 +348,21 @@ impl World {
                 self.give(node, Input::Query(id, query));
                 vec![(QUERY_TIMEOUT_US, Step::GiveUp(id))]
             }
-            Step::Call(..) if self.now < *down_until && !self.healed => vec![(usual_us, failure())],
-            Step::Call(effect, _) if is_unlucky => {
+            Step::Call { .. } if self.healed => vec![(usual_us, step)],
+            Step::Call { ref name, sent_bytes, .. }
+                if self.now < *down_until || (sent_bytes > 0 && is_refused(name)) =>
+            {
+                vec![(usual_us, failure())]
+            }
+            Step::Call { name, sent_bytes, effect, .. } if is_unlucky => {
                 self.tally.saw(Seen::BackupCallCameLate);
-                vec![(usual_us, failure()), (late_us, Step::Call(effect, None))]
+                vec![
+                    (usual_us, failure()),
+                    (late_us, Step::Call { name, sent_bytes, effect, leave: None }),
+                ]
+            }
+            Step::Call { sent_bytes, .. } => {
+                vec![(usual_us + *us_per_kb * sent_bytes.min(32 << 10) as u64 / 1024, step)]
             }
             _ => vec![(usual_us, step)],
         };
@@ -253,11 +373,11 @@ impl World {
 }
 
 impl Handle {
-    fn lock(&self) -> MutexGuard<'_, Shared> {
+    pub fn lock(&self) -> MutexGuard<'_, Shared> {
         self.0.lock().expect("no thread has panicked")
     }
 
-    fn begin<T>(&self, step: impl FnOnce(oneshot::Sender<T>) -> Step) -> oneshot::Receiver<T> {
+    pub fn begin<T>(&self, step: impl FnOnce(oneshot::Sender<T>) -> Step) -> oneshot::Receiver<T> {
         let (sender, receiver) = oneshot::channel();
         self.lock().begun.push(step(sender));
         receiver
@@ -278,67 +398,8 @@ impl Host for Handle {
         Time { micros: self.lock().now }
     }
 
-    fn wall_ms(&self) -> u64 {
-        self.lock().wall_ms
-    }
-
     fn random(&self) -> u32 {
         self.lock().lots += 1;
         self.lock().lots
-    }
-}
-
-impl SimulatedTarget {
-    fn call<T: Send + 'static>(
-        &self,
-        effect: impl FnOnce(&mut Stored) -> T + Send + 'static,
-    ) -> Pending<T> {
-        if self.is_direct {
-            return ready(Ok(effect(&mut self.shared.lock().stored))).boxed();
-        }
-        let (sender, result) = oneshot::channel();
-        let effect = Box::new(|stored: &mut Stored| _ = sender.send(effect(stored)));
-        let leave = self.shared.begin(|leave| Step::Call(effect, Some(leave)));
-        async {
-            leave.await.map_err(|_| anyhow!("the target has failed"))?;
-            Ok(result.await?)
-        }
-        .boxed()
-    }
-}
-
-impl Target for SimulatedTarget {
-    fn put(&self, name: &str, contents: Bytes) -> Pending<()> {
-        let (name, unstored) = (name.to_owned(), self.shared.lock().unstored.clone());
-        let pages = name.strip_prefix(names::BASES).map(|base| format!("{}{base}/", names::PAGES));
-        let mut others = unstored.lock().expect("no thread has panicked");
-        let is_early = pages.is_some_and(|pages| others.iter().any(|it| it.starts_with(&pages)));
-        assert!(!is_early, "`{name}` is sent before all its pages are stored");
-        others.insert(name.clone());
-        drop(others);
-        self.call(move |stored| {
-            unstored.lock().expect("no thread has panicked").remove(&name);
-            stored.insert(name, contents);
-        })
-    }
-
-    fn get(&self, name: &str) -> Pending<Option<Bytes>> {
-        let name = name.to_owned();
-        self.call(move |stored| stored.get(&name).cloned())
-    }
-
-    fn list(&self, folder: &str) -> Pending<Vec<String>> {
-        let folder = format!("{folder}/");
-        self.call(move |stored| {
-            let within = stored.range(folder.clone()..).map_while(|it| it.0.strip_prefix(&folder));
-            let mut names = Vec::from_iter(within.filter_map(|it| it.split('/').next()));
-            names.dedup();
-            names.into_iter().map(String::from).collect()
-        })
-    }
-
-    fn delete(&self, name: &str) -> Pending<()> {
-        let name = name.to_owned();
-        self.call(move |stored| _ = stored.remove(&name))
     }
 }

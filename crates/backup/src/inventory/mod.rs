@@ -1,0 +1,186 @@
+//! What a backup can be restored to, and from which objects.
+//!
+//! An epoch can be restored if every slot has a whole base up to it (`bases`), and no partition's log has a *hole*
+//! between the oldest of those bases and it (`holes`). A [`Plan`] applies that rule to one epoch, and a [`Survey`] to
+//! all of them. `times` translates between epochs and the time of day.
+//!
+//! The inventory holds what the target lists together with what its last promise names. So an object that has been
+//! lost is still asked for, and shows as a [`Flaw`].
+
+mod bases;
+mod holes;
+mod plan;
+mod survey;
+mod times;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use anyhow::Result;
+pub use bases::Base;
+use futures::{StreamExt, TryStreamExt, stream};
+pub(crate) use holes::{Cause, Piece, Shapes};
+use lockstep_model::{Epoch, PartitionId, Position};
+use lockstep_portable::{Place, Progress, Promise};
+pub use plan::Plan;
+pub(crate) use plan::entries;
+use prost::Message;
+pub use survey::{Arrival, Survey};
+pub use times::Span;
+
+use crate::{
+    names::{self, BaseName, Gap},
+    objects::{CALLS_AT_ONCE, Flaw, Objects, or_flaw},
+};
+
+/// The partition whose bases and log have the catalog. It is never retired.
+pub(crate) const FIRST: PartitionId = PartitionId(0);
+
+pub struct Inventory {
+    pub objects: Objects,
+    /// Plans use no others.
+    pub bases: BTreeSet<BaseName>,
+    pub gaps: BTreeSet<Gap>,
+    /// The last, unless that is void.
+    pub(crate) promise: Option<Promise>,
+    pub(crate) last_promise: u64,
+    pub(crate) progress: BTreeMap<PartitionId, Progress>,
+    pub(crate) shapes: Shapes,
+    /// The epochs of the stored shapes that differ from the one before.
+    pub(crate) reshapings: BTreeSet<Epoch>,
+    /// The first epoch whose shape may be unknown, since partition 0 had not uploaded it.
+    unshaped_from: Epoch,
+    /// By name: the objects that were asked for and cannot be used. A base has its manifest's name.
+    pub(crate) flaws: BTreeMap<String, Flaw>,
+    opened: BTreeMap<BaseName, Option<Arc<Base>>>,
+}
+
+/// Why a sound backup cannot give an epoch.
+#[derive(Debug, thiserror::Error)]
+pub enum Unrestorable {
+    #[error("the backup has no complete set of bases up to epoch {0}")]
+    NoBase(Epoch),
+    #[error("the backup does not have the changes of partition {0} in epoch {1}")]
+    NoChanges(PartitionId, Epoch),
+    #[error("the backup mixes two histories from epoch {0} on")]
+    Forked(Epoch),
+    #[error("the backup has not reached that time")]
+    Future,
+}
+
+impl Inventory {
+    /// It reads in the opposite order to that in which uploaders write, so it can run beside them.
+    pub async fn load(objects: Objects) -> Result<Inventory> {
+        let promise = objects.last_promise().await?;
+        let mut inventory = Inventory {
+            bases: BTreeSet::from_iter(objects.bases(names::BASES).await?),
+            objects,
+            gaps: BTreeSet::new(),
+            promise: None,
+            last_promise: 0,
+            progress: BTreeMap::new(),
+            shapes: Shapes::default(),
+            reshapings: BTreeSet::new(),
+            unshaped_from: Epoch(0),
+            flaws: BTreeMap::new(),
+            opened: BTreeMap::new(),
+        };
+        inventory.read_progress().await?;
+        if let Some((number, promise)) = promise {
+            inventory.adopt(number, promise);
+        }
+        inventory.read_shapes().await?;
+        inventory.gaps.extend(inventory.objects.list(names::GAPS, Gap::parse).await?);
+        Ok(inventory)
+    }
+
+    async fn read_progress(&mut self) -> Result<()> {
+        let mut partitions = BTreeSet::from_iter(self.bases.iter().map(|base| base.partition));
+        partitions.extend(self.objects.list(names::PROGRESS, names::partition).await?);
+        self.progress = partitions.iter().map(|&it| (it, Progress::default())).collect();
+        let found = self.read_all(partitions, names::progress).await?;
+        self.progress.extend(found);
+        Ok(())
+    }
+
+    fn adopt(&mut self, number: u64, promise: Result<Promise, Flaw>) {
+        self.last_promise = number;
+        let stored = self.progress.get(&FIRST).filter(|it| it.through.is_some());
+        let promise = match promise {
+            Err(flaw) => return drop(self.flaws.insert(names::promise(number), flaw)),
+            Ok(_) if stored.is_some_and(|it| !(1..=number).contains(&it.first_promise)) => return,
+            Ok(promise) => promise,
+        };
+        self.bases.retain(|base| base.epoch.0 > promise.horizon);
+        for name in &promise.names {
+            match Vec::from_iter(name.split('/'))[..] {
+                [names::BASES, partition, name] => self
+                    .bases
+                    .extend(names::partition(partition).and_then(|it| BaseName::parse(it, name))),
+                [names::SHAPES, epoch] => self.reshapings.extend(epoch.parse().map(Epoch)),
+                [names::GAPS, name] => self.gaps.extend(Gap::parse(name)),
+                _ => {}
+            }
+        }
+        for (partition, promised) in (0..=u16::MAX).map(PartitionId).zip(&promise.progress) {
+            if Place::to_model(promised.through) > self.through(partition) {
+                self.progress.insert(partition, promised.clone());
+            }
+        }
+        self.promise = Some(promise);
+    }
+
+    async fn read_shapes(&mut self) -> Result<()> {
+        // The progress may be older than the last segment.
+        let mut end = self.through(FIRST);
+        let mut segments = self.objects.segments(FIRST, end).await?;
+        while let Some(segment) = segments.next().await? {
+            end = segment.range.end;
+        }
+        self.unshaped_from = end.epoch;
+        let mut epochs = self.reshapings.clone();
+        epochs.extend(self.objects.list(names::SHAPES, |name| name.parse().ok().map(Epoch)).await?);
+        for (epoch, shape) in self.read_all(epochs, names::shape).await? {
+            if self.shapes.at(epoch).is_none_or(|earlier| **earlier != shape) {
+                self.reshapings.insert(epoch);
+            }
+            self.shapes.0.insert(epoch, Arc::new(shape));
+        }
+        Ok(())
+    }
+
+    /// Leaves out those with flaws.
+    async fn read_all<K: Copy, M: Message + Default>(
+        &mut self,
+        keys: BTreeSet<K>,
+        name: fn(K) -> String,
+    ) -> Result<Vec<(K, M)>> {
+        let (objects, mut found) = (&self.objects, Vec::new());
+        let read = async |key| anyhow::Ok((key, or_flaw(objects.get(&name(key)).await)?));
+        let mut results = stream::iter(keys).map(read).buffered(CALLS_AT_ONCE);
+        while let Some((key, result)) = results.try_next().await? {
+            match result {
+                Ok(message) => found.push((key, message)),
+                Err(flaw) => _ = self.flaws.insert(name(key), flaw),
+            }
+        }
+        Ok(found)
+    }
+
+    pub(crate) fn through(&self, partition: PartitionId) -> Position {
+        Place::to_model(self.progress.get(&partition).and_then(|it| it.through))
+    }
+
+    /// That of the last upload to this target. 0.2.0 recorded none.
+    pub fn retention_s(&self) -> Option<u32> {
+        self.promise.as_ref().map(|promise| promise.retention_s)
+    }
+
+    /// The last epoch that has been promised, unless partition 0's uploader is of 0.2.0, which stores no promises.
+    pub fn promised_epoch(&self) -> Option<Epoch> {
+        let will_promise = self.progress.get(&FIRST).is_some_and(|it| it.first_promise > 0);
+        self.promise.as_ref().map(|it| it.last_epoch).or(will_promise.then_some(0)).map(Epoch)
+    }
+}

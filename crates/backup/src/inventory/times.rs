@@ -1,0 +1,139 @@
+//! Translates between epochs and the times that transactions saw.
+//!
+//! Only some epochs tell their time: through a transaction, or through the name or the progress of what ends there.
+//! Time never goes back, so each of those bounds all the others.
+
+use std::ops::RangeInclusive;
+
+use anyhow::Result;
+use lockstep_model::{Epoch, LogTime, PartitionId};
+use lockstep_portable::{Place, Progress, Segment};
+
+use super::{Inventory, Plan, Unrestorable, entries, holes::NEVER};
+use crate::{
+    names::{BaseName, SegmentName},
+    objects::Segments,
+};
+
+/// Each of these epochs and times can be restored.
+#[derive(Clone, Debug)]
+pub struct Span {
+    pub epochs: RangeInclusive<Epoch>,
+    pub wall_ms: RangeInclusive<u64>,
+}
+
+impl Inventory {
+    /// For the state after exactly those transactions whose time is `wall_ms` or earlier.
+    pub async fn at_time(&mut self, wall_ms: u64) -> Result<Plan> {
+        let later_bases = self.bases.iter().filter(|base| base.wall_ms > wall_ms);
+        let mut too_late = later_bases.map(|base| base.epoch).min().unwrap_or(NEVER);
+        for &partition in self.progress.keys() {
+            too_late = too_late.min(self.first_after(partition, wall_ms).await?);
+        }
+        let latest = too_late.back(1);
+        let lack = match self.plan(latest).await {
+            Err(lack) if too_late == NEVER && lack.is::<Unrestorable>() => {
+                Unrestorable::Future.into()
+            }
+            Err(lack) => lack,
+            plan => return plan,
+        };
+        // The time may lie between a span's last transaction and its end.
+        for since in [latest, Epoch(0)] {
+            let spans = self.survey(since).await?.spans;
+            if let Some(epochs) = spans.into_iter().rfind(|span| *span.end() < latest) {
+                let last = *epochs.end();
+                let is_within = wall_ms <= *self.with_times(epochs).await?.wall_ms.end();
+                return if is_within { self.plan(last).await } else { Err(lack) };
+            }
+        }
+        Err(lack)
+    }
+
+    /// An epoch with a later time, before which the partition has no transaction with one.
+    async fn first_after(&self, partition: PartitionId, wall_ms: u64) -> Result<Epoch> {
+        let mut segments = self.segments_since(partition, |base| base.wall_ms <= wall_ms).await?;
+        while let Some(name) = segments.next().await? {
+            if name.wall_ms > wall_ms {
+                let later = self.times_in(&name).await?.into_iter().find(|it| it.1 > wall_ms);
+                return Ok(later.map_or(name.range.end.epoch, |(epoch, _)| epoch));
+            }
+        }
+        Ok(NEVER)
+    }
+
+    /// `epochs` are a survey's span.
+    pub async fn with_times(&self, epochs: RangeInclusive<Epoch>) -> Result<Span> {
+        let after = epochs.end().next();
+        let told = self.ended_by(after).filter(|it| it.inheritance.is_some()).map(|it| it.wall_ms);
+        let reached_ms = told.fold(self.reached_ms(after).await?, u64::max);
+        // The next epoch may have that very time.
+        let last_ms = reached_ms.max(self.clocks_ms(after)).saturating_sub(1);
+        let first_ms = self.reached_ms(*epochs.start()).await?;
+        Ok(Span { epochs, wall_ms: first_ms..=last_ms.max(first_ms) })
+    }
+
+    /// A progress of 0.2.0 has the time of its uploader's clock. That counts only as far as all partitions agree, and
+    /// not once one of them has gone on after a gap.
+    fn clocks_ms(&self, epoch: Epoch) -> u64 {
+        let hosts = self.shapes.at(epoch).into_iter().flat_map(|shape| shape.hosts());
+        let all = Vec::from_iter(hosts.map(|partition| self.progress.get(&partition)));
+        let is_end = all.iter().flatten().any(|it| Place::to_model(it.through).epoch == epoch);
+        let least = all.iter().map(|progress| progress.map_or(0, |it| it.wall_ms)).min();
+        least.filter(|_| is_end).unwrap_or(0)
+    }
+
+    /// The latest time that bases and segments tell of the epochs up to this one.
+    async fn reached_ms(&self, epoch: Epoch) -> Result<u64> {
+        let bases = self.bases.iter().filter(|base| base.epoch <= epoch);
+        let mut wall_ms = bases.map(|base| base.wall_ms).max().unwrap_or(0);
+        for &partition in self.progress.keys() {
+            let mut segments = self.segments_since(partition, |base| base.epoch <= epoch).await?;
+            while let Some(name) = segments.next().await? {
+                if name.range.end.epoch <= epoch {
+                    wall_ms = wall_ms.max(name.wall_ms);
+                    continue;
+                } else if name.range.start.epoch <= epoch {
+                    let earlier =
+                        self.times_in(&name).await?.into_iter().filter(|it| it.0 <= epoch);
+                    wall_ms = earlier.map(|it| it.1).fold(wall_ms, u64::max);
+                }
+                break;
+            }
+        }
+        Ok(wall_ms)
+    }
+
+    /// A log time that an epoch is known to have reached.
+    pub(crate) fn log_time_by(&self, epoch: Epoch) -> LogTime {
+        let bases = self.bases.iter().filter(|base| base.epoch <= epoch).map(|it| it.time.millis);
+        let progress = self.ended_by(epoch.next()).map(|it| it.reached().millis);
+        let promise = self.promise.iter().filter(|it| it.last_epoch <= epoch.0);
+        let all = bases.chain(progress).chain(promise.map(|it| it.log_time_ms));
+        LogTime { millis: all.max().unwrap_or(0) }
+    }
+
+    fn ended_by(&self, epoch: Epoch) -> impl Iterator<Item = &Progress> {
+        self.progress.values().filter(move |it| Place::to_model(it.through).epoch <= epoch)
+    }
+
+    /// Those after the partition's last base of a kind.
+    async fn segments_since(
+        &self,
+        partition: PartitionId,
+        is_early: impl Fn(&BaseName) -> bool,
+    ) -> Result<Segments<'_>> {
+        let base = self.bases.iter().rfind(|base| base.partition == partition && is_early(base));
+        self.objects.segments(partition, base.map(|it| it.epoch.start()).unwrap_or_default()).await
+    }
+
+    /// Of its transactions, and its changes to modules.
+    async fn times_in(&self, name: &SegmentName) -> Result<Vec<(Epoch, u64)>> {
+        let mut times = Vec::new();
+        for block in self.objects.get::<Segment>(&name.path()).await?.blocks {
+            let entries = entries(&block)?.into_iter();
+            times.extend(entries.filter_map(|entry| Some((Epoch(entry.epoch), entry.wall_ms()?))));
+        }
+        Ok(times)
+    }
+}

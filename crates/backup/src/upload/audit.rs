@@ -1,0 +1,149 @@
+//! Compares the target with what a restore of the present needs, and stores the result as a promise.
+//!
+//! The promise tells all partitions how much a restore would lose, and which of them must take a base. So the backup
+//! mends itself after a gap, a lost object, or a move that took slots past both their owners' bases.
+//!
+//! Partition 0 does this for all. While its uploader is of 0.2.0, each partition does it for itself, and stores nothing.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use lockstep_executor::query::Standing;
+use lockstep_model::{Epoch, PartitionId, Time};
+use lockstep_portable::{Label, Promise, WantedBase};
+
+use super::{Job, MENDING_NOTE, Upload};
+use crate::{
+    inventory::{FIRST, Inventory, Survey},
+    names::{self, BaseName, Gap},
+};
+
+/// So that a slow reader still finds the one that it has listed.
+const KEPT_PROMISES: u64 = 32;
+/// While all is well, an audit rests this many times as long as it has taken.
+const REST_FACTOR: u32 = 10;
+
+impl Upload {
+    pub(super) async fn audit(&self) {
+        let tuning = &self.setup.tuning;
+        // When the last one ended and how long it took, and since when the cluster has waited for which epoch.
+        let (mut last, mut awaited) = (None::<(Time, Duration)>, None::<(Epoch, Time)>);
+        loop {
+            self.host.sleep(tuning.interval / 4).await;
+            if !(self.has_turn.get() && self.audits.get()) {
+                (last, awaited) = (None, None);
+                self.note(Job::Audit, Ok(()));
+                continue;
+            }
+            let (now, epoch) = (self.host.now(), self.awaited_epoch());
+            awaited = awaited.filter(|it| Some(it.0) == epoch).or(epoch.map(|epoch| (epoch, now)));
+            let rest = |took: Duration| match awaited {
+                Some((_, since)) => ((now - since) / 4).min(tuning.min_turn).max(took),
+                None => (REST_FACTOR * took).min(tuning.max_prune_interval).max(tuning.min_turn),
+            };
+            if last.is_none_or(|(ended, took)| now - ended >= rest(took)) {
+                self.note(Job::Audit, self.audit_once().await);
+                last = Some((self.host.now(), self.host.now() - now));
+            }
+        }
+    }
+
+    /// Set if something waits for the next promise. `lockstep backup` waits for an epoch that changes the configuration.
+    fn awaited_epoch(&self) -> Option<Epoch> {
+        let resumed = Epoch(self.progress.borrow().resumed_epoch);
+        let epoch = self.standing.get().unconfigured_from.max(resumed).back(1);
+        let is_met = |it: &Promise| it.last_epoch >= epoch.0 && it.stuck_since_ms.is_none();
+        let is_met = self.promise.borrow().1.as_ref().is_some_and(is_met);
+        (!is_met || self.withdrawal.borrow().is_some()).then_some(epoch)
+    }
+
+    async fn audit_once(&self) -> Result<()> {
+        let standing = self.standing.get();
+        let mut inventory = Inventory::load(self.objects.clone()).await?;
+        let mut promise = inventory.promise.clone().unwrap_or_default();
+        if standing.admitted.0 < promise.admitted_epoch {
+            return Ok(());
+        }
+        let withdrawal = self.withdrawal.borrow().clone();
+        if let Some((horizon, kept)) = withdrawal.filter(|it| it.0.0 > promise.horizon) {
+            inventory.bases.retain(|base| base.epoch > horizon || kept.contains(base));
+            (promise.horizon, promise.first_epoch) = (horizon.0, horizon.0);
+        }
+        let survey = inventory.survey_end().await?;
+        self.extend(&mut promise, &inventory, &survey, &standing);
+        if self.setup.partition == FIRST && inventory.promised_epoch().is_some() {
+            self.declare_for_removed(&inventory, &survey, &standing).await?;
+            self.store_promise(promise, &inventory).await?;
+            // Without a span, this may be the bare mount point of the target.
+            if !survey.spans.is_empty() {
+                self.objects.claim(Label::default()).await?;
+            }
+        } else if self.audits.get() {
+            self.promise.borrow_mut().1 = Some(promise);
+        }
+        match survey.loss {
+            Some(loss) => bail!("{loss}{MENDING_NOTE}"),
+            None => Ok(()),
+        }
+    }
+
+    fn extend(
+        &self,
+        promise: &mut Promise,
+        inventory: &Inventory,
+        survey: &Survey,
+        standing: &Standing,
+    ) {
+        let Inventory { bases, gaps, reshapings, progress, .. } = inventory;
+        let floor = bases.first().map(|base| base.epoch).unwrap_or_default();
+        promise.names = (bases.iter().map(BaseName::manifest))
+            .chain(reshapings.range(floor.next()..).map(|&epoch| names::shape(epoch)))
+            .chain(gaps.iter().filter(|gap| gap.to >= floor).map(Gap::path))
+            .collect();
+        let partitions =
+            (0..=progress.keys().next_back().map_or(0, |last| last.0)).map(PartitionId);
+        promise.progress =
+            partitions.map(|it| progress.get(&it).cloned().unwrap_or_default()).collect();
+        let wanted = survey.unbased.iter().map(|&partition| WantedBase {
+            partition: partition.0.into(),
+            after_epoch: bases
+                .iter()
+                .rfind(|it| it.partition == partition)
+                .map_or(0, |it| it.epoch.0),
+        });
+        promise.wanted = wanted.collect();
+        (promise.retention_s, promise.admitted_epoch) =
+            (self.setup.plan.retention_s, standing.admitted.0);
+
+        let (Some(first), Some(last)) = (survey.spans.first(), survey.last_epoch()) else {
+            return promise.stuck_since_ms = Some(self.setup.plan.since.millis);
+        };
+        let time = inventory.log_time_by(last);
+        // Each partition reports its own lag, unless it is down or has never uploaded.
+        let uploaded = promise.progress[0].reached();
+        let follows = survey.is_open() && time + 2 * self.setup.tuning.takeover_timeout >= uploaded;
+        promise.stuck_since_ms = (!follows).then_some(time.millis);
+        if promise.first_epoch == 0 {
+            promise.first_epoch = first.start().0;
+        }
+        if last.0 >= promise.last_epoch {
+            (promise.last_epoch, promise.log_time_ms) = (last.0, time.millis);
+        }
+    }
+
+    /// It does nothing if another replica has stored one since the inventory was taken.
+    async fn store_promise(&self, promise: Promise, inventory: &Inventory) -> Result<()> {
+        let first = &inventory.progress[&FIRST];
+        let number = (inventory.last_promise.max(first.last_promise) + 1).max(first.first_promise);
+        let is_new = self.objects.create(&names::promise(number), &promise).await?;
+        let stored = self.objects.promises().await?;
+        if is_new && stored.iter().all(|&other| other <= number) {
+            self.withdrawal.borrow_mut().take_if(|(horizon, _)| horizon.0 <= promise.horizon);
+            self.promise.replace((number, Some(promise)));
+        }
+        let old = stored.into_iter().filter(|other| other + KEPT_PROMISES <= number);
+        // The pruning reports a target that refuses deletions.
+        _ = self.objects.delete(old.map(names::promise)).await;
+        Ok(())
+    }
+}

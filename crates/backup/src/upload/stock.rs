@@ -1,0 +1,228 @@
+//! Begins each round of the upload: how far the target has got, whether it holds this cluster's history, and whose
+//! turn it is.
+//!
+//! Invariant: a replica writes nothing unless its history has all that the target holds of its own partition, and of
+//! partition 0. So a copy of the cluster cannot get in through a partition that the original lacks.
+
+use std::{ops::Range, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use lockstep_executor::query::{Query, Reply, Standing, Unanswered};
+use lockstep_model::{Epoch, Position, Zone, log};
+use lockstep_portable::{Entry, Label, Place, Progress, Segment, blocks, entry::Kind};
+
+use super::{
+    Job, Upload,
+    turn::{Seen, Turn},
+};
+use crate::{
+    history::History,
+    inventory::{FIRST, entries},
+    names,
+    objects::{Flaw, or_flaw},
+};
+
+const FORKED: &str = "the target holds epochs that this cluster does not have, because it has lost \
+                      writes or is a copy. Keep that backup, and start another at a new target";
+/// How many of the last segments are compared with the change log, if branches cannot tell.
+const COMPARED_SEGMENTS: usize = 4;
+
+/// What one round's stock leaves to the next.
+#[derive(Default)]
+pub struct Stock {
+    turn: Turn,
+    /// The last comparison with the change log: up to where, under which branch, and whether they agreed.
+    compared: Option<((Position, log::Branch), bool)>,
+}
+
+/// How a replica's history stands to a target's, if they are not known to differ.
+#[derive(PartialEq)]
+enum Fit {
+    Fits,
+    /// The replica has yet to reach the target's branch.
+    Behind,
+    /// The replica knows only later branches, as it does before `upgrade finalise`.
+    Forgotten,
+}
+
+impl Upload {
+    /// Says whether this replica is to upload.
+    pub(super) async fn take_stock(&self, stock: &mut Stock) -> Result<bool> {
+        let stored = or_flaw(self.objects.get(&names::progress(self.setup.partition)).await)?;
+        let standing = self.ask_standing().await?;
+        let mut progress = match stored {
+            Ok(progress) => progress,
+            Err(flaw @ Flaw::Foreign(..)) => bail!(flaw),
+            Err(_) => self.first_progress(&standing).await?,
+        };
+        let lag = Duration::from_millis(standing.time.millis.saturating_sub(progress.log_time_ms));
+        let (writer, through) = (Zone(0).plus(progress.zone), Place::to_model(progress.through));
+        let (seen, now) = (Seen { writer, through, lag }, self.host.now());
+        let is_mine = stock.turn.is_mine(self.setup.zone, seen, now, &self.setup.tuning)
+            && self.follow_first(&mut progress).await?;
+        let failure = std::mem::take(&mut progress.failure);
+        let is_siblings = writer != self.setup.zone && !failure.is_empty();
+        self.report(|it| it.failures[Job::Sibling as usize] = is_siblings.then_some(failure));
+
+        let progress = self.furthest(progress);
+        let fits = match self.fit(&progress)? {
+            Fit::Forgotten => self.compare(&progress, stock).await?,
+            fit => fit == Fit::Fits,
+        };
+        if fits {
+            self.publish(progress);
+        }
+        Ok(fits && is_mine)
+    }
+
+    async fn ask_standing(&self) -> Result<Standing> {
+        let Reply::Standing(standing) = self.host.ask(Query::Standing).await? else {
+            unreachable!("the core answers in kind")
+        };
+        self.history.replace(History::on(standing.branch, standing.admitted.next().start()));
+        self.standing.set(standing);
+        Ok(standing)
+    }
+
+    async fn first_progress(&self, standing: &Standing) -> Result<Progress> {
+        let label: Label = self.objects.get_if_any(names::LABEL).await?.context(
+            "the target has no label. A folder must be the same one on every host, so check that it \
+             is mounted. If it was emptied on purpose, run lockstep backup again",
+        )?;
+        let start = Epoch(label.since_epoch).next();
+        let since_ms =
+            if self.is_active(standing) { self.setup.plan.since } else { standing.time }.millis;
+        Ok(Progress {
+            // So that the zones share the work.
+            zone: self.setup.partition.0.into(),
+            sealed: Place::of(start.start()),
+            through: Place::of(start.start()),
+            log_time_ms: since_ms,
+            unbased_since_ms: Some(since_ms),
+            resumed_epoch: start.0,
+            first_promise: (self.setup.partition == FIRST).into(),
+            ..Progress::default()
+        })
+    }
+
+    /// A progress may have been lost, or set back by a late write.
+    fn furthest(&self, stored: Progress) -> Progress {
+        let (known, promise) = (self.progress.borrow(), self.promise.borrow());
+        let promised =
+            promise.1.as_ref().and_then(|it| it.progress.get(self.setup.partition.index()));
+        let all = promised.into_iter().chain([&*known, &stored]);
+        let furthest = all.max_by_key(|it| Place::to_model(it.through)).expect("there are two");
+        let Progress { first_promise, last_promise, .. } = stored;
+        Progress { first_promise, last_promise, ..furthest.clone() }
+    }
+
+    /// Learns of partition 0's last promise. Says whether that partition is known to upload this cluster's history.
+    async fn follow_first(&self, own: &mut Progress) -> Result<bool> {
+        let valid = if self.setup.partition == FIRST {
+            if own.first_promise == 0 {
+                own.first_promise =
+                    self.objects.promises().await?.into_iter().fold(0, u64::max) + 1;
+            }
+            own.first_promise..=own.last_promise
+        } else {
+            let first = self.objects.get_if_any(&names::progress(FIRST)).await?.unwrap_or_default();
+            if self.fit(&first)? != Fit::Fits {
+                return Ok(false);
+            }
+            first.first_promise..=first.last_promise
+        };
+        let has_promises = *valid.start() > 0;
+        self.audits.set(self.setup.partition == FIRST || !has_promises);
+        let is_outdated = !self.has_turn.get() || *valid.end() > self.promise.borrow().0;
+        if has_promises
+            && is_outdated
+            && let Some((number, Ok(promise))) = self.objects.last_promise().await?
+            && number >= *valid.start()
+        {
+            self.promise.replace((number, Some(promise)));
+        }
+        Ok(true)
+    }
+
+    fn fit(&self, progress: &Progress) -> Result<Fit> {
+        let (theirs, own) = (History::of(progress), self.history.borrow());
+        ensure!(own.fork(&theirs).is_none(), FORKED);
+        Ok(match theirs.branches.last() {
+            Some(last) if last.epoch >= own.end.epoch => Fit::Behind,
+            Some(last) if !own.branches.contains(last) => Fit::Forgotten,
+            _ => Fit::Fits,
+        })
+    }
+
+    /// Fails unless the target's log ends as the replica's does. Says whether the replica could tell yet.
+    async fn compare(&self, progress: &Progress, stock: &mut Stock) -> Result<bool> {
+        let subject = (Place::to_model(progress.through), self.standing.get().branch);
+        if stock.compared.is_none_or(|(compared, _)| compared != subject) {
+            stock.compared = self.has_same_end(progress).await?.map(|agrees| (subject, agrees));
+        }
+        ensure!(stock.compared.is_none_or(|(_, agrees)| agrees), FORKED);
+        Ok(stock.compared.is_some())
+    }
+
+    async fn has_same_end(&self, progress: &Progress) -> Result<Option<bool>> {
+        let partition = self.setup.partition;
+        let base = self.objects.bases_of(names::BASES, partition).await?.into_iter().max();
+        let after = base.map(|base| base.epoch.start()).unwrap_or_default();
+        let (mut segments, mut all) = (self.objects.segments(partition, after).await?, Vec::new());
+        while let Some(name) = segments.next().await? {
+            all.push(name);
+        }
+        let [mut start, through] = [progress.sealed, progress.through].map(Place::to_model);
+        let mut stored = Vec::new();
+        for name in all.iter().rev().take(COMPARED_SEGMENTS) {
+            if name.range.end >= start {
+                for block in self.objects.get::<Segment>(&name.path()).await?.blocks {
+                    stored.extend(outline(entries(&block)?));
+                }
+                start = start.min(name.range.start);
+            }
+        }
+        let Some((range, logged)) = self.read_outline(start..through).await? else {
+            return Ok(None);
+        };
+        stored.retain(|(position, _)| range.contains(position));
+        stored.sort();
+        stored.dedup();
+        Ok(Some(stored == logged))
+    }
+
+    /// Of as much of the range's end as the replica has. If that is nothing, a gap will part the two logs.
+    async fn read_outline(
+        &self,
+        mut range: Range<Position>,
+    ) -> Result<Option<(Range<Position>, Vec<(Position, Option<u64>)>)>> {
+        let (mut at, mut logged) = (range.start, Vec::new());
+        while at < range.end {
+            let recorded_since = self.standing.get().recorded_since;
+            at = match self.host.ask(Query::Changes(at..range.end)).await {
+                Ok(Reply::Changes(page)) => {
+                    let Some(last) = page.blocks.last() else { return Ok(None) };
+                    at = last.to;
+                    for block in page.blocks {
+                        logged.extend(outline(blocks::entries(&block.data)?));
+                    }
+                    continue;
+                }
+                Ok(_) => unreachable!("the core answers in kind"),
+                Err(Unanswered::NotRecorded) if at < recorded_since => recorded_since,
+                Err(Unanswered::Trimmed(first) | Unanswered::Gap(Range { end: first, .. })) => {
+                    first
+                }
+                Err(refusal) => bail!(refusal),
+            };
+            (range.start, logged) = (at, Vec::new());
+        }
+        Ok(Some((range, logged)))
+    }
+}
+
+/// What all of a partition's replicas record alike, and two histories hardly do.
+fn outline(entries: Vec<Entry>) -> impl Iterator<Item = (Position, Option<u64>)> {
+    let alike = entries.into_iter().filter(|entry| !matches!(entry.kind, Some(Kind::EpochEnd(_))));
+    alike.map(|entry| (entry.position(), entry.wall_ms()))
+}

@@ -1,0 +1,266 @@
+//! Keeps all that status, `backup --to` and `backup --check` have claimed, and restores that at random moments, as if
+//! the cluster had just been lost. What to expect comes from the claims and the serial run, never from the backup.
+//!
+//! 1. Every claimed epoch and time restores, until its retention has passed.
+//! 2. A restore to the end never ends before a claim.
+//! 3. Only after a target has lost an object may either fail, and then a check must fail too.
+//! 4. Once the faults have ended, the claims reach the present.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use futures::executor::block_on;
+use lockstep_backup::{
+    inventory::{Arrival, Inventory, Plan, Unrestorable},
+    names,
+    restore::{Checked, Means, check},
+};
+use lockstep_model::{Epoch, LogTime, NodeId, Zone};
+use lockstep_portable::{Object, Place, Progress};
+use prost::Message;
+
+use super::{target::Stored, uploads::TARGETS};
+use crate::{Seen, world::World};
+
+/// Of the older claims, so many are restored at a time.
+const SAMPLED_CLAIMS: usize = 2;
+
+#[derive(Default)]
+pub struct Ledger {
+    targets: BTreeMap<&'static str, Account>,
+}
+
+#[derive(Default)]
+struct Account {
+    claims: Vec<Claim>,
+    /// The last epoch that has been claimed, and the last that `--to` has.
+    end: Option<Epoch>,
+    confirmed: Option<Epoch>,
+    has_lost: bool,
+    /// By name: the last epoch that a progress has reached, and whether a late write has set it back since.
+    progress: BTreeMap<String, (Epoch, bool)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Claim {
+    /// For a time, the last epoch that is not later.
+    epoch: Epoch,
+    wall_ms: Option<u64>,
+}
+
+impl Ledger {
+    fn of(&mut self, target: &'static str) -> &mut Account {
+        self.targets.entry(target).or_default()
+    }
+
+    pub fn note_loss(&mut self, target: &'static str) {
+        self.of(target).has_lost = true;
+    }
+
+    /// A late write of an old progress hides a stretch without entries. Only the word of `--to` outlasts that.
+    pub fn note_call(&mut self, name: &str, stored: &Stored) {
+        for target in TARGETS.into_iter().filter(|_| name.starts_with(names::PROGRESS)) {
+            let Some(bytes) = stored.get(&format!("{target}/{name}")) else { continue };
+            let object = Object::decode(&bytes[..bytes.len() - 4]).expect("an object");
+            let reached =
+                Place::to_model(Progress::decode(object.body).expect("a progress").through);
+            let Account { claims, end, confirmed, progress, .. } = self.of(target);
+            let (furthest, is_set_back) = progress.entry(name.into()).or_default();
+            (*furthest, *is_set_back) = (reached.epoch.max(*furthest), reached.epoch < *furthest);
+            if *is_set_back {
+                claims.retain(|it| it.epoch.next() < reached.epoch || Some(it.epoch) <= *confirmed);
+                *end = claims.iter().map(|claim| claim.epoch).max().max(*confirmed);
+            }
+        }
+    }
+}
+
+impl Account {
+    fn add(&mut self, claim: Claim) {
+        self.claims.retain(|earlier| *earlier != claim);
+        self.claims.push(claim);
+        self.end = self.end.max(claim.wall_ms.is_none().then_some(claim.epoch));
+    }
+}
+
+impl World {
+    fn inventory(&self, target: &str) -> Inventory {
+        let objects = self.backups.uploads.objects(target, true);
+        block_on(Inventory::load(objects)).expect("the target never fails a check")
+    }
+
+    /// The last epoch that the backup can be restored to.
+    pub fn backup_end(&self) -> Option<Epoch> {
+        block_on(self.inventory(self.backup_target()).newest()).ok().map(|plan| plan.epoch)
+    }
+
+    pub fn backup_gaps(&self) -> usize {
+        self.inventory(self.backup_target()).gaps.len()
+    }
+
+    pub fn check_restores(&mut self) {
+        // A row that has been made to rot fails the proof.
+        if !self.has_any_rot() {
+            self.collect_claims(self.backup_target());
+            TARGETS.into_iter().for_each(|target| self.check_claims(target));
+        }
+    }
+
+    pub(super) fn demand_claims(&mut self, head: Epoch) {
+        self.demand("the backup has caught up", |world| {
+            // The operator repeats the command, if the target has lost both its label and its bases.
+            world.backups.uploads.label(world.backup_target(), &world.scenario);
+            world.backup_end() >= Some(head)
+        });
+        self.demand("status says so", |world| world.claim_of_status() >= Some(head));
+        self.demand("the backup is confirmed", |world| {
+            let arrival = block_on(world.inventory(world.backup_target()).arrival(head));
+            !matches!(arrival.expect("it is whole"), Arrival::Awaited(_))
+        });
+    }
+
+    fn collect_claims(&mut self, target: &'static str) {
+        let changed = self.log_history.last_change();
+        let arrival = block_on(self.inventory(target).arrival(changed)).expect("it fails no check");
+        let (by_status, checked) = (self.claim_of_status(), self.check_backup(target));
+        let account = self.backups.ledger.of(target);
+        if matches!(arrival, Arrival::Confirmed) {
+            account.add(Claim { epoch: changed, wall_ms: None });
+            account.confirmed = Some(changed);
+        }
+        if account.progress.values().any(|&(_, is_set_back)| is_set_back) {
+            return;
+        }
+        account.end = account.end.max(by_status.filter(|_| !account.has_lost));
+        for span in checked.map(|checked| checked.spans).unwrap_or_default() {
+            let dice = &mut self.backups.uploads.dice;
+            let mut ends_and_one_between = |first, last| [first, last, dice.between(first, last)];
+            let epochs = ends_and_one_between(span.epochs.start().0, span.epochs.end().0);
+            let times = ends_and_one_between(*span.wall_ms.start(), *span.wall_ms.end());
+            let by_epoch = epochs.map(|it| Claim { epoch: Epoch(it), wall_ms: None });
+            let by_time = times.map(|it| Claim { epoch: self.epoch_at(it), wall_ms: Some(it) });
+            let account = self.backups.ledger.of(target);
+            by_epoch.into_iter().chain(by_time).for_each(|claim| account.add(claim));
+        }
+    }
+
+    /// The last epoch that a restore would keep, by the lags of `lockstep status`, if each partition gives one.
+    fn claim_of_status(&self) -> Option<Epoch> {
+        let (plan, now) = (self.config().backup.as_ref()?, self.log_history.head().time);
+        let lag_of = |partition| {
+            let reports =
+                Zone::ALL.map(|zone| self.backup_report(NodeId::Replica(partition, zone)));
+            let reports = reports.into_iter().flatten().filter(|(followed, _)| *followed == plan);
+            reports.map(|(_, report)| report.lag(plan, now).as_millis() as u64).min()
+        };
+        let partitions = self.config().topology().all_partitions();
+        let lag_ms = partitions.map(lag_of).collect::<Option<Vec<_>>>()?.into_iter().max()?;
+        let reached = LogTime { millis: now.millis - lag_ms };
+        self.last_epoch_with(|time, _| time < reached).filter(|_| reached > plan.since)
+    }
+
+    fn check_backup(&self, target: &str) -> Result<Checked> {
+        let (folder, read_bytes) = (std::env::temp_dir(), Default::default());
+        check(
+            self.inventory(target),
+            &Means { threads: 1, memory_bytes: 1 << 30, folder, read_bytes },
+        )
+    }
+
+    fn check_claims(&mut self, target: &'static str) {
+        let (mut inventory, now) = (self.inventory(target), self.log_history.head().time);
+        let retention = self.scenario.backup_plan(now).expect("it has a backup").retention();
+        let expired = self.last_epoch_with(|time, _| time + retention <= now);
+        let Account { claims, end, .. } = self.backups.ledger.of(target);
+        claims.retain(|claim| Some(claim.epoch) > expired);
+        let (claims, end) = (claims.clone(), *end);
+
+        if let Some(plan) =
+            self.judge_plan(target, "its end", end.is_some(), block_on(inventory.newest()))
+        {
+            assert!(Some(plan.epoch) >= end, "{target} ends at {}, before {end:?}", plan.epoch);
+            let is_past_gap = inventory.gaps.iter().any(|gap| gap.to < plan.epoch);
+            self.tally.seen[Seen::RestoredPastGap] += u64::from(is_past_gap);
+            self.check_restore(&plan);
+        }
+        // Whatever else it agrees to restore must be right too.
+        let epochs = (self.genesis().0, self.head().0);
+        let epoch = Epoch(self.backups.uploads.dice.between(epochs.0, epochs.1));
+        let wall_ms = self.log_history.record_at(epoch).map(|record| record.wall_ms);
+        for wall_ms in [None, wall_ms] {
+            self.restore_claim((target, &mut inventory), Claim { epoch, wall_ms }, false, true);
+        }
+        for &claim in &claims {
+            let odds = (claims.len() / SAMPLED_CLAIMS) as u64;
+            let is_sampled = self.backups.uploads.dice.between(0, odds) == 0;
+            self.restore_claim((target, &mut inventory), claim, true, is_sampled);
+        }
+    }
+
+    fn restore_claim(
+        &mut self,
+        (target, inventory): (&'static str, &mut Inventory),
+        claim: Claim,
+        is_owed: bool,
+        replays: bool,
+    ) {
+        let plan = match claim.wall_ms {
+            Some(wall_ms) => block_on(inventory.at_time(wall_ms)),
+            None => block_on(inventory.plan(claim.epoch)),
+        };
+        let Some(plan) = self.judge_plan(target, &format!("{claim:?}"), is_owed, plan) else {
+            return;
+        };
+        for (position, effect) in &self.past().effects {
+            let is_due =
+                claim.wall_ms.map_or(position.epoch <= claim.epoch, |it| effect.wall_ms <= it);
+            assert_eq!(position.epoch <= plan.epoch, is_due, "{position} and {claim:?}");
+        }
+        if replays {
+            self.check_restore(&plan);
+            self.tally.seen[Seen::ClaimRestored] += u64::from(is_owed);
+        }
+    }
+
+    fn judge_plan(
+        &mut self,
+        target: &'static str,
+        what: &str,
+        is_owed: bool,
+        plan: Result<Plan>,
+    ) -> Option<Plan> {
+        let error = match plan {
+            Err(error) if is_owed => error,
+            Err(error)
+                if !error.is::<Unrestorable>() && self.backups.ledger.of(target).end.is_some() =>
+            {
+                error
+            }
+            plan => return plan.ok(),
+        };
+        assert!(
+            self.backups.ledger.of(target).has_lost,
+            "{target} cannot restore {what}: {error:#}"
+        );
+        if is_owed {
+            assert!(
+                self.check_backup(target).is_err(),
+                "a check of {target} misses this: {error:#}"
+            );
+            self.tally.saw(Seen::LossReported);
+        }
+        None
+    }
+
+    fn epoch_at(&self, wall_ms: u64) -> Epoch {
+        self.last_epoch_with(|_, its_ms| its_ms <= wall_ms).unwrap_or(self.genesis())
+    }
+
+    /// `holds` is given an epoch's two times.
+    fn last_epoch_with(&self, holds: impl Fn(LogTime, u64) -> bool) -> Option<Epoch> {
+        let mut epochs = (self.genesis().0..=self.head().0).map(Epoch);
+        epochs.rfind(|&it| {
+            self.log_history.record_at(it).is_some_and(|it| holds(it.time, it.wall_ms))
+        })
+    }
+}
