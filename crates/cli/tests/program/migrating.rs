@@ -27,12 +27,17 @@ fn unpack(format: u32) -> Site {
 }
 
 /// Gives the cluster in it new certificates.
-pub fn unpack_archive(name: &str) -> Site {
+pub fn unpack_files(name: &str) -> Site {
     let site = Site::new();
     let archive = format!("{GOLDEN}/{name}.tar.gz");
     let mut tar = Command::new("tar");
     tar.args(["--no-same-owner", "-xzf", &archive, "-C"]).arg(site.path(""));
     assert!(tar.status().unwrap().success());
+    site
+}
+
+pub fn unpack_archive(name: &str) -> Site {
+    let site = unpack_files(name);
     let cluster = ClusterFile::load(&site.path("shop/cluster.toml")).unwrap();
     Certs(site.path("shop/certs")).issue(&cluster, &[]).unwrap();
     site

@@ -2,7 +2,7 @@
 //!
 //! `tools/record-golden` records both. If a test here fails, fix the code, and keep the recording.
 
-use std::{collections::BTreeMap, fs, process::Command};
+use std::{collections::BTreeMap, fs, path::PathBuf, process::Command};
 
 use lockstep_platform::ClusterFile;
 use rustix::process::Signal;
@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::{
     feeds::{changes, position},
     harness::{Site, eventually},
-    migrating::{GOLDEN, unpack_archive},
+    migrating::{GOLDEN, unpack_archive, unpack_files},
     restores::files_in,
     secure_shop::{MODULE, Shop},
 };
@@ -106,6 +106,49 @@ fn a_backup_of_0_2_0_restores_whole() {
     site.expect(0, "restore --from vault --dir shop --partitions 1 --lanes 1");
     let _up = site.up("up --dir shop --port PORT");
     assert_is_whole(&site, &known["backup"]);
+}
+
+/// `tests/migration/golden_backups.py` records these.
+#[test]
+fn backups_of_0_2_0_restore_across_a_gap_a_second_joining_and_a_pruning() {
+    for story in ["gap", "rejoined", "pruned"] {
+        let site = unpack_files(&format!("backup-0.2.0-{story}"));
+        let known: Vec<Value> =
+            serde_json::from_slice(&fs::read(site.path("known.json")).unwrap()).unwrap();
+        let hash_at = |flags: String| {
+            let restored = site.json(0, &format!("restore --from vault --dir shop{flags}"));
+            fs::remove_dir_all(site.path("shop")).unwrap();
+            restored["rows_hash"].clone()
+        };
+        for point in &known {
+            assert_eq!(hash_at(format!(" --at {}", point["epoch"])), point["rows_hash"]);
+            let time = point["time"].as_str().unwrap();
+            assert_eq!(hash_at(format!(" --at {time}")), point["rows_hash"]);
+        }
+        let (checked, last) =
+            (site.json(0, "backup --check vault"), &known.last().unwrap()["rows_hash"]);
+        assert_eq!([&checked["rows_hash"], &hash_at(String::new())], [last; 2]);
+        let spans = checked["spans"].as_array().unwrap();
+        assert_eq!(spans.len(), 1 + usize::from(story == "gap"));
+        for end in spans.iter().flat_map(|span| span.as_object().unwrap().values()) {
+            hash_at(format!(" --at {}", end.to_string().trim_matches('"')));
+        }
+    }
+}
+
+#[test]
+fn a_backup_of_0_2_0_that_has_lost_a_base_after_its_gap_gives_the_older_rows_only_on_request() {
+    let site = unpack_files("backup-0.2.0-gap");
+    let epoch_of =
+        |path: &PathBuf| path.file_name()?.to_str()?.split('-').next()?.parse::<u64>().ok();
+    fs::remove_file(
+        files_in(&site.path("vault/bases/1")).into_iter().max_by_key(epoch_of).unwrap(),
+    )
+    .unwrap();
+    site.expect_error("backup --check vault", "incomplete");
+    let refusal = site.expect(1, "restore --from vault --dir shop").err;
+    let advice = refusal.split('`').nth(1).unwrap();
+    site.expect(0, &format!("restore --from vault --dir shop {advice}"));
 }
 
 /// Writes rows of each stored form, and leaves the receipts of a commit and an abort, and a dated record.

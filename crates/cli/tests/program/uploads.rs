@@ -5,6 +5,7 @@ use std::{
     io::{Read, Write},
     net::TcpStream,
     process::{Command, Stdio},
+    time::{Duration, SystemTime},
 };
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -57,12 +58,7 @@ fn a_backup_to_s3_goes_on_through_a_restart_and_a_frozen_server_and_keeps_no_sec
     site.expect_error("backup --to s3://no-such-bucket", "NoSuchBucket");
     site.expect(0, "backup --to s3://backups/shop/ --retention 3s");
     let first = site.json(0, "backup --to s3://backups/shop")["epoch"].as_u64();
-    eventually(|| {
-        // The check may lose a race with so short a retention.
-        let checked = site.command("backup --check s3://backups/shop --json").output().unwrap();
-        serde_json::from_slice(&checked.stdout)
-            .is_ok_and(|it: Value| it["first_epoch"].as_u64() > first)
-    });
+    eventually(|| site.json(0, "backup --check s3://backups/shop")["first_epoch"].as_u64() > first);
     site.expect(0, "backup --to s3://backups/shop --retention 1h");
 
     assert!(up.stop(Signal::INT));
@@ -151,6 +147,56 @@ fn old_bases_and_segments_go_with_the_retention_and_the_end_stays() {
         "It goes from epoch",
     );
     assert_eq!(site.json(0, "restore --from vault --dir shop")["rows"], 1);
+}
+
+#[test]
+fn a_damaged_base_never_replaces_a_sound_one() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --port PORT");
+    site.expect(0, "put key value");
+    let first = site.json(0, "backup --to vault")["epoch"].clone();
+    site.expect(0, "backup --stop");
+    let sound = files_in(&site.path("vault/pages"));
+    let _command = site.spawn("backup --to vault --retention 5s");
+    eventually(|| {
+        let pages = files_in(&site.path("vault/pages")).into_iter();
+        for page in pages.filter(|it| it.extension().is_none() && !sound.contains(it)) {
+            fs::write(page, "rubbish").unwrap();
+        }
+        site.expect(0, "status").out.contains("fails its checksum")
+    });
+    site.expect(0, &format!("restore --from vault --dir copy --at {first}"));
+}
+
+#[test]
+fn each_target_keeps_its_own_retention() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --port PORT");
+    let hours = |line: &str| site.json(0, line)["retention_s"].as_u64().unwrap() / 3600;
+    site.expect(0, "backup --to vault --retention 30d");
+    site.expect(0, "backup --stop");
+    assert_eq!(hours("backup --to vault"), 30 * 24);
+    site.expect(0, "backup --to brief --retention 1h");
+    assert_eq!(hours("backup --to vault"), 30 * 24);
+    assert_eq!(hours("backup --to brief"), 1);
+    assert_eq!(hours("backup --to new"), 7 * 24);
+
+    fs::rename(site.path("new"), site.path("unmounted")).unwrap();
+    site.expect_error("backup --stop", "has stopped, but may lack the last changes");
+    assert!(site.json(0, "config")["backup"].is_null());
+}
+
+#[test]
+fn an_idle_backup_reaches_the_present_time() {
+    let site = Site::new();
+    let up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
+    site.expect(0, "backup --to vault");
+    site.expect(0, "put key value");
+    let later = SystemTime::now() + Duration::from_secs(3);
+    let later = humantime::format_rfc3339_millis(later).to_string();
+    eventually(|| site.json(0, "backup --check vault")["last_time"].as_str() >= Some(&later));
+    lose(&site, up, "shop");
+    assert_eq!(site.json(0, &format!("restore --from vault --dir shop --at {later}"))["rows"], 1);
 }
 
 #[test]
