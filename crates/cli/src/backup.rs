@@ -59,7 +59,7 @@ pub struct Args {
     /// A folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PATH_OR_URL", group = "action")]
     to: Option<String>,
-    /// How far back a restore can go, such as 36h or 30d [default: what this target had, or 7d]
+    /// How far back a restore can go, such as 36h or 30d [default: what this target had, or 7d at least]
     #[arg(long, value_name = "TIME", conflicts_with_all = ["stop", "check"], value_parser = retention_s)]
     retention: Option<u32>,
     /// Stop uploading. What the target holds stays there
