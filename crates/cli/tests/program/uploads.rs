@@ -8,10 +8,12 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use lockstep_model::{PartitionId, Zone};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::{
+    exports::connect,
     harness::{Running, Site, eventually},
     restores::{files_in, lose, rows},
 };
@@ -149,22 +151,26 @@ fn old_bases_and_segments_go_with_the_retention_and_the_end_stays() {
     assert_eq!(site.json(0, "restore --from vault --dir shop")["rows"], 1);
 }
 
-#[test]
-fn a_damaged_base_never_replaces_a_sound_one() {
+#[tokio::test]
+async fn a_damaged_base_never_replaces_a_sound_one() {
     let site = Site::new();
     let _up = site.up("up --dir shop --port PORT");
     site.expect(0, "put key value");
     let first = site.json(0, "backup --to vault")["epoch"].clone();
     site.expect(0, "backup --stop");
     let sound = files_in(&site.path("vault/pages"));
-    let _command = site.spawn("backup --to vault --retention 5s");
-    eventually(|| {
-        let pages = files_in(&site.path("vault/pages")).into_iter();
-        for page in pages.filter(|it| it.extension().is_none() && !sound.contains(it)) {
-            fs::write(page, "rubbish").unwrap();
-        }
-        site.expect(0, "status").out.contains("fails its checksum")
-    });
+    site.expect(0, "backup --to vault");
+    for page in files_in(&site.path("vault/pages")).iter().filter(|it| !sound.contains(it)) {
+        fs::write(page, "rubbish").unwrap();
+    }
+    // A replica without siblings takes no further base.
+    ["rep-0-1", "rep-0-2"].iter().for_each(|name| site.signal(name, Signal::KILL));
+    let client = connect(&site).await;
+    while let Ok(snapshot) = client.snapshot(PartitionId(0), Zone(0)).await {
+        snapshot.close().await;
+    }
+    site.expect(0, "backup --to vault --retention 1s");
+    eventually(|| site.expect(0, "status").out.contains("fails its checksum"));
     site.expect(0, &format!("restore --from vault --dir copy --at {first}"));
 }
 
