@@ -11,7 +11,7 @@ import sys
 import tarfile
 import time
 from collections.abc import Callable
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 from pathlib import Path
 
 from cluster import ROOT, Cluster, Json, eventually, running
@@ -22,7 +22,7 @@ def confirm(cluster: Cluster, vault: Path, word: str) -> Json:
         cluster.run("put", f"{{p{number}}}/{word}", word)
         cluster.run("put", f"{{p{number}}}/last", word)
     time.sleep(0.3)
-    moment = datetime.now(timezone.utc).isoformat()
+    moment = datetime.now(UTC).isoformat()
     time.sleep(0.3)
     cluster.run("put", "{p0}/last", word)
     epoch = json.loads(cluster.run("backup", "--to", str(vault), "--json"))["epoch"]

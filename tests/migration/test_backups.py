@@ -3,7 +3,7 @@
 import json
 import shutil
 import time
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 from pathlib import Path
 
 from cluster import LOCKSTEP, ROOT, Cluster, eventually, running
@@ -32,7 +32,7 @@ def test_both_programs_restore_what_either_has_uploaded_and_pruned() -> None:
                 keys.append(f"key-{len(keys)}")
                 cluster.run("put", keys[-1], "1")
             time.sleep(0.3)
-            points.append((datetime.now(timezone.utc).isoformat(), len(keys)))
+            points.append((datetime.now(UTC).isoformat(), len(keys)))
             time.sleep(0.3)
             for program in readers:
                 confirmed = ask(cluster, program, "backup", "--to", vault)
