@@ -3,13 +3,12 @@
 //! A cluster that has lost epochs, or is a copy of another, goes on under a new [branch](log::Branch). Two parties
 //! that have one epoch on the same branch agree on all epochs up to it.
 
-use lockstep_model::{Epoch, Position, log};
+use lockstep_model::{Epoch, Position, history::Branches, log};
 use lockstep_portable::{Branch, Place, Progress};
 
 #[derive(Clone, Default)]
 pub struct History {
-    /// Ascending. The oldest may be unknown.
-    pub branches: Vec<log::Branch>,
+    pub branches: Branches,
     /// It holds what is before this.
     pub end: Position,
 }
@@ -21,13 +20,16 @@ impl History {
         } else {
             &progress.branches
         };
-        let branches = listed.iter().map(|&it| Branch::to_model(Some(it))).collect();
-        History { branches, end: Place::to_model(progress.through) }
+        History::on(
+            listed.iter().map(|&it| Branch::to_model(Some(it))),
+            Place::to_model(progress.through),
+        )
     }
 
-    /// Of what was read under one branch.
-    pub fn on(branch: log::Branch, end: Position) -> History {
-        History { branches: vec![branch], end }
+    pub fn on(branches: impl IntoIterator<Item = log::Branch>, end: Position) -> History {
+        // A genesis is on none.
+        let branches = branches.into_iter().filter(|branch| *branch != log::Branch::default());
+        History { branches: branches.collect(), end }
     }
 
     /// The branches that have begun by an epoch.
@@ -44,7 +46,7 @@ impl History {
     fn first_missed(&self, other: &History) -> Option<Epoch> {
         let is_missed = |branch: &&log::Branch| {
             branch.epoch.start() < self.end
-                && self.up_to(branch.epoch).last().is_some_and(|own| own != *branch)
+                && self.branches.at(branch.epoch).is_some_and(|own| own != **branch)
         };
         other.branches.iter().find(is_missed).map(|branch| branch.epoch)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail};
-use lockstep_model::{Epoch, LogTime, log};
+use lockstep_model::{Epoch, LogTime, history::Branches};
 use lockstep_portable::{
     Branch, Entry, Inheritance, Place, Progress, Segment, SegmentBlock, Shape, blocks,
 };
@@ -121,13 +121,13 @@ impl Plan {
     }
 
     /// Those that are known of the history up to the epoch.
-    pub async fn branches(&self) -> Result<Vec<log::Branch>> {
+    pub async fn branches(&self) -> Result<Branches> {
         let mut history = History::of(&self.progress);
         if history.up_to(self.epoch).is_empty() {
             let segment = self.last_segment().await?;
-            history.branches = Vec::from_iter(segment.map(|it| Branch::to_model(it.branch)));
+            history = History::on(segment.map(|it| Branch::to_model(it.branch)), history.end);
         }
-        Ok(history.up_to(self.epoch).into())
+        Ok(history.up_to(self.epoch).iter().copied().collect())
     }
 
     /// Those that hold the epoch's end.
@@ -145,7 +145,7 @@ impl Plan {
     /// The whole segment.
     pub(crate) async fn read(&self, piece: &Piece) -> Result<Segment> {
         let segment: Segment = self.objects.get(&piece.segment.path()).await?;
-        let history = History::on(Branch::to_model(segment.branch), piece.range.end);
+        let history = History::on([Branch::to_model(segment.branch)], piece.range.end);
         match history.fork(&History::of(&self.progress)).filter(|&epoch| epoch <= self.epoch) {
             Some(epoch) => bail!("{}: restore to an earlier epoch", Unrestorable::Forked(epoch)),
             None => Ok(segment),

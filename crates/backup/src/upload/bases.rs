@@ -134,7 +134,7 @@ impl Upload {
         while Place::to_model(self.progress.borrow().through) < end {
             self.host.sleep(self.setup.tuning.interval / 20).await;
         }
-        let fork = History::on(branch, end).fork(&History::of(&self.progress.borrow()));
+        let fork = History::on([branch], end).fork(&History::of(&self.progress.borrow()));
         ensure!(fork.is_none(), "the cluster has given up epoch {}", name.epoch);
         Ok(())
     }

@@ -79,7 +79,10 @@ impl Upload {
         let Reply::Standing(standing) = self.host.ask(Query::Standing).await? else {
             unreachable!("the core answers in kind")
         };
-        self.history.replace(History::on(standing.branch, standing.admitted.next().start()));
+        let Reply::Branches { branches, admitted } = self.host.ask(Query::Branches).await? else {
+            unreachable!("the core answers in kind")
+        };
+        self.history.replace(History { branches, end: admitted.next().start() });
         self.standing.set(standing);
         Ok(standing)
     }

@@ -15,7 +15,7 @@ use lockstep_backup::{
     names::BaseName,
 };
 use lockstep_membership::founding::{Charter, Founding};
-use lockstep_model::{Digest, Epoch, Genesis, Parent, Topology, codec};
+use lockstep_model::{Config, Digest, Epoch, Genesis, Parent, Topology, codec};
 use lockstep_platform::ClusterFile;
 use lockstep_storage::files;
 use serde::{Deserialize, Serialize};
@@ -35,10 +35,13 @@ impl Deed {
         cluster_path.with_file_name("restore.deed")
     }
 
-    pub async fn draft(plan: &Plan) -> Result<Deed> {
+    pub async fn draft(plan: &Plan, topology: Topology) -> Result<Deed> {
         let parent = Some(Parent { founding: plan.objects.founding, through: plan.epoch });
         let empty = Genesis::empty(lockstep_platform::secret());
-        let genesis = Genesis { epoch: plan.epoch, time: plan.time().await?, parent, ..empty };
+        let config =
+            Some(Config { branches: plan.branches().await?, ..Config::first(topology) }.into());
+        let genesis =
+            Genesis { epoch: plan.epoch, time: plan.time().await?, parent, config, ..empty };
         let bases = plan.bases.iter().rev().map(|base| base.name).collect();
         Ok(Deed { charter: Charter { genesis, founders: Vec::new() }, bases })
     }

@@ -156,7 +156,7 @@ async fn prepare(args: &Args) -> Result<Job> {
         let is_free = !cluster_path.exists() || refuse_unfinished(&args.dir).is_err();
         ensure!(is_free, "{dir} holds a cluster already: use another --dir");
     }
-    let (plan, deed) = match deed {
+    let plan = match &deed {
         Some(deed) => {
             let is_same =
                 args.at.is_none() || choose(&mut inventory, args.at).await?.epoch == deed.epoch();
@@ -166,12 +166,9 @@ async fn prepare(args: &Args) -> Result<Job> {
                 deed.epoch()
             );
             inventory.bases = deed.bases.iter().copied().collect();
-            (inventory.plan(deed.epoch()).await?, deed)
+            inventory.plan(deed.epoch()).await?
         }
-        None => {
-            let plan = choose(&mut inventory, args.at).await?;
-            Deed::draft(&plan).await.map(|deed| (plan, deed))?
-        }
+        None => choose(&mut inventory, args.at).await?,
     };
 
     let settings = plan.settings().await?;
@@ -183,6 +180,10 @@ async fn prepare(args: &Args) -> Result<Job> {
         inherited.request_ttl_s,
         cluster_path.display()
     );
+    let deed = match deed {
+        Some(deed) => deed,
+        None => Deed::draft(&plan, cluster.topology()).await?,
+    };
     let host = args.host.as_deref().map(|host| host.trim_matches(['[', ']']));
     let here =
         cluster.nodes.iter().filter(|node| host.is_none_or(|host| host == host_of(&node.api)));
