@@ -1,0 +1,27 @@
+# L14. A forgotten `join` shut out a live lane or partition
+
+**Found by** an independent test of changes of lanes, by a model.
+
+**How it showed.** `join` ran on machines that reached no peer port, and the operator joined others. When the firewall was mended, the first machines took the names.
+Replicas left their partition down. Sequencers founded their lane again, and its log forked.
+
+**Cause.** A claim was made in the machine's own folder, never lapsed, and was believed by whoever heard it first. Each try raised its number.
+
+**Fix.** A join's claim is only an application (`membership/joining.rs`). No node hears its machine, or gives it a charter or an era, until a sequencer has accepted it.
+The sequencer first has the epoch log commit a version in which the name is still being added. The rule is the receiver's, so it also covers machines that 0.2.0's `join` left behind.
+
+Two designs were dropped. Claims in the configuration need a new format, so they protect nobody before an upgrade is finalised, and they give the name to a machine that can reach no peer.
+Trusting a sequencer's own configuration fails if the sequencer was paused, since it then reads old epochs and the application together.
+
+**Where else.**
+
+- `replace` had the same flaw: see [L26](l26-repeated-replace.md).
+- A folder that was to found a lane kept that right through a later `replace`. It gives the right up.
+- A `join` that was paused could restore that right after the folder had used it. It checks the folder's era under the folder's lock.
+
+**Tests.** `stray_join_forks_log.py`, `stray_join_takes_partition.py`, `a_join_that_is_first_heard_after_the_resize_takes_no_name` in `rivals.rs`, and the unit test in `joining.rs`.
+
+**Cost.** A join needs a working epoch log, as its resize does. A node that has missed a join hears the new node only after some other node has told it of the claim.
+
+**What is left.** A node of 0.2.0 still believes such a claim, and passes it on. A sequencer may also die after it has stored an acceptance and before it has told anyone.
+If no other sequencer heard that machine, and another machine then joins under the name, lots decide between the two when the sequencer returns. Neither has a test.
