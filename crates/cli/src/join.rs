@@ -89,6 +89,7 @@ pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Ex
     if options.is_joining {
         claims.claim(&own, &options, node.clone(), &config)?;
     }
+    crate::migrate::keep_cluster_file(&path, &home.dir)?;
     ClusterFile::list(&path, &node, config.topology().partitions)?;
     drop(lock);
     home.serve(&home.cluster_file()?, &options)

@@ -1,6 +1,7 @@
 //! `lockstep migrate`: converts a stopped cluster that an earlier version wrote.
 
 use std::{
+    fs, io,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -10,6 +11,7 @@ use clap::value_parser;
 use lockstep_migrate::{Job, Outcome, migrate};
 use lockstep_model::NodeId;
 use lockstep_platform::{Certs, ClusterFile};
+use lockstep_storage::files;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
@@ -100,4 +102,20 @@ pub fn refuse_old(dir: &Path, name: NodeId, flags: &str) -> anyhow::Result<()> {
         dir.display()
     );
     Ok(())
+}
+
+/// The name of what a migration has kept in a node's folder, if that is still there.
+pub fn kept_in(folder: &Path) -> Option<String> {
+    let names = fs::read_dir(folder).ok()?.flatten().flat_map(|it| it.file_name().into_string());
+    names.filter(|name| name.starts_with("format-")).min()
+}
+
+/// Before a resize first edits the cluster file, keeps a copy for going back, if `dir` has old data to go back to.
+pub fn keep_cluster_file(path: &Path, dir: &Path) -> io::Result<()> {
+    let folders = fs::read_dir(dir).into_iter().flatten().flatten();
+    let Some(kept) = folders.filter_map(|it| kept_in(&it.path())).min() else { return Ok(()) };
+    match path.with_added_extension(kept) {
+        copy if copy.exists() => Ok(()),
+        copy => files::replace(&copy, "new", files::USUAL_MODE, &fs::read(path)?),
+    }
 }

@@ -74,7 +74,7 @@ enum LogFormat {
 pub struct Home {
     /// The node keeps its data in DIR/NAME
     #[arg(long)]
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// The file written by `lockstep plan` or `lockstep up` [default: DIR/cluster.toml]
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,

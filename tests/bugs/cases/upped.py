@@ -12,7 +12,8 @@ from common import BINARY, PORT, say, until
 
 
 class Up:
-    def __init__(self, *flags):
+    def __init__(self, *flags, program=BINARY):
+        self.program = program
         self.top = tempfile.mkdtemp(prefix="up-")
         self.dir, self.process, self.others = self.top + "/c", None, []
         atexit.register(self.close)
@@ -21,7 +22,7 @@ class Up:
     def up(self, *flags):
         log = open(self.top + "/up.log", "w")
         self.process = subprocess.Popen(
-            [BINARY, "up", "--dir", self.dir, *map(str, flags)], stdout=log, stderr=log
+            [self.program, "up", "--dir", self.dir, *map(str, flags)], stdout=log, stderr=log
         )
         until(lambda: "ready at" in self.said() or self.process.poll() is not None, 45)
         return "ready at" in self.said()

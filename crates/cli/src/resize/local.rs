@@ -19,7 +19,7 @@ use lockstep_platform::{Certs, ClusterFile, NodeEntry};
 use tokio::time::{Instant, sleep};
 
 use super::{Operator, POLL_INTERVAL, TURN_TIMEOUT, read_config};
-use crate::{connect::Connection, edit_lock::EditLock, join::Claims, output::note, up};
+use crate::{connect::Connection, edit_lock::EditLock, join::Claims, migrate, output::note, up};
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -71,7 +71,14 @@ impl Operator {
         stopped.retain(|&(name, _)| file.node(name).is_none());
         local.save(&local.load()?, &file)?;
         for (name, _folder_lock) in stopped {
-            fs::remove_dir_all(local.options(name).folder)?;
+            let folder = local.options(name).folder;
+            match migrate::kept_in(&folder) {
+                Some(kept) => note(format_args!(
+                    "{} stays, since it holds {kept}: delete it once you no longer want to go back",
+                    folder.display()
+                )),
+                None => fs::remove_dir_all(folder)?,
+            }
         }
         Ok(())
     }
@@ -189,6 +196,7 @@ impl LocalCluster {
         if file.nodes != before.nodes
             || file.resized_to != before.resized_to.or(Some(file.partitions))
         {
+            migrate::keep_cluster_file(&self.path(), &self.dir)?;
             file.save(&self.path())?;
         }
         Ok(())
