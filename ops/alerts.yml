@@ -44,7 +44,7 @@ groups:
           summary: '{{ $labels.node }} does not answer.'
 
       - alert: LockstepNodeBehind
-        expr: lockstep_serving == 0 or lockstep_lag_epochs > 200
+        expr: lockstep_serving{role!="registrar"} == 0 or lockstep_lag_epochs{role!="registrar"} > 200
         for: 15m
         labels: {severity: ticket, runbook: slow-or-refusing}
         annotations:

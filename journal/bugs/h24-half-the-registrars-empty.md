@@ -13,7 +13,8 @@
 | 8.2 s | `recover` vouches for the two sequencers that have their disks. They wait for the registrars |
 
 **Cause.** The sequencers need four complete records, and there are three. The others become complete only once the sequencers vote. Every group has two sound disks of three, but the registrars have no majority.
-They form a group of their own, across partitions, and a replica serves before its record counts. Neither `status` nor the simulator's budget of faults looks at the record.
+They form a group of their own, across partitions, and a replica serves before its record counts. The simulator's budget of faults does not look at the record.
+`status` calls the cluster degraded until the record counts, and `status --wait` waits for it. That keeps an operator from causing this, but not further faults.
 
 **The way out** is the [runbook's](../../docs/runbook.md#waiting-for-registrars): restart one of the named replicas with `--trust-disk --accept-data-loss`. In the simulator, the seed then passes
 all its checks, with any one of the three. The flag on a complete registrar does not help.
@@ -22,7 +23,7 @@ all its checks, with any one of the three. The flag on a complete registrar does
 
 **What is left to do.**
 
-- Show an incomplete record in a replica's status, so that an operator waits for it before replacing the next machine. The simulator could then count it as damage.
+- The simulator could count an incomplete record as damage.
 - `recover` checks that most registrars run, but not that they count. By its code, it would give its vouchers here and not name the cause, which only the sequencers' notes do.
 
 **Test.** `known_issue_h24_a_registrar_that_serves_before_it_counts…` in `crates/sim/tests/replacing.rs` shows the wait and the way out. The seed still fails.

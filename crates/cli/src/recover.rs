@@ -10,6 +10,7 @@ use lockstep_client::{
     Client,
     api::{self, node::Group, node_evidence::Role},
 };
+use lockstep_console::Registrars;
 use lockstep_membership::founding::Holding;
 use lockstep_model::{
     Epoch, NodeId, PartitionId,
@@ -130,7 +131,12 @@ async fn require_registrars(client: &Client, plan: &Plan) -> anyhow::Result<()> 
         .pop()
         .context("no node has answered: run this again")?;
     let registrars = Vec::from_iter(any.registrars.iter().flat_map(|it| it.parse::<NodeId>()));
-    let absent = Vec::from_iter(registrars.iter().copied().filter(|it| !has_charter(it)));
+    let reports = client.statuses(NODE_TIMEOUT).await;
+    let retired = client.other_nodes(&reports, NODE_TIMEOUT).await.retired_registrars;
+    let Registrars { retired, stopped, .. } = Registrars::of(&reports, &retired);
+    let runs_retired = |name: String| retired.contains(&name) && !stopped.contains(&name);
+    let is_absent = |it: &NodeId| !has_charter(it) && !runs_retired(it.to_string());
+    let absent = Vec::from_iter(registrars.iter().copied().filter(is_absent));
     let is_bare = plan.attendance.intact.len() <= topology.epoch_members().len() / 2 + 1;
     ensure!(
         !is_bare || absent.len() * 2 < registrars.len(),

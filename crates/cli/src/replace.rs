@@ -6,9 +6,13 @@
 //! That holds only for the moment. So running nodes store the claim at once, before the folder does. Otherwise a machine
 //! that cannot reach its peers would keep a claim that nobody knows of, and could shut out a successor with it later.
 
-use std::time::{Duration, Instant};
+use std::{
+    cmp::Ordering,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, bail, ensure};
+use futures::future::select_ok;
 use lockstep_client::{
     Client, NodeReport,
     api::{Announcement, Node, NodeStatus, Standing},
@@ -20,6 +24,7 @@ use lockstep_platform::{
     ClusterFile, NodeEntry,
     membership::{Claim, HIDDEN_ADDRESS, Replacement, is_join},
 };
+use tokio::net::TcpStream;
 
 use crate::{
     exit::Exit,
@@ -80,7 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let Args { name, host, port, accept_data_loss, adopt_log, home } = args;
     home.refuse_unready(name)?;
     let file = home.cluster_file()?;
-    let options = NodeOptions { adopt_log, ..home.options(name) };
+    let mut options = NodeOptions { adopt_log, ..home.options(name) };
     let listed = file.node(name).map(NodeEntry::api_port);
     ensure!(
         listed.is_some() || port.is_some(),
@@ -90,16 +95,16 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let port = u32::from(port.or(listed).expect("one of them is there"));
     let node = NodeEntry::at(name, &host, port).map_err(anyhow::Error::msg)?;
 
-    // A folder that was itself replaced while it was down does not know that.
     let is_restart = match claimed_address(&file, &options)? {
         Some(claim) if claim.node == node && !is_join(&claim) => {
-            crate::block_on(count_replacements(&file, name))? <= claim.incarnation.number
+            crate::block_on(is_in_force(&file, &claim))?
         }
         _ => false,
     };
     if !is_restart {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let permit = runtime.block_on(await_replaceable(&file, name, accept_data_loss))?;
+        options.is_joining = permit.is_retired;
         claim_name(&file, &options, node, permit.claim, |it| {
             runtime.block_on(permit.announce(it))
         })?;
@@ -112,6 +117,8 @@ struct Permit {
     client: Client,
     claim: Claim,
     checked_at: Instant,
+    /// Whether the node is only a registrar, and holds no rows.
+    is_retired: bool,
     /// The nodes that answer where the cluster file lists them. Any other address may lead from a copy to its original.
     listed: Vec<String>,
 }
@@ -144,13 +151,48 @@ async fn connect(file: &ClusterFile) -> anyhow::Result<Client> {
     Ok(client)
 }
 
-/// How often the cluster says that the node has been replaced. It is zero if the cluster does not
-/// answer, since a replacement must be able to restart before its peers do.
-async fn count_replacements(file: &ClusterFile, name: NodeId) -> anyhow::Result<u32> {
-    let Ok(Ok(client)) = tokio::time::timeout(TIMEOUT, connect(file)).await else { return Ok(0) };
-    match client.cluster().nodes.iter().find(|node| node.name == name.to_string()) {
-        Some(node) => replacements_of(&client, node).await,
-        None => Ok(0),
+/// Whether the folder's claim still holds. The folder may have been replaced while it was down, or its claim may never
+/// have been heard. It holds if the cluster cannot say, since a replacement must be able to restart before its peers do.
+async fn is_in_force(file: &ClusterFile, claim: &Replacement) -> anyhow::Result<bool> {
+    let Ok(Ok(client)) = tokio::time::timeout(TIMEOUT, connect(file)).await else {
+        return Ok(true);
+    };
+    let reports = all_reports(&client).await;
+    let name = claim.node.name.to_string();
+    let Some(NodeReport { node, .. }) = reports.iter().find(|it| it.node.name == name) else {
+        return Ok(true);
+    };
+    Ok(match replacements_of(&client, node).await?.cmp(&claim.incarnation.number) {
+        Ordering::Greater => false,
+        Ordering::Equal => [HIDDEN_ADDRESS, &claim.node.api].contains(&node.address.as_str()),
+        // The epoch leader would know of a machine that had taken part.
+        Ordering::Less => !reports.iter().flat_map(|it| &it.status).any(|it| it.epoch_leader),
+    })
+}
+
+/// Those of the retired registrars too.
+async fn all_reports(client: &Client) -> Vec<NodeReport> {
+    let mut reports = client.statuses(TIMEOUT).await;
+    reports.extend(client.other_nodes(&reports, TIMEOUT).await.retired_registrars);
+    reports
+}
+
+/// A claim shuts the old machine out for good, so a machine that could take no part makes none.
+async fn await_peer_ports(file: &ClusterFile, name: NodeId) {
+    let peers = file.nodes.iter().filter(|it| it.name != name);
+    let dial = |it: &NodeEntry| Box::pin(TcpStream::connect(it.peer.clone()));
+    let is_open = async || {
+        let first = tokio::time::timeout(TIMEOUT, select_ok(peers.clone().map(dial))).await;
+        first.is_ok_and(|it| it.is_ok())
+    };
+    if !is_open().await {
+        note(format_args!(
+            "{name} waits, and has changed nothing: this machine reaches no peer port in its cluster \
+             file. Check the firewall"
+        ));
+        while !is_open().await {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 }
 
@@ -173,10 +215,12 @@ async fn await_replaceable(
 ) -> anyhow::Result<Permit> {
     let client = connect(file).await?;
     check_pin(&client, file).await?;
+    await_peer_ports(file, name).await;
     let (mut explained, mut alone_since) = (None, None);
     loop {
-        let reports = client.statuses(TIMEOUT).await;
+        let reports = all_reports(&client).await;
         let checked_at = Instant::now();
+        let is_retired = client.latest_cluster().nodes.iter().all(|it| it.name != name.to_string());
         let report = reports.iter().find(|report| report.node.name == name.to_string());
         let NodeReport { node, .. } =
             report.with_context(|| format!("the running cluster has no {name}"))?;
@@ -189,9 +233,9 @@ async fn await_replaceable(
         let comparable =
             if accept_data_loss { Vec::new() } else { nodes_of_one_founding(&client).await? };
         let status_of = |peer| status_of(&reports, peer).filter(|_| comparable.contains(&peer));
-        let risk = risk(client.topology(), name, status_of)
+        let risk = risk(client.placement().topology(), name, status_of)
             .or_else(|| lone_sibling_risk(name, status_of, &mut alone_since));
-        let Some(risk) = risk.filter(|_| !accept_data_loss) else {
+        let Some(risk) = risk.filter(|_| !accept_data_loss && !is_retired) else {
             let site = site_to_join(&client, file, name).await?;
             let earlier = replacements_of(&client, node).await?;
             let answers_at = |listed: &&NodeEntry| {
@@ -200,7 +244,7 @@ async fn await_replaceable(
             };
             let listed = file.nodes.iter().filter(answers_at).map(|it| it.name.to_string());
             let claim = Claim { site, earlier, is_join: false };
-            return Ok(Permit { client, claim, checked_at, listed: listed.collect() });
+            return Ok(Permit { client, claim, checked_at, is_retired, listed: listed.collect() });
         };
         if explained.replace(risk.clone()).as_ref() != Some(&risk) {
             note(format_args!(

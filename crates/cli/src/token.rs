@@ -149,15 +149,16 @@ async fn await_spread(client: &Client, version: u64) -> Vec<String> {
         Err(why) => why == api::BAD_TOKEN,
     };
     let deadline = Instant::now() + SPREAD_TIME;
-    let behind = loop {
+    let (all, behind) = loop {
         let mut reports = client.statuses(STATUS_TIMEOUT).await;
+        reports.extend(client.other_nodes(&reports, STATUS_TIMEOUT).await.retired_registrars);
+        let all = reports.len();
         reports.retain(|report| !has_it(report));
         if reports.iter().all(|report| report.status.is_err()) || Instant::now() >= deadline {
-            break reports.into_iter().map(|report| report.node.name).collect::<Vec<_>>();
+            break (all, Vec::from_iter(reports.into_iter().map(|report| report.node.name)));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     };
-    let all = client.cluster().nodes.len();
     note(format_args!("in force on {} of {all} nodes", all - behind.len()));
     if !behind.is_empty() {
         let names = behind[..behind.len().min(NAMES_SHOWN)].join(", ");

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use lockstep_client::{NodeReport, api};
 use serde_json::json;
 
@@ -32,13 +32,22 @@ enum Step {
 pub async fn run(Args { step: Step::Finalise(connection) }: Args) -> anyhow::Result<Exit> {
     let client = connection.open().await?;
     let before = client.config().await?.format;
-    let format =
-        common_format(&client.statuses(NODE_TIMEOUT).await).context("nothing was changed")?;
+    let mut reports = client.statuses(NODE_TIMEOUT).await;
+    let others = client.other_nodes(&reports, NODE_TIMEOUT).await;
+    reports.extend_from_slice(&others.retired_registrars);
+    let format = common_format(&reports).context("nothing was changed")?;
     let mut since = None;
     if format > before {
+        // A machine of any build may yet join under such a name.
+        if let Some(NodeReport { node, .. }) = others.joining.first() {
+            bail!(
+                "a resize is adding {}. Nothing was changed: finish or cancel that resize first",
+                node.name
+            );
+        }
         let unfinished =
             "the upgrade is not finalised, though some nodes can no longer go back: run this again";
-        client.promise_format(format).await.context(unfinished)?;
+        client.promise_format(format, &others.retired_registrars).await.context(unfinished)?;
         let change = api::ConfigChange { format: Some(format), ..Default::default() };
         since = Some(client.change_config(change).await.context(unfinished)?.epoch);
     }

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until};
 use tonic::{Code, Status};
 
 use crate::{
-    Answer, Client, Error,
+    Answer, Client, Error, NodeReport,
     answer::reason,
     credentials::Signed,
     nodes::{explain, within},
@@ -50,8 +50,8 @@ impl Client {
         within(CHANGE_TIMEOUT, sequencer.lease_recording(request)).await.map_err(failure)
     }
 
-    /// Has every node promise a format. Use `lockstep upgrade finalise` instead.
-    pub async fn promise_format(&self, format: u32) -> Result<(), Error> {
+    /// Has every node promise a format, and these others too. Use `lockstep upgrade finalise` instead.
+    pub async fn promise_format(&self, format: u32, others: &[NodeReport]) -> Result<(), Error> {
         let ask = async |(node, channel): (api::Node, _)| {
             let mut stub = ConfigurationClient::new(channel);
             let promised =
@@ -60,6 +60,9 @@ impl Client {
                 |status| Error::Unreachable(format!("{}: {}", node.name, explain(&status)));
             promised.map(drop).map_err(|status| refusal(&status).unwrap_or_else(|| silent(status)))
         };
+        for NodeReport { node, .. } in others {
+            ask((node.clone(), self.channel_to(node)?)).await?;
+        }
         self.nodes.ask_all(ask).await.into_iter().collect()
     }
 

@@ -182,6 +182,12 @@ impl Registrar {
         }
     }
 
+    /// Whether it counts for every group, and would after a restart.
+    pub fn is_complete(&self) -> bool {
+        let records = self.durable.as_ref();
+        self.groups.keys().all(|&group| records.is_some_and(|it| it.of(group).is_complete))
+    }
+
     /// Reports the end of the write that was last asked for. One that failed is tried again.
     pub fn stored(&mut self, now: Time, has_succeeded: bool) {
         let records = self.storing.take().expect("a write was outstanding");

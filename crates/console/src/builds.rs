@@ -28,7 +28,7 @@ pub enum Upgrade {
 }
 
 impl Builds {
-    pub fn of(reports: &[NodeReport]) -> Builds {
+    pub fn of(reports: &[&NodeReport]) -> Builds {
         let statuses = || reports.iter().flat_map(|report| &report.status);
         let mut by_build = BTreeMap::<_, Vec<_>>::new();
         for NodeReport { node, status } in reports {
@@ -63,7 +63,7 @@ impl Builds {
 }
 
 /// The nodes whose cluster file had other settings than most when they started.
-fn odd_settings(reports: &[NodeReport]) -> Option<String> {
+fn odd_settings(reports: &[&NodeReport]) -> Option<String> {
     let mut by_digest = BTreeMap::<_, Vec<_>>::new();
     for NodeReport { node, status } in reports {
         if let Ok(status) = status {

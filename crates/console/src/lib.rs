@@ -12,6 +12,7 @@ mod limit;
 mod moves;
 mod overview;
 mod page;
+mod registrars;
 mod traffic;
 mod watch;
 
@@ -22,4 +23,5 @@ pub use history::HISTORY;
 pub use moves::Move;
 pub use overview::{Health, Overview};
 pub use page::page;
+pub use registrars::Registrars;
 pub use watch::Watch;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use lockstep_client::{
-    NodeReport,
+    NodeReport, OtherNodes,
     api::{Cluster, NodeStatus, node},
 };
 use lockstep_model::Topology;
@@ -19,6 +19,7 @@ use crate::{
     groups::{Kind, counter},
     limit::limit,
     moves::{Move, moves},
+    registrars::{Registrars, is_stopped},
     traffic::{self, HotKey, Traffic, rate},
 };
 
@@ -53,6 +54,7 @@ pub struct Overview {
     pub epoch_log: Group,
     pub lanes: Vec<Group>,
     pub partitions: Vec<Group>,
+    pub registrars: Registrars,
     /// Alarms first, then what most nodes say, and slow machines last.
     pub notes: Vec<Note>,
 }
@@ -85,7 +87,8 @@ pub struct Note {
 }
 
 impl Overview {
-    pub fn of(cluster: &Cluster, reports: &[NodeReport]) -> Overview {
+    pub fn of(cluster: &Cluster, reports: &[NodeReport], others: &OtherNodes) -> Overview {
+        let OtherNodes { retired_registrars: retired, joining } = others;
         let topology =
             Topology { partitions: cluster.partitions as u16, lanes: cluster.lanes as u16 };
         let (mut lanes, mut partitions) = (Members::new(), Members::new());
@@ -113,7 +116,7 @@ impl Overview {
             nodes: reports.len(),
             nodes_serving: statuses.iter().filter(|status| status.serving).count(),
             epoch: statuses.iter().map(|status| status.epoch).max().unwrap_or(0),
-            builds: Builds::of(reports),
+            builds: Builds::of(&Vec::from_iter(reports.iter().chain(retired).chain(joining))),
             link_delay_us: statuses
                 .iter()
                 .map(|it| counter(it, "link_delay_us"))
@@ -135,7 +138,11 @@ impl Overview {
             epoch_log: Group::of(Kind::EpochLog, 0, &seated),
             lanes: groups(Kind::Lane, &lanes),
             partitions: partition_groups,
-            notes: notes(reports),
+            registrars: Registrars::of(reports, retired),
+            notes: notes(
+                (reports.iter().chain(retired.iter().filter(|it| is_stopped(it))))
+                    .chain(joining.iter().filter(|it| it.status.is_ok())),
+            ),
         };
         if let Some(outage) = overview.outage() {
             (overview.health, overview.headline) = (Health::Unavailable, outage);
@@ -154,6 +161,7 @@ impl Overview {
     pub fn is_whole(&self) -> bool {
         let all_vote = |group: &Group| group.survives == Some((group.members.len().max(1) - 1) / 2);
         self.members().all(|member| member.state == State::Serving)
+            && self.registrars.worry().is_none()
             && self
                 .lanes
                 .iter()
@@ -200,6 +208,7 @@ impl Overview {
             (named(State::Lagging), "lagging:"),
             ((refused > 0).then(|| format!("{refused} requests a second")), "refusing"),
             (self.backup.as_ref().and_then(Backup::worry), "the backup is"),
+            (self.registrars.worry(), "some registrars"),
             (list(expiring.map(|report| &report.node.name)), "certificates expire soon at"),
         ]
         .into_iter()
@@ -249,7 +258,7 @@ fn hashes(partitions: &Members) -> Hashes {
     hashes
 }
 
-fn notes(reports: &[NodeReport]) -> Vec<Note> {
+fn notes<'a>(reports: impl Iterator<Item = &'a NodeReport>) -> Vec<Note> {
     let mut sayers = BTreeMap::<_, Vec<_>>::new();
     for NodeReport { node, status } in reports {
         for text in status.as_ref().map_or_else(std::slice::from_ref, |status| &status.notes) {

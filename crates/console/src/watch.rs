@@ -124,7 +124,8 @@ impl Round {
     async fn ask(client: Client, mut history: History, began: Instant) -> Round {
         let stale_at = Instant::now() + FRESH_FOR;
         let reports = client.statuses(NODE_TIMEOUT).await;
-        let overview = Overview::of(&client.latest_cluster(), &reports);
+        let others = client.other_nodes(&reports, NODE_TIMEOUT).await;
+        let overview = Overview::of(&client.latest_cluster(), &reports, &others);
         history.add(began.elapsed(), overview.traffic);
         let json = serde_json::to_vec(&Reply { overview, history: &history });
         let denied =

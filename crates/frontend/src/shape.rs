@@ -41,8 +41,8 @@ impl Shape {
         if config.version > self.seen_version.load(Relaxed) {
             self.seen_version.store(config.version, Relaxed);
             let old = self.get();
-            if (old.placement.version(), &old.standby)
-                != (config.placement.version(), &config.standby)
+            if (old.placement.version(), &old.standby, old.lane_change)
+                != (config.placement.version(), &config.standby, config.lane_change)
             {
                 self.config.store(config.clone());
             }
@@ -65,4 +65,8 @@ pub(crate) fn listed_nodes(config: &Config) -> impl Iterator<Item = NodeId> {
     let is_joining =
         |node: &NodeId| matches!(*node, NodeId::Replica(of, _) if config.is_joining(of));
     config.topology().nodes().filter(move |node| !is_joining(node))
+}
+
+pub(crate) fn retired_registrars(config: &Config) -> impl Iterator<Item = NodeId> {
+    config.registrars.iter().copied().filter(|&it| !config.topology().contains(it))
 }

@@ -46,7 +46,8 @@ pub struct NodeOptions {
     /// The operator's word that no machine has taken part under this name since the folder's logs
     /// were written.
     pub adopt_log: bool,
-    /// Whether the cluster has just said that the node's partition is [joining](lockstep_model::standby).
+    /// Whether the cluster has just said that the node's group has no data: it is [joining](lockstep_model::standby),
+    /// or has retired.
     pub is_joining: bool,
     pub protection: Protection,
     /// `None` listens on the addresses that others dial.

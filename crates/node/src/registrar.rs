@@ -7,6 +7,7 @@
 use std::{fs, io, path::PathBuf, sync::Arc};
 
 use lockstep_consensus::registrar::{GroupId, Records, Registrar, RegistrarEffects, groups_of};
+use lockstep_frontend::Report;
 use lockstep_membership::founding::{Charter, Founding};
 use lockstep_model::{
     Digest, NodeId, Time, Topology, codec,
@@ -101,6 +102,10 @@ impl RegistrarDriver {
 
     pub fn receive(&mut self, from: NodeId, log: LogId, message: Registry) {
         self.core.receive(from, log, message);
+    }
+
+    pub fn add_to(&self, report: &mut Report) {
+        report.sizes.push(("registrar_catching_up", (!self.core.is_complete()).into()));
     }
 
     /// Adds what is to be sent to `messages`, and brings `deadline` forward if need be.

@@ -132,9 +132,10 @@ fn run_core(
                 Command::Submit(_) => unreachable!("only sequencers are given transactions"),
                 Command::Report(reply) => {
                     let status @ Status { time, .. } = core.status(now);
-                    let report = uploader
+                    let mut report = uploader
                         .add_to(report(status, damage.finds), time)
                         .with_traffic(transport.traffic());
+                    registrar.iter().for_each(|it| it.add_to(&mut report));
                     let format = core.config().map(|(_, config)| config.format);
                     _ = reply.send(vitals.add_to(Report { format, ..report }, reactor));
                 }

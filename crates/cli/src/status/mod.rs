@@ -51,11 +51,12 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             opened => break opened?,
         }
     };
-    let (reports, overview) = loop {
+    let (reports, others, overview) = loop {
         let reports = client.statuses(args.timeout).await;
-        let overview = Overview::of(&client.latest_cluster(), &reports);
+        let others = client.other_nodes(&reports, args.timeout).await;
+        let overview = Overview::of(&client.latest_cluster(), &reports, &others);
         if overview.is_whole() || !is_patient() {
-            break (reports, overview);
+            break (reports, others, overview);
         }
         sleep(POLL_INTERVAL).await;
     };
@@ -67,6 +68,8 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             "lanes": cluster.lanes,
             "overview": overview,
             "nodes": reports.iter().map(to_json).collect::<Vec<_>>(),
+            "retired_registrars": Vec::from_iter(others.retired_registrars.iter().map(to_json)),
+            "joining_nodes": Vec::from_iter(others.joining.iter().map(to_json)),
         }));
     } else {
         table(screen::screen(&overview));

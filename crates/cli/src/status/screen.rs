@@ -26,11 +26,15 @@ pub fn screen(overview: &Overview) -> Vec<String> {
         0 => String::new(),
         micros => format!("; {}", super::delay_warning(micros)),
     };
+    let retired = match overview.registrars.retired.len() {
+        0 => String::new(),
+        count => format!(", beside {count} retired registrars"),
+    };
     let mut lines = vec![
         format!("{verdict}: {headline}"),
         String::new(),
         format!(
-            "cluster\t{cluster}: {nodes_serving} of {nodes} nodes serving{}{delay}",
+            "cluster\t{cluster}: {nodes_serving} of {nodes} nodes serving{retired}{}{delay}",
             builds(overview)
         ),
         format!("epoch\t{epoch}, led by {leader}"),

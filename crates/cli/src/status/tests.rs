@@ -54,7 +54,11 @@ impl Fleet {
     }
 
     fn overview(&self) -> Overview {
-        Overview::of(&Cluster { partitions: 200, lanes: 10, ..Default::default() }, &self.0)
+        Overview::of(
+            &Cluster { partitions: 200, lanes: 10, ..Default::default() },
+            &self.0,
+            &Default::default(),
+        )
     }
 
     #[track_caller]

@@ -7,7 +7,7 @@ use std::{
 };
 
 use lockstep_model::Slot;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     harness::{Site, eventually},
@@ -164,4 +164,38 @@ fn the_plan_knows_which_slots_are_large_and_which_are_hot() {
     let company = owners.as_array().unwrap().iter().filter(|it| **it == owners[usize::from(hot)]);
     assert!(company.count() < 8000, "{plan}");
     assert_eq!(hottest()["partition"], owners[usize::from(hot)]);
+}
+
+#[test]
+fn retired_registrars_are_watched_and_can_all_be_replaced() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
+    site.expect(0, "resize --dir shop --partitions 1");
+    let retired = || site.json(0, "status")["retired_registrars"].clone();
+    eventually(|| retired().as_array().unwrap().len() == 3);
+    site.expect(0, "status --wait 120");
+    eventually(|| site.expect(0, "targets").out.matches("\"registrar\"").count() == 3);
+
+    for zone in 0..3 {
+        eventually(|| {
+            let pid = retired()[zone]["pid"].as_i64().and_then(|it| Pid::from_raw(it as i32));
+            pid.is_some_and(|it| kill_process(it, Signal::KILL).is_ok())
+        });
+        eventually(|| site.has_ended(&format!("rep-1-{zone}")));
+    }
+    let stopped = &site.json(8, "status --wait 0.1")["overview"]["registrars"]["stopped"];
+    assert_eq!(stopped.as_array().unwrap().len(), 3);
+    let _new = [0, 1, 2].map(|zone| {
+        let (port, home) = (site.port + 21 + 2 * zone, "--cluster shop/cluster.toml --dir new");
+        site.spawn(&format!("replace rep-1-{zone} --host 127.0.0.1 --port {port} {home}"))
+    });
+    site.expect(0, "status --wait 120");
+
+    // This start needs four of the six registrars.
+    for name in ["seq-0-1", "seq-0-2"] {
+        site.signal(name, Signal::KILL);
+        eventually(|| site.has_ended(name));
+    }
+    let _restarted = site.spawn("node --dir shop --name seq-0-2");
+    site.await_serving("seq-0-2");
 }

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{BufRead, BufReader},
+    net::TcpListener,
 };
 
 use lockstep_node::{NodeError, NodeOptions, Protection, await_lane, claim_name};
@@ -81,8 +82,11 @@ fn a_replacement_that_reaches_no_peer_cannot_later_shut_out_the_next() {
     let (site, name) = (Site::new(), "rep-0-1");
     let _up = site.up("up --dir shop --partitions 1 --lanes 1 --port PORT");
     let mut walled = ClusterFile::load(&site.path("shop/cluster.toml")).unwrap();
+    // Like a proxy's, these ports take connections, and pass nothing on.
+    let mut deaf = Vec::new();
     for node in walled.nodes.iter_mut().filter(|it| it.name.to_string() != name) {
         node.peer = node.peer.replace("127.0.0.1", "127.0.0.2");
+        deaf.push(TcpListener::bind(&node.peer).unwrap());
     }
     walled.save(&site.path("walled.toml")).unwrap();
     site.signal(name, Signal::KILL);

@@ -1,0 +1,21 @@
+# L26. A `replace` that nobody had heard later shut out a node that served
+
+**Found by** an independent test of the operator's commands, by a model, and by reading for [L14](l14-stray-join.md)'s mistake elsewhere.
+
+**How it showed.** `replace` ran behind a firewall, and the operator went back to the old machine. Later the same command took its unheard claim for a restart, checked nothing,
+and stopped the old node while its lane needed it.
+
+**Cause.** The checks held for the moment at which the folder stored the claim, but the claim took effect whenever a peer first heard it.
+
+**Fix.** The command waits until it reaches some peer port. After its checks, up to three running nodes store the claim through the API, and only then does the folder.
+They refuse it if another claim has come first. Only nodes at the addresses of the cluster file are told, since a remembered address can lead from a copy to its original.
+Checks that are over 20 s old are void. A repeated command counts as a restart only if the cluster knows that very claim, or cannot say.
+
+Announcing alone was the first try. It was safe, but a machine behind a firewall then shut the old one out at once, for nothing.
+
+**Tests.** `repeated_replace_skips_checks.py`, and `a_replacement_that_reaches_no_peer_cannot_later_shut_out_the_next` in `rivals.rs`.
+
+**Cost.** One more call, `Recovery.Announce`. A repeated `replace` waits up to 3 s longer for silent nodes before it starts its own.
+
+**What is left.** Nodes of 0.2.0 take no announcement, nor do those whose table of tokens is unconfirmed. They hear the claim from the new machine.
+An unheard claim that 0.2.0's `replace` left in a folder still takes effect if that folder is started with `lockstep node`. No receiver can tell it from a new one of 0.2.0.
