@@ -61,7 +61,7 @@ impl Client {
             promised.map(drop).map_err(|status| refusal(&status).unwrap_or_else(|| silent(status)))
         };
         for NodeReport { node, .. } in others {
-            ask((node.clone(), self.channel_to(node)?)).await?;
+            ask((node.clone(), self.channel_to_other(node)?)).await?;
         }
         self.nodes.ask_all(ask).await.into_iter().collect()
     }

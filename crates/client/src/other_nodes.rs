@@ -23,7 +23,8 @@ impl Client {
     /// Asks the nodes that the reports from [`Client::statuses`] tell of.
     pub async fn other_nodes(&self, reports: &[NodeReport], timeout: Duration) -> OtherNodes {
         let status_of = async |node: &api::Node| {
-            let mut stub = LockstepClient::new(self.channel_to(node).map_err(|it| it.to_string())?);
+            let mut stub =
+                LockstepClient::new(self.channel_to_other(node).map_err(|it| it.to_string())?);
             let status = within(timeout, stub.get_status(api::StatusRequest::default())).await;
             status.map_err(|status| explain(&status))
         };
@@ -35,7 +36,7 @@ impl Client {
         OtherNodes { retired_registrars, joining }
     }
 
-    pub(crate) fn channel_to(&self, node: &api::Node) -> Result<Signed, Error> {
+    pub(crate) fn channel_to_other(&self, node: &api::Node) -> Result<Signed, Error> {
         let credentials = &self.nodes.credentials;
         Ok(credentials.sign(credentials.channel(&self.cluster().id, node)?))
     }

@@ -21,6 +21,9 @@
 //! cluster, so such a node waits for the news from a peer. Nothing at all is taken from a node of
 //! another [`Site`].
 //!
+//! Nodes may remember only each other's former machines. So a node that cannot reach a remembered address also *searches*:
+//! it dials the address in its cluster file, and takes the claim of whoever answers there, and nothing else.
+//!
 //! # The invariant
 //!
 //! At any moment a node hears at most one process for each name. That process is of the node's own

@@ -104,6 +104,10 @@ impl Machine {
     /// Where a connection from here to that zone's node arrives.
     fn route(&self, zone: usize) -> Rc<str> {
         let host = self.fence.replacement_of(name(zone)).map_or(&self.file[zone], |it| &it.node);
+        self.resolve(host)
+    }
+
+    fn resolve(&self, host: &Host) -> Rc<str> {
         match self.shadowed.contains(host) {
             true => format!("copy-of-{}", host.address).into(),
             false => host.address.clone(),
@@ -369,6 +373,13 @@ impl Model {
 
     /// A connection, with its dial-back and its first items. Returns whether each end hears the other.
     fn call(&mut self, caller: usize, zone: usize, tally: &mut Tally) -> Result<bool, Broken> {
+        let listed = self.machines[caller].resolve(&self.machines[caller].file[zone]);
+        if let (None, Some(found)) = (self.dial(caller, zone), self.listener(&listed)) {
+            // A search gives only a claim.
+            let answered = self.dial_backs[caller].clone();
+            self.greet(caller, found, true)?;
+            self.dial_backs[caller] = answered;
+        }
         let Some(callee) = self.dial(caller, zone) else { return Ok(false) };
         let mut verdict = self.greet(callee, caller, !self.rules.dials_back)?;
         let returned = self.greet(caller, callee, true)?;
@@ -429,28 +440,13 @@ impl Model {
         Ok(())
     }
 
-    /// Whether a holder and both others remember only each other's former replacements. Those override
-    /// any cluster file, so it takes another `lockstep replace`.
-    fn is_lost(&self, zone: usize) -> bool {
-        let fence = |zone: usize| &self.machines[self.holders[zone]].fence;
-        let is_stale = |from, to| {
-            fence(from).replacement_of(name(to)).is_some_and(|it| it.incarnation < fence(to).mine())
-        };
-        (0..3).filter(|&it| it != zone).all(|it| is_stale(zone, it) && is_stale(it, zone))
-    }
-
     /// Gives the originals their right files, with the copies still running.
-    fn heal(&mut self, may_replace: bool, tally: &mut Tally) -> Result<(), Broken> {
+    fn heal(&mut self, tally: &mut Tally) -> Result<(), Broken> {
         for holder in self.holders {
             self.restart(holder, self.present.clone(), tally);
         }
         self.call_around(tally)?;
         self.call_around(tally)?;
-        let lost = Vec::from_iter((0..3).filter(|&zone| self.is_lost(zone)));
-        if may_replace && !lost.is_empty() {
-            lost.into_iter().try_for_each(|zone| self.happen(Event::Replace(zone), tally))?;
-            return self.heal(false, tally);
-        }
         self.call_around(tally)?.then_some(()).ok_or("two originals do not hear each other")
     }
 
@@ -476,8 +472,7 @@ pub(crate) fn play(seed: u64, tally: &mut Tally) {
         story.push(dice.pick(&events));
         model.happen(story[story.len() - 1], tally)
     };
-    let outcome =
-        (0..STEPS).try_for_each(|_| step(&mut model)).and_then(|()| model.heal(true, tally));
+    let outcome = (0..STEPS).try_for_each(|_| step(&mut model)).and_then(|()| model.heal(tally));
     assert_eq!(outcome, Ok(()), "after {story:?}");
 }
 
@@ -492,7 +487,7 @@ pub fn explore(rules: Rules, depth: usize) -> Result<usize, String> {
             continue;
         }
         let fail = |broken, story: &[Event]| format!("{broken}, after {story:?}");
-        model.clone().heal(true, tally).map_err(|broken| fail(broken, &story))?;
+        model.clone().heal(tally).map_err(|broken| fail(broken, &story))?;
         let operators = if events < depth { model.events() } else { Vec::new() };
         for event in operators.into_iter().chain(model.calls()) {
             let (mut next, story) = (model.clone(), [&story[..], &[event]].concat());

@@ -125,6 +125,8 @@ pub struct Connection {
     pub opinion: Option<Result<(), Rejection>>,
     /// Whether the connection ends after the two hellos.
     pub is_probe: bool,
+    /// Whether it is a probe of the address in the cluster file, for a name that is remembered elsewhere.
+    pub is_search: bool,
     pub kinship: Kinship,
     /// The other side's charter, kept while this node has none.
     pub offered: Option<Charter>,
@@ -186,6 +188,7 @@ impl Connection {
             held: Vec::new(),
             opinion: None,
             is_probe: false,
+            is_search: false,
             kinship: Kinship::Unknown,
             offered: None,
             offered_claim: None,
@@ -354,6 +357,12 @@ impl Connection {
             self.kinship = Kinship::Unknown;
         }
         match (self.kinship, &self.greeting) {
+            (Kinship::SameFounding | Kinship::OtherEra | Kinship::PeerIsEmpty, Some(greeting))
+                if self.is_search =>
+            {
+                membership.greeted(&Greeting { is_listed: true, ..greeting.clone() }, false);
+                self.kinship = Kinship::Unknown;
+            }
             (Kinship::SameFounding | Kinship::OtherEra, Some(greeting)) => {
                 self.is_applicant = membership.greeted(greeting, self.dialled)
             }

@@ -13,7 +13,12 @@ use std::{collections::HashSet, io, time::Duration};
 use lockstep_model::{NodeId, Time};
 use lockstep_platform::membership::Announcement;
 
-use super::{Item, Transport, connection::Check, peer_entry};
+use super::{
+    Item, Transport,
+    connection::{Check, Connection},
+    peer::MAX_BACKOFF,
+    peer_entry,
+};
 use crate::NodeError;
 
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,6 +39,9 @@ impl Transport {
             .filter(|(_, it)| it.heard_at.is_some())
             .filter_map(|(_, it)| it.peer)
             .collect();
+        if in_touch.len() < ENOUGH_PEERS {
+            self.search(now);
+        }
         let name = fastrand::choice(&self.cluster.nodes).expect("a cluster has nodes").name;
         if in_touch.len() < ENOUGH_PEERS && name != self.me {
             let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, name);
@@ -41,6 +49,20 @@ impl Transport {
                 // Anything waiting gets it dialled, and the news comes with its hello.
                 peer.waiting.push(&Item::Replacements(Vec::new()));
             }
+        }
+    }
+
+    /// Asks for the claim at the cluster file's address of one peer whose remembered address leads nowhere.
+    fn search(&mut self, now: Time) {
+        let lost = self.peers.iter_mut().filter(|(_, it)| it.backoff == MAX_BACKOFF);
+        let listed = lost.filter_map(|(&name, it)| Some((name, it.listed.as_mut()?)));
+        if let Some((name, address)) = fastrand::choice(Vec::from_iter(listed))
+            && let Some(remote) = address.current(now)
+            && let Ok(probe) =
+                Connection::dial(remote, name, true, &self.hello, &self.membership, now)
+            && let Ok(key) = self.register(probe)
+        {
+            self.connections[key].is_search = true;
         }
     }
 

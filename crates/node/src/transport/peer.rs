@@ -14,6 +14,8 @@ pub const MAX_BACKOFF: Duration = Duration::from_millis(80);
 
 pub struct Peer {
     pub address: Address,
+    /// That in the cluster file, if it is another.
+    pub listed: Option<Address>,
     /// The connection to send on. Any other is only read.
     pub active: Option<usize>,
     /// The newest connection that the peer opened. It opens one only when it has none.
@@ -41,12 +43,17 @@ pub fn peer_entry<'a>(
     membership: &Membership,
     name: NodeId,
 ) -> &'a mut Peer {
-    peers.entry(name).or_insert_with(|| Peer {
-        address: Address::new(&membership.known.peer_address(name, cluster)),
-        active: None,
-        accepted: None,
-        waiting: Outbox::default(),
-        dial_at: Time::default(),
-        backoff: Duration::ZERO,
+    peers.entry(name).or_insert_with(|| {
+        let address = membership.known.peer_address(name, cluster);
+        let listed = cluster.node(name).filter(|it| it.peer != address);
+        Peer {
+            address: Address::new(&address),
+            listed: listed.map(|it| Address::new(&it.peer)),
+            active: None,
+            accepted: None,
+            waiting: Outbox::default(),
+            dial_at: Time::default(),
+            backoff: Duration::ZERO,
+        }
     })
 }

@@ -4,7 +4,7 @@ use std::{io::Write, net, time::Instant};
 
 use bytes::Bytes;
 use lockstep_model::Topology;
-use lockstep_platform::membership::MembershipError;
+use lockstep_platform::membership::{Claim, MembershipError};
 use tempfile::TempDir;
 
 use super::*;
@@ -339,6 +339,29 @@ fn whoever_hears_from_someone_who_met_the_replacement_is_deaf_to_the_old_machine
     assert_turned_away(&mut old, &mut distant);
     distant.say(new.transport.me, note(5, 10));
     turn_until(&mut distant, &mut new, |_, new| new.heard == [note(5, 10)]);
+}
+
+#[test]
+fn a_node_that_remembers_a_former_replacement_finds_the_next_by_its_cluster_file() {
+    let (mut cluster, [first, second]) = cluster();
+    let mut peer = End::new(&cluster, 1, second.try_clone().unwrap());
+    let mut former = End::replacing(&cluster, 0);
+    former.say(peer.transport.me, note(1, 10));
+    turn_until(&mut former, &mut peer, |_, peer| peer.heard.len() == 1);
+    drop((former, peer.transport));
+
+    // The next machine is at the address in the file, and calls nobody.
+    cluster.nodes[0].api = "127.0.0.1:1".into();
+    let (node, folder) = (cluster.nodes[0].clone(), TempDir::new().unwrap());
+    let mut membership = Membership::load(folder.path(), node.name).unwrap();
+    membership.claim(node, Claim { earlier: 1, ..Claim::default() }, &cluster.nodes).unwrap();
+    membership.store_news().unwrap();
+    let mut next = End::in_folder(&cluster, 0, first, folder);
+    let mut peer = End::in_folder(&cluster, 1, second, peer.folder);
+    turn_until(&mut peer, &mut next, |peer, next| {
+        peer.say(next.transport.me, note(2, 10));
+        !next.heard.is_empty()
+    });
 }
 
 #[test]
