@@ -87,7 +87,7 @@ struct HostSize {
 type BudgetMb<'a> = &'a dyn Fn(NodeId) -> usize;
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
-    let (out, topology) = (args.out.display(), args.shape.planned_topology());
+    let (out, topology) = (args.out.display(), args.shape.topology());
     ensure!(
         !args.out.exists(),
         "{out} exists, and a new plan is a new cluster that cannot use the old one's data: \

@@ -8,13 +8,15 @@ use lockstep_platform::ClusterFile;
 pub const DEFAULT_PORT: u16 = 7400;
 /// About as many partitions as one lane's sequencers can feed.
 const PARTITIONS_PER_LANE: u16 = 20;
+/// With fewer, one lane holds a majority of the epoch log, and its outage stops every partition.
+const MIN_LANES: u16 = 3;
 
 #[derive(clap::Args)]
 pub struct Shape {
     /// Shares of the keys, each held by three replicas [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=Slot::COUNT.into()))]
     partitions: Option<u16>,
-    /// Groups of three sequencers [default: 1 for one partition, else N/20, and at least 3 (`up`: 2)]
+    /// Groups of three sequencers [default: 1 for one partition, else N/20, and at least 3]
     #[arg(long, value_name = "L", value_parser = value_parser!(u16).range(1..=256))]
     lanes: Option<u16>,
     /// The least time between two epochs: less is quicker, more is cheaper
@@ -29,21 +31,12 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// The topology of a new cluster on one machine.
+    /// The topology of a new cluster. A lone partition stops with the lane that feeds it, so further
+    /// lanes would not keep it up.
     pub fn topology(&self) -> Topology {
-        self.topology_with(2)
-    }
-
-    /// The same for several machines. With three lanes, none holds a majority of the epoch log.
-    pub fn planned_topology(&self) -> Topology {
-        self.topology_with(3)
-    }
-
-    /// A lone partition stops with the lane that feeds it, so further lanes would not keep it up.
-    fn topology_with(&self, min_lanes: u16) -> Topology {
         let partitions = self.partitions.unwrap_or(1);
         let lanes =
-            if partitions == 1 { 1 } else { (partitions / PARTITIONS_PER_LANE).max(min_lanes) };
+            if partitions == 1 { 1 } else { (partitions / PARTITIONS_PER_LANE).max(MIN_LANES) };
         Topology { partitions, lanes: self.lanes.unwrap_or(lanes) }
     }
 
@@ -93,8 +86,6 @@ mod tests {
             cache_mb: None,
         };
         let lanes = [1, 2, 59, 200].map(|partitions| shape(Some(partitions)).topology().lanes);
-        assert_eq!(lanes, [1, 2, 2, 10]);
-        let planned = [1, 2, 59, 200].map(|count| shape(Some(count)).planned_topology().lanes);
-        assert_eq!(planned, [1, 3, 3, 10]);
+        assert_eq!(lanes, [1, 3, 3, 10]);
     }
 }
