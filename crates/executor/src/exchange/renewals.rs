@@ -30,7 +30,7 @@ use smallvec::SmallVec;
 use super::Exchange;
 use crate::{
     schedule::{Outgoing, Task, run_for},
-    state::State,
+    state::{Load, State},
 };
 
 /// A [`Change`](lockstep_model::Change), read without copying it.
@@ -167,8 +167,7 @@ impl Returned {
 /// The home's side.
 impl Exchange {
     /// Tells the host of a loan that waits only for readers, and for what it `inherited` from loans
-    /// to that host. Returns whether it could, for which the other rows must be in the cache, and
-    /// not too large.
+    /// to that host. Returns whether the other rows were small enough, and fails if one is cold.
     pub fn send_renewal(
         &self,
         task: &Task,
@@ -176,8 +175,8 @@ impl Exchange {
         inherited: Vec<(Inherited, LoanId)>,
         state: &mut State,
         outgoing: &mut Outgoing,
-    ) -> bool {
-        let Ok(record) = task.lent_record(lend, &state.records) else { return false };
+    ) -> Result<bool, Load> {
+        let record = task.lent_record(lend, &state.records)?;
         let mut row_set = RowSet { record, ..RowSet::default() };
         let mut bytes = 0;
         // No writer is ahead of the task on these keys, so their values cannot change before the
@@ -188,19 +187,19 @@ impl Exchange {
                 .any(|(what, _)| matches!(what, Inherited::Key(key) if *key == access.key))
         };
         for Access { key, .. } in lend.accesses.iter().filter(is_at_home) {
-            let Ok(value) = state.cache.get(key) else { return false };
+            let value = state.cache.get(key)?;
             bytes += value.map_or(0, <[u8]>::len);
             if bytes > self.tuning.max_renewed_bytes.min(lend.allowance.bytes()) {
-                return false;
+                return Ok(false);
             }
             row_set.rows.extend(value.map(|value| (key.clone(), Some(value.into()))));
         }
         let renewal = codec::encode(&Renewal { row_set, inherited });
         if !self.goes_whole(&renewal) {
-            return false;
+            return Ok(false);
         }
         let run = run_for(&mut outgoing.loans, lend.host);
         task.row_set(lend.loan).renewal().append_to(run, &renewal);
-        true
+        Ok(true)
     }
 }

@@ -27,7 +27,7 @@ impl Running {
                 let records =
                     loaded.iter().filter(|it| matches!(it.load, crate::state::Load::Record(_)));
                 context.counters.add(Event::RecordLoaded, records.count());
-                self.scheduler.loaded(loaded, ticket);
+                self.scheduler.loaded(loaded, ticket, &mut context.counters);
             }
             Product::SeedRead(route, part, data) => self.seed_read(route, part, data, context),
             Product::SlotsRead(task, found) => self.scheduler.slots_read(task, found),

@@ -25,6 +25,7 @@ use lockstep_model::{
 use super::{
     Scheduler, TaskId,
     locks::{Kind, Usage},
+    renewing::Renewable,
 };
 use crate::{
     job::Urgency,
@@ -33,8 +34,8 @@ use crate::{
 
 #[derive(Default)]
 pub struct Loads {
-    /// Loads that are running or queued, and the tasks that wait for each.
-    waiters: HashMap<(Payer, Load), Vec<TaskId>>,
+    /// Loads that are running or queued, and what waits for each.
+    waiters: HashMap<(Payer, Load), Waiters>,
     /// How many of those each of the tasks still waits for.
     lacking: BTreeMap<TaskId, usize>,
     /// Only those with loads that are running or queued.
@@ -44,6 +45,12 @@ pub struct Loads {
     started_jobs: u64,
     /// Tasks whose module's code is being loaded.
     pub awaiting_code: Vec<TaskId>,
+}
+
+#[derive(Default)]
+struct Waiters {
+    tasks: Vec<TaskId>,
+    renewals: Vec<Renewable>,
 }
 
 /// A payer's scans queue apart from its other loads, which they must not hold up.
@@ -79,6 +86,13 @@ pub struct LoadTicket {
 }
 
 impl Loads {
+    /// Drops the renewal unless the load is under way, which it is while there is room to prefetch.
+    pub fn resume_after(&mut self, payer: Payer, load: Load, renewable: Renewable) {
+        if let Some(waiters) = self.waiters.get_mut(&(payer, load)) {
+            waiters.renewals.push(renewable);
+        }
+    }
+
     fn enqueue(&mut self, payer: Payer, turn: u64, group: LoadGroup) {
         let urgency = if group.has_scan() { Urgency::Scan } else { Urgency::Load };
         let queue = self.queues.entry(QueueId { urgency, payer }).or_default();
@@ -146,7 +160,7 @@ impl Scheduler {
         for (index, load) in loads.into_iter().enumerate() {
             let entry = self.loads.waiters.entry((payer, load.clone()));
             let is_new = matches!(entry, Entry::Vacant(_));
-            entry.or_default().extend(waiter.filter(|_| index < awaited));
+            entry.or_default().tasks.extend(waiter.filter(|_| index < awaited));
             match load {
                 _ if !is_new => {}
                 // These are small, and can run side by side.
@@ -190,7 +204,7 @@ impl Scheduler {
         jobs
     }
 
-    pub fn loaded(&mut self, loaded: Vec<Loaded>, ticket: LoadTicket) {
+    pub fn loaded(&mut self, loaded: Vec<Loaded>, ticket: LoadTicket, counters: &mut Counters) {
         let queue = self.loads.queues.get_mut(&ticket.queue).expect("it has a running job");
         queue.running_jobs -= 1;
         queue.unfinished -= loaded.len();
@@ -199,9 +213,12 @@ impl Scheduler {
         if queue.running_jobs == 0 && queue.groups.is_empty() {
             self.loads.queues.remove(&ticket.queue);
         }
+        let mut renewals = Vec::new();
         for loaded in loaded {
             let waiters = self.loads.waiters.remove(&(ticket.queue.payer, loaded.load.clone()));
-            for task in waiters.expect("the load was requested") {
+            let waiters = waiters.expect("the load was requested");
+            renewals.extend(waiters.renewals);
+            for task in waiters.tasks {
                 let lacking = self.loads.lacking.get_mut(&task).expect("it is waiting");
                 *lacking -= 1;
                 if *lacking == 0 {
@@ -226,6 +243,7 @@ impl Scheduler {
         if self.loads.waiters.is_empty() {
             assert_eq!(self.loads.reserved_bytes, 0, "a finished load still reserves bytes");
         }
+        renewals.into_iter().for_each(|renewable| self.resume_renewal(renewable, counters));
     }
 
     /// The payers that have long wanted more of the disk than their share, ascending.

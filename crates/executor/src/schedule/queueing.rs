@@ -1,11 +1,11 @@
 //! What becomes of a task as it is admitted.
 //!
 //! It runs at once if it can. Otherwise it joins a [chain](super::chains), or takes [implicit](super::implicit)
-//! locks, or joins its lock queues. A loan that must queue behind another to the same host is renewed.
+//! locks, or joins its lock queues. A loan that must queue behind another to the same host is [renewed](super::renewing).
 
 use lockstep_model::{
     Counters, Event, StateHash, Time,
-    slice::{Inherited, LoanId, Slice},
+    slice::{LoanId, Slice},
 };
 use smallvec::SmallVec;
 
@@ -13,8 +13,7 @@ use super::{
     Need, Queued, Scheduler, Sent, Task, TaskId, Turn,
     decoding::{Moment, Spares},
     implicit::ImplicitLocks,
-    locks::{Blocked, Claims, Kind},
-    perform::Performer,
+    locks::{Blocked, Claims},
     warming,
 };
 
@@ -137,7 +136,7 @@ impl Scheduler {
         &mut self,
         task: Box<Task>,
         mut locks: Claims,
-        mut sent: Sent,
+        sent: Sent,
         now: Time,
         replaying: bool,
         counters: &mut Counters,
@@ -147,16 +146,13 @@ impl Scheduler {
         self.claim_slots(id, &task, &mut locks, counters);
         let acquired = locks.iter().map(|&(lock, mode)| self.locks.acquire(lock, mode, id));
         let blocked: SmallVec<[Blocked; 4]> = acquired.filter_map(Result::err).collect();
-        if sent == Sent::Nothing && self.renew(&task, &blocked) {
-            sent = Sent::Renewal;
-            counters.count(Event::Renewed);
-            let passes_reader = blocked.iter().any(|blocked| blocked.is_behind_reader);
-            counters.add(Event::RenewedPastReader, usize::from(passes_reader));
-        }
         let (is_sum, deposit_keys) = (task.is_sum(), task.deposit_keys());
         self.insert(task, sent, now, replaying);
         let queued = &mut self.tasks[id.0];
         (queued.locks, queued.ungranted) = (locks, blocked.len());
+        if sent == Sent::Nothing && !blocked.is_empty() {
+            self.renew(id, &blocked, counters);
+        }
         for key in deposit_keys {
             self.expect_amount(id, key, now, counters);
         }
@@ -205,33 +201,5 @@ impl Scheduler {
         self.performer.stopwatch.awaits_loan(&self.tasks[id.0].task);
         self.performer.exchange.inbox.wake_when_here(row_set, id);
         self.let_arguments_be_stored(id);
-    }
-
-    /// Renews a loan that has to wait, if the last writer ahead of it on each of its locks is a loan
-    /// of that key to the same host. Readers in between change nothing.
-    fn renew(&mut self, task: &Task, blocked: &[Blocked]) -> bool {
-        let Some(lend) = task.renewable().filter(|_| !blocked.is_empty()) else { return false };
-        let written = blocked.iter().filter_map(|it| Some((it.lock, it.last_writer?)));
-        let inherited = written.map(|(lock, writer)| {
-            let ahead = &self.tasks[writer.0].task;
-            let earlier = ahead.renewable().filter(|earlier| earlier.host == lend.host)?;
-            let what = match self.locks.name_of(lock) {
-                (Kind::Key, key) => Inherited::Key(key.clone()),
-                (Kind::Request, _) if self.keeps_record(ahead, task) => Inherited::Record,
-                _ => return None,
-            };
-            Some((what, ahead.row_set(earlier.loan)))
-        });
-        let Some(inherited) = inherited.collect() else { return false };
-        let Performer { state, exchange, outgoing, .. } = &mut self.performer;
-        exchange.send_renewal(task, lend, inherited, state, outgoing)
-    }
-
-    /// Whether any record of its id that an unfinished task has, or makes, counts for `task` if it does
-    /// for the task `ahead` of it.
-    fn keeps_record(&self, ahead: &Task, task: &Task) -> bool {
-        let (_, oldest) = self.hash_history.sums().open().next().expect("a task is unfinished");
-        let lasts = |request| self.performer.state.records.lasts(request, oldest, task.time);
-        ahead.receipts_since == task.receipts_since && task.own_request().is_some_and(lasts)
     }
 }

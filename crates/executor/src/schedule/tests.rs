@@ -98,7 +98,7 @@ fn read_cold(tags: usize) -> (usize, Vec<Urgency>) {
         urgencies.push(ticket.urgency);
         let loads = groups.into_iter().flat_map(|group| group.loads);
         let loaded = loads.map(|load| Loaded { load, rows: Vec::new(), stopped_at: None });
-        scheduler.loaded(loaded.collect(), ticket);
+        scheduler.loaded(loaded.collect(), ticket, &mut Counters::default());
     }
     assert_eq!(scheduler.unfinished(), 0);
     (attempts, urgencies)
@@ -133,7 +133,7 @@ fn a_backlog_of_cold_scans_is_read_oldest_first() {
             let stopped_at = matches!(load, Load::Tag(_)).then(Default::default);
             Loaded { load, rows: Vec::new(), stopped_at }
         });
-        scheduler.loaded(loaded.collect(), ticket);
+        scheduler.loaded(loaded.collect(), ticket, &mut Counters::default());
     }
     assert_eq!((scanned, scheduler.unfinished()), (prefixes, 0));
 }
@@ -174,7 +174,7 @@ fn peak_bytes_of_a_census(memory: Memory, prefers_scans: bool) -> usize {
         let next = jobs.iter().position(|it| (it.1.urgency == Urgency::Scan) == prefers_scans);
         if let Some((groups, ticket)) = jobs.remove(next.unwrap_or(0)) {
             let loads = groups.into_iter().flat_map(|group| group.loads);
-            scheduler.loaded(loads.map(answer).collect(), ticket);
+            scheduler.loaded(loads.map(answer).collect(), ticket, &mut Counters::default());
         } else if scheduler.unfinished() == 0 {
             return peak_bytes;
         }
