@@ -95,10 +95,11 @@ use inbox::Inbox;
 pub use inbox::{Ask, Holding, Needs, Route, Wanted};
 pub use lending::ROW_SET_OVERHEAD_BYTES;
 use lockstep_model::{
-    Settings,
+    Epoch, Settings,
     slice::{LoanId, RowSet},
     tuning::{ExecutorTuning, Tuning},
 };
+use renewals::SentRenewals;
 pub use reply::Reply;
 pub use sent_log::{Addition, SentLog};
 
@@ -106,6 +107,7 @@ pub use sent_log::{Addition, SentLog};
 pub struct Exchange {
     pub inbox: Inbox,
     pub sent_log: SentLog,
+    sent_renewals: SentRenewals,
     /// The sent log's share of memory.
     sent_log_bytes: usize,
     /// A larger row set is sent only on request, in fragments.
@@ -128,12 +130,19 @@ impl Exchange {
         Exchange {
             inbox: Inbox::restore(holdings, settings.memory.inbox_bytes, tuning.pull.row_sets),
             sent_log,
+            sent_renewals: SentRenewals::default(),
             sent_log_bytes: settings.memory.sent_log_bytes,
             max_whole_bytes: max_whole_bytes(settings, &tuning.executor),
             tuning: tuning.executor,
             encoded: Vec::new(),
             loan: RowSet::default(),
         }
+    }
+
+    /// Notes that all the tasks of an epoch have finished.
+    pub fn close_epoch(&mut self, epoch: Epoch) {
+        self.inbox.close_epoch(epoch);
+        self.sent_renewals.close_epoch(epoch);
     }
 }
 

@@ -12,26 +12,35 @@
 //!
 //! A renewal is only a short cut. The home still makes the loan in its turn and keeps it in the sent
 //! log, and that loan leads to the same outcomes. So a renewal may be lost or dropped, and the host then
-//! asks for the loan as for any that is late. Neither checkpoints nor replays know of renewals.
+//! asks for the loan as for any that is late. A home that has yet to make that loan answers with the
+//! renewal. Otherwise each lost renewal of a key would cost a trip of its own, one after another.
+//! Checkpoints do not hold renewals: a home that restarts makes them again.
 //!
 //! Invariant: a renewal waits only for loans that this host has yet to return, and for as long as
 //! that takes. A backlog is when falling back on the round trip would hurt most.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use lockstep_model::{
-    ByEpoch, HashMap, LoanMap, Time, codec,
+    ByEpoch, Epoch, HashMap, LoanMap, Time, codec,
+    message::{Resent, Want},
     slice::{Inherited, Lend, LoanId, LoanNumber, Renewal, RowSet},
     txn::Access,
 };
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::Exchange;
+use super::{Exchange, Reply};
 use crate::{
     schedule::{Outgoing, Task, run_for},
     state::{Load, State},
 };
+
+/// The renewals that a home keeps to send again: about 50,000 of a drop's. No budget counts them.
+const MAX_SENT_BYTES: usize = 2 << 20;
 
 /// A [`Change`](lockstep_model::Change), read without copying it.
 type EncodedRow<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -64,8 +73,8 @@ struct Waiting {
 }
 
 impl Renewals {
-    /// Takes in an encoded renewal. It is dropped if it needs a loan that has been forgotten, or if
-    /// it would have to wait while `max_waiting_bytes` of others do.
+    /// Takes in an encoded renewal. It is dropped if it is a repeat, if it needs a loan that has been
+    /// forgotten, or if it would have to wait while `max_waiting_bytes` of others do.
     #[inline]
     pub fn receive(
         &mut self,
@@ -81,6 +90,10 @@ impl Renewals {
         }
         let earlier = renewal.inherited.iter().map(|&(_, earlier)| earlier);
         if self.waiting_bytes > max_waiting_bytes || !earlier.clone().all(is_unfinished) {
+            return;
+        }
+        let mut heirs = self.heirs.get(&renewal.inherited[0].1).into_iter().flatten();
+        if heirs.any(|&place| self.waiting[place].id == id) {
             return;
         }
         let place = self.waiting.vacant_key();
@@ -164,12 +177,58 @@ impl Returned {
     }
 }
 
-/// The home's side.
+/// The home's side: the renewals that it has sent, until their epochs are finished.
+#[derive(Default)]
+pub struct SentRenewals {
+    runs: BTreeMap<Epoch, Vec<u8>>,
+    bytes: usize,
+}
+
+impl SentRenewals {
+    pub fn close_epoch(&mut self, epoch: Epoch) {
+        self.bytes -= self.runs.remove(&epoch).map_or(0, |run| run.len());
+    }
+
+    #[inline]
+    fn keep(&mut self, id: LoanId, renewal: &[u8]) {
+        let run = self.runs.entry(id.epoch).or_default();
+        self.bytes -= run.len();
+        id.append_to(run, renewal);
+        self.bytes += run.len();
+        // An epoch stays unfinished for as long as any of its hosts is down.
+        while self.bytes > MAX_SENT_BYTES {
+            self.close_epoch(*self.runs.keys().next().expect("the bytes are of its runs"));
+        }
+    }
+}
+
 impl Exchange {
+    /// Adds to the reply to a probe the renewals of the `wanted` loans that it lacks. Returns whether
+    /// there were any.
+    pub fn resend_renewals(&self, wanted: &[LoanId], reply: &mut Resent) -> bool {
+        let mut lacking = BTreeSet::from_iter(wanted.iter().copied());
+        let made = LoanId::each(&reply.row_sets).map(|(id, _)| id);
+        made.chain(reply.offers.iter().map(|it| it.id)).for_each(|id| _ = lacking.remove(&id));
+        let epochs = BTreeSet::from_iter(lacking.iter().map(|id| id.epoch));
+        let runs = epochs.iter().filter_map(|epoch| self.sent_renewals.runs.get(epoch));
+        let mut renewals = Reply::to(Want::Probe, &self.tuning);
+        for (id, renewal) in runs.flat_map(|run| LoanId::each(run)) {
+            if lacking.contains(&id) {
+                renewals.add(id.renewal(), renewal);
+            }
+        }
+        // Only a loan can be requested, so the renewals that did not fit are not offered.
+        let renewals = renewals.finish().row_sets;
+        if !renewals.is_empty() {
+            reply.row_sets = [&reply.row_sets[..], &renewals].concat().into();
+        }
+        !renewals.is_empty()
+    }
+
     /// Tells the host of a loan that waits only for readers, and for what it `inherited` from loans
     /// to that host. Returns whether the other rows were small enough, and fails if one is cold.
     pub fn send_renewal(
-        &self,
+        &mut self,
         task: &Task,
         lend: &Lend,
         inherited: Vec<(Inherited, LoanId)>,
@@ -200,6 +259,9 @@ impl Exchange {
         }
         let run = run_for(&mut outgoing.loans, lend.host);
         task.row_set(lend.loan).renewal().append_to(run, &renewal);
+        if renewal.len() <= self.tuning.max_probe_reply_bytes {
+            self.sent_renewals.keep(task.row_set(lend.loan), &renewal);
+        }
         Ok(true)
     }
 }

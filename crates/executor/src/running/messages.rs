@@ -7,7 +7,7 @@
 
 use lockstep_model::{
     Event, NodeId, Time, Zone,
-    message::{Down, Message, Relayed, Resent, RowSetRun, Sibling, Watermark},
+    message::{Down, Message, Relayed, Resent, RowSetRun, Sibling, Want, Watermark},
     store::Fault,
 };
 
@@ -157,8 +157,11 @@ impl Running {
                 self.archive.ask(from, Query::RowSets(wanted, want));
             }
             (Relayed::WantRowSets { wanted, want }, NodeId::Replica(partition, _)) => {
-                let sent_log = &self.scheduler.exchange().sent_log;
-                let reply = sent_log.find(partition, (&wanted, want), &context.tuning.executor);
+                let (exchange, tuning) = (self.scheduler.exchange(), &context.tuning.executor);
+                let mut reply = exchange.sent_log.find(partition, (&wanted, want), tuning);
+                if want == Want::Probe && exchange.resend_renewals(&wanted, &mut reply) {
+                    context.counters.count(Event::RenewalsResent);
+                }
                 if reply != Resent::default() {
                     let has_rows = !reply.row_sets.is_empty() || reply.fragment.is_some();
                     context.counters.add(Event::RowSetsResent, usize::from(has_rows));

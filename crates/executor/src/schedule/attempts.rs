@@ -118,7 +118,7 @@ impl Scheduler {
     pub(super) fn count_finished(&mut self, epoch: Epoch, tasks: u32, change: StateHash) {
         let change = self.both_changes(epoch, change);
         if self.hash_history.finish_tasks(epoch, tasks, change) {
-            self.performer.exchange.inbox.close_epoch(epoch);
+            self.performer.exchange.close_epoch(epoch);
         }
     }
 
