@@ -1,6 +1,6 @@
-//! The sequencers that take this replica's row sets because their own replica is silent.
+//! The sequencers that take this replica's row sets because their own replica is silent or slow.
 //!
-//! Row sets stay within a pipeline, so one silent replica would hold up all of its pipeline's
+//! Row sets stay within a pipeline, so one such replica would hold up all of its pipeline's
 //! cross-partition work. Its sequencer therefore asks the siblings to *mirror* their row sets to it.
 //! That repairs the route once, where asking for each late row set would take a trip for each.
 

@@ -422,7 +422,7 @@ impl Running {
             self.scheduler.expire(&mut context.counters);
             let health_issue = self.health_issue(context);
             self.subscription.set_health_issue(health_issue);
-            if self.subscription.has_backlog() && self.scheduler.is_working_off_full_queue(now) {
+            if self.is_busy(context) {
                 context.send(self.subscription.dispatcher(), Up::Busy);
             }
             let retention = context.tuning.executor.returned_loan_retention;

@@ -15,7 +15,7 @@
 //! Invariants: a task waits only for loads of its own payer, even if another has asked for the same.
 //! When no load is outstanding, no bytes are reserved.
 
-use std::collections::{BTreeMap, VecDeque, hash_map::Entry};
+use std::{collections::{BTreeMap, VecDeque, hash_map::Entry}, time::Duration};
 
 use bytes::Bytes;
 use lockstep_model::{
@@ -43,6 +43,8 @@ pub struct Loads {
     /// Of all queues together.
     reserved_bytes: usize,
     started_jobs: u64,
+    /// When each running job began, by its number. A scan may take long on a sound disk, and is left out.
+    running_since: BTreeMap<u64, Time>,
     /// Tasks whose module's code is being loaded.
     pub awaiting_code: Vec<TaskId>,
 }
@@ -81,6 +83,7 @@ struct Queue {
 pub struct LoadTicket {
     pub urgency: Urgency,
     queue: QueueId,
+    job: u64,
     reserved_bytes: usize,
     started: CheckpointNumber,
 }
@@ -196,7 +199,9 @@ impl Scheduler {
             {
                 let count = groups.iter().map(|group| group.loads.len()).sum();
                 let started = performer.state.cache.start_loads(count);
-                jobs.push((groups, LoadTicket { urgency, queue: id, reserved_bytes, started }));
+                let job = loads.started_jobs;
+                loads.running_since.extend((id.urgency == Urgency::Load).then_some((job, now)));
+                jobs.push((groups, LoadTicket { urgency, queue: id, job, reserved_bytes, started }));
             }
             let queue = loads.queues.get_mut(&id).expect("it was listed");
             queue.waiting_since = queue.groups.front().map(|_| queue.waiting_since.unwrap_or(now));
@@ -209,6 +214,7 @@ impl Scheduler {
         queue.running_jobs -= 1;
         queue.unfinished -= loaded.len();
         queue.reserved_bytes -= ticket.reserved_bytes;
+        self.loads.running_since.remove(&ticket.job);
         self.loads.reserved_bytes -= ticket.reserved_bytes;
         if queue.running_jobs == 0 && queue.groups.is_empty() {
             self.loads.queues.remove(&ticket.queue);
@@ -244,6 +250,14 @@ impl Scheduler {
             assert_eq!(self.loads.reserved_bytes, 0, "a finished load still reserves bytes");
         }
         renewals.into_iter().for_each(|renewable| self.resume_renewal(renewable, counters));
+    }
+
+    /// Whether a load other than a scan has been running for this long, or loads have been queueing.
+    pub fn has_awaited_disk_for(&self, span: Duration, now: Time) -> bool {
+        let queues = self.loads.queues.iter().filter(|(id, _)| id.urgency == Urgency::Load);
+        let queueing = queues.filter_map(|(_, queue)| queue.waiting_since);
+        let running = self.loads.running_since.values().next().copied();
+        queueing.chain(running).any(|since| now - since > span)
     }
 
     /// The payers that have long wanted more of the disk than their share, ascending.

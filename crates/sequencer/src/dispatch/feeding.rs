@@ -75,7 +75,7 @@ impl Dispatcher {
 
 impl FedPartition {
     /// This sequencer's pipeline needs the partition's row sets. While no replica that is fed from
-    /// here is making them, the other replicas are asked for a copy of theirs.
+    /// here is making them in time, the other replicas are asked for a copy of theirs.
     pub(super) fn mirror_if_silent(&mut self, partition: PartitionId, context: &mut Context) {
         let base = self.slice_buffer.base();
         // While all three replicas replay, their copies would only triple the traffic.

@@ -1,0 +1,258 @@
+//! A drop with bots, on long links, beside faults that leave every group its majority.
+//!
+//! A drop needs a loan from every partition in every epoch, and a bot's wallet is lent again before it
+//! can be back. So a wait that other loads shrug off can cause the next one, until claims are refused.
+//! Each run demands that every request commits, and that all the host's replicas are level afterwards.
+
+use std::time::Duration;
+
+use enum_map::EnumMap;
+use lockstep_model::{
+    Event, NodeId, PartitionId, Topology, Zone,
+    txn::{Draft, Mutation, Op},
+};
+use lockstep_sequencer::{Answer, SubmissionId, Wait};
+use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, Slowness, World};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const TOPOLOGY: Topology = Topology { lanes: 3, partitions: 9 };
+const HOST: PartitionId = PartitionId(0);
+const PLAYERS: u32 = 200_000;
+
+fn scenario(seed: u64, distance_us: Micros) -> Scenario {
+    let mut scenario = Scenario::calm(seed, TOPOLOGY);
+    scenario.kinds = EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
+    (scenario.link_us, scenario.distance_us) = (400, distance_us);
+    scenario.request_gap_us = 200 * MS;
+    scenario.settings.epoch_interval = Duration::from_millis(10);
+    scenario.settings.checkpoint_interval = Duration::from_secs(1);
+    scenario.settings.replay_epochs = 6000;
+    scenario
+}
+
+/// No tag is packed and few stay cached, as when players have large inventories.
+fn with_cold_rows(mut scenario: Scenario) -> Scenario {
+    (scenario.settings.pack_bytes, scenario.settings.memory.cache_bytes) = (0, 64 << 10);
+    scenario
+}
+
+struct Sale {
+    world: World,
+    random: fastrand::Rng,
+    drop: String,
+    bots: u32,
+    open: Vec<(SubmissionId, Micros)>,
+    uncommitted: Vec<Answer>,
+    longest_wait_us: Micros,
+}
+
+impl Sale {
+    fn open(scenario: Scenario, bots: u32) -> Sale {
+        let seed = scenario.seed;
+        let mut world = World::new(scenario);
+        world.demand_serving();
+        // The timers need this long to measure the distance.
+        world.run_for(2 * SECOND);
+        let (random, drop) = (fastrand::Rng::with_seed(seed), world.tag_on(HOST, "drop"));
+        let (open, uncommitted, longest_wait_us) = Default::default();
+        let mut sale = Sale { world, random, drop, bots, open, uncommitted, longest_wait_us };
+        sale.run(1500 * MS);
+        sale
+    }
+
+    /// Each millisecond has four claims, of which two are bots', and a trade.
+    fn run(&mut self, span_us: Micros) {
+        for _ in 0..span_us / MS {
+            for among in [self.bots, self.bots, PLAYERS, PLAYERS] {
+                let buyer = self.player(among);
+                self.trade(buyer, self.drop.clone());
+            }
+            let [buyer, seller] = [(); 2].map(|()| self.player(PLAYERS));
+            self.trade(buyer, seller);
+            self.wait_a_millisecond();
+        }
+    }
+
+    fn player(&mut self, among: u32) -> String {
+        format!("{{player{}}}", self.random.u32(..among))
+    }
+
+    fn trade(&mut self, buyer: String, seller: String) {
+        let lane = TOPOLOGY.dispatcher_of(TOPOLOGY.partition_of(seller.as_bytes()));
+        let via = self.world.lane_leader(lane).unwrap_or(NodeId::Sequencer(lane, Zone(0)));
+        let id = Some(format!("{buyer}{}{}", self.random.u64(..), lockstep_sim::RANDOM).into());
+        let item = format!("{buyer}/item{}", self.random.u64(..));
+        let keys = [item, format!("{buyer}/coins"), format!("{seller}/coins")];
+        let mutations = keys.map(|key| Mutation::Add(key.into(), 1));
+        let op = Op::Update { checks: Vec::new(), mutations: mutations.into() };
+        let txn = self.world.seal(Draft { id, accesses: Vec::new(), op });
+        self.open.push((self.world.submit(via, &txn, Wait::Outcome, 20 * SECOND), self.world.now()));
+    }
+
+    fn wait_a_millisecond(&mut self) {
+        self.world.run_for(MS);
+        self.open.retain(|&(id, sent)| {
+            match self.world.answer(id) {
+                None => return true,
+                Some(Answer::Decided(_, Ok(_))) => {}
+                Some(other) => self.uncommitted.push(other.clone()),
+            }
+            self.longest_wait_us = self.longest_wait_us.max(self.world.now() - sent);
+            false
+        });
+        if (self.world.now() / MS).is_multiple_of(500) {
+            let counters = self.world.tally().counters;
+            println!(
+                "{} ms: the host lags by {:?}, {} uncommitted, waits up to {} ms, {:?}",
+                self.world.now() / MS,
+                self.lags(),
+                self.uncommitted.len(),
+                std::mem::take(&mut self.longest_wait_us) / MS,
+                [Event::RowSetsWanted, Event::Mirrored].map(|it| (it, counters.get(it))),
+            );
+        }
+    }
+
+    fn lags(&self) -> [Option<u64>; 3] {
+        let status = |zone| self.world.replica_status(NodeId::Replica(HOST, zone));
+        Zone::ALL.map(|zone| Some(status(zone)?.lag_epochs))
+    }
+
+    #[track_caller]
+    fn close(mut self) {
+        let lags = self.lags();
+        while !self.open.is_empty() {
+            self.wait_a_millisecond();
+        }
+        assert_eq!(self.uncommitted.first(), None, "{} did not commit", self.uncommitted.len());
+        assert!(lags.iter().all(|it| it.is_some_and(|lag| lag < 30)), "the host lags by {lags:?}");
+        self.world.settle();
+    }
+}
+
+/// Replicas of three buyers' partitions. One lane feeds them all, so they are in different pipelines.
+fn one_in_each_pipeline() -> [NodeId; 3] {
+    Zone::ALL.map(|zone| NodeId::Replica(PartitionId(1 + 3 * u16::from(zone.0)), zone))
+}
+
+#[test]
+fn a_drop_outlasts_a_restart_in_each_pipeline() {
+    let mut sale = Sale::open(scenario(1, 7 * MS), 50);
+    one_in_each_pipeline().into_iter().for_each(|node| sale.world.kill(node, 300 * MS));
+    sale.run(4 * SECOND);
+    sale.close();
+}
+
+#[test]
+fn a_drop_keeps_up_though_every_claim_needs_a_load() {
+    let mut sale = Sale::open(with_cold_rows(scenario(1, 7 * MS)), 50);
+    sale.run(2 * SECOND);
+    assert!(sale.world.tally().counters.get(Event::Renewed) > 1000);
+    sale.close();
+}
+
+#[test]
+fn a_drop_passes_a_slow_replica_in_each_pipeline() {
+    use Slowness::*;
+    for slowness in [Disk(3 * SECOND), Links(150 * MS), Links(60 * MS), Stutter(200 * MS)] {
+        println!("{slowness:?}");
+        let mut sale = Sale::open(with_cold_rows(scenario(1, MS)), 20);
+        for node in one_in_each_pipeline() {
+            sale.world.slow_down(node, slowness, 4 * SECOND);
+        }
+        sale.run(4 * SECOND);
+        sale.close();
+    }
+}
+
+/// The renewals that were waiting at the host are lost, and no home has made their loans.
+#[test]
+fn a_drop_catches_up_at_once_after_its_whole_host_has_restarted() {
+    let mut sale = Sale::open(scenario(1, 7 * MS), 50);
+    Zone::ALL.into_iter().for_each(|zone| sale.world.kill(NodeId::Replica(HOST, zone), 500 * MS));
+    sale.run(2 * SECOND);
+    sale.uncommitted.clear();
+    sale.run(SECOND);
+    sale.close();
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Upset {
+    Restart,
+    Pause,
+    Isolation,
+    SlowDisk,
+    SlowLinks,
+    Stutter,
+}
+
+impl Sale {
+    fn draw(seed: u64) -> Sale {
+        let mut random = fastrand::Rng::with_seed(!seed);
+        let (distance_us, bots) = (random.u64(..=8 * MS), random.u32(10..100));
+        let (scenario, is_cold) = (scenario(seed, distance_us), random.bool());
+        println!("seed {seed}: links of {distance_us} us, {bots} bots, cold rows: {is_cold}");
+        Sale::open(if is_cold { with_cold_rows(scenario) } else { scenario }, bots)
+    }
+
+    fn upset(&mut self, node: NodeId, upset: Upset, span_us: Micros) {
+        println!("{node}: {upset:?} for {} ms", span_us / MS);
+        let world = &mut self.world;
+        match upset {
+            Upset::Restart => world.kill(node, span_us),
+            Upset::Pause => world.pause(node, span_us),
+            Upset::Isolation => world.isolate(node, span_us),
+            Upset::SlowDisk => world.slow_down(node, Slowness::Disk(span_us / 2), span_us),
+            Upset::SlowLinks => world.slow_down(node, Slowness::Links(span_us / 20), span_us),
+            Upset::Stutter => world.slow_down(node, Slowness::Stutter(span_us / 20), span_us),
+        }
+    }
+}
+
+/// `DROP_SEEDS=0..300` chooses them.
+fn seeds() -> std::ops::Range<u64> {
+    let seeds = std::env::var("DROP_SEEDS").unwrap_or("0..4".into());
+    let (first, end) = seeds.split_once("..").expect("a range");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn drawn_drops_refuse_nothing_while_each_partition_has_two_sound_replicas() {
+    use Upset::*;
+    for mut sale in seeds().map(Sale::draw) {
+        let mut partitions = Vec::from_iter(TOPOLOGY.all_partitions());
+        sale.random.shuffle(&mut partitions);
+        for partition in partitions {
+            let node = NodeId::Replica(partition, sale.random.choice(Zone::ALL).unwrap());
+            let upsets = [Restart, Pause, Isolation, SlowDisk, SlowLinks, Stutter];
+            let (upset, span_us) = (sale.random.choice(upsets), sale.random.u64(50 * MS..3 * SECOND));
+            sale.upset(node, upset.unwrap(), span_us);
+            let gap_us = sale.random.u64(..200 * MS);
+            sale.run(gap_us);
+        }
+        sale.run(5 * SECOND);
+        sale.close();
+    }
+}
+
+#[test]
+fn drawn_drops_refuse_nothing_soon_after_a_whole_group_is_back() {
+    use Upset::*;
+    for mut sale in seeds().map(Sale::draw) {
+        let group = sale.random.choice([
+            Zone::ALL.map(|zone| NodeId::Replica(HOST, zone)),
+            Zone::ALL.map(|zone| NodeId::Replica(PartitionId(1), zone)),
+            Zone::ALL.map(|zone| NodeId::Sequencer(TOPOLOGY.dispatcher_of(HOST), zone)),
+            Zone::ALL.map(|zone| NodeId::Sequencer(TOPOLOGY.dispatcher_of(PartitionId(1)), zone)),
+        ]);
+        let upset = sale.random.choice([Restart, Pause, Isolation]).unwrap();
+        let span_us = sale.random.u64(50 * MS..2 * SECOND);
+        group.unwrap().into_iter().for_each(|node| sale.upset(node, upset, span_us));
+        sale.run(span_us + 3 * SECOND);
+        sale.uncommitted.clear();
+        sale.run(2 * SECOND);
+        sale.close();
+    }
+}
