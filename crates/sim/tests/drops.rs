@@ -88,7 +88,8 @@ impl Sale {
         let mutations = keys.map(|key| Mutation::Add(key.into(), 1));
         let op = Op::Update { checks: Vec::new(), mutations: mutations.into() };
         let txn = self.world.seal(Draft { id, accesses: Vec::new(), op });
-        self.open.push((self.world.submit(via, &txn, Wait::Outcome, 20 * SECOND), self.world.now()));
+        self.open
+            .push((self.world.submit(via, &txn, Wait::Outcome, 20 * SECOND), self.world.now()));
     }
 
     fn wait_a_millisecond(&mut self) {
@@ -227,7 +228,8 @@ fn drawn_drops_refuse_nothing_while_each_partition_has_two_sound_replicas() {
         for partition in partitions {
             let node = NodeId::Replica(partition, sale.random.choice(Zone::ALL).unwrap());
             let upsets = [Restart, Pause, Isolation, SlowDisk, SlowLinks, Stutter];
-            let (upset, span_us) = (sale.random.choice(upsets), sale.random.u64(50 * MS..3 * SECOND));
+            let (upset, span_us) =
+                (sale.random.choice(upsets), sale.random.u64(50 * MS..3 * SECOND));
             sale.upset(node, upset.unwrap(), span_us);
             let gap_us = sale.random.u64(..200 * MS);
             sale.run(gap_us);

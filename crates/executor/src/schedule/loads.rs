@@ -15,7 +15,10 @@
 //! Invariants: a task waits only for loads of its own payer, even if another has asked for the same.
 //! When no load is outstanding, no bytes are reserved.
 
-use std::{collections::{BTreeMap, VecDeque, hash_map::Entry}, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque, hash_map::Entry},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use lockstep_model::{
@@ -201,7 +204,10 @@ impl Scheduler {
                 let started = performer.state.cache.start_loads(count);
                 let job = loads.started_jobs;
                 loads.running_since.extend((id.urgency == Urgency::Load).then_some((job, now)));
-                jobs.push((groups, LoadTicket { urgency, queue: id, job, reserved_bytes, started }));
+                jobs.push((
+                    groups,
+                    LoadTicket { urgency, queue: id, job, reserved_bytes, started },
+                ));
             }
             let queue = loads.queues.get_mut(&id).expect("it was listed");
             queue.waiting_since = queue.groups.front().map(|_| queue.waiting_since.unwrap_or(now));

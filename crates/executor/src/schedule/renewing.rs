@@ -21,12 +21,14 @@ use super::{
     perform::Performer,
 };
 
+/// Task ids are reused, so this has the task's order too.
+type TaskRef = (TaskId, u64);
+
 /// A queued loan whose renewal has yet to be sent.
 pub struct Renewable {
-    /// Task ids are reused, so each comes with the task's order.
-    task: (TaskId, u64),
+    task: TaskRef,
     /// With the earlier loan, and that loan's task.
-    inherited: SmallVec<[(Inherited, LoanId, (TaskId, u64)); 2]>,
+    inherited: SmallVec<[(Inherited, LoanId, TaskRef); 2]>,
     passes_reader: bool,
 }
 
@@ -83,7 +85,7 @@ impl Scheduler {
         }
     }
 
-    fn still_queued(&self, (id, order): (TaskId, u64)) -> Option<&Queued> {
+    fn still_queued(&self, (id, order): TaskRef) -> Option<&Queued> {
         self.tasks.get(id.0).filter(|queued| queued.order == order)
     }
 
