@@ -11,7 +11,8 @@ import glob
 import os
 import time
 
-from local import CONTROL, DIR, main, run, up
+from common import CONTROL
+from local import DIR, main, run, up
 
 
 def story():

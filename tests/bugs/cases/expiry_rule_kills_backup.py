@@ -12,7 +12,8 @@ import os
 import time
 from pathlib import Path
 
-from local import CONTROL, DIR, main, run, up
+from common import CONTROL
+from local import DIR, main, run, up
 
 TARGET, SPARE = Path(DIR, "backup"), os.environ.get("SPARE", "").split(",")
 

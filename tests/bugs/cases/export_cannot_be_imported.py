@@ -6,7 +6,8 @@ value. The export succeeds. Importing it into a new cluster should give the same
 CONTROL=1 makes the deposits small.
 """
 
-from local import CONTROL, DIR, main, post, rows, run, stop, up
+from common import CONTROL
+from local import DIR, main, post, rows, run, stop, up
 
 
 def story():

@@ -10,7 +10,8 @@ import base64
 import os
 import re
 
-from local import CONTROL, DIR, PORT, main, run
+from common import CONTROL, PORT
+from local import DIR, main, run
 
 
 def story():

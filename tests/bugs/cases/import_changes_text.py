@@ -8,7 +8,8 @@ an invisible U+FEFF in it, as text that is pasted from another file can
 CONTROL=1 uses the same files without the flaw.
 """
 
-from local import CONTROL, DIR, main, rows, run, up
+from common import CONTROL
+from local import DIR, main, rows, run, up
 
 START, MORE = "key,value\r\n{a}/coins,100", "\r\n{b}/coins,20\r\n{c}/coins,30\r\n"
 TWIN = "{a}/coins" + ("\u200b" if CONTROL else "\ufeff")

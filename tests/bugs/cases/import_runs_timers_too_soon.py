@@ -8,10 +8,12 @@ and then the file. No client uses it. Afterwards every timer should have paid on
 CONTROL=1 deploys the module only after the import, so that no timer can run during it.
 """
 
+import json
 import time
 
 from bonus_module import BONUS_MODULE
-from local import CONTROL, DIR, json, main, post, run, stop, up
+from common import CONTROL
+from local import DIR, main, post, run, stop, up
 
 PLAYERS = 200_000
 WALLETS = [f"{{p{n}}}/coins" for n in range(0, PLAYERS, PLAYERS // 200)]
