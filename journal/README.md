@@ -25,7 +25,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [packs](packs.md) | a small tag as one record; how the first read finds a tag's form; hashing rows in batches |
 | [bulk stores and hashes by slot](bulk-stores.md) | a builder that writes each byte once; sums for each slot; who may see the rows hash |
 | [change log and snapshots](change-log.md) | entries at the host, pending entries in the checkpoint, and a pause for an exact state |
-| [export and import](export.md) | a lease on recording, a spare snapshot, and receipts as the record of progress |
+| [export and import](export.md) | a lease on recording, a spare snapshot, and the first record of progress, which [L15](bugs/l15-import-after-resize.md) replaced |
 | [the change feed](feed.md) | replicas filter, a sequencer merges, and the cursor is the only state |
 | [backup and restore](backup.md) | replicas upload without an election, every hole must be explained, and hosts restore from one deed |
 | [absent keys](absent-keys.md) | why a scan pays only for the rows that exist |

@@ -27,7 +27,8 @@ use crate::{
 #[command(after_help = "\
 Every line is checked before anything is loaded. Each row replaces any with its key, and other rows
 stay. It is not one transaction. If it is interrupted, run it again: it goes on where it stopped, and
-leaves alone the rows that it has loaded. In a secure cluster, it needs an admin's token.
+leaves alone the rows that it has loaded. Once it has finished, running it again changes nothing.
+In a secure cluster, it needs an admin's token.
 
 Examples:
   lockstep import rows.jsonl
@@ -39,7 +40,7 @@ pub struct Args {
     /// [default: csv if the name ends in .csv or .tsv, and otherwise jsonl]
     #[arg(long)]
     format: Option<Format>,
-    /// Load every row, even if an interrupted import of this file has loaded some
+    /// Load every row, even those that an import of this file has loaded before. That overwrites later writes
     #[arg(long)]
     restart: bool,
     #[command(flatten)]
@@ -67,13 +68,23 @@ pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyh
     let checking = spawn_blocking(move || Checked::new(open(&path)?, format, &counter));
     let status = || format!("checking: {} rows", HumanCount(counted.load(Relaxed)));
     let file = with_progress(status, checking).await?.context(failed.clone())?;
-    if file.lacks_header {
+    if file.remarks.repeated_headers > 0 {
+        note(format_args!(
+            "{} lines repeat the header, and are no rows",
+            file.remarks.repeated_headers
+        ));
+    }
+    if file.remarks.lacks_header {
         note("there is no header `key,value`, so the first line counts as a row");
     }
 
     let rows = file.rows;
     let run = Run::open(client, file, restart).await.context(failed)?;
-    if run.is_resumed {
+    if run.was_finished() {
+        note(
+            "these rows have been imported before, so nothing is changed: add --restart to load them again",
+        );
+    } else if run.is_resumed {
         note("going on with an unfinished import of these rows");
     }
     let status = || {
@@ -93,10 +104,6 @@ pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyh
     } else {
         say(format_args!("imported {} rows", HumanCount(rows)));
     }
-    // Only after the report, so that nobody who has not seen that can load the rows a second time.
-    run.end()
-        .await
-        .context("all rows are loaded, but the import has not been marked as finished")?;
     Ok(Exit::Done)
 }
 

@@ -17,7 +17,7 @@
 //!   put of a 39-digit number can bring a key near that point.
 //! - Any number of deposits changes a value's length by [`DEPOSIT_TAIL_BYTES`] at most.
 
-use crate::Blob;
+use crate::{Blob, limits};
 
 /// Stands between a value that is not a number and the sum of the deposits made to it.
 const SEPARATOR: &[u8] = b" + ";
@@ -41,6 +41,17 @@ pub fn deposit(value: Option<&[u8]>, amount: Amount) -> Blob {
         Some(text) => [text, SEPARATOR, sum.as_bytes()].concat().into(),
         None => sum.into(),
     }
+}
+
+/// The text and the sum of a value that has deposits added up behind a text.
+pub fn split_deposits(value: &[u8]) -> Option<(&[u8], Amount)> {
+    split_sum(value).and_then(|(text, sum)| Some((text?, sum)))
+}
+
+/// Whether a row can hold this: a value within the limit, perhaps with deposits behind it.
+pub fn is_storable(value: &[u8]) -> bool {
+    value.len() <= limits::VALUE_BYTES
+        || split_deposits(value).is_some_and(|(text, _)| text.len() <= limits::VALUE_BYTES)
 }
 
 /// The text, if any, and the sum of a value that has the form of a deposit's result.

@@ -21,14 +21,17 @@ async fn an_export_loads_into_another_shape_with_binary_keys_and_the_largest_val
         .put("empty", "")
         .put("{big}/zeros", vec![0; limits::VALUE_BYTES])
         .put("{big}/over", vec![0xff; limits::VALUE_BYTES])
-        .deposit("{big}/over", -7);
+        .deposit("{big}/over", -7)
+        .put("{big}/far", vec![b'x'; limits::VALUE_BYTES])
+        .deposit("{big}/far", i64::MAX)
+        .deposit("{big}/far", i64::MAX);
     for number in 0..3000 {
         update = update.put(format!("{{p{}}}/{number}", number % 700), number.to_string());
     }
     connect(&site).await.execute(update).await.committed().unwrap();
     let exported = site.expect(0, "export").out;
     let rows = parse(&exported);
-    assert_eq!(rows.len(), 3005);
+    assert_eq!(rows.len(), 3006);
     assert_eq!(rows[&b"\xff\x00{\xfe}\n"[..]], Vec::from_iter(0..=255));
     assert!(rows[&b"{big}/over"[..]].len() > limits::VALUE_BYTES);
 
@@ -40,7 +43,7 @@ async fn an_export_loads_into_another_shape_with_binary_keys_and_the_largest_val
     let as_windows_saves = format!("\u{feff}{}", exported.replace('\n', "\r\n"));
     let utf16 = as_windows_saves.encode_utf16().flat_map(u16::to_le_bytes);
     fs::write(other.path("rows.jsonl"), Vec::from_iter(utf16)).unwrap();
-    assert_eq!(other.json(0, "import rows.jsonl")["rows"], 3005);
+    assert_eq!(other.json(0, "import rows.jsonl")["rows"], 3006);
     let moved = other.expect(0, "export").out;
     assert!(parse(&moved) == rows);
 
@@ -50,6 +53,7 @@ async fn an_export_loads_into_another_shape_with_binary_keys_and_the_largest_val
     fs::write(site.path("moved"), moved).unwrap();
     let piped = site.command("import -").stdin(File::open(site.path("moved")).unwrap()).output();
     assert!(piped.unwrap().status.success());
+    site.expect(0, "delete --prefix {lockstep/imports/plans32527}/");
     assert!(before.is_string() && rows_hash() == before);
 }
 
@@ -61,7 +65,7 @@ fn a_killed_import_goes_on_without_undoing_later_writes_and_a_bad_file_loads_not
     let keys = Vec::from_iter((0..20_000).map(|number| format!("{{p{number}}}/coins")));
     let mut csv = String::from("key,value\n");
     for (number, key) in keys.iter().enumerate() {
-        // Every batch of its partition has this key, and the last must win.
+        // Every batch of its stream has this key, and the last must win.
         writeln!(csv, "{key},5\n{{import}},{number}").unwrap();
     }
     fs::write(site.path("bad.csv"), format!("{csv}one,too,many\n")).unwrap();
@@ -70,7 +74,7 @@ fn a_killed_import_goes_on_without_undoing_later_writes_and_a_bad_file_loads_not
     site.expect_error("import bad.jsonl", "line 3: missing field `value`");
     assert_eq!(site.expect(0, "export").out, "");
 
-    // The import cannot end while one partition stands still. Its marks have the tag `import`.
+    // The import cannot end while one partition stands still. Its plan is beside the tag `import`.
     let goes_on = topology.partition_of(b"import");
     let stopped = PartitionId(1 - goes_on.0);
     let early = keys.iter().find(|key| topology.partition_of(key.as_bytes()) == goes_on).unwrap();
@@ -83,6 +87,7 @@ fn a_killed_import_goes_on_without_undoing_later_writes_and_a_bad_file_loads_not
     assert!(!import.stop(Signal::KILL));
     signal(Signal::CONT);
     site.expect(0, &format!("put {early} spent"));
+    site.expect(0, "resize --dir D --partitions 1 --yes");
 
     assert!(site.json(0, "import rows.csv")["loaded_earlier"].as_u64() > Some(0));
     let mut rows = parse(&site.expect(0, "export").out);
@@ -90,7 +95,29 @@ fn a_killed_import_goes_on_without_undoing_later_writes_and_a_bad_file_loads_not
     assert_eq!(rows.remove(&b"{import}"[..]).unwrap(), b"19999");
     assert!(rows.len() == keys.len() - 1 && rows.values().all(|value| value == b"5"));
 
-    // It has finished, so this is a new import.
-    assert_eq!(site.json(0, "import rows.csv")["loaded_earlier"], 0);
+    assert_eq!(site.json(0, "import rows.csv")["loaded_earlier"], 2 * keys.len());
+    assert_eq!(site.expect(0, &format!("get {early}")).out, "spent\n");
+    assert_eq!(site.json(0, "import rows.csv --restart")["loaded_earlier"], 0);
     assert_eq!(site.expect(0, &format!("get {early}")).out, "5\n");
+}
+
+#[test]
+fn imports_of_one_file_side_by_side_load_each_row_once_and_leave_only_the_plan() {
+    let site = Site::new();
+    let _up = site.up("up --dir D --partitions 1 --lanes 1 --port PORT");
+    let rows = String::from_iter((0..60_000).map(|number| format!("{{p{number}}},5\n")));
+    fs::write(site.path("rows.csv"), rows).unwrap();
+    let loaded = || 60_000 - site.json(0, "import rows.csv")["loaded_earlier"].as_u64().unwrap();
+    let counts = std::thread::scope(|scope| {
+        [(); 3].map(|()| scope.spawn(loaded)).map(|it| it.join().unwrap())
+    });
+    // A batch whose answer was lost counts as another's.
+    assert!(counts.iter().sum::<u64>() <= 60_000, "{counts:?}");
+    assert_eq!(parse(&site.expect(0, "export").out).len(), 60_000);
+    let count = |tag| {
+        site.json(0, &format!("get --prefix {{lockstep/imports/{tag}}}/"))["rows"]
+            .as_array()
+            .map_or(0, Vec::len)
+    };
+    assert_eq!([count("plans32527"), count("0")], [1, 0]);
 }

@@ -156,7 +156,9 @@ impl Output {
         self.merged += 1;
         if self.merged > self.written {
             self.written = self.merged;
-            if key.starts_with(&export.prefix) {
+            if key.starts_with(&export.prefix)
+                && !key.starts_with(lockstep_model::IMPORTS_STEM.as_bytes())
+            {
                 (export.encode)(&mut self.encoded, key, value);
                 self.encoded_rows += 1;
             }

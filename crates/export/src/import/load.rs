@@ -1,12 +1,9 @@
-//! Sends a file's batches, each at most once however often the import is killed and begun again.
+//! Sends a file's batches, each at most once however often the import is killed, repeated or run side by side.
 //!
-//! A batch has a chosen id, made of the file's digest, the number of the *run* and its own. So its receipt in the
-//! cluster is the only record of progress, and is written in the same transaction as its rows. A batch that is sent again
-//! changes nothing, and later writes to its rows stand. Two more ids mark that a run has begun and that it has ended.
-//! After the end, the same file starts the next run.
+//! A stream's batches go one after another. Each checks and raises its stream's [counter](super::progress) in the
+//! transaction that writes its rows. So a batch that is sent again changes nothing, and later writes to its rows stand.
 
 use std::{
-    collections::HashSet,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -14,24 +11,23 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
-use lockstep_client::{Answer, Client, Committed, Read, Request, Update};
-use lockstep_model::{PartitionId, Topology};
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{TryStreamExt, stream::FuturesUnordered};
+use lockstep_client::{Answer, Client, Read, Request, Update};
+use lockstep_model::AbortCode;
 use tokio::{
     sync::mpsc,
     task::spawn_blocking,
     time::{Instant, sleep},
 };
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Checked, as_put};
+use super::{
+    Checked,
+    batches::{self, Batch, Phase},
+    progress::Plan,
+};
 
-/// Changing either changes the batches, so that an unfinished run could not go on.
-const BATCH_ROWS: usize = 1000;
-const BATCH_BYTES: usize = 128 << 10;
-const BATCHES_PER_PARTITION: usize = 16;
-const MAX_BATCHES: usize = 256;
 /// For how long a request is repeated.
 const PATIENCE: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(50);
@@ -40,141 +36,166 @@ const PAUSE: Duration = Duration::from_millis(50);
 pub struct Run {
     client: Client,
     file: Arc<Checked>,
-    number: u32,
+    plan: Plan,
     /// Whether an earlier process began it.
     pub is_resumed: bool,
-    /// The rows that are in the cluster, and those of them that an earlier process loaded.
+    /// The rows that are in the cluster, and those of them that another process loaded.
     pub rows_done: AtomicU64,
     pub rows_skipped: AtomicU64,
 }
 
-#[derive(Default)]
-struct Batch {
-    partition: PartitionId,
-    update: Update,
-    key_hashes: Vec<u64>,
-    bytes: usize,
+struct Stream {
+    counter_key: String,
+    /// How many of its batches this process has passed, and how many are known to be loaded.
+    passed: u64,
+    loaded: u64,
 }
 
 impl Run {
-    /// Finds the file's unfinished run, or begins the next. With `restart`, it gives an unfinished one up.
-    pub async fn open(client: Client, file: Arc<Checked>, restart: bool) -> Result<Run> {
-        let (number, is_resumed, rows_done, rows_skipped) = Default::default();
-        let mut run = Run { client, file, number, is_resumed, rows_done, rows_skipped };
-        while run.has_run(&run.mark_id("end")).await? {
-            run.number += 1;
-        }
-        run.is_resumed = run.has_run(&run.mark_id("begin")).await?;
-        if run.is_resumed && restart {
-            run.end().await?;
-            (run.number, run.is_resumed) = (run.number + 1, false);
-        }
-        run.mark("begin").await?;
-        Ok(run)
+    /// Finds the file's run, or begins its first. With `restart`, it begins another.
+    pub async fn open(client: Client, file: Arc<Checked>, mut restart: bool) -> Result<Run> {
+        let key = Plan::key(file.digest);
+        let (plan, is_resumed) = loop {
+            let [stored] = read(&client, [&key]).await?;
+            let (run, update) = match stored.map(|it| Plan::parse(file.digest, &it)).transpose()? {
+                Some(plan) if !restart => break (plan, true),
+                Some(old) => {
+                    let (update, counters) =
+                        (Update::new().equals(&key, old.value()), old.counter_keys());
+                    (
+                        old.run + 1,
+                        counters.iter().filter(|_| !old.is_finished).fold(update, Update::delete),
+                    )
+                }
+                None => {
+                    ensure!(
+                        restart || !was_begun_without_plan(&client, &file).await?,
+                        "Lockstep 0.2.0 has imported some or all of these rows. To load them all \
+                         again, over whatever has been written since, add --restart"
+                    );
+                    (0, Update::new().absent(&key))
+                }
+            };
+            let plan = Plan::new(file.digest, run, client.topology().partitions);
+            if commits(&client, update.put(&key, plan.value())).await? {
+                break (plan, false);
+            }
+            // An earlier copy of that update, or another process, may have begun the run.
+            let [stored] = read(&client, [&key]).await?;
+            restart &= stored
+                .map(|it| Plan::parse(file.digest, &it))
+                .transpose()?
+                .is_none_or(|it| it.run < run);
+        };
+        let [rows_done, rows_skipped] =
+            [if plan.is_finished { file.rows } else { 0 }; 2].map(AtomicU64::new);
+        Ok(Run { client, file, plan, is_resumed, rows_done, rows_skipped })
+    }
+
+    /// Whether an earlier process has loaded everything.
+    pub fn was_finished(&self) -> bool {
+        self.plan.is_finished
     }
 
     /// Returns once every row is committed. Of two rows with one key, the later stands.
     pub async fn load(&self) -> Result<()> {
-        let topology = self.client.topology();
-        let (file, (sender, mut batches)) = (self.file.clone(), mpsc::channel(4));
-        let reader = spawn_blocking(move || cut_batches(&file, topology, &sender));
-        // An id is placed like a key, and these keep each with its rows.
-        let tag = |partition| {
-            (0..)
-                .map(|n: u32| n.to_string())
-                .find(|it| topology.partition_of(it.as_bytes()) == partition)
-        };
-        let tags = Vec::from_iter(topology.all_partitions().flat_map(tag));
-        let window = MAX_BATCHES.min(BATCHES_PER_PARTITION * tags.len());
-        let (mut sent, mut sent_keys) = (FuturesUnordered::new(), HashSet::new());
-        let (mut number, mut next) = (0_u64, None::<Batch>);
-        loop {
-            let may_send = |batch: &mut Batch| {
-                sent.len() < window && !batch.key_hashes.iter().any(|it| sent_keys.contains(it))
+        if self.plan.is_finished {
+            return Ok(());
+        }
+        let stream = |counter_key| Stream { counter_key, passed: 0, loaded: 0 };
+        let mut streams = Vec::from_iter(self.plan.counter_keys().into_iter().map(stream));
+        self.load_phase(Phase::Rows, &mut streams).await?;
+        if self.file.has_timers {
+            self.load_phase(Phase::TimerEntries, &mut streams).await?;
+        }
+        let finished = self.plan.finished().value();
+        let used = streams.iter().filter(|it| it.passed > 0).map(|it| &it.counter_key);
+        let update = used.fold(Update::new(), Update::delete).put(self.plan_key(), finished);
+        if !commits(&self.client, update.equals(self.plan_key(), self.plan.value())).await? {
+            self.loaded(&streams[0]).await?;
+        }
+        Ok(())
+    }
+
+    async fn load_phase(&self, phase: Phase, streams: &mut [Stream]) -> Result<()> {
+        let (senders, receivers): (Vec<_>, Vec<_>) =
+            streams.iter().map(|_| mpsc::channel(1)).unzip();
+        let (file, plan) = (self.file.clone(), self.plan);
+        let reader = spawn_blocking(move || batches::cut(&file, plan, phase, &senders));
+        let sending = streams.iter_mut().zip(receivers).map(|(stream, it)| self.send(stream, it));
+        FuturesUnordered::from_iter(sending).try_collect::<()>().await?;
+        reader.await?
+    }
+
+    async fn send(&self, stream: &mut Stream, mut batches: mpsc::Receiver<Batch>) -> Result<()> {
+        while let Some(Batch { update, rows, .. }) = batches.recv().await {
+            let (counter, number) = (&stream.counter_key, stream.passed);
+            let update = match number {
+                // The counter is absent again once the run is over.
+                0 => update.absent(counter).equals(self.plan_key(), self.plan.value()),
+                _ => update.equals(counter, number.to_string()),
             };
-            if let Some(batch) = next.take_if(may_send) {
-                sent_keys.extend(batch.key_hashes.iter().copied());
-                let tag = &tags[usize::from(batch.partition.0)];
-                sent.push(self.send(format!("{{{tag}}}{}", self.id(number)), batch));
-                number += 1;
+            let update = update.put(counter, (number + 1).to_string());
+            if stream.loaded > number || !commits(&self.client, update).await? {
+                if stream.loaded <= number {
+                    stream.loaded = self.loaded(stream).await?;
+                }
+                ensure!(stream.loaded > number, "its progress has been erased: add --restart");
+                self.rows_skipped.fetch_add(rows, Relaxed);
             }
-            tokio::select! {
-                Some(batch) = batches.recv(), if next.is_none() => next = Some(batch),
-                Some(done) = sent.next() => done?.iter().for_each(|key| _ = sent_keys.remove(key)),
-                else => return reader.await?,
-            }
+            stream.passed += 1;
+            self.rows_done.fetch_add(rows, Relaxed);
         }
+        Ok(())
     }
 
-    /// After this, importing the same file loads it all again.
-    pub async fn end(&self) -> Result<()> {
-        self.mark("end").await
-    }
-
-    /// Gives back the hashes of its keys.
-    async fn send(&self, id: String, batch: Batch) -> Result<Vec<u64>> {
-        let rows = batch.key_hashes.len() as u64;
-        if self.is_resumed && self.has_run(&id).await? {
-            self.rows_skipped.fetch_add(rows, Relaxed);
-        } else {
-            self.commit(Request::from(batch.update).id(id)).await?;
+    /// How many of a stream's batches the cluster has.
+    async fn loaded(&self, stream: &Stream) -> Result<u64> {
+        let [plan, counter] = read(&self.client, [&self.plan_key(), &stream.counter_key]).await?;
+        let plan = plan.map(|it| Plan::parse(self.file.digest, &it)).transpose()?;
+        let plan = plan.filter(|it| it.run == self.plan.run);
+        if plan.context("another import of these rows has begun anew")?.is_finished {
+            return Ok(u64::MAX);
         }
-        self.rows_done.fetch_add(rows, Relaxed);
-        Ok(batch.key_hashes)
+        Ok(str::from_utf8(counter.as_deref().unwrap_or(b"0"))?.parse()?)
     }
 
-    fn id(&self, part: impl std::fmt::Display) -> String {
-        format!("import/{}/{}/{part}", self.file.digest, self.number)
-    }
-
-    fn mark_id(&self, part: &str) -> String {
-        format!("{{import}}{}", self.id(part))
-    }
-
-    /// A read that only leaves its receipt.
-    async fn mark(&self, part: &str) -> Result<()> {
-        let id = self.mark_id(part);
-        self.commit(Request::from(Read::new().key(&id)).id(&id)).await.map(drop)
-    }
-
-    async fn has_run(&self, id: &str) -> Result<bool> {
-        let found = self.commit(Request::look_up(id)).await?.found;
-        Ok(found.map(|answer| answer.committed()).transpose()?.is_some())
-    }
-
-    async fn commit(&self, request: Request) -> Result<Committed> {
-        let deadline = Instant::now() + PATIENCE;
-        loop {
-            let answer = self.client.execute(request.clone()).await;
-            let may_repeat = match &answer {
-                Answer::Refused(why) | Answer::Unknown(why) => why.retryable,
-                other => matches!(other, Answer::Saved(_)),
-            };
-            if !may_repeat || Instant::now() > deadline {
-                return Ok(answer.committed()?);
-            }
-            sleep(answer.retry_after().unwrap_or(PAUSE)).await;
-        }
+    fn plan_key(&self) -> String {
+        Plan::key(self.file.digest)
     }
 }
 
-fn cut_batches(file: &Checked, topology: Topology, out: &mpsc::Sender<Batch>) -> Result<()> {
-    let empty = |partition| Batch { partition, ..Batch::default() };
-    let send = |batch| out.blocking_send(batch).map_err(|_| anyhow!("the import has stopped"));
-    let mut open = Vec::from_iter(topology.all_partitions().map(empty));
-    let read = file.read(&mut |key, value| {
-        let partition = topology.partition_of(key);
-        let (batch, (value, amount)) = (&mut open[usize::from(partition.0)], as_put(value)?);
-        let update = std::mem::take(&mut batch.update).put(key, value);
-        batch.update = amount.into_iter().fold(update, |update, it| update.deposit(key, it));
-        batch.key_hashes.push(xxh3_64(key));
-        batch.bytes += key.len() + value.len();
-        if batch.key_hashes.len() == BATCH_ROWS || batch.bytes >= BATCH_BYTES {
-            send(std::mem::replace(batch, empty(partition)))?;
+/// Release 0.2.0 kept its progress in receipts, which do not say what rows they were for.
+async fn was_begun_without_plan(client: &Client, file: &Checked) -> Result<bool> {
+    let request = Request::look_up(format!("{{import}}import/{}/0/begin", file.digest));
+    Ok(decide(client, request).await.committed()?.found.is_some())
+}
+
+async fn read<const N: usize>(client: &Client, keys: [&str; N]) -> Result<[Option<Bytes>; N]> {
+    let request = keys.iter().fold(Read::new(), Read::key).into();
+    let rows = decide(client, request).await.committed()?.rows;
+    Ok(keys.map(|key| rows.iter().find(|row| row.key == key).map(|row| row.value.clone())))
+}
+
+/// False if one of its checks fails.
+async fn commits(client: &Client, update: Update) -> Result<bool> {
+    match decide(client, update.into()).await {
+        Answer::Aborted(_, why) if why.code == <&str>::from(AbortCode::CheckFailed) => Ok(false),
+        answer => Ok(answer.committed().map(|_| true)?),
+    }
+}
+
+async fn decide(client: &Client, request: Request) -> Answer {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let answer = client.execute(request.clone()).await;
+        let may_repeat = match &answer {
+            Answer::Refused(why) | Answer::Unknown(why) => why.retryable,
+            other => matches!(other, Answer::Saved(_)),
+        };
+        if !may_repeat || Instant::now() > deadline {
+            return answer;
         }
-        Ok(())
-    });
-    const CHANGED: &str = "the file has changed since it was checked";
-    ensure!(read.context(CHANGED)?.0 == file.digest, CHANGED);
-    open.into_iter().filter(|batch| !batch.key_hashes.is_empty()).try_for_each(send)
+        sleep(answer.retry_after().unwrap_or(PAUSE)).await;
+    }
 }

@@ -1,10 +1,12 @@
 //! Loads a file of rows, as ordinary updates.
 //!
 //! The file is read twice. The first pass checks every line and takes a digest of the rows. The second cuts them into
-//! batches for one partition each, which depend only on the rows and the number of partitions, and [`load`]s them.
+//! [`batches`], and [`load`]s them. If it has timers, a third sets those going.
 
+mod batches;
 mod lines;
 mod load;
+mod progress;
 mod table;
 
 use std::{
@@ -17,10 +19,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use lines::Lines;
+use lines::{BYTE_ORDER_MARK, Lines};
 pub use load::Run;
 use lockstep_client::api;
-use lockstep_model::{DEPOSIT_TAIL_BYTES, Digest, deposit, limits, txn::Access};
+use lockstep_model::{Digest, is_storable, limits, timer, txn::Access};
+pub use table::Remarks;
 
 #[derive(Clone, Copy)]
 pub enum Format {
@@ -35,8 +38,8 @@ pub struct Checked {
     format: Format,
     digest: Digest,
     pub rows: u64,
-    /// Whether it is a CSV whose first line counts as a row.
-    pub lacks_header: bool,
+    has_timers: bool,
+    pub remarks: Remarks,
 }
 
 /// Takes a key and its value.
@@ -45,36 +48,39 @@ type Take<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> Result<()>;
 impl Checked {
     /// Reads the whole file, and blocks. `progress` counts the rows. An error names the first bad line.
     pub fn new(file: File, format: Format, progress: &AtomicU64) -> Result<Arc<Checked>> {
-        let (digest, rows, lacks_header) = Default::default();
-        let mut checked = Checked { file, format, digest, rows, lacks_header };
-        (checked.digest, checked.lacks_header) = checked.read(&mut |_, _| {
+        let (digest, rows, mut has_timers, remarks) = Default::default();
+        let mut checked = Checked { file, format, digest, rows, has_timers, remarks };
+        (checked.digest, checked.remarks) = checked.read(&mut |key, _| {
+            has_timers |= timer::is_reserved(key);
             progress.fetch_add(1, Relaxed);
             Ok(())
         })?;
-        checked.rows = progress.load(Relaxed);
+        (checked.rows, checked.has_timers) = (progress.load(Relaxed), has_timers);
         Ok(Arc::new(checked))
     }
 
-    /// Passes each row to `take`. Gives the digest of the rows, and whether a header is missing.
-    pub fn read(&self, take: Take) -> Result<(Digest, bool)> {
+    /// Passes each row to `take`. Gives the digest of the rows.
+    pub fn read(&self, take: Take) -> Result<(Digest, Remarks)> {
         (&self.file).rewind()?;
         let mut digest = xxhash_rust::xxh3::Xxh3Default::new();
         let take: Take = &mut |key, value| {
             Access::write(key).validate()?;
-            as_put(value)?;
+            let (length, limit) = (value.len(), limits::VALUE_BYTES);
+            ensure!(is_storable(value), "the value has {length} bytes, and the limit is {limit}");
             let lengths = [key, value].map(|it| (it.len() as u32).to_le_bytes());
             [lengths.as_flattened(), key, value].into_iter().for_each(|it| digest.update(it));
             take(key, value)
         };
         let mut lines = Lines::new(&self.file);
-        let lacks_header = match self.format {
+        let remarks = match self.format {
             Format::Csv => table::read(lines, take)?,
             Format::JsonLines(parse) => {
                 let read = read_json(&mut lines, parse, take);
-                read.with_context(|| format!("line {}", lines.number)).map(|()| false)?
+                read.with_context(|| format!("line {}", lines.number))
+                    .map(|()| Remarks::default())?
             }
         };
-        Ok((Digest(digest.digest128().to_le_bytes()), lacks_header))
+        Ok((Digest(digest.digest128().to_le_bytes()), remarks))
     }
 }
 
@@ -84,7 +90,8 @@ fn read_json(
     take: Take,
 ) -> Result<()> {
     while lines.advance()? {
-        let line = lines.line.trim_ascii_end();
+        // Files that have been joined each begin with a mark.
+        let line = lines.line.trim_start_matches(BYTE_ORDER_MARK).trim_ascii_end().as_bytes();
         if line.is_empty() {
             continue;
         }
@@ -95,27 +102,6 @@ fn read_json(
         take(&row.key, &row.value)?;
     }
     Ok(())
-}
-
-/// What to put, and then to deposit. Deposits can have left a value longer than a put may be.
-fn as_put(value: &[u8]) -> Result<(&[u8], Option<i64>)> {
-    if value.len() <= limits::VALUE_BYTES {
-        return Ok((value, None));
-    }
-    let with_deposit = || {
-        let amount = value.rsplit(|&byte| byte == b' ').next()?;
-        let amount: i64 = str::from_utf8(amount).ok()?.parse().ok()?;
-        let mut texts =
-            (value.len() - DEPOSIT_TAIL_BYTES..=limits::VALUE_BYTES).map(|end| &value[..end]);
-        Some((texts.find(|text| *deposit(Some(text), amount.into()) == *value)?, Some(amount)))
-    };
-    let (length, found) = (value.len(), with_deposit());
-    ensure!(
-        found.is_some(),
-        "the value has {length} bytes, and the limit is {}",
-        limits::VALUE_BYTES
-    );
-    Ok(found.unwrap_or_default())
 }
 
 #[cfg(test)]
@@ -144,10 +130,22 @@ mod tests {
             "{zoë}/a,\"1,5\"\nb,\"x\n\"\"y\"\"\"\nc,",
             "\u{feff};\r\nKey;Value;\r\n{zoë}/a;1,5;\r\n;;\r\n\r\nb;\"x\n\"\"y\"\"\";\r\nc;;\r\n",
             "note, key ,value\nx,{zoë}/a,\"1,5\"\n,b,\"x\n\"\"y\"\"\"\nz,c,\n",
+            ",key,value\n0,{zoë}/a,\"1,5\"\n1,b,\"x\n\"\"y\"\"\"\n2,c,\n",
+            "\"key\",\"value\"\n{zoë}/a,\"1,5\"\n\u{feff}\"key\",\"value\"\nb,\"x\n\"\"y\"\"\"\nc,\"\"",
             "sep=|\rvalue|key\r1,5|{zoë}/a\r\u{feff}value|key\r\"x\n\"\"y\"\"\"|b\r|c\r",
         ];
         for saved in others.map(str::as_bytes).into_iter().chain([&utf16[..]]) {
             assert_eq!(csv(saved).unwrap(), ["{zoë}/a=1,5", "b=x\n\"y\"", "c="]);
+        }
+    }
+
+    #[test]
+    fn cells_keep_every_character() {
+        let text = "\u{feff}a\u{feff},\"1\n\u{feff}2\"\nb,5\" ਬਹੁਤਬਹੁਤ ऊपरऊपर 上下本上 ഊഞ്ഞാൽ\n";
+        let utf16 = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+        for saved in [text.as_bytes(), &utf16] {
+            let rows = ["a\u{feff}=1\n\u{feff}2", "b=5\" ਬਹੁਤਬਹੁਤ ऊपरऊपर 上下本上 ഊഞ്ഞാൽ"];
+            assert_eq!(csv(saved).unwrap(), rows);
         }
     }
 
@@ -165,6 +163,16 @@ mod tests {
             (b"key, value\na, 1\n", "line 2: like the header, it has spaces"),
             (b"key,value,note\na,1,5,\n", "line 2: it must have two columns, or those of"),
             (br#"{"key":"a","value":"1"}"#, "line 1: this is JSON"),
+            (b"key,value,kind\na,value,key\nb,1,2\n", "line 2: it looks like another header"),
+            (b"key,value,Value\na,1,2\n", "line 1: two columns are called `value`"),
+            (b"a,\"5 inch\nb,7\nc,\"q\"\n", "line 1: text follows a closing quote"),
+            (b"a\t\"Excalibur\" the sword\n", "line 1: text follows a closing quote"),
+            (b"a,1\n , \n", "line 2: its key has only spaces"),
+            (b"a,1\n\xef\xbb\xbfa,2\n", "line 2: it begins with a byte order mark"),
+            (b"\xff\xfea\0,\x001\x000", "line 1: it is not text in UTF-16LE"),
+            (b"\xff\xfea\0,\0\n\0b\0,\0\0\xd8\n\0", "line 2: it is not text in UTF-16LE"),
+            (b"\xff\xfea\0,\x001\0\nbob,2", "line 1: it is not text in UTF-16LE"),
+            (b"\xff\xfea\0,\0\n\0bob,20\r\nc\0,\0", "line 2: it is not text in UTF-16LE"),
             (&long, "line 2: the value has 262145 bytes"),
         ] {
             let error = csv(saved).unwrap_err();

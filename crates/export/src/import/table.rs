@@ -4,11 +4,10 @@ use std::io::{self, Cursor, Read};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
-use lockstep_model::text;
 
 use super::{
     Take,
-    lines::{Lines, MAX_ROW_BYTES},
+    lines::{BYTE_ORDER_MARK, Lines, MAX_ROW_BYTES},
 };
 
 const SEPARATORS: [char; 3] = [',', ';', '\t'];
@@ -18,25 +17,34 @@ const UNCLOSED: &str = "a quote is opened and never closed";
 struct Feed<'a> {
     lines: Lines<'a>,
     line: Cursor<String>,
-    /// Of the record that is being read: its first line that is not empty, and its bytes so far.
+    /// Of the record that is being read: its first line that is not empty, its text so far, and whether
+    /// a byte order mark came before that.
     first_line: Option<u64>,
-    bytes: usize,
+    text: String,
+    has_mark: bool,
     has_ended: bool,
 }
 
 impl Feed<'_> {
     fn advance(&mut self) -> io::Result<()> {
         self.has_ended = !self.lines.advance()?;
-        let mut line = text::decode(&self.lines.line)?;
+        let mut line = self.lines.line.clone();
+        if self.first_line.is_none() {
+            self.text.clear();
+            self.has_mark = line.starts_with(BYTE_ORDER_MARK);
+            if self.has_mark {
+                line.remove(0);
+            }
+        }
         if !self.has_ended && !line.ends_with(['\r', '\n']) {
             line.push('\n');
         }
         if !line.starts_with(['\r', '\n']) {
             self.first_line.get_or_insert(self.lines.number);
         }
-        self.bytes += line.len();
+        self.text.push_str(&line);
         self.line = Cursor::new(line);
-        if self.bytes > MAX_ROW_BYTES { Err(io::Error::other(UNCLOSED)) } else { Ok(()) }
+        if self.text.len() > MAX_ROW_BYTES { Err(io::Error::other(UNCLOSED)) } else { Ok(()) }
     }
 
     fn place(&self) -> String {
@@ -82,10 +90,17 @@ impl Read for Feed<'_> {
     }
 }
 
-/// Says whether the file has rows and no header.
-pub fn read(lines: Lines, take: Take) -> Result<bool> {
-    let (line, first_line, bytes, has_ended) = Default::default();
-    let mut feed = Feed { lines, line, first_line, bytes, has_ended };
+/// What the user should know of how a file has been read.
+#[derive(Default)]
+pub struct Remarks {
+    /// Whether the first line counts as a row.
+    pub lacks_header: bool,
+    pub repeated_headers: u64,
+}
+
+pub fn read(lines: Lines, take: Take) -> Result<Remarks> {
+    let (line, first_line, text, has_mark, has_ended) = Default::default();
+    let mut feed = Feed { lines, line, first_line, text, has_mark, has_ended };
     let separator = feed.find_separator().with_context(|| feed.place())?;
     let mut builder = csv::ReaderBuilder::new();
     let mut reader =
@@ -95,21 +110,37 @@ pub fn read(lines: Lines, take: Take) -> Result<bool> {
         let read = reader.read_record(&mut record);
         let feed = reader.get_mut();
         let done = match read {
-            Ok(false) => return Ok(columns.has_rows && columns.header.is_none()),
+            Ok(false) => return Ok(columns.remarks),
             // Every line has an ending, so only an open quote reads on to the end.
             Ok(true) if feed.has_ended => Err(anyhow!(UNCLOSED)),
-            Ok(true) => columns.take(&record, take),
+            Ok(true) if !is_spelt(&record, &feed.text) => Err(anyhow!(
+                "text follows a closing quote: close each quote at the end of its cell, and double \
+                 any quote within it"
+            )),
+            Ok(true) => columns.take(&record, feed.has_mark, take),
             Err(error) => Err(error.into()),
         };
         done.with_context(|| feed.place())?;
-        (feed.first_line, feed.bytes) = (None, 0);
+        feed.first_line = None;
     }
+}
+
+/// Whether each cell stands in the text either bare, or wholly in quotes. The parser takes anything.
+fn is_spelt(record: &StringRecord, text: &str) -> bool {
+    let rest = record.iter().try_fold(text, |text, cell| {
+        let rest = match text.strip_prefix('"') {
+            Some(text) => text.strip_prefix(&cell.replace('"', "\"\""))?.strip_prefix('"')?,
+            None => text.strip_prefix(cell)?,
+        };
+        rest.get(1..)
+    });
+    rest.is_some()
 }
 
 #[derive(Default)]
 struct Columns {
     header: Option<Header>,
-    has_rows: bool,
+    remarks: Remarks,
 }
 
 struct Header {
@@ -119,22 +150,48 @@ struct Header {
 }
 
 impl Columns {
-    fn take(&mut self, record: &StringRecord, take: Take) -> Result<()> {
+    fn take(&mut self, record: &StringRecord, has_mark: bool, take: Take) -> Result<()> {
         if record.iter().all(|cell| cell.trim().is_empty()) {
+            let key = record.get(self.header.as_ref().map_or(0, |it| it.columns[0]));
+            ensure!(
+                record.len() == 1 || key.is_none_or(str::is_empty),
+                "its key has only spaces: remove the line, or use --format jsonl"
+            );
             return Ok(());
         }
-        let find = |name| record.iter().position(|cell| cell.trim().eq_ignore_ascii_case(name));
-        if let (Some(key), Some(value)) = (find("key"), find("value")) {
+        let find = |name: &'static str| {
+            (0..record.len()).filter(move |&at| record[at].trim().eq_ignore_ascii_case(name))
+        };
+        if let (Some(key), Some(value)) = (find("key").next(), find("value").next()) {
+            ensure!(
+                !self.remarks.lacks_header,
+                "the header must come first: remove the lines above it"
+            );
             // Files that have been joined repeat their header.
-            let is_first = self.header.is_some() || !self.has_rows;
-            ensure!(is_first, "the header must come first: remove the lines above it");
+            ensure!(
+                self.header.as_ref().is_none_or(|it| it.cells == *record),
+                "it looks like another header: import joined files one by one, or if it is a row, \
+                 use --format jsonl"
+            );
+            for name in ["key", "value"] {
+                ensure!(find(name).count() == 1, "two columns are called `{name}`: rename one");
+            }
+            self.remarks.repeated_headers += u64::from(self.header.is_some());
             self.header = Some(Header { cells: record.clone(), columns: [key, value] });
             return Ok(());
         }
+        ensure!(
+            !has_mark,
+            "it begins with a byte order mark (U+FEFF), as where files are joined: remove that, or \
+             if it is part of the cell, put quotes around the cell"
+        );
         let (header, has) = (self.header.as_ref(), record.len());
         let columns = header.map_or([0, 1], |it| it.columns);
-        let is_named =
-            |at| header.map_or(at < 2, |it| it.cells.get(at).is_some_and(|it| !it.is_empty()));
+        // A column without a name may number the rows. After the value, it would hide a stray separator.
+        let is_named = |at| {
+            at < columns[0].min(columns[1])
+                || header.map_or(at < 2, |it| it.cells.get(at).is_some_and(|it| !it.is_empty()))
+        };
         ensure!(
             columns.iter().all(|&at| at < has)
                 && header.is_none_or(|it| it.cells.len() <= 2 || it.cells.len() == has)
@@ -147,7 +204,7 @@ impl Columns {
             !(header.is_some_and(|it| is_padded(&it.cells)) && is_padded(record)),
             "like the header, it has spaces around a cell: remove them, since they would be loaded"
         );
-        self.has_rows = true;
+        self.remarks.lacks_header = header.is_none();
         take(record[columns[0]].as_bytes(), record[columns[1]].as_bytes())
     }
 }

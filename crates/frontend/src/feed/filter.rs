@@ -46,8 +46,11 @@ pub fn show(filter: &FeedFilter, position: Position, ran: &Transaction, out: &mu
         _ => Default::default(),
     };
     let is_timer = Tenant(ran.tenant) == Tenant::TIMERS;
-    let writes = || ran.writes().filter(|(key, _)| !timer::is_reserved(key));
-    let deposits = || ran.deposits().filter(|(key, _)| !timer::is_reserved(key));
+    let is_fed = |key: &[u8]| {
+        !timer::is_reserved(key) && !key.starts_with(lockstep_model::IMPORTS_STEM.as_bytes())
+    };
+    let writes = || ran.writes().filter(|(key, _)| is_fed(key));
+    let deposits = || ran.deposits().filter(|(key, _)| is_fed(key));
 
     let FeedFilter { prefixes, procedures, .. } = filter;
     let is_wanted = |(key, _): (&[u8], _)| prefixes.iter().any(|it| key.starts_with(it));

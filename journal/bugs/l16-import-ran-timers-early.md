@@ -1,0 +1,16 @@
+# L16. An import ran timers before their rows were there
+
+**Found by** an independent test that went by other systems' bug reports, by a model.
+
+**How it showed.** A third of 200 payments by due timers were lost: the timer paid, and a later batch put the exported wallet over it.
+
+**Cause.** Timers are rows, and were loaded in the file's order.
+
+**Fix.** The first phase loads every row and every timer, and deletes the entry that the put of a timer writes. Only then does a second phase write the entries, which make the timers run.
+Loading the timers themselves last was argued and dropped: one timer could then cancel or set another that a later batch puts back.
+
+**Elsewhere.** A restore and a migration fill the stores before any node runs. A timer that the cluster had before the import runs as ever.
+
+**Tests.** `no_timer_has_an_entry_until_the_last_phase`, and `import_runs_timers_too_soon.py`.
+
+**Cost.** A file with timers is read a third time. The timers of an interrupted import wait until it is finished.
