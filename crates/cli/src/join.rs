@@ -4,7 +4,7 @@
 //! node learns its address, and no other machine's cluster file changes.
 //! Its own lists it, so that it knows its address even on an empty folder.
 
-use std::{fs, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use lockstep_client::{Client, api::Node};
@@ -73,7 +73,7 @@ pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Ex
          it use `lockstep node`, and to move it here use `lockstep replace`"
     );
     let path = home.cluster_path();
-    path.parent().map(fs::create_dir_all).transpose()?;
+    path.parent().map(lockstep_storage::files::create_dir).transpose()?;
     // Several nodes of one machine may join at once.
     let lock = EditLock::take(&path)?;
     if !path.exists() {

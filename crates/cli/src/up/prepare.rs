@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File, TryLockError},
+    fs::{File, TryLockError},
     io,
     net::{Ipv4Addr, SocketAddr},
     ops::Range,
@@ -43,7 +43,7 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
         port => claim_ports(args, existing.as_ref(), port)?,
     };
 
-    fs::create_dir_all(dir).with_context(unusable)?;
+    lockstep_storage::files::create_dir(dir).with_context(unusable)?;
     let lock = held.map_or_else(|| lock(dir), Ok).with_context(unusable)?;
     ensure!(
         existing.is_some() || !path.exists(),

@@ -168,7 +168,12 @@ impl Certs {
     /// Creates the folder, and keeps a second command from mixing its files with this one's.
     fn lock(&self) -> Result<File, CertsError> {
         let lock = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
+            let parent = std::path::absolute(&self.0)?.with_file_name("");
+            files::create_dir(&parent)?;
+            if !self.0.is_dir() {
+                DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
+                files::sync_dir(&parent)?;
+            }
             File::open(&self.0).and_then(|folder| folder.lock().map(|()| folder))
         };
         lock().map_err(failed("create", &self.0))
