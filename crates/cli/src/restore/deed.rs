@@ -104,7 +104,8 @@ pub async fn check_nothing_runs(cluster: &ClusterFile) -> Result<()> {
     };
     bail!(
         "something runs at {}, the address of {}. If that is the old cluster, stop it. If it is the restored \
-         one, start this host's nodes on empty folders, and they will catch up from their groups",
+         one, and this host's nodes have never run in it, stop it on all hosts, repeat this command, and start it again. \
+         If they have run in it, start them on empty folders instead, and they will catch up from their groups",
         node.api,
         node.name
     )

@@ -279,6 +279,48 @@ fn hosts_that_restore_in_turn_from_a_growing_backup_form_one_cluster() {
     site.expect_error(&restore(&hosts[1]).replace("--dir ", "--dir new-"), "something runs at");
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_host_that_is_restored_after_the_others_have_started_is_told_a_way_that_works() {
+    let (old, site) = (Site::new(), Site::new());
+    let up = old.up("up --dir shop --port PORT");
+    old.expect(0, "put key value");
+    old.expect(0, "backup --to vault");
+    drop(up);
+
+    let hosts = ["127.0.0.1", "127.0.0.2", "127.0.0.3"];
+    let plan =
+        site.json(0, &format!("plan --partitions 3 --lanes 3 --port PORT {}", hosts.join(" ")));
+    let restore = |host| {
+        let from = old.path("vault");
+        format!(
+            "restore --from {} --dir {host} --cluster cluster.toml --host {host}",
+            from.display()
+        )
+    };
+    let start = |hosts: &[&str]| {
+        let mut nodes = Vec::new();
+        for host in hosts {
+            for name in
+                plan["hosts"][host].as_array().unwrap().iter().map(|it| it.as_str().unwrap())
+            {
+                nodes.push(
+                    site.spawn(&format!("node --cluster cluster.toml --dir {host} --name {name}")),
+                );
+            }
+        }
+        nodes
+    };
+    hosts[..2].iter().for_each(|host| _ = site.expect(0, &restore(host)));
+    let early = start(&hosts[..2]);
+    eventually(|| site.command("status").output().unwrap().status.success());
+    site.expect_error(&restore(&hosts[2]), "stop it on all hosts, repeat this command");
+    early.into_iter().for_each(|node| _ = node.stop(Signal::KILL));
+    site.expect(0, &restore(&hosts[2]));
+    let _nodes = start(&hosts);
+    eventually(|| site.command("get key").output().unwrap().stdout == b"value\n");
+}
+
 #[test]
 fn a_backup_and_exports_go_on_while_the_cluster_grows_and_shrinks() {
     let site = Site::new();
