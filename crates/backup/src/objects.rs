@@ -56,19 +56,27 @@ impl Objects {
     /// Those of whichever founding has uploaded to the target, or else has labelled it.
     pub async fn find(target: Arc<dyn Target>) -> Result<Option<Objects>> {
         let mut flaw = None;
+        let mut owner_of = async |name: &str| {
+            let found = target.get(name).await?.map(|stored| open(name, stored)).transpose();
+            let object = found.map_err(|it| flaw.get_or_insert(it)).ok().flatten();
+            anyhow::Ok(object.map(|it| Objects { target: target.clone(), founding: it.founding }))
+        };
         for name in [&names::progress(PartitionId(0)), names::LABEL] {
-            match target.get(name).await?.map(|stored| open(name, stored)) {
-                Some(Ok(Object { founding, .. })) => return Ok(Some(Objects { target, founding })),
-                found => flaw = flaw.or(found.and_then(Result::err)),
+            if let Some(owner) = owner_of(name).await? {
+                return Ok(Some(owner));
             }
         }
-        if flaw.is_some() || !target.list(names::PROGRESS).await?.is_empty() {
-            bail!(flaw.unwrap_or(Flaw::Missing(names::LABEL.into())));
+        for folder in [names::PROMISES, names::PROGRESS] {
+            for name in target.list(folder).await?.iter().filter(|it| it.parse::<u64>().is_ok()) {
+                if let Some(owner) = owner_of(&format!("{folder}/{name}")).await? {
+                    return Ok(Some(owner));
+                }
+            }
         }
-        Ok(None)
+        flaw.map_or(Ok(None), |flaw| bail!(flaw))
     }
 
-    /// Labels a target that is unused, or that holds this founding's backup and has lost its label.
+    /// Labels a target that is unused. If it holds this founding's backup, its label is brought up to date.
     pub async fn claim(&self, mut label: Label) -> Result<()> {
         let mut owner = Objects::find(self.target.clone()).await?;
         if owner.is_none() {
@@ -82,12 +90,14 @@ impl Objects {
             "it holds the backup of another cluster (founding {founding:016x}). Choose another folder \
              or prefix. A restored or migrated cluster needs its own too"
         );
-        if or_flaw(self.get::<Label>(names::LABEL).await)?.is_err() {
-            let oldest = self.bases(names::BASES).await?.first().map(|base| base.epoch.0);
-            label.since_epoch = oldest.unwrap_or(label.since_epoch);
-            self.put(names::LABEL, &label).await?;
-        }
-        Ok(())
+        label.since_epoch = match or_flaw(self.get::<Label>(names::LABEL).await)? {
+            Ok(stored) if stored.invited_epoch >= label.invited_epoch => return Ok(()),
+            Ok(stored) => stored.since_epoch,
+            Err(_) => {
+                self.bases(names::BASES).await?.first().map_or(label.since_epoch, |it| it.epoch.0)
+            }
+        };
+        self.put(names::LABEL, &label).await
     }
 
     pub(crate) fn put(&self, name: &str, message: &impl Message) -> Pending<()> {

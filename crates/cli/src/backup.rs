@@ -143,10 +143,17 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
     let objects = Objects { target: open_target(target)?, founding: client.founding().await? };
     let claim = async {
         if let Some(parent) = Path::new(target).parent().filter(|_| target.starts_with('/')) {
+            lockstep_storage::files::create_dir(parent)?;
             DirBuilder::new().recursive(true).mode(0o700).create(target)?;
             lockstep_storage::files::sync_dir(parent)?;
         }
-        objects.claim(Label { cluster: client.cluster().id.clone(), since_epoch }).await?;
+        objects
+            .claim(Label {
+                cluster: client.cluster().id.clone(),
+                since_epoch,
+                invited_epoch: since_epoch,
+            })
+            .await?;
         match retention_s.or((earlier.target == target).then_some(earlier.retention_s)) {
             Some(retention_s) => Ok(retention_s),
             None => usual_retention_s(&objects, &earlier).await,
@@ -239,10 +246,20 @@ async fn change(client: &Client, backup: Option<api::BackupPlan>) -> Result<Epoc
 
 /// Ends the backup to `target`, and leaves alone one that another command has started meanwhile.
 async fn replace_plan(client: &Client, target: &str, plan: api::BackupPlan) -> Result<()> {
-    if client.config().await?.backup.is_some_and(|running| running.target == target) {
-        change(client, Some(plan)).await?;
+    loop {
+        let api::Config { version, backup, .. } = client.config().await?;
+        if backup.is_none_or(|running| running.target != target) {
+            return Ok(());
+        }
+        let (if_version, backup) = (Some(version), Some(plan.clone()));
+        match client
+            .change_config(api::ConfigChange { if_version, backup, ..Default::default() })
+            .await
+        {
+            Err(_) if client.config().await?.version != version => {}
+            changed => return Ok(changed.map(drop)?),
+        }
     }
-    Ok(())
 }
 
 /// Waits until the epoch of a change can be restored, or that of a later change. It outlasts the target's errors.

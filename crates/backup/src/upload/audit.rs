@@ -7,14 +7,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use lockstep_executor::query::Standing;
 use lockstep_model::{Epoch, PartitionId, Time};
 use lockstep_portable::{Label, Promise, WantedBase};
 
-use super::{Job, MENDING_NOTE, Upload};
+use super::{Job, MENDING_NOTE, Upload, stock::FORKED};
 use crate::{
-    inventory::{FIRST, Inventory, Survey},
+    inventory::{Cause, FIRST, Inventory, Survey},
     names::{self, BaseName, Gap},
 };
 
@@ -81,6 +81,7 @@ impl Upload {
         } else if self.audits.get() {
             self.promise.borrow_mut().1 = Some(promise);
         }
+        ensure!(!survey.holes.iter().any(|hole| matches!(hole.cause, Cause::Fork)), FORKED);
         match survey.loss {
             Some(loss) => bail!("{loss}{MENDING_NOTE}"),
             None => Ok(()),

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use lockstep_executor::query::{
     Lease, Query, Reply, Section, SnapshotPage, SnapshotPart, Unanswered,
 };
-use lockstep_model::{Digest, LogTime, Slot, log};
+use lockstep_model::{Digest, Epoch, LogTime, Slot, log};
 use lockstep_portable::{Label, Manifest, Place, SnapshotHead, unpack};
 
 use super::{Job, Upload};
@@ -65,8 +65,8 @@ impl Upload {
     }
 
     async fn renew_base(&self, newest: &mut Option<Newest>) -> Result<()> {
-        // A sibling may have taken one.
-        if self.is_due(*newest) {
+        // A sibling may have taken one, or the target may have lost it.
+        if self.is_due(*newest) || (self.has_turn.get() && self.wanted_after().is_some()) {
             *newest = self.look().await?;
         }
         if self.is_due(*newest) {
@@ -101,13 +101,17 @@ impl Upload {
 
     /// Whether a restore of the present needs another.
     fn is_wanted(&self, newest: Option<Newest>) -> bool {
-        let Some(Newest { name: BaseName { epoch, partition, .. }, .. }) = newest else {
-            return true;
-        };
-        let promise = self.promise.borrow();
-        let mut wanted = promise.1.iter().flat_map(|promise| &promise.wanted);
-        epoch.next().0 < self.progress.borrow().resumed_epoch
-            || wanted.any(|it| it.partition == u32::from(partition.0) && it.after_epoch >= epoch.0)
+        newest.map(|newest| newest.name.epoch).is_none_or(|epoch| {
+            epoch.next().0 < self.progress.borrow().resumed_epoch
+                || Some(epoch) <= self.wanted_after()
+        })
+    }
+
+    /// Set if the last promise asks this partition for a base.
+    fn wanted_after(&self) -> Option<Epoch> {
+        let (promise, partition) = (self.promise.borrow(), u32::from(self.setup.partition.0));
+        let wanted = promise.1.as_ref()?.wanted.iter().find(|it| it.partition == partition);
+        wanted.map(|it| Epoch(it.after_epoch))
     }
 
     async fn take_base(&self) -> Result<()> {

@@ -198,7 +198,7 @@ impl Upload {
     }
 
     async fn store(&self, mut progress: Progress) -> Result<()> {
-        progress.zone = self.setup.zone.0.into();
+        (progress.zone, progress.moves) = (self.setup.zone.0.into(), self.setup.moves);
         if let (number, Some(promise)) = &*self.promise.borrow() {
             let stuck_since_ms = promise.stuck_since_ms.filter(|_| self.audits.get());
             let is_unbased = promise.last_epoch + 1 < progress.resumed_epoch.max(2);

@@ -59,6 +59,8 @@ pub struct Setup {
     /// This process's settings, and the last epoch that ran before it started.
     pub inheritance: Inheritance,
     pub started_after: Epoch,
+    /// How often the whole cluster has moved, or been copied, to new addresses.
+    pub moves: u32,
 }
 
 /// What one replica knows of its partition's backup.

@@ -1,8 +1,11 @@
 //! Begins each round of the upload: how far the target has got, whether it holds this cluster's history, and whose
 //! turn it is.
 //!
-//! Invariant: a replica writes nothing unless its history has all that the target holds of its own partition, and of
-//! partition 0. So a copy of the cluster cannot get in through a partition that the original lacks.
+//! # Invariants
+//!
+//! - A replica writes nothing unless its history has all that the target holds of its own partition, and of partition 0.
+//!   So a copy of the cluster cannot get in through a partition that the original lacks.
+//! - A cluster at new addresses may be a copy whose original has yet to go on. So it writes nothing until it is told to.
 
 use std::{ops::Range, time::Duration};
 
@@ -22,8 +25,10 @@ use crate::{
     objects::{Flaw, or_flaw},
 };
 
-const FORKED: &str = "the target holds epochs that this cluster does not have, because it has lost \
+pub const FORKED: &str = "the target holds epochs that this cluster does not have, because it has lost \
                       writes or is a copy. Keep that backup, and start another at a new target";
+const MOVED: &str = "the cluster has new addresses, so it may be a copy. If it has moved and the original \
+                     is gone, repeat `lockstep backup --to`. In a copy, run `lockstep backup --stop`";
 /// How many of the last segments are compared with the change log, if branches cannot tell.
 const COMPARED_SEGMENTS: usize = 4;
 
@@ -122,6 +127,11 @@ impl Upload {
     /// Learns of partition 0's last promise. Says whether that partition is known to upload this cluster's history.
     async fn follow_first(&self, own: &mut Progress) -> Result<bool> {
         let valid = if self.setup.partition == FIRST {
+            if self.has_moved_since(own) {
+                self.fit(own)?;
+                let label: Label = self.objects.get(names::LABEL).await?;
+                ensure!(label.invited_epoch >= Place::to_model(own.through).epoch.0, MOVED);
+            }
             if own.first_promise == 0 {
                 own.first_promise =
                     self.objects.promises().await?.into_iter().fold(0, u64::max) + 1;
@@ -129,7 +139,7 @@ impl Upload {
             own.first_promise..=own.last_promise
         } else {
             let first = self.objects.get_if_any(&names::progress(FIRST)).await?.unwrap_or_default();
-            if self.fit(&first)? != Fit::Fits {
+            if self.fit(&first)? != Fit::Fits || self.has_moved_since(&first) {
                 return Ok(false);
             }
             first.first_promise..=first.last_promise
@@ -145,6 +155,11 @@ impl Upload {
             self.promise.replace((number, Some(promise)));
         }
         Ok(true)
+    }
+
+    /// 0.2.0 did not record that.
+    fn has_moved_since(&self, progress: &Progress) -> bool {
+        progress.inheritance.is_some() && progress.moves != self.setup.moves
     }
 
     fn fit(&self, progress: &Progress) -> Result<Fit> {

@@ -206,6 +206,25 @@ fn an_idle_backup_reaches_the_present_time() {
 }
 
 #[test]
+fn a_cluster_at_new_addresses_uploads_only_once_it_is_told_to() {
+    let (site, moved) = (Site::new(), Site::new());
+    let up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
+    site.expect(0, "backup --to vault");
+    assert!(up.stop(Signal::INT));
+    let sound = site.json(0, "backup --check vault");
+    fs::rename(site.path("shop"), moved.path("shop")).unwrap();
+
+    let _up = moved.up("up --dir shop --port PORT");
+    moved.expect(0, "put key value");
+    eventually(|| backup_status(&moved)["failing"] == true);
+    assert!(moved.expect(0, "status").out.contains("it may be a copy"));
+    assert_eq!(site.json(0, "backup --check vault"), sound);
+    moved.expect(0, &format!("backup --to {}", site.path("vault").display()));
+    let checked = site.json(0, "backup --check vault");
+    assert_eq!((&checked["rows"], checked["spans"].as_array().unwrap().len()), (&1.into(), 1));
+}
+
+#[test]
 fn a_copy_of_the_clusters_folders_cannot_write_its_own_history_into_the_backup() {
     let (site, drill) = (Site::new(), Site::new());
     let up = site.up("up --dir shop --port PORT");

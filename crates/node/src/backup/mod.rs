@@ -47,6 +47,7 @@ pub struct Uploader {
     is_secure: bool,
     /// The last epoch that the replica had run before this process started.
     started_after: Option<Epoch>,
+    moves: u32,
     running: Option<Running>,
 }
 
@@ -72,6 +73,7 @@ impl Uploader {
             founding,
             is_secure,
             started_after: None,
+            moves: node.known.site().map_or(0, |site| site.moves),
             running: None,
         }
     }
@@ -93,8 +95,15 @@ impl Uploader {
             secure: self.is_secure,
         };
         let started_after = self.started_after.unwrap_or_default();
-        let setup =
-            Setup { partition, zone, plan: plan.clone(), tuning, inheritance, started_after };
+        let setup = Setup {
+            partition,
+            zone,
+            plan: plan.clone(),
+            tuning,
+            inheritance,
+            started_after,
+            moves: self.moves,
+        };
         let machine = Machine { commands: self.commands.clone(), started: Instant::now() };
         let (_stop, stopped) = oneshot::channel();
         let running = Running { plan, report: Arc::default(), _stop };
