@@ -273,7 +273,7 @@ fn a_backup_makes_up_for_any_object_that_it_has_lost() {
         }
     }
     world.demand("it has a label", |world| world.backup_objects().contains_key("label"));
-    world.backup_objects().keys().for_each(|name| world.lose_backup_object(name));
+    world.empty_backup_target();
     world.settle();
     assert!(world.tally().seen[Seen::LossReported] > 0);
 }

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use lockstep_model::{Epoch, LogTime, PartitionId};
-use lockstep_portable::{Place, Progress, Segment};
+use lockstep_portable::{Place, Segment};
 
 use super::{Inventory, Plan, Unrestorable, entries, holes::NEVER};
 use crate::{
@@ -65,22 +65,20 @@ impl Inventory {
     /// `epochs` are a survey's span.
     pub async fn with_times(&self, epochs: RangeInclusive<Epoch>) -> Result<Span> {
         let after = epochs.end().next();
-        let told = self.ended_by(after).filter(|it| it.inheritance.is_some()).map(|it| it.wall_ms);
-        let reached_ms = told.fold(self.reached_ms(after).await?, u64::max);
         // The next epoch may have that very time.
-        let last_ms = reached_ms.max(self.clocks_ms(after)).saturating_sub(1);
+        let last_ms = self.reached_ms(after).await?.max(self.uploaded_ms(after)).saturating_sub(1);
         let first_ms = self.reached_ms(*epochs.start()).await?;
         Ok(Span { epochs, wall_ms: first_ms..=last_ms.max(first_ms) })
     }
 
-    /// A progress of 0.2.0 has the time of its uploader's clock. That counts only as far as all partitions agree, and
-    /// not once one of them has gone on after a gap.
-    fn clocks_ms(&self, epoch: Epoch) -> u64 {
+    /// The time that all partitions' uploads have reached, if this is the first epoch that they have yet to complete.
+    fn uploaded_ms(&self, epoch: Epoch) -> u64 {
         let hosts = self.shapes.at(epoch).into_iter().flat_map(|shape| shape.hosts());
         let all = Vec::from_iter(hosts.map(|partition| self.progress.get(&partition)));
         let is_end = all.iter().flatten().any(|it| Place::to_model(it.through).epoch == epoch);
         let least = all.iter().map(|progress| progress.map_or(0, |it| it.wall_ms)).min();
-        least.filter(|_| is_end).unwrap_or(0)
+        let is_in_gap = self.gaps.iter().any(|gap| (gap.from..gap.to).contains(&epoch));
+        least.filter(|_| is_end && !is_in_gap).unwrap_or(0)
     }
 
     /// The latest time that bases and segments tell of the epochs up to this one.
@@ -107,14 +105,12 @@ impl Inventory {
     /// A log time that an epoch is known to have reached.
     pub(crate) fn log_time_by(&self, epoch: Epoch) -> LogTime {
         let bases = self.bases.iter().filter(|base| base.epoch <= epoch).map(|it| it.time.millis);
-        let progress = self.ended_by(epoch.next()).map(|it| it.reached().millis);
+        let ended =
+            self.progress.values().filter(|it| Place::to_model(it.through).epoch <= epoch.next());
+        let progress = ended.map(|it| it.reached().millis);
         let promise = self.promise.iter().filter(|it| it.last_epoch <= epoch.0);
         let all = bases.chain(progress).chain(promise.map(|it| it.log_time_ms));
         LogTime { millis: all.max().unwrap_or(0) }
-    }
-
-    fn ended_by(&self, epoch: Epoch) -> impl Iterator<Item = &Progress> {
-        self.progress.values().filter(move |it| Place::to_model(it.through).epoch <= epoch)
     }
 
     /// Those after the partition's last base of a kind.

@@ -53,6 +53,10 @@ impl Ledger {
         self.targets.entry(target).or_default()
     }
 
+    pub fn close(&mut self, target: &str) {
+        self.targets.remove(target);
+    }
+
     pub fn note_loss(&mut self, target: &'static str) {
         self.of(target).has_lost = true;
     }

@@ -171,6 +171,13 @@ impl World {
         self.backups.ledger.note_loss(target);
     }
 
+    /// As an operator may on purpose. That ends all claims.
+    pub fn empty_backup_target(&mut self) {
+        let names = self.backup_objects().into_keys();
+        self.backups.ledger.close(self.backup_target());
+        names.for_each(|name| self.lose_backup_object(&name));
+    }
+
     /// What a replica's status says of its backup, with the plan that it follows.
     pub(super) fn backup_report(&self, node: NodeId) -> Option<(&BackupPlan, Report)> {
         let running = self.backups.uploads.running.get(&node)?;
