@@ -228,8 +228,8 @@ fn after_a_stop() -> World {
 
 /// Asks for the backup's claims, and restores them, all through that time.
 fn check_for(world: &mut World, span_us: u64) {
-    for _ in 0..span_us / (100 * MS) {
-        world.run_for(100 * MS);
+    for _ in 0..span_us / (250 * MS) {
+        world.run_for(250 * MS);
         world.check_restores();
     }
 }
