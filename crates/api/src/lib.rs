@@ -1,5 +1,9 @@
 //! Lockstep's gRPC API, generated from `proto/`.
 
+mod addressee;
+
+pub use addressee::Addressee;
+
 tonic::include_proto!("lockstep.v1");
 
 /// The largest gRPC message that either side accepts.
@@ -14,7 +18,7 @@ pub const URGENT_HEADER: &str = "lockstep-urgent";
 /// The header in which a caller presents the greatest `history` of its answers. HTTP replies have it too.
 pub const HISTORY_HEADER: &str = "lockstep-history";
 
-/// The header in which a call names the one node that may answer it, and in which that node then names itself.
+/// The header in which a call names its [`Addressee`], and in which the node that it reaches then names itself.
 pub const NODE_HEADER: &str = "lockstep-node";
 
 /// The proto files as an encoded `FileDescriptorSet`, for reflection.

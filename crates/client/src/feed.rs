@@ -57,8 +57,8 @@ impl Feed {
     pub async fn next(&mut self) -> Result<FeedPage, FeedError> {
         sleep_until(self.next_call).await;
         self.next_call = Instant::now() + MIN_PAGE_INTERVAL;
-        let names_history = self.request.cursor.contains('@');
-        let kind = if names_history { NodeChannel::unnamed } else { NodeChannel::clone };
+        let has_successor = self.client.nodes.succession.lock().unwrap().has_happened();
+        let kind = if has_successor { NodeChannel::unnamed } else { NodeChannel::clone };
         let mut sequencers = self.client.nodes.channels_as(kind);
         sequencers.retain(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
         let mut reasons = Vec::new();

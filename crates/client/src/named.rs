@@ -1,12 +1,12 @@
 //! A channel that checks who answers.
 //!
-//! An address can pass from a dead node to another, whose answer would be taken for the dead one's: its status, its
-//! rows, its change log. So a call names the node that it is for, in [`NODE_HEADER`]. Any other node refuses the call,
-//! and each node names itself in the same header of its response.
+//! An address can pass from a dead node to another, even of another cluster. Its status, its rows and its change log
+//! would be taken for the dead node's, and it would commit writes that were meant for the dead node's cluster. So a call
+//! names whom it is for, in [`NODE_HEADER`]. Anyone else refuses the call, and each node names itself in its response.
 //!
-//! A node of 0.2.0 knows no such header. Its response is held back until its status has shown who it is.
+//! A node of 0.2.0 knows no such header. Its response is held back until it has been asked who it is.
 //!
-//! Invariant: a channel to a named node gives no other node's response, not even an error.
+//! Invariant: a channel gives no response of a node that it is not for, not even an error.
 
 use std::{
     sync::{Arc, Mutex},
@@ -15,8 +15,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use lockstep_api::{self as api, NODE_HEADER, lockstep_client::LockstepClient};
-use lockstep_model::Digest;
+use lockstep_api::{self as api, Addressee, NODE_HEADER, lockstep_client::LockstepClient};
 use tonic::{
     Status,
     body::Body,
@@ -28,14 +27,9 @@ use tonic::{
     transport::Channel,
 };
 
-/// How long the name in a status holds. No node can be replaced by another at its address in this time.
-const STATUS_LIFETIME: Duration = Duration::from_millis(500);
-
-/// The value of [`NODE_HEADER`] for a node. A cluster's id may be any text, so its digest stands for it.
-pub fn node_identity(cluster_id: &str, name: &str) -> HeaderValue {
-    let identity = format!("{}@{}", name.escape_default(), Digest::of(&[cluster_id.as_bytes()]));
-    identity.try_into().expect("it is printable")
-}
+/// How long a node's word on who it is holds. No node can be replaced by another at its address in this time.
+const ANSWER_LIFETIME: Duration = Duration::from_millis(500);
+const STRANGER: &str = "a node of another cluster answers at its address";
 
 /// A gRPC channel to one node. It does not send a token.
 #[derive(Clone)]
@@ -45,21 +39,20 @@ pub struct NodeChannel {
 }
 
 struct Wanted {
-    name: String,
-    identity: HeaderValue,
-    /// When a status last showed that name.
-    shown_at: Mutex<Option<Instant>>,
+    addressee: Addressee,
+    /// When the node was last asked who it is, and was the right one.
+    confirmed_at: Mutex<Option<Instant>>,
 }
 
 impl NodeChannel {
+    /// With an empty name, any node of the cluster will do.
     pub(crate) fn to(cluster_id: &str, name: &str, channel: Channel) -> NodeChannel {
-        let (name, identity) = (name.into(), node_identity(cluster_id, name));
-        let wanted = Some(Wanted { name, identity, shown_at: Mutex::default() }.into());
+        let addressee = Addressee::new(cluster_id, name);
+        let wanted = Some(Wanted { addressee, confirmed_at: Mutex::default() }.into());
         NodeChannel { channel, wanted }
     }
 
-    /// For calls that any sequencer answers alike, and that say which history they are for. These must reach a
-    /// cluster that has been restored or founded anew, so that it can judge their history.
+    /// For finding the cluster, and for a [successor](crate::succession).
     pub(crate) fn to_anyone(channel: Channel) -> NodeChannel {
         NodeChannel { channel, wanted: None }
     }
@@ -82,7 +75,8 @@ impl Service<Request<Body>> for NodeChannel {
     fn call(&mut self, mut request: Request<Body>) -> Self::Future {
         let NodeChannel { channel, wanted } = self.clone();
         if let Some(wanted) = &wanted {
-            request.headers_mut().insert(NODE_HEADER, wanted.identity.clone());
+            let header = wanted.addressee.to_string().try_into().expect("it is printable");
+            request.headers_mut().insert(NODE_HEADER, header);
         }
         let token = request.headers().get(AUTHORIZATION).cloned();
         let sent = self.channel.call(request);
@@ -90,10 +84,10 @@ impl Service<Request<Body>> for NodeChannel {
             let response = sent.await?;
             let Some(wanted) = wanted else { return Ok(response) };
             let checked = match response.headers().get(NODE_HEADER) {
-                Some(identity) => wanted.check(identity),
+                Some(header) => wanted.check(&Addressee::parse(header.as_bytes())),
                 None => {
                     let failure = Status::from_header_map(response.headers());
-                    wanted.check_by_status(channel, token, failure).await
+                    wanted.ask(channel, token, failure).await
                 }
             };
             Ok(checked.map_or_else(Status::into_http, |()| response))
@@ -102,41 +96,51 @@ impl Service<Request<Body>> for NodeChannel {
 }
 
 impl Wanted {
-    fn check(&self, identity: &HeaderValue) -> Result<(), Status> {
-        let text = String::from_utf8_lossy(identity.as_bytes());
-        match text.split('@').next().unwrap_or_default() {
-            _ if identity == self.identity => Ok(()),
-            name if name == self.name => Err(taken_by("a node of another cluster")),
-            name => Err(taken_by(name)),
+    fn check(&self, node: &Addressee) -> Result<(), Status> {
+        if !self.addressee.shares_cluster_with(node) {
+            Err(Status::unavailable(STRANGER))
+        } else if !self.addressee.includes(node) {
+            Err(Status::unavailable(format!("{} answers at its address", node.name)))
+        } else {
+            Ok(())
         }
     }
 
     /// `failure` is that of the call whose response is held back.
-    async fn check_by_status(
+    async fn ask(
         &self,
         channel: Channel,
         token: Option<HeaderValue>,
         failure: Option<Status>,
     ) -> Result<(), Status> {
-        if self.shown_at.lock().unwrap().is_some_and(|at| at.elapsed() < STATUS_LIFETIME) {
+        if self.confirmed_at.lock().unwrap().is_some_and(|at| at.elapsed() < ANSWER_LIFETIME) {
             return Ok(());
         }
-        let mut request = tonic::Request::new(api::StatusRequest::default());
         let headers = HeaderMap::from_iter(token.map(|token| (AUTHORIZATION, token)));
-        *request.metadata_mut() = MetadataMap::from_headers(headers);
-        let status = LockstepClient::new(channel).get_status(request).await.map_err(|status| {
-            // A refusal of the status alone must not pass for one of the call, which may have had its effect.
+        let mut stub =
+            LockstepClient::with_interceptor(channel, |mut request: tonic::Request<()>| {
+                *request.metadata_mut() = MetadataMap::from_headers(headers.clone());
+                Ok(request)
+            });
+        let identify = async {
+            let id = stub.describe(api::DescribeRequest {}).await?.into_inner().id;
+            let mut name = self.addressee.name.clone();
+            if !name.is_empty() {
+                let status = stub.get_status(api::StatusRequest::default()).await?.into_inner();
+                name = status.node.map_or(name, |node| node.name);
+            }
+            Ok(Addressee::new(&id, &name))
+        };
+        self.check(&identify.await.map_err(|status: Status| {
+            // A refusal of the question alone must not pass for one of the call, which may have had its effect.
             let unnamed = format!("it does not say who it is: {}", crate::nodes::explain(&status));
             failure.filter(|it| it.code() == status.code()).unwrap_or(Status::unavailable(unnamed))
-        })?;
-        if let Some(other) = status.into_inner().node.filter(|it| it.name != self.name) {
-            return Err(taken_by(&other.name));
-        }
-        *self.shown_at.lock().unwrap() = Some(Instant::now());
+        })?)?;
+        *self.confirmed_at.lock().unwrap() = Some(Instant::now());
         Ok(())
     }
 }
 
-fn taken_by(other: &str) -> Status {
-    Status::unavailable(format!("{other} answers at its address"))
+pub(crate) fn is_from_another_cluster(status: &Status) -> bool {
+    status.message() == STRANGER
 }

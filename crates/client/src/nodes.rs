@@ -4,7 +4,7 @@ use std::{
     collections::HashMap,
     pin::pin,
     sync::{
-        Arc, RwLock,
+        Arc, Mutex, RwLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -16,7 +16,10 @@ use lockstep_model::{PartitionId, Placement, Slot, Topology};
 use tokio::{runtime::Handle, sync::Semaphore};
 use tonic::transport::Endpoint;
 
-use crate::{Client, Credentials, Error, NodeChannel, credentials::Signed, tokens::refusal};
+use crate::{
+    Client, Credentials, Error, NodeChannel, credentials::Signed, succession::Succession,
+    tokens::refusal,
+};
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -40,6 +43,7 @@ pub(crate) struct Nodes {
     home: Handle,
     /// Whether every node has been asked something, so that most have a connection.
     has_asked_all: AtomicBool,
+    pub succession: Mutex<Succession>,
 }
 
 struct Place {
@@ -92,6 +96,7 @@ impl Nodes {
             places,
             home: Handle::current(),
             has_asked_all: false.into(),
+            succession: Mutex::default(),
         })
     }
 

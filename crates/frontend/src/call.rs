@@ -16,8 +16,7 @@ use axum::{
     response::Response,
 };
 use bytes::Bytes;
-use lockstep_api::{MAX_MESSAGE_BYTES, NODE_HEADER};
-use lockstep_client::node_identity;
+use lockstep_api::{Addressee, MAX_MESSAGE_BYTES, NODE_HEADER};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tower::ServiceExt;
 
@@ -113,9 +112,13 @@ pub fn start(
     let frontend = &connection.site.frontend;
     let was_stranger = connection.is_stranger();
     let mut client = None;
-    let wanted = head.headers.get(NODE_HEADER);
-    let identity = wanted.map(|_| node_identity(&frontend.cluster.id, &frontend.me.to_string()));
-    let admitted = match wanted == identity.as_ref() {
+    let (mut is_for_me, mut identity) = (true, None);
+    if let Some(header) = head.headers.get(NODE_HEADER) {
+        let wanted = Addressee::parse(header.as_bytes());
+        let me = Addressee::new(&frontend.cluster.id, &frontend.me.to_string());
+        (is_for_me, identity) = (wanted.includes(&me), Some(me.shown_to(&wanted).to_string()));
+    }
+    let admitted = match is_for_me {
         true => guard::admit(frontend, &head, encrypted),
         false => Err(Denial::for_another_node()),
     };
@@ -150,7 +153,9 @@ pub fn start(
             Err(refusal) => call.refuse(refusal, call.chunks(body)),
         };
         if let Some(identity) = identity {
-            response.headers_mut().insert(NODE_HEADER, identity);
+            response
+                .headers_mut()
+                .insert(NODE_HEADER, identity.try_into().expect("it is printable"));
         }
         call.send(response)
     }

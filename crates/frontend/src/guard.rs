@@ -287,7 +287,11 @@ impl Denial {
     /// The call names the node that it is for, and this one has only taken over the address.
     pub fn for_another_node() -> Denial {
         let (http, grpc) = (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable);
-        Denial { http, grpc, ..denial("not_serving", "the call is for another node") }
+        Denial {
+            http,
+            grpc,
+            ..denial("not_serving", "the call is for another node, or another cluster")
+        }
     }
 
     pub fn no_room() -> Denial {

@@ -458,7 +458,9 @@ async fn a_call_for_another_node_or_cluster_has_no_effect_and_says_who_answers()
     };
     let taken_by = |who| Err((tonic::Code::Unavailable, format!("{who} answers at its address")));
     assert_eq!(ask(&id, "seq-0-1").await, taken_by("seq-0-0"));
-    assert_eq!(ask("other", "seq-0-0").await, taken_by("a node of another cluster"));
+    for name in ["seq-0-0", ""] {
+        assert_eq!(ask("other", name).await, taken_by("a node of another cluster"));
+    }
     assert_eq!(node.submitted.load(SeqCst), 0);
-    assert_eq!(ask(&id, "seq-0-0").await, Ok(()));
+    assert_eq!([ask(&id, "seq-0-0").await, ask(&id, "").await], [Ok(()), Ok(())]);
 }
