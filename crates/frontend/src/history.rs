@@ -6,6 +6,9 @@
 //! ordered. Whatever a caller has seen was committed before that read, so a mark that is still
 //! ahead of it is lost.
 //!
+//! A mark is checked when its call begins. Its caller may then get a greater one elsewhere, which is lost while the call
+//! lasts. So no call gives a mark of a branch that has begun since it was checked, and a pipeline then ends.
+//!
 //! Only the call that presents a lost mark is refused. Otherwise any token could stop the cluster.
 
 use std::{
@@ -43,11 +46,17 @@ pub struct History {
     is_partial: AtomicBool,
     /// The newest epoch. It passes a branch only while `lineage` is locked for writing.
     head: AtomicU64,
+    /// How often the newest branch has changed. It grows only while `lineage` is locked for writing.
+    branchings: AtomicU64,
     /// When the last such read was sent, and its epoch. Callers that wait together share one.
     ordered: Mutex<Option<(Instant, Option<Epoch>)>>,
     /// The calls that were refused as `history_changed`.
     pub(crate) refusals: AtomicU64,
 }
+
+/// A moment in a sequencer's life, as far as it takes to tell whether a branch has begun since.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Branchings(u64);
 
 /// The core's end. It publishes before it hands out a turn's answers.
 pub struct HistoryPublisher<'a> {
@@ -83,8 +92,17 @@ impl History {
     }
 
     /// Empty if no epoch is known.
-    pub(crate) fn mark(&self) -> String {
+    fn mark(&self) -> String {
         self.read(Lineage::mark).flatten().map(|mark| mark.to_string()).unwrap_or_default()
+    }
+
+    pub(crate) fn branchings(&self) -> Branchings {
+        Branchings(self.branchings.load(Relaxed))
+    }
+
+    /// The mark for a call that was checked then, unless a branch has begun since.
+    pub(crate) fn mark_since(&self, checked: Option<Branchings>) -> Option<String> {
+        Some(self.mark()).filter(|_| checked.is_none_or(|it| it == self.branchings()))
     }
 
     pub(crate) fn mark_at(&self, epoch: Epoch) -> Option<Mark> {
@@ -128,6 +146,9 @@ impl HistoryPublisher<'_> {
             None => recent.iter().copied().collect(),
         };
         let mut shared = self.history.lineage.write().unwrap();
+        if shared.as_ref().and_then(|it| it.branches.last()) != branches.last() {
+            self.history.branchings.fetch_add(1, Relaxed);
+        }
         *shared = Some(Lineage { founding: self.founding, parent: self.genesis.parent, branches });
         self.history.is_partial.store(config.is_none(), Relaxed);
         self.history.head.store(self.head.0, Relaxed);
@@ -151,11 +172,18 @@ fn presented(headers: &HeaderMap) -> Result<Option<Mark>, Denial> {
 }
 
 impl Frontend {
-    /// Lets a call go on, unless it presents a mark that this sequencer's history does not have.
-    pub(crate) async fn check_history(&self, headers: &HeaderMap) -> Result<(), Denial> {
+    /// Lets a call go on, unless it presents a mark that this sequencer's history does not have. If it presents
+    /// one, gives the moment for [`History::mark_since`].
+    pub(crate) async fn check_history(
+        &self,
+        headers: &HeaderMap,
+    ) -> Result<Option<Branchings>, Denial> {
         // A replica refuses the transaction itself, and names a sequencer.
-        let Some(mark) = presented(headers)?.filter(|_| self.is_sequencer()) else { return Ok(()) };
-        self.check_mark(mark).await.map(drop)
+        let Some(mark) = presented(headers)?.filter(|_| self.is_sequencer()) else {
+            return Ok(None);
+        };
+        let checked = self.history.branchings();
+        self.check_mark(mark).await.map(|_| Some(checked))
     }
 
     /// Gives [`Verdict::Fits`] or [`Verdict::Forgotten`].

@@ -70,11 +70,12 @@ async fn tell_log_time(State(frontend): Shared, mut response: Response) -> Respo
 
 /// For the routes that run a transaction.
 async fn follow_history(State(frontend): Shared, request: Request, next: Next) -> Response {
-    if let Err(denial) = frontend.check_history(request.headers()).await {
-        return denial.into_response();
-    }
+    let checked = match frontend.check_history(request.headers()).await {
+        Ok(checked) => checked,
+        Err(denial) => return denial.into_response(),
+    };
     let mut response = next.run(request).await;
-    let mark = frontend.history.mark();
+    let mark = frontend.history.mark_since(checked).unwrap_or_default();
     if !mark.is_empty() {
         let mark = mark.try_into().expect("a mark is plain text");
         response.headers_mut().insert(api::HISTORY_HEADER, mark);

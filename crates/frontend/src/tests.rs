@@ -15,9 +15,10 @@ use std::{
 use futures::{FutureExt, StreamExt, stream};
 use lockstep_api::{self as api, lockstep_client::LockstepClient, request::Operation};
 use lockstep_model::{
-    Abort, AbortCode, Epoch, Memory, Output, Position, Topology,
+    Abort, AbortCode, Epoch, Genesis, Memory, Output, Position, Topology,
     catalog::{EarlierCode, Module, ModuleInfo},
     limits,
+    log::{Branch, EpochRecord},
     txn::{Access, Check, Condition, Mutation, Op},
 };
 use lockstep_sequencer::Answer;
@@ -463,4 +464,31 @@ async fn a_call_for_another_node_or_cluster_has_no_effect_and_says_who_answers()
     }
     assert_eq!(node.submitted.load(SeqCst), 0);
     assert_eq!([ask(&id, "seq-0-0").await, ask(&id, "").await], [Ok(()), Ok(())]);
+}
+
+#[tokio::test]
+async fn a_pipeline_takes_no_request_once_a_new_branch_has_begun() {
+    let reactor = Reactor::new().unwrap();
+    let frontend = frontend("seq-0-0", &reactor);
+    let (history, genesis) = (frontend.history.clone(), Genesis::default());
+    let mut head = EpochRecord::genesis(frontend.cluster.topology(), &genesis);
+    let mut publisher = history.publisher(1, genesis);
+    let mut advance = |lot: Option<u64>| {
+        head.epoch = head.epoch.next();
+        head.branches.extend(lot.map(|lot| Branch { epoch: head.epoch, lot }));
+        publisher.publish(&head, head.restated_config.as_deref());
+    };
+    advance(Some(7));
+    let node = serve(frontend, reactor, vec![Answer::Decided(AT, Ok(Output::Rows(Vec::new())))]);
+    let mut stub = LockstepClient::connect(format!("http://{}", node.address)).await.unwrap();
+    let (requests, input) = futures::channel::mpsc::unbounded();
+    let mut answers = stub.pipeline(input).await.unwrap().into_inner();
+    let mut ask = async || {
+        _ = requests.unbounded_send(api::Requests { requests: vec![read(0, "a")] });
+        answers.message().await.map(|it| it.is_some()).map_err(|status| status.code())
+    };
+    advance(None);
+    assert_eq!(ask().await, Ok(true));
+    advance(Some(8));
+    assert_eq!((ask().await, node.submitted.load(SeqCst)), (Err(tonic::Code::Unavailable), 1));
 }
