@@ -4,6 +4,9 @@
 //! replica that gives no hash for exactly that epoch is missing, and never counts as agreeing. One that
 //! lags, or merges deposits across epochs, may never have the freshest. So later rounds let it choose
 //! the epoch, as long as that is no older than the first read's.
+//!
+//! A round counts only if the client's slot map is that of its epoch. Otherwise it would leave out partitions that had
+//! rows then.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,7 +17,8 @@ use tokio::time::{Instant, sleep};
 use tonic::Code;
 
 use crate::{
-    Client, Error, Read,
+    Answer, Client, Error, Read,
+    answer::reason,
     nodes::{explain, within},
 };
 
@@ -31,7 +35,8 @@ pub struct Comparison {
     pub replicas: Vec<ReplicaHash>,
     /// Whether the replicas were made to check their stored rows.
     pub checks_rows: bool,
-    topology: Topology,
+    /// That of the epoch, if it is known.
+    topology: Option<Topology>,
 }
 
 #[derive(Clone, Debug)]
@@ -66,7 +71,7 @@ impl Comparison {
         self.mismatched().is_empty()
             && self.missing().count() <= dead
             && self.missing().all(|replica| !replica.alive)
-            && self.topology.all_partitions().all(compared)
+            && self.topology.is_some_and(|it| it.all_partitions().all(compared))
     }
 
     /// The partitions whose replicas differ.
@@ -81,7 +86,7 @@ impl Comparison {
         let of = |partition| {
             self.replicas.iter().filter(|it| it.partition == partition).find_map(|it| it.rows_hash)
         };
-        let sum = self.topology.all_partitions().map(of).sum::<Option<StateHash>>();
+        let sum = self.topology?.all_partitions().map(of).sum::<Option<StateHash>>();
         sum.filter(|_| self.mismatched().is_empty())
     }
 
@@ -126,11 +131,11 @@ impl Client {
     }
 
     async fn compare(&self, max_wait: Duration, scrubs: bool) -> Result<Comparison, Error> {
-        let (started, mut first_epoch, mut chosen) = (Instant::now(), None, None);
+        let (started, mut firsts, mut chosen) = (Instant::now(), BTreeMap::new(), None);
         let mut deadline = started + max_wait;
         loop {
             let replacements = self.nodes.replacements();
-            let round = self.compare_once(scrubs, &mut first_epoch, chosen).await;
+            let round = self.compare_once(scrubs, &mut firsts, chosen).await;
             let is_scrubbing = round.iter().flat_map(Comparison::missing).any(|it| it.scrubbing);
             if is_scrubbing && started.elapsed() < SCRUB_TIMEOUT {
                 deadline = Instant::now() + max_wait.max(PAUSE_BETWEEN_ROUNDS);
@@ -166,17 +171,19 @@ impl Client {
         join_all(answers).await.into_iter().flatten().map(|hash| Epoch(hash.epoch)).min()
     }
 
-    /// Compares at `chosen`, unless that is before `first_epoch`. With `scrubs`, demands a scrub since then.
+    /// Compares at `chosen`, unless that is before the first read under the present shape. `firsts` has those reads'
+    /// epochs, by the shape's version. With `scrubs`, demands a scrub since the earliest.
     async fn compare_once(
         &self,
         scrubs: bool,
-        first_epoch: &mut Option<Epoch>,
+        firsts: &mut BTreeMap<u32, Epoch>,
         chosen: Option<Epoch>,
     ) -> Result<Comparison, Error> {
+        let (cluster, placement) = self.nodes.latest.read().unwrap().clone();
         let fresh = self.execute(Read::new().key("verify")).await.committed()?.position.epoch;
-        let first = *first_epoch.get_or_insert(fresh);
+        let first = *firsts.entry(cluster.shape_version).or_insert(fresh);
         let epoch = chosen.filter(|&epoch| epoch >= first).unwrap_or(fresh);
-        let scrubbed_since = if scrubs { first.0 } else { 0 };
+        let scrubbed_since = firsts.values().next().filter(|_| scrubs).map_or(0, |epoch| epoch.0);
         let replicas = self.nodes.stubs().into_iter().filter_map(|(node, mut stub)| {
             let Some(Group::Partition(partition)) = node.group else { return None };
             Some(async move {
@@ -219,11 +226,27 @@ impl Client {
             })
         });
         let replicas = join_all(replicas).await;
-        Ok(Comparison {
-            epoch,
-            replicas,
-            checks_rows: scrubs,
-            topology: self.placement().topology(),
-        })
+        let mut round = Comparison { epoch, replicas, checks_rows: scrubs, topology: None };
+        if self.shape_version_since(&round).await.is_some_and(|it| it <= cluster.shape_version) {
+            round.topology = Some(placement.topology());
+        } else if round.mismatched().is_empty() && round.missing().all(|it| !it.alive) {
+            let why = reason("conflict", "a resize has overtaken the comparison: try again", true);
+            return Err(Error::NotCommitted(Answer::Refused(why).into()));
+        }
+        Ok(round)
+    }
+
+    /// The version of the shape at a replica that has reached the round's epoch. The client learns that shape too.
+    async fn shape_version_since(&self, round: &Comparison) -> Option<u32> {
+        let gave_hash =
+            |name: &str| round.replicas.iter().any(|it| it.hash.is_ok() && it.node.name == name);
+        let mut stubs = self.nodes.stubs();
+        stubs.retain(|(node, _)| gave_hash(&node.name));
+        for (_, stub) in &mut stubs {
+            if let Ok(status) = self.nodes.status(stub, NEWS_TIMEOUT).await {
+                return Some(status.shape_version);
+            }
+        }
+        stubs.is_empty().then_some(0)
     }
 }
