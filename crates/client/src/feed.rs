@@ -13,6 +13,8 @@ use crate::{
 
 /// A sequencer itself waits for a second if there is nothing new, and longer for a silent partition.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(8);
+/// A slow link may need longer for a full page, so each timeout doubles the next.
+const MAX_PAGE_TIMEOUT: Duration = Duration::from_secs(1024);
 /// Each page costs a call to every partition, so a reader that keeps up does not ask more often.
 const MIN_PAGE_INTERVAL: Duration = Duration::from_millis(15);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -39,6 +41,7 @@ pub struct Feed {
     /// Counts through the sequencers.
     turn: usize,
     next_call: Instant,
+    timeout: Duration,
 }
 
 impl Client {
@@ -47,7 +50,13 @@ impl Client {
     pub fn feed(&self, from: impl Into<String>, filter: FeedFilter) -> Feed {
         let request = api::FeedRequest { cursor: from.into(), filter: Some(filter) };
         let turn = fastrand::u16(..).into();
-        Feed { client: self.clone(), request, turn, next_call: Instant::now() }
+        Feed {
+            client: self.clone(),
+            request,
+            turn,
+            next_call: Instant::now(),
+            timeout: PAGE_TIMEOUT,
+        }
     }
 }
 
@@ -66,13 +75,18 @@ impl Feed {
             let (node, channel) = &sequencers[self.turn % sequencers.len()];
             let mut stub =
                 FeedClient::new(channel.clone()).max_decoding_message_size(api::MAX_MESSAGE_BYTES);
-            let status = match within(PAGE_TIMEOUT, stub.read_feed(self.request.clone())).await {
+            let asked = Instant::now();
+            let status = match within(self.timeout, stub.read_feed(self.request.clone())).await {
                 Ok(page) => {
                     self.request.cursor.clone_from(&page.cursor);
+                    self.timeout = (2 * asked.elapsed()).clamp(PAGE_TIMEOUT, MAX_PAGE_TIMEOUT);
                     return Ok(page);
                 }
                 Err(status) => status,
             };
+            if asked.elapsed() >= self.timeout {
+                self.timeout = MAX_PAGE_TIMEOUT.min(2 * self.timeout);
+            }
             let reason = explain(&status);
             match status.code() {
                 Code::OutOfRange => return Err(FeedError::Gone(reason)),
