@@ -10,7 +10,7 @@ use std::{
 
 use fake::{Cluster, Manner, TIMEOUT_SHORT, date_of};
 use futures::future::join_all;
-use lockstep_client::{Answer, Call, Client, Error, Options, Request, Update};
+use lockstep_client::{Answer, Call, Client, Error, Options, Request, Update, api};
 use lockstep_model::PartitionId;
 
 fn write() -> Request {
@@ -293,6 +293,28 @@ async fn hashes_pass_only_if_all_were_compared_and_equal() {
 
     cluster.set("rep-0-2", Manner::HangUp);
     assert!(!compare().await.passed_without(2), "one replica agrees with nobody");
+}
+
+#[tokio::test]
+async fn hashes_do_not_pass_under_a_slot_map_that_is_older_than_their_epoch() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client(Options::default()).await;
+    cluster.set_status("rep-0-0", api::NodeStatus { shape_version: 1, ..Default::default() });
+    let error = client.compare_hashes(Duration::ZERO).await.unwrap_err();
+    assert!(error.to_string().contains("a resize has overtaken"), "{error}");
+}
+
+/// Like those of 0.2.0, these nodes do not name themselves in their responses.
+#[tokio::test]
+async fn a_node_at_a_dead_siblings_address_is_not_counted_twice() {
+    let cluster = Cluster::start(1).await;
+    let node = Some(api::Node { name: "rep-0-2".into(), ..Default::default() });
+    cluster.set_status("rep-0-1", api::NodeStatus { node, ..Default::default() });
+    let client = cluster.client(Options::default()).await;
+    assert!(!client.compare_hashes(Duration::ZERO).await.unwrap().passed());
+    let statuses = client.statuses(Duration::from_secs(10)).await;
+    let failures = Vec::from_iter(statuses.into_iter().filter_map(|it| it.status.err()));
+    assert_eq!(failures, ["rep-0-2 answers at its address"]);
 }
 
 #[tokio::test]

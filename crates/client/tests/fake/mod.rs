@@ -48,6 +48,8 @@ struct State {
     questions_seen: usize,
     reads_seen: usize,
     leader_zone: Option<u32>,
+    /// What statuses say besides.
+    status: api::NodeStatus,
 }
 
 #[derive(Clone)]
@@ -149,6 +151,10 @@ impl Cluster {
 
     pub fn set(&self, name: &str, manner: Manner) {
         self.nodes[name].state.lock().unwrap().manner = manner;
+    }
+
+    pub fn set_status(&self, name: &str, status: api::NodeStatus) {
+        self.nodes[name].state.lock().unwrap().status = status;
     }
 
     pub fn set_all(&self, manner: Manner) {
@@ -277,7 +283,7 @@ impl lockstep_server::Lockstep for Node {
             serving: self.manner() != Manner::CutOff,
             lane_leader: self.leader,
             log_time_ms,
-            ..Default::default()
+            ..self.state.lock().unwrap().status.clone()
         };
         Ok(Response::new(status))
     }
