@@ -110,3 +110,29 @@ fn rolls_timers_updates_and_aborts_run_again_alike_and_what_has_no_record_is_nam
     site.expect_error("explain never", "no transaction has run with that id");
     site.expect_error(&format!("explain {start}"), "no transaction is recorded");
 }
+
+#[test]
+fn a_copy_that_follows_the_guide_equals_the_rows_after_a_timer_has_fired() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
+    fs::write(site.path("dice.wasm"), wat::parse_str(DICE).unwrap()).unwrap();
+    site.expect(0, "config --recording on");
+    site.expect(0, "deploy dice.wasm");
+    // The timer fails until the row is a number.
+    site.expect(0, "put score none");
+    let start = position(&site.json(0, "call dice.later roll score"));
+    let mut copy = rows(&site);
+    assert!(copy.len() > 1, "the export has the timer");
+    copy.retain(|key, _| !key.starts_with(b"{lockstep/timers/"));
+
+    site.expect(0, "put score 1");
+    let mut all = Vec::new();
+    eventually(|| {
+        all = changes(&site, &format!("--from {start} --to now"));
+        all.last().unwrap()["timer"] == true
+    });
+    for write in all.iter().flat_map(|it| it["writes"].as_array().unwrap()) {
+        copy.insert(write["key"].as_str().unwrap().into(), write["after"].as_str().unwrap().into());
+    }
+    assert_eq!(copy, rows(&site));
+}

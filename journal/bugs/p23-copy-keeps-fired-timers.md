@@ -1,0 +1,24 @@
+# P23. A copy from an export and the feed kept fired timers' rows
+
+Found by an independent test of the feed, by a model. A copy that followed the feed's guide had 102 such rows.
+
+## Cause
+
+An export has the timers' rows, so that an import can run them. The feed leaves them out. The guide joined the two without saying so.
+
+## Fix
+
+The guide's steps leave out the export's rows under `{lockstep/timers/`. The programs are unchanged.
+An export without timers would lose them in an import. A feed with them would give its readers rows and transactions that 0.2.0 promised to leave out.
+
+## Elsewhere
+
+Backups and exports apply the raw change logs, which have the timers' rows.
+
+## Tests
+
+`a_copy_that_follows_the_guide_equals_the_rows_after_a_timer_has_fired` follows the steps. It passes on 0.2.0 too, since only they changed.
+
+## Cost
+
+Whoever makes such a copy must leave out one prefix.

@@ -1,0 +1,37 @@
+# R17. Cursors and marks of a lost history passed
+
+Found by an independent test of the feed, by a model. After a roll-back, a lost cursor and mark were rightly refused, until a change of lanes or a restore. And a replica that was cut off during a roll-back fed readers the lost transactions under cursors of the new history.
+
+## Cause
+
+1. Only epochs listed branches: the last eight, and none of an earlier era or of a parent. A mark from before the first was judged `Fits`.
+2. A parent's mark was judged by its epoch alone.
+3. A replica marked its page with the first epoch of its branch, which both histories share.
+
+## Fix
+
+From format 18, the configuration lists every branch, up to 4,096. The epoch leader refreshes the list in each change, and makes a change itself after a new branch. An era's first branch needs none.
+The configuration already reaches replicas, their checkpoints and the next era, and a restore puts the backup's list into its genesis. So no other stored type changed.
+
+"Too old to tell" is a verdict of its own, `Forgotten`. A cursor then gets `changes_gone`. A restored cluster refuses such a mark of its parent. Any other such mark passes, since a refusal would stop a sound client for good.
+
+A sequencer compares a replica's branch at the last epoch that both have, and cuts the page there.
+
+Keeping all branches in each epoch was not taken: epochs are cut every few milliseconds, and replicas never see their list.
+
+## Elsewhere
+
+- `ChangeCursor` in the Rust client compared only the newest branch, so a second branch hid the first. Pages of `ReadChanges` list all branches, and the client uses `Branches::judge`.
+- `GetRecord` could give a lost transaction from a replica that was cut off. It needs a replica that is in touch.
+- The backup had the same mistake, which is L20. An open pipeline hid a roll-back, which is R19.
+
+## Tests
+
+`lane_change_forgets_history.py`, `restore_forgets_history.py`, `cut_off_replica_feeds_lost_history.py`, `a_lost_history_stays_refused_through_many_power_cuts_and_a_change_of_lanes`, `a_page_counts_only_as_far_as_its_replica_is_known_to_share_the_history`, and the tests of `model/history.rs` and `client/backup.rs`.
+
+## Cost
+
+A second encoding of `Config`, of about 14 bytes more for each branch. One more version of the configuration after each power cut, so an `--if-version` from before it is a `conflict`.
+Until `upgrade finalise`, a replica knows only its newest branch, so `Client::changes` gives `Gone` across a power cut. `explain` does not work while all sequencers are down.
+
+The extra epoch changes what the simulator's seeds do. None of the sweep's then reached the counter `hurried`, which one of about 260 had reached before, once. The sweep leaves that path to the story in `path.rs` that demands it.
