@@ -32,6 +32,7 @@ Keeping all branches in each epoch was not taken: epochs are cut every few milli
 ## Cost
 
 A second encoding of `Config`, of about 14 bytes more for each branch. One more version of the configuration after each power cut, so an `--if-version` from before it is a `conflict`.
+A cursor that 0.2.0 gave for an epoch before its last change of lanes names no branch, and gets `changes_gone`. So the recording of 0.2.0 is compared with the branch filled in.
 Until `upgrade finalise`, a replica knows only its newest branch, so `Client::changes` gives `Gone` across a power cut. `explain` does not work while all sequencers are down.
 
-The extra epoch changes what the simulator's seeds do. None of the sweep's then reached the counter `hurried`, which one of about 260 had reached before, once. The sweep leaves that path to the story in `path.rs` that demands it.
+The extra epoch changes what the simulator's seeds do. None of the sweep's then reached the counter `hurried`, which one of about 260 had reached before, once. So the sweep also plays some calm scenarios with slow machines.

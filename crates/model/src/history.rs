@@ -77,6 +77,8 @@ impl Branches {
         match self.at(epoch) {
             _ if epoch > head => Verdict::Ahead,
             Some(branch) if branch.lot == lot => Verdict::Fits,
+            // 0.2.0 gave this lot in cursors whose branch it had forgotten.
+            Some(_) if lot == 0 => Verdict::Forgotten,
             Some(_) => Verdict::Changed,
             // See `Lineage::mark`.
             None if self.iter().any(|branch| branch.lot == lot) => Verdict::Fits,
@@ -206,6 +208,7 @@ mod tests {
         let mark = lineage(1, &[(60, 8)]).mark(Epoch(50)).unwrap();
         let judge = |branches: &[_]| lineage(1, branches).judge(mark, Epoch(99));
         assert_eq!([judge(&[(60, 8), (70, 9)]), judge(&[(60, 9)])], [Fits, Forgotten]);
+        assert_eq!(lineage(1, &[(1, 7)]).judge(Mark::new(Epoch(50), 0, 1), Epoch(99)), Forgotten);
     }
 
     #[test]

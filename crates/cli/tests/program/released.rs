@@ -96,7 +96,15 @@ fn the_folders_of_0_2_0_open_whole() {
     let _up = site.up("up --dir shop --port PORT");
     assert_is_whole(&site, &known["folders"]);
     let feed = changes(&site, known["feed"]["flags"].as_str().unwrap());
-    assert_includes(&feed.into(), &known["feed"]["changes"], "the feed");
+    // The release had forgotten these epochs' branch with a change of lanes, and wrote zeros for it.
+    let cursor = feed[0]["cursor"].as_str().unwrap();
+    let branch = cursor.split(['@', '-']).nth(1).unwrap();
+    let recorded =
+        known["feed"]["changes"].to_string().replace("@0000000000000000-", &format!("@{branch}-"));
+    assert_eq!(changes(&site, &format!("--from {cursor} --to now"))[0], feed[1]);
+    assert_includes(&feed.into(), &serde_json::from_str(&recorded).unwrap(), "the feed");
+    let unchecked = known["feed"]["changes"][0]["cursor"].as_str().unwrap();
+    site.expect_error(&format!("changes --from {unchecked} --to now"), "cannot tell");
 }
 
 #[test]
