@@ -1,0 +1,23 @@
+# H39. A reader of the feed behind a slow link hung for good
+
+Found by an independent test of the clients, by a model. With 3.3 MB of backlog and a link of 2 Mbit/s, the Go, Python and TypeScript clients gave no page and no error in 35 s.
+
+## Cause
+
+A page holds up to 3 MiB, and each client gave up on it after 8 s, and asked for the same page again.
+
+## Fix
+
+In all four clients, a call may take twice as long as the last page or timeout did: at least 8 s, and at most 1,024 s.
+
+## Elsewhere
+
+The Rust client's `Client::changes` has a fixed 5 s for a page of about 512 KiB, and a snapshot's page of 2 MiB has 30 s. Those are unchanged. An export on a link that is too slow for them fails with an error.
+
+## Tests
+
+`feed_on_slow_link.py`, which covers all but the Rust client.
+
+## Cost
+
+After several timeouts in a row, a reader takes longer to give up on a paused sequencer.
