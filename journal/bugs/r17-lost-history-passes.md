@@ -35,4 +35,4 @@ A second encoding of `Config`, of about 14 bytes more for each branch. One more 
 A cursor that 0.2.0 gave for an epoch before its last change of lanes names no branch, and gets `changes_gone`. So the recording of 0.2.0 is compared with the branch filled in.
 Until `upgrade finalise`, a replica knows only its newest branch, so `Client::changes` gives `Gone` across a power cut. `explain` does not work while all sequencers are down.
 
-The extra epoch changes what the simulator's seeds do. None of the sweep's then reached the counter `hurried`, which one of about 260 had reached before, once. So the sweep also plays some calm scenarios with slow machines.
+The extra epoch changes what the simulator's seeds do. None of the sweep's then reached the counter `hurried`, which one of about 260 had reached before, once. So the sweep also plays four seeds in which a replica stalls during strides.

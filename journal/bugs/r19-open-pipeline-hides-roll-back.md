@@ -17,7 +17,7 @@ A single call that waited across the loss gave a new mark too, over gRPC and HTT
 
 ## Tests
 
-`a_pipeline_takes_no_request_once_a_new_branch_has_begun`.
+`open_pipeline_hides_rollback.py`, and `a_pipeline_takes_no_request_once_a_new_branch_has_begun`.
 
 ## Cost
 
