@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use lockstep_model::{NodeId, Topology, Zone};
 use lockstep_node::{NodeError, NodeOptions, Protection, check_node, claimed_address};
-use lockstep_platform::{Certs, ClusterFile, NodeEntry};
+use lockstep_platform::{Certs, ClusterFile, NodeEntry, membership::Membership};
 use tokio::net::{TcpListener, TcpSocket};
 
 use super::Args;
@@ -52,6 +52,10 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
     );
     if existing.as_ref() != Some(&file) {
         let _edit_lock = existing.as_ref().map(|read| lock_unchanged(&path, read)).transpose()?;
+        existing
+            .iter()
+            .filter(|it| it.nodes != file.nodes)
+            .try_for_each(|it| finish_move(it, dir))?;
         file.save(&path)?;
     }
     if args.secure {
@@ -75,6 +79,19 @@ fn lock_unchanged(path: &Path, read: &ClusterFile) -> anyhow::Result<EditLock> {
         Some(lock) if ClusterFile::load(path)? == *read => Ok(lock),
         _ => bail!("another command is changing {}: let it finish, or end it", path.display()),
     }
+}
+
+/// A folder notes a move when its node starts. If the last `up` ended before all had started, the others would be one move behind.
+fn finish_move(file: &ClusterFile, dir: &Path) -> anyhow::Result<()> {
+    for node in &file.nodes {
+        let mut membership = Membership::load(&options(dir, node.name).folder, node.name)?;
+        if let Some(site) = membership.known.site()
+            && membership.follow(&file.nodes).is_ok()
+        {
+            membership.settle(site, &file.nodes)?;
+        }
+    }
+    Ok(())
 }
 
 fn options(dir: &Path, name: NodeId) -> NodeOptions {
