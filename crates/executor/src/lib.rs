@@ -74,6 +74,9 @@ pub struct Status {
     pub time: lockstep_model::LogTime,
     /// Whether it could restart from that checkpoint by replay, with no sibling's help.
     pub restartable: bool,
+    pub open_snapshots: u64,
+    /// How many more bytes of rows fit on its disk. `None` until it runs on its store.
+    pub disk_room_bytes: Option<u64>,
     /// The newest epoch that it has been fed, which is therefore committed. `None` until it has
     /// read its checkpoint.
     pub received: Option<Epoch>,

@@ -368,6 +368,8 @@ impl Replica {
                 status.checkpointed = running.watermark.through;
                 status.time = running.scheduler.time();
                 status.restartable = running.is_restartable();
+                status.open_snapshots = running.open_snapshots() as u64;
+                status.disk_room_bytes = Some(running.disk_room_left());
                 status.received = Some(running.received());
                 status.lag_epochs = running.lag_epochs(now);
                 status.hash_disputes = running.audit.notes().count() as u64;

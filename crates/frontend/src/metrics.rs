@@ -59,6 +59,8 @@ const SIZES: &[(&str, &str)] = &[
     ("compiled_modules", "Modules that this replica runs as machine code"),
     ("damage_found", "How often this process has found its replica's rows or files damaged"),
     ("hash_disputes", "Siblings whose state hash differs from this replica's now"),
+    ("open_snapshots", "Snapshots that exports and backups are reading"),
+    ("disk_room_bytes", "How many more bytes of rows fit on the disk"),
     ("registrar_catching_up", "1 while a registrar that has lost its records does not count"),
     ("certificate_expiring", "1 if the node's certificate ends within 60 days, or has ended"),
     ("slow", "1 if the sequencer has lately been much slower than another member of its lane"),

@@ -249,7 +249,7 @@ fn report(status: Status, damage_found: u64) -> Report {
         lag_epochs: status.lag_epochs,
         notes: status.notes,
         counts: status.counters.iter().collect(),
-        sizes: vec![
+        sizes: [
             ("cache_bytes", status.cache_bytes),
             ("record_bytes", status.record_bytes),
             ("receipts", status.receipts),
@@ -264,7 +264,11 @@ fn report(status: Status, damage_found: u64) -> Report {
             ("restartable", status.restartable.into()),
             ("hash_disputes", status.hash_disputes),
             ("damage_found", damage_found),
-        ],
+            ("open_snapshots", status.open_snapshots),
+        ]
+        .into_iter()
+        .chain(status.disk_room_bytes.map(|bytes| ("disk_room_bytes", bytes)))
+        .collect(),
         ..Report::default()
     }
 }

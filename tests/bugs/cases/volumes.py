@@ -3,11 +3,10 @@ private mount namespace.
 """
 
 import os
+import subprocess
 import sys
 
 if "INSIDE" not in os.environ:
-    import subprocess
-
     if subprocess.run(["unshare", "-rm", "true"]).returncode:
         sys.exit(2)
     os.execvpe(

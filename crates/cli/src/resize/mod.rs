@@ -6,6 +6,7 @@
 mod lanes;
 mod local;
 mod plan;
+mod room;
 
 use std::{
     io::{IsTerminal, stdin},
@@ -35,6 +36,8 @@ use crate::{
 
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// Before each move, so that a silent replica delays it little.
+const ROOM_TIMEOUT: Duration = Duration::from_millis(300);
 const BEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A resize that has been silent for this long is taken for dead. It stops if it comes back.
 const TURN_TIMEOUT: Duration = Duration::from_secs(4);
@@ -317,10 +320,12 @@ impl Operator {
                 self.call_for_machines(&config).await?;
             }
             let is_at = |stage| config.standby.first().is_some_and(|it| it.stage == stage);
-            let is_held = is_at(Stage::Drained)
-                && config.records()
-                && (standby.1.elapsed() < DRAINED_GRACE
-                    || !self.logs_are_read(&config, standby.2, standby.1).await);
+            let is_exported = is_at(Stage::Drained) && self.has_open_snapshots(&config).await;
+            let is_held = is_exported
+                || is_at(Stage::Drained)
+                    && config.records()
+                    && (standby.1.elapsed() < DRAINED_GRACE
+                        || !self.logs_are_read(&config, standby.2, standby.1).await);
             let next = match if is_held { Step::Wait } else { mover.next(&config) } {
                 _ if is_at(Stage::Joining) && standby.1.elapsed() > join_timeout => {
                     let partition = self.give_up().await?.placement.topology().partitions;
@@ -333,7 +338,13 @@ impl Operator {
                     bail!("the resize has stopped, because a move was cancelled: {cause}");
                 }
                 Step::Done => return Ok(()),
-                Step::Propose(next) => Some(*next),
+                Step::Propose(next) => {
+                    if let Err(error) = self.check_room(&config, &next).await {
+                        self.give_up().await?;
+                        return Err(error.context("the resize has stopped"));
+                    }
+                    Some(*next)
+                }
                 Step::Wait => (beat_at.elapsed() >= BEAT_INTERVAL).then(|| config.next()),
             };
             match next {
@@ -348,11 +359,33 @@ impl Operator {
                 let left: usize = mover.goal().left(&config).values().map(Vec::len).sum();
                 let (moves, standby) = (config.moves.active.len(), config.standby.len());
                 let verb = if is_at(Stage::Joining) { "joining" } else { "retiring" };
+                let reason =
+                    if is_exported { ", once an export or a backup has read them" } else { "" };
                 note(format_args!(
-                    "{left} slots left, {moves} moves under way, {standby} partitions {verb}"
+                    "{left} slots left, {moves} moves under way, {standby} partitions {verb}{reason}"
                 ));
             }
         }
+    }
+
+    /// Fails if `next` begins a move to a partition that is nearly full. The plan misses rows that were not yet stored.
+    async fn check_room(&self, config: &Config, next: &Config) -> anyhow::Result<()> {
+        let begun = next.moves.active.iter().filter(|it| !config.moves.active.contains(it));
+        let targets = Vec::from_iter(begun.map(|it| it.target));
+        if targets.is_empty() {
+            return Ok(());
+        }
+        let reports = self.client.statuses(ROOM_TIMEOUT).await;
+        targets.into_iter().try_for_each(|target| room::check(&reports, target, 0))
+    }
+
+    /// Whether anyone is still reading a snapshot of a partition on standby.
+    async fn has_open_snapshots(&self, config: &Config) -> bool {
+        let active = u32::from(config.placement.topology().partitions);
+        let reports = self.client.statuses(STATUS_TIMEOUT).await.into_iter();
+        let retiring = reports
+            .filter(|it| matches!(it.node.group, Some(Group::Partition(of)) if of >= active));
+        retiring.flat_map(|it| it.status).any(|it| it.counters.get("open_snapshots") > Some(&0))
     }
 
     async fn call_for_machines(&self, config: &Config) -> anyhow::Result<()> {

@@ -1,8 +1,12 @@
 //! Decides where each slot should go, by what the replicas say of their slots' sizes and loads, and shows that.
 
-use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use lockstep_client::Client;
 use lockstep_model::{
     Config, Slot,
@@ -10,6 +14,7 @@ use lockstep_model::{
     slot_weights::{SlotUse, weights},
 };
 
+use super::{STATUS_TIMEOUT, room};
 use crate::output::{at_most, say};
 
 const MEASURING_PERIOD: Duration = Duration::from_secs(2);
@@ -54,6 +59,17 @@ pub async fn make(
     });
     for line in [at_most(20, moves.collect()), at_most(10, heavy.collect())].concat() {
         say(format_args!("  {line}"));
+    }
+
+    let mut gains = BTreeMap::<_, i64>::new();
+    for (&(source, target), slots) in &left {
+        let bytes: u64 = slots.iter().map(|slot| uses[usize::from(slot.0)].bytes).sum();
+        *gains.entry(source).or_default() -= bytes.cast_signed();
+        *gains.entry(target).or_default() += bytes.cast_signed();
+    }
+    let reports = client.statuses(STATUS_TIMEOUT).await;
+    for (target, bytes) in gains.into_iter().filter(|it| it.1 > 0) {
+        room::check(&reports, target, bytes.cast_unsigned()).context("nothing was changed")?;
     }
     Ok(goal)
 }

@@ -126,6 +126,10 @@ impl Snapshots {
 }
 
 impl Running {
+    pub fn open_snapshots(&self) -> usize {
+        self.snapshots.leases.len()
+    }
+
     /// Whether the replica has paused, and its state is now exactly that after the last epoch admitted.
     pub(super) fn is_settled(&self) -> bool {
         self.snapshots.is_pausing() && self.scheduler.hash_history.hash_at(self.admitted()).is_ok()

@@ -1,0 +1,18 @@
+# H43. A shrink that could not fit filled its target, until trades there were refused
+
+**Found by** an independent test of the operator's commands, by a model.
+
+**How it showed.** Every write on the target got `disk_full` for 10 to 15 s, and the partition was left with next to no room.
+
+**Cause.** A replica cancels a move only when it is full, which is also when it refuses callers. The plan compared nothing with the targets' room.
+
+**Fix.** Replicas report `disk_room_bytes`. The command refuses a plan that would leave any less than a reserve: a sixteenth of its disk, and at most 256 MB.
+The plan misses rows that are not yet stored, so the command also checks the reserve before each move, and stops if that is gone.
+
+**Where else.** A growth and a rebalancing pass the same checks. Memory for request ids is still judged only by the replica.
+
+**Test.** `shrink_fills_its_target.py`. It shows the check of the plan. No test shows the check before each move.
+
+**Cost.** A round of statuses before each move, which a silent node makes last 0.3 s. Rows that await compaction count in the plan, so it can refuse a shrink that would just fit.
+
+**What is left.** A single move that is larger than both its estimate and the reserve can still fill its target.
