@@ -4,6 +4,9 @@
 //! the leader *sweeps* the queue: it asks that replica for the due entries, a page at a time, and submits a transaction
 //! for each through its own gateway. If one aborts, it submits another that postpones the timer.
 //!
+//! A transaction has a few seconds, so that timers which wait for a dead partition soon make way for others. Finding many keys
+//! can take longer, so a few of those that run out of time get a *patient* attempt. The rest are postponed.
+//!
 //! Nothing here needs to last or to be unique. An entry stays in its queue until a transaction removes it, so
 //! whatever is lost comes up in the next sweep, and a second transaction finds nothing to do.
 //!
@@ -33,6 +36,9 @@ const MAX_REFUSED_BACKOFF_MS: u64 = 8000;
 /// In report intervals: a transaction's timeout, and how long a failure stays in the status.
 const TIMEOUT_INTERVALS: u32 = 30;
 const NOTED_INTERVALS: u32 = 600;
+const PATIENT_INTERVALS: u32 = 600;
+/// In each queue.
+const MAX_PATIENT: usize = MAX_UNANSWERED / 4;
 /// In report intervals: how long an entry is left alone if it could not even be postponed.
 const REST_INTERVALS: u32 = 10;
 
@@ -50,37 +56,60 @@ pub struct Timers {
     last_failure: Option<(Time, String)>,
 }
 
+/// The way by which a report has come. No other may be open.
+#[derive(Clone, Copy)]
+pub struct Route {
+    pub replica: NodeId,
+    pub dispatcher: NodeId,
+}
+
 struct Queue {
-    /// The last to report it.
-    replica: NodeId,
+    /// That of its last report.
+    route: Route,
     /// What that replica reported, until a page has been asked for.
     first_ms: Option<u64>,
     /// During a sweep, its last entry so far.
     after: Option<Blob>,
     ask_from: Time,
     unanswered: usize,
+    patient: usize,
 }
 
 struct Attempt {
     queue: u8,
     entry: Entry,
-    postpones: bool,
+    kind: Kind,
+    began: Time,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Fire,
+    FirePatiently,
+    Postpone,
 }
 
 impl Timers {
     /// `wall_ms` is the newest epoch's.
     pub fn hear(
         &mut self,
-        (replica, number): (NodeId, u8),
+        route: Route,
+        number: u8,
         news: QueueNews,
         wall_ms: u64,
         context: &mut Context,
     ) {
-        let new =
-            || Queue { replica, first_ms: None, after: None, ask_from: context.now, unanswered: 0 };
+        let new = || Queue {
+            route,
+            patient: 0,
+            first_ms: None,
+            after: None,
+            ask_from: context.now,
+            unanswered: 0,
+        };
         let queue = self.queues.entry(number).or_insert_with(new);
         match news {
-            QueueNews::First { at_ms } => (queue.replica, queue.first_ms) = (replica, Some(at_ms)),
+            QueueNews::First { at_ms } => (queue.route, queue.first_ms) = (route, Some(at_ms)),
             QueueNews::WantEntries { .. } => {}
             QueueNews::Entries { rows, has_more } => {
                 queue.after = rows.last().filter(|_| has_more).map(|(key, _)| key.clone());
@@ -91,7 +120,10 @@ impl Timers {
                         let later_ms =
                             Some(Setting::of_value(&value).due_ms).filter(|&it| it > wall_ms);
                         let txn = entry.fire(later_ms, nonce(context));
-                        self.ready.push((Attempt { queue: number, entry, postpones: false }, txn));
+                        self.ready.push((
+                            Attempt { queue: number, entry, kind: Kind::Fire, began: context.now },
+                            txn,
+                        ));
                     }
                 }
             }
@@ -110,9 +142,14 @@ impl Timers {
                 let id = SubmissionId(FIRST_SUBMISSION + self.submitted);
                 self.submitted += 1;
                 self.queue(&attempt).unanswered += 1;
+                let intervals = if attempt.kind == Kind::FirePatiently {
+                    PATIENT_INTERVALS
+                } else {
+                    TIMEOUT_INTERVALS
+                };
                 self.unanswered.insert(id, attempt);
                 let caller = Caller { tenant: Tenant::TIMERS, ..Caller::default() };
-                let timeout = TIMEOUT_INTERVALS * context.settings.report_interval;
+                let timeout = intervals * context.settings.report_interval;
                 let submission =
                     Submission::new(&txn, &context.placement, Wait::Outcome, timeout, caller);
                 gateway.submit(
@@ -140,8 +177,11 @@ impl Timers {
                     (None, context.now + context.settings.report_interval);
                 let news = QueueNews::WantEntries { after: queue.after.clone(), until_ms };
                 let (from, to, body) =
-                    (context.me, queue.replica, Relayed::Timers(number, news).into());
-                context.send(from, Message::Relay { from, to, via: to.zone(), body });
+                    (context.me, queue.route.replica, Relayed::Timers(number, news).into());
+                context.send(
+                    queue.route.dispatcher,
+                    Message::Relay { from, to, via: to.zone(), body },
+                );
             }
         }
     }
@@ -159,6 +199,7 @@ impl Timers {
         for (id, answer) in Vec::from_iter(own) {
             let attempt = self.unanswered.remove(&id).expect("it is answered once");
             self.queue(&attempt).unanswered -= 1;
+            self.queue(&attempt).patient -= usize::from(attempt.kind == Kind::FirePatiently);
             self.answered(attempt, answer, context);
         }
     }
@@ -166,6 +207,7 @@ impl Timers {
     fn answered(&mut self, attempt: Attempt, answer: Answer, context: &mut Context) {
         use Refusal::{DiskFull, HotKey, OverShare, PartitionUnavailable, Stale};
         let (key, interval) = (attempt.entry.key(), context.settings.report_interval);
+        let (fires, began) = (attempt.kind != Kind::Postpone, context.now);
         let (reason, max_backoff_ms) = match answer {
             Answer::Decided(_, Ok(output)) => {
                 let has_run = matches!(output, Output::Value(it) if *it == *timer::RAN);
@@ -178,13 +220,23 @@ impl Timers {
                 self.busy.remove(&key);
                 return;
             }
-            Answer::Decided(_, Err(abort)) if !attempt.postpones => {
+            Answer::Decided(_, Err(abort)) if fires => {
                 (format!("{}: {}", <&str>::from(abort.code), abort.message), MAX_BACKOFF_MS)
             }
             Answer::Refused(
                 refusal @ (PartitionUnavailable(_) | DiskFull(_) | HotKey { .. } | Stale),
-            ) if !attempt.postpones => {
-                (format!("{}: {refusal}", refusal.code()), MAX_REFUSED_BACKOFF_MS)
+            ) if fires => (format!("{}: {refusal}", refusal.code()), MAX_REFUSED_BACKOFF_MS),
+            // The gateway gives up a little before the timeout.
+            _ if fires && context.now - attempt.began > TIMEOUT_INTERVALS * interval / 2 => {
+                let patient = &mut self.queue(&attempt).patient;
+                if attempt.kind == Kind::Fire && *patient < MAX_PATIENT {
+                    *patient += 1;
+                    let txn = attempt.entry.fire(None, nonce(context));
+                    return self
+                        .ready
+                        .push((Attempt { kind: Kind::FirePatiently, began, ..attempt }, txn));
+                }
+                ("timeout: it did not find its keys and run in time".into(), MAX_REFUSED_BACKOFF_MS)
             }
             _ => {
                 self.queue(&attempt).ask_from = context.now + interval;
@@ -198,7 +250,7 @@ impl Timers {
             format!("a timer of `{module}.{procedure}` has failed: run lockstep timers --failing");
         self.last_failure = Some((context.now + NOTED_INTERVALS * interval, note));
         let txn = attempt.entry.postpone(&reason, max_backoff_ms, nonce(context));
-        self.ready.push((Attempt { postpones: true, ..attempt }, txn));
+        self.ready.push((Attempt { kind: Kind::Postpone, began, ..attempt }, txn));
     }
 
     pub fn note(&self, now: Time) -> Option<String> {

@@ -62,3 +62,24 @@ fn timers_that_wait_for_a_dead_partition_hold_up_no_others_in_their_queues() {
     world.settle();
     world.demand("the others have rung", |world| have_rung(world, &stuck));
 }
+
+#[test]
+fn timers_run_while_their_lanes_leader_cannot_reach_any_replica() {
+    let mut world =
+        World::new(Scenario { request_gap_us: 1000 * SECOND, ..Scenario::calm(2, TOPOLOGY) });
+    world.demand_serving();
+    // The background load's first request deploys the module.
+    world.run_for(SECOND);
+    let leads = |node: &NodeId| world.sequencer_status(*node).is_some_and(|it| it.lane_leader);
+    let leader = TOPOLOGY.sequencers().find(leads).unwrap();
+    for replica in TOPOLOGY.nodes().filter(|node| matches!(node, NodeId::Replica(..))) {
+        world.cut(leader, replica, 60 * SECOND);
+        world.cut(replica, leader, 60 * SECOND);
+    }
+    world.run_for(3 * SECOND);
+    let alarms =
+        Vec::from_iter((0..9).map(|number| Blob::from(format!("{{bell{number}}}!alarm/"))));
+    alarms.iter().for_each(|alarm| arm(&mut world, alarm, 0));
+    world.run_for(5 * SECOND);
+    assert!(world.sequencer_status(leader).unwrap().lane_leader && have_rung(&mut world, &alarms));
+}

@@ -8,7 +8,10 @@ use lockstep_model::{
 };
 
 use super::Sequencer;
-use crate::{context::Context, deputy::Deputy, dispatch::Router, gateway::LaneView, path::Urgency};
+use crate::{
+    context::Context, deputy::Deputy, dispatch::Router, gateway::LaneView, path::Urgency,
+    timers::Route,
+};
 
 impl Sequencer {
     pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {
@@ -65,9 +68,13 @@ impl Sequencer {
                             context.send(to, Message::Relay { from: replica, to, via, body });
                         }
                     }
-                    Relayed::Timers(queue, news) => {
-                        self.timers.hear((replica, queue), news, self.chain.head().wall_ms, context)
-                    }
+                    Relayed::Timers(queue, news) => self.timers.hear(
+                        Route { replica, dispatcher: from },
+                        queue,
+                        news,
+                        self.chain.head().wall_ms,
+                        context,
+                    ),
                     _ => {}
                 }
             }
