@@ -404,3 +404,28 @@ fn known_issue_v9_the_fuel_for_a_scan_tells_nothing_to_a_token_that_may_not_read
     let [without, with] = outcomes_beside_ballast(call, &[under("{t1}/")], false);
     assert_eq!(without, with);
 }
+
+#[test]
+fn a_dead_partition_gets_a_call_refused_only_if_the_call_touches_it() {
+    let mut world = running();
+    let topology = Topology { lanes: 1, partitions: 2 };
+    let [live, dead] = [0, 1].map(|partition| {
+        let mut keys = (0..).map(|number| format!("{{far{number}}}"));
+        keys.find(|key| topology.partition_of(key.as_bytes()).0 == partition).unwrap()
+    });
+    assert!(matches!(
+        ask(&mut world, put([(live.clone(), "7".into())])),
+        Answer::Decided(_, Ok(_))
+    ));
+    for zone in Zone::ALL {
+        world.crash(NodeId::Replica(PartitionId(1), zone), 100 * SECOND);
+    }
+    world.run_for(3 * SECOND);
+    // It reads its second key only if the first is absent.
+    for _ in 0..20 {
+        let answer = ask(&mut world, discover("total", [live.clone(), dead.clone()]));
+        assert!(matches!(answer, Answer::Decided(_, Ok(_))), "{answer:?}");
+    }
+    let answer = ask(&mut world, discover("total", [live + "/absent", dead]));
+    assert_eq!(answer, Answer::Refused(Refusal::PartitionUnavailable(PartitionId(1))));
+}

@@ -24,8 +24,8 @@
 //! every run before it does not count towards that, since it may just be finding the next key. Each
 //! such run is admitted and charged like a new request, and none is sent after the call's deadline.
 //!
-//! What has been found is partly guessed. If the call turns out too large with it, all of it is
-//! dropped, and a [`Search`] finds the keys that the call really needs.
+//! What has been found is partly guessed. If the call turns out too large with it, or would be refused for a
+//! partition that is down or full, all of it is dropped, and a [`Search`] finds the keys that the call really needs.
 //!
 //! Invariant: a query affects only how soon a call succeeds, and never its outcome.
 
@@ -46,9 +46,11 @@ pub struct Recon {
     found: Vec<Access>,
     /// The caller's own accesses, once the submission has others too.
     declared: Option<Vec<Access>>,
-    /// Whether the last run was too large, and no search has begun.
-    is_too_large: bool,
+    /// Whether the guesses must go, and no search has begun.
+    needs_search: bool,
     search: Option<Search>,
+    /// The partitions on which nothing is guessed.
+    avoided: Vec<PartitionId>,
     /// The greatest [`Wanted::depth`] so far, and the stale runs that did not pass it.
     depth: Option<u32>,
     stale_runs: u32,
@@ -165,10 +167,21 @@ impl Recon {
             self.depth = self.depth.max(Some(wanted.depth));
         }
         match &mut self.search {
-            Some(search) => search.learn(wanted, context.format),
-            None => (self.found, self.is_too_large) = (wanted.accesses, wanted.is_too_large),
+            Some(search) => search.learn(wanted, &self.avoided, context),
+            None => (self.found, self.needs_search) = (wanted.accesses, wanted.is_too_large),
         }
         self.stale_runs < context.tuning.sequencer.gateway.max_stale_runs
+    }
+
+    /// Gives up the guesses, and makes none on this partition. Returns false if the call is known to need it.
+    pub fn avoid(&mut self, partition: PartitionId) -> bool {
+        if !self.has_found_keys || self.avoided.contains(&partition) {
+            return false;
+        }
+        self.avoided.push(partition);
+        self.search.iter_mut().for_each(Search::drop_guesses);
+        (self.needs_search, self.depth) = (true, None);
+        true
     }
 
     /// Whether a run has gone stale without getting further than those before it.
@@ -194,7 +207,7 @@ impl Recon {
         let (mut txn, mut accesses) = (old.txn(), std::mem::take(&mut self.found));
         accesses.extend_from_slice(&txn.read_write_set.accesses);
         Access::normalize(&mut accesses);
-        let is_too_large = std::mem::take(&mut self.is_too_large)
+        let needs_search = std::mem::take(&mut self.needs_search)
             || accesses.len() > limits::KEYS
             || accesses.iter().filter(|access| access.is_range()).count() > limits::RANGES;
         let prefixes = match &txn.discovery {
@@ -206,7 +219,7 @@ impl Recon {
             self.declared.get_or_insert(before);
             (txn.discovery, self.has_found_keys) = (Discovery::Guessed(prefixes.clone()), true);
         }
-        if is_too_large && !self.is_searching() {
+        if needs_search && !self.is_searching() {
             let declared =
                 self.declared.take().expect("only guesses make a run stale for its size");
             (self.search, self.depth) = (Some(Search::new(declared, prefixes)), None);

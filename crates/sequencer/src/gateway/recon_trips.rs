@@ -1,15 +1,41 @@
 //! Takes a request through its reconnaissance: each hop is admitted, and the keys found are declared.
 
-use lockstep_model::{Event, PartitionId, message::ReconQuery};
+use lockstep_model::{
+    Event, PartitionId, Slot,
+    message::{Payer, ReconQuery},
+};
 
 use super::{
-    Answer, Gateway, Refusal,
+    Answer, Gateway, Refusal, Submission,
     recon::{Next, carried_bytes},
     request::{Request, Stage},
 };
 use crate::context::Context;
 
+/// How often a record's place is drawn again, in search of a healthy partition.
+const MAX_DRAWS: usize = 32;
+
 impl Gateway {
+    /// Keeps a call that names no partition from being refused for the one that its record has fallen on.
+    pub(super) fn place_record(
+        &self,
+        submission: &mut Submission,
+        payer: Payer,
+        context: &mut Context,
+    ) {
+        submission.follow_placement(&context.placement);
+        for _ in 0..MAX_DRAWS {
+            let refusal = self
+                .admission
+                .health_issue(submission, payer)
+                .map(|it| it.refusal(Default::default()));
+            let Some(Refusal::PartitionUnavailable(_) | Refusal::DiskFull(_)) = refusal else {
+                return;
+            };
+            submission.move_record(Slot(context.random.u16(..Slot::COUNT)), &context.placement);
+        }
+    }
+
     /// Sends out a reconnaissance query, if the request discovers its keys and the query can be
     /// admitted at once. Otherwise the request is offered with the keys that it has.
     #[inline]

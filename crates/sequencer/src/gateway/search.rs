@@ -1,16 +1,18 @@
-//! Finds the keys of a call whose guesses have made it too large, from the
+//! Finds the keys of a call whose guesses have made it too large, or lie on a partition that cannot take it, from the
 //! [traces](lockstep_model::discovery) of its runs.
 //!
 //! Declaring only what is certain would take a run for each key. So a run also declares the guesses
 //! that follow in the trace: half as many after a run that was too large, and twice as many after
-//! one that was not.
+//! one that was not. Guesses end before the first on a partition that is to be avoided.
 
 use lockstep_model::{
-    Blob, Wanted,
+    Blob, PartitionId, Wanted,
     discovery::{Discovery, Tracing},
     limits,
     txn::{Access, Txn},
 };
+
+use crate::context::Context;
 
 pub struct Search {
     tracing: Tracing,
@@ -37,14 +39,22 @@ impl Search {
     }
 
     /// Takes in what the last run found.
-    pub fn learn(&mut self, Wanted { accesses, depth, is_too_large }: Wanted, format: u32) {
+    pub fn learn(
+        &mut self,
+        Wanted { accesses, depth, is_too_large }: Wanted,
+        avoided: &[PartitionId],
+        context: &Context,
+    ) {
         self.tracing.too_large = None;
         if !is_too_large {
             self.trace = accesses;
-            let room = self.tracing.room_for(&self.trace, format);
+            let room = self.tracing.room_for(&self.trace, context.format);
             self.fitted = room.min(depth as usize);
             self.max_guesses = (2 * self.max_guesses + 1).min(limits::KEYS);
-            self.length = room.min(self.fitted + 1 + self.max_guesses);
+            let guesses = self.trace.iter().skip(self.fitted + 1).take(self.max_guesses);
+            let is_wanted =
+                |it: &&Access| !avoided.contains(&context.placement.partition_of(&it.key));
+            self.length = room.min(self.fitted + 1 + guesses.take_while(is_wanted).count());
             if room == self.fitted && room < self.trace.len() {
                 self.give_up();
             }
@@ -57,6 +67,11 @@ impl Search {
             // What used to fit has grown, and the call may no longer need it.
             (self.fitted, self.length) = (0, 0);
         }
+    }
+
+    /// The next run declares only the caller's accesses.
+    pub fn drop_guesses(&mut self) {
+        (self.fitted, self.length, self.tracing.too_large) = (0, 0, None);
     }
 
     /// All that it keeps.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use lockstep_model::{Event, message::Payer};
 
 use super::{
-    Answer, Gateway, Handle, Outlook, Patience, Refusal, Stage, ThrottleReason,
+    Answer, Gateway, Handle, Outlook, Patience, Refusal, Request, Stage, ThrottleReason,
     throttle_queue::Queue,
 };
 use crate::context::Context;
@@ -97,6 +97,13 @@ impl Gateway {
         context: &mut Context,
     ) {
         self.end_charge(slot, context);
+        if let Request { recon: Some(recon), live_copies: 0, .. } = &mut self.requests[slot]
+            && let Refusal::PartitionUnavailable(partition) | Refusal::DiskFull(partition) =
+                reason.refusal(Duration::ZERO)
+            && recon.avoid(partition)
+        {
+            return self.end_recon(slot, context);
+        }
         self.note(slot, reason, context);
         let (handle, request) = (self.requests.handle(slot), &mut self.requests[slot]);
         // The wait counts from the first reason, so that alternating reasons cannot prolong it.

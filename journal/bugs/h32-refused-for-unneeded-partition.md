@@ -1,0 +1,17 @@
+# H32. Calls were refused for a dead partition that they did not need
+
+**Found by** an independent test of procedures, by a model.
+
+**How it showed.** With one partition of three down, all calls with `discover` that only guessed a key there were refused, and so were a third of the calls with no id and no declared key.
+
+**Cause.** Guesses were dropped only if they made a call too large. And the hidden record of a call without keys lay on a random partition.
+
+**Fix.** Before the gateway holds a call up for a partition that is down or full, it drops the guesses, and searches with none on that partition. The call is refused only once a key there is certain.
+A record that only chance has placed is drawn again. Each was the first try.
+
+**Elsewhere.** Timers always discover, and gain the same. A guess on a hot key is not dropped, because that would add runs to every drop.
+A client's own id for a call that declares no key lies on a random partition too, which the gateway cannot change.
+
+**Tests.** `a_dead_partition_gets_a_call_refused_only_if_the_call_touches_it`, `guess_on_dead_partition.py` and `record_on_dead_partition.py`.
+
+**Cost.** A discovering call that does need the dead partition takes a run or two before it is refused.
