@@ -91,13 +91,14 @@ known-issues: build
 # Every reproduction of a known bug, open or fixed, compared with tests/bugs/bugs.toml. BUGS names some.
 bugs: build
 	@tools/setup.sh python openssl
+	tools/old-programs a27f4ec4
+	tools/next-program
 	target/python/bin/python tests/bugs/run target/release/lockstep $(BUGS) $(FLAGS)
 
 # Migrations from each earlier release, which is built from the repository's history once, its clients against this server, and a rolling upgrade.
 migrations: all-targets
 	@tools/setup.sh curl go node python
 	tools/old-programs
-	tools/next-program
 	PYTHONPATH=tests/end-to-end $(PYTHON) pytest tests/migration $(FLAGS)
 
 # The independent check of every promise, under random faults. `FLAGS=--help` lists its flags.

@@ -1,13 +1,18 @@
-"""Two real builds that differ in format and behaviour replace each other under load."""
+"""The last release and this build, which differ in behaviour, replace each other under load."""
 
 import json
+import re
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from http.client import HTTPException
 from pathlib import Path
+from threading import Event
 
-from cluster import LOCKSTEP, ROOT, TIMEOUT_S, Cluster, eventually, running
+from cluster import LOCKSTEP, ROOT, TIMEOUT_S, Cluster, Json, eventually, running
 from shop import Load, decided
 
-NEXT = ROOT / "target/next/lockstep"
+RELEASE = ROOT / "target/old/40f6e8df/lockstep"
 
 
 def roll(cluster: Cluster, names: list[str], program: Path) -> None:
@@ -26,12 +31,35 @@ def refusal(cluster: Cluster, program: Path, *words: str) -> str:
     return done.stderr
 
 
-def is_new_behaviour(cluster: Cluster, id: str) -> bool:
-    request = {"id": id, "mutations": [{"key": "word", "add": 1}]}
-    message: str = decided(cluster, "/v1/update", request)["reason"]["message"]
+def outcomes(cluster: Cluster, name: str) -> list[Json]:
+    """The answers to the requests that abort in format 17, and commit in format 18."""
+    prefix = f"{{{name}}}/"
+    rows = [{"key": f"{prefix}{number:02}", "put": "1"} for number in range(40)]
+    decided(cluster, "/v1/update", {"id": f"{name}-fill", "mutations": rows})
+    pages = {"procedure": "pages.count", "args": [prefix, 2], "read_prefixes": [prefix]}
+    longest: Json = {"procedure": "pages.remove_and_list", "write_prefixes": [prefix]}
+    longest["args"] = [prefix, 16384, f"{prefix}01"]
+    deletions = [{"key": f"{prefix}00", "delete": True}, {"key": prefix, "delete_first": 2}]
+    return [
+        decided(cluster, "/v1/call", pages | {"id": f"{name}-pages"}, cluster.env["GAME_TOKEN"]),
+        decided(cluster, "/v1/call", longest | {"id": f"{name}-longest"}),
+        decided(cluster, "/v1/update", {"id": f"{name}-delete", "mutations": deletions}),
+    ]
+
+
+def is_new_behaviour(cluster: Cluster, name: str) -> bool:
+    (status,) = {answer["status"] for answer in outcomes(cluster, name)}
     cluster.run("verify")
-    assert "not a number" in message
-    return message.endswith("at all")
+    return {"aborted": False, "committed": True}[status]
+
+
+def outcomes_until(cluster: Cluster, end: Event) -> list[Json]:
+    answers: list[Json] = []
+    while not end.wait(0.05):
+        # Its sequencer is restarted too.
+        with suppress(OSError, HTTPException):
+            answers += outcomes(cluster, f"load{len(answers)}")
+    return answers
 
 
 def stage(cluster: Cluster) -> str:
@@ -39,9 +67,11 @@ def stage(cluster: Cluster) -> str:
 
 
 def test_upgrade_half_go_back_upgrade_all_and_finalise_with_nothing_failed() -> None:
-    with running("--partitions", "2", "--lanes", "2") as cluster:
+    with running("--partitions", "2", "--lanes", "2", "--secure", program=RELEASE) as cluster:
         names = sorted(cluster.nodes)
-        cluster.run("put", "word", "sword")
+        cluster.run("deploy", str(ROOT / "tests/bugs/cases/pages.wasm"))
+        game = ["game", "--role", "application", "--allow", "pages.count"]
+        cluster.env["GAME_TOKEN"] = cluster.run("token", "create", *game).strip()
         flags = [
             "--players",
             "5000",
@@ -55,30 +85,39 @@ def test_upgrade_half_go_back_upgrade_all_and_finalise_with_nothing_failed() -> 
         ]
         pipe = subprocess.PIPE
         bench = subprocess.Popen(
-            [LOCKSTEP, "bench", *flags], env=cluster.env, stdout=pipe, stderr=pipe, text=True
+            [RELEASE, "bench", *flags], env=cluster.env, stdout=pipe, stderr=pipe, text=True
         )
-        load = Load(cluster, 15)
+        load, end = Load(cluster, 17), Event()
+        changing = ThreadPoolExecutor().submit(outcomes_until, cluster, end)
         try:
             assert bench.stderr and any(line.startswith("measuring") for line in bench.stderr)
-            roll(cluster, names[::2], NEXT)
-            assert stage(cluster) == "rolling" and not is_new_behaviour(cluster, "half")
-            assert "upgrade it first" in refusal(cluster, NEXT, "upgrade", "finalise")
             roll(cluster, names[::2], LOCKSTEP)
+            assert stage(cluster) == "rolling" and not is_new_behaviour(cluster, "half")
+            assert "upgrade it first" in refusal(cluster, LOCKSTEP, "upgrade", "finalise")
+            roll(cluster, names[::2], RELEASE)
             assert stage(cluster) == "none"
-            roll(cluster, names, NEXT)
+            roll(cluster, names, LOCKSTEP)
             assert stage(cluster) == "unfinalised" and not is_new_behaviour(cluster, "all")
-            assert "is in force since" in cluster.run("upgrade", "finalise")
+            since = re.search(r"in force since epoch (\d+)", cluster.run("upgrade", "finalise"))
+            assert since
             assert is_new_behaviour(cluster, "after") and not is_new_behaviour(cluster, "all")
 
             cluster.stop(names[0])
             node = ["node", "--dir", str(cluster.folder), "--name", names[0]]
-            assert "another version" in refusal(cluster, LOCKSTEP, *node)
+            assert "another version" in refusal(cluster, RELEASE, *node)
             cluster.heal()
             assert bench.poll() is None, "the trades must outlast the upgrade"
             report = json.loads(bench.communicate(timeout=2 * TIMEOUT_S)[0])
         finally:
             bench.kill()
             load.end()
+            end.set()
+        ran = [answer for answer in changing.result() if "position" in answer]
+        # A request is prepared by the format that its sequencer knows, a little before its epoch.
+        first, settled = int(since[1]), int(since[1]) + 200
+        before = {it["status"] for it in ran if it["position"]["epoch"] < first}
+        after = {it["status"] for it in ran if it["position"]["epoch"] > settled}
+        assert (before, after) == ({"aborted"}, {"committed"})
         assert report["checked"]
         assert all(
             it["committed"] and not it["failed"]
