@@ -109,6 +109,52 @@ tests:
           - exp_labels: {node: rep-3-0, severity: page, runbook: hash-mismatch}
             exp_annotations: {summary: 'rep-3-0 saw replicas differ.'}
 
+  - name: a replica runs out of room on a half-empty disk, and trades are refused
+    interval: 30s
+    input_series:
+      - {series: 'lockstep_disk_size_bytes{node="rep-0-0"}', values: 100x20}
+      - {series: 'lockstep_disk_room_bytes{node="rep-0-0"}', values: 20 0x19}
+      - {series: 'lockstep_disk_full{node="rep-0-0"}', values: 0 1x19}
+      - {series: 'lockstep_refusals_total{reason="disk_full"}', values: 0+30x20}
+      - {series: 'lockstep_answers_total{status="refused"}', values: 0+30x20}
+      - {series: 'lockstep_answers_total{status="unknown"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: LockstepNoRoom
+        exp_alerts:
+          - exp_labels: {node: rep-0-0, severity: page, runbook: full-disk}
+            exp_annotations: {summary: 'rep-0-0 has no room for more rows.'}
+      - eval_time: 4m
+        alertname: LockstepRequestsFailing
+        exp_alerts:
+          - exp_labels: {severity: page, runbook: slow-or-refusing}
+            exp_annotations: {summary: '100% of requests are refused or get no answer.'}
+      - eval_time: 8m
+        alertname: LockstepRoomRunningOut
+        exp_alerts:
+          - exp_labels: {node: rep-0-0, severity: ticket, runbook: full-disk}
+            exp_annotations: {summary: 'rep-0-0 has room for rows on only 0% of its disk.'}
+
+  - name: one replica's disk stalls, and another found damage before its first scrape
+    interval: 1m
+    input_series:
+      - {series: 'lockstep_disk_stalled{node="rep-0-0"}', values: 0 1x5}
+      - {series: 'lockstep_damage_found{node="rep-0-1"}', values: 1x70}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: LockstepDiskStalled
+        exp_alerts:
+          - exp_labels: {node: rep-0-0, severity: page, runbook: stalled-disk}
+            exp_annotations: {summary: 'rep-0-0 stores nothing.'}
+      - eval_time: 2m
+        alertname: LockstepStoreDamaged
+        exp_alerts:
+          - exp_labels: {node: rep-0-1, severity: ticket, runbook: damaged-data}
+            exp_annotations: {summary: 'rep-0-1 has found its rows or files damaged.'}
+      - eval_time: 65m
+        alertname: LockstepStoreDamaged
+        exp_alerts: []
+
   - name: a disk and a log fill up
     interval: 30s
     input_series:

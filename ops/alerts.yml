@@ -91,6 +91,36 @@ groups:
         annotations:
           summary: '{{ $labels.node }} has {{ $value | humanizePercentage }} of its disk left.'
 
+      # Writes are refused long before a disk is full, since compaction needs the rest.
+      - alert: LockstepRoomRunningOut
+        expr: max_over_time(lockstep_disk_room_bytes[5m]) / lockstep_disk_size_bytes < 0.05
+        for: 1m
+        labels: {severity: ticket, runbook: full-disk}
+        annotations:
+          summary: '{{ $labels.node }} has room for rows on only {{ $value | humanizePercentage }} of its disk.'
+
+      # Each compaction clears the flag for a moment, which must not restart the wait.
+      - alert: LockstepNoRoom
+        expr: max_over_time(lockstep_disk_full[30s]) > 0
+        for: 45s
+        labels: {severity: page, runbook: full-disk}
+        annotations:
+          summary: '{{ $labels.node }} has no room for more rows.'
+
+      - alert: LockstepDiskStalled
+        expr: lockstep_disk_stalled > 0
+        for: 30s
+        labels: {severity: page, runbook: stalled-disk}
+        annotations:
+          summary: '{{ $labels.node }} stores nothing.'
+
+      # The first scrape of a process may count a find already, which `increase` would miss.
+      - alert: LockstepStoreDamaged
+        expr: lockstep_damage_found > 0 unless lockstep_damage_found == lockstep_damage_found offset 1h
+        labels: {severity: ticket, runbook: damaged-data}
+        annotations:
+          summary: '{{ $labels.node }} has found its rows or files damaged.'
+
       - alert: LockstepLogNotTrimmed
         expr: max by (cluster, lane) (lockstep_log_bytes / lockstep_log_limit_bytes) > 0.5
         for: 1m
@@ -107,7 +137,7 @@ groups:
 
       - alert: LockstepRequestsFailing
         expr: |
-          (sum by (cluster) (rate(lockstep_refusals_total{reason=~"overloaded|partition_unavailable|no_leader|late"}[1m]))
+          (sum by (cluster) (rate(lockstep_refusals_total{reason=~"overloaded|partition_unavailable|no_leader|late|disk_full|over_quota"}[1m]))
             + sum by (cluster) (rate(lockstep_answers_total{status="unknown"}[1m])))
             / sum by (cluster) (rate(lockstep_answers_total[1m])) > 0.001
         for: 2m

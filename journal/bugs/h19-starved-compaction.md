@@ -37,7 +37,7 @@ The scripts fail their set-up unless replicas have noted that they have no room.
 **Cost.** Compaction can take a tenth of a core from execution, where it took a seventieth. That was not measured. A replica with no room checkpoints in steps of 4 to 128 MiB. A compaction costs one more save of the manifest's tail.
 A disk that is truly full answers `overloaded`, and not `disk_full`, while it still compacts. Health reports have a changed field.
 
-## What remains
+## What 0.2.0 left
 
 - Writers are paused, and not slowed evenly, so a short timeout ends in `overloaded`. `compaction_pauses_writers.py` is the expected failure. To pace them, a replica would have to predict what a compaction frees, and when. That was not built.
   A pause lasts as long as a compaction does. On a machine with some thirty runnable threads for each core, one passed 15 s, and `outrun_compaction.py` gave up. Starvation is the likely cause, and was not proved.
@@ -56,3 +56,17 @@ A disk that is truly full answers `overloaded`, and not `disk_full`, while it st
   | That, and each key's witness is charged to the room before it is stored | All three replicas ran out of disk and stopped, in four runs of nine |
 
   A fix must bound the bytes that sequencers admit by the room that the replicas last reported.
+
+## The second fix
+
+It came with [V22](v22-deletions-fill-full-disks.md) and [H30](h30-disk-full-outlasts-remedies.md), and needed no bound on admission.
+
+- Tables take at most a 256th of the disk, so a merge gives room back as it goes, and not in steps of 16 MiB. `compaction_pauses_writers.py` shows that.
+- A commit or a merge that does not fit waits. `burst_fills_small_disks.py` shows that.
+- A replica whose checkpoint has taken a second runs on in memory if no sibling serves. `a_replica_that_waits_for_room_answers_reads_…` shows that.
+
+**Cost.** The checkpoint after such a wait is larger.
+
+## What remains
+
+Writers are still paused, and not slowed evenly. If they outrun compaction for longer than their timeout, they get `overloaded`, as in any other overload.

@@ -22,8 +22,8 @@ const TABLE_LINES: usize = 20;
 #[command(after_help = "\
 With an admin's token each replica reads its whole store, in the background. With any other, only the
 hashes are compared. Safe to run under load. Exits 0 only if every replica was compared and equals its
-siblings, 8 if some could not be compared, and 9 if some differ or have damaged rows. Those then repair
-themselves.")]
+siblings, 8 if some could not be compared, and 9 if some differ, have damaged rows, or have had a file
+deleted since the last check. Those then repair themselves.")]
 pub struct Args {
     /// How long to wait for replicas that are running but behind
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = seconds)]

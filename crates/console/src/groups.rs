@@ -41,6 +41,7 @@ pub struct Member {
 #[serde(rename_all = "snake_case")]
 pub enum State {
     Serving,
+    /// In what it has run, or in what it has stored.
     Lagging,
     /// It answers, and its notes say why: it is catching up, draining or cut off.
     NotServing,
@@ -91,6 +92,7 @@ impl Member {
                 Some(status) if counter(status, "hash_disputes") > 0 => State::Disputed,
                 Some(status) if !status.serving => State::NotServing,
                 Some(status) if status.lag_epochs >= LAGGING_EPOCHS => State::Lagging,
+                Some(status) if counter(status, "disk_stalled") > 0 => State::Lagging,
                 Some(_) => State::Serving,
             },
             leader: status.is_some_and(leads),

@@ -195,21 +195,25 @@ impl Overview {
     fn worry(&self, reports: &[NodeReport]) -> Option<String> {
         let named = |state| list(self.members().filter(|m| m.state == state).map(|m| &m.name));
         let short = reports.iter().filter(|r| r.status.as_ref().is_ok_and(is_short_of_disk));
-        let expiring = reports
-            .iter()
-            .filter(|r| r.status.as_ref().is_ok_and(|it| counter(it, "certificate_expiring") > 0));
-        let refused = self.traffic.refused;
+        let flagged = |flag| {
+            let has_it = |r: &&NodeReport| r.status.as_ref().is_ok_and(|it| counter(it, flag) > 0);
+            list(reports.iter().filter(has_it).map(|report| &report.node.name))
+        };
+        let per_second = |count| (count > 0).then(|| format!("{count} requests a second"));
         [
             (list(self.hashes.differing.iter()), "state hashes differ in partition"),
             (stopped(&self.lanes), "there is no majority in lane"),
             (self.unreachable(), "no answer from"),
             (named(State::NotServing), "not serving:"),
+            (flagged("disk_full"), "there is no room for more rows at"),
+            (flagged("disk_stalled"), "the disk has stalled at"),
             (list(short.map(|report| &report.node.name)), "the disk is nearly full at"),
             (named(State::Lagging), "lagging:"),
-            ((refused > 0).then(|| format!("{refused} requests a second")), "refusing"),
+            (per_second(self.traffic.refused), "refusing"),
+            (per_second(self.traffic.unknown), "no outcome in time for"),
             (self.backup.as_ref().and_then(Backup::worry), "the backup is"),
             (self.registrars.worry(), "some registrars"),
-            (list(expiring.map(|report| &report.node.name)), "certificates expire soon at"),
+            (flagged("certificate_expiring"), "certificates expire soon at"),
         ]
         .into_iter()
         .find_map(|(whom, what)| Some(format!("{what} {}", whom?)))

@@ -31,6 +31,8 @@ pub struct Context {
     pub sibling_reports: Siblings,
     /// When to report this replica's progress to its siblings again.
     pub next_progress: Time,
+    /// Until then, it takes no checkpoint that it can put off while it catches up.
+    pub replays_until: Time,
     pub now: Time,
     pub runtime: Box<dyn Runtime>,
     pub random: fastrand::Rng,

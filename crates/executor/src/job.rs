@@ -12,7 +12,7 @@ use lockstep_model::{
     Blob, Change, Digest, HashKey, NodeId, Position, Settings, StateHash,
     change_log::{Block, Holdings},
     message::{Message, Rows, SeedPart, Watermark},
-    store::{Fault, StateStore, View, writes_of},
+    store::{Fault, Margin, StateStore, View, writes_of},
     txn::Op,
 };
 
@@ -189,6 +189,7 @@ pub(crate) enum Product {
 
 pub(crate) struct Measurement {
     pub room: u64,
+    pub margin: Margin,
     pub is_compacting: bool,
 }
 
@@ -196,7 +197,7 @@ impl Measurement {
     fn of(store: &dyn StateStore) -> Result<Measurement, Fault> {
         // In the other order, a compaction that ended in between would seem to have freed nothing.
         let is_compacting = store.tend_compaction()?;
-        Ok(Measurement { room: store.room()?, is_compacting })
+        Ok(Measurement { room: store.room()?, margin: store.margin()?, is_compacting })
     }
 }
 

@@ -84,6 +84,10 @@ pub struct Status {
     pub lag_epochs: u64,
     /// Siblings whose state hash differs from its own.
     pub hash_disputes: u64,
+    /// For how long the checkpoint has been under way, if one is.
+    pub checkpoint_age: std::time::Duration,
+    /// Whether it has no room, and no compaction can make any.
+    pub is_disk_full: bool,
     pub cache_bytes: u64,
     /// The modules that run as machine code.
     pub compiled_modules: u64,

@@ -36,6 +36,9 @@ use crate::{
     state::RecordShares,
 };
 
+/// A replay may wait for a lender that waits for a checkpoint.
+const MAX_REPLAY_WITHOUT_CHECKPOINT: Duration = Duration::from_secs(120);
+
 pub struct Replica {
     pub(crate) context: Context,
     phase: Phase,
@@ -85,6 +88,7 @@ impl Replica {
             record_shares: RecordShares::default(),
             sibling_reports: Siblings::default(),
             next_progress: now,
+            replays_until: now,
             me,
             partition,
             first_config: settings.genesis.first_config(topology),
@@ -114,11 +118,16 @@ impl Replica {
         }
     }
 
-    /// Makes a replica that has not been polled yet mend its store, before it reads the checkpoint.
-    pub fn mend_first(&mut self) {
-        self.context.effects.jobs.pop().expect("the restore has not begun");
-        self.context.running_jobs = 0;
-        self.phase = Phase::Mending(Box::new(Mending::begin(&mut self.context)));
+    /// Tells a replica that has not been polled yet why the one before it has ended.
+    pub fn recover_from(&mut self, fault: &Fault) {
+        let context = &mut self.context;
+        if *fault == Fault::NoRoom {
+            context.replays_until = context.now + MAX_REPLAY_WITHOUT_CHECKPOINT;
+        } else {
+            context.effects.jobs.pop().expect("the restore has not begun");
+            context.running_jobs = 0;
+            self.phase = Phase::Mending(Box::new(Mending::begin(context)));
+        }
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {
@@ -237,8 +246,8 @@ impl Replica {
     /// Adds to `effects` what is to be done, and returns when to poll again at the latest. It does
     /// a bounded amount of work, and returns `now` if more is ready.
     ///
-    /// After [`Fault::Corrupt`], from here or from a job, the driver should drop the replica, and start a new
-    /// one that [mends](Replica::mend_first) the store. After [`Fault::Superseded`] it should set the store aside.
+    /// After [`Fault::Corrupt`], from here or from a job, or [`Fault::NoRoom`], the driver should drop the replica, and start a new
+    /// one that [recovers](Replica::recover_from). After [`Fault::Superseded`] it should set the store aside.
     pub fn poll(&mut self, now: Time, effects: &mut Effects) -> Result<Time, Fault> {
         if let Some(fault) = &self.fault {
             return Err(fault.clone());
@@ -382,6 +391,8 @@ impl Replica {
                 let quota_use = state.records.quota_use(&self.context.record_shares);
                 let percent = quota_use.map(|(_, percent)| percent as u64).max().unwrap_or(0);
                 status.record_quota_percent = percent;
+                status.checkpoint_age = running.checkpoint_age(now);
+                status.is_disk_full = running.is_disk_full();
                 if running.disk_room_left() == 0 {
                     status.notes.push("its disk has no room for more rows".into());
                 }

@@ -58,6 +58,11 @@ const SIZES: &[(&str, &str)] = &[
     ("sent_log_bytes", "Loans and returns kept for other partitions to replay"),
     ("compiled_modules", "Modules that this replica runs as machine code"),
     ("damage_found", "How often this process has found its replica's rows or files damaged"),
+    ("disk_full", "1 if this replica has no room for more rows, and no compaction can make any"),
+    (
+        "disk_stalled",
+        "1 if this replica has waited 20 s for a checkpoint, or for a read of its scrub",
+    ),
     ("hash_disputes", "Siblings whose state hash differs from this replica's now"),
     ("open_snapshots", "Snapshots that exports and backups are reading"),
     ("disk_room_bytes", "How many more bytes of rows fit on the disk"),

@@ -27,6 +27,9 @@ pub enum Fault {
     /// The disk is full or failing. The node must stop.
     #[error("the disk failed: {0}. Free some space or repair it, and start the node again")]
     Disk(String),
+    /// A checkpoint waits for room that only later deletions can make. The cure is to replay, and store both as one.
+    #[error("a checkpoint does not fit on the disk")]
+    NoRoom,
     /// Two nodes hold different histories, so a majority of some group has lost data. The node
     /// must stop.
     #[error("the log has forked: {0}")]
@@ -127,6 +130,10 @@ pub trait StateStore: View {
         Ok(false)
     }
 
+    fn margin(&self) -> Result<Margin, Fault> {
+        Ok(Margin::Ample)
+    }
+
     /// How many bytes one commit may take beyond the [room](StateStore::room). It may then have to wait.
     fn overdraft(&self) -> Result<u64, Fault> {
         Ok(u64::MAX)
@@ -158,6 +165,17 @@ pub trait StateStore: View {
         _ = spare_bytes;
         Ok(Arc::new(Bytes::from(parts.concat())))
     }
+}
+
+/// What is left of the space beyond a store's [room](StateStore::room). Deletions need some, and so do the records of their ids.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Margin {
+    #[default]
+    Ample,
+    /// It must not go to anything that stays.
+    Thin,
+    /// Commits will soon have to wait.
+    Gone,
 }
 
 /// Says whether a key and a value that were found among damaged bytes are as they were written.

@@ -1,6 +1,6 @@
 //! The event loop of a replica.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lockstep_api::{SlotMeasures, node_evidence::Role};
 use lockstep_executor::{
@@ -27,6 +27,9 @@ use crate::{
 };
 use lockstep_frontend::{Command, HashQuery, Report, Vitals};
 
+/// Twice the usual time between checkpoints. A replica whose disk has stalled serves on from memory, so nothing else shows it.
+const DISK_STALLED_AFTER: Duration = Duration::from_secs(20);
+
 /// What a replica remembers of damage to its store, from one run of its core to the next.
 #[derive(Default)]
 pub struct Damage {
@@ -40,24 +43,32 @@ pub struct Damage {
     has_lost_file: bool,
 }
 
-/// Begins again from the store whenever a bit has flipped in the cache, and mends the store if that is damaged.
+/// Begins again from the store whenever a bit has flipped in the cache or a checkpoint does not fit, and mends the store if that is damaged.
 pub fn run(
     node: &mut Node,
     mut registrar: Option<&mut RegistrarDriver>,
     uploader: &mut Uploader,
     damage: &mut Damage,
 ) -> Result<(), NodeError> {
-    let mut is_damaged = false;
+    let mut last_fault = None;
     loop {
         let result = lockstep_executor::unless_cache_changes(|| {
-            run_core(node, registrar.as_deref_mut(), uploader, damage, is_damaged)
+            run_core(node, registrar.as_deref_mut(), uploader, damage, last_fault.take())
         });
         let name = node.name;
-        (is_damaged, damage.failed) = (result.is_some(), damage.inspected);
-        damage.finds += 1;
+        if !matches!(result, Some(Err(NodeError::Fault(Fault::NoRoom)))) {
+            (damage.finds, damage.failed) = (damage.finds + 1, damage.inspected);
+        }
         match result {
             Some(Err(NodeError::Fault(fault @ Fault::Corrupt(_)))) => {
-                tracing::error!("{fault}. {name} stops serving until it has mended its store")
+                tracing::error!("{fault}. {name} stops serving until it has mended its store");
+                last_fault = Some(fault);
+            }
+            Some(Err(NodeError::Fault(fault @ Fault::NoRoom))) => {
+                tracing::error!(
+                    "{fault}. {name} replays, to store it together with later deletions"
+                );
+                last_fault = Some(fault);
             }
             Some(result) => return result,
             None => tracing::error!(
@@ -72,7 +83,7 @@ fn run_core(
     mut registrar: Option<&mut RegistrarDriver>,
     uploader: &mut Uploader,
     damage: &mut Damage,
-    is_damaged: bool,
+    last_fault: Option<Fault>,
 ) -> Result<(), NodeError> {
     let Node { name, cluster, folder, reactor, transport, commands, shape, .. } = node;
     let genesis = transport
@@ -83,6 +94,7 @@ fn run_core(
         .in_era(cluster.era.as_ref());
     let (topology, settings) = (cluster.topology(), cluster.settings_of(*name).founded_on(genesis));
     let hash_key = settings.hash_key;
+    let is_damaged = matches!(last_fault, Some(Fault::Corrupt(_)));
     let open = if is_damaged { TableStore::open_damaged } else { TableStore::open_within };
     let tables = Arc::new(open(&folder.data_dir(), &settings.memory)?);
     let store: Arc<dyn StateStore> = tables.clone();
@@ -97,15 +109,15 @@ fn run_core(
     let measured = reactor.inbox();
     let mut measures = Pool::new(jobs::SCANS, measure_slots, measured.clone());
     let mut background = Pool::new(jobs::BACKGROUND, run, finished.clone());
+    // It ends before the pools do, which wait for their jobs.
+    let _patience = tables.patience();
 
     let sandbox = Sandbox::with_cache(settings.memory.module_bytes);
     let sandbox = Box::new(sandbox.with_compiler(settings.memory.machine_code_bytes, compile));
     let mut deadline = reactor.now();
     let mut core =
         Replica::new(*name, topology, settings, sandbox, lockstep_platform::entropy(), deadline);
-    if is_damaged {
-        core.mend_first();
-    }
+    last_fault.inspect(|fault| core.recover_from(fault));
     let mut effects = Effects::default();
     let mut vitals = Vitals::new(folder.data_dir(), reactor);
     let mut doubted = Doubted::find(folder)?;
@@ -133,7 +145,7 @@ fn run_core(
                 Command::Report(reply) => {
                     let status @ Status { time, .. } = core.status(now);
                     let mut report = uploader
-                        .add_to(report(status, damage.finds), time)
+                        .add_to(report(status, &tables, damage), time)
                         .with_traffic(transport.traffic());
                     registrar.iter().for_each(|it| it.add_to(&mut report));
                     let format = core.config().map(|(_, config)| config.format);
@@ -145,6 +157,9 @@ fn run_core(
                     }
                     let scrubbed = match scrubbed_since {
                         Some(_) if scrubbed_since <= damage.failed => Err(NoHash::Damaged),
+                        Some(_) if is_disk_stalled(&core.status(now), &tables) => {
+                            Err(NoHash::DiskStalled)
+                        }
                         Some(since) => core.inspect(now, since),
                         None => Ok(()),
                     };
@@ -241,15 +256,24 @@ fn compile(compilation: Compilation) {
     });
 }
 
-fn report(status: Status, damage_found: u64) -> Report {
-    Report {
+fn is_disk_stalled(status: &Status, tables: &TableStore) -> bool {
+    status.checkpoint_age.max(tables.read_wait()) > DISK_STALLED_AFTER
+}
+
+fn report(mut status: Status, tables: &TableStore, damage: &Damage) -> Report {
+    let is_stalled = is_disk_stalled(&status, tables);
+    if is_stalled {
+        let cause = if status.is_disk_full { "is full" } else { "has stalled" };
+        status.notes.push(format!("ALARM: its disk {cause}, so it stores nothing"));
+    }
+    let mut report = Report {
         serving: status.serving,
         epoch: status.complete,
         durable_epoch: status.checkpointed,
         lag_epochs: status.lag_epochs,
         notes: status.notes,
         counts: status.counters.iter().collect(),
-        sizes: [
+        sizes: vec![
             ("cache_bytes", status.cache_bytes),
             ("record_bytes", status.record_bytes),
             ("receipts", status.receipts),
@@ -263,12 +287,13 @@ fn report(status: Status, damage_found: u64) -> Report {
             ("compiled_modules", status.compiled_modules),
             ("restartable", status.restartable.into()),
             ("hash_disputes", status.hash_disputes),
-            ("damage_found", damage_found),
+            ("damage_found", damage.finds),
             ("open_snapshots", status.open_snapshots),
-        ]
-        .into_iter()
-        .chain(status.disk_room_bytes.map(|bytes| ("disk_room_bytes", bytes)))
-        .collect(),
+            ("disk_full", status.is_disk_full.into()),
+            ("disk_stalled", is_stalled.into()),
+        ],
         ..Report::default()
-    }
+    };
+    report.sizes.extend(status.disk_room_bytes.map(|bytes| ("disk_room_bytes", bytes)));
+    report
 }

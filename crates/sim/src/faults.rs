@@ -96,6 +96,10 @@ impl World {
         self.machine(node).state_disk.state().awaits_compaction = awaits;
     }
 
+    pub fn set_margin(&mut self, node: NodeId, margin: lockstep_model::store::Margin) {
+        self.machine(node).state_disk.state().margin = margin;
+    }
+
     /// From its next start, a replica's commits may pass its room by only this much.
     pub fn limit_overdraft(&mut self, node: NodeId, bytes: u64) {
         self.machine(node).state_disk.state().overdraft = Some(bytes);

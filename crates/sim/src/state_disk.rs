@@ -12,7 +12,7 @@ use lockstep_model::{
     Blob, Change,
     change_log::{ChangeLog, MemoryChangeLog},
     message::fingerprint,
-    store::{Direction, Fault, Scratch, StateStore, View, Visit, Write},
+    store::{Direction, Fault, Margin, Scratch, StateStore, View, Visit, Write},
     tag_of,
 };
 
@@ -45,6 +45,7 @@ pub struct State {
     pub overdraft: Option<u64>,
     /// Whether it has no room until a compaction ends.
     pub awaits_compaction: bool,
+    pub margin: Margin,
     /// How many reads need not wait for the disk, and how many have tried.
     pub cached_percent: u64,
     quick_reads: u64,
@@ -220,6 +221,10 @@ impl StateStore for StateDisk {
 
     fn tend_compaction(&self) -> Result<bool, Fault> {
         Ok(self.state().awaits_compaction)
+    }
+
+    fn margin(&self) -> Result<Margin, Fault> {
+        Ok(self.state().margin)
     }
 
     fn overdraft(&self) -> Result<u64, Fault> {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use lockstep_model::{
     Blob, Digest, StateHash,
     change_log::ChangeLog,
-    store::{Direction, Fault, Scratch, StateStore, View, Visit, Write, writes_of},
+    store::{Direction, Fault, Margin, Scratch, StateStore, View, Visit, Write, writes_of},
 };
 
 /// Comes before any other key, to give the key of its witness.
@@ -98,6 +98,10 @@ impl StateStore for Witnessed<dyn StateStore> {
 
     fn tend_compaction(&self) -> Result<bool, Fault> {
         self.0.tend_compaction()
+    }
+
+    fn margin(&self) -> Result<Margin, Fault> {
+        self.0.margin()
     }
 
     fn overdraft(&self) -> Result<u64, Fault> {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lockstep_model::{
     Blob, LaneId, NodeId, PartitionId, Topology, Zone,
+    store::Margin,
     txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, Wait};
@@ -84,6 +85,24 @@ fn a_full_partition_refuses_only_growth_and_takes_it_again_after_deletions() {
     assert!(commits(&ask(&mut world, update(None, deletions))));
     world.run_for(11 * SECOND);
     assert!(commits(&ask(&mut world, put(0, written))));
+}
+
+#[test]
+fn deletions_leave_receipts_on_a_full_disk_only_while_its_margin_is_ample() {
+    let mut world = with_small_disks(&[0, 1, 2]);
+    assert!(fill(&mut world).is_some());
+    (0..3).for_each(|zone| world.resize_disk(replica(zone), Some(0)));
+    let deletion = |id, partition| update(id, vec![Mutation::Delete(key(partition, 99))]);
+    assert!(commits(&ask(&mut world, deletion(Some(key(0, 100)), 0))));
+
+    (0..3).for_each(|zone| world.set_margin(replica(zone), Margin::Thin));
+    world.run_for(SECOND);
+    for partition in [0, 1] {
+        assert_eq!(ask(&mut world, deletion(Some(key(0, 101)), partition)), FULL);
+    }
+    for id in [None, Some(key(0, 100)), Some(key(1, 100))] {
+        assert!(commits(&ask(&mut world, deletion(id, 0))));
+    }
 }
 
 #[test]
@@ -223,8 +242,7 @@ fn a_compaction_that_frees_nothing_leaves_the_disks_full_until_they_are_grown() 
 
 /// A commit that waits for a compaction is played by a checkpoint that hangs.
 #[test]
-#[should_panic(expected = "the read waits for the compaction")]
-fn known_issue_h19_a_replica_that_waits_for_room_answers_reads_while_its_siblings_are_down() {
+fn a_replica_that_waits_for_room_answers_reads_while_its_siblings_are_down() {
     let mut world = with_small_disks(&[1]);
     world.resize_disk(replica(1), Some(0));
     world.limit_overdraft(replica(1), 2 * ROW_BYTES);

@@ -206,6 +206,25 @@ fn the_slow_requests_of_one_sequencer_count_by_their_number() {
 }
 
 #[test]
+fn a_replica_that_serves_from_a_stalled_or_full_disk_is_not_healthy() {
+    for (flag, worry) in [
+        ("disk_stalled", "DEGRADED: the disk has stalled at rep-5-0"),
+        ("disk_full", "DEGRADED: there is no room for more rows at rep-5-0"),
+    ] {
+        let mut fleet = Fleet::healthy();
+        fleet.node("rep-5-0").counters.insert(flag.into(), 1);
+        fleet.shows(&[worry]);
+    }
+}
+
+#[test]
+fn requests_that_get_no_outcome_are_not_healthy() {
+    let mut fleet = Fleet::healthy();
+    fleet.load("seq-0-0").per_second.insert("unknown".into(), 7.0);
+    fleet.shows(&["DEGRADED: no outcome in time for 7 requests a second"]);
+}
+
+#[test]
 fn a_hash_dispute_comes_before_every_other_worry() {
     let mut fleet = Fleet::healthy().without(|name| name.ends_with("-2"));
     fleet.node("rep-5-0").counters.insert("hash_disputes".into(), 1);

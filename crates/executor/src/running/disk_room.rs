@@ -4,10 +4,21 @@
 //! Having none left does not mean that the disk is full: what was written may have replaced other rows,
 //! whose room a compaction frees. So the disk is *full* only once a measurement finds no room and
 //! no compaction that could make some. Until then room is *awaited*, and writers wait too.
+//!
+//! Deletions go on, and live on the store's [`Margin`]. Each leaves a record of its id, even if it deletes nothing. So those
+//! that would leave a receipt end when the margin is thin. The others are rationed once it is gone, and never end for
+//! good, since a full replica drops each record as soon as its window has passed.
+//!
+//! A burst can make a checkpoint that does not fit at all. Deletions cannot be stored behind it, so the replica
+//! then begins again from its store, and replays both before it takes the next.
 
 use std::time::Duration;
 
-use lockstep_model::{Time, message::DiskState};
+use lockstep_model::{
+    Time,
+    message::DiskState,
+    store::{Fault, Margin},
+};
 
 use super::Running;
 use crate::{
@@ -19,23 +30,51 @@ use crate::{
 const COMPACTING_INTERVAL: Duration = Duration::from_millis(20);
 /// While a store is full. An operator can make room at any moment.
 const FULL_INTERVAL: Duration = Duration::from_millis(100);
+/// A checkpoint that takes this long may be waiting for room.
+const SLOW_CHECKPOINT: Duration = Duration::from_secs(1);
+/// One that has waited this long on a full disk is given up, if there are later writes.
+const HOPELESS_CHECKPOINT: Duration = Duration::from_secs(10);
+/// The quota of dated ids' records, for all tenants together, once the margin is gone. That is a few hundred.
+const LAST_RECORD_BYTES: usize = 4 << 10;
 
 pub(super) struct DiskRoom {
     /// What the store could take when it was measured, less what is being stored now.
     pub bytes: u64,
     is_full: bool,
+    margin: Margin,
     next_measurement: Option<Time>,
     /// No checkpoint starts meanwhile, since the measurement could miss it.
     pub is_measuring: bool,
+    /// Whether that measurement began during a checkpoint. It can then show only that there is no room.
+    is_partial: bool,
 }
 
 impl DiskRoom {
-    pub fn new(Measurement { room, is_compacting }: Measurement, now: Time) -> DiskRoom {
+    pub fn new(Measurement { room, margin, is_compacting }: Measurement, now: Time) -> DiskRoom {
         let is_full = room == 0 && !is_compacting;
         let interval =
             is_compacting.then_some(COMPACTING_INTERVAL).or(is_full.then_some(FULL_INTERVAL));
         let next_measurement = interval.map(|interval| now + interval);
-        DiskRoom { bytes: room, is_full, next_measurement, is_measuring: false }
+        DiskRoom {
+            bytes: room,
+            is_full,
+            margin,
+            next_measurement,
+            is_measuring: false,
+            is_partial: false,
+        }
+    }
+
+    pub fn checkpointed(&mut self, measurement: Measurement, now: Time) {
+        let DiskRoom { is_measuring, is_partial, .. } = *self;
+        *self = DiskRoom { is_measuring, is_partial, ..DiskRoom::new(measurement, now) };
+    }
+
+    pub fn measured(&mut self, mut measurement: Measurement, now: Time) {
+        if self.is_partial && measurement.room > 0 {
+            (measurement.room, measurement.is_compacting) = (self.bytes, true);
+        }
+        *self = DiskRoom::new(measurement, now);
     }
 }
 
@@ -52,17 +91,68 @@ impl Running {
     }
 
     pub(super) fn disk_state(&self) -> DiskState {
+        let takes_receipts =
+            self.disk_room.margin == Margin::Ample && self.scheduler.config().format >= 18;
         match self.disk_room_left() {
+            0 if self.disk_room.is_full && takes_receipts => DiskState::FullOfRows,
             0 if self.disk_room.is_full => DiskState::Full,
             0 => DiskState::AwaitsRoom,
             _ => DiskState::HasRoom,
         }
     }
 
+    pub fn is_disk_full(&self) -> bool {
+        self.disk_room.is_full
+    }
+
+    /// Whether the disk can take no more records, not even those of deletions.
+    pub(super) fn lacks_disk_for_records(&self) -> bool {
+        self.disk_room.margin == Margin::Gone
+            && self.scheduler.state().records.open_bytes() > LAST_RECORD_BYTES
+    }
+
+    /// For how long the checkpoint has been under way, if one is.
+    pub fn checkpoint_age(&self, now: Time) -> Duration {
+        if self.checkpointing { now - self.last_checkpoint.0 } else { Duration::ZERO }
+    }
+
+    /// Admission does not heed one full disk beside two with room, so that replica holds itself back. But if no
+    /// sibling serves meanwhile, it goes on in memory, so that reads need not wait for the disk.
+    pub(super) fn heed_disk(&mut self, context: &mut Context) -> Result<(), Fault> {
+        if self.is_disk_full()
+            && self.disk_room.margin == Margin::Gone
+            && self.checkpoint_age(context.now) >= HOPELESS_CHECKPOINT
+            && self.scheduler.state().cache.write_buffer_bytes() > 0
+        {
+            return Err(Fault::NoRoom);
+        }
+        if context.now < context.replays_until
+            && (self.impediment(context.now).is_none() || !self.scheduler.has_room())
+        {
+            context.replays_until = context.now;
+        }
+        let is_needed = self.checkpoint_age(context.now) >= SLOW_CHECKPOINT
+            && !context.sibling_reports.has_one_serving(context.now, &context.tuning.executor);
+        let storable_bytes = self.disk_room.bytes.saturating_add(self.disk_overdraft);
+        self.scheduler.storable_bytes = if is_needed || context.now < context.replays_until {
+            u64::MAX
+        } else {
+            storable_bytes
+        };
+        self.scheduler.state_mut().records.lacks_disk = self.disk_room.is_full;
+        Ok(())
+    }
+
     pub(super) fn start_measurement(&mut self, context: &mut Context) {
-        match self.disk_room.next_measurement.filter(|_| !self.checkpointing) {
+        let next = self.disk_room.next_measurement;
+        let slow_from = Some(self.last_checkpoint.0 + SLOW_CHECKPOINT);
+        let during_checkpoint = next.max(slow_from).filter(|_| self.disk_room.bytes == 0);
+        match (if self.checkpointing { during_checkpoint } else { next })
+            .filter(|_| !self.disk_room.is_measuring)
+        {
             Some(due) if context.now >= due => {
                 (self.disk_room.next_measurement, self.disk_room.is_measuring) = (None, true);
+                self.disk_room.is_partial = self.checkpointing;
                 context.start(Work::Measure);
             }
             Some(due) => context.wake_by(due),

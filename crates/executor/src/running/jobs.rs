@@ -2,7 +2,7 @@
 
 use lockstep_model::{Event, message::Watermark};
 
-use super::{Running, disk_room::DiskRoom};
+use super::Running;
 use crate::{
     checkpoint::Checkpoint,
     context::Context,
@@ -62,7 +62,7 @@ impl Running {
                 self.scheduler.state_mut().catalog.checkpointed();
                 (self.watermark, self.checkpointing) = (watermark, false);
                 self.last_checkpoint.1 = context.now;
-                self.disk_room = DiskRoom::new(measurement, context.now);
+                self.disk_room.checkpointed(measurement, context.now);
                 self.donor.stored(keys, context);
                 if let Some((summary, view)) = offer {
                     if self.scrub == Scrub::Wanted {
@@ -76,9 +76,7 @@ impl Running {
                     self.donor.offer((summary, view), &self.watermark, context);
                 }
             }
-            Product::Measured(measurement) => {
-                self.disk_room = DiskRoom::new(measurement, context.now);
-            }
+            Product::Measured(measurement) => self.disk_room.measured(measurement, context.now),
             Product::Scrubbed => {
                 context.counters.count(Event::Scrubbed);
                 self.scrub = Scrub::Passed;
@@ -134,7 +132,11 @@ impl Running {
         // During a pause, an ordinary checkpoint would be in the way of the settled one.
         let is_settled = self.is_settled();
         let is_settling = self.snapshots.is_pausing() && !is_settled && self.scheduler.has_room();
-        if self.checkpointing || self.disk_room.is_measuring || is_settling {
+        if self.checkpointing
+            || self.disk_room.is_measuring
+            || is_settling
+            || context.now < context.replays_until
+        {
             return;
         }
         let is_asked = self.owes_retainer_a_checkpoint(context);

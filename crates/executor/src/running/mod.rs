@@ -214,8 +214,7 @@ impl Running {
     /// With `winding_down`, starts no new job, so that a state transfer can have the store to
     /// itself.
     pub fn poll(&mut self, winding_down: bool, context: &mut Context) -> Result<(), Fault> {
-        // Admission does not heed one full disk beside two with room, so that replica holds itself back.
-        self.scheduler.storable_bytes = self.disk_room.bytes.saturating_add(self.disk_overdraft);
+        self.heed_disk(context)?;
         self.tend_snapshots(context);
         if self.is_checked() {
             self.execute(context)?;

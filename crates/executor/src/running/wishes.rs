@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use lockstep_model::{
     Epoch, NodeId, PartitionId, Reclaim,
-    message::{DiskState, Relayed, SeedPart, Up},
+    message::{Relayed, SeedPart, Up},
     moves::{Cause, Move, Next, Phase, Wish, Wishes},
     standby::Stage,
 };
@@ -192,7 +192,7 @@ impl Running {
             Some(Cause::TooBusy)
         } else if is_source {
             records.has_slotless(self.scheduler.time()).then_some(Cause::OldRecords)
-        } else if self.disk_state() == DiskState::Full || records.bytes() > memory.record_bytes {
+        } else if self.is_disk_full() || records.bytes() > memory.record_bytes {
             Some(Cause::NoRoom)
         } else {
             (part.copied == Cursor::End && !part.is_proven).then_some(Cause::Mismatch)

@@ -35,8 +35,10 @@ pub enum NoHash {
     NotServing,
     #[error("the replica is still checking its stored rows")]
     Scrubbing,
-    #[error("its stored data was damaged: it has set that aside, and fetches a sibling's")]
+    #[error("its stored data was damaged, or a file of it deleted. It repairs that by itself")]
     Damaged,
+    #[error("its disk has stalled or is full, so it cannot check its stored rows")]
+    DiskStalled,
 }
 
 /// A partition's two hashes, or a change to them.

@@ -108,21 +108,28 @@ impl Payer {
     }
 }
 
-/// Whether a store has [room](crate::store::StateStore::room) to grow, from the best case to the worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Whether a store has [room](crate::store::StateStore::room) to grow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskState {
     HasRoom,
     /// It has none now, but a checkpoint or a compaction that is under way may find some.
     AwaitsRoom,
     Full,
+    /// It is full, but can still take the receipts of deletions. Since format 18.
+    FullOfRows,
 }
 
 impl DiskState {
     /// A partition's, from those of its replicas that are up. It needs two disks, or the only one.
     fn of_partition(disks: impl Iterator<Item = DiskState>) -> DiskState {
         let mut disks = Vec::from_iter(disks);
-        disks.sort_unstable();
-        disks.into_iter().take(2).max().unwrap_or(DiskState::HasRoom)
+        disks.sort_unstable_by_key(|disk| match disk {
+            DiskState::HasRoom => 0,
+            DiskState::AwaitsRoom => 1,
+            DiskState::FullOfRows => 2,
+            DiskState::Full => 3,
+        });
+        disks.into_iter().take(2).next_back().unwrap_or(DiskState::HasRoom)
     }
 }
 

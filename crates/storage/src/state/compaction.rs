@@ -16,13 +16,13 @@ use lockstep_model::store::{Direction, Fault};
 use super::{
     block,
     merged::Merged,
-    policy::{self, Backlog},
+    policy::Backlog,
     run::Keys,
     tree::{Task, Tree},
     version::{Family, MIN_LASTING_BYTES, Merge},
     writer::RunWriter,
 };
-use crate::pace::Pace;
+use crate::{files::disk_fault, pace::Pace, volume::Volume};
 
 /// That of the threads which store checkpoints. With less, they would outrun compaction on a busy machine.
 /// With more, it would delay trades.
@@ -50,7 +50,10 @@ pub fn start(tree: Arc<Tree>) -> JoinHandle<()> {
 
 fn work_or_wait(tree: &Tree) -> Result<(), Fault> {
     tree.remove_retired()?;
-    let state = tree.state();
+    let dir = &tree.directory.path;
+    let free_bytes = Volume::free_bytes_at(dir).map_err(disk_fault(dir))?;
+    let mut state = tree.state();
+    state.policy.free_bytes = free_bytes;
     tree.is_behind.store(state.backlog(&tree.current()) > Backlog::Usual, Relaxed);
     let task = state.next_task(&tree.current());
     let Some(task) = task else {
@@ -61,8 +64,9 @@ fn work_or_wait(tree: &Tree) -> Result<(), Fault> {
         }
         return Ok(());
     };
+    let policy = state.policy;
     drop(state);
-    perform(tree, task, policy::table_bytes)
+    perform(tree, task, |family| policy.table_bytes(family))
 }
 
 /// Commits only add layers at the newest end, so the task's places stay right.

@@ -46,14 +46,14 @@ use bytes::Bytes;
 use lockstep_model::{
     Blob, Memory,
     change_log::ChangeLog,
-    store::{Direction, Fault, IsSound, Salvage, Scratch, StateStore, View, Visit, Write},
+    store::{Direction, Fault, IsSound, Margin, Salvage, Scratch, StateStore, View, Visit, Write},
 };
 use policy::{Backlog, Policy};
 use read_limit::ReadLimit;
 use run::Run;
 use salvage::Salvaged;
 use scrub::Scrub;
-use space::Space;
+use space::{LAST_BYTES, Space};
 use table::{Directory, Source};
 use tree::Tree;
 use version::{Version, family_of};
@@ -68,6 +68,8 @@ use crate::{
 
 /// A commit looks up at most this many of each family's keys, to estimate what it replaces.
 const MAX_SAMPLED_KEYS: usize = 96;
+/// The same on a disk that is short of room, where a few large rows that were deleted must not be missed.
+const MAX_SAMPLED_KEYS_WHEN_SHORT: usize = 4096;
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 const WAIT_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -80,7 +82,18 @@ pub struct TableStore {
     read_limit: ReadLimit,
     checkpoint_pace: Mutex<Pace>,
     checkpoint_has_time: AtomicBool,
+    /// Whether a commit that does not fit waits, and does not fail.
+    is_patient: AtomicBool,
     change_log: ChangeFiles,
+}
+
+/// See [`TableStore::patience`].
+pub struct Patience<'a>(&'a AtomicBool);
+
+impl Drop for Patience<'_> {
+    fn drop(&mut self) {
+        self.0.store(false, Relaxed);
+    }
 }
 
 /// The store's use of its disk at one moment.
@@ -131,7 +144,12 @@ impl TableStore {
             spare_page_bytes,
             is_in_memory,
         });
-        let policy = Policy { checkpoint_bytes: memory.checkpoint_bytes as u64, room_bytes: 0 };
+        let policy = Policy {
+            checkpoint_bytes: memory.checkpoint_bytes as u64,
+            room_bytes: 0,
+            usable_bytes: 0,
+            free_bytes: 0,
+        };
         let store = TableStore {
             tree: Arc::new(Tree::new(directory.clone(), version(&directory)?, policy)),
             scrub: Mutex::default(),
@@ -140,10 +158,17 @@ impl TableStore {
             read_limit: ReadLimit::new(),
             checkpoint_pace: Mutex::new(Pace::start()),
             checkpoint_has_time: false.into(),
+            is_patient: false.into(),
             change_log: ChangeFiles::open(&dir.join(ChangeFiles::FOLDER))?,
         };
         store.fit_to(&store.space()?);
         Ok(store)
+    }
+
+    /// Until this is dropped, a commit that does not fit on the disk waits for room.
+    pub fn patience(&self) -> Patience<'_> {
+        self.is_patient.store(true, Relaxed);
+        Patience(&self.is_patient)
     }
 
     /// Runs one of a great many reads. They are [slowed down](read_limit) while compaction is behind.
@@ -166,6 +191,12 @@ impl TableStore {
     /// How many of its files have been deleted under it, and written again, since the last call.
     pub fn take_restored_files(&self) -> u64 {
         self.tree.restored_files.swap(0, Relaxed)
+    }
+
+    /// For how long the scrub has been waiting for the disk.
+    pub fn read_wait(&self) -> Duration {
+        let since = self.tree.scrub_busy_since.lock().expect("no thread has panicked");
+        since.map(|it| it.elapsed()).unwrap_or_default()
     }
 
     fn start_threads(&self) {
@@ -202,6 +233,8 @@ impl TableStore {
         let version = self.tree.current();
         let table_bytes = version.bytes() + state.retired_bytes();
         state.policy.room_bytes = space.room(table_bytes, table_bytes);
+        (state.policy.usable_bytes, state.policy.free_bytes) =
+            (space.usable_bytes, space.free_bytes);
         self.tree.is_short.store(space.is_short(table_bytes), Relaxed);
         let backlog = state.backlog(&version);
         self.tree.is_behind.store(backlog > Backlog::Usual, Relaxed);
@@ -230,21 +263,54 @@ impl TableStore {
         }
     }
 
+    fn wait_for_room(&self, fits: impl Fn(&Space) -> bool) -> Result<(), Fault> {
+        let (dir, mut has_waited) = (&self.tree.directory.path, false);
+        while self.is_patient.load(Relaxed) {
+            let space = self.space()?;
+            if fits(&space) {
+                return Ok(());
+            } else if !std::mem::replace(&mut has_waited, true) {
+                tracing::error!(
+                    "{} is full: nothing more is stored until there is room",
+                    dir.display()
+                );
+            }
+            self.fit_to(&space);
+            thread::sleep(10 * WAIT_INTERVAL);
+        }
+        if has_waited { Err(disk_fault(dir)(io::ErrorKind::StorageFull.into())) } else { Ok(()) }
+    }
+
     /// Writes a commit's tables for one family, and estimates their [growth](version::Layer::growth).
     fn write<'a>(
         &self,
         family: usize,
         writes: impl Iterator<Item = Write<'a>>,
     ) -> Result<(Run, i64), Fault> {
-        let table_bytes = policy::table_bytes(&self.tree.current().families[family]);
+        // A little may go below the floor, or a full disk would stop the checkpoints that let the logs be trimmed.
+        self.wait_for_room(|space| space.free_bytes >= 2 * LAST_BYTES)?;
+        let mut fitting_bytes = LAST_BYTES / 2;
+        let is_short = self.tree.is_short.load(Relaxed);
+        let max_sampled = if is_short { MAX_SAMPLED_KEYS_WHEN_SHORT } else { MAX_SAMPLED_KEYS };
+        let table_bytes =
+            self.tree.state().policy.table_bytes(&self.tree.current().families[family]);
         let mut writer = RunWriter::new(&self.tree.directory, table_bytes);
         let (mut sample, mut rng) = (Vec::new(), fastrand::Rng::new());
         let (mut count, mut deletion_bytes) = (0, 0);
         for (key, value) in writes {
+            fitting_bytes = fitting_bytes.saturating_sub(block::entry_bytes((key, value)) as u64);
+            if fitting_bytes == 0 {
+                // So may deletions, while a merge still fits.
+                let may_go_below =
+                    |space: &Space| value.is_none() && space.free_bytes >= 6 * LAST_BYTES;
+                self.wait_for_room(|space| space.above_floor() > 0 || may_go_below(space))?;
+                // Other commits and a merge write too.
+                fitting_bytes = (self.space()?.above_floor() / 8).max(LAST_BYTES / 2);
+            }
             writer.add((key, value))?;
             deletion_bytes += value.map_or(block::entry_bytes((key, None)), |_| 0);
             count += 1;
-            if count <= MAX_SAMPLED_KEYS {
+            if count <= max_sampled {
                 sample.push(key);
             } else if let Some(sampled) = sample.get_mut(rng.usize(..count)) {
                 *sampled = key;
@@ -358,6 +424,16 @@ impl StateStore for TableStore {
         let space = self.space()?;
         let Usage { table_bytes, is_compacting, .. } = self.fit_to(&space);
         Ok(is_compacting && space.is_short(table_bytes))
+    }
+
+    fn margin(&self) -> Result<Margin, Fault> {
+        let space = self.space()?;
+        let Usage { table_bytes, live_bytes, .. } = self.fit_to(&space);
+        Ok(match space.is_spent(table_bytes, live_bytes) {
+            false => Margin::Ample,
+            true if space.above_floor() > 2 * space.overdraft() => Margin::Thin,
+            true => Margin::Gone,
+        })
     }
 
     fn overdraft(&self) -> Result<u64, Fault> {

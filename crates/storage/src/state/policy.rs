@@ -6,13 +6,19 @@
 //! - **There are many.** Some neighbours of about one size become one. Each byte is then rewritten once for each
 //!   *fan-in* by which the store is larger than a checkpoint.
 //! - **Much is dead.** All of a family's layers become one when its overwritten and deleted entries take two fifths as much
-//!   as the live ones. On a disk that is short of room, a tenth is enough.
+//!   as the live ones. On a disk that is short of room, a tenth is enough. On one that has none, writes
+//!   are refused until there is a merge, so far less is.
 //!
 //! `journal/own-tables.md` has the measurements.
 
 use std::ops::Range;
 
-use super::version::{Family, Layer};
+use lockstep_model::limits;
+
+use super::{
+    space::LAST_BYTES,
+    version::{Family, Layer, MIN_LASTING_BYTES},
+};
 
 /// A scan reads a block of every layer. Transactions scan only the first family, so the others can have more.
 const FIRST_FAN_IN: usize = 5;
@@ -23,14 +29,22 @@ const CROWDED_FAN_INS: usize = 4;
 const MAX_FAN_INS: usize = 6;
 /// However small a family is, this many checkpoints of it may be dead while the disk has room.
 const DEAD_CHECKPOINTS: u64 = 4;
-/// However small the disk is, this much of a family may be dead.
+/// However little room is left, this much of a family may be dead.
 const MIN_DEAD_BYTES: u64 = 2 << 20;
+/// With no room, only this part may. Less would not be worth rewriting all the rest.
+const FULL_DEAD_DIVISOR: u64 = 256;
+const MIN_FULL_DEAD_BYTES: u64 = 64 << 10;
+/// A disk takes at least this many tables.
+const MIN_TABLES_PER_DISK: u64 = 256;
 
 #[derive(Clone, Copy)]
 pub struct Policy {
     pub checkpoint_bytes: u64,
     /// How much more the disk could take when it was last measured.
     pub room_bytes: u64,
+    /// See [`Space`](super::space::Space).
+    pub usable_bytes: u64,
+    pub free_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,16 +56,22 @@ pub enum Backlog {
     Full,
 }
 
-/// A merge frees its inputs table by table, so this bounds the room that it needs, and the number of files.
-pub fn table_bytes(family: &Family) -> u64 {
-    (family.bytes() / 512).clamp(16 << 20, 256 << 20)
-}
-
 fn fan_in(family_number: usize) -> usize {
     if family_number == 0 { FIRST_FAN_IN } else { FAN_IN }
 }
 
 impl Policy {
+    /// A merge frees its inputs table by table, so this bounds the room that it needs, and the number of files.
+    pub fn table_bytes(self, family: &Family) -> u64 {
+        let max = (self.usable_bytes / MIN_TABLES_PER_DISK).min(self.free_bytes / 4);
+        (family.bytes() / 512).clamp(16 << 20, 256 << 20).min(max.max(MIN_LASTING_BYTES))
+    }
+
+    /// Whether the disk can take the next table of a merge that has this much left. Its last row may be the largest.
+    pub fn can_merge(self, input_bytes: u64) -> bool {
+        self.free_bytes >= LAST_BYTES + input_bytes.min(2 * limits::VALUE_BYTES as u64)
+    }
+
     /// The layers whose merge should begin now. `is_free` says which may take part.
     pub fn next_merge(
         self,
@@ -62,8 +82,10 @@ impl Policy {
         let free = family.layers.iter().rev().take_while(|it| it.merge.is_none() && is_free(it));
         let first = family.layers.len() - free.count();
         let live = family.live_bytes();
-        let max_dead =
-            self.room_bytes.min(self.usual_dead(live)).max(live / 10).max(MIN_DEAD_BYTES);
+        let max_dead = match self.room_bytes {
+            0 => (live / FULL_DEAD_DIVISOR).max(MIN_FULL_DEAD_BYTES),
+            room => room.min(self.usual_dead(live)).max(live / 10).max(MIN_DEAD_BYTES),
+        };
         if family.bytes() - live > max_dead {
             if first == 0 {
                 return Some(0..family.layers.len());
@@ -81,8 +103,8 @@ impl Policy {
         let (fan_ins, live) = (family.layers.len() / fan_in(family_number), family.live_bytes());
         let excess = (family.bytes() - live).saturating_sub(self.usual_dead(live));
         // A merge holds a table of each input beside its output.
-        let slack =
-            (live / 8).max(self.usual_dead(0) + family.layers.len() as u64 * table_bytes(family));
+        let slack = (live / 8)
+            .max(self.usual_dead(0) + family.layers.len() as u64 * self.table_bytes(family));
         if fan_ins >= MAX_FAN_INS || excess > slack {
             Backlog::Full
         } else if fan_ins >= CROWDED_FAN_INS || excess > slack / 2 {

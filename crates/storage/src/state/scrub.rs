@@ -55,7 +55,10 @@ impl Scrub {
             let report = |result: Result<(), Fault>| result.map_err(|it| tree.damage.set(it));
             let mut looked = Instant::now();
             let mut rest = |time| {
+                let busy_since = || tree.scrub_busy_since.lock().expect("no thread has panicked");
+                *busy_since() = None;
                 let goes_on = stopped.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
+                *busy_since() = Some(Instant::now());
                 if !goes_on || looked.elapsed() >= NAMES_INTERVAL {
                     _ = report(restore_deleted_files(&tree));
                     looked = Instant::now();

@@ -3,6 +3,8 @@
 //! A store that has filled its disk cannot even shrink: a deletion is a write, and a compaction writes
 //! its output before it frees its inputs. So growth must end earlier, and leave two things free: room for
 //! compaction, and a margin for the writes that were admitted before the limit was noticed.
+//!
+//! What has been admitted must be run, so a burst can pass any margin. A commit then waits above a *floor* of free space.
 
 use std::{io, path::Path};
 
@@ -20,11 +22,17 @@ const TWO_COMPACTIONS_BYTES: u64 = 64 << 20;
 const MARGIN_DIVISOR: u64 = 64;
 const MIN_MARGIN_BYTES: u64 = 16 << 20;
 const MAX_MARGIN_BYTES: u64 = 512 << 20;
+/// No table takes the last of a disk, which is for the manifest and the node's other small files.
+pub const LAST_BYTES: u64 = 256 << 10;
+/// The floor has room for eight of a merge's [tables](super::policy::Policy::table_bytes), and for the largest rows.
+const FLOOR_DIVISOR: u64 = 32;
+const MIN_FLOOR_BYTES: u64 = 4 << 20;
 
 pub struct Space {
-    disk_bytes: u64,
+    pub disk_bytes: u64,
     /// What is free, and what the store's folder holds. A compaction under way does not change this.
-    usable_bytes: u64,
+    pub usable_bytes: u64,
+    pub free_bytes: u64,
 }
 
 impl Space {
@@ -34,13 +42,14 @@ impl Space {
         let held = files::list(dir)?.into_iter().filter_map(|file| file.metadata().ok());
         Ok(Space {
             disk_bytes: disk.size_bytes,
+            free_bytes: disk.free_bytes,
             usable_bytes: disk.free_bytes.saturating_add(held.map(|file| file.len()).sum()),
         })
     }
 
     #[cfg(test)]
     pub fn unshared(disk_bytes: u64) -> Space {
-        Space { disk_bytes, usable_bytes: disk_bytes }
+        Space { disk_bytes, usable_bytes: disk_bytes, free_bytes: disk_bytes }
     }
 
     /// How many more bytes may be stored. `live_bytes` is the part of the tables that is not overwritten or deleted.
@@ -66,6 +75,17 @@ impl Space {
         self.room_before(margin, table_bytes, live_bytes) == 0
     }
 
+    /// Whether half of the margin is gone too.
+    pub fn is_spent(&self, table_bytes: u64, live_bytes: u64) -> bool {
+        self.room_before(self.margin() / 2, table_bytes, live_bytes) == 0
+    }
+
+    /// How much a commit can write before it must wait.
+    pub fn above_floor(&self) -> u64 {
+        let floor = (self.usable_bytes / FLOOR_DIVISOR).clamp(MIN_FLOOR_BYTES, MAX_MARGIN_BYTES);
+        self.free_bytes.saturating_sub(floor)
+    }
+
     fn margin(&self) -> u64 {
         (self.disk_bytes / MARGIN_DIVISOR).clamp(MIN_MARGIN_BYTES, MAX_MARGIN_BYTES)
     }
@@ -79,7 +99,9 @@ impl Space {
         let small = spare.saturating_sub(rewritten_bytes) / 2;
         let tiny = spare.saturating_sub(2 * rewritten_bytes) / 3;
         let beside_one = small.max(spare.saturating_sub(for_large_store));
-        beside_one.min(tiny.max(spare.saturating_sub(TWO_COMPACTIONS_BYTES)))
+        beside_one
+            .min(tiny.max(spare.saturating_sub(TWO_COMPACTIONS_BYTES)))
+            .min(self.above_floor())
     }
 }
 
@@ -89,7 +111,11 @@ mod tests {
 
     /// All in MiB.
     fn room(disk: u64, usable: u64, tables: u64, rows: u64) -> u64 {
-        let space = Space { disk_bytes: disk << 20, usable_bytes: usable << 20 };
+        let space = Space {
+            disk_bytes: disk << 20,
+            usable_bytes: usable << 20,
+            free_bytes: (usable - tables) << 20,
+        };
         space.room(tables << 20, rows << 20) >> 20
     }
 

@@ -303,6 +303,33 @@ fn deleting_large_rows_frees_their_room() {
 }
 
 #[test]
+fn a_store_without_room_frees_even_a_small_deletion() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(&dir);
+    overwrite(&store, 50);
+    commit(&store, (0..16u16).map(|it| (it.to_be_bytes()[..].into(), None)));
+    for (disk_mib, table_mib) in [(1000, 50), (120, 49)] {
+        store.fit_to(&Space::unshared(disk_mib << 20));
+        compact(&store);
+        assert_eq!(folder_bytes(&dir) >> 20, table_mib);
+    }
+}
+
+#[test]
+fn a_merge_that_does_not_fit_waits_and_does_not_count_as_under_way() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(&dir);
+    (0..2).for_each(|_| overwrite(&store, 4));
+    let brimful = Space { free_bytes: 1 << 19, ..Space::unshared(9 << 20) };
+    for (space, table_mib) in [(brimful, 8), (Space::unshared(20 << 20), 4)] {
+        store.fit_to(&space);
+        compact(&store);
+        assert!(!store.fit_to(&space).is_compacting);
+        assert_eq!(folder_bytes(&dir) >> 20, table_mib);
+    }
+}
+
+#[test]
 fn a_snapshot_does_not_double_the_store_and_its_tables_go_after_it() {
     let dir = tempfile::tempdir().unwrap();
     let store = Arc::new(open(&dir));

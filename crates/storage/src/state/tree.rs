@@ -10,6 +10,7 @@ use std::{
         Arc, Condvar, Mutex, MutexGuard, OnceLock, RwLock, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
+    time::Instant,
 };
 
 use lockstep_model::store::Fault;
@@ -37,6 +38,8 @@ pub struct Tree {
     /// What the [scrub](super::scrub) has found, and how many files it has put back.
     pub damage: OnceLock<Fault>,
     pub restored_files: AtomicU64,
+    /// Since when it has been at the disk, unless it rests.
+    pub scrub_busy_since: Mutex<Option<Instant>>,
 }
 
 pub struct State {
@@ -72,6 +75,7 @@ impl Tree {
             is_stopping,
             damage,
             restored_files,
+            scrub_busy_since: Mutex::default(),
         }
     }
 
@@ -160,7 +164,8 @@ impl State {
         });
         let merges = layers.filter_map(|(family, layer, it)| {
             let inputs = &it.merge.as_ref().filter(|_| is_free(it))?.inputs;
-            Some((inputs.iter().map(|run| run::bytes_of(run)).sum::<u64>(), family, layer))
+            let bytes: u64 = inputs.iter().map(|run| run::bytes_of(run)).sum();
+            self.policy.can_merge(bytes).then_some((bytes, family, layer))
         });
         begin.or_else(|| merges.min().map(|(_, family, layer)| Task::Continue { family, layer }))
     }

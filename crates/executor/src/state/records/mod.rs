@@ -40,6 +40,8 @@ const SPILLED: u16 = 0x8000;
 const _: () = assert!(Slot::COUNT <= SPILLED);
 
 pub struct Records {
+    /// Whether the disk is full, so that no record may stay after its window.
+    pub lacks_disk: bool,
     settings: Settings,
     pages: Pages,
     pub receipts: Receipts,
@@ -109,6 +111,7 @@ impl Records {
         let filter_bytes = settings.memory.receipt_filter_bytes;
         let receipts = Receipts::new(totals.receipts, filter_bytes, settings.hash_key);
         Records {
+            lacks_disk: false,
             settings: settings.clone(),
             pages,
             receipts,
@@ -399,9 +402,15 @@ impl Records {
         self.pages.closed_bytes() > self.max_closed_bytes() || self.pages.spares_any()
     }
 
+    /// What the quotas count, of the records whose windows have not ended.
+    pub fn open_bytes(&self) -> usize {
+        self.pages.open_bytes()
+    }
+
     fn max_closed_bytes(&self) -> usize {
         let memory = &self.settings.memory;
-        memory.closed_record_bytes.min(memory.record_bytes.saturating_sub(self.bytes()))
+        let share = if self.lacks_disk { 0 } else { memory.closed_record_bytes };
+        share.min(memory.record_bytes.saturating_sub(self.bytes()))
     }
 
     /// See [`Pages::evict`]. The records that counted at `read_from` stay in the store, for a move to read.

@@ -16,7 +16,7 @@ use std::{collections::VecDeque, sync::Arc};
 use hashbrown::HashTable;
 use lockstep_model::{
     Blob, Change, Digest, HashKey, HashMap, LogTime, Position, Slot, StateHash, Tenant, codec,
-    store::{Fault, View},
+    store::{Fault, StateStore, View},
     txn::IdempotencyRecord,
 };
 use serde::{Deserialize, Serialize};
@@ -34,10 +34,13 @@ const STORED_OVERHEAD_BYTES: u64 = 32;
 const UNSTORED_OVERHEAD_BYTES: usize = size_of::<Write>() + 16;
 /// One job reads this many for a filter, which the executor's thread takes in within a millisecond.
 const SCANNED_IDS: usize = 12_000;
-/// A checkpoint looks for old receipts among this many times what it adds, and [`SCAN_BYTES`] more. So
+/// A checkpoint looks for old receipts among this many times what it adds, and some more. So
 /// about a quarter of the stored receipts are past their retention, at most.
 const PURGE_FACTOR: usize = 4;
-const SCAN_BYTES: usize = 1 << 20;
+/// How many more. On a full disk nothing is added, and writers wait for what is found.
+const PURGE_COUNT: u64 = 12_000;
+const PURGE_COUNT_WHEN_FULL: u64 = 100_000;
+const MAX_PURGE_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReceiptKey(pub Slot, pub Digest);
@@ -294,7 +297,7 @@ impl ReceiptChanges {
     /// The writes for the store, in key order. It brings `totals` up to date with them.
     pub fn writes(
         self,
-        store: &dyn View,
+        store: &dyn StateStore,
         totals: &mut ReceiptTotals,
         hash_key: &HashKey,
     ) -> Result<Vec<Change>, Fault> {
@@ -324,18 +327,17 @@ impl ReceiptChanges {
 
         if self.purge_before > LogTime::default() {
             let from = totals.purge_cursor.clone().max(layout::RECEIPTS.into());
-            let max_bytes =
-                SCAN_BYTES + PURGE_FACTOR * totals.bytes.saturating_sub(bytes_before) as usize;
-            let mut old = Vec::new();
+            let count = if store.room()? == 0 { PURGE_COUNT_WHEN_FULL } else { PURGE_COUNT };
+            let more_bytes =
+                (count * totals.bytes.div_ceil(totals.count.max(1))).min(MAX_PURGE_BYTES);
+            let max_bytes = more_bytes as usize
+                + PURGE_FACTOR * totals.bytes.saturating_sub(bytes_before) as usize;
             let next = scan(store, (&from, layout::RECORDS), max_bytes, |key, receipt| {
                 if receipt.made < self.purge_before && new.get(key).is_none() {
-                    old.push((key, receipt));
+                    totals.retire(key, &receipt, hash_key);
+                    writes.push((key.stored(), None));
                 }
             })?;
-            for (key, receipt) in old {
-                totals.retire(key, &receipt, hash_key);
-                writes.push((key.stored(), None));
-            }
             totals.purge_cursor = next.map(ReceiptKey::stored).unwrap_or_default();
             writes.sort_by(|a, b| a.0.cmp(&b.0));
         }

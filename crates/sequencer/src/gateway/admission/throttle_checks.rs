@@ -85,15 +85,16 @@ impl Admission {
                 HealthIssue::Behind | HealthIssue::Draining => {
                     return (!submission.is_urgent).then_some(ThrottleReason::Behind(partition));
                 }
-                HealthIssue::Partial { disk: DiskState::AwaitsRoom, .. }
-                    if submission.may_grow(partition, &self.placement) =>
+                &HealthIssue::Partial { disk, .. }
+                    if disk != DiskState::HasRoom
+                        && (submission.may_grow(partition, &self.placement)
+                            || (disk != DiskState::FullOfRows
+                                && submission.leaves_receipt_on(partition))) =>
                 {
-                    return Some(ThrottleReason::Compacting(partition));
-                }
-                HealthIssue::Partial { disk: DiskState::Full, .. }
-                    if submission.may_grow(partition, &self.placement) =>
-                {
-                    return Some(ThrottleReason::DiskFull(partition));
+                    return Some(match disk {
+                        DiskState::AwaitsRoom => ThrottleReason::Compacting(partition),
+                        _ => ThrottleReason::DiskFull(partition),
+                    });
                 }
                 HealthIssue::Partial {
                     stuck,

@@ -1,0 +1,30 @@
+# V22. Requests filled a full partition's disks, and its replicas could not start
+
+**Found by** an independent test of durability and recovery, by a model.
+
+**How it showed.** A partition refused writes as `disk_full`. A client went on with deletions under chosen ids, which all aborted. A minute later all three replicas had stopped for lack of space, and they did so again at each start.
+
+**Cause.** A gateway let every update pass that only deletes, whatever record it left. And a replica wrote each checkpoint and each merge whether it fitted or not.
+
+**Where else.** The same end could be reached in three more ways. The first was read, and the others were shown.
+
+- The records of dated ids were bounded only by shares of memory, and stayed after their window.
+- Small calls that write megabytes were in the log before the replicas had said that they were full: 80 MB on a disk of 96 MiB.
+- Another file took the space.
+
+**Fix.**
+
+- A deletion may leave a receipt on a full partition only while half of the margin is left. Replicas say so with `DiskState::FullOfRows`, from format 18 on. Before that it is refused as soon as the partition is full.
+- A full replica drops dated records as their windows end, and one that is nearly out of space has a quota of a few hundred (`executor/running/disk_room.rs`).
+- A commit waits above a floor of free space, and a merge waits until its next table fits. Tables take at most a 256th of the disk, so a merge needs little room (`storage/state`).
+- The replica serves from memory meanwhile.
+
+That was the first try, and it left a partition alive but stuck after a burst larger than its disk: the deletions ran, but could not be stored behind the checkpoint that did not fit.
+So a replica gives up such a checkpoint after 10 s if there are later writes, replays, and stores both as one.
+
+**Tests.** `deletions_fill_full_disks.py`, `full_partition_is_emptied.py`, `deletions_leave_receipts_…` in `sim/tests/full_disks.rs`, and `a_merge_that_does_not_fit_…` in `storage/src/state/tests.rs`.
+
+**Cost.** A deletion under a chosen id can be refused, and waits for compactions like a write. On a full partition, a repeat after its window no longer finds its outcome. A store on a disk of under 4 GiB has more and smaller files. Health reports have a new variant.
+
+**What remains.** What is not stored is held in a 32nd of the memory budget. If a burst and the deletions after it exceed both that and the free space, the replica stays up but waits for a larger volume.
+A disk that another program has filled to the last byte can still fail a small write, which stops the node.
