@@ -8,7 +8,8 @@ A page holds up to 3 MiB, and each client gave up on it after 8 s, and asked for
 
 ## Fix
 
-In all four clients, a call may take twice as long as the last page or timeout did: at least 8 s, and at most 1,024 s.
+In all four clients, a call may take four times as long as the last page or timeout did: at least 8 s, and at most 10 minutes.
+Doubling was tried first. Python and TypeScript then still had no page in 35 s, probably because the link also carries the rest of the page that was given up.
 
 ## Elsewhere
 
@@ -16,7 +17,7 @@ The Rust client's `Client::changes` has a fixed 5 s for a page of about 512 KiB,
 
 ## Tests
 
-`feed_on_slow_link.py`, which covers all but the Rust client.
+`feed_on_slow_link.py`.
 
 ## Cost
 

@@ -13,8 +13,10 @@ use crate::{
 
 /// A sequencer itself waits for a second if there is nothing new, and longer for a silent partition.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(8);
-/// A slow link may need longer for a full page, so each timeout doubles the next.
-const MAX_PAGE_TIMEOUT: Duration = Duration::from_secs(1024);
+/// A slow link may need longer for a full page, and must also carry the rest of one that was given up. So a call may take
+/// this many times as long as the last page or timeout did.
+const TIMEOUT_FACTOR: u32 = 4;
+const MAX_PAGE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Each page costs a call to every partition, so a reader that keeps up does not ask more often.
 const MIN_PAGE_INTERVAL: Duration = Duration::from_millis(15);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -79,13 +81,14 @@ impl Feed {
             let status = match within(self.timeout, stub.read_feed(self.request.clone())).await {
                 Ok(page) => {
                     self.request.cursor.clone_from(&page.cursor);
-                    self.timeout = (2 * asked.elapsed()).clamp(PAGE_TIMEOUT, MAX_PAGE_TIMEOUT);
+                    self.timeout =
+                        (TIMEOUT_FACTOR * asked.elapsed()).clamp(PAGE_TIMEOUT, MAX_PAGE_TIMEOUT);
                     return Ok(page);
                 }
                 Err(status) => status,
             };
             if asked.elapsed() >= self.timeout {
-                self.timeout = MAX_PAGE_TIMEOUT.min(2 * self.timeout);
+                self.timeout = MAX_PAGE_TIMEOUT.min(TIMEOUT_FACTOR * self.timeout);
             }
             let reason = explain(&status);
             match status.code() {

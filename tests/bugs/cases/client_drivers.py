@@ -9,7 +9,7 @@ import os
 import shlex
 import subprocess
 
-from harness import BINARY, PORT, Cluster
+from common import BINARY, PORT, Cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 COMMANDS = {

@@ -14,7 +14,7 @@ if not os.environ.get("IN_NAMESPACE"):
     os.environ["IN_NAMESPACE"] = "1"
     os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv])
 
-from client_drivers import CONTROL, Driver
+from client_drivers import COMMANDS, CONTROL, Driver
 from harness import Cluster, conclude, word
 
 
@@ -35,7 +35,7 @@ for name in cluster.sequencers:
 
 stuck = []
 with ThreadPoolExecutor() as pool:
-    for language in ("go", "python", "typescript"):
+    for language in COMMANDS:
         reader = Driver(language)
         page = pool.submit(reader.send, op="feed", cursor=cursor, count=1, timeout_ms=200_000)
         if wait([page], timeout=35).not_done:
