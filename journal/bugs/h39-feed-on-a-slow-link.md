@@ -17,7 +17,7 @@ The Rust client's `Client::changes` has a fixed 5 s for a page of about 512 KiB,
 
 ## Tests
 
-`feed_on_slow_link.py`.
+`feed_on_slow_link.py`. It gives `lockstep changes` 90 s, since that took between 35 and 45 s for the whole backlog.
 
 ## Cost
 

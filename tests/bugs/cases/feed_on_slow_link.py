@@ -14,7 +14,7 @@ if not os.environ.get("IN_NAMESPACE"):
     os.environ["IN_NAMESPACE"] = "1"
     os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv])
 
-from client_drivers import COMMANDS, CONTROL, Driver
+from client_drivers import CONTROL, Driver, command
 from harness import Cluster, conclude, word
 
 
@@ -35,7 +35,7 @@ for name in cluster.sequencers:
 
 stuck = []
 with ThreadPoolExecutor() as pool:
-    for language in COMMANDS:
+    for language in ("go", "python", "typescript"):
         reader = Driver(language)
         page = pool.submit(reader.send, op="feed", cursor=cursor, count=1, timeout_ms=200_000)
         if wait([page], timeout=35).not_done:
@@ -43,4 +43,8 @@ with ThreadPoolExecutor() as pool:
         else:
             assert page.result()["fed"]
         reader.close()
-conclude(bool(stuck), f"readers with no page and no error after 35 s: {stuck}")
+try:
+    assert command("changes", "--json", "--from", cursor, "--to", "now", timeout=90).stdout
+except subprocess.TimeoutExpired as late:
+    stuck += [] if late.stdout else ["lockstep changes"]
+conclude(bool(stuck), f"readers with no page and no error: {stuck}")
