@@ -61,7 +61,7 @@ A disk that is truly full answers `overloaded`, and not `disk_full`, while it st
 
 It came with [V22](v22-deletions-fill-full-disks.md) and [H30](h30-disk-full-outlasts-remedies.md), and needed no bound on admission.
 
-- Tables take at most a 256th of the disk, so a merge gives room back as it goes, and not in steps of 16 MiB. `compaction_pauses_writers.py` shows that.
+- Tables take at most a 256th of the disk, so a merge gives room back as it goes, and not in steps of 16 MiB.
 - A commit or a merge that does not fit waits. `burst_fills_small_disks.py` shows that.
 - A replica whose checkpoint has taken a second runs on in memory if no sibling serves. `a_replica_that_waits_for_room_answers_reads_…` shows that.
 
@@ -70,3 +70,4 @@ It came with [V22](v22-deletions-fill-full-disks.md) and [H30](h30-disk-full-out
 ## What remains
 
 Writers are still paused, and not slowed evenly. If they outrun compaction for longer than their timeout, they get `overloaded`, as in any other overload.
+`compaction_pauses_writers.py` got no refusal in one run with this fix, but gave no verdict, since only one replica ran short of room.
