@@ -67,6 +67,8 @@ pub enum Progress {
     WaitsFor(Vec<NodeId>),
     Founded(Charter),
     WasFounded(Charter),
+    /// It was founded before, and no node needs the charter.
+    WasPinned(Founding),
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
@@ -80,10 +82,13 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let files = cluster_files(args.cluster.clone(), &client.cluster().id)?;
     let pin = files.iter().find_map(|(_, pin)| *pin);
     let mut was_unfinished = false;
-    let (charter, is_new) = loop {
+    let (founding, charter, is_new) = loop {
         match attempt(&client, pin).await? {
-            Progress::Founded(charter) => break (charter, true),
-            Progress::WasFounded(charter) => break (charter, was_unfinished),
+            Progress::Founded(charter) => break (charter.founding(), Some(charter), true),
+            Progress::WasFounded(charter) => {
+                break (charter.founding(), Some(charter), was_unfinished);
+            }
+            Progress::WasPinned(founding) => break (founding, None, was_unfinished),
             Progress::WaitsFor(nodes) => ensure!(
                 Instant::now() < deadline,
                 "every node must answer, since any of them may hold an earlier history. These do \
@@ -94,7 +99,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         was_unfinished = true;
         sleep(POLL_INTERVAL).await;
     };
-    let (founding, line) = (charter.founding(), ClusterFile::pin_line(charter.founding()));
+    let line = ClusterFile::pin_line(founding);
     let mut written = Vec::new();
     for (path, _) in files.iter().filter(|(_, pin)| pin.is_none()) {
         let advice = || format!("the cluster is founded, but you must add `{line}` to its file");
@@ -104,7 +109,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     if args.cluster.is_empty() {
         written.extend(pin_local_files(&client, founding).await?);
     }
-    let unpinned = unpinned(&client, &charter).await?;
+    let unpinned = unpinned(&client, charter.as_ref()).await?;
     let is_new = is_new || !written.is_empty();
     if is_new && unpinned.is_empty() {
         await_service(&client, args.timeout).await?;
@@ -166,12 +171,14 @@ async fn pin_local_files(client: &Client, founding: Founding) -> anyhow::Result<
 }
 
 /// The nodes whose cluster files have no pin yet. Being offered the charter makes each look again.
-async fn unpinned(client: &Client, charter: &Charter) -> anyhow::Result<Vec<NodeId>> {
+async fn unpinned(client: &Client, charter: Option<&Charter>) -> anyhow::Result<Vec<NodeId>> {
     let ask = async || {
         let standings = standings(client).await?.into_iter();
         anyhow::Ok(standings.filter(|(_, it)| it.pin.is_none()).map(|it| it.0).collect::<Vec<_>>())
     };
-    deliver_to_all(client, &ask().await?, charter).await?;
+    if let Some(charter) = charter {
+        deliver_to_all(client, &ask().await?, charter).await?;
+    }
     ask().await
 }
 
@@ -181,14 +188,20 @@ pub async fn attempt(client: &Client, pin: Option<Founding>) -> anyhow::Result<P
     let standings = standings(client).await?;
     let silent: Vec<_> =
         client.topology().nodes().filter(|it| !standings.contains_key(it)).collect();
-    let (charter, waiting) = match judge(&standings) {
-        Judgement::Founded { charter, .. } if pin.is_some_and(|it| it != charter.founding()) => {
-            bail!(
-                "the nodes belong to founding {}, but this cluster file pins another. Nothing was \
-                 changed. Check that they run on their own volumes",
-                charter.founding()
-            )
-        }
+    let judgement = judge(&standings);
+    let founding = match &judgement {
+        Judgement::Founded { charter, .. } => Some(charter.founding()),
+        Judgement::Pinned(founding) => Some(*founding),
+        _ => None,
+    };
+    if let Some(founding) = founding.filter(|&it| pin.is_some_and(|pin| pin != it)) {
+        bail!(
+            "the nodes belong to founding {founding}, but this cluster file pins another. Nothing \
+             was changed. Check that they run on their own volumes"
+        )
+    }
+    let (charter, waiting) = match judgement {
+        Judgement::Pinned(founding) => return Ok(Progress::WasPinned(founding)),
         Judgement::Unfounded(_) if let Some(pin) = pin => bail!(
             "refusing to found the cluster again: this cluster file pins founding {pin}, and every \
              node runs on an empty folder. Nothing was changed. {ADVICE}"
@@ -289,8 +302,11 @@ fn describe(Mixed(members): &Mixed) -> String {
 }
 
 pub async fn standings(client: &Client) -> anyhow::Result<BTreeMap<NodeId, Standing>> {
-    let read = |api::Standing { node, ticket, charter, pin, .. }| {
+    let read = |api::Standing { node, ticket, charter, pin, founding, .. }| {
         let folder = match charter {
+            Some(api::Charter { founders, .. }) if !founding.is_empty() => {
+                Holding::Reticent { founding: founding.parse()?, founders }
+            }
             Some(api::Charter { genesis, founders }) => {
                 let genesis =
                     codec::decode(&genesis).ok().context("a node runs another version")?;

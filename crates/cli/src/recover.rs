@@ -124,7 +124,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
 async fn require_registrars(client: &Client, plan: &Plan) -> anyhow::Result<()> {
     let (topology, standings) = (client.topology(), standings(client).await?);
     let has_charter =
-        |it: &NodeId| standings.get(it).is_some_and(|it| matches!(it.folder, Holding::Member(_)));
+        |it: &NodeId| standings.get(it).is_some_and(|it| !matches!(it.folder, Holding::Empty(_)));
     let any = client
         .standings(NODE_TIMEOUT)
         .await?

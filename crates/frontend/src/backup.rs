@@ -17,8 +17,8 @@ use lockstep_model::{Digest, Epoch, NodeId, PartitionId, Position, Slot, log::Br
 use tonic::{Code, Status};
 
 use crate::{
-    Client, Command, Frontend, Inquirer, feed::retired, frontend::CORE_IS_BUSY, grpc, guard,
-    guard::Denial, page_room::PageRoom, wire,
+    Client, Command, Frontend, Inquirer, feed::retired, frontend::CORE_IS_BUSY, grpc,
+    page_room::PageRoom, wire,
 };
 
 /// Longer than the core makes any query wait, and a checkpoint usually takes.
@@ -192,10 +192,6 @@ impl<'a> Call<'a> {
         query: Query,
         room: PageRoom,
     ) -> Result<(Reply, PageRoom), Status> {
-        // The caller's token may have been revoked while this node was down.
-        if guard::doubt_about_tokens(self.frontend).is_some() {
-            return Err(Denial::unconfirmed().into());
-        }
         let (reply, answer) = Inquirer::caller(self.client, room);
         self.frontend.commands.post(self.client.tenancy.tenant, Command::Backup(query, reply));
         let answer = tokio::time::timeout(TIMEOUT, answer).await.ok().and_then(Result::ok);

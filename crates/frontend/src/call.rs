@@ -28,7 +28,7 @@ use crate::{
     guard::{self, Denial, Errand},
     headers, http,
     http2::{SEND_BUFFER_BYTES, STREAM_WINDOW_BYTES},
-    quoting,
+    quoting, revocation,
     tenants::Tenancy,
 };
 
@@ -272,6 +272,12 @@ impl Call {
                 },
             },
         };
+        // A gRPC call is checked again where its message is received.
+        if let Some(client) = head.extensions.get::<Client>()
+            && let Err(denial) = revocation::check_again(&client.grant)
+        {
+            return denial.reply_to(&head);
+        }
         let Ok(response) = site.router.clone().oneshot(Request::from_parts(head, body)).await;
         response
     }

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    Router,
+    Extension, Router,
     extract::{Request, State},
     response::Response,
     routing::post,
@@ -20,7 +20,7 @@ use lockstep_sequencer::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer};
 use tokio::{sync::oneshot, time::timeout};
 use tonic::Status;
 
-use crate::{Command, Frontend, grpc, wire};
+use crate::{Client, Command, Frontend, grpc, tokens, wire};
 
 const RECORDING_LEASE: Duration = Duration::from_secs(30);
 
@@ -30,10 +30,11 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
 
 async fn call(
     State(frontend): State<Arc<Frontend>>,
+    Extension(client): Extension<Client>,
     grpc::Method(method): grpc::Method,
     request: Request,
 ) -> Response {
-    let frontend = &frontend;
+    let (frontend, client) = (&frontend, &client);
     match method.as_str() {
         "Get" => {
             let get = |encoded| async move {
@@ -61,6 +62,7 @@ async fn call(
                     let Some(wanted) = &backup else { return next };
                     Config { backup: backup_plan(frontend, current, wanted), ..next }
                 };
+                tokens::check_in_catalog(frontend, client).await?;
                 change(frontend, if_version, edit).await
             };
             grpc::unary(request, change).await
@@ -90,6 +92,7 @@ async fn call(
                     let Config { placement, moves, standby, lane_change, .. } = wanted.clone();
                     Config { placement, moves, standby, lane_change, ..current.next() }
                 };
+                tokens::check_in_catalog(frontend, client).await?;
                 change(frontend, Some(wanted.version.wrapping_sub(1)), edit).await
             };
             grpc::unary(request, resize).await

@@ -16,15 +16,12 @@ use axum::{
 use lockstep_api::{self as api, BAD_TOKEN, request::Operation};
 use tonic::{Code, Status};
 
-use crate::{Frontend, convert, http::Reply, json};
+use crate::{Frontend, convert, http::Reply, json, revocation};
 use lockstep_platform::{
     address,
     security::{Grant, Keyring, Role, claimed_version},
 };
 
-const UNCONFIRMED: &str = "it has not yet compared its tokens with a sequencer's";
-const UNCHECKED: &str = "it has not yet compared its tokens with the catalog's, for which some \
-                         partition must run";
 const UNHEARD: &str = "this token is newer than its copy of the tokens";
 const NO_ROOM: &str =
     "this token has used its share of the node's memory or connections: try again later";
@@ -143,7 +140,7 @@ fn authenticate(
     token: &[u8],
 ) -> Result<Arc<Grant>, Denial> {
     // Read first, so that a table which arrives in between cannot make a good token look bad.
-    let (doubt, held) = (doubt_about_tokens(frontend), keyring.table().version);
+    let (doubt, held) = (revocation::doubt(frontend), keyring.table().version);
     if let Some(grant) = keyring.find(token) {
         return Ok(grant);
     }
@@ -156,6 +153,11 @@ fn authenticate(
 
 /// Whether the grant covers the call, as far as that can be told without its body.
 pub fn authorize(frontend: &Frontend, grant: &Grant, call: &Parts) -> Result<(), Denial> {
+    check_rights(frontend, grant, call)?;
+    revocation::check_route(frontend, grant, call.uri.path())
+}
+
+fn check_rights(frontend: &Frontend, grant: &Grant, call: &Parts) -> Result<(), Denial> {
     match need(call.uri.path()) {
         Need::Reader if !grant.rights.may_read() => {
             return Err(denial("forbidden", grant.may_not("read")));
@@ -204,24 +206,10 @@ pub fn authorize(frontend: &Frontend, grant: &Grant, call: &Parts) -> Result<(),
 /// Whether a transaction may go on, given the `objection` of the grant's rights to it. Its call may
 /// have been admitted long before.
 pub fn permit(frontend: &Frontend, grant: &Grant, objection: Option<&str>) -> Result<(), Denial> {
-    if let Some(doubt) = doubt_about_tokens(frontend) {
-        return Err(Denial::waiting(doubt));
-    }
-    if grant.is_revoked() {
-        return Err(Denial::unauthenticated(BAD_TOKEN));
-    }
+    revocation::check(frontend, grant)?;
     match objection {
         Some(deed) => Err(denial("forbidden", grant.may_not(deed))),
         None => Ok(()),
-    }
-}
-
-/// Why the node's copy of the tokens may lack a revocation. It does not serve meanwhile.
-pub fn doubt_about_tokens(frontend: &Frontend) -> Option<&'static str> {
-    match frontend.keyring.as_ref()? {
-        keyring if !keyring.is_confirmed() => Some(UNCONFIRMED),
-        keyring if !keyring.is_checked() && frontend.is_sequencer() => Some(UNCHECKED),
-        _ => None,
     }
 }
 
@@ -275,11 +263,7 @@ impl Denial {
         Denial { http, grpc, ..denial("unauthenticated", message) }
     }
 
-    pub fn unconfirmed() -> Denial {
-        Denial::waiting(UNCONFIRMED)
-    }
-
-    fn waiting(why: &str) -> Denial {
+    pub fn waiting(why: &str) -> Denial {
         let (http, grpc) = (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable);
         Denial { http, grpc, ..denial("not_serving", format!("the node waits: {why}")) }
     }

@@ -24,7 +24,7 @@ use lockstep_platform::membership::Replacement;
 use lockstep_sequencer::recovery::Voucher;
 use tonic::Status;
 
-use crate::{Command, Frontend, frontend::CORE_IS_BUSY, grpc, guard::Denial, wire};
+use crate::{Command, Frontend, frontend::CORE_IS_BUSY, grpc, revocation, wire};
 
 /// How long a node may take to store a charter or a claim before the caller is told that it has none.
 const STORE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -48,7 +48,7 @@ async fn call(
             };
             grpc::unary(request, vouch).await
         }
-        "GetStanding" => grpc::unary(request, |_| async { standing(frontend) }).await,
+        "GetStanding" => grpc::unary(request, |_| async { standing(frontend, None) }).await,
         "Found" => {
             let found = |encoded| async move {
                 found(frontend, wire::message::<api::Charter>(encoded)?).await
@@ -76,7 +76,6 @@ async fn evidence(frontend: &Frontend) -> Result<api::NodeEvidence, Status> {
 }
 
 async fn vouch(frontend: &Frontend, voucher: api::Voucher) -> Result<api::Vouched, Status> {
-    require_confirmed_tokens(frontend)?;
     let api::Voucher { boot, term, floor_term, floor_index } = voucher;
     let voucher = Voucher { boot, bound: RecoveryBound { term, floor: (floor_term, floor_index) } };
     match frontend.query(|reply| Command::Vouch(voucher, reply)).await {
@@ -89,14 +88,26 @@ async fn vouch(frontend: &Frontend, voucher: api::Voucher) -> Result<api::Vouche
     }
 }
 
-fn standing(frontend: &Frontend) -> Result<api::Standing, Status> {
+/// `offered` is a charter that the caller has shown.
+fn standing(frontend: &Frontend, offered: Option<&Charter>) -> Result<api::Standing, Status> {
     let standing = frontend.standing.borrow().clone();
     let Standing { folder, pin } = standing.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))?;
+    // The charter has the cluster's secret. No cluster serves without a pin, so none revokes a token before.
+    let is_reticent = pin.is_some() && revocation::doubt(frontend).is_some();
+    let folder = match folder {
+        Holding::Member(charter) if is_reticent && offered != Some(&charter) => {
+            Holding::Reticent { founding: charter.founding(), founders: charter.founders }
+        }
+        folder => folder,
+    };
     let pin = pin.map(|founding| founding.to_string()).unwrap_or_default();
-    let (ticket, charter) = match folder {
-        Holding::Empty(ticket) => (ticket, None),
+    let (ticket, charter, founding) = match folder {
+        Holding::Empty(ticket) => (ticket, None, String::new()),
         Holding::Member(Charter { genesis, founders }) => {
-            (0, Some(api::Charter { genesis: codec::encode(&genesis), founders }))
+            (0, Some(api::Charter { genesis: codec::encode(&genesis), founders }), String::new())
+        }
+        Holding::Reticent { founding, founders } => {
+            (0, Some(api::Charter { founders, ..Default::default() }), founding.to_string())
         }
     };
     let (cluster, node) = (frontend.cluster.id.clone(), frontend.me.to_string());
@@ -105,6 +116,7 @@ fn standing(frontend: &Frontend) -> Result<api::Standing, Status> {
         node,
         ticket,
         charter,
+        founding,
         pin,
         cluster_file: frontend.cluster_file.clone(),
         site: frontend.replacements.site().map(|it| codec::encode(&it)).unwrap_or_default(),
@@ -117,7 +129,6 @@ fn standing(frontend: &Frontend) -> Result<api::Standing, Status> {
 }
 
 async fn announce(frontend: &Frontend, told: api::Announcement) -> Result<api::Standing, Status> {
-    require_confirmed_tokens(frontend)?;
     let (Ok(claim), Ok(site)) =
         (codec::decode::<Replacement>(&told.claim), codec::decode(&told.site))
     else {
@@ -142,18 +153,9 @@ async fn announce(frontend: &Frontend, told: api::Announcement) -> Result<api::S
     };
     let stored = tokio::time::timeout(STORE_TIMEOUT, stored).await;
     stored.map_err(|_| Status::unavailable(CORE_IS_BUSY))?;
-    standing(frontend)
+    standing(frontend, None)
 }
 
-/// The caller's token may have been revoked while this node was down.
-fn require_confirmed_tokens(frontend: &Frontend) -> Result<(), Status> {
-    match &frontend.keyring {
-        Some(keyring) if !keyring.is_confirmed() => Err(Denial::unconfirmed().into()),
-        _ => Ok(()),
-    }
-}
-
-/// Unlike a voucher, it needs no confirmed table of tokens, since a new cluster has none.
 async fn found(frontend: &Frontend, charter: api::Charter) -> Result<api::Standing, Status> {
     // A later genesis needs filled stores, and comes to a folder together with its store.
     let genesis = codec::decode(&charter.genesis)
@@ -167,8 +169,8 @@ async fn found(frontend: &Frontend, charter: api::Charter) -> Result<api::Standi
     let mut changes = frontend.standing.subscribe();
     let is_waiting = |it: &Standing| it.pin.is_none() || matches!(it.folder, Holding::Empty(_));
     if changes.borrow().as_ref().is_some_and(is_waiting) {
-        frontend.commands.post(None, Command::Found(charter));
+        frontend.commands.post(None, Command::Found(charter.clone()));
         _ = tokio::time::timeout(STORE_TIMEOUT, changes.changed()).await;
     }
-    standing(frontend)
+    standing(frontend, Some(&charter))
 }

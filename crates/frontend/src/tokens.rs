@@ -26,7 +26,7 @@ use crate::{
     Client, Frontend, grpc,
     guard::Denial,
     http::{NoParams, Params},
-    json, wire,
+    json, revocation, wire,
 };
 use lockstep_platform::security::{self, Keyring, Listed, Rights, Table, Versioned};
 
@@ -63,6 +63,15 @@ pub async fn refresh(frontend: Arc<Frontend>) {
         }
         sleep_until(next).await;
     }
+}
+
+/// Fails unless the catalog itself lists the caller's token. A sequencer that was paused or cut off has no
+/// doubt about its copy, and can reach the log before it hears of a revocation.
+pub async fn check_in_catalog(frontend: &Frontend, by: &Client) -> Result<(), Denial> {
+    if let Ok(desk) = Desk::new(frontend) {
+        desk.read(Table::default(), Instant::now() + TIMEOUT / 2, None).await?;
+    }
+    revocation::check_again(&by.grant)
 }
 
 struct Desk<'a> {
@@ -143,7 +152,7 @@ impl<'a> Desk<'a> {
         Ok(self.list())
     }
 
-    /// From this node's copy, so that it works whatever else is down.
+    /// From this node's copy, so that it works while the catalog is out of reach.
     fn list(&self) -> api::TokenList {
         let table = self.keyring.table();
         let token = |Listed { name, rights, weight, .. }: Listed| api::Token {
@@ -174,9 +183,7 @@ impl<'a> Desk<'a> {
             self.check_date()?;
             // The read has brought this node up to date, and the write depends on it. So nobody
             // can make a token after the revocation of their own.
-            if by.grant.is_revoked() {
-                return Err(Denial::unauthenticated(api::BAD_TOKEN));
-            }
+            revocation::check_again(&by.grant)?;
             let next = edit(table).map_err(invalid)?;
             let write = Txn::write_tokens(catalog_version(next.version), next.encode());
             match self.run(&write, deadline, None).await {
@@ -278,7 +285,7 @@ fn unavailable(answer: Answer) -> Denial {
 
 fn unreachable_table(why: &str) -> Denial {
     let message = format!("the table of tokens cannot be reached, and is unchanged: {why}");
-    Denial { code: "tokens_unavailable", message, ..Denial::unconfirmed() }
+    Denial { code: "tokens_unavailable", message, ..Denial::waiting(why) }
 }
 
 async fn grpc_call(

@@ -15,7 +15,7 @@
 //!
 //! The copies of all nodes can also be old together, after a power cut or a restore, and gossip cannot
 //! tell. So a copy is *checked* only once this process has read the catalog, or has found that its
-//! copy equals a checked one. A sequencer runs no caller's transaction until then.
+//! copy equals a checked one. A node serves only status and recovery until then.
 //!
 //! # The invariants
 //!

@@ -100,6 +100,11 @@ impl Charter {
 pub enum Holding {
     Empty(Ticket),
     Member(Charter),
+    /// A member that does not show its charter's secret, because it cannot be sure of the caller's token.
+    Reticent {
+        founding: Founding,
+        founders: Vec<Ticket>,
+    },
 }
 
 /// What a node's folder and its cluster file say of the founding.
@@ -145,6 +150,8 @@ pub enum Judgement {
         charter: Charter,
         waiting: Vec<NodeId>,
     },
+    /// Every member has a pin, and none shows its charter. Any founder that lacks it gets it from a peer.
+    Pinned(Founding),
     /// The cluster was founded on other folders than these nodes have now.
     Emptied {
         founding: Founding,
@@ -159,13 +166,21 @@ pub struct Mixed(pub BTreeMap<Founding, Vec<NodeId>>);
 
 pub fn judge(standings: &BTreeMap<NodeId, Standing>) -> Judgement {
     let (mut members, mut empty, mut found) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), None);
+    let mut tickets: &[Ticket] = &[];
     for (&node, Standing { folder, pin }) in standings {
         let founding = match folder {
             Holding::Empty(ticket) => {
                 empty.push((node, *ticket));
                 *pin
             }
-            Holding::Member(charter) => Some(found.insert(charter).founding()),
+            Holding::Member(charter) => {
+                tickets = &charter.founders;
+                Some(found.insert(charter).founding())
+            }
+            Holding::Reticent { founding, founders } => {
+                tickets = founders;
+                Some(*founding)
+            }
         };
         if let Some(founding) = founding {
             members.entry(founding).or_default().push(node);
@@ -178,13 +193,13 @@ pub fn judge(standings: &BTreeMap<NodeId, Standing>) -> Judgement {
         return Judgement::Unfounded(empty.into_iter().map(|(_, ticket)| ticket).collect());
     };
     let having = |is_founder: bool| {
-        let is_in_charter = |ticket| found.is_some_and(|it: &Charter| it.has_founder(ticket));
-        let nodes = empty.iter().filter(|(_, ticket)| is_in_charter(*ticket) == is_founder);
+        let nodes = empty.iter().filter(|(_, ticket)| tickets.contains(ticket) == is_founder);
         nodes.map(|&(node, _)| node).collect::<Vec<_>>()
     };
-    match found.filter(|_| having(false).is_empty()) {
+    match found {
+        _ if !having(false).is_empty() => Judgement::Emptied { founding, empty: having(false) },
         Some(charter) => Judgement::Founded { charter: charter.clone(), waiting: having(true) },
-        None => Judgement::Emptied { founding, empty: having(false) },
+        None => Judgement::Pinned(founding),
     }
 }
 

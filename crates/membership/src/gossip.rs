@@ -41,6 +41,8 @@ pub struct Gossip {
     /// The copy that every neighbour has been told of.
     announced: Option<TableStamp>,
     is_confirmed: bool,
+    /// A replica cannot read the catalog, so it asks often until a sequencer has checked its copy.
+    awaits_check: bool,
     ask_at: Time,
     /// At most three for each message of this turn.
     replies: Vec<(NodeId, Tokens)>,
@@ -62,7 +64,17 @@ impl Gossip {
         };
         fastrand::Rng::with_seed(seed).shuffle(&mut sequencers);
         let (announced, is_confirmed, ask_at, replies) = Default::default();
-        Gossip { tuning, sequencers, replicas, announced, is_confirmed, ask_at, replies }
+        let awaits_check = matches!(me, NodeId::Replica(..));
+        Gossip {
+            tuning,
+            sequencers,
+            replicas,
+            announced,
+            is_confirmed,
+            awaits_check,
+            ask_at,
+            replies,
+        }
     }
 
     /// When [`Gossip::speak`] must be called at the latest.
@@ -92,7 +104,7 @@ impl Gossip {
                 copy.note_claim(from, theirs);
                 let newer = (held.version > theirs.version).then(|| copy.table().encode());
                 self.replies.push((from, Tokens::Newer(newer)));
-                if copy.is_checked() && matches!(from, NodeId::Sequencer(..)) {
+                if copy.is_checked() {
                     self.replies.push((from, Tokens::Checked(held)));
                 }
                 if theirs.version > held.version {
@@ -109,6 +121,7 @@ impl Gossip {
             Tokens::Overruled { stamp, table } => copy.overrule(stamp, Table::decode(&table)?),
             Tokens::Checked(stamp) => copy.note_checked(stamp),
         }
+        self.awaits_check &= !copy.is_checked();
         Ok(())
     }
 
@@ -122,7 +135,8 @@ impl Gossip {
             self.sequencers.rotate_left(1);
             self.replies.push((self.sequencers[0], Tokens::Have(held)));
             let GossipTuning { interval, unconfirmed_interval } = self.tuning;
-            self.ask_at = now + if self.is_confirmed { interval } else { unconfirmed_interval };
+            let is_sure = self.is_confirmed && !self.awaits_check;
+            self.ask_at = now + if is_sure { interval } else { unconfirmed_interval };
         }
         std::mem::take(&mut self.replies)
     }

@@ -206,6 +206,7 @@ async fn found(
     let Some(client) = client else { return Ok(None) };
     Ok(match init::attempt(client, None).await? {
         Progress::Founded(charter) | Progress::WasFounded(charter) => Some(charter.founding()),
+        Progress::WasPinned(founding) => Some(founding),
         Progress::WaitsFor(_) => None,
     })
 }

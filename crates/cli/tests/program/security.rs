@@ -436,13 +436,15 @@ fn checkout_and_status_go_on_while_partitions_and_sequencers_are_lost() {
     // Then the majority goes, and the last sequencer restarts with nobody to ask.
     site.signal("seq-0-1", Signal::KILL);
     site.signal("seq-0-2", Signal::KILL);
+    assert!(site.expect(0, "token list").out.contains("pager"));
     drop(restarted);
     let _alone = site.spawn("node --dir shop --name seq-0-0");
     eventually(|| shop.http("seq-0-0", "", "GET /healthz") == 200);
     let status = site.json(0, "status --token-file pager");
     let reachable = status["nodes"].as_array().unwrap().iter().filter(|it| it["reachable"] == true);
     assert_eq!(reachable.count(), 4);
-    assert!(site.expect(0, "token list").out.contains("pager"));
+    // It cannot tell a good token from one that was revoked while it was down.
+    assert_eq!(shop.https("seq-0-0", &shop.root, "GET /v1/tokens"), 503);
 }
 
 #[test]

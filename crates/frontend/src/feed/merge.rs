@@ -24,12 +24,7 @@ use super::{
     replicas::{Replicas, Routes},
     retired::Copying,
 };
-use crate::{
-    Client, Command, Frontend, config,
-    guard::{self, Denial},
-    page_room::PageRoom,
-    workers::Crew,
-};
+use crate::{Client, Command, Frontend, config, guard::Denial, page_room::PageRoom, workers::Crew};
 
 /// A page is larger only by its first transaction.
 pub const PAGE_BYTES: usize = 3 << 20;
@@ -88,7 +83,6 @@ pub async fn read(
             frontend.me
         )));
     }
-    guard::permit(frontend, &client.grant, None)?;
     let filter = filter.unwrap_or_default();
     filter::check(&filter)?;
     let mut room = PageRoom::of(client);
