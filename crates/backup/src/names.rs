@@ -25,6 +25,8 @@ pub const BASES: &str = "bases";
 pub const PAGES: &str = "pages";
 pub const GAPS: &str = "gaps";
 pub const PROMISES: &str = "promises";
+/// All but the label is in these.
+pub const FOLDERS: [&str; 7] = [PROGRESS, "changes", BASES, PAGES, SHAPES, GAPS, PROMISES];
 /// About an hour and a half under load.
 const EPOCHS_PER_GROUP: u64 = 1_000_000;
 

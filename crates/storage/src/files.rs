@@ -8,7 +8,10 @@ use std::{
     fs,
     io::{self, Write},
     ops::Range,
-    os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{OpenOptionsExt, PermissionsExt},
+    },
     path::{Path, PathBuf},
 };
 
@@ -16,6 +19,9 @@ use lockstep_model::store::Fault;
 
 /// The mode that leaves a file's permissions to the umask.
 pub const USUAL_MODE: u32 = 0o666;
+/// The rights of a file's group, and of the users who are neither in that nor its owner.
+pub const GROUP_RIGHTS: u32 = 0o070;
+pub const OTHERS_RIGHTS: u32 = 0o007;
 pub(crate) const PIECE_BYTES: usize = 256 << 10;
 const MAX_QUEUED_BYTES: u64 = 1 << 20;
 
@@ -84,6 +90,14 @@ pub fn create_dir(dir: &Path) -> io::Result<()> {
     create_dir(parent)?;
     fs::create_dir_all(&dir)?;
     sync_dir(parent)
+}
+
+/// Takes these rights away from a file or directory, if it gives any of them.
+pub fn withdraw(path: &Path, rights: u32) -> io::Result<()> {
+    match fs::metadata(path)?.permissions().mode() {
+        mode if mode & rights == 0 => Ok(()),
+        mode => fs::set_permissions(path, fs::Permissions::from_mode(mode & !rights)),
+    }
 }
 
 pub(crate) fn remove_dir_if_present(dir: &Path) -> io::Result<()> {

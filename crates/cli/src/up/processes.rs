@@ -5,6 +5,7 @@
 use std::{
     env,
     fs::{self, File},
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
     thread,
@@ -56,7 +57,8 @@ impl Processes {
 
     fn start_with(&mut self, node: NodeId, flags: &[&str]) -> anyhow::Result<()> {
         let spawn = || {
-            fs::create_dir_all(self.logs())?;
+            // Logs may name keys.
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(self.logs())?;
             let log = File::options().create(true).append(true).open(self.log_of(node))?;
             Command::new(env::current_exe()?)
                 .args(["node", "--dir"])

@@ -3,13 +3,14 @@
 use std::{
     fs,
     io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::Context;
 use bytes::Bytes;
 use futures::FutureExt;
-use lockstep_backup::{Pending, Target};
+use lockstep_backup::{Pending, Target, names};
 use lockstep_storage::files;
 use tokio::runtime::Handle;
 
@@ -42,8 +43,21 @@ fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-fn write(path: &Path, contents: &[u8]) -> io::Result<()> {
+/// The root may be the operator's, and hold other things, so only the backup's folders in it are closed. They stay open
+/// if another ordinary user has started the backup: that user must read them, and has made the root for the two of them.
+fn close_to_others(root: &Path) {
+    let is_ours = |uid| uid == 0 || uid == rustix::process::geteuid().as_raw();
+    if fs::metadata(root.join(names::LABEL)).is_ok_and(|label| is_ours(label.uid())) {
+        for folder in names::FOLDERS {
+            // Not every network file system has modes.
+            _ = files::withdraw(&root.join(folder), files::OTHERS_RIGHTS);
+        }
+    }
+}
+
+fn write(root: &Path, path: &Path, contents: &[u8]) -> io::Result<()> {
     files::create_dir(path.parent().expect("it is in the root"))?;
+    close_to_others(root);
     let draft = draft_extension();
     let written = files::replace(path, &draft, files::USUAL_MODE, contents);
     written.inspect_err(|_| _ = fs::remove_file(path.with_extension(draft)))
@@ -56,13 +70,15 @@ fn draft_extension() -> String {
 
 impl Target for Folder {
     fn put(&self, name: &str, contents: Bytes) -> Pending<()> {
-        self.call("write", name, move |path| write(path, &contents))
+        let root = self.root.clone();
+        self.call("write", name, move |path| write(&root, path, &contents))
     }
 
     fn create(&self, name: &str, contents: Bytes) -> Pending<bool> {
+        let root = self.root.clone();
         self.call("write", name, move |path| {
             let draft = path.with_extension(draft_extension());
-            write(&draft, &contents)?;
+            write(&root, &draft, &contents)?;
             let is_new = match fs::hard_link(&draft, path) {
                 Ok(()) => Ok(true),
                 Err(error) if error.kind() == ErrorKind::AlreadyExists || path.exists() => {
