@@ -22,9 +22,14 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> JoinHandle<()>
 /// For work that shares no state and that nothing waits for. The node goes on if it panics, or cannot start.
 pub fn spawn_expendable(name: &str, work: impl FnOnce() + Send + 'static) {
     _ = thread::Builder::new().name(name.into()).spawn(|| {
-        IS_EXPENDABLE.set(true);
+        become_expendable();
         work();
     });
+}
+
+/// From here on, a panic of the calling thread only unwinds, and can be caught.
+pub fn become_expendable() {
+    IS_EXPENDABLE.set(true);
 }
 
 /// Whether the node can go on without the calling thread.

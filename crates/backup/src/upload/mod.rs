@@ -51,6 +51,7 @@ pub trait Host {
     fn random(&self) -> u32;
 }
 
+#[derive(Clone)]
 pub struct Setup {
     pub partition: PartitionId,
     pub zone: Zone,

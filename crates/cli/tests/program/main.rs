@@ -1,6 +1,7 @@
 //! The program as a user meets it: real processes, sockets and folders.
 
 mod backups;
+mod bad_targets;
 mod budgets;
 mod certificates;
 mod config;

@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
-use bytes::Bytes;
-use futures::FutureExt;
+use anyhow::{Context, Result, ensure};
+use bytes::{Bytes, BytesMut};
+use futures::{FutureExt, TryStreamExt};
 use lockstep_backup::{Pending, Target};
 use object_store::{
     ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
@@ -13,6 +13,8 @@ use object_store::{
     prefix::PrefixStore,
 };
 use tokio::runtime::Handle;
+
+use super::link;
 
 /// The upload has retries of its own, and an operator should hear of a failure soon.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -41,8 +43,9 @@ impl Bucket {
     where
         Call: Future<Output = Result<T, Error>> + Send + 'static,
     {
-        let call = self.runtime.spawn(call(self.store.clone(), name.into()));
-        call.map(|ended| ended?.map_err(describe)).boxed()
+        let call = self.runtime.spawn(link::bounded(call(self.store.clone(), name.into())));
+        let panicked = "the S3 library cannot cope with the server's answer, or an AWS_ variable";
+        call.map(move |ended| ended.context(panicked)?.map_err(describe)).boxed()
     }
 }
 
@@ -58,6 +61,17 @@ fn connect(mut builder: AmazonS3Builder) -> Result<AmazonS3> {
         "there are no credentials for S3: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the \
          environment of this process, or see docs/backup.md for roles"
     );
+    for key in [Key::AccessKeyId, Key::SecretAccessKey, Key::Token, Key::Region] {
+        let value = builder.get_config_value(&key).unwrap_or_default();
+        // Only the secret is never sent, and other servers than AWS let users choose it.
+        let is_allowed =
+            |it: char| it.is_ascii_graphic() || key == Key::SecretAccessKey && !it.is_control();
+        ensure!(
+            value.chars().all(is_allowed),
+            "{} has a line break, a space or another character that it cannot have",
+            key.as_ref().to_uppercase()
+        );
+    }
     let endpoint =
         [Key::S3Endpoint, Key::Endpoint].iter().find_map(|it| builder.get_config_value(it));
     if let Some(endpoint) = endpoint {
@@ -80,7 +94,7 @@ fn connect(mut builder: AmazonS3Builder) -> Result<AmazonS3> {
         retry_timeout: RETRY_TIMEOUT,
         ..Default::default()
     };
-    Ok(builder.with_retry(retry).build()?)
+    Ok(builder.with_retry(retry).with_http_connector(link::Connector).build()?)
 }
 
 /// After its message, an error from S3 may quote the request, with its key id and session token.
@@ -120,7 +134,8 @@ impl Target for Bucket {
         self.call(name, |store, path| async move {
             match store.get(&path).await {
                 Err(Error::NotFound { .. }) => Ok(None),
-                found => found?.bytes().await.map(Some),
+                // Its `bytes` would allocate whatever length the server has announced.
+                found => Ok(Some(found?.into_stream().try_collect::<BytesMut>().await?.freeze())),
             }
         })
     }

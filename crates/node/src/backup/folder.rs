@@ -14,6 +14,8 @@ use lockstep_backup::{Pending, Target, names};
 use lockstep_storage::files;
 use tokio::runtime::Handle;
 
+use super::MAX_ANSWER_BYTES;
+
 pub struct Folder {
     /// It is never created here, so a volume that is not mounted stays an error.
     pub root: PathBuf,
@@ -93,7 +95,12 @@ impl Target for Folder {
     }
 
     fn get(&self, name: &str) -> Pending<Option<Bytes>> {
-        self.call("read", name, |path| if_found(fs::read(path).map(Bytes::from)))
+        self.call("read", name, |path| {
+            if fs::metadata(path).is_ok_and(|it| it.len() > MAX_ANSWER_BYTES as u64) {
+                return Err(ErrorKind::FileTooLarge.into());
+            }
+            if_found(fs::read(path).map(Bytes::from))
+        })
     }
 
     fn list(&self, folder: &str) -> Pending<Vec<String>> {

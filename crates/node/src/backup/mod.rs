@@ -1,13 +1,16 @@
 //! Gives a replica's [upload](lockstep_backup::upload) a thread, a clock and a target.
 //!
 //! The thread exists only while the configuration names a target, and begins again whenever the plan changes.
+//! Variables and the target's answers reach much code there, so a panic ends only the upload, and not the replica.
 
 mod bucket;
 mod folder;
+mod link;
 
 use std::{
+    panic::AssertUnwindSafe,
     rc::Rc,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, PoisonError},
     time::{Duration, Instant},
 };
 
@@ -29,6 +32,10 @@ use tokio::{
 
 /// Longer than the core makes any query wait. A snapshot also waits for its checkpoint.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
+/// Long enough for `lockstep backup --to` to see that the failure lasts.
+const RESTART_DELAY: Duration = Duration::from_secs(15);
+/// Well above the largest object, and the longest listing.
+const MAX_ANSWER_BYTES: usize = 256 << 20;
 
 /// Its calls run on the present runtime.
 pub fn open_target(target: &str) -> anyhow::Result<Arc<dyn Target>> {
@@ -104,26 +111,19 @@ impl Uploader {
             started_after,
             moves: self.moves,
         };
-        let machine = Machine { commands: self.commands.clone(), started: Instant::now() };
+        let commands = self.commands.clone();
         let (_stop, stopped) = oneshot::channel();
         let running = Running { plan, report: Arc::default(), _stop };
         let (report, founding) = (running.report.clone(), self.founding);
-        let upload = async move || match open_target(&setup.plan.target) {
-            Ok(target) => {
-                upload::run(Rc::new(machine), Objects { target, founding }, setup, report).await
-            }
-            Err(error) => {
-                tracing::error!("the backup fails: {error:#}");
-                *report.lock().unwrap() = upload::Report::failing(&error);
-            }
-        };
         threads::spawn("backup", move || {
             // It copies megabytes at a time, perhaps on the core that executes transactions.
             _ = rustix::process::nice(crate::jobs::CHANGES.niceness);
-            let runtime =
-                runtime::Builder::new_current_thread().thread_name("backup").enable_all().build();
-            runtime.expect("the system has files to spare").block_on(async {
-                tokio::select! { () = upload() => {}, _ = stopped => {} }
+            threads::become_expendable();
+            let mut runtime = runtime::Builder::new_current_thread();
+            runtime.thread_name("backup").on_thread_start(threads::become_expendable).enable_all();
+            let upload = keep_uploading(commands, founding, setup, report);
+            runtime.build().expect("the system has files to spare").block_on(async {
+                tokio::select! { () = upload => {}, _ = stopped => {} }
             });
         });
         running
@@ -133,7 +133,7 @@ impl Uploader {
     pub fn add_to(&self, mut report: Report, now: LogTime) -> Report {
         let (mut known, mut lag) = Default::default();
         if let Some(Running { plan, report, .. }) = &self.running {
-            known = upload::Report::clone(&report.lock().unwrap());
+            known = upload::Report::clone(&report.lock().unwrap_or_else(PoisonError::into_inner));
             lag = known.lag(plan, now);
         }
         let failures = known.failures();
@@ -148,6 +148,29 @@ impl Uploader {
             ("backup_lag_us", lag.as_micros() as u64),
         ]);
         report
+    }
+}
+
+/// Begins again after a panic, or if the target cannot be opened.
+async fn keep_uploading(
+    commands: Arc<Commands>,
+    founding: u64,
+    setup: Setup,
+    report: Arc<Mutex<upload::Report>>,
+) {
+    let machine = Rc::new(Machine { commands, started: Instant::now() });
+    loop {
+        let upload = AssertUnwindSafe(async {
+            let objects = Objects { target: open_target(&setup.plan.target)?, founding };
+            upload::run(machine.clone(), objects, setup.clone(), report.clone()).await;
+            Ok(())
+        });
+        let error = upload.catch_unwind().await.ok().and_then(Result::err);
+        let error = error.unwrap_or_else(|| anyhow::anyhow!("it has panicked: see the node's log"));
+        tracing::error!("the backup fails: {error:#}");
+        report.clear_poison();
+        *report.lock().unwrap() = upload::Report::failing(&error);
+        sleep(RESTART_DELAY).await;
     }
 }
 
