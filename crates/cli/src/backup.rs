@@ -6,6 +6,7 @@ use std::{
     fs::DirBuilder,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -23,7 +24,7 @@ use lockstep_client::{
     api::{self, node::Group},
 };
 use lockstep_model::{BackupPlan, Epoch, PartitionId};
-use lockstep_node::open_target;
+use lockstep_node::{Patient, open_target};
 use serde_json::json;
 use tokio::{task::spawn_blocking, time::sleep};
 
@@ -31,7 +32,7 @@ use crate::{
     config::describe_backup,
     connect::Connection,
     exit::Exit,
-    output::{say, with_progress},
+    output::{note, say, with_progress},
     restore,
 };
 
@@ -120,7 +121,8 @@ pub fn target_of(text: &str) -> Result<String> {
 }
 
 pub async fn inventory_of(target: &str) -> Result<Inventory> {
-    let found = Objects::find(open_target(target)?).await?;
+    let on_wait = |error: &_| note(format_args!("waiting for the target: {error:#}"));
+    let found = Objects::find(Arc::new(Patient::new(open_target(target)?, on_wait))).await?;
     Inventory::load(found.with_context(|| format!("there is no backup in {target}"))?).await
 }
 

@@ -28,7 +28,7 @@ mod stop_signals;
 mod transport;
 mod wall_clock;
 
-pub use backup::open_target;
+pub use backup::{Patient, open_target};
 pub use listen::Listen;
 pub use node::{
     NodeError, NodeOptions, Protection, await_lane, check_node, claim_name, claimed_address,

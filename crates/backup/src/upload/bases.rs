@@ -2,7 +2,11 @@
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{Either, select},
+    stream::FuturesUnordered,
+};
 use lockstep_executor::query::{
     Lease, Query, Reply, Section, SnapshotPage, SnapshotPart, Unanswered,
 };
@@ -193,13 +197,13 @@ impl Pages<'_> {
                 Section::Receipts => manifest.receipt_pages += 1,
                 Section::Records => manifest.record_pages += 1,
             }
-            self.send(data).await?;
+            self.send(lease, data).await?;
             next = Some(cursor).filter(|cursor| !cursor.is_empty());
         }
         if self.name.partition == FIRST {
             for digest in &head.builds {
                 let part = SnapshotPart::Build(Digest(digest[..].try_into()?));
-                self.send(self.upload.page(lease, part).await?.data).await?;
+                self.send(lease, self.upload.page(lease, part).await?.data).await?;
             }
             // The shape may have changed in a gap.
             let shape = head.config.iter().flat_map(|config| &config.shape);
@@ -210,9 +214,14 @@ impl Pages<'_> {
         (&mut self.sending).try_collect().await
     }
 
-    async fn send(&mut self, data: Bytes) -> Result<()> {
-        if self.sending.len() >= PAGES_AT_ONCE {
-            self.sending.try_next().await?;
+    async fn send(&mut self, lease: Lease, data: Bytes) -> Result<()> {
+        while self.sending.len() >= PAGES_AT_ONCE {
+            let renewal = self.upload.host.sleep(self.upload.setup.tuning.min_turn);
+            match select(self.sending.try_next(), renewal).await {
+                Either::Left((sent, _)) => _ = sent?,
+                // Only a read keeps the snapshot open.
+                Either::Right(_) => _ = self.upload.page(lease, SnapshotPart::Head).await?,
+            }
         }
         let bytes = data.len() as u64;
         self.sending.push(self.upload.objects.put_bytes(&self.name.page(self.count), data));

@@ -15,6 +15,7 @@ use super::{Job, Upload, stock::Stock};
 use crate::{
     inventory::FIRST,
     names::{self, SegmentName},
+    objects::or_flaw,
 };
 
 /// What one round leaves to the next.
@@ -97,10 +98,26 @@ impl Upload {
         }
         self.note_history(&mut progress);
         if draft.bytes > 0 {
+            let began = self.host.now();
             self.seal(&before, &mut progress, draft).await?;
+            let time = self.host.now() - began;
+            memory.stock.turn.note_segment(time);
+            // Rounds without a rest would each find their own progress, so two replicas would both keep the turn.
+            if (through < present || time >= tuning.interval / 2) && self.is_overtaken(from).await?
+            {
+                return Ok(tuning.interval / 2);
+            }
         }
         self.store(progress).await?;
         Ok(if through < present && read.is_ok() { Duration::ZERO } else { tuning.interval })
+    }
+
+    /// Whether a sibling has stored changes after `from`.
+    async fn is_overtaken(&self, from: Position) -> Result<bool> {
+        let stored = or_flaw(self.objects.get(&names::progress(self.setup.partition)).await)?;
+        Ok(stored.is_ok_and(|it: Progress| {
+            it.zone != u32::from(self.setup.zone.0) && Place::to_model(it.through) > from
+        }))
     }
 
     /// Gives the progress this process's settings, once it has reached the epochs that ran under those. Says up to

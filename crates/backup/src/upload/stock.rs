@@ -35,7 +35,7 @@ const COMPARED_SEGMENTS: usize = 4;
 /// What one round's stock leaves to the next.
 #[derive(Default)]
 pub struct Stock {
-    turn: Turn,
+    pub turn: Turn,
     /// The last comparison with the change log: up to where, under which branch, and whether they agreed.
     compared: Option<((Position, log::Branch), bool)>,
 }

@@ -1,14 +1,22 @@
 //! Which of a partition's replicas uploads. Nothing but cost depends on the answer.
+//!
+//! From outside, an uploader behind a slow link looks like one that has stopped. Siblings that kept taking over would
+//! send each segment three times, perhaps over the same link. So they grow more patient until the upload has caught up.
 
 use std::time::Duration;
 
 use lockstep_model::{Position, Time, Zone, tuning::BackupTuning};
+
+const MAX_DOUBLINGS: u32 = 6;
 
 #[derive(Default)]
 pub struct Turn {
     /// Who wrote the progress and how far it went, each with when this replica first saw that.
     writer: Option<(Zone, Time)>,
     through: Option<(Position, Time)>,
+    /// Since the upload fell behind: how often the writer has changed, and the longest that a segment has taken here.
+    handovers: u32,
+    segment_time: Duration,
 }
 
 /// What the partition's progress says now.
@@ -24,12 +32,25 @@ impl Turn {
     /// A replica keeps the turn until a sibling takes it. It takes the turn from one that has stopped, or that has
     /// had its chance and is still behind. The next zone tries first, so that two seldom take it at once.
     pub fn is_mine(&mut self, me: Zone, seen: Seen, now: Time, tuning: &BackupTuning) -> bool {
-        let held_for = unchanged_for(&mut self.writer, seen.writer, now);
-        let stopped_for = unchanged_for(&mut self.through, seen.through, now);
         let is_last = me != seen.writer.plus(1);
         let patience = tuning.takeover_timeout + tuning.interval * u32::from(is_last);
-        let is_slow = seen.lag > patience + tuning.interval && held_for >= tuning.min_turn;
-        seen.writer == me || stopped_for >= patience || is_slow
+        let is_behind = seen.lag > patience + tuning.interval;
+        if !is_behind {
+            (self.handovers, self.segment_time) = Default::default();
+        } else if self.writer.is_some_and(|(writer, _)| writer != seen.writer) {
+            self.handovers = MAX_DOUBLINGS.min(self.handovers + 1);
+        }
+        let held_for = unchanged_for(&mut self.writer, seen.writer, now);
+        let stopped_for = unchanged_for(&mut self.through, seen.through, now);
+        let chance = (tuning.min_turn + 2 * self.segment_time) * (1 << self.handovers);
+        seen.writer == me
+            || stopped_for >= patience + 2 * self.segment_time
+            || is_behind && held_for >= chance
+    }
+
+    /// This replica has needed so long to store a segment.
+    pub fn note_segment(&mut self, time: Duration) {
+        self.segment_time = self.segment_time.max(time);
     }
 }
 
@@ -66,5 +87,21 @@ mod tests {
         assert_eq!(takeovers(true, 2), [None, None, Some(0)]);
         assert_eq!(takeovers(false, 2), [Some(2), Some(3), Some(0)]);
         assert_eq!(takeovers(true, 9), [Some(10), Some(10), Some(0)]);
+    }
+
+    #[test]
+    fn siblings_grow_patient_behind_a_slow_link_until_the_upload_has_caught_up() {
+        let (tuning, mut turn) =
+            (Tuning::derive(&Settings::default()).unwrap().backup, Turn::default());
+        let is_mine = |turn: &mut Turn, second: u64, writer, epoch, lag_s| {
+            let (through, lag) = (Epoch(epoch).start(), Duration::from_secs(lag_s));
+            let seen = Seen { writer: Zone(writer), through, lag };
+            turn.is_mine(Zone(0), seen, Time { micros: second * 1_000_000 }, &tuning)
+        };
+        assert!(is_mine(&mut turn, 0, 0, 0, 100));
+        turn.note_segment(Duration::from_secs(20));
+        assert_eq!((0..200).find(|&it| is_mine(&mut turn, it, 2, it / 20, 100)), Some(100));
+        assert_eq!((200..300).find(|&it| is_mine(&mut turn, it, 1, 50, 100)), Some(243));
+        assert_eq!((300..400).find(|&it| is_mine(&mut turn, it, 2, 60, 1)), Some(302));
     }
 }

@@ -1,8 +1,9 @@
-//! No variable, and no answer from a backup's target, ends a replica.
+//! No variable, and no answer from a backup's target, ends a replica. No passing error ends a restore.
 
 use std::{
     io::{self, BufRead, BufReader, Write},
     net::TcpStream,
+    sync::atomic::{AtomicU32, Ordering::SeqCst},
     thread,
     time::Duration,
 };
@@ -92,4 +93,16 @@ async fn an_endless_answer_is_cut_off() {
         (0..5000).try_for_each(|_| stream.write_all(&[b' '; 1 << 16]))
     });
     assert_only_the_backup_fails(site, "the answer has over").await;
+}
+
+#[test]
+fn a_restore_waits_out_errors_but_not_a_refusal() {
+    static ASKED: AtomicU32 = AtomicU32::new(0);
+    let site = site_with(|mut stream| {
+        let status = if ASKED.fetch_add(1, SeqCst) < 8 { "503 Busy" } else { "400 Never" };
+        write!(stream, "HTTP/1.0 {status}\r\n\r\n")
+    });
+    let ran = site.expect(1, "restore --from s3://backups --dir again");
+    assert!(ran.err.contains("waiting for the target") && ran.err.contains("code: 400"), "{ran:?}");
+    assert_eq!(ASKED.load(SeqCst), 9);
 }

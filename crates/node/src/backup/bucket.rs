@@ -14,9 +14,9 @@ use object_store::{
 };
 use tokio::runtime::Handle;
 
-use super::link;
+use super::{link, patient::Transient};
 
-/// The upload has retries of its own, and an operator should hear of a failure soon.
+/// Callers have retries of their own, and an operator should hear of a failure soon.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RETRIES: usize = 5;
 
@@ -101,7 +101,13 @@ fn connect(mut builder: AmazonS3Builder) -> Result<AmazonS3> {
 fn describe(error: Error) -> anyhow::Error {
     let text = error.to_string();
     let text = text.split("</Message>").next().unwrap_or_default();
-    anyhow::Error::msg(Vec::from_iter(text.split_whitespace()).join(" "))
+    let text = Vec::from_iter(text.split_whitespace()).join(" ");
+    // The library gives most statuses only as text.
+    let status = text.split_once("status code: ").and_then(|(_, rest)| rest.get(..3)?.parse().ok());
+    match (error, status) {
+        (Error::Generic { .. }, None | Some(408u16 | 429 | 500 | 502..)) => Transient(text).into(),
+        _ => anyhow::Error::msg(text),
+    }
 }
 
 impl Target for Bucket {

@@ -1,10 +1,13 @@
-//! The HTTP client under a [bucket](super::bucket). It bounds what a server can make this process hold.
+//! The HTTP client under a [bucket](super::bucket). It bounds what a server can make this process hold, and how
+//! long it can keep silent. No transfer is too slow for it: one that keeps moving gets through in the end.
 
 use std::{
     cell::Cell,
     io,
     pin::Pin,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -16,8 +19,14 @@ use object_store::{
         HttpResponseBody, HttpService, ReqwestConnector,
     },
 };
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::MAX_ANSWER_BYTES;
+
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How far a request has been sent cannot be seen. So it gets time for its size, at a rate between these.
+const MIN_BYTES_PER_S: u64 = 1 << 10;
+const MAX_BYTES_PER_S: u64 = 128 << 10;
 
 tokio::task_local!(static RECEIVED_BYTES: Cell<usize>);
 
@@ -32,26 +41,43 @@ pub struct Connector;
 #[derive(Debug)]
 struct Link {
     client: HttpClient,
+    bytes_per_s: AtomicU64,
 }
 
 /// A response's body. It hides the announced length, which the library would allocate at once.
 struct Answer {
     body: HttpResponseBody,
+    silence: Pin<Box<Sleep>>,
 }
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(Link { client }))
+        let client =
+            ReqwestConnector::default().connect(&options.clone().with_timeout_disabled())?;
+        Ok(HttpClient::new(Link { client, bytes_per_s: MAX_BYTES_PER_S.into() }))
     }
 }
 
 #[async_trait::async_trait]
 impl HttpService for Link {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let response = self.client.execute(request).await?;
-        Ok(response.map(|body| HttpResponseBody::new(Answer { body })))
+        let (bytes, rate) =
+            (request.body().content_length() as u64, self.bytes_per_s.load(Relaxed));
+        let (began, sending_time) = (Instant::now(), Duration::from_secs(bytes / rate));
+        let response = timeout(SILENCE_TIMEOUT + sending_time, self.client.execute(request)).await;
+        if response.is_err() && !sending_time.is_zero() {
+            self.bytes_per_s.store(MIN_BYTES_PER_S.max(rate / 4), Relaxed);
+        } else if began.elapsed() < sending_time / 8 {
+            self.bytes_per_s.store(MAX_BYTES_PER_S.min(rate * 2), Relaxed);
+        }
+        let (response, silence) =
+            (response.map_err(|_| silent())??, Box::pin(sleep(SILENCE_TIMEOUT)));
+        Ok(response.map(|body| HttpResponseBody::new(Answer { body, silence })))
     }
+}
+
+fn silent() -> HttpError {
+    HttpError::new(HttpErrorKind::Timeout, io::Error::other("the server does not answer"))
 }
 
 impl Body for Answer {
@@ -62,7 +88,11 @@ impl Body for Answer {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, HttpError>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) else {
+            ready!(self.silence.as_mut().poll(context));
+            return Poll::Ready(Some(Err(silent())));
+        };
+        self.silence.as_mut().reset(Instant::now() + SILENCE_TIMEOUT);
         let bytes =
             frame.iter().flatten().filter_map(Frame::data_ref).map(Bytes::len).sum::<usize>();
         RECEIVED_BYTES.with(|received| received.update(|before| before + bytes));

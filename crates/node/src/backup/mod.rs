@@ -6,6 +6,7 @@
 mod bucket;
 mod folder;
 mod link;
+mod patient;
 
 use std::{
     panic::AssertUnwindSafe,
@@ -29,6 +30,8 @@ use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
 };
+
+pub use self::patient::Patient;
 
 /// Longer than the core makes any query wait. A snapshot also waits for its checkpoint.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
