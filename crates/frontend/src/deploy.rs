@@ -95,8 +95,8 @@ impl Change<'_> {
             if version == next {
                 check_room(&op, current, &modules)?;
             }
-            // A repeat of an older change was checked against the code of its own time.
-            if let Some(current) = current.filter(|current| version >= current.version) {
+            // The repeat of a change was checked against the module of its own time.
+            if let Some(current) = current.filter(|_| named_version == 0 || version == next) {
                 self.check_procedure(&op, current).await?;
             }
             if let Some(same) = unchanged {
@@ -104,6 +104,13 @@ impl Change<'_> {
             }
 
             *target(&mut op).1 = version;
+            // However late it comes, the repeat of a committed change gets its answer.
+            let lifetime = self.frontend.cluster.settings().copy_lifetime;
+            if named_version == next
+                && self.frontend.log_clock.has_timed_out(self.sent_after_ms, lifetime)
+            {
+                return Ok(Answer::Refused(Refusal::TooOld));
+            }
             if named_version > 0 {
                 return Ok(self.run(op, wait).await);
             }

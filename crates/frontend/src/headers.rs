@@ -4,7 +4,11 @@
 //! commits something else than was asked: compressed bytes as a value, or a write whose precondition
 //! is false. Headers that only describe the caller or its path, such as `User-Agent`, pass.
 
-use axum::http::{HeaderName, Method, StatusCode, header::AUTHORIZATION, request::Parts};
+use axum::http::{
+    HeaderName, Method, StatusCode, Version,
+    header::{AUTHORIZATION, CONTENT_LENGTH},
+    request::Parts,
+};
 
 use crate::guard::Denial;
 
@@ -16,6 +20,12 @@ pub fn check(call: &Parts) -> Result<(), Denial> {
         if let Some(advice) = objection(&call.method, name, value.as_bytes()) {
             return Err(invalid(format!("the header `{name}` is not supported: {advice}")));
         }
+    }
+    // Such a body would end with the connection. The server takes it for empty.
+    if (call.version, &call.method) == (Version::HTTP_10, &Method::PUT)
+        && !call.headers.contains_key(CONTENT_LENGTH)
+    {
+        return Err(invalid("over HTTP/1.0, a PUT needs a `content-length`".into()));
     }
     match call.headers.get_all(AUTHORIZATION).iter().nth(1) {
         Some(_) => Err(invalid("send only one `authorization` header".into())),

@@ -21,7 +21,7 @@ use crate::{
 };
 
 fn with_header(node: &Fixture, method: &str, header: &str) -> (u16, Value) {
-    node.raw(&format!("{method} /v1/keys/k HTTP/1.0\r\n{header}"), b"")
+    node.raw(&format!("{method} /v1/keys/k HTTP/1.0\r\ncontent-length: 0\r\n{header}"), b"")
 }
 
 #[track_caller]
@@ -164,4 +164,11 @@ fn a_client_that_ends_its_side_after_its_request_is_answered() {
         stream.shutdown(Shutdown::Write).unwrap();
         assert!(io::read_to_string(stream).unwrap().starts_with("HTTP/1.1 202"));
     }
+}
+
+#[test]
+fn a_value_of_unknown_length_is_not_taken_for_empty() {
+    let node = node("seq-0-0", vec![Answer::Saved(AT)]);
+    assert_invalid(node.raw("PUT /v1/keys/k HTTP/1.0", b""), "content-length");
+    assert_eq!(node.submitted.load(SeqCst), 0);
 }
