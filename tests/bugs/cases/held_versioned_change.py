@@ -6,10 +6,10 @@ knows that the change can never run. It runs. CONTROL=1 leaves the version out.
 """
 
 import http.client
-import os
 import time
 
-from harness import PORT, RETURNS_NOTHING, Cluster, conclude, word
+from common import CONTROL, PORT, conclude, word
+from harness import RETURNS_NOTHING, Cluster
 
 
 def log_time():
@@ -20,7 +20,7 @@ def log_time():
 
 cluster = Cluster()
 assert word(cluster.send("PUT", "/v1/modules/m", RETURNS_NOTHING)) == "committed"
-date, version = log_time(), 0 if os.environ.get("CONTROL") == "1" else 2
+date, version = log_time(), 0 if CONTROL else 2
 held = f"/v1/procedures/m.run/disable?version={version}&sent_after_ms={date}&timeout_ms=1000"
 while log_time() < date + 25_000:
     time.sleep(0.5)

@@ -5,13 +5,12 @@ message of `catalog_full` advises. The answer is lost, so the request is sent ag
 as `not_deployed`, although it has committed. CONTROL=1 deploys code that keeps the procedure.
 """
 
-import os
-
-from harness import RETURNS_NOTHING, RETURNS_THE_ROW, Cluster, conclude, word
+from common import CONTROL, conclude, word
+from harness import RETURNS_NOTHING, RETURNS_THE_ROW, Cluster
 
 cluster = Cluster()
 without = RETURNS_NOTHING.replace(b"\3run", b"\3new")
-code = RETURNS_THE_ROW if os.environ.get("CONTROL") == "1" else without
+code = RETURNS_THE_ROW if CONTROL else without
 assert word(cluster.send("PUT", "/v1/modules/m", RETURNS_NOTHING)) == "committed"
 assert word(cluster.send("POST", "/v1/procedures/m.run/disable")) == "committed"
 assert word(cluster.send("PUT", "/v1/modules/m", code)) == "committed"

@@ -1,7 +1,8 @@
 """The target is away while 20 MB are written. It comes back behind a link of 1 MB/s, and the
 cluster is idle, so the backup should catch up in about 20 s. It never does: all three replicas send
 the same 16 MB segment at once, and each gives up after 30 s. CONTROL=1 has the same link, and a
-backlog of 8 MB.
+backlog of 8 MB. With CASE=writing, writes go on at half the link's rate, so the backup catches up
+only if the replicas stop sending each segment three times.
 """
 
 import contextlib
@@ -43,6 +44,19 @@ def proxy(listener):
             threading.Thread(target=carry, args=arguments, daemon=True).start()
 
 
+def catch_up_with_writes(count):
+    for _ in range(60):
+        for _ in range(12):
+            row = send("PUT", f"/v1/keys/row{count}", os.urandom(200_000))
+            assert row["status"] == "committed"
+            count += 1
+            time.sleep(0.4)
+        found = json.loads(run("backup", "--check", TARGET, "--json").stdout)["rows"]
+        if found >= count - 12:
+            return print(f"caught up with {count} rows, after {carried / 1e6:.0f} MB")
+    return f"the link has carried {carried / 1e6:.0f} MB, and {found} of {count} rows have arrived"
+
+
 def story():
     global is_down
     bucket, listener = Bucket(PORT + 99), socket.create_server(("127.0.0.1", PORT + 98))
@@ -56,6 +70,8 @@ def story():
     for number in range(count):
         assert send("PUT", f"/v1/keys/row{number}", os.urandom(200_000))["status"] == "committed"
     is_down, began = False, time.time()
+    if os.environ.get("CASE") == "writing":
+        return catch_up_with_writes(count)
     while time.time() < began + 150:
         time.sleep(5)
         if (
