@@ -86,13 +86,14 @@ async fn an_announced_length_is_not_allocated() {
     assert_only_the_backup_fails(site_with(|it| begin(it, "400 No")), "its backup fails").await;
 }
 
-#[tokio::test]
-async fn an_endless_answer_is_cut_off() {
+#[test]
+fn an_endless_answer_is_cut_off() {
     let site = site_with(|mut stream| {
         write!(stream, "HTTP/1.0 400 No\r\n\r\n")?;
         (0..5000).try_for_each(|_| stream.write_all(&[b' '; 1 << 16]))
     });
-    assert_only_the_backup_fails(site, "the answer has over").await;
+    let _up = site.up("up --dir shop --partitions 1 --lanes 1 --port PORT");
+    site.expect_error("backup --to s3://backups", "the answer has over");
 }
 
 #[test]
