@@ -53,13 +53,20 @@ impl Inventory {
     /// An epoch with a later time, before which the partition has no transaction with one.
     async fn first_after(&self, partition: PartitionId, wall_ms: u64) -> Result<Epoch> {
         let mut segments = self.segments_since(partition, |base| base.wall_ms <= wall_ms).await?;
+        let (mut first, mut reached) = (NEVER, None);
         while let Some(name) = segments.next().await? {
-            if name.wall_ms > wall_ms {
+            if name.wall_ms <= wall_ms {
+                reached = Some(name.range.end);
+            } else if name.range.start.epoch < first {
                 let later = self.times_in(&name).await?.into_iter().find(|it| it.1 > wall_ms);
-                return Ok(later.map_or(name.range.end.epoch, |(epoch, _)| epoch));
+                first = first.min(later.map_or(name.range.end.epoch, |(epoch, _)| epoch));
+                // Otherwise a segment that ends later may hold what lies before this one.
+                if Some(name.range.start) <= reached {
+                    break;
+                }
             }
         }
-        Ok(NEVER)
+        Ok(first)
     }
 
     /// `epochs` are a survey's span.
@@ -90,13 +97,12 @@ impl Inventory {
             while let Some(name) = segments.next().await? {
                 if name.range.end.epoch <= epoch {
                     wall_ms = wall_ms.max(name.wall_ms);
-                    continue;
                 } else if name.range.start.epoch <= epoch {
                     let earlier =
                         self.times_in(&name).await?.into_iter().filter(|it| it.0 <= epoch);
                     wall_ms = earlier.map(|it| it.1).fold(wall_ms, u64::max);
+                    break;
                 }
-                break;
             }
         }
         Ok(wall_ms)

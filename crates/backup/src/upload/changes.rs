@@ -18,12 +18,17 @@ use crate::{
     objects::or_flaw,
 };
 
+/// A log that is trimmed under the upload is read this many times as often.
+const HURRY_FACTOR: u32 = 8;
+
 /// What one round leaves to the next.
 #[derive(Default)]
 struct Memory {
     stock: Stock,
     /// The position that this replica's log lacks, and since when the upload has waited there.
     lacking: Option<(Position, Time)>,
+    /// When the upload last skipped changes that had been trimmed.
+    overtaken_at: Option<Time>,
     /// The last that was stored, and up to where the log is known to have no other.
     shape: Option<(Arc<Shape>, Position)>,
 }
@@ -70,13 +75,20 @@ impl Upload {
                 Some(Unanswered::Trimmed(_) | Unanswered::Gap(_)) => (present, None),
                 _ => return Err(error),
             };
+            let is_trimmed = matches!(error.downcast_ref(), Some(Unanswered::Trimmed(_)));
             let is_gap = is_gap.or(self.has_waited(from, memory).then_some(true)).ok_or(error)?;
+            memory.overtaken_at = is_trimmed.then(|| self.host.now());
             return self.skip(before, resume_at, is_gap).await.map(|()| Duration::ZERO);
         }
 
         let through = Place::to_model(progress.through);
         let mut known = memory.shape.take().filter(|(_, until)| *until == from).map(|it| it.0);
         for (epoch, shape) in std::mem::take(&mut draft.shapes) {
+            // A partition that is removed reports no lag, so this one does until a promise has passed the retirement.
+            if known.as_ref().is_none_or(|it| it.partitions.len() > shape.partitions.len()) {
+                progress.unbased_since_ms.get_or_insert(before.reached_ms);
+                progress.shrunk_epoch = epoch.0;
+            }
             if known.as_deref() != Some(&shape) {
                 self.objects.put(&names::shape(epoch), &shape).await?;
                 known = Some(shape.into());
@@ -109,7 +121,13 @@ impl Upload {
             }
         }
         self.store(progress).await?;
-        Ok(if through < present && read.is_ok() { Duration::ZERO } else { tuning.interval })
+        Ok(match memory.overtaken_at {
+            _ if through < present && read.is_ok() => Duration::ZERO,
+            Some(at) if self.host.now() - at < HURRY_FACTOR * tuning.gap_timeout => {
+                tuning.interval / HURRY_FACTOR
+            }
+            _ => tuning.interval,
+        })
     }
 
     /// Whether a sibling has stored changes after `from`.
@@ -218,7 +236,8 @@ impl Upload {
         (progress.zone, progress.moves) = (self.setup.zone.0.into(), self.setup.moves);
         if let (number, Some(promise)) = &*self.promise.borrow() {
             let stuck_since_ms = promise.stuck_since_ms.filter(|_| self.audits.get());
-            let is_unbased = promise.last_epoch + 1 < progress.resumed_epoch.max(2);
+            let is_unbased =
+                promise.last_epoch + 1 < progress.resumed_epoch.max(progress.shrunk_epoch).max(2);
             let own = progress.unbased_since_ms.filter(|_| is_unbased);
             progress.unbased_since_ms = own.into_iter().chain(stuck_since_ms).min();
             progress.last_promise = if self.setup.partition == FIRST { *number } else { 0 };

@@ -22,8 +22,9 @@ use prost::Message;
 use super::{target::Stored, uploads::TARGETS};
 use crate::{Seen, world::World};
 
-/// Of the older claims, so many are restored at a time.
-const SAMPLED_CLAIMS: usize = 2;
+/// At a time, about so many claims are planned, and so many of those are replayed too.
+const PLANNED_CLAIMS: u64 = 24;
+const REPLAYED_CLAIMS: u64 = 2;
 
 #[derive(Default)]
 pub struct Ledger {
@@ -195,9 +196,10 @@ impl World {
             self.restore_claim((target, &mut inventory), Claim { epoch, wall_ms }, false, true);
         }
         for &claim in &claims {
-            let odds = (claims.len() / SAMPLED_CLAIMS) as u64;
-            let is_sampled = self.backups.uploads.dice.between(0, odds) == 0;
-            self.restore_claim((target, &mut inventory), claim, true, is_sampled);
+            let lot = self.backups.uploads.dice.between(1, claims.len() as u64);
+            if lot <= PLANNED_CLAIMS {
+                self.restore_claim((target, &mut inventory), claim, true, lot <= REPLAYED_CLAIMS);
+            }
         }
     }
 
