@@ -1,0 +1,45 @@
+# One definition of what a backup can restore
+
+## The problem
+
+Status, `--to`, `--check`, `--at`, pruning and the choice of bases each had a rule for what can be restored. And readers knew only listings, so lost, pruned and unwritten objects looked alike.
+That caused [L18](bugs/l18-bases-miss-moved-slots.md), [L19](bugs/l19-restore-falls-back-to-a-shrink.md), [L22](bugs/l22-lost-object-goes-unnoticed.md) and others.
+
+## The design
+
+The inventory holds the one rule. Partition 0's uploader *audits* the target by it, and stores what it found as the next *promise*.
+
+| Option | Verdict |
+|---|---|
+| Every partition audits | the listings grow with the square of the partitions. They do so only while partition 0's uploader is of 0.2.0 |
+| The promise is a part of `progress/0` | a late write could take it back |
+| A promise lists spans | it could not name the object that is missing |
+| **A promise lists names, and is created once under the next number** | chosen |
+| Promises only after `upgrade finalise` | the bugs would stay until then. An uploader of 0.2.0 drops the field that makes promises count, which voids them just when it could break them |
+
+## The test
+
+The simulator asked the backup what to expect. It keeps a ledger of claims instead. On the code of 0.2.0, 22 of the first 39 seeds with a backup fail it. It found these in the new code:
+
+- The lag was too small by a few epochs, and left out a partition that had been removed before its last upload.
+- A time was claimed, and taken back by a later gap.
+- With one segment lost and a longer one in its place, `--at` a time kept later transactions.
+- With both the label and `progress/0` lost, the target had no owner.
+
+Some seeds have a change log of 1 to 3 KB, which is trimmed between two rounds of the upload, so one gap follows another. An upload that has been overtaken so reads eight times as often for a while.
+That mended five of eight such seeds. The others still never catch up, as 701750 and 61004183 show. Their status says so.
+
+## What it costs
+
+Two partitions, ten transactions a second, one minute, against an S3 mock. One run each.
+
+| | 0.2.0 | With promises |
+|---|---|---|
+| reads | 607 | 714 |
+| writes | 238 | 244 |
+| listings | 24 | 101 |
+| bytes written | 73 KB | 79 KB |
+| bytes read | 42 KB | 194 KB |
+| the first `--to`, and a second | 2.5 s, 1.0 s | 2.8 s, 0.7 s |
+
+An audit lists all segments since the newest bases, so it grows through the day, and rests ten times as long as it took. Pruning reads each base once. Checkout's p99 was not measured.

@@ -1,0 +1,24 @@
+# V20. A restore took its settings from a base up to a day old
+
+Found by an independent test of backups, by a model. A cluster that had been made secure was restored with no TLS and no tokens. A retention of receipts that had been removed came back, and an order was paid twice.
+
+## The cause
+
+Only manifests held the settings.
+
+## The fix
+
+Each segment and progress holds the settings of its epochs, and a change of settings ends a segment. A restore takes those of partition 0 at its epoch. For a backup of 0.2.0 it takes the newest base's, and counts a cluster with tokens as secure.
+Taking a new base at each change was rejected, since the epochs before that base would stay wrong.
+
+## Where else
+
+A restore host by host never looked at security. It refuses a secure cluster's backup unless there are certificates. The settings are those of partition 0's uploader, so they change when that replica restarts.
+
+## Tests
+
+`restore_takes_stale_settings.py`, in both cases.
+
+## Cost
+
+A few bytes in each segment.
