@@ -22,12 +22,12 @@ The inventory holds the one rule. Partition 0's uploader *audits* the target by 
 The simulator asked the backup what to expect. It keeps a ledger of claims instead. On the code of 0.2.0, 22 of the first 39 seeds with a backup fail it. It found these in the new code:
 
 - The lag was too small by a few epochs, and left out a partition that had been removed before its last upload.
-- A time was claimed, and taken back by a later gap.
+- A time was claimed, and taken back by a later gap, or by a partition that joined.
 - With one segment lost and a longer one in its place, `--at` a time kept later transactions.
 - With both the label and `progress/0` lost, the target had no owner.
 
 Some seeds have a change log of 1 to 3 KB, which is trimmed between two rounds of the upload, so one gap follows another. An upload that has been overtaken so reads eight times as often for a while.
-That mended five of eight such seeds. The others still never catch up, as 701750 and 61004183 show. Their status says so.
+That mended five of eight such seeds. Seeds 701750 and 61004183 still did not catch up, and one was not run to its end. The lag shows it.
 
 ## What it costs
 

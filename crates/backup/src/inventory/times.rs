@@ -129,12 +129,13 @@ impl Inventory {
         self.objects.segments(partition, base.map(|it| it.epoch.start()).unwrap_or_default()).await
     }
 
-    /// Of its transactions, and its changes to modules.
+    /// Ascending: epochs, each with a time that it has reached. Those of its transactions and changes to modules are exact.
     async fn times_in(&self, name: &SegmentName) -> Result<Vec<(Epoch, u64)>> {
         let mut times = Vec::new();
         for block in self.objects.get::<Segment>(&name.path()).await?.blocks {
             let entries = entries(&block)?.into_iter();
             times.extend(entries.filter_map(|entry| Some((Epoch(entry.epoch), entry.wall_ms()?))));
+            times.push((Place::to_model(block.to).epoch, block.wall_ms));
         }
         Ok(times)
     }

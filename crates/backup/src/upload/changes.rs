@@ -171,7 +171,7 @@ impl Upload {
                 let data = if blocks::has_entries(&block.data) { block.data } else { Bytes::new() };
                 let (to, log_time_ms) = (Place::of(block.to), block.time.millis);
                 draft.bytes += data.len();
-                draft.blocks.push(SegmentBlock { to, log_time_ms, data });
+                draft.blocks.push(SegmentBlock { to, log_time_ms, data, wall_ms: 0 });
                 (through, progress.through, progress.log_time_ms) = (block.to, to, log_time_ms);
             }
         }
@@ -183,7 +183,10 @@ impl Upload {
         let Draft { mut blocks, bytes, .. } = draft;
         if before.sealed != before.through {
             let (to, log_time_ms) = (before.through, before.log_time_ms);
-            blocks.insert(0, SegmentBlock { to, log_time_ms, data: Bytes::new() });
+            blocks.insert(
+                0,
+                SegmentBlock { to, log_time_ms, data: Bytes::new(), wall_ms: before.wall_ms },
+            );
         }
         let range = Place::to_model(before.sealed)..Place::to_model(progress.through);
         let name =
