@@ -29,6 +29,7 @@ mod transport;
 mod wall_clock;
 
 pub use backup::{Patient, open_target};
+pub use founding::has_never_joined;
 pub use listen::Listen;
 pub use node::{
     NodeError, NodeOptions, Protection, await_lane, check_node, claim_name, claimed_address,

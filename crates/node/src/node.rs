@@ -164,8 +164,10 @@ pub fn run_node(
     let folder = Folder::open(&options.folder, &identity(cluster, name))?;
 
     tracing::info!("{name} of cluster {} serves clients at {}", cluster.id, api.local_addr()?);
-    let era = eras::Record::read(&options.folder, cluster.founding)?.era;
-    let cluster = Arc::new(ClusterFile { era, ..cluster.clone() });
+    let mut record = founding::Record::open(&options.folder, &folder.data_dir())?;
+    let founding = cluster.founding.filter(|&pin| !record.awaits_other_than(pin));
+    let era = eras::Record::read(&options.folder, founding)?.era;
+    let cluster = Arc::new(ClusterFile { era, founding, ..cluster.clone() });
     let reactor = Reactor::new()?;
     let commands = Commands::new(reactor.inbox());
     let membership = membership(&cluster, options)?;
@@ -196,7 +198,6 @@ pub fn run_node(
         transport.secure(tls, Some(Gossip::new(keyring, name, &cluster)));
         frontend.ca = Some(certs.ca());
     }
-    let mut record = founding::Record::open(&options.folder, &folder.data_dir())?;
     cluster.founding.map(|pin| record.obey(pin)).transpose()?;
     frontend.cluster_file = std::path::absolute(cluster_path)?.display().to_string();
     let standing = frontend.standing.clone();

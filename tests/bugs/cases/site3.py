@@ -161,28 +161,44 @@ class Site:
         for process in victims:
             process.wait()
 
+    def begin(self, *words, program=BINARY):
+        """Starts a command. `.said()` gives its output so far."""
+        path = f"{self.top}/command-{len(self.others)}.log"
+        log = open(path, "w")
+        process = subprocess.Popen(
+            [program, *map(str, words)], env=self.env(), stdout=log, stderr=log
+        )
+        process.said = lambda: open(path).read()
+        self.others.append(process)
+        return process
+
+    def replace(self, name, *more):
+        """Gives the name to a new folder on the same host."""
+        host = self.host(name)
+        self.stop(name)
+        shutil.rmtree(self.folder(name))
+        words = ["replace", name, "--host", host, *self.flags(host), *more]
+        self.processes[name] = self.begin(*words, program=self.program)
+        assert until(lambda: not self.run("verify").returncode, 30) and self.runs(name)
+
+    def edit(self, host, change):
+        """Changes the text of a host's cluster file."""
+        path = self.etc(host) + "/cluster.toml"
+        open(path + ".new", "w").write(change(open(path).read()))
+        os.rename(path + ".new", path)
+
+    def begin_migration(self, host, old_program, seconds=40, *more):
+        flags = [*self.flags(host), "--old", old_program, "--timeout", seconds, *more]
+        return self.begin("migrate", *flags)
+
     def migrate(self, old_program, seconds=40):
         """Runs the command on all hosts at once, and gives each one's exit code and output."""
-        all = [
-            subprocess.Popen(
-                [
-                    BINARY,
-                    "migrate",
-                    *self.flags(host),
-                    "--old",
-                    old_program,
-                    "--timeout",
-                    str(seconds),
-                ],
-                env={},
-                text=True,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.STDOUT,
-            )
-            for host in HOSTS
-        ]
-        self.others += all
-        return [(process.communicate()[0], process.returncode)[::-1] for process in all]
+        all = [self.begin_migration(host, old_program, seconds) for host in HOSTS]
+        return [(process.wait(), process.said()) for process in all]
+
+    def value(self, key, seconds=20):
+        """Waits until the key can be read."""
+        return until(lambda: self.ask("seq-0-0", f"/v1/keys/{key}").get("value"), seconds)
 
     def link(self, name, patience=5):
         path = self.desk + "/certs/ca.pem"
