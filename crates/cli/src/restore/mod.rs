@@ -30,6 +30,7 @@ use tokio::task::spawn_blocking;
 
 use crate::{
     backup::{describe_span, inventory_of, rfc3339, target_of},
+    edit_lock::EditLock,
     exit::Exit,
     output::{say, with_progress},
     shape::{DEFAULT_PORT, Shape},
@@ -111,6 +112,7 @@ fn when(text: &str) -> Result<When, &'static str> {
 
 pub async fn run(args: Args) -> Result<Exit> {
     let failed = "nothing was restored";
+    let _first = lock_unless_pinned(&args).context(failed)?;
     let job = prepare(&args).await.context(failed)?;
     let (epoch, partitions, path) =
         (job.plan.epoch, job.cluster.partitions, job.cluster_path.clone());
@@ -140,6 +142,14 @@ pub async fn run(args: Args) -> Result<Exit> {
         say(format_args!("To be its admin:  {}", crate::certs::exports(&certs)));
     }
     Ok(Exit::Done)
+}
+
+/// Hosts may share a cluster file. Only one can be the first, and the others then follow its deed.
+fn lock_unless_pinned(args: &Args) -> Result<Option<EditLock>> {
+    let Some(path) = &args.cluster else { return Ok(None) };
+    let is_unpinned = || ClusterFile::load(path).map(|file| file.founding.is_none());
+    let lock = is_unpinned()?.then(|| EditLock::take(path)).transpose()?;
+    Ok(if is_unpinned()? { lock } else { None })
 }
 
 async fn prepare(args: &Args) -> Result<Job> {
