@@ -142,8 +142,10 @@ impl Certs {
             }
             write(&path, SECRET, pem.as_bytes())?;
         }
-        if hosts.iter().ne(&self.all_hosts(&[])?) {
-            let lines: String = hosts.iter().flat_map(|host| [host, "\n"]).collect();
+        let listed = self.all_hosts(&[])?;
+        if *hosts != listed {
+            let (text, added) = (self.hosts_text()?, hosts.difference(&listed).map(String::as_str));
+            let lines: String = text.lines().chain(added).flat_map(|line| [line, "\n"]).collect();
             write(&self.hosts(), PUBLIC, lines.as_bytes())?;
         }
         if !may_exist(&self.root_hash()) {
@@ -180,16 +182,19 @@ impl Certs {
     }
 
     fn all_hosts(&self, aliases: &[String]) -> Result<BTreeSet<String>, CertsError> {
-        let bare = |alias: &String| alias.trim().trim_matches(['[', ']']).to_owned();
-        let mut hosts: BTreeSet<String> = aliases.iter().map(bare).collect();
-        let is_host = |host: &str| ServerName::try_from(host.trim_start_matches("*.")).is_ok();
-        if let Some(wrong) = hosts.iter().find(|host| !is_host(host)) {
-            return Err(CertsError::NotAHost(wrong.clone()));
-        }
-        if may_exist(&self.hosts()) {
-            hosts.extend(read(&self.hosts())?.split_whitespace().map(String::from));
+        let mut hosts = aliases.iter().map(|it| host(it)).collect::<Result<BTreeSet<_>, _>>()?;
+        for (line, number) in self.hosts_text()?.split('\n').zip(1..) {
+            let uncommented = line.split('\r').filter_map(|it| it.split('#').next());
+            for word in uncommented.flat_map(str::split_whitespace) {
+                let explain = |error| unusable(&self.hosts())(format!("line {number}: {error}"));
+                hosts.insert(host(word).map_err(explain)?);
+            }
         }
         Ok(hosts)
+    }
+
+    fn hosts_text(&self) -> Result<String, CertsError> {
+        if may_exist(&self.hosts()) { read(&self.hosts()) } else { Ok(String::new()) }
     }
 
     /// Copies the file, if there is one, into this run's `old-N`.
@@ -208,6 +213,15 @@ impl Certs {
             files::sync_dir(&self.0)
         };
         keep().map_err(failed("keep a copy of", path))
+    }
+}
+
+/// A name or an address, as a certificate holds it.
+fn host(text: &str) -> Result<String, CertsError> {
+    let bare = text.trim().trim_matches(['[', ']']);
+    match ServerName::try_from(bare.trim_start_matches("*.")) {
+        Ok(_) => Ok(bare.into()),
+        Err(_) => Err(CertsError::NotAHost(bare.into())),
     }
 }
 
