@@ -125,7 +125,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Resize(args) => block_on(resize::run(args)),
         Command::Join(args) => join::run(args),
         Command::Recover(args) => block_on(recover::run(args)),
-        Command::Migrate(args) => block_on(migrate::run(args)),
+        Command::Migrate(args) => tokio::runtime::Runtime::new()?.block_on(migrate::run(args)),
         Command::Upgrade(args) => block_on(upgrade::run(args)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Targets(args) => block_on(targets::run(args)),

@@ -143,7 +143,7 @@ fn write_small_files(
     let (folder, ticket) = (new_folder(&node.folder), plan.tickets[&node.name]);
     let data =
         lockstep_node::make_founder(&plan.cluster, node.name, &folder, &plan.charter, ticket)?;
-    host.membership_of(node).write(&folder, Format::V13)?;
+    host.membership_of(&plan.cluster, node).write(&folder, Format::V13)?;
     // Otherwise a copy that is taken before the first start could not tell that it has moved.
     Membership::load(&folder, node.name)?.settle(Site::default(), &plan.cluster.nodes)?;
     if let Some((certs, tokens)) = job.certs.as_ref().zip(tokens) {

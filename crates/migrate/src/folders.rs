@@ -19,8 +19,8 @@ use lockstep_storage::{Formats, files, sealed};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statvfs, statx};
 
 use crate::{
-    Job, drain,
-    old::{Format, Identity, Membership, Replacement, founding_of},
+    Job, drain, moving,
+    old::{Format, Identity, Membership, NODE_FILES, Replacement, founding_of},
     switch,
 };
 
@@ -44,6 +44,8 @@ pub struct Host {
     pub nodes: Vec<Node>,
     /// The latest known replacement of each name.
     replacements: BTreeMap<String, Replacement>,
+    /// Whether the cluster file overrides their addresses, if that is [known](moving).
+    pub has_moved: Option<bool>,
     /// Whether another host may have switched, so that the new files must be kept.
     pub is_in_doubt: bool,
     /// The folders that did not exist.
@@ -68,6 +70,16 @@ impl Node {
         let is_mount_point = statx(CWD, &data, AtFlags::empty(), StatxFlags::empty())
             .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
         (data.is_symlink() || is_mount_point).then(|| data.join(WORK))
+    }
+
+    /// A node of this version leaves a few files in an empty folder, which the old program would refuse.
+    fn remove_traces_of_waiting(&self) -> io::Result<()> {
+        let names = NODE_FILES.into_iter().chain([IDENTITY]).filter(|_| self.format.is_none());
+        for path in names.map(|name| self.folder.join(name)).filter(|it| it.is_file()) {
+            fs::remove_file(path)?;
+            files::sync_dir(&self.folder)?;
+        }
+        Ok(())
     }
 
     pub fn remove_work(&self) -> anyhow::Result<()> {
@@ -158,9 +170,12 @@ pub fn survey(job: &Job, cluster: &ClusterFile) -> anyhow::Result<Survey> {
         host.learn(&node.membership.replacements);
         nodes.push(node);
     }
-    // A machine that has been replaced leaves its folder behind.
+    let latest = nodes.iter().filter(|node| host.is_latest(node));
+    host.has_moved = moving::verdict(latest.map(|node| moving::evidence(cluster, node)));
+    // A machine that has been replaced leaves its folder behind. An empty folder does not say whose it was.
     nodes.retain(|it| {
-        host.replacement_of(it.name).is_none_or(|latest| latest.incarnation <= it.membership.mine)
+        let is_here = |listed| moving::is_here(&host.locate(listed).peer);
+        host.is_latest(it) || it.format.is_none() && cluster.node(it.name).is_some_and(is_here)
     });
     ensure!(!nodes.is_empty(), "every node in {dir} has been replaced by another machine");
     if is_run_by_up(&job.dir, cluster) {
@@ -221,7 +236,8 @@ fn examine(folder: &Path, cluster: &ClusterFile, name: NodeId) -> anyhow::Result
     }
     let number = format_number(&text).context(damaged)?;
     if FORMATS.contains(&number) {
-        return Ok(State::Migrated);
+        let has_only_waited = lockstep_node::has_never_joined(folder, &data);
+        return Ok(if has_only_waited { State::Empty } else { State::Migrated });
     }
     ensure!(
         number < FORMAT_VERSION,
@@ -267,9 +283,13 @@ impl Host {
         self.replacements.get(&name.to_string())
     }
 
+    fn is_latest(&self, node: &Node) -> bool {
+        self.replacement_of(node.name).is_none_or(|it| it.incarnation <= node.membership.mine)
+    }
+
     /// Where the node that the cluster file lists as `listed` is now.
     pub fn locate(&self, listed: &NodeEntry) -> NodeEntry {
-        self.replacement_of(listed.name).map_or_else(
+        self.replacement_of(listed.name).filter(|_| self.has_moved != Some(true)).map_or_else(
             || listed.clone(),
             |Replacement { node, .. }| NodeEntry {
                 name: listed.name,
@@ -280,10 +300,17 @@ impl Host {
     }
 
     /// The node's own record, with all the replacements that any node knows of.
-    pub fn membership_of(&self, node: &Node) -> Membership {
+    pub fn membership_of(&self, cluster: &ClusterFile, node: &Node) -> Membership {
         let mut replacements: Vec<_> = self.replacements.values().cloned().collect();
         replacements.sort_by_key(|it| it.node.name.parse::<NodeId>().ok());
-        Membership { mine: node.membership.mine, replacements }
+        for Replacement { node: claimed, .. } in &mut replacements {
+            if let Some(listed) = claimed.name.parse().ok().and_then(|name| cluster.node(name)) {
+                NodeEntry { api: claimed.api, peer: claimed.peer, .. } = self.locate(listed);
+            }
+        }
+        let lost = self.replacement_of(node.name).filter(|_| node.format.is_none());
+        let mine = lost.map_or(node.membership.mine, |latest| latest.incarnation);
+        Membership { mine, replacements, layout: None }
     }
 
     /// Removes what an earlier attempt has left, and checks that each disk has room for this one.
@@ -292,6 +319,7 @@ impl Host {
         let mut needs = BTreeMap::new();
         for node @ Node { name, folder, format, .. } in &self.nodes {
             node.remove_work()?;
+            node.remove_traces_of_waiting()?;
             // A sequencer's logs are copied. A replica's tables are only linked, and then converted.
             let percent = match (name, format) {
                 (NodeId::Replica(..), Some(format)) => format.growth_percent(),

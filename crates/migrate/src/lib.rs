@@ -31,6 +31,7 @@ mod convert;
 mod drain;
 mod folders;
 mod meeting;
+mod moving;
 mod old;
 mod switch;
 
@@ -43,7 +44,7 @@ use std::{
 use anyhow::{Context, ensure};
 use lockstep_membership::founding::{Charter, Founding, Ticket};
 use lockstep_model::{Epoch, Genesis, LogTime, NodeId, Parent, Secret};
-use lockstep_platform::{Certs, ClusterFile};
+use lockstep_platform::{Certs, ClusterFile, NodeEntry};
 use serde::{Deserialize, Serialize};
 
 pub use crate::folders::is_old;
@@ -53,6 +54,9 @@ use crate::{
     meeting::{Meeting, Trouble},
     old::{Drained, Format, Replacement},
 };
+
+const IN_DOUBT: &str = "this host was ready to switch when it lost the others. If the migration has \
+    finished on any other host, run this command again with --finish. If not, run it again on every host";
 
 /// What to migrate on this host.
 pub struct Job {
@@ -91,6 +95,7 @@ struct Opening {
     /// That of the old history, in the formats whose clients know it.
     founding: Option<u64>,
     replacements: Vec<Replacement>,
+    has_moved: Option<bool>,
     ticket: Ticket,
     /// The first node's counts.
     secret: Secret,
@@ -104,6 +109,8 @@ struct Old {
 }
 
 /// Migrates this host's nodes. If the future is dropped, it stops the old program and cleans up.
+///
+/// The runtime needs a worker thread, to send heartbeats while a step blocks on the disk.
 pub async fn migrate(job: &Job) -> anyhow::Result<Outcome> {
     let cluster = ClusterFile::load(&job.cluster_path)?;
     let mut host = match folders::survey(job, &cluster).context("nothing was changed")? {
@@ -111,6 +118,9 @@ pub async fn migrate(job: &Job) -> anyhow::Result<Outcome> {
         Survey::Decided(host) => return switch::switch_all(job, host),
         Survey::Old(host) => host,
     };
+    if host.is_in_doubt {
+        (job.report)(IN_DOUBT);
+    }
     loop {
         let Err(error) = meet_and_prepare(job, &cluster, &mut host).await else {
             return switch::switch_all(job, host);
@@ -118,11 +128,7 @@ pub async fn migrate(job: &Job) -> anyhow::Result<Outcome> {
         if let Some(left @ Trouble::Left(_)) = error.downcast_ref() {
             (job.report)(&format!("{left}: beginning again"));
         } else if host.is_in_doubt {
-            return Err(error.context(
-                "this host was ready to switch when it lost the others. If the migration has \
-                 finished on any other host, run this command again with --finish. If not, run it \
-                 again on every host",
-            ));
+            return Err(error.context(IN_DOUBT));
         } else {
             return Err(error.context("nothing was changed"));
         }
@@ -150,13 +156,19 @@ async fn prepare(
     let openings = meeting.share(host.nodes.iter().map(|node| {
         let (format, replacements) = (node.format, node.membership.replacements.clone());
         let (ticket, secret) = (lockstep_platform::entropy(), lockstep_platform::secret());
-        (node.name, Opening { format, founding: node.founding, replacements, ticket, secret })
+        let (founding, has_moved) = (node.founding, host.has_moved);
+        (node.name, Opening { format, founding, replacements, has_moved, ticket, secret })
     }));
     let openings: BTreeMap<NodeId, Opening> = openings.await?;
     // Every host is here, so none has switched.
     host.begin()?;
     let format = folders::one_format(openings.iter().map(|(&name, it)| (name, it.format)))?;
     host.learn(openings.values().flat_map(|it| &it.replacements));
+    host.has_moved = moving::verdict(openings.values().map(|it| it.has_moved));
+    for listed in cluster.nodes.iter().filter(|&it| host.locate(it) != *it) {
+        let NodeEntry { name, api, .. } = host.locate(listed);
+        (job.report)(&format!("{name} has been replaced, and stays at {api}, not {}", listed.api));
+    }
     let tickets = openings.iter().map(|(&name, it)| (name, it.ticket)).collect::<BTreeMap<_, _>>();
     let first = openings.values().next().expect("a cluster has nodes");
 
@@ -179,7 +191,9 @@ async fn prepare(
         switch::make_ready(&node.folder, format, plan.charter.founding())?;
     }
     host.is_in_doubt = meeting.has_others();
-    meeting.share(host.nodes.iter().map(|node| (node.name, ()))).await.map(drop)
+    meeting.share(host.nodes.iter().map(|node| (node.name, ()))).await?;
+    meeting.adjourn().await;
+    Ok(())
 }
 
 fn genesis_after(drained: &BTreeMap<NodeId, Drained>, old: Old, secret: Secret) -> Genesis {

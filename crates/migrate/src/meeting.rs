@@ -4,9 +4,14 @@
 //! the others connect to it, with their nodes' certificates if the cluster has any. For each step,
 //! every host sends one value for each of its nodes, and gets back those of all nodes.
 //!
-//! Nothing is resent. If a host leaves, the meeting ends for all, and they begin again.
+//! Nothing is resent. If a host leaves, the meeting ends for all, and they begin again. A host that
+//! loses its power closes no connection, so all send heartbeats, and one that falls silent has left.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, bail, ensure};
 use futures::{
@@ -26,15 +31,17 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, WriteHalf},
     net::{TcpListener, TcpStream},
-    sync::{mpsc, watch},
-    task::JoinHandle,
-    time::timeout,
+    sync::{Mutex, mpsc, watch},
+    task::JoinSet,
+    time::{sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{Job, Patience, folders::Host};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_SILENCE: Duration = Duration::from_secs(20);
 /// What a client sends to the chair's port reads as a longer frame.
 const MAX_FRAME_BYTES: u32 = 64 << 20;
 
@@ -52,6 +59,7 @@ enum Frame {
     Greeting { format: u32, cluster: String, nodes: Vec<NodeId> },
     Values(Values),
     GivingUp(String),
+    Heartbeat,
 }
 
 type Values = BTreeMap<NodeId, Vec<u8>>;
@@ -67,10 +75,11 @@ pub struct Meeting {
 
 struct Peer {
     nodes: Vec<NodeId>,
-    writer: WriteHalf<Box<dyn Stream>>,
+    writer: Arc<Mutex<WriteHalf<Box<dyn Stream>>>>,
     inbox: mpsc::Receiver<Values>,
     trouble: watch::Receiver<Option<Trouble>>,
-    reader: JoinHandle<()>,
+    /// The reader and the heartbeat, which end when this is dropped.
+    _tasks: JoinSet<()>,
 }
 
 impl Meeting {
@@ -94,10 +103,10 @@ impl Meeting {
             );
             gather(job, cluster, &mine, TcpListener::from_std(listener)?, tls.as_ref()).await?
         } else {
-            let mut peer = Peer::new(vec![chair], dial(job, chair, &address, tls.as_ref()).await?);
             let (format, cluster) = (FORMAT_VERSION, cluster.id.clone());
-            peer.send(&Frame::Greeting { format, cluster, nodes: mine }).await;
-            vec![peer]
+            let greeting = Frame::Greeting { format, cluster, nodes: mine };
+            let stream = dial(job, chair, &address, tls.as_ref(), &greeting).await?;
+            vec![Peer::new(job, vec![chair], stream)]
         };
         Ok(Meeting { is_chair, peers })
     }
@@ -148,7 +157,18 @@ impl Meeting {
         for peer in &mut self.peers {
             peer.send(&Frame::GivingUp(format!("{error:#}"))).await;
         }
-        // Closing a socket that has unread data resets it, and could lose those words.
+        self.await_ends().await;
+    }
+
+    /// To be called after the last step.
+    pub async fn adjourn(&mut self) {
+        if self.is_chair {
+            self.await_ends().await;
+        }
+    }
+
+    /// Closing a socket that has unread data resets it, and could lose the last frame sent.
+    async fn await_ends(&mut self) {
         let ends = self.peers.iter_mut().map(Peer::trouble);
         _ = timeout(GREETING_TIMEOUT, futures::future::join_all(ends)).await;
     }
@@ -170,11 +190,29 @@ async fn gather(
         anyhow::Ok((read_frame(&mut stream).await?, stream))
     };
     let (mut peers, mut greetings) = (Vec::<Peer>::new(), FuturesUnordered::new());
-    let mut patience = Patience::new(job);
+    let (mut patience, mut newcomers) = (Patience::new(job), Vec::<(Peer, Instant)>::new());
     loop {
-        peers.retain(|peer| peer.trouble.borrow().is_none());
+        peers.retain(Peer::is_present);
+        for (mut peer, came) in std::mem::take(&mut newcomers) {
+            let is_held = |it: &&NodeId| peers.iter().any(|peer| peer.nodes.contains(it));
+            let own = peer.nodes.iter().find(|it| mine.contains(it));
+            match own.or(peer.nodes.iter().find(is_held)) {
+                _ if !peer.is_present() => {}
+                None => peers.push(peer),
+                // The other connection may be from before this very host lost its power.
+                Some(_) if own.is_none() && came.elapsed() < max_silence(job) * 5 / 4 => {
+                    newcomers.push((peer, came));
+                }
+                Some(name) => {
+                    let reason = format!("another host has a folder of {name} too");
+                    peer.send(&Frame::GivingUp(reason)).await;
+                }
+            }
+        }
         let is_here = |it: &NodeId| mine.contains(it) || peers.iter().any(|p| p.nodes.contains(it));
-        let missing: Vec<_> = cluster.topology().nodes().filter(|it| !is_here(it)).collect();
+        let missing = cluster.topology().nodes().filter(|it| !is_here(it));
+        let disputed = newcomers.iter().map(|(peer, _)| peer.nodes[0]);
+        let missing = Vec::from_iter(missing.chain(disputed));
         let Some(first) = missing.first() else { return Ok(peers) };
         let waited_for = format!(
             "the hosts of {} nodes, such as {first}. If a node has lost its folder, make an empty one",
@@ -186,17 +224,20 @@ async fn gather(
                 let Ok(Ok((Frame::Greeting { format, cluster: id, nodes }, stream))) = greeted else {
                     continue;
                 };
-                let refusal = match nodes.iter().find(|it| !missing.contains(it)) {
-                    _ if nodes.is_empty() => continue,
-                    _ if format != FORMAT_VERSION => Some("it runs another version".into()),
-                    _ if id != cluster.id => Some("it migrates another cluster".into()),
-                    Some(name) => Some(format!("another host has a folder of {name} too")),
-                    None => None,
+                let is_listed = nodes.iter().all(|&it| cluster.topology().contains(it));
+                let refusal = match nodes[..] {
+                    [] => continue,
+                    _ if format != FORMAT_VERSION => Some("it runs another version"),
+                    _ if id != cluster.id || !is_listed => Some("it migrates another cluster"),
+                    _ => None,
                 };
-                let mut peer = Peer::new(nodes, stream);
+                let mut peer = Peer::new(job, nodes, stream);
                 match refusal {
-                    Some(reason) => peer.send(&Frame::GivingUp(reason)).await,
-                    None => peers.push(peer),
+                    Some(reason) => peer.send(&Frame::GivingUp(reason.into())).await,
+                    None => {
+                        peer.send(&Frame::Heartbeat).await;
+                        newcomers.push((peer, Instant::now()));
+                    }
                 }
             }
             waited = patience.wait_for(&waited_for) => waited?,
@@ -207,11 +248,13 @@ async fn gather(
     }
 }
 
+/// Returns once the chair has answered. A node that runs at its address accepts connections too.
 async fn dial(
     job: &Job,
     chair: NodeId,
     address: &str,
     tls: Option<&Identity>,
+    greeting: &Frame,
 ) -> anyhow::Result<Box<dyn Stream>> {
     let connect = async || -> anyhow::Result<Box<dyn Stream>> {
         let socket = TcpStream::connect(address).await?;
@@ -220,10 +263,17 @@ async fn dial(
         let connector = TlsConnector::from(tls.dialling.clone());
         Ok(Box::new(connector.connect(certified_name(chair), socket).await?))
     };
+    let greet = async || {
+        let mut stream = connect().await?;
+        write_frame(&mut stream, greeting).await;
+        let answer = read_frame(&mut stream).await;
+        anyhow::Ok((answer.context("what runs there is not `lockstep migrate`")?, stream))
+    };
     let mut patience = Patience::new(job);
     loop {
-        let error = match timeout(GREETING_TIMEOUT, connect()).await {
-            Ok(Ok(stream)) => return Ok(stream),
+        let error = match timeout(GREETING_TIMEOUT, greet()).await {
+            Ok(Ok((Frame::GivingUp(reason), _))) => bail!(Trouble::GaveUp(chair, reason)),
+            Ok(Ok((_, stream))) => return Ok(stream),
             Ok(Err(error)) => error,
             Err(elapsed) => elapsed.into(),
         };
@@ -240,30 +290,52 @@ async fn read_frame(stream: &mut (impl AsyncRead + Unpin)) -> anyhow::Result<Fra
     Ok(codec::decode(&bytes)?)
 }
 
+/// The reader notices if the connection has failed.
+async fn write_frame(stream: &mut (impl AsyncWrite + Unpin), frame: &Frame) {
+    let encoded = codec::encode(frame);
+    let bytes = [&(encoded.len() as u32).to_be_bytes(), &encoded[..]].concat();
+    _ = stream.write_all(&bytes).await;
+    _ = stream.flush().await;
+}
+
+/// A host that comes back must still be waiting when the others notice that it was gone.
+fn max_silence(job: &Job) -> Duration {
+    MAX_SILENCE.min(job.timeout / 2)
+}
+
 impl Peer {
-    fn new(nodes: Vec<NodeId>, stream: Box<dyn Stream>) -> Peer {
+    fn new(job: &Job, nodes: Vec<NodeId>, stream: Box<dyn Stream>) -> Peer {
         let (mut reader, writer) = tokio::io::split(stream);
         let ((received, inbox), (ended, trouble)) = (mpsc::channel(1), watch::channel(None));
-        let name = nodes[0];
-        let reader = tokio::spawn(async move {
+        let (name, max_silence, mut tasks) = (nodes[0], max_silence(job), JoinSet::new());
+        tasks.spawn(async move {
             let trouble = loop {
-                match read_frame(&mut reader).await {
-                    Ok(Frame::Values(values)) => _ = received.send(values).await,
-                    Ok(Frame::GivingUp(reason)) => break Trouble::GaveUp(name, reason),
-                    Ok(Frame::Greeting { .. }) | Err(_) => break Trouble::Left(name),
+                match timeout(max_silence, read_frame(&mut reader)).await {
+                    Ok(Ok(Frame::Heartbeat)) => {}
+                    Ok(Ok(Frame::Values(values))) => _ = received.send(values).await,
+                    Ok(Ok(Frame::GivingUp(reason))) => break Trouble::GaveUp(name, reason),
+                    Ok(Ok(Frame::Greeting { .. }) | Err(_)) | Err(_) => break Trouble::Left(name),
                 }
             };
             ended.send_replace(Some(trouble));
         });
-        Peer { nodes, writer, inbox, trouble, reader }
+        let writer = Arc::new(Mutex::new(writer));
+        let shared = writer.clone();
+        tasks.spawn(async move {
+            loop {
+                sleep(HEARTBEAT_INTERVAL).await;
+                write_frame(&mut *shared.lock().await, &Frame::Heartbeat).await;
+            }
+        });
+        Peer { nodes, writer, inbox, trouble, _tasks: tasks }
     }
 
-    /// The reader notices if the connection has failed.
+    fn is_present(&self) -> bool {
+        self.trouble.borrow().is_none()
+    }
+
     async fn send(&mut self, frame: &Frame) {
-        let encoded = codec::encode(frame);
-        let bytes = [&(encoded.len() as u32).to_be_bytes(), &encoded[..]].concat();
-        _ = self.writer.write_all(&bytes).await;
-        _ = self.writer.flush().await;
+        write_frame(&mut *self.writer.lock().await, frame).await;
     }
 
     async fn receive(&mut self) -> Result<Values, Trouble> {
@@ -276,11 +348,5 @@ impl Peer {
     async fn trouble(&mut self) -> Trouble {
         let trouble = self.trouble.wait_for(Option::is_some).await;
         trouble.ok().and_then(|it| it.clone()).unwrap_or(Trouble::Left(self.nodes[0]))
-    }
-}
-
-impl Drop for Peer {
-    fn drop(&mut self) {
-        self.reader.abort();
     }
 }

@@ -66,7 +66,7 @@ pub fn make(
         DirBuilder::new().recursive(true).mode(0o700).create(&copy)?;
         identity(node.name).write(&copy)?;
         copy_files(node, &copy)?;
-        let mut membership = host.membership_of(node);
+        let mut membership = host.membership_of(cluster, node);
         for replacement in &mut membership.replacements {
             let moved = listed.iter().find(|it| it.name == replacement.node.name);
             replacement.node = moved.context("a replaced node is not in the cluster file")?.clone();

@@ -66,6 +66,15 @@ pub struct Replacement {
 pub struct Membership {
     pub mine: Incarnation,
     pub replacements: Vec<Replacement>,
+    /// From format 14 on.
+    #[serde(skip_serializing)]
+    pub layout: Option<Layout>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Layout {
+    /// Every peer address that the node has had since the whole cluster last moved.
+    pub own: Vec<String>,
 }
 
 impl Membership {

@@ -25,9 +25,9 @@ pub fn note_path(cluster: &str, name: &str) -> PathBuf {
     Path::new(SHARED_MEMORY).join(format!("lockstep-{}-{name}", cluster.replace('/', "_")))
 }
 
-/// Gives a copy of a sequencer the original's note, if that counts. Going without is always safe.
-pub fn copy_note(original: &NoteOwner, copy: &NoteOwner) -> Option<()> {
-    let path = note_path(original.cluster, &original.name);
+/// Who wrote the note (a boot's id and a peer address), the replacements that it knew, and its promises.
+fn read_note(cluster: &str, name: &str) -> Option<(String, Vec<Replacement>, Vec<u8>)> {
+    let path = note_path(cluster, name);
     let file = path.symlink_metadata().ok()?;
     let is_own = file.is_file() && file.uid() == rustix::process::geteuid().as_raw();
     let void_mark = format!("{}.void-", path.file_name()?.to_str()?);
@@ -39,7 +39,19 @@ pub fn copy_note(original: &NoteOwner, copy: &NoteOwner) -> Option<()> {
     // A checksum ends it, and the end of a longer note may follow.
     let is_end = |&at: &usize| stored[at..].starts_with(&digest(&[&stored[..at]]));
     let mut promises = &stored[..(0..stored.len()).find(is_end)?];
-    let (writer, replacements): (&str, Vec<Replacement>) = take(&mut promises).ok()?;
+    let (writer, replacements) = take(&mut promises).ok()?;
+    Some((writer, replacements, promises.into()))
+}
+
+/// Whether the sequencer's cluster file gave it this peer address, if it has left a note on this machine.
+pub fn was_listed_at(cluster: &str, name: &str, peer: &str) -> Option<bool> {
+    read_note(cluster, name).map(|(writer, ..)| writer.ends_with(peer))
+}
+
+/// Gives a copy of a sequencer the original's note, if that counts. Going without is always safe.
+pub fn copy_note(original: &NoteOwner, copy: &NoteOwner) -> Option<()> {
+    let (writer, replacements, promises) = read_note(original.cluster, &original.name)?;
+    let promises = &promises[..];
     let boot =
         writer.strip_suffix(original.peer).filter(|_| replacements == original.replacements)?;
 
