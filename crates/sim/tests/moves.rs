@@ -324,6 +324,59 @@ fn a_move_to_a_dead_partition_lapses_and_costs_its_slots_nothing() {
     assert_eq!(config.placement.version(), 0);
 }
 
+/// Moves a log in pages of 4 KiB, while it gets `rows_per_s` new rows, and as many old ones are overwritten or deleted.
+/// A replica of the source restarts meanwhile. Returns whether the slot has moved.
+fn move_a_growing_log(rows_per_s: u64) -> bool {
+    let mut scenario = scenario(2);
+    scenario.settings.memory.checkpoint_bytes = 1 << 20;
+    let mut shop = Shop::open(scenario);
+    let log = shop.world.tag_on(PartitionId(0), "log").to_string();
+    let key = |row: u64| format!("{log}/{row:0200}");
+    let write = |shop: &mut Shop, mutations| {
+        let op = Op::Update { checks: Vec::new(), mutations };
+        let txn = shop.world.seal(Draft { id: None, accesses: Vec::new(), op });
+        shop.world.submit(GATEWAY, &txn, Wait::Outcome, 20 * SECOND);
+    };
+    let (old_rows, mut added) = (16_000, 0);
+    for first in (0..old_rows).step_by(50) {
+        write(&mut shop, (first..first + 50).map(|it| Mutation::Add(key(it).into(), 1)).collect());
+        shop.world.run_for(20 * MS);
+    }
+    shop.world.configure(GATEWAY, |current| {
+        let mut next = current.next();
+        next.begin_move([Slot::of_key(log.as_bytes())].into_iter().collect(), PartitionId(1), 4096);
+        next
+    });
+    shop.run_while(|shop| shop.world.tally().counters.get(Event::MovePageSent) == 0);
+    let began = shop.world.now();
+    shop.run_while(|shop| {
+        while added < (shop.world.now() - began) * rows_per_s / SECOND {
+            let old = key(shop.random.u64(..old_rows + added)).into();
+            let change = if added % 4 == 0 { Mutation::Delete(old) } else { Mutation::Add(old, 1) };
+            write(shop, vec![Mutation::Add(key(old_rows + added).into(), 1), change]);
+            added += 1;
+            if added == 500 {
+                shop.world.crash(NodeId::Replica(PartitionId(0), Zone(2)), 20 * MS);
+            }
+        }
+        shop.phase() == Some(Phase::Copying)
+    });
+    shop.run_while(|shop| shop.phase().is_some());
+    let has_moved = shop.world.tally().counters.get(Event::SlotsAdopted) > 0;
+    shop.world.settle();
+    has_moved
+}
+
+#[test]
+fn a_growing_log_moves_though_more_keys_are_written_meanwhile_than_its_notes_may_hold() {
+    assert!(move_a_growing_log(300));
+}
+
+#[test]
+fn the_move_of_a_log_that_grows_faster_than_it_is_copied_is_cancelled() {
+    assert!(!move_a_growing_log(3000));
+}
+
 /// Its siblings have asked for the steps, and it gets those before the watermarks that made room for them.
 #[test]
 fn a_source_replica_that_catches_up_keeps_its_pages_within_the_sent_logs_share() {

@@ -5,7 +5,7 @@
 //! before, or for the handover that of the switch. It has two parts:
 //!
 //! - what was written between the page before and that epoch, which the source has kept (`notes`);
-//! - the next stretch of what has not been written since the move began. A job reads that from the store
+//! - the next stretch of the slots, less some rows that have been sent already. A job reads that from the store
 //!   (`reading`), and the notes undo whatever later writes have reached the store meanwhile.
 //!
 //! Once the copy is whole, further pages bring the records whose windows have ended. Those decide no outcome, and
@@ -23,6 +23,7 @@ mod notes;
 mod page;
 mod reading;
 mod seed;
+mod unstored;
 mod work;
 
 use std::collections::BTreeMap;
@@ -131,6 +132,11 @@ impl Part {
         let for_copy = self.notes.as_ref().map(|_| self.began.0.back(1));
         let for_purge = self.decided.map(|epoch| epoch.back((!self.is_adopter).into()));
         for_copy.into_iter().chain(for_purge)
+    }
+
+    /// The epoch that a checkpoint should complete, if more than `max_bytes` of the notes wait only for that.
+    pub fn wanted_checkpoint(&self, max_bytes: usize) -> Option<Epoch> {
+        self.notes.as_ref()?.unstored.wanted_checkpoint(max_bytes)
     }
 
     pub fn noted_bytes(&self) -> usize {

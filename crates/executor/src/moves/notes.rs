@@ -2,15 +2,20 @@
 //!
 //! Tasks finish out of order, so each write is noted under its task's epoch, with the value that it replaced. That
 //! gives the slots as of any epoch whose earlier tasks have finished, while later tasks go on.
+//!
+//! A row that has been sent ahead of the cursor may be newer than the store's. The copy skips the first such keys, so
+//! that a small slot ends however fast it grows. It sends the others again, and remembers those only until they are
+//! [stored](super::unstored).
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_model::{Blob, Epoch, HashKey, SlotSet, StateHash, txn::IdempotencyRecord};
+use lockstep_model::{Blob, Change, Epoch, HashKey, SlotSet, StateHash, txn::IdempotencyRecord};
 use serde::{Deserialize, Serialize};
 
 use super::{
     page::{Cursor, Item},
     reading::Found,
+    unstored::{Unstored, key_bytes},
 };
 use crate::{
     bulk::row_order,
@@ -29,9 +34,12 @@ pub struct Notes {
     rows: BTreeMap<(Epoch, Blob), [Option<Blob>; 2]>,
     records: Vec<(IdempotencyRecord, Kept)>,
     pub unsent_bytes: usize,
-    /// The keys that have been sent ahead of the cursor. The store may still have older values.
+    /// The keys that have been sent ahead of the cursor, and that the copy skips.
     sent: BTreeSet<Blob>,
     sent_bytes: usize,
+    /// Those that it does not skip. A checkpoint stores their rows instead.
+    #[serde(skip)]
+    pub unstored: Unstored,
 }
 
 impl Notes {
@@ -40,7 +48,7 @@ impl Notes {
     }
 
     pub fn bytes(&self) -> usize {
-        self.unsent_bytes + self.sent_bytes
+        self.unsent_bytes + self.sent_bytes + self.unstored.charged_bytes()
     }
 
     pub fn add(&mut self, epoch: Epoch, rows: &[RowWrite], records: &[(IdempotencyRecord, Kept)]) {
@@ -62,12 +70,21 @@ impl Notes {
     }
 
     /// Turns what the store holds after `from` into what no note has, as of an epoch.
-    /// Returns how many rows it has restored.
-    pub fn correct(&self, found: &mut Found, from: &Cursor, as_of: Epoch) -> usize {
+    /// `newest` has the rows that may be newer than the store's. Returns how many rows it has restored.
+    pub fn correct(
+        &self,
+        found: &mut Found,
+        newest: &[Change],
+        from: &Cursor,
+        as_of: Epoch,
+    ) -> usize {
         // `None` stands for a key that goes out with the notes.
         let mut noted = BTreeMap::new();
         for ((epoch, key), [before, _]) in &self.rows {
             noted.entry(key).or_insert(before.as_ref().filter(|_| *epoch >= as_of));
+        }
+        for (key, value) in newest {
+            noted.entry(key).or_insert(value.as_ref());
         }
         let rows = found.items.partition_point(|item| matches!(item, Item::Row(..)));
         let records = found.items.split_off(rows);
@@ -89,18 +106,30 @@ impl Notes {
         restored
     }
 
-    /// Takes what was written before an epoch, for a page that ends at `cursor`.
-    pub fn take_before(&mut self, epoch: Epoch, cursor: &Cursor) -> Vec<Item> {
+    /// Takes what was written before an epoch, for a page that ends at `cursor`. The copy will skip those rows,
+    /// unless the keys that it skips have reached `max_skipped_bytes`.
+    pub fn take_before(
+        &mut self,
+        epoch: Epoch,
+        cursor: &Cursor,
+        max_skipped_bytes: usize,
+    ) -> Vec<Item> {
+        let skips_more = self.sent_bytes < max_skipped_bytes;
         let later = self.rows.split_off(&(epoch, Blob::default()));
         let mut rows = BTreeMap::new();
         for ((_, key), values) in std::mem::replace(&mut self.rows, later) {
             self.unsent_bytes -= bytes_of(&key, &values);
+            if is_ahead(&key, cursor) && !self.sent.contains(&key) {
+                match skips_more {
+                    true => _ = self.sent.insert(key.clone()),
+                    false => self.unstored.add(&key, &values, epoch.back(1)),
+                }
+            }
             let [_, after] = values;
             rows.insert(key, after);
         }
-        self.sent.extend(rows.keys().cloned());
         self.sent.retain(|key| is_ahead(key, cursor));
-        self.sent_bytes = self.sent.iter().map(|key| size_of::<Blob>() + key.len()).sum();
+        self.sent_bytes = self.sent.iter().map(key_bytes).sum();
 
         let mut records =
             Vec::from_iter(self.records.extract_if(.., |it| it.0.position.epoch < epoch));
@@ -128,7 +157,7 @@ fn bytes_of(key: &Blob, values: &[Option<Blob>; 2]) -> usize {
     NOTE_OVERHEAD_BYTES + key.len() + values.iter().flatten().map(|it| it.len()).sum::<usize>()
 }
 
-fn is_ahead(key: &Blob, cursor: &Cursor) -> bool {
+pub fn is_ahead(key: &Blob, cursor: &Cursor) -> bool {
     match cursor {
         Cursor::Start => true,
         Cursor::AfterRow(last) => row_order(key) > row_order(last),

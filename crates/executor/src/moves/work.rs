@@ -26,6 +26,8 @@ use crate::{
 pub struct Site<'a> {
     pub me: PartitionId,
     pub epoch: Epoch,
+    /// The format that is in force in that epoch.
+    pub format: u32,
     pub as_of: AsOf,
     /// The store has the writes of every task up to this epoch.
     pub stored: Epoch,
@@ -143,7 +145,12 @@ impl Part {
             ended = Some(self.next_ended(of, site)?);
         }
         let notes = self.notes.as_mut().expect("a source has notes");
-        items.extend(notes.take_before(as_of, &self.copied));
+        let max_skipped_bytes = if site.format >= 18 { of.page_bytes } else { usize::MAX };
+        items.extend(notes.take_before(as_of, &self.copied, max_skipped_bytes));
+        match self.copied {
+            Cursor::Start | Cursor::AfterRow(_) => notes.unstored.count_page(of.page_bytes),
+            _ => notes.unstored = Default::default(),
+        }
         let mut hash = hash_of(&of.slots, site.state);
         hash -= notes.unsent_hash(&site.settings.hash_key);
         let page = Page { items, cursor: self.copied.clone(), hash, ended }.to_row_set();
@@ -154,16 +161,18 @@ impl Part {
 
     /// The next items that are in no note, as of an epoch. They are the same whatever the store held.
     fn next_stretch(
-        &self,
+        &mut self,
         of: &Move,
         as_of: Epoch,
         max_bytes: usize,
         site: &mut Site,
     ) -> Result<(Vec<Item>, Cursor), Pending> {
-        if let Some(mut found) = site.progress.found.take() {
-            let notes = self.notes.as_ref().expect("a source has notes");
-            site.counters
-                .add(Event::MoveRowRestored, notes.correct(&mut found, &self.copied, as_of));
+        let notes = self.notes.as_mut().expect("a source has notes");
+        if let Some(mut found) = site.progress.found.take()
+            && let Some(newest) = notes.unstored.newest(&self.copied, &found.end, site.state)
+        {
+            let restored = notes.correct(&mut found, &newest, &self.copied, as_of);
+            site.counters.add(Event::MoveRowRestored, restored);
             let mut bytes = 0;
             let last = found.items.iter().position(|item| {
                 bytes += item.bytes();
@@ -179,6 +188,7 @@ impl Part {
             site.counters.count(Event::MovePageRereadLonger);
             site.progress.rereads += 1;
         }
+        notes.unstored.forget(site.stored);
         let max_bytes = (max_bytes / 8).saturating_mul(9 << site.progress.rereads);
         self.read(of, self.copied.clone(), max_bytes, site)
     }

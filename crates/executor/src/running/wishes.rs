@@ -28,6 +28,10 @@ const MIN_NOTED_BYTES: usize = 64 << 10;
 /// They share the threads that store checkpoints.
 const MAX_SEED_READS: usize = 2;
 
+fn max_noted_bytes(context: &Context) -> usize {
+    (context.settings.memory.checkpoint_bytes / 4).max(MIN_NOTED_BYTES)
+}
+
 impl Running {
     /// Whether the partition takes part in a move, is a standby, or has paused for a change of lanes.
     pub(super) fn is_resizing(&self, context: &Context) -> bool {
@@ -65,6 +69,9 @@ impl Running {
                 context.wake_by(ended + rest);
             }
         }
+        let max_unstored_bytes = max_noted_bytes(context) / 8;
+        let mut wanted = parts.values().filter_map(|it| it.wanted_checkpoint(max_unstored_bytes));
+        self.checkpoint_wanted |= !self.checkpointing && wanted.any(|it| untaken.contains(&it));
         self.checkpoint_wanted |= self.pause.is_some_and(|(_, epoch)| untaken.contains(&epoch));
 
         let wishes = self.scheduler.config().moves.active.iter().filter_map(|of| {
@@ -188,7 +195,7 @@ impl Running {
     /// Why a copy should not go on.
     fn objection(&self, part: &Part, is_source: bool, context: &Context) -> Option<Cause> {
         let (memory, records) = (&context.settings.memory, &self.scheduler.state().records);
-        if part.noted_bytes() > (memory.checkpoint_bytes / 4).max(MIN_NOTED_BYTES) {
+        if part.noted_bytes() > max_noted_bytes(context) {
             Some(Cause::TooBusy)
         } else if is_source {
             records.has_slotless(self.scheduler.time()).then_some(Cause::OldRecords)
