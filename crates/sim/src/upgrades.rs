@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use lockstep_model::{Config, NodeId, codec::FORMAT_VERSION};
 
 use crate::{
-    MS, SECOND, Seen,
+    MS, SECOND, Scenario, Seen,
     dice::Dice,
     world::{Event, World},
 };
@@ -33,13 +33,20 @@ impl Upgrade {
     }
 }
 
+impl Scenario {
+    pub(crate) fn upgrades(&self) -> bool {
+        self.seed % 4 == 2
+    }
+}
+
 impl World {
     /// The newest format of the build with which the node starts now.
     pub(crate) fn draw_build(&mut self, node: NodeId) -> u32 {
         let Upgrade { dice, runs_old_build, has_promised } = &mut self.upgrade;
         let was_old = runs_old_build.remove(&node);
-        let may_be_old =
-            self.scenario.settings.genesis.format == OLD_FORMAT && !has_promised.contains(&node);
+        let may_be_old = self.scenario.upgrades()
+            && self.scenario.settings.genesis.format == OLD_FORMAT
+            && !has_promised.contains(&node);
         if may_be_old && !was_old && dice.percent(25) {
             runs_old_build.insert(node);
             return OLD_FORMAT;

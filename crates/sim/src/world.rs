@@ -221,7 +221,7 @@ impl World {
             scenario.begin_late();
         }
         tracing::info!("{scenario:#?}");
-        let upgrades = scenario.seed % 4 == 2;
+        let upgrades = scenario.upgrades();
         if upgrades {
             scenario.settings.genesis.format = crate::upgrades::OLD_FORMAT;
         }
