@@ -47,7 +47,9 @@ impl Message {
                 _ => Kind::Election,
             },
             Message::Consensus(..) | Message::Order(Order::Fence { .. }) => Kind::Election,
-            Message::Order(Order::Propose { .. } | Order::Ran { .. }) => Kind::Propose,
+            Message::Order(Order::Propose { .. } | Order::Ran { .. } | Order::HandedBack(_)) => {
+                Kind::Propose
+            }
             Message::Order(Order::Asks(_) | Order::Grants(_)) => Kind::Gate,
             Message::Order(Order::Parts { .. }) => Kind::Parts,
             Message::Order(Order::Cut { .. } | Order::SyncedEntry { .. })

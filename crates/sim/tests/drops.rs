@@ -80,13 +80,19 @@ impl Sale {
     }
 
     fn trade(&mut self, buyer: String, seller: String) {
-        let lane = TOPOLOGY.dispatcher_of(TOPOLOGY.partition_of(seller.as_bytes()));
-        let via = self.world.lane_leader(lane).unwrap_or(NodeId::Sequencer(lane, Zone(0)));
-        let id = Some(format!("{buyer}{}{}", self.random.u64(..), lockstep_sim::RANDOM).into());
+        let id = format!("{buyer}{}", self.random.u64(..));
+        // Like a real claim, it names a key that the buyer has never had.
         let item = format!("{buyer}/item{}", self.random.u64(..));
         let keys = [item, format!("{buyer}/coins"), format!("{seller}/coins")];
         let mutations = keys.map(|key| Mutation::Add(key.into(), 1));
-        let op = Op::Update { checks: Vec::new(), mutations: mutations.into() };
+        self.send(TOPOLOGY.partition_of(seller.as_bytes()), id, mutations.into());
+    }
+
+    fn send(&mut self, host: PartitionId, id: String, mutations: Vec<Mutation>) {
+        let lane = TOPOLOGY.dispatcher_of(host);
+        let via = self.world.lane_leader(lane).unwrap_or(NodeId::Sequencer(lane, Zone(0)));
+        let id = Some((id + lockstep_sim::RANDOM).into());
+        let op = Op::Update { checks: Vec::new(), mutations };
         let txn = self.world.seal(Draft { id, accesses: Vec::new(), op });
         self.open
             .push((self.world.submit(via, &txn, Wait::Outcome, 20 * SECOND), self.world.now()));
@@ -177,6 +183,40 @@ fn a_drop_catches_up_at_once_after_its_whole_host_has_restarted() {
     sale.uncommitted.clear();
     sale.run(SECOND);
     sale.close();
+}
+
+const BUYERS: PartitionId = PartitionId(1);
+
+fn pause_buyers(sale: &mut Sale) {
+    Zone::ALL.into_iter().for_each(|zone| sale.world.pause(NodeId::Replica(BUYERS, zone), SECOND));
+}
+
+/// The second half of a claim in two steps, as `docs/modelling.md` has it: it borrows nothing.
+#[test]
+fn a_drop_that_only_deposits_into_its_buyers_passes_their_paused_partition() {
+    let mut sale = Sale::open(scenario(1, MS), 50);
+    (0..100).for_each(|_| sale.wait_a_millisecond());
+    pause_buyers(&mut sale);
+    for number in 0..800 {
+        let copies = format!("{}/copies", sale.player(PLAYERS));
+        let mutations =
+            vec![Mutation::Add(sale.drop.clone().into(), 1), Mutation::Deposit(copies.into(), 1)];
+        sale.send(HOST, format!("{}{number}", sale.drop), mutations);
+        sale.wait_a_millisecond();
+    }
+    (0..100).for_each(|_| sale.wait_a_millisecond());
+    assert_eq!((sale.open.len(), sale.uncommitted.len()), (0, 0));
+}
+
+#[test]
+#[should_panic = "the drop has stopped"]
+fn known_issue_h11_a_drop_serves_other_buyers_beside_a_paused_partition() {
+    let mut sale = Sale::open(scenario(1, MS), 50);
+    pause_buyers(&mut sale);
+    sale.run(900 * MS);
+    // About 600 of the 4,500 requests name that partition.
+    let unserved = sale.open.len() + sale.uncommitted.len();
+    assert!(unserved < 1500, "the drop has stopped: {unserved} requests are unserved");
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -232,6 +232,9 @@ pub enum Order {
     EndStride,
     /// From the epoch leader to a lane's leader: put off the next tick by a rest, as all lanes do.
     Rest,
+    /// From a lane's leader to the origin of a [paced](Handling::Paced) batch: the batch will never be
+    /// appended, so its requests can be admitted again, or refused. From format 18.
+    HandedBack(BatchId),
 }
 
 /// Names the contended sets whose keys take turns to travel, by the host of the busiest of them.
@@ -364,7 +367,7 @@ pub enum Down {
     Watermarks(Vec<Watermark>),
     /// Somebody [wants](Reclaim) to drop what it keeps for the replica up to this epoch.
     WantCheckpoint(Epoch),
-    /// The sender's own replica is silent. It asks for this one's row sets, for the length of a lease.
+    /// The sender's own replica is silent or busy. It asks for this one's row sets, for the length of a lease.
     Mirror,
     /// What sequencers have measured, for the replica's [timers](crate::tuning::Tuning::following).
     RoundTrip(Duration),
@@ -395,7 +398,8 @@ pub enum Up {
         /// The share for tasks in the replica's budget.
         task_share_bytes: usize,
     },
-    /// The replica admits no slice because its task queue is full, and is working that off.
+    /// The replica admits no slice because its task queue is full, and is working that off. Or it
+    /// admits them, but its disk makes its row sets late.
     Busy,
     /// For the replica's sent log. It is repeated for as long as it is not empty.
     Reclaims(Reclaims),

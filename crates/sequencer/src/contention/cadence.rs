@@ -9,6 +9,11 @@
 //! that took once they were ordered. The leader spaces the beats by that time, so that one is
 //! being ordered while the one before runs. A few bridges that share no tag do not wait at all.
 //!
+//! When a partition stops, the running beats do not finish, and bridges pile up here. They were admitted before
+//! anyone knew of the outage. In the log, those that name the partition or a stuck key would lock their other keys,
+//! and the rest would pass the wait on to every busy key of the market. So they are *handed back* to their
+//! gateways, which admit again only those that can run.
+//!
 //! Invariant: however wrong that time is, a backlog holds only [`MAX_RUNNING_BEATS`], or those few bridges.
 //!
 //! Held batches are lost with their leader, like those that wait for its tick, and are sent again.
@@ -18,7 +23,7 @@ use std::{collections::BTreeMap, time::Duration};
 use lockstep_model::{
     Event, LogTime, Time,
     log::{Batch, BatchId, EARLY_ROUND, MAIN_ROUND, ROUNDS},
-    message::Cadence,
+    message::{Cadence, Order},
 };
 
 use crate::{
@@ -81,9 +86,16 @@ impl Cadences {
         let (now, mut due) = (context.now, Vec::new());
         self.0.retain(|_, beats| {
             // A beat's gateway, or one of its partitions, may be down.
+            let running = beats.running.len();
             beats
                 .running
                 .retain(|it| now - it.appended < context.tuning.contention.max_cadence_wait);
+            let has_met_outage = beats.running.len() < running && !context.unavailable.is_empty();
+            if has_met_outage && context.format >= 18 {
+                for batch in beats.held.drain(..) {
+                    context.send(batch.id.origin, Order::HandedBack(batch.id));
+                }
+            }
             if !beats.held.is_empty() {
                 let next = Beat::of(&beats.held, now);
                 if beats.has_room_for(&next) {

@@ -1,0 +1,182 @@
+//! What one paused partition does to the trades of a skewed market that do not name it.
+//!
+//! A trade that is ordered after another on the same key must wait for it. The story works out from the
+//! log which waits that explains, and counts the others. Add `-- --nocapture` to see the figures.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use enum_map::{Enum, EnumMap};
+use lockstep_model::{
+    NodeId, PartitionId, Position, Topology, Zone,
+    codec::FORMAT_VERSION,
+    txn::{Draft, Mutation, Op},
+};
+use lockstep_sequencer::{Answer, SubmissionId, Wait};
+use lockstep_sim::{Kind, MS, Micros, RANDOM, SECOND, Scenario, World};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const TOPOLOGY: Topology = Topology { lanes: 3, partitions: 12 };
+const PLAYERS: usize = 200_000;
+const PAUSE_US: Micros = SECOND;
+/// Sequencers take a partition to be down after 50 ms of silence, and then tell each other.
+const KNOWN_AFTER_US: Micros = 150 * MS;
+
+struct Trade {
+    players: [usize; 2],
+    submission_id: SubmissionId,
+    sent: Micros,
+}
+
+/// Whether a trade that does not name the paused partition was served during the pause, or why not.
+#[derive(Clone, Copy, Debug, Enum)]
+enum Fate {
+    Served,
+    /// One of its players is in a waiting trade with the paused partition.
+    Partner,
+    /// A chain of waiting trades, in log order, leads from such a trade to one of its players.
+    Chained,
+    /// It waited only because of where trades were hosted, or how their keys were lent.
+    Unexplained,
+}
+
+fn tag(player: usize) -> String {
+    format!("{{player{player}}}")
+}
+
+fn home(player: usize) -> PartitionId {
+    TOPOLOGY.partition_of(tag(player).as_bytes())
+}
+
+struct Market {
+    world: World,
+    random: fastrand::Rng,
+    /// Of Zipf 0.99, added up.
+    weights: Vec<f64>,
+    trades: Vec<Trade>,
+}
+
+impl Market {
+    fn open(seed: u64, format: u32) -> Market {
+        let mut scenario = Scenario::calm(seed, TOPOLOGY);
+        scenario.kinds = EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
+        (scenario.link_us, scenario.request_gap_us) = (400, 200 * MS);
+        scenario.settings.genesis.format = format;
+        let mut world = World::new(scenario);
+        world.demand_serving();
+        let weights = (1..=PLAYERS).scan(0.0, |sum, rank| {
+            *sum += (rank as f64).powf(-0.99);
+            Some(*sum)
+        });
+        let (random, weights) = (fastrand::Rng::with_seed(seed), weights.collect());
+        Market { world, random, weights, trades: Vec::new() }
+    }
+
+    fn player(&mut self) -> usize {
+        let drawn = self.random.f64() * self.weights[PLAYERS - 1];
+        self.weights.partition_point(|&sum| sum < drawn)
+    }
+
+    /// Sends 8,000 trades a second, of which 15% cross partitions.
+    fn run(&mut self, span_us: Micros) {
+        for _ in 0..span_us / MS {
+            (0..8).for_each(|_| self.trade());
+            self.world.run_for(MS);
+        }
+    }
+
+    fn trade(&mut self) {
+        let (buyer, crosses) = (self.player(), self.random.u8(..100) < 15);
+        let fits = |&it: &usize| it != buyer && (home(it) != home(buyer)) == crosses;
+        let players = [buyer, std::iter::repeat_with(|| self.player()).find(fits).unwrap()];
+        let mutations = players.map(|it| Mutation::Add(format!("{}/coins", tag(it)).into(), 1));
+        let op = Op::Update { checks: Vec::new(), mutations: mutations.into() };
+        let id = Some(format!("{}{}{RANDOM}", tag(buyer), self.trades.len()).into());
+        let txn = self.world.seal(Draft { id, accesses: Vec::new(), op });
+        let via = self.world.lane_leader(TOPOLOGY.dispatcher_of(home(buyer))).unwrap();
+        let submission_id = self.world.submit(via, &txn, Wait::Outcome, 10 * SECOND);
+        self.trades.push(Trade { players, submission_id, sent: self.world.now() });
+    }
+
+    fn position(&self, trade: &Trade) -> Option<Position> {
+        let Answer::Decided(position, _) = self.world.answer(trade.submission_id)? else {
+            return None;
+        };
+        Some(*position)
+    }
+}
+
+struct Pause {
+    /// Of the trades that were sent in the middle of the pause, in percent.
+    fates: EnumMap<Fate, f64>,
+    /// The trades with the paused partition that entered the log during the pause, after it was known.
+    ordered_knowingly: usize,
+}
+
+fn pause_a_partition(seed: u64, format: u32) -> Pause {
+    let paused = PartitionId(seed as u16 % TOPOLOGY.partitions);
+    let mut market = Market::open(seed, format);
+    market.run(2 * SECOND + seed % 40 * MS);
+    let began = market.world.now();
+    for zone in Zone::ALL {
+        market.world.pause(NodeId::Replica(paused, zone), PAUSE_US);
+    }
+    market.run(KNOWN_AFTER_US);
+    let known_in = market.world.head();
+    market.run(PAUSE_US * 3 / 4 - KNOWN_AFTER_US);
+    market.world.run_for(PAUSE_US / 5);
+    let (trades, head) = (std::mem::take(&mut market.trades), market.world.head());
+    let (served, unserved): (Vec<_>, Vec<_>) =
+        trades.iter().partition(|it| market.position(it).is_some());
+    market.world.run_for(2 * SECOND);
+    for trade in &trades {
+        let answer = market.world.answer(trade.submission_id);
+        assert!(matches!(answer, Some(Answer::Decided(..) | Answer::Refused(_))), "{answer:?}");
+    }
+
+    let names_paused = |trade: &Trade| trade.players.map(home).contains(&paused);
+    let ordered = unserved.iter().filter_map(|&it| Some((market.position(it)?, it)));
+    let waiting = BTreeMap::from_iter(ordered.filter(|(position, _)| position.epoch <= head));
+    let (mut partners, mut chained, mut ordered_knowingly) = (BTreeSet::new(), BTreeSet::new(), 0);
+    for (position, trade) in waiting {
+        if names_paused(trade) {
+            partners.extend(trade.players);
+            ordered_knowingly += usize::from(position.epoch > known_in);
+        }
+        if names_paused(trade) || trade.players.iter().any(|it| chained.contains(it)) {
+            chained.extend(trade.players);
+        }
+    }
+    let is_judged = |trade: &Trade| trade.sent > began + PAUSE_US / 4 && !names_paused(trade);
+    let mut counts = EnumMap::<Fate, usize>::default();
+    counts[Fate::Served] = served.iter().filter(|it| is_judged(it)).count();
+    for trade in unserved.iter().filter(|it| is_judged(it)) {
+        let meets = |players: &BTreeSet<usize>| trade.players.iter().any(|it| players.contains(it));
+        counts[match (meets(&partners), meets(&chained)) {
+            (true, _) => Fate::Partner,
+            (false, true) => Fate::Chained,
+            (false, false) => Fate::Unexplained,
+        }] += 1;
+    }
+    let all: usize = counts.values().sum();
+    let fates = counts.map(|_, count| 100.0 * count as f64 / all as f64);
+    println!("seed {seed}, format {format}: {fates:.1?}");
+    Pause { fates, ordered_knowingly }
+}
+
+/// `SKEW_SEEDS=24` pauses each partition twice.
+#[test]
+fn a_pause_holds_up_only_what_follows_from_trades_ordered_before_it_was_known() {
+    for seed in 0..std::env::var("SKEW_SEEDS").map_or(2, |it| it.parse().expect("a count")) {
+        let Pause { fates, ordered_knowingly } = pause_a_partition(seed, FORMAT_VERSION);
+        assert_eq!(ordered_knowingly, 0);
+        assert!(fates[Fate::Unexplained] < 1.0);
+    }
+}
+
+/// A gateway of format 17 could not decode the message.
+#[test]
+fn no_batch_is_handed_back_before_format_18() {
+    assert!(pause_a_partition(0, 17).ordered_knowingly > 0);
+}
