@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"strings"
 	"time"
 
 	"lockstep.invalid/lockstep.git/clients/go/internal/pb"
@@ -36,6 +37,7 @@ func Connect(ctx context.Context, endpoints string, config Config) (*Client, err
 	if err != nil {
 		return nil, err
 	}
+	go routes.seek(strings.Split(endpoints, ","))
 	routes.time.hear(cluster.LogTimeMs, asked)
 	return &Client{routes}, nil
 }

@@ -52,15 +52,11 @@ func (config Config) dialer(endpoints string) (dialer, error) {
 	}
 	transport := insecure.NewCredentials()
 	if config.CA != "" {
-		pem, err := os.ReadFile(config.CA)
+		first, err := readCA(config.CA)
 		if err != nil {
-			return nil, fmt.Errorf("lockstep: cannot read the CA certificate: %w", err)
+			return nil, err
 		}
-		roots := x509.NewCertPool()
-		if !roots.AppendCertsFromPEM(bytes.ReplaceAll(pem, []byte(byteOrderMark), nil)) {
-			return nil, fmt.Errorf("lockstep: %s is not a certificate in PEM", config.CA)
-		}
-		transport = credentials.NewTLS(&tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13})
+		transport = currentCA{first, config.CA}
 	}
 
 	reconnect := backoff.DefaultConfig
@@ -80,6 +76,34 @@ func (config Config) dialer(endpoints string) (dialer, error) {
 		return grpc.NewClient("passthrough:///"+address, options...)
 	}, nil
 }
+
+func readCA(path string) (credentials.TransportCredentials, error) {
+	pem, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("lockstep: cannot read the CA certificate: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(bytes.ReplaceAll(pem, []byte(byteOrderMark), nil)) {
+		return nil, fmt.Errorf("lockstep: %s is not a certificate in PEM", path)
+	}
+	return credentials.NewTLS(&tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}), nil
+}
+
+// currentCA trusts what the file holds at each handshake, or what it first held if it cannot be read.
+type currentCA struct {
+	credentials.TransportCredentials
+	path string
+}
+
+func (ca currentCA) ClientHandshake(ctx context.Context, host string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	current, err := readCA(ca.path)
+	if err != nil {
+		current = ca.TransportCredentials
+	}
+	return current.ClientHandshake(ctx, host, conn)
+}
+
+func (ca currentCA) Clone() credentials.TransportCredentials { return ca }
 
 type bearer string
 
@@ -131,7 +155,7 @@ func describe(ctx context.Context, endpoints string, dial dialer) (*pb.Cluster, 
 			return reply.cluster, nil
 		}
 		if why.GetStatus() != pb.Status_STATUS_REFUSED {
-			why = answerFor(reply.err)
+			why = answerFor(reply.err, nil)
 		}
 	}
 	if why.Status != pb.Status_STATUS_REFUSED {

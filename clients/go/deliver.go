@@ -10,10 +10,14 @@ package lockstep
 import (
 	"context"
 	"math/rand"
+	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -124,10 +128,11 @@ func copyFor(request *pb.Request, answerBy time.Time) *pb.Request {
 
 func send(ctx context.Context, rs *routes, r *route, request *pb.Request, replies chan<- reply) {
 	sent := time.Now()
-	answer, err := r.stub.Execute(rs.withHistory(ctx), request)
+	var trailer metadata.MD
+	answer, err := r.stub.Execute(rs.stamp(ctx, r, request), request, grpc.Trailer(&trailer))
 	rs.settle(r, answer, time.Since(sent))
 	if err != nil {
-		answer = answerFor(err)
+		answer = answerFor(err, trailer)
 	}
 	// Only a sequencer that has just had the request ordered is sure to know the present time.
 	if answer.Position != nil || isExpired(answer) {
@@ -137,8 +142,16 @@ func send(ctx context.Context, rs *routes, r *route, request *pb.Request, replie
 }
 
 // answerFor interprets a failed call. Only one that was turned away at the door had no effect.
-func answerFor(err error) *pb.Answer {
-	switch failed := status.Convert(err); failed.Code() {
+func answerFor(err error, trailer metadata.MD) *pb.Answer {
+	failed := status.Convert(err)
+	// Only a refusal at the door comes with this advice.
+	waitMs, noAdvice := strconv.ParseUint(strings.Join(trailer.Get("grpc-retry-pushback-ms"), ""), 10, 32)
+	if failed.Code() == codes.ResourceExhausted && noAdvice == nil {
+		refusal := verdict(pb.Status_STATUS_REFUSED, "overloaded", failed.Message(), true)
+		refusal.Reason.RetryAfterMs = uint32(waitMs)
+		return refusal
+	}
+	switch failed.Code() {
 	case codes.Unauthenticated:
 		return verdict(pb.Status_STATUS_REFUSED, "unauthenticated", failed.Message(), false)
 	case codes.DeadlineExceeded, codes.Canceled:

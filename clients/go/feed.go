@@ -95,8 +95,9 @@ func (f *Feed) Next(ctx context.Context) (*FeedPage, error) {
 		if f.route == nil || f.routes.open.Err() != nil {
 			return nil, failure(verdict(pb.Status_STATUS_REFUSED, "closed", "the client has been closed", false), nil)
 		}
-		attempt, cancel := context.WithTimeout(ctx, feedPageTimeout)
-		page, err := pb.NewFeedClient(f.route.conn).ReadFeed(attempt, f.request)
+		asked := time.Now()
+		attempt, cancel := context.WithTimeout(ctx, clamp(2*f.took, feedPageTimeout, maxFeedPageTimeout))
+		page, err := pb.NewFeedClient(f.route.conn).ReadFeed(f.routes.addressed(attempt, f.route), f.request)
 		cancel()
 		if err == nil {
 			f.request.Cursor = page.Cursor

@@ -12,6 +12,8 @@ package lockstep
 
 import (
 	"context"
+	"encoding/binary"
+	"encoding/hex"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,9 +29,6 @@ const (
 	// A sequencer is quiet after twice the usual wait, within these bounds.
 	quietMin = 20 * time.Millisecond
 	quietMax = time.Second
-
-	statusInterval = 500 * time.Millisecond
-	statusTimeout  = 2 * time.Second
 )
 
 type route struct {
@@ -39,15 +38,21 @@ type route struct {
 
 	// These are guarded by routes.mu.
 	leader, behind, quiet bool
-	owed                  int
+	met                   met
+	// Whether it has said who it is over the present connection. Only then does it get requests.
+	isKnown bool
+	// Its newest ticket, and how many attempts have been made under that.
+	ticket, attempts uint64
+	owed             int
 	// When it last answered, or began to owe.
 	silentSince time.Time
 }
 
 type routes struct {
-	dial     dialer
-	topology atomic.Pointer[topology]
-	time     *recentTime
+	clusterID string
+	dial      dialer
+	topology  atomic.Pointer[topology]
+	time      *recentTime
 	// open is done once the client is closed.
 	open context.Context
 	stop context.CancelFunc
@@ -57,6 +62,8 @@ type routes struct {
 	mu sync.Mutex
 	// By name. The random order of a map spreads clients that are mostly idle over the lanes.
 	all map[string]*route
+	// Whether a sequencer of the client's own cluster has ever answered.
+	hasMetOwn bool
 	// How many replacements of machines all has followed.
 	replacements uint64
 	// A moving average of the time from sending a copy to its outcome.
@@ -68,7 +75,7 @@ type routes struct {
 }
 
 func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
-	rs := &routes{dial: dial, time: newRecentTime(cluster.RequestTtlS), all: map[string]*route{}}
+	rs := &routes{clusterID: cluster.Id, dial: dial, time: newRecentTime(cluster.RequestTtlS), all: map[string]*route{}}
 	rs.open, rs.stop = context.WithCancel(context.Background())
 	if err := rs.follow(cluster); err != nil {
 		rs.close()
@@ -81,6 +88,9 @@ func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
 func (rs *routes) follow(cluster *pb.Cluster) error {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
+	if cluster.Id != rs.clusterID && !rs.hasSuccessorLocked() {
+		return nil
+	}
 	if known := rs.topology.Load(); known == nil || cluster.ShapeVersion > known.version {
 		rs.topology.Store(&topology{cluster.Partitions, cluster.Lanes, cluster.ShapeVersion, cluster.SlotOwners})
 		rs.keepOnly(cluster.Nodes)
@@ -131,34 +141,6 @@ func (rs *routes) close() {
 	}
 }
 
-// watch learns whether a sequencer leads and serves, and keeps its connection open.
-func (rs *routes) watch(r *route) {
-	for r.conn.GetState() != connectivity.Shutdown {
-		ctx, cancel := context.WithTimeout(rs.open, statusTimeout)
-		asked := time.Now()
-		status, err := r.stub.GetStatus(ctx, &pb.StatusRequest{})
-		if status.GetServing() {
-			rs.time.hear(status.LogTimeMs, asked)
-		}
-		rs.mu.Lock()
-		r.leader, r.behind = status.GetLaneLeader(), !status.GetServing()
-		r.quiet = r.quiet && err != nil
-		moved := status.GetReplacements() > rs.replacements || status.GetShapeVersion() > rs.topology.Load().version
-		rs.mu.Unlock()
-		// If this fails, the next status leads here again.
-		if moved {
-			if cluster, err := r.stub.Describe(ctx, &pb.DescribeRequest{}); err == nil {
-				_ = rs.follow(cluster)
-			}
-		}
-		cancel()
-		select {
-		case <-rs.open.Done():
-		case <-time.After(statusInterval):
-		}
-	}
-}
-
 // pick chooses the route for a request's next copy, and counts it as owed. It returns nil if none
 // should be sent now: while other copies are out, only one that may rescue the request is.
 func (rs *routes) pick(home int, out map[*route]bool, last *route) *route {
@@ -175,7 +157,7 @@ func (rs *routes) pick(home int, out map[*route]bool, last *route) *route {
 	var best *route
 	for _, r := range rs.all {
 		// A call that fails leaves doubt, so none is made without a connection.
-		if out[r] || r.conn.GetState() != connectivity.Ready {
+		if out[r] || !r.isKnown || r.conn.GetState() != connectivity.Ready {
 			continue
 		}
 		if best == nil || r.cost(home, last) < best.cost(home, last) {
@@ -232,10 +214,17 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 	}
 }
 
-// withHistory lets the sequencer refuse the call if the cluster has lost what this client has seen.
-func (rs *routes) withHistory(ctx context.Context) context.Context {
+// stamp names a copy's attempt, so that the sequencer takes it at most once. It also lets the sequencer
+// refuse the call if the cluster has lost what this client has seen.
+func (rs *routes) stamp(ctx context.Context, r *route, request *pb.Request) context.Context {
+	ctx = rs.addressed(ctx, r)
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
+	if r.ticket != 0 {
+		r.attempts++
+		request.Attempt = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.ticket), r.attempts)
+		ctx = metadata.AppendToOutgoingContext(ctx, "lockstep-attempt", hex.EncodeToString(request.Attempt))
+	}
 	return metadata.AppendToOutgoingContext(ctx, "lockstep-history", rs.history)
 }
 

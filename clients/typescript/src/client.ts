@@ -41,7 +41,9 @@ export async function connect(endpoints: string, options: ConnectOptions = {}): 
   const cluster = await describe(text(endpoints), access);
   const ids = new Ids(cluster.requestTtlS, crc32);
   ids.hear(cluster.logTimeMs, asked);
-  return new Client(new Routes(cluster, access, ids, xxh3));
+  const routes = new Routes(cluster, access, ids, xxh3);
+  void routes.seek(endpoints.split(","));
+  return new Client(routes);
 }
 
 /** Talks to every sequencer of one cluster. It can have many requests in flight at once. */

@@ -23,16 +23,20 @@ const MAX_SILENCE_MS = 20_000;
 /** The status codes of gRPC that the client tells apart. */
 export const Code = {
   INVALID_ARGUMENT: 3,
+  DEADLINE_EXCEEDED: 4,
   PERMISSION_DENIED: 7,
+  RESOURCE_EXHAUSTED: 8,
   FAILED_PRECONDITION: 9,
   OUT_OF_RANGE: 11,
+  UNAVAILABLE: 14,
   UNAUTHENTICATED: 16,
 } as const;
 
-/** How a call ended. It has a code only if the node gave one. */
+/** How a call ended. It has a code only if the node gave one, or the time ran out. */
 export interface Ending {
   code?: number;
   details: string;
+  trailers?: http2.IncomingHttpHeaders;
 }
 
 /** Ends a call at once. */
@@ -48,15 +52,17 @@ interface Link {
 
 export class Connection {
   isClosed = false;
+  /** Tells one connection to the address from the next. */
+  dials = 0;
   readonly #origin: string;
   readonly #place: { host: string; port: number };
-  readonly #tls: tls.SecureContext | undefined;
+  readonly #tls: (() => tls.SecureContext) | undefined;
   readonly #calls = new Set<Cancel>();
   /** After a GOAWAY, a former link's socket stays open for its last calls. */
   readonly #sockets = new Set<net.Socket>();
   #link: Link | undefined;
 
-  constructor(address: string, secureContext: tls.SecureContext | undefined) {
+  constructor(address: string, secureContext: (() => tls.SecureContext) | undefined) {
     // TLS follows from the CA alone, and not from a scheme.
     const [, host, port] =
       /^(?:\w+:\/\/)?([\w.-]+|\[[\da-f:.]+\]):(\d+)\/?$/i.exec(address.trim()) ?? [];
@@ -135,13 +141,14 @@ export class Connection {
   /** Resolves the name again, with the system's resolver. */
   #dial(): Link {
     if (this.#link && isSilent(this.#link)) this.#link.socket.destroy();
+    this.dials += 1;
     const place = { ...this.#place, autoSelectFamily: true };
     const servername = net.isIP(place.host) ? undefined : place.host;
     const socket = this.#tls
       ? tls.connect({
           ...place,
           servername,
-          secureContext: this.#tls,
+          secureContext: this.#tls(),
           ALPNProtocols: ["h2"],
           rejectUnauthorized: true,
         })
@@ -175,7 +182,8 @@ function isSilent(link: Link): boolean {
 function endingIn(fields: http2.IncomingHttpHeaders): Ending | undefined {
   if (fields["grpc-status"] === undefined) return undefined;
   const code = Number(fields["grpc-status"]);
-  return { code, details: unescape(String(fields["grpc-message"] ?? `gRPC status ${code}`)) };
+  const details = unescape(String(fields["grpc-message"] ?? `gRPC status ${code}`));
+  return { code, details, trailers: fields };
 }
 
 function framed(message: Uint8Array): Buffer {

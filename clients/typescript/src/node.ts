@@ -2,13 +2,16 @@
 
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import type { DescMessage, DescMethod, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import { readFileSync } from "node:fs";
 import { readFile } from "node:fs/promises";
+import { resolve } from "node:path";
 import { createSecureContext, type SecureContext } from "node:tls";
 import { failure, refused, unknown } from "./answer.js";
 import { type Cancel, Code, Connection, type Ending } from "./connection.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { refuseUnknown } from "./operation.js";
 
+export const NODE_HEADER = "lockstep-node";
 const DESCRIBE_TIMEOUT_MS = 5000;
 
 export interface ConnectOptions {
@@ -20,7 +23,8 @@ export interface ConnectOptions {
 
 /** What a secure cluster asks of a client. */
 export interface Access {
-  tls?: SecureContext;
+  /** Trusts what the CA's file holds now. */
+  tls?: () => SecureContext;
   authorization?: string;
 }
 
@@ -29,12 +33,26 @@ export async function readAccess({ ca, token, ...rest }: ConnectOptions): Promis
   ca ||= process.env.LOCKSTEP_CA;
   token = (token || process.env.LOCKSTEP_TOKEN)?.trim();
   if (!ca) return {};
-  // Some editors begin a file with a byte order mark, and PEM files get concatenated.
-  const pem = (await readFile(ca, "utf8")).replaceAll("\ufeff", "");
+  const path = resolve(ca);
+  let pem = await readFile(path, "utf8");
+  let context = trusting(pem);
   return {
-    tls: createSecureContext({ ca: [pem] }),
+    tls() {
+      try {
+        const current = readFileSync(path, "utf8");
+        if (current && current !== pem) [pem, context] = [current, trusting(current)];
+      } catch {
+        // What the file last held still serves.
+      }
+      return context;
+    },
     authorization: token ? `Bearer ${token}` : undefined,
   };
+}
+
+/** Some editors begin a file with a byte order mark, and PEM files get concatenated. */
+function trusting(pem: string): SecureContext {
+  return createSecureContext({ ca: [pem.replaceAll("\ufeff", "")] });
 }
 
 /** A call that ended without its reply. */
@@ -44,8 +62,12 @@ export class CallError extends Error {
   }
 }
 
+type Headers = Record<string, string | undefined>;
+
 /** The calls of the API, to one node. */
 export class Node extends Connection {
+  /** Whom the calls are for. Any other node refuses them. */
+  addressee: string | undefined;
   readonly #authorization: string | undefined;
 
   constructor(address: string, { tls, authorization }: Access) {
@@ -57,34 +79,35 @@ export class Node extends Connection {
   ask<Input extends DescMessage, Output extends DescMessage>(
     method: DescMethod & { input: Input; output: Output },
     request: MessageInitShape<Input>,
-    { timeoutMs, inBackground }: { timeoutMs: number; inBackground?: boolean },
+    { timeoutMs, inBackground, headers = {} }: { timeoutMs: number; inBackground?: boolean; headers?: Headers },
   ): Promise<MessageShape<Output>> {
     const encoded = toBinary<Input>(method.input, create<Input>(method.input, request));
     return new Promise((resolve, reject) => {
       const timer = setTimeout(() => {
-        reject(new CallError({ details: "no answer came in time" }));
+        reject(new CallError({ code: Code.DEADLINE_EXCEEDED, details: "no answer came in time" }));
         cancel();
       }, timeoutMs);
       if (inBackground) timer.unref();
-      const cancel = this.send<Output>(method, encoded, undefined, resolve, (ending) => {
+      const cancel = this.send<Output>(method, encoded, headers, resolve, (ending) => {
         clearTimeout(timer);
         reject(new CallError(ending));
       });
     });
   }
 
-  /** Sends an encoded message with a history mark. After any replies, `ended` is called once. */
+  /** Sends an encoded message. After any replies, `ended` is called once. */
   send<Output extends DescMessage>(
     method: DescMethod & { output: Output },
     request: Uint8Array,
-    history: string | undefined,
+    more: Headers,
     replied: (reply: MessageShape<Output>) => void,
     ended: (ending: Ending) => void,
   ): Cancel {
     const headers = {
       ":path": `/${method.parent.typeName}/${method.name}`,
       authorization: this.#authorization,
-      "lockstep-history": history,
+      [NODE_HEADER]: this.addressee,
+      ...more,
     };
     const received = (bytes: Buffer) => replied(fromBinary<Output>(method.output, bytes));
     return this.call(headers, request, received, ended);
@@ -92,14 +115,19 @@ export class Node extends Connection {
 }
 
 /** Interprets a failed call. Only one that was turned away at the door had no effect. */
-export function answerFor({ code, details }: Ending): pb.Answer {
+export function answerFor({ code, details, trailers }: Ending): pb.Answer {
+  // Only a refusal at the door comes with this advice.
+  const retryAfterMs = Number(trailers?.["grpc-retry-pushback-ms"]);
+  if (code === Code.RESOURCE_EXHAUSTED && retryAfterMs >= 0) {
+    return refused("overloaded", details, { retryable: true, retryAfterMs });
+  }
   return code === Code.UNAUTHENTICATED
     ? refused("unauthenticated", details, { retryable: false })
     : unknown("disconnected", details);
 }
 
 /** Asks all the endpoints at once, and believes the first to answer. */
-export async function describe(endpoints: string, access: Access): Promise<pb.Cluster> {
+export async function describe(endpoints: string, access: Access, inBackground = false): Promise<pb.Cluster> {
   if (endpoints.includes("https://") && !access.tls) {
     const message = "an https:// endpoint needs the cluster's CA: set LOCKSTEP_CA";
     throw failure(refused("invalid", message, { retryable: false }));
@@ -108,7 +136,7 @@ export async function describe(endpoints: string, access: Access): Promise<pb.Cl
   async function ask(address: string): Promise<pb.Cluster> {
     const node = new Node(address, access);
     nodes.push(node);
-    return node.ask(pb.Lockstep.method.describe, {}, { timeoutMs: DESCRIBE_TIMEOUT_MS });
+    return node.ask(pb.Lockstep.method.describe, {}, { timeoutMs: DESCRIBE_TIMEOUT_MS, inBackground });
   }
   try {
     return await Promise.any(endpoints.split(",").map(ask));

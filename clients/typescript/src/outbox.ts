@@ -30,6 +30,7 @@ export interface Listener {
 
 interface Copy {
   request: Uint8Array;
+  attempt: Buffer | undefined;
   /** Unset once the copy has been answered or given up. */
   answered: ((answer: pb.Answer) => void) | undefined;
   /** Ends its call, unless other copies are waiting on that. */
@@ -44,15 +45,31 @@ export class Outbox {
   readonly #node: Node;
   readonly #listener: Listener;
   #unsent: Copy[] = [];
+  #ticket = 0n;
+  #attempts = 0n;
 
   constructor(node: Node, listener: Listener) {
     this.#node = node;
     this.#listener = listener;
   }
 
+  /** Copies are numbered under the newest ticket, so that the sequencer takes each once. */
+  takeTicket(ticket: bigint): void {
+    [this.#ticket, this.#attempts] = [ticket, 0n];
+  }
+
+  #stamped(request: Uint8Array): Pick<Copy, "request" | "attempt"> {
+    if (!this.#ticket) return { request, attempt: undefined };
+    const attempt = Buffer.allocUnsafe(16);
+    attempt.writeBigUInt64BE(++this.#attempts, attempt.writeBigUInt64BE(this.#ticket));
+    const writer = new BinaryWriter().raw(request);
+    writer.tag(pb.RequestSchema.field.attempt.number, WireType.LengthDelimited).bytes(attempt);
+    return { request: writer.finish(), attempt };
+  }
+
   /** Sends an encoded `Request`. Unless that is given up, `answered` is called once, and later. */
   send(request: Uint8Array, answered: (answer: pb.Answer) => void): Cancel {
-    const copy: Copy = { request, answered };
+    const copy: Copy = { ...this.#stamped(request), answered };
     this.owed += 1;
     if (this.#unsent.push(copy) === 1) setImmediate(() => this.#flush());
     return () => {
@@ -93,7 +110,11 @@ export class Outbox {
       this.#settle(copy, answer);
     };
     const ended = (ending: Ending) => copy.answered && this.#settle(copy, answerFor(ending));
-    copy.leave = this.#node.send(execute, copy.request, this.#listener.history(), answered, ended);
+    const headers = {
+      "lockstep-history": this.#listener.history(),
+      "lockstep-attempt": copy.attempt?.toString("hex"),
+    };
+    copy.leave = this.#node.send(execute, copy.request, headers, answered, ended);
   }
 
   #sendBatch(copies: Copy[]): void {
@@ -107,9 +128,15 @@ export class Outbox {
       }
     };
     const isAwaited = () => copies.some((copy) => copy.answered);
-    const ended = ({ code, details }: Ending) => {
+    const ended = (ending: Ending) => {
       if (!isAwaited()) return;
+      const { code, details } = ending;
       this.mayBatch = false;
+      if (answerFor(ending).reason?.code === "overloaded" && copies[0]?.attempt) {
+        // There may be room for single calls, and no attempt is taken twice.
+        for (const copy of copies) if (copy.answered) this.#sendOne(copy);
+        return;
+      }
       // A mark is checked before any request is read. A token can also be revoked after that.
       let answer = unknown("disconnected", details);
       if (code === Code.FAILED_PRECONDITION) {
@@ -118,8 +145,8 @@ export class Outbox {
       }
       for (const copy of copies) this.#settle(copy, answer);
     };
-    const history = this.#listener.history();
-    const cancel = this.#node.send(pipeline, numbered(copies), history, answered, ended);
+    const headers = { "lockstep-history": this.#listener.history() };
+    const cancel = this.#node.send(pipeline, numbered(copies), headers, answered, ended);
     const leave = () => isAwaited() || cancel();
     for (const copy of copies) copy.leave = leave;
   }

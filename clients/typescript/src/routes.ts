@@ -14,10 +14,11 @@ import type { IHasher } from "hash-wasm";
 import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isExpired, isOutcome } from "./answer.js";
-import type { Cancel } from "./connection.js";
+import { type Cancel, Code } from "./connection.js";
+import { addresseeOf, areSuccessors, type Met, ownStatus, POLL } from "./identity.js";
 import { type Ids, type Moment, now } from "./ids.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
-import { type Access, Node } from "./node.js";
+import { type Access, CallError, describe, Node } from "./node.js";
 import { Outbox } from "./outbox.js";
 import { homePartition } from "./placement.js";
 
@@ -25,13 +26,17 @@ import { homePartition } from "./placement.js";
 export const QUIET_MIN_MS = 20;
 const QUIET_MAX_MS = 1000;
 const STATUS_INTERVAL_MS = 500;
-const POLL = { timeoutMs: 2000, inBackground: true };
+const RECONNECT_INTERVAL_MS = 125;
+const SEEK_INTERVAL_MS = 1000;
 
 export interface Route {
   readonly info: pb.Node;
   readonly lane: number;
   readonly node: Node;
   readonly outbox: Outbox;
+  met: Met;
+  /** The connection over which it last said who it is. No other carries requests. */
+  knownAtDial: number;
   leader: boolean;
   behind: boolean;
   quiet: boolean;
@@ -46,6 +51,9 @@ export class Routes {
   readonly ids: Ids;
   readonly #access: Access;
   readonly #xxh3: IHasher;
+  readonly #clusterId: string;
+  #hasMetOwn = false;
+  #hasSuccessor = false;
   #shape: pb.Cluster;
   #all: Route[] = [];
   /** How many replacements of machines have been followed. */
@@ -59,6 +67,7 @@ export class Routes {
     this.ids = ids;
     this.#access = access;
     this.#xxh3 = xxh3;
+    this.#clusterId = cluster.id;
     this.#shape = cluster;
     this.#follow(cluster);
   }
@@ -82,7 +91,7 @@ export class Routes {
     for (const route of this.#all) {
       // A call that fails leaves doubt, so none is made without a connection.
       const isBetter = !best || cost(route, home, last) < cost(best, home, last);
-      if (isBetter && !out.includes(route) && route.node.checkReady()) best = route;
+      if (isBetter && !out.includes(route) && route.node.checkReady() && isKnown(route)) best = route;
     }
     return out.length > 0 && best && isUnfit(best) ? undefined : best;
   }
@@ -100,6 +109,7 @@ export class Routes {
   /** Connects to each sequencer that is new or has moved, and drops those that are retired. */
   #follow(cluster: pb.Cluster): void {
     if (!this.isOpen || cluster.shapeVersion < this.#shape.shapeVersion) return;
+    if (cluster.id !== this.#clusterId && !this.#hasSuccessor) return;
     if (cluster.shapeVersion > this.#shape.shapeVersion) {
       this.#shape = cluster;
       for (const { info, node } of this.#all) {
@@ -128,31 +138,83 @@ export class Routes {
       hear: (answer, sent) => this.#hear(route, answer, sent),
     });
     const health = { leader: false, behind: false, quiet: false, silentSinceMs: 0 };
-    const route: Route = { info, lane, node, outbox, ...health };
+    node.addressee = addresseeOf(info.name, this.#clusterId);
+    const route: Route = { info, lane, node, outbox, met: "nobody", knownAtDial: -1, ...health };
     return route;
   }
 
-  async #watch(route: Route): Promise<void> {
-    const { getStatus, describe } = pb.Lockstep.method;
-    while (!route.node.isClosed) {
-      try {
-        const asked = now();
-        const status = await route.node.ask(getStatus, {}, POLL);
-        route.leader = status.laneLeader;
-        route.behind = !status.serving;
-        route.quiet = false;
-        if (status.serving) this.ids.hear(status.logTimeMs, asked);
-        const isResized = status.shapeVersion > this.#shape.shapeVersion;
-        if (isResized || status.replacements > this.#replacements) {
-          this.#follow(await route.node.ask(describe, {}, POLL));
-        }
-      } catch {
-        route.leader = false;
-        route.behind = true;
+  /** Asks the endpoints in turn where the sequencers are, while none of those serves. */
+  async seek(endpoints: string[]): Promise<void> {
+    while (this.isOpen) {
+      for (const endpoint of endpoints) {
+        await sleep(SEEK_INTERVAL_MS, undefined, { ref: false });
+        if (!this.isOpen || this.#all.some((route) => !route.behind)) continue;
+        await describe(endpoint, this.#access, true)
+          .then((cluster) => this.#follow(cluster))
+          .catch(() => {});
       }
+    }
+  }
+
+  async #watch(route: Route): Promise<void> {
+    while (!route.node.isClosed) {
+      await this.#poll(route);
       route.outbox.mayBatch = !route.behind;
-      // An idle client does not keep its process alive.
-      await sleep(STATUS_INTERVAL_MS, undefined, { ref: false });
+      for (let waitedMs = 0; waitedMs < STATUS_INTERVAL_MS; waitedMs += RECONNECT_INTERVAL_MS) {
+        // An idle client does not keep its process alive.
+        await sleep(RECONNECT_INTERVAL_MS, undefined, { ref: false });
+        if (!isKnown(route)) break;
+      }
+    }
+  }
+
+  async #poll(route: Route): Promise<void> {
+    try {
+      const asked = now();
+      const status = await this.#status(route);
+      route.leader = status.laneLeader;
+      route.behind = !status.serving;
+      route.quiet = false;
+      route.knownAtDial = route.node.dials;
+      route.outbox.takeTicket(status.ticket);
+      if (status.serving) this.ids.hear(status.logTimeMs, asked);
+      const isResized = status.shapeVersion > this.#shape.shapeVersion;
+      if (isResized || status.replacements > this.#replacements) {
+        this.#follow(await route.node.ask(pb.Lockstep.method.describe, {}, POLL));
+      }
+    } catch (error) {
+      route.leader = false;
+      route.behind = true;
+      const code = (error as Partial<CallError>).ending?.code ?? Code.UNAVAILABLE;
+      // A node that refuses the token is to tell the requests so.
+      if (code === Code.UNAUTHENTICATED) route.knownAtDial = route.node.dials;
+      if (code === Code.UNAVAILABLE) route.knownAtDial = -1;
+    }
+  }
+
+  /** That of the route's own sequencer, or of a successor. */
+  async #status(route: Route): Promise<pb.NodeStatus> {
+    const isConfirmed = () => isKnown(route) && route.met === "own";
+    let met: Met = "nobody";
+    try {
+      const status = await ownStatus(route.node, route.info.name, this.#clusterId, isConfirmed);
+      met = status ? "own" : "stranger";
+      if (status) return status;
+    } finally {
+      this.#meet(route, met);
+    }
+    if (this.#hasSuccessor) return route.node.ask(pb.Lockstep.method.getStatus, {}, POLL);
+    throw new CallError({ details: "a node of another cluster answers at its address" });
+  }
+
+  #meet(route: Route, met: Met): void {
+    if (route.met === met) return;
+    route.met = met;
+    this.#hasMetOwn ||= met === "own";
+    this.#hasSuccessor = this.#hasMetOwn && areSuccessors(this.#all.map((it) => it.met));
+    for (const it of this.#all) {
+      const isSuccessor = this.#hasSuccessor && it.met === "stranger";
+      it.node.addressee = isSuccessor ? undefined : addresseeOf(it.info.name, this.#clusterId);
     }
   }
 
@@ -175,6 +237,10 @@ export class Routes {
       this.#usualWaitMs += (waitMs - this.#usualWaitMs) / 16;
     }
   }
+}
+
+function isKnown(route: Route): boolean {
+  return route.knownAtDial === route.node.dials;
 }
 
 function isUnfit(route: Route): boolean {

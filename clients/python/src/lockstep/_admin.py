@@ -8,7 +8,7 @@ import grpc
 from google.protobuf.message import Message
 
 from ._answer import Error, failure, refusal, verdict
-from ._node import CLOSED, Node, Reply, is_cancelled
+from ._node import CLOSED, Node, Reply, addressee_of, is_cancelled
 from ._routes import Routes
 from .v1 import lockstep_pb2 as pb
 from .v1.tokens_pb2 import ListTokensRequest, Token, TokenList
@@ -33,10 +33,11 @@ async def describe(routes: Routes, timeout_s: float) -> pb.Cluster:
 async def ask(
     routes: Routes, name: str, method: str, request: Message, reply: type[Reply], timeout_s: float
 ) -> Reply:
-    addresses = {it.name: it.address for it in (await describe(routes, timeout_s)).nodes}
+    cluster = await describe(routes, timeout_s)
+    addresses = {it.name: it.address for it in cluster.nodes}
     if name not in addresses:
         raise refusal("invalid", f"the cluster has no node named {name}: `describe` lists them")
-    node = Node(addresses[name], routes.access)
+    node = Node(addresses[name], routes.access, addressee_of(name, cluster.id))
     try:
         with explained():
             return await node.call(f"Lockstep/{method}", request, reply, timeout_s)

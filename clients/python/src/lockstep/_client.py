@@ -44,7 +44,7 @@ async def connect(
     _fork.check()
     access, asked = Access(ca, token), now()
     cluster = await describe(endpoints, access)
-    routes = Routes(cluster, access)
+    routes = Routes(cluster, access, endpoints)
     routes.time.hear(cluster.log_time_ms, asked)
     return Client(routes)
 

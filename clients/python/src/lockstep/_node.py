@@ -4,6 +4,7 @@ import asyncio
 import os
 from codecs import BOM_UTF8
 from collections.abc import AsyncIterable
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,6 +19,9 @@ from .v1 import lockstep_pb2 as pb
 
 MAX_MESSAGE_BYTES = 32 << 20
 DESCRIBE_TIMEOUT_S = 5
+# Nodes take longer than this to restart.
+STATE_INTERVAL_S = 0.125
+NODE_HEADER = "lockstep-node"
 CLOSED = "the connection was closed"
 OPTIONS = (
     ("grpc.max_receive_message_length", MAX_MESSAGE_BYTES),
@@ -38,27 +42,42 @@ class Access:
 
     def __init__(self, ca: str | Path | None, token: str | None) -> None:
         ca, token = ca or os.environ.get("LOCKSTEP_CA"), token or os.environ.get("LOCKSTEP_TOKEN")
-        # Some editors begin a file with a byte order mark, and PEM files get concatenated.
-        pem = Path(ca).read_bytes().replace(BOM_UTF8, b"") if ca else None
+        self._ca = Path(ca).absolute() if ca else None
+        self._pem = self._ca.read_bytes() if self._ca else b""
         token = (token or "").removeprefix("\ufeff").strip()
-        self.tls = grpc.ssl_channel_credentials(pem) if ca else None
         self.metadata = (("authorization", f"Bearer {token}"),) if token and ca else ()
+
+    def read_ca(self) -> bytes | None:
+        """What the file holds now, or last held. None is for an open cluster."""
+        if not self._ca:
+            return None
+        with suppress(OSError):
+            self._pem = self._ca.read_bytes() or self._pem
+        # Some editors begin a file with a byte order mark, and PEM files get concatenated.
+        return self._pem.replace(BOM_UTF8, b"")
 
 
 class Node:
     """A connection to one node. Its calls raise `grpc.aio.AioRpcError`."""
 
-    def __init__(self, address: str, access: Access) -> None:
+    def __init__(self, address: str, access: Access, addressee: str | None = None) -> None:
         # TLS follows from the CA alone, and not from a scheme.
         self._address = address.strip().rpartition("://")[2].removesuffix("/")
-        self._access, self._metadata = access, access.metadata
+        self._access = access
         self._channel: grpc.aio.Channel | None = None
-        self._places: set[str] = set()
+        # What the channel was made for: the places, and the CA.
+        self._basis: tuple[set[str], bytes | None] | None = None
         self._has_answered = self.is_closed = False
+        # Whom the calls are for. Any other node refuses them.
+        self.addressee = addressee
         _fork.connections.add(self)
 
+    def _metadata(self, addressee: str | None = None) -> tuple[tuple[str, str], ...]:
+        addressee = addressee or self.addressee
+        return (*self._access.metadata, *([(NODE_HEADER, addressee)] if addressee else []))
+
     async def _locate(self, timeout_s: float) -> None:
-        """Resolves the name again, unless the last poll was answered."""
+        """Resolves the name and reads the CA again, unless the last poll was answered."""
         has_answered, self._has_answered = self._has_answered, False
         if has_answered:
             return
@@ -68,20 +87,20 @@ class Node:
         except (OSError, ValueError) as error:
             if self._channel:
                 return  # The node may still be where it was.
-            why, none = str(error) or "the resolver gave no answer", grpc.aio.Metadata()
-            raise grpc.aio.AioRpcError(grpc.StatusCode.UNAVAILABLE, none, none, why) from None
-        if set(places) != self._places:
-            old, self._places = self._channel, set(places)
-            self._open("ipv6:" + ",".join(places))
+            raise unavailable(str(error) or "the resolver gave no answer") from None
+        ca = self._access.read_ca()
+        if (set(places), ca) != self._basis and not self.is_closed:
+            old, self._basis = self._channel, (set(places), ca)
+            self._open("ipv6:" + ",".join(places), ca)
             if old:
                 await old.close(None)
 
-    def _open(self, target: str) -> None:
+    def _open(self, target: str, ca: bytes | None) -> None:
         # The authority is also the name that the node's certificate must have.
-        tls, options = self._access.tls, (*OPTIONS, ("grpc.default_authority", self._address))
+        options = (*OPTIONS, ("grpc.default_authority", self._address))
         self._channel = channel = (
-            grpc.aio.secure_channel(target, tls, options)
-            if tls
+            grpc.aio.secure_channel(target, grpc.ssl_channel_credentials(ca), options)
+            if ca is not None
             else grpc.aio.insecure_channel(target, options)
         )
         service = "/lockstep.v1.Lockstep"
@@ -97,31 +116,55 @@ class Node:
         state = self._channel and self._channel.get_state(try_to_connect=True)
         return state == grpc.ChannelConnectivity.READY
 
+    async def changes_within(self, timeout_s: float) -> bool:
+        """Waits until the connection is made or lost."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                was_connected = self.connected
+                while self.connected == was_connected:
+                    await asyncio.sleep(STATE_INTERVAL_S)
+                return True
+        return False
+
+    def _open_channel(self) -> grpc.aio.Channel:
+        if not self._channel:
+            raise grpc.aio.UsageError(CLOSED)
+        return self._channel
+
     async def execute(self, request: pb.Request, history: str) -> pb.Answer:
-        metadata = (*self._metadata, ("lockstep-history", history))
+        self._open_channel()
+        metadata = (*self._metadata(), ("lockstep-history", history))
+        if request.attempt:
+            metadata = (*metadata, ("lockstep-attempt", request.attempt.hex()))
         return await self._execute(request, metadata=metadata)
 
     def pipeline(self, requests: pb.Requests, history: str) -> AsyncIterable[pb.Answers]:
-        metadata = (*self._metadata, ("lockstep-history", history))
+        self._open_channel()
+        metadata = (*self._metadata(), ("lockstep-history", history))
         return self._pipeline(requests, metadata=metadata)
 
     async def call(
-        self, method: str, request: Message, reply: type[Reply], timeout_s: float
+        self, method: str, request: Message, reply: type[Reply], timeout_s: float, addressee: str | None = None
     ) -> Reply:
         if not self._channel:
             await self._locate(timeout_s)
-        assert self._channel
-        call = self._channel.unary_unary(
+        call = self._open_channel().unary_unary(
             f"/lockstep.v1.{method}", type(request).SerializeToString, reply.FromString
         )
-        return await call(request, timeout=timeout_s, metadata=self._metadata)
+        try:
+            return await call(request, timeout=timeout_s, metadata=self._metadata(addressee))
+        except grpc.aio.AioRpcError as error:
+            # The frames of its traceback hold the channel, for as long as anyone keeps the error.
+            raise error.with_traceback(None) from None
+        finally:
+            del call
 
     async def describe(self, timeout_s: float) -> pb.Cluster:
         return await self.call("Lockstep/Describe", pb.DescribeRequest(), pb.Cluster, timeout_s)
 
-    async def status(self, timeout_s: float) -> pb.NodeStatus:
+    async def status(self, timeout_s: float, addressee: str | None = None) -> pb.NodeStatus:
         await self._locate(timeout_s)
-        status = await self.call("Lockstep/GetStatus", pb.StatusRequest(), pb.NodeStatus, timeout_s)
+        status = await self.call("Lockstep/GetStatus", pb.StatusRequest(), pb.NodeStatus, timeout_s, addressee)
         self._has_answered = True
         return status
 
@@ -130,8 +173,24 @@ class Node:
 
     async def close(self) -> None:
         self.is_closed = True
-        if self._channel:
-            await self._channel.close(None)
+        # An error that the program keeps may keep this node, and a fork must find no channel.
+        channel, self._channel = self._channel, None
+        if channel:
+            del self._execute, self._pipeline
+            await channel.close(None)
+
+
+def addressee_of(name: str, cluster_id: str) -> str:
+    return f"{name}@{cluster_id.encode().hex()}"
+
+
+def unavailable(why: str) -> grpc.aio.AioRpcError:
+    none = grpc.aio.Metadata()
+    return grpc.aio.AioRpcError(grpc.StatusCode.UNAVAILABLE, none, none, why)
+
+
+def trailer(error: grpc.aio.AioRpcError, name: str) -> str:
+    return str((error.trailing_metadata() or grpc.aio.Metadata()).get(name) or "")
 
 
 def is_cancelled() -> bool:
@@ -144,12 +203,18 @@ def answer_for(error: grpc.aio.AioRpcError) -> pb.Answer:
     message = error.details() or error.code().name
     if error.code() == grpc.StatusCode.UNAUTHENTICATED:
         return verdict(pb.STATUS_REFUSED, "unauthenticated", message, retryable=False)
+    # Only a refusal at the door comes with this advice.
+    wait_ms = trailer(error, "grpc-retry-pushback-ms")
+    if error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED and wait_ms.isdecimal():
+        refusal = verdict(pb.STATUS_REFUSED, "overloaded", message)
+        refusal.reason.retry_after_ms = int(wait_ms)
+        return refusal
     return verdict(pb.STATUS_UNKNOWN, "disconnected", message)
 
 
 async def describe(endpoints: str, access: Access) -> pb.Cluster:
     """Asks all the endpoints at once, and believes the first to answer."""
-    if "https://" in endpoints and not access.tls:
+    if "https://" in endpoints and access.read_ca() is None:
         message = "an https:// endpoint needs the cluster's CA: set LOCKSTEP_CA"
         raise failure(verdict(pb.STATUS_REFUSED, "invalid", message, retryable=False))
 

@@ -5,7 +5,9 @@ the event loop, they share a call: a pipeline that carries one message. No copy 
 """
 
 import asyncio
+import struct
 from collections.abc import Callable
+from contextlib import suppress
 
 import grpc
 
@@ -34,9 +36,17 @@ class Outbox:
         self.owed = 0
         # A failed batch leaves more doubt than a failed call, so the next waits for a good status.
         self.may_batch = False
+        self._ticket = self._attempts = 0
+
+    def take_ticket(self, ticket: int) -> None:
+        """Copies are numbered under the newest ticket, so that the sequencer takes each once."""
+        self._ticket, self._attempts = ticket, 0
 
     def send(self, request: pb.Request) -> asyncio.Future[pb.Answer]:
         """Cancel the future to give the copy up."""
+        if self._ticket:
+            self._attempts += 1
+            request.attempt = struct.pack(">QQ", self._ticket, self._attempts)
         if not self._unsent:
             self._loop.call_soon(self._flush)
         answer = self._loop.create_future()
@@ -91,6 +101,12 @@ class Outbox:
         self._hear(answer, sent)
         return answer
 
+    async def _send_singly(self, request: pb.Request, awaited: asyncio.Future[pb.Answer]) -> None:
+        if not awaited.done():
+            answer = await self._execute(request)
+            with suppress(asyncio.InvalidStateError):
+                awaited.set_result(answer)
+
     async def _batch(self, copies: list[Copy]) -> pb.Answer:
         """Returns the answer for the copies that got none of their own."""
         for sequence, (request, _) in enumerate(copies):
@@ -105,6 +121,9 @@ class Outbox:
                         awaited.set_result(answer)
         except grpc.aio.AioRpcError as error:
             self.may_batch, why = False, error.details() or error.code().name
+            if answer_for(error).reason.code == "overloaded" and copies[0][0].attempt:
+                # There may be room for single calls, and no attempt is taken twice.
+                await asyncio.gather(*(self._send_singly(*copy) for copy in copies))
             # A mark is checked before any request is read. A token can also be revoked after that.
             if error.code() != grpc.StatusCode.FAILED_PRECONDITION:
                 return verdict(pb.STATUS_UNKNOWN, "disconnected", why)

@@ -11,16 +11,19 @@ until it speaks again.
 
 import asyncio
 import random
-from collections.abc import Collection
+from collections.abc import Collection, Coroutine
+from contextlib import suppress
 from dataclasses import dataclass
+from itertools import cycle
 from time import monotonic
 
 import grpc
 
 from . import _fork
-from ._answer import is_expired, is_outcome
+from ._answer import Error, is_expired, is_outcome
+from ._identity import STATUS_TIMEOUT_S, Met, are_successors, own_status
 from ._ids import Moment, RecentTime, now
-from ._node import Access, Node
+from ._node import Access, Node, addressee_of, describe, unavailable
 from ._outbox import Outbox
 from ._placement import home_lane, home_partition
 from ._throttle import CallClass, Throttles
@@ -32,7 +35,7 @@ QUIET_MAX_S = 1.0
 # More would only lengthen the turns of the event loop. The rest wait, at no cost, for room.
 MAX_IN_FLIGHT = 512
 STATUS_INTERVAL_S = 0.5
-STATUS_TIMEOUT_S = 2.0
+SEEK_INTERVAL_S = 1.0
 
 
 @dataclass(eq=False)
@@ -40,6 +43,9 @@ class Route:
     info: pb.Node
     node: Node
     outbox: Outbox
+    met: Met = Met.NOBODY
+    is_known: bool = False
+    """Whether it has said who it is over the present connection. Only then is it used."""
     leader: bool = False
     behind: bool = False
     quiet: bool = False
@@ -54,7 +60,8 @@ class Route:
 
 
 class Routes:
-    def __init__(self, cluster: pb.Cluster, access: Access) -> None:
+    def __init__(self, cluster: pb.Cluster, access: Access, endpoints: str) -> None:
+        self._cluster_id, self._has_met_own, self._has_successor = cluster.id, False, False
         self.access, self._loop = access, asyncio.get_running_loop()
         self._partitions, self._lanes = cluster.partitions, cluster.lanes
         self._owners, self._shape_version = list(cluster.slot_owners), cluster.shape_version
@@ -73,6 +80,7 @@ class Routes:
         self.throttles = Throttles()
         self.open = True
         self._follow(cluster)
+        self._spawn(self._seek(endpoints))
 
     def check_owner(self) -> None:
         _fork.check()
@@ -84,7 +92,8 @@ class Routes:
 
     def _follow(self, cluster: pb.Cluster) -> None:
         """Connects to each sequencer that is new or has moved, and drops those that are retired."""
-        if cluster.shape_version < self._shape_version:
+        is_foreign = cluster.id != self._cluster_id and not self._has_successor
+        if is_foreign or cluster.shape_version < self._shape_version:
             return
         self._replacements = sum(info.replacements for info in cluster.nodes)
         if cluster.shape_version > self._shape_version:
@@ -97,34 +106,83 @@ class Routes:
             old = self._all.get(info.name)
             if info.HasField("lane") and (not old or old.info.replacements < info.replacements):
                 self._all[info.name] = route = self._open(info)
-                self._watchers.add(watcher := asyncio.create_task(self._watch(route)))
-                watcher.add_done_callback(self._watchers.discard)
+                self._spawn(self._watch(route))
 
     def _open(self, info: pb.Node) -> Route:
         def hear(answer: pb.Answer, sent: Moment) -> None:
             self._hear(route, answer, sent)
 
-        node = Node(info.address, self.access)
+        node = Node(info.address, self.access, addressee_of(info.name, self._cluster_id))
         route = Route(info, node, Outbox(node, lambda: self._history, hear))
         return route
 
+    def _spawn(self, work: Coroutine[None, None, None]) -> None:
+        self._watchers.add(watcher := asyncio.create_task(work))
+        watcher.add_done_callback(self._watchers.discard)
+
+    async def _seek(self, endpoints: str) -> None:
+        """Asks the endpoints in turn where the sequencers are, while none of those serves."""
+        for endpoint in cycle(endpoints.split(",")):
+            await asyncio.sleep(SEEK_INTERVAL_S)
+            if all(route.behind for route in self._all.values()):
+                with suppress(Error):
+                    self._follow(await describe(endpoint, self.access))
+
     async def _watch(self, route: Route) -> None:
-        while self._all.get(route.info.name) is route:
-            try:
-                asked = now()
-                status = await route.node.status(STATUS_TIMEOUT_S)
-                route.leader, route.behind = status.lane_leader, not status.serving
-                route.quiet = False
-                if status.serving:
-                    self.time.hear(status.log_time_ms, asked)
-                is_resized = status.shape_version > self._shape_version
-                if is_resized or status.replacements > self._replacements:
-                    self._follow(await route.node.describe(STATUS_TIMEOUT_S))
-            except grpc.aio.AioRpcError:
-                route.leader, route.behind = False, True
-            route.outbox.may_batch = not route.behind
-            await asyncio.sleep(STATUS_INTERVAL_S)
-        await route.node.close()
+        try:
+            while self._all.get(route.info.name) is route:
+                await self._poll(route)
+                route.outbox.may_batch = not route.behind
+                route.is_known &= route.node.connected
+                if await route.node.changes_within(STATUS_INTERVAL_S):
+                    route.is_known = False
+        finally:
+            await route.node.close()
+
+    async def _poll(self, route: Route) -> None:
+        try:
+            asked = now()
+            status = await self._status(route)
+            route.leader, route.behind = status.lane_leader, not status.serving
+            route.quiet, route.is_known = False, True
+            route.outbox.take_ticket(status.ticket)
+            if status.serving:
+                self.time.hear(status.log_time_ms, asked)
+            is_resized = status.shape_version > self._shape_version
+            if is_resized or status.replacements > self._replacements:
+                self._follow(await route.node.describe(STATUS_TIMEOUT_S))
+        except grpc.aio.AioRpcError as error:
+            route.leader, route.behind = False, True
+            # A node that refuses the token is to tell the requests so.
+            route.is_known |= error.code() == grpc.StatusCode.UNAUTHENTICATED
+            route.is_known &= error.code() != grpc.StatusCode.UNAVAILABLE
+
+    async def _status(self, route: Route) -> pb.NodeStatus:
+        """That of the route's own sequencer, or of a successor."""
+        node, name = route.node, route.info.name
+        try:
+            is_confirmed = route.is_known and route.met is Met.OWN
+            status = await own_status(node, name, self._cluster_id, is_confirmed)
+        except grpc.aio.AioRpcError:
+            self._meet(route, Met.NOBODY)
+            raise
+        self._meet(route, Met.STRANGER if status is None else Met.OWN)
+        if status is not None:
+            return status
+        if self._has_successor:
+            return await node.status(STATUS_TIMEOUT_S)
+        raise unavailable("a node of another cluster answers at its address")
+
+    def _meet(self, route: Route, met: Met) -> None:
+        if route.met is met:
+            return
+        route.met, routes = met, self._all.values()
+        self._has_met_own |= met is Met.OWN
+        self._has_successor = self._has_met_own and are_successors([it.met for it in routes])
+        for it in routes:
+            is_successor = self._has_successor and it.met is Met.STRANGER
+            own = addressee_of(it.info.name, self._cluster_id)
+            it.node.addressee = None if is_successor else own
 
     @property
     def quiet_after_s(self) -> float:
@@ -147,7 +205,8 @@ class Routes:
             return None
         # A call that fails leaves doubt, so none is made without a connection.
         ranked = sorted(self._all.values(), key=lambda route: route.cost(home, last))
-        best = next((route for route in ranked if route not in out and route.node.connected), None)
+        free = (route for route in ranked if route.is_known and route not in out)
+        best = next((route for route in free if route.node.connected), None)
         return None if out and best and (best.quiet or best.behind) else best
 
     def send(self, route: Route, copy: pb.Request) -> asyncio.Future[pb.Answer]:

@@ -1,0 +1,180 @@
+// Learning who answers at each sequencer's address, and how it is.
+//
+// A dead sequencer's address can pass to another node, even of another cluster. So each call names
+// the node that it is for, and any other refuses it. A cluster that was restored or founded anew has
+// another id, and must be reached all the same, to judge the client's history mark. The client takes
+// strangers for such a successor only if it has once reached its own cluster, now reaches that
+// nowhere, and finds strangers at two addresses at least.
+
+package lockstep
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"lockstep.invalid/lockstep.git/clients/go/internal/pb"
+)
+
+const (
+	nodeHeader = "lockstep-node"
+
+	statusInterval    = 500 * time.Millisecond
+	statusIntervalMin = 20 * time.Millisecond
+	statusTimeout     = 2 * time.Second
+	seekInterval      = time.Second
+)
+
+// met is who answered the last poll.
+type met int
+
+const (
+	metNobody met = iota
+	metOwn
+	metStranger
+)
+
+// watch learns whether a sequencer leads and serves, and keeps its connection open.
+func (rs *routes) watch(r *route) {
+	for r.conn.GetState() != connectivity.Shutdown {
+		rs.poll(r)
+		ctx, cancel := context.WithTimeout(rs.open, statusInterval)
+		state := r.conn.GetState()
+		if state != connectivity.Ready {
+			rs.forget(r)
+		}
+		if r.conn.WaitForStateChange(ctx, state) {
+			rs.forget(r)
+		}
+		cancel()
+		time.Sleep(statusIntervalMin)
+	}
+}
+
+func (rs *routes) forget(r *route) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	r.isKnown, r.ticket = false, 0
+}
+
+func (rs *routes) poll(r *route) {
+	ctx, cancel := context.WithTimeout(rs.open, statusTimeout)
+	defer cancel()
+	asked := time.Now()
+	report, who, err := rs.askOwn(ctx, r)
+	if rs.meet(r, who) {
+		report, err = r.stub.GetStatus(ctx, &pb.StatusRequest{})
+	}
+	if report.GetServing() {
+		rs.time.hear(report.LogTimeMs, asked)
+	}
+	rs.mu.Lock()
+	r.leader, r.behind = report.GetLaneLeader(), !report.GetServing()
+	if err == nil {
+		r.quiet, r.ticket, r.attempts = false, report.Ticket, 0
+	}
+	// A node that refuses the token is to tell the requests so. A silent one stays a last resort.
+	if code := status.Code(err); code != codes.DeadlineExceeded {
+		r.isKnown = code == codes.OK || code == codes.Unauthenticated || r.isKnown && code != codes.Unavailable
+	}
+	moved := report.GetReplacements() > rs.replacements || report.GetShapeVersion() > rs.topology.Load().version
+	rs.mu.Unlock()
+	// If this fails, the next status leads here again.
+	if moved {
+		if cluster, err := r.stub.Describe(ctx, &pb.DescribeRequest{}); err == nil {
+			_ = rs.follow(cluster)
+		}
+	}
+}
+
+// askOwn gives a status only if it is that of the route's sequencer, in the client's own cluster.
+func (rs *routes) askOwn(ctx context.Context, r *route) (*pb.NodeStatus, met, error) {
+	var trailer metadata.MD
+	report, err := r.stub.GetStatus(rs.named(ctx, r), &pb.StatusRequest{}, grpc.Trailer(&trailer))
+	if strings.HasSuffix(strings.Join(trailer.Get(nodeHeader), ""), "@") {
+		return nil, metStranger, err
+	} else if err != nil {
+		return nil, metNobody, err
+	}
+	rs.mu.Lock()
+	isConfirmed := r.isKnown && r.met == metOwn
+	rs.mu.Unlock()
+	// A node of 0.2.0 gives no ticket, and answers whomever a call is for.
+	if report.Ticket == 0 && !isConfirmed {
+		other := status.Error(codes.Unavailable, "another node answers at its address")
+		switch cluster, err := r.stub.Describe(ctx, &pb.DescribeRequest{}); {
+		case err != nil:
+			return nil, metNobody, err
+		case cluster.Id != rs.clusterID:
+			return nil, metStranger, other
+		case report.Node != nil && report.Node.Name != r.node.Name:
+			return nil, metNobody, other
+		}
+	}
+	return report, metOwn, nil
+}
+
+// meet notes who answered, and reports whether that is a successor.
+func (rs *routes) meet(r *route, who met) bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	r.met, rs.hasMetOwn = who, rs.hasMetOwn || who == metOwn
+	return who == metStranger && rs.hasSuccessorLocked()
+}
+
+func (rs *routes) hasSuccessorLocked() bool {
+	var count [metStranger + 1]int
+	for _, r := range rs.all {
+		count[r.met]++
+	}
+	return rs.hasMetOwn && count[metOwn] == 0 && count[metStranger] >= 2
+}
+
+func (rs *routes) named(ctx context.Context, r *route) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, nodeHeader, fmt.Sprintf("%s@%x", r.node.Name, rs.clusterID))
+}
+
+// addressed names the node that a call is for, unless it goes to a successor.
+func (rs *routes) addressed(ctx context.Context, r *route) context.Context {
+	rs.mu.Lock()
+	isSuccessor := r.met == metStranger && rs.hasSuccessorLocked()
+	rs.mu.Unlock()
+	if isSuccessor {
+		return ctx
+	}
+	return rs.named(ctx, r)
+}
+
+// seek asks the endpoints in turn where the sequencers are, for as long as none of them serves.
+func (rs *routes) seek(endpoints []string) {
+	for turn := 0; ; turn++ {
+		select {
+		case <-rs.open.Done():
+			return
+		case <-time.After(seekInterval):
+		}
+		if rs.isLost() {
+			if cluster, err := describe(rs.open, endpoints[turn%len(endpoints)], rs.dial); err == nil {
+				_ = rs.follow(cluster)
+			}
+		}
+	}
+}
+
+func (rs *routes) isLost() bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	for _, r := range rs.all {
+		if !r.behind {
+			return false
+		}
+	}
+	return true
+}

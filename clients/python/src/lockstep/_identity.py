@@ -1,0 +1,49 @@
+"""Learning who answers at a sequencer's address.
+
+A dead sequencer's address can pass to another node, even of another cluster. So each call names the
+node that it is for, and any other refuses it. A cluster that was restored or founded anew has
+another id, and must be reached all the same, to judge the client's history mark. The client takes
+strangers for such a successor only if it has once reached its own cluster, now reaches that
+nowhere, and finds strangers at two addresses at least.
+"""
+
+from collections.abc import Sequence
+from enum import Enum, auto
+
+import grpc
+
+from ._node import NODE_HEADER, Node, addressee_of, trailer, unavailable
+from .v1 import lockstep_pb2 as pb
+
+STATUS_TIMEOUT_S = 2.0
+
+
+class Met(Enum):
+    """Who answered the last poll."""
+
+    NOBODY = auto()
+    OWN = auto()
+    STRANGER = auto()
+
+
+def are_successors(met: Sequence[Met]) -> bool:
+    return Met.OWN not in met and met.count(Met.STRANGER) >= 2
+
+
+async def own_status(
+    node: Node, name: str, cluster_id: str, is_confirmed: bool
+) -> pb.NodeStatus | None:
+    """The status of that very node, or None if one of another cluster answers."""
+    try:
+        status = await node.status(STATUS_TIMEOUT_S, addressee_of(name, cluster_id))
+    except grpc.aio.AioRpcError as error:
+        if trailer(error, NODE_HEADER).endswith("@"):
+            return None
+        raise
+    # A node of 0.2.0 gives no ticket, and answers whomever a call is for.
+    if not status.ticket and not is_confirmed:
+        if (await node.describe(STATUS_TIMEOUT_S)).id != cluster_id:
+            return None
+        if status.HasField("node") and status.node.name != name:
+            raise unavailable(f"{status.node.name} answers at its address")
+    return status

@@ -1,0 +1,48 @@
+/**
+ * Learning who answers at a sequencer's address.
+ *
+ * A dead sequencer's address can pass to another node, even of another cluster. So each call names
+ * the node that it is for, and any other refuses it. A cluster that was restored or founded anew has
+ * another id, and must be reached all the same, to judge the client's history mark. The client takes
+ * strangers for such a successor only if it has once reached its own cluster, now reaches that
+ * nowhere, and finds strangers at two addresses at least.
+ */
+
+import * as pb from "./lockstep/v1/lockstep_pb.js";
+import { CallError, type Node, NODE_HEADER } from "./node.js";
+
+export const POLL = { timeoutMs: 2000, inBackground: true };
+
+/** Who answered the last poll. */
+export type Met = "nobody" | "own" | "stranger";
+
+export function areSuccessors(met: Met[]): boolean {
+  return !met.includes("own") && met.filter((it) => it === "stranger").length >= 2;
+}
+
+export function addresseeOf(name: string, clusterId: string): string {
+  return `${name}@${Buffer.from(clusterId).toString("hex")}`;
+}
+
+/** The status of that very node, or undefined if one of another cluster answers. */
+export async function ownStatus(
+  node: Node,
+  name: string,
+  clusterId: string,
+  isConfirmed: () => boolean,
+): Promise<pb.NodeStatus | undefined> {
+  const { getStatus, describe } = pb.Lockstep.method;
+  const headers = { [NODE_HEADER]: addresseeOf(name, clusterId) };
+  const status = await node.ask(getStatus, {}, { ...POLL, headers }).catch((error: CallError) => {
+    if (!String(error.ending.trailers?.[NODE_HEADER]).endsWith("@")) throw error;
+    return undefined;
+  });
+  // A node of 0.2.0 gives no ticket, and answers whomever a call is for.
+  if (status && !status.ticket && !isConfirmed()) {
+    if ((await node.ask(describe, {}, POLL)).id !== clusterId) return undefined;
+    if (status.node && status.node.name !== name) {
+      throw new CallError({ details: `${status.node.name} answers at its address` });
+    }
+  }
+  return status;
+}
