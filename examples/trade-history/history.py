@@ -41,10 +41,21 @@ async def store(database: psycopg.AsyncConnection, cursor: str, page: lockstep.F
                 )
 
 
+async def connect(endpoints: str) -> lockstep.Client:
+    while True:
+        try:
+            return await lockstep.connect(endpoints)
+        except lockstep.Refused as error:
+            if not error.retryable:
+                raise
+            print(f"waiting for Lockstep: {error}", file=sys.stderr)
+            await asyncio.sleep(1)
+
+
 async def main(endpoints: str, postgres: str) -> None:
     async with (
         await psycopg.AsyncConnection.connect(postgres, autocommit=True) as database,
-        await lockstep.connect(endpoints) as client,
+        await connect(endpoints) as client,
     ):
         await database.execute(SCHEMA)
         # The lock waits for the last commit of a copy that has just been killed.

@@ -275,7 +275,12 @@ export namespace random {
   /** From `min` to `max`, both included, each as likely as the others. */
   @inline export function between(min: i64, max: i64): i64 {
     assert(min <= max, "the minimum is above the maximum");
-    return min + abi.random_below(max - min + 1);
+    const count = max - min + 1;
+    if (count > 0) return min + abi.random_below(count);
+    // The count has wrapped, so at least half of all numbers will do.
+    let roll = abi.random();
+    while (roll < min || roll > max) roll = abi.random();
+    return roll;
   }
 
   /** 64 random bits. */

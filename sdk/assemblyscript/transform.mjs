@@ -1,6 +1,7 @@
 // @ts-check
-// Runs inside the compiler. It makes `== null` work on `Bytes`, checks the templates of `text`,
-// keeps functions' names for traps, and adds to the compiler's errors what to write instead.
+// Runs inside the compiler. It makes `== null` work on `Bytes`, checks the templates of `text`
+// and the types of procedures and keys, keeps functions' names for traps, and adds
+// to the compiler's errors what to write instead.
 
 import { createRequire } from "node:module";
 import { argv } from "node:process";
@@ -34,19 +35,13 @@ const ADVICE = [
 export default class {
   /** @param {import("assemblyscript").Parser} parser */
   afterParse(parser) {
-    for (const source of parser.sources.filter((it) => !it.isLibrary)) {
-      const all = [...descendants(source)];
-      const namesOfText = all.flatMap((node) =>
-        node instanceof asc.ImportDeclaration && node.foreignName.text === "text"
-          ? [node.name.text]
-          : [],
-      );
-      for (const node of all) {
+    const all = parser.sources.filter((it) => !it.isLibrary).map((it) => [...descendants(it)]);
+    const exported = exportedNamesOfText(all);
+    for (const nodes of all) {
+      const names = namesOfText(nodes, exported);
+      for (const node of nodes) {
         if (node instanceof asc.BinaryExpression) compareAddresses(node);
-        if (
-          node instanceof asc.CallExpression &&
-          namesOfText.includes(node.expression.range.toString())
-        ) {
+        if (node instanceof asc.CallExpression && isOneOf(names, node.expression)) {
           const problem = problemWith(node.args[0], node.args.length - 1);
           if (problem)
             parser.error(asc.DiagnosticCode.Transform_0_1, node.range, "lockstep", problem);
@@ -69,6 +64,9 @@ export default class {
    * @param {{ runPasses(passes: string[]): void }} module
    */
   afterCompile(module) {
+    const problems = [...this.program.instancesByName.values()].flatMap(misuseOfHandles);
+    // The compiler prints the stack of what a hook throws, and no later diagnostics.
+    if (problems.length > 0) throw Object.assign(new Error(), { stack: problems.join("\n") });
     if (!this.program.options.debugInfo) return;
     // A trap in an inlined function would be put down to its caller.
     this.binaryen.setPassArgument("no-inline", "*");
@@ -87,6 +85,70 @@ function* descendants(node) {
       yield* descendants(child);
     }
   }
+}
+
+/**
+ * The names under which any file exports `text`.
+ * @param {Node[][]} files
+ */
+function exportedNamesOfText(files) {
+  const exported = new Set(["text"]);
+  for (let known = 0; known < exported.size; ) {
+    known = exported.size;
+    for (const nodes of files) {
+      const names = [...exported, ...namesOfText(nodes, exported)];
+      for (const node of nodes) {
+        if (node instanceof asc.ExportMember && names.includes(node.localName.text))
+          exported.add(node.exportedName.text);
+      }
+    }
+  }
+  return exported;
+}
+
+/**
+ * What one file's imports call `text`.
+ * @param {Node[]} nodes
+ * @param {Set<string>} exported
+ */
+function namesOfText(nodes, exported) {
+  return nodes.flatMap((node) => {
+    const namespace = node instanceof asc.ImportStatement && node.namespaceName?.text;
+    if (namespace) return [...exported].map((name) => `${namespace}.${name}`);
+    const isText = node instanceof asc.ImportDeclaration && exported.has(node.foreignName.text);
+    return isText ? [node.name.text] : [];
+  });
+}
+
+/**
+ * @param {string[]} names
+ * @param {Node} expression
+ */
+function isOneOf(names, expression) {
+  return names.includes(expression.range.toString().replace(/\s/g, ""));
+}
+
+/**
+ * To the host, `Bytes` and `Args` are numbers. So it cannot tell when a number stands in their place,
+ * and a hash table would go by that number and not by the content.
+ * @param {import("assemblyscript").Element} element
+ * @returns {string[]}
+ */
+function misuseOfHandles(element) {
+  const [, table] = /^~lib\/\w+\/(Set|Map)<[^<,]*\/Bytes\b.*>$/.exec(element.internalName) ?? [];
+  if (table && element instanceof asc.Class) {
+    return [
+      `A ${table} does not compare Bytes by content. Use bytes.toString() as its key, or an array's includes(bytes).`,
+    ];
+  }
+  if (!(element instanceof asc.Function && element.is(asc.CommonFlags.ModuleExport))) return [];
+  const { parameterTypes, returnType } = element.signature;
+  const takesArgs = parameterTypes.every((type) => type.getClass()?.name === "Args");
+  const givesBytes = returnType === asc.Type.void || returnType.getClass()?.name === "Bytes";
+  if (takesArgs && givesBytes) return [];
+  return [
+    `The procedure \`${element.name}\` must take (args: Args), and return Bytes or void. For a number, return decimal(number), and for a string, text(string).`,
+  ];
 }
 
 /**
