@@ -10,6 +10,7 @@ package lockstep
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -63,7 +64,7 @@ func WithID(id string) Option {
 // Cancelling ctx does not withdraw the request.
 func (c *Client) Execute(ctx context.Context, op Operation, options ...Option) (*Committed, error) {
 	request := build(op, options)
-	answer := deliverUnlessThrottled(ctx, c.routes, request)
+	answer := c.transact(ctx, request)
 	if answer.Status != pb.Status_STATUS_COMMITTED {
 		return nil, failure(answer, request.Id)
 	}
@@ -76,11 +77,24 @@ func (c *Client) Execute(ctx context.Context, op Operation, options ...Option) (
 func (c *Client) Save(ctx context.Context, op Operation, options ...Option) (Position, error) {
 	request := build(op, options)
 	request.SavedOnly = true
-	answer := deliverUnlessThrottled(ctx, c.routes, request)
+	answer := c.transact(ctx, request)
 	if answer.Status == pb.Status_STATUS_SAVED || answer.Status == pb.Status_STATUS_COMMITTED {
 		return position(answer.Position), nil
 	}
 	return Position{}, failure(answer, request.Id)
+}
+
+// transact leaves a write with an id even if no copy was sent, so that its error has one for WithID.
+func (c *Client) transact(ctx context.Context, request *pb.Request) *pb.Answer {
+	// Only WithID sets an id that is empty and not nil.
+	if request.IdIsRandom && request.Id != nil {
+		return verdict(pb.Status_STATUS_REFUSED, "invalid", "the id is empty, so a repeat would run again: give an id, or leave out WithID", false)
+	}
+	answer := deliverUnlessThrottled(ctx, c.routes, request)
+	if request.IdIsRandom && request.Id == nil {
+		request.Id = freshID(firstKey(request), c.routes.time.get())
+	}
+	return answer
 }
 
 // Get reads one key.
@@ -93,7 +107,8 @@ func (c *Client) Get(ctx context.Context, key string) (value []byte, exists bool
 }
 
 // DeletePrefix deletes every row under a prefix, and returns how many it has deleted. It takes one
-// transaction for each page, so after an error the first rows may be gone: call it again.
+// transaction for each page. If it fails after some rows are gone, the error is [ErrUnknown] with the
+// code partly_deleted: call it again.
 func (c *Client) DeletePrefix(ctx context.Context, prefix string) (total int, err error) {
 	const atOnce = 1000
 	for rows := atOnce; ; {
@@ -101,6 +116,9 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix string) (total int, er
 		if failed := new(Error); rows > 1 && errors.As(err, &failed) && failed.Code == "too_large" {
 			rows /= 2
 			continue
+		} else if err != nil && total > 0 {
+			message := fmt.Sprintf("%d rows were deleted, and the next page gave %v", total, err)
+			return total, failure(verdict(pb.Status_STATUS_UNKNOWN, "partly_deleted", message, true), nil)
 		} else if err != nil {
 			return total, err
 		}

@@ -77,7 +77,8 @@ type FeedWrite struct {
 // Feed follows the changes from a page's cursor, or from a position written EPOCH.INDEX. If cursor is
 // empty, the feed begins with the first call of [Feed.Next], which then gives only a cursor.
 func (c *Client) Feed(cursor string, filter FeedFilter) *Feed {
-	wanted := &pb.FeedFilter{Procedures: filter.Procedures, Share: filter.Share, Shares: filter.Shares}
+	wanted := &pb.FeedFilter{Share: filter.Share, Shares: filter.Shares}
+	wanted.Procedures = append(wanted.Procedures, filter.Procedures...)
 	for _, prefix := range filter.Prefixes {
 		wanted.Prefixes = append(wanted.Prefixes, []byte(prefix))
 	}

@@ -53,9 +53,9 @@ async def run(
             found = await client.look_up(id or "", timeout=timeout)
             return {"status": "committed", "found": found and describe(found)}
         if saved_only:
-            await client.save(operation(op, fields), id=id, timeout=timeout)
+            await client.save(operation(op, fields), id=id or None, timeout=timeout)
             return {"status": "saved"}
-        return describe(await client.execute(operation(op, fields), id=id, timeout=timeout))
+        return describe(await client.execute(operation(op, fields), id=id or None, timeout=timeout))
     except lockstep.Error as error:
         return describe(error)
 

@@ -2,14 +2,25 @@
 
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { createCRC32, createXXHash3 } from "hash-wasm";
-import { Aborted, committed, failure, moduleOf, position, refused, Unknown } from "./answer.js";
-import type { Committed, LockstepError, Module, Position } from "./answer.js";
+import {
+  Aborted,
+  committed,
+  failure,
+  LockstepError,
+  moduleOf,
+  position,
+  refused,
+  Unknown,
+  unknown,
+} from "./answer.js";
+import type { Committed, Module, Position } from "./answer.js";
 import { Courier } from "./deliver.js";
-import { type FeedOptions, type FeedPage, pages } from "./feed.js";
+import { type FeedOptions, type FeedPage, pages, requestFor } from "./feed.js";
 import { Ids, now } from "./ids.js";
+import type { FeedRequest } from "./lockstep/v1/feed_pb.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { type ConnectOptions, describe, readAccess } from "./node.js";
-import { build, encode, Read, refuseUnknown, text, Update } from "./operation.js";
+import { build, count, encode, known, Read, refuseMore, text, Update } from "./operation.js";
 import type { Data, Operation } from "./operation.js";
 import { Routes } from "./routes.js";
 
@@ -31,7 +42,12 @@ export interface RequestOptions extends TimeoutOptions {
 }
 
 /** Finds the cluster from HOST:PORT of any of its nodes, or several joined by commas. */
-export async function connect(endpoints: string, options: ConnectOptions = {}): Promise<Client> {
+export async function connect(
+  endpoints: string,
+  options: ConnectOptions = {},
+  ...more: never[]
+): Promise<Client> {
+  refuseMore(more);
   const [access, xxh3, crc32] = await Promise.all([
     readAccess(options),
     createXXHash3(),
@@ -62,17 +78,29 @@ export class Client {
   }
 
   /** Runs one transaction, and throws a `LockstepError` unless it committed. */
-  async execute(operation: Operation, { id, ...options }: RequestOptions = {}): Promise<Committed> {
-    return committed(await this.#send(build(operation, id), options));
+  async execute(
+    operation: Operation,
+    given: RequestOptions = {},
+    ...more: never[]
+  ): Promise<Committed> {
+    refuseMore(more);
+    const { id, timeoutMs } = known(given, ["id", "timeoutMs"]);
+    return committed(await this.#send(build(operation, id), { timeoutMs }));
   }
 
   /**
    * Returns as soon as the request is durable and ordered, at or before this position. It may yet
    * abort. With an id of yours, which another request may have, this waits for the outcome.
    */
-  async save(operation: Operation, { id, ...options }: RequestOptions = {}): Promise<Position> {
+  async save(
+    operation: Operation,
+    given: RequestOptions = {},
+    ...more: never[]
+  ): Promise<Position> {
+    refuseMore(more);
+    const { id, timeoutMs } = known(given, ["id", "timeoutMs"]);
     const request = { ...build(operation, id), savedOnly: true };
-    return position((await this.#send(request, options)).position);
+    return position((await this.#send(request, { timeoutMs })).position);
   }
 
   /**
@@ -81,22 +109,29 @@ export class Client {
    * It is dated, so send it soon: after `request_ttl_s` it can no longer run, and is refused as
    * `expired` if it never did. A client that has no recent time gives an undated id instead.
    */
-  newId(key: Data): Buffer {
+  newId(key: Data, ...more: never[]): Buffer {
+    refuseMore(more);
     return this.#routes.ids.fresh(encode(key));
   }
 
   /** Reads one key. */
-  async get(key: Data, options?: TimeoutOptions): Promise<Buffer | undefined> {
+  async get(key: Data, options?: TimeoutOptions, ...more: never[]): Promise<Buffer | undefined> {
+    refuseMore(more);
     return (await this.execute(new Read({ keys: [key] }), options)).rows[0]?.value;
   }
 
   /**
    * Deletes every row under a prefix, and returns how many there were.
    *
-   * It takes one transaction for each page, and the timeout is for each of those. After an error
-   * the first rows may be gone: call it again.
+   * It takes one transaction for each page, and the timeout is for each of those. If it fails
+   * after some rows are gone, it throws `Unknown` with `partly_deleted`: call it again.
    */
-  async deletePrefix(prefix: Data, options: TimeoutOptions = {}): Promise<number> {
+  async deletePrefix(
+    prefix: Data,
+    options: TimeoutOptions = {},
+    ...more: never[]
+  ): Promise<number> {
+    refuseMore(more);
     for (let total = 0, rows = DELETED_AT_ONCE; ;) {
       try {
         const answer = await this.#send(build(new Update().deleteFirst(prefix, rows)), options);
@@ -105,7 +140,11 @@ export class Client {
         if (deleted < rows) return total;
         rows = Math.min(rows + Math.floor(rows / 8) + 1, DELETED_AT_ONCE);
       } catch (error) {
-        if (!(error instanceof Aborted && error.code === "too_large" && rows > 1)) throw error;
+        if (!(error instanceof Aborted && error.code === "too_large" && rows > 1)) {
+          if (total === 0 || !(error instanceof LockstepError)) throw error;
+          const message = `${total} rows were deleted, and the next page was ${error.message}`;
+          throw failure(unknown("partly_deleted", message));
+        }
         rows = Math.floor(rows / 2);
       }
     }
@@ -115,7 +154,12 @@ export class Client {
    * The commit or the `Aborted` on record for an id, or undefined if it has not run so far.
    * A dated id that never ran, and no longer can, is refused as `expired`.
    */
-  async lookUp(id: Data, options?: TimeoutOptions): Promise<Committed | LockstepError | undefined> {
+  async lookUp(
+    id: Data,
+    options?: TimeoutOptions,
+    ...more: never[]
+  ): Promise<Committed | LockstepError | undefined> {
+    refuseMore(more);
     const request = { id: encode(id), operation: { case: "lookUp", value: {} } } as const;
     const { found } = await this.#send(request, options);
     if (!found) return undefined;
@@ -129,18 +173,29 @@ export class Client {
    * for a second. The feed waits out failures, and throws `Refused` with `changes_gone` or
    * `history_changed` if it cannot go on.
    */
-  feed(options: FeedOptions = {}): AsyncGenerator<FeedPage, never> {
-    return pages(this.#routes, options);
+  feed(options: FeedOptions = {}, ...more: never[]): AsyncGenerator<FeedPage, never> {
+    refuseMore(more);
+    // The options are read now, and a mistake in them fails the first page.
+    const request = new Promise<FeedRequest>((resolve) => resolve(requestFor(options)));
+    request.catch(() => {});
+    return pages(this.#routes, request);
   }
 
   /** The current version of each module, by name. */
-  async modules(options?: TimeoutOptions): Promise<Map<string, Module>> {
+  async modules(options?: TimeoutOptions, ...more: never[]): Promise<Map<string, Module>> {
+    refuseMore(more);
     const answer = await this.#send({ operation: { case: "listModules", value: {} } }, options);
     return new Map(answer.modules.map((info) => [info.name, moduleOf(info)]));
   }
 
   /** Makes `code` the current version of a module, unless it is that already. */
-  async deploy(name: string, code: Uint8Array, options?: TimeoutOptions): Promise<Module> {
+  async deploy(
+    name: string,
+    code: Uint8Array,
+    options?: TimeoutOptions,
+    ...more: never[]
+  ): Promise<Module> {
+    refuseMore(more);
     const wanted = { name: text(name), code: encode(code) };
     const deployAs = (version: number) =>
       this.#change({ operation: { case: "deploy", value: { ...wanted, version } } }, options);
@@ -160,19 +215,25 @@ export class Client {
    */
   async rollBack(
     name: string,
-    { to, ...options }: TimeoutOptions & { to?: number } = {},
+    given: TimeoutOptions & { to?: number } = {},
+    ...more: never[]
   ): Promise<Module> {
+    refuseMore(more);
+    const { to: wanted, ...options } = known(given, ["to", "timeoutMs"]);
+    const to = wanted === undefined ? undefined : count(wanted, 1);
     const version = ((await this.#current(name, options))?.version ?? 0) + 1;
     return this.#change({ operation: { case: "rollBack", value: { name, to, version } } }, options);
   }
 
   /** Makes calls of MODULE.PROCEDURE abort with `procedure_disabled`. */
-  disable(procedure: string, options?: TimeoutOptions): Promise<Module> {
+  disable(procedure: string, options?: TimeoutOptions, ...more: never[]): Promise<Module> {
+    refuseMore(more);
     return this.#switch("disable", procedure, options);
   }
 
   /** Lets a disabled procedure run again. */
-  enable(procedure: string, options?: TimeoutOptions): Promise<Module> {
+  enable(procedure: string, options?: TimeoutOptions, ...more: never[]): Promise<Module> {
+    refuseMore(more);
     return this.#switch("enable", procedure, options);
   }
 
@@ -201,9 +262,9 @@ export class Client {
   }
 
   async #send(fields: RequestFields, options: TimeoutOptions = {}): Promise<pb.Answer> {
-    const { timeoutMs = TIMEOUT_MS, ...rest } = options;
-    refuseUnknown(rest);
-    if (!(timeoutMs >= 0)) throw new TypeError("give timeoutMs as a number that is 0 or more");
+    const { timeoutMs = TIMEOUT_MS } = known(options, ["timeoutMs"]);
+    if (typeof timeoutMs !== "number" || !(timeoutMs >= 0))
+      throw new TypeError("give timeoutMs as a number that is 0 or more");
     const request = create(pb.RequestSchema, fields);
     const answer = await this.#courier.deliver(request, timeoutMs);
     const isSaved = request.savedOnly && answer.status === pb.Status.SAVED;

@@ -6,7 +6,7 @@ import { buffer, failure, type Position, position, refused } from "./answer.js";
 import { Code } from "./connection.js";
 import * as pb from "./lockstep/v1/feed_pb.js";
 import type { CallError } from "./node.js";
-import { type Data, each, encode, refuseUnknown, text } from "./operation.js";
+import { count, type Data, each, encode, known, text } from "./operation.js";
 import type { Route, Routes } from "./routes.js";
 
 // A sequencer itself waits for a second if there is nothing new, and longer for a silent partition.
@@ -61,9 +61,9 @@ export interface FeedPage {
 
 export async function* pages(
   routes: Routes,
-  options: FeedOptions,
+  first: Promise<pb.FeedRequest>,
 ): AsyncGenerator<FeedPage, never> {
-  const request = requestFor(options);
+  const request = await first;
   let route: Route | undefined;
   let failed: Route | undefined;
   while (routes.isOpen) {
@@ -83,11 +83,11 @@ export async function* pages(
   throw failure(refused("closed", "the client has been closed", { retryable: false }));
 }
 
-function requestFor(options: FeedOptions): pb.FeedRequest {
-  const { cursor = "", prefixes, procedures, share, shares, ...rest } = options;
-  refuseUnknown(rest);
+export function requestFor(options: FeedOptions): pb.FeedRequest {
+  known(options, ["cursor", "prefixes", "procedures", "share", "shares"]);
+  const { cursor = "", prefixes, procedures, share = 0, shares = 1 } = options;
   const lists = { prefixes: each(prefixes, encode), procedures: each(procedures, text) };
-  const filter = { ...lists, share, shares };
+  const filter = { ...lists, share: count(share), shares: count(shares) };
   return create(pb.FeedRequestSchema, { cursor: text(cursor), filter });
 }
 

@@ -9,7 +9,7 @@ import { createSecureContext, type SecureContext } from "node:tls";
 import { failure, refused, unknown } from "./answer.js";
 import { type Cancel, Code, Connection, type Ending } from "./connection.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
-import { refuseUnknown } from "./operation.js";
+import { known } from "./operation.js";
 
 export const NODE_HEADER = "lockstep-node";
 const DESCRIBE_TIMEOUT_MS = 5000;
@@ -28,8 +28,8 @@ export interface Access {
   authorization?: string;
 }
 
-export async function readAccess({ ca, token, ...rest }: ConnectOptions): Promise<Access> {
-  refuseUnknown(rest);
+export async function readAccess(options: ConnectOptions): Promise<Access> {
+  let { ca, token } = known(options, ["ca", "token"]);
   ca ||= process.env.LOCKSTEP_CA;
   token = (token || process.env.LOCKSTEP_TOKEN)?.trim();
   if (!ca) return {};
@@ -79,7 +79,11 @@ export class Node extends Connection {
   ask<Input extends DescMessage, Output extends DescMessage>(
     method: DescMethod & { input: Input; output: Output },
     request: MessageInitShape<Input>,
-    { timeoutMs, inBackground, headers = {} }: { timeoutMs: number; inBackground?: boolean; headers?: Headers },
+    {
+      timeoutMs,
+      inBackground,
+      headers = {},
+    }: { timeoutMs: number; inBackground?: boolean; headers?: Headers },
   ): Promise<MessageShape<Output>> {
     const encoded = toBinary<Input>(method.input, create<Input>(method.input, request));
     return new Promise((resolve, reject) => {
@@ -127,7 +131,11 @@ export function answerFor({ code, details, trailers }: Ending): pb.Answer {
 }
 
 /** Asks all the endpoints at once, and believes the first to answer. */
-export async function describe(endpoints: string, access: Access, inBackground = false): Promise<pb.Cluster> {
+export async function describe(
+  endpoints: string,
+  access: Access,
+  inBackground = false,
+): Promise<pb.Cluster> {
   if (endpoints.includes("https://") && !access.tls) {
     const message = "an https:// endpoint needs the cluster's CA: set LOCKSTEP_CA";
     throw failure(refused("invalid", message, { retryable: false }));
@@ -136,7 +144,11 @@ export async function describe(endpoints: string, access: Access, inBackground =
   async function ask(address: string): Promise<pb.Cluster> {
     const node = new Node(address, access);
     nodes.push(node);
-    return node.ask(pb.Lockstep.method.describe, {}, { timeoutMs: DESCRIBE_TIMEOUT_MS, inBackground });
+    return node.ask(
+      pb.Lockstep.method.describe,
+      {},
+      { timeoutMs: DESCRIBE_TIMEOUT_MS, inBackground },
+    );
   }
   try {
     return await Promise.any(endpoints.split(",").map(ask));

@@ -49,8 +49,9 @@ const MESSAGE = Symbol("message");
 export class Read {
   readonly [MESSAGE]: pb.Read;
 
-  constructor({ keys, prefixes, ranges, ...rest }: ReadKeys) {
-    refuseUnknown(rest);
+  constructor(wanted: ReadKeys, ...more: never[]) {
+    refuseMore(more);
+    const { keys, prefixes, ranges } = known(wanted, ["keys", "prefixes", "ranges"]);
     this[MESSAGE] = create(pb.ReadSchema, {
       keys: each(keys, encode),
       prefixes: each(prefixes, encode),
@@ -63,10 +64,23 @@ export class Read {
 export class Call {
   readonly [MESSAGE]: pb.Call;
 
-  constructor(procedure: string, args: readonly Data[] = [], keys: CallKeys = {}) {
-    const { writes, writePrefixes, reads, readPrefixes, deposits, ranges, discover, ...rest } =
-      keys;
-    refuseUnknown(rest);
+  constructor(
+    procedure: string,
+    args: readonly Data[] = [],
+    keys: CallKeys = {},
+    ...more: never[]
+  ) {
+    refuseMore(more);
+    known(keys, [
+      "writes",
+      "writePrefixes",
+      "reads",
+      "readPrefixes",
+      "deposits",
+      "ranges",
+      "discover",
+    ]);
+    const { writes, writePrefixes, reads, readPrefixes, deposits, ranges, discover } = keys;
     this[MESSAGE] = create(pb.CallSchema, {
       procedure: text(procedure),
       args: each(args, encode),
@@ -76,7 +90,7 @@ export class Call {
       readPrefixes: each(readPrefixes, encode),
       deposits: each(deposits, encode),
       ranges: each(ranges, range),
-      discover,
+      discover: flag(discover),
     });
   }
 }
@@ -89,45 +103,59 @@ export class Call {
 export class Update {
   readonly [MESSAGE] = create(pb.UpdateSchema);
 
-  exists(key: Data): this {
+  constructor(...more: never[]) {
+    refuseMore(more);
+  }
+
+  exists(key: Data, ...more: never[]): this {
+    refuseMore(more);
     return this.#check(key, { case: "exists", value: true });
   }
 
-  absent(key: Data): this {
+  absent(key: Data, ...more: never[]): this {
+    refuseMore(more);
     return this.#check(key, { case: "exists", value: false });
   }
 
-  equals(key: Data, value: Data): this {
+  equals(key: Data, value: Data, ...more: never[]): this {
+    refuseMore(more);
     return this.#check(key, { case: "equals", value: encode(value) });
   }
 
-  atLeast(key: Data, number: number | bigint): this {
+  atLeast(key: Data, number: number | bigint, ...more: never[]): this {
+    refuseMore(more);
     return this.#check(key, { case: "atLeast", value: whole(number) });
   }
 
-  atMost(key: Data, number: number | bigint): this {
+  atMost(key: Data, number: number | bigint, ...more: never[]): this {
+    refuseMore(more);
     return this.#check(key, { case: "atMost", value: whole(number) });
   }
 
-  put(key: Data, value: Data): this {
+  put(key: Data, value: Data, ...more: never[]): this {
+    refuseMore(more);
     return this.#mutate(key, { case: "put", value: encode(value) });
   }
 
-  delete(key: Data): this {
+  delete(key: Data, ...more: never[]): this {
+    refuseMore(more);
     return this.#mutate(key, { case: "delete", value: true });
   }
 
   /** Deletes the first rows of a prefix, up to `rows`. The result is the number deleted. */
-  deleteFirst(prefix: Data, rows: number): this {
-    return this.#mutate(prefix, { case: "deleteFirst", value: Number(whole(rows)) });
+  deleteFirst(prefix: Data, rows: number, ...more: never[]): this {
+    refuseMore(more);
+    return this.#mutate(prefix, { case: "deleteFirst", value: count(rows) });
   }
 
-  add(key: Data, number: number | bigint): this {
+  add(key: Data, number: number | bigint, ...more: never[]): this {
+    refuseMore(more);
     return this.#mutate(key, { case: "add", value: whole(number) });
   }
 
   /** Adds without reading the key, so it never aborts, and waits for no other deposit. */
-  deposit(key: Data, number: number | bigint): this {
+  deposit(key: Data, number: number | bigint, ...more: never[]): this {
+    refuseMore(more);
     return this.#mutate(key, { case: "deposit", value: whole(number) });
   }
 
@@ -145,9 +173,9 @@ export class Update {
 export type Operation = Read | Update | Call;
 
 /** Leaves the id empty, and sets `idIsRandom`, if the client is to make the id. */
-export function build(operation: Operation, id: Data = ""): pb.Request {
+export function build(operation: Operation, id?: Data): pb.Request {
   const request = create(pb.RequestSchema);
-  request.id = encode(id);
+  if (id !== undefined) request.id = encode(id);
   let writes = false;
   if (operation instanceof Read) {
     request.operation = { case: "read", value: operation[MESSAGE] };
@@ -161,6 +189,7 @@ export function build(operation: Operation, id: Data = ""): pb.Request {
     throw mistake("a Read, an Update or a Call", operation);
   }
   request.idIsRandom = writes && request.id.length === 0;
+  if (request.idIsRandom && id !== undefined) throw mistake("an id with at least one byte", id);
   return request;
 }
 
@@ -184,6 +213,17 @@ export function text(value: string): string {
   throw mistake("well-formed text", value);
 }
 
+function flag(value: boolean = false): boolean {
+  if (typeof value === "boolean") return value;
+  throw mistake("true or false", value);
+}
+
+/** For a field of 32 bits. */
+export function count(number: number, least = 0): number {
+  if (whole(number) >= least && number < 2 ** 32) return Number(number);
+  throw mistake(`a number from ${least} to ${2 ** 32 - 1}`, number);
+}
+
 function whole(number: number | bigint): bigint {
   if (typeof number === "bigint" || Number.isSafeInteger(number)) return BigInt(number);
   throw mistake("a whole number (a bigint, beyond 2 ** 53)", number);
@@ -197,15 +237,27 @@ export function each<Item, Encoded>(
   return Array.from<Item, Encoded>(items, convert);
 }
 
-function range({ prefix, limit, after = "", reverse, write, ...rest }: Range): pb.Range {
-  refuseUnknown(rest);
-  const bounds = { prefix: encode(prefix), limit: Number(whole(limit)), after: encode(after) };
-  return create(pb.RangeSchema, { ...bounds, reverse, write });
+function range(page: Range): pb.Range {
+  known(page, ["prefix", "limit", "after", "reverse", "write"]);
+  const { prefix, limit, after = "", reverse, write } = page;
+  const bounds = { prefix: encode(prefix), limit: count(limit), after: encode(after) };
+  return create(pb.RangeSchema, { ...bounds, reverse: flag(reverse), write: flag(write) });
 }
 
-/** Without a type checker, a misspelt `id` would otherwise let a repeat pay twice. */
-export function refuseUnknown(options: object): void {
-  for (const name in options) throw new TypeError(`there is no option named "${name}"`);
+/** Without a type checker, a misspelt or misplaced `id` would otherwise let a repeat pay twice. */
+export function known<Options extends object>(options: Options, names: (keyof Options)[]): Options {
+  if (Object.prototype.toString.call(options) !== "[object Object]" || MESSAGE in options) {
+    throw mistake(`the options as { ${names.join(", ")} }`, options);
+  }
+  for (const name in options) {
+    if (!names.includes(name)) throw new TypeError(`there is no option named "${name}"`);
+  }
+  return options;
+}
+
+/** JavaScript drops the arguments that a function does not name. */
+export function refuseMore(more: unknown[]): void {
+  if (more.length > 0) throw mistake("no further argument", more[0]);
 }
 
 function mistake(wanted: string, given: unknown): TypeError {

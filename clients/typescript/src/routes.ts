@@ -91,7 +91,8 @@ export class Routes {
     for (const route of this.#all) {
       // A call that fails leaves doubt, so none is made without a connection.
       const isBetter = !best || cost(route, home, last) < cost(best, home, last);
-      if (isBetter && !out.includes(route) && route.node.checkReady() && isKnown(route)) best = route;
+      if (isBetter && !out.includes(route) && route.node.checkReady() && isKnown(route))
+        best = route;
     }
     return out.length > 0 && best && isUnfit(best) ? undefined : best;
   }

@@ -33,7 +33,7 @@ interface Line extends ReadKeys, CallKeys {
 }
 
 async function run(client: Client, line: Line): Promise<object> {
-  const { id, timeout_ms: timeoutMs } = line;
+  const [id, timeoutMs] = [line.id || undefined, line.timeout_ms];
   const status = "committed";
   try {
     switch (line.op) {

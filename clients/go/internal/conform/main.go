@@ -96,10 +96,10 @@ func run(client *lockstep.Client, r request) object {
 		}
 		return unless(err, answer)
 	case r.SavedOnly:
-		_, err := client.Save(ctx, r.operation(), lockstep.WithID(r.ID))
+		_, err := client.Save(ctx, r.operation(), options(r.ID)...)
 		return unless(err, object{"status": "saved"})
 	}
-	result, err := client.Execute(ctx, r.operation(), lockstep.WithID(r.ID))
+	result, err := client.Execute(ctx, r.operation(), options(r.ID)...)
 	if err != nil {
 		return unless(err, nil)
 	}
@@ -171,4 +171,11 @@ func check(err error) {
 	if err != nil {
 		log.Fatal(err)
 	}
+}
+
+func options(id string) []lockstep.Option {
+	if id == "" {
+		return nil
+	}
+	return []lockstep.Option{lockstep.WithID(id)}
 }

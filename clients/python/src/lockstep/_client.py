@@ -1,9 +1,10 @@
 """The client's methods."""
 
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Coroutine, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from copy import deepcopy
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from . import _admin, _fork
 from ._answer import (
@@ -23,7 +24,7 @@ from ._deliver import deliver
 from ._feed import FeedPage, pages
 from ._ids import fresh_id, now
 from ._node import Access, describe
-from ._operation import Data, Operation, Read, Update, build, encode
+from ._operation import Data, Operation, Read, Update, build, encode, whole
 from ._routes import Routes
 from .v1 import feed_pb2 as feed_pb
 from .v1 import lockstep_pb2 as pb
@@ -72,26 +73,32 @@ class Client:
         """Closes the connections. Requests that are still in flight end as unknown."""
         await self._routes.close()
 
-    async def execute(
+    def execute(
         self, operation: Operation, *, id: Data | None = None, timeout: float = TIMEOUT_S
-    ) -> Committed:
+    ) -> Coroutine[Any, Any, Committed]:
         """Runs one transaction, and raises an `Error` unless it committed.
 
         It takes effect at most once under `id`. Start that with the {tag} of one of its keys, and
         no other partition is involved. An id of your own choosing leaves a receipt on disk for
         ever, and one from `new_id` does not. A write gets a fresh id otherwise.
         """
-        return committed(await self._commit(build(operation, id), timeout))
+        # A coroutine starts later, when the caller may have changed the operation.
+        return self._execute(build(operation, id), timeout)
 
-    async def save(
+    async def _execute(self, request: pb.Request, timeout: float) -> Committed:
+        return committed(await self._commit(request, timeout))
+
+    def save(
         self, operation: Operation, *, id: Data | None = None, timeout: float = TIMEOUT_S
-    ) -> Position:
+    ) -> Coroutine[Any, Any, Position]:
         """Returns as soon as the request is durable and ordered, at or before this position.
 
         It may yet abort. With an id of yours, which another request may have, this waits for the
         outcome all the same.
         """
-        request = build(operation, id)
+        return self._save(build(operation, id), timeout)
+
+    async def _save(self, request: pb.Request, timeout: float) -> Position:
         request.saved_only = True
         answer = await deliver(self._routes, request, timeout)
         if answer.status not in (pb.STATUS_SAVED, pb.STATUS_COMMITTED):
@@ -113,18 +120,21 @@ class Client:
     async def delete_prefix(self, prefix: Data, *, timeout: float = TIMEOUT_S) -> int:
         """Deletes every row under a prefix, and returns how many there were.
 
-        It takes one transaction for each page, and `timeout` is for each of those. After an error
-        the first rows may be gone: call it again.
+        It takes one transaction for each page, and `timeout` is for each of those. If it fails
+        after some rows are gone, it raises `Unknown` with `partly_deleted`: call it again.
         """
         total, rows = 0, DELETED_AT_ONCE
         while True:
             try:
                 done = await self.execute(Update().delete_first(prefix, rows), timeout=timeout)
-            except Aborted as error:
-                if error.code != "too_large" or rows == 1:
+            except Error as error:
+                if error.code == "too_large" and rows > 1:
+                    rows //= 2
+                    continue
+                if not total:
                     raise
-                rows //= 2
-                continue
+                message = f"{total} rows were deleted, and the next page was {error}"
+                raise failure(verdict(pb.STATUS_UNKNOWN, "partly_deleted", message)) from error
             total += int(done.result)
             if int(done.result) < rows:
                 return total
@@ -160,7 +170,10 @@ class Client:
         if isinstance(prefixes, str | bytes) or isinstance(procedures, str):
             raise TypeError("give the prefixes and the procedures as lists")
         wanted = feed_pb.FeedFilter(
-            prefixes=map(encode, prefixes), procedures=procedures, share=share, shares=shares
+            prefixes=map(encode, prefixes),
+            procedures=procedures,
+            share=whole(share),
+            shares=whole(shares),
         )
         return pages(self._routes, feed_pb.FeedRequest(cursor=cursor, filter=wanted))
 
@@ -193,6 +206,8 @@ class Client:
 
         A second call without `to` goes further back, so after `Unknown` look at `modules` first.
         """
+        if to is not None and whole(to) < 1:
+            raise ValueError(f"versions count from 1, so there is no version {to}")
         current = await self._current(name, timeout)
         change = pb.RollBack(name=name, to=to, version=current.version + 1 if current else 1)
         return await self._change(pb.Request(roll_back=change), timeout)
@@ -227,11 +242,14 @@ class Client:
         """The tokens of a secure cluster, by name."""
         return {it.name: it for it in (await _admin.tokens(self._routes, timeout)).tokens}
 
-    async def create_token(self, token: Token, *, timeout: float = TIMEOUT_S) -> str:
+    def create_token(self, token: Token, *, timeout: float = TIMEOUT_S) -> Coroutine[Any, Any, str]:
         """Returns the new token's secret, which is never given again.
 
         After `Unknown`, revoke the token and create it again.
         """
+        return self._create_token(deepcopy(token), timeout)
+
+    async def _create_token(self, token: Token, timeout: float) -> str:
         return (await _admin.change_token(self._routes, "Create", token, NewToken, timeout)).secret
 
     async def revoke_token(self, name: str, *, timeout: float = TIMEOUT_S) -> None:

@@ -144,7 +144,12 @@ class Node:
         return self._pipeline(requests, metadata=metadata)
 
     async def call(
-        self, method: str, request: Message, reply: type[Reply], timeout_s: float, addressee: str | None = None
+        self,
+        method: str,
+        request: Message,
+        reply: type[Reply],
+        timeout_s: float,
+        addressee: str | None = None,
     ) -> Reply:
         if not self._channel:
             await self._locate(timeout_s)
@@ -164,7 +169,9 @@ class Node:
 
     async def status(self, timeout_s: float, addressee: str | None = None) -> pb.NodeStatus:
         await self._locate(timeout_s)
-        status = await self.call("Lockstep/GetStatus", pb.StatusRequest(), pb.NodeStatus, timeout_s, addressee)
+        status = await self.call(
+            "Lockstep/GetStatus", pb.StatusRequest(), pb.NodeStatus, timeout_s, addressee
+        )
         self._has_answered = True
         return status
 

@@ -1,7 +1,7 @@
 """The operations, and how Python's values become their bytes."""
 
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import KW_ONLY, dataclass, field
+from dataclasses import KW_ONLY, dataclass, field, fields
 from typing import Self, TypeAlias
 
 from ._ids import fresh_id
@@ -17,6 +17,7 @@ So does a member of an enum that derives from `str` or `int`: it stands for its 
 DataList: TypeAlias = (
     list[Data] | list[str] | list[bytes] | list[int] | list[str | int] | tuple[Data, ...]
 )
+Single: TypeAlias = str | bytes | bytearray | memoryview
 
 
 @dataclass(frozen=True)
@@ -37,7 +38,18 @@ class Range:
 
 
 @dataclass(frozen=True)
-class Read:
+class OwnsItsLists:
+    def __post_init__(self) -> None:
+        """Copies them, so that the caller may reuse its own. `build` refuses what is no list."""
+        for name in (it.name for it in fields(self)):
+            items = getattr(self, name)
+            kind = Sequence if name in ("args", "ranges") else Collection
+            if isinstance(items, kind) and not isinstance(items, Mapping | Single):
+                object.__setattr__(self, name, tuple(items))
+
+
+@dataclass(frozen=True)
+class Read(OwnsItsLists):
     """Returns the rows that exist, all from one point in the order."""
 
     keys: DataList = ()
@@ -47,7 +59,7 @@ class Read:
 
 
 @dataclass(frozen=True)
-class Call:
+class Call(OwnsItsLists):
     """Runs a deployed procedure. If it declares no keys, reconnaissance finds them."""
 
     procedure: str
@@ -158,6 +170,8 @@ def build(operation: Operation, id: Data | None) -> pb.Request:
             raise TypeError(f"give a Read, an Update or a Call, not {type(operation).__name__}")
     request.id = b"" if id is None else encode(id)
     request.id_is_random = writes and not request.id
+    if request.id_is_random and id is not None:
+        raise ValueError("the id is empty, so a repeat would run again: give an id, or None")
     return request
 
 
@@ -180,7 +194,7 @@ def whole(number: int) -> int:
 
 def each(items: DataList, kind: type = Collection) -> list[bytes]:
     """A dict would lose values, a generator be empty in a repeat, and a set reorder arguments."""
-    if isinstance(items, str | bytes | bytearray | memoryview):
+    if isinstance(items, Single):
         raise TypeError(f"give a list, as in [{items!r}]")
     if isinstance(items, Mapping) or not isinstance(items, kind):
         raise TypeError(f"give a list or a tuple, not {type(items).__name__}")
