@@ -18,6 +18,9 @@ pub const URGENT_HEADER: &str = "lockstep-urgent";
 /// The header in which a caller presents the greatest `history` of its answers. HTTP replies have it too.
 pub const HISTORY_HEADER: &str = "lockstep-history";
 
+/// The `attempt` of an `Execute` in hex, for the refusals that come before the request is read.
+pub const ATTEMPT_HEADER: &str = "lockstep-attempt";
+
 /// The header in which a call names its [`Addressee`], and in which the node that it reaches then names itself.
 pub const NODE_HEADER: &str = "lockstep-node";
 

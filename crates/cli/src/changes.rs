@@ -20,6 +20,7 @@ use crate::{
     connect::Connection,
     exit::Exit,
     output::{legible, note},
+    pasting::id_word,
 };
 
 /// Print each committed transaction, in order, with the rows that it changed
@@ -137,7 +138,7 @@ fn describe(transaction: &FeedTransaction) -> String {
     let name = if procedure.is_empty() { "update" } else { procedure };
     let mut text = format!("{}  {name}", position_of(transaction));
     text.extend(args.iter().map(|arg| format!(" {}", legible(arg))));
-    text.extend((!id.is_empty()).then(|| format!("  (id {})", legible(id))));
+    text.extend((!id.is_empty()).then(|| format!("  (id {})", id_word(id))));
     text.extend(writes.iter().map(|write| format!("\n  {}", describe_write(write))));
     text
 }

@@ -30,6 +30,7 @@ use crate::{
     connect::Connection,
     exit::Exit,
     output::{at_most, legible, say, table},
+    pasting::{id_word, read_id},
 };
 
 const LINES_PER_LIST: usize = 40;
@@ -88,7 +89,7 @@ pub async fn run(Args { which, id, module, connection }: Args) -> Result<Exit> {
         which.to_str().filter(|it| !id && it.contains('.')).and_then(|it| it.parse().ok());
     let position = match position {
         Some(position) => position,
-        None => (client.look_up(which.as_encoded_bytes()).await?.and_then(|it| it.position()))
+        None => (client.look_up(read_id(&which)).await?.and_then(|it| it.position()))
             .context("no transaction has run with that id")?,
     };
     let TransactionRecord { transaction, code } = fetch(&client, position).await?;
@@ -229,7 +230,7 @@ impl Recorded {
         let time =
             chrono::DateTime::from_timestamp_millis(self.entry.wall_ms as i64).unwrap_or_default();
         let mut lines = vec![format!("position\t{}", self.position), format!("time\t{time:?}")];
-        lines.extend(self.entry.id.iter().map(|id| format!("id\t{}", legible(id))));
+        lines.extend(self.entry.id.iter().map(|id| format!("id\t{}", id_word(id))));
         if let Some(call) = self.call() {
             let args = String::from_iter(call.args.iter().map(|arg| format!(" {}", legible(arg))));
             lines.push(format!("call\t{}{args}", Self::procedure(call)));

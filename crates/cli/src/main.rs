@@ -19,6 +19,7 @@ mod modules;
 mod new;
 mod node;
 mod output;
+mod pasting;
 mod plan;
 mod recover;
 mod replace;

@@ -14,6 +14,7 @@ use crate::{
     connect::Connection,
     exit::Exit,
     output::{legible, note, say, table},
+    pasting::word,
     transact::report,
 };
 
@@ -74,7 +75,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let lines = timers.iter().map(|(timer, Setting { due_ms, failures, reason })| {
         let due = (*due_ms).try_into().ok().and_then(DateTime::from_timestamp_millis);
         let due = due.map_or("never".into(), |it| it.to_rfc3339_opts(SecondsFormat::Secs, true));
-        let (argument, reason) = (legible(&timer.argument), legible(reason.as_bytes()));
+        let (argument, reason) = (word(&timer.argument), legible(reason.as_bytes()));
         format!("{due}\t{}\t{argument}\t{failures}\t{reason}", name(timer))
     });
     if !timers.is_empty() {

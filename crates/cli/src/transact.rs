@@ -3,17 +3,29 @@
 //! What the transaction gave back goes to standard output, so that it can be piped, and what became
 //! of it to standard error and the exit code.
 
-use std::{ffi::OsString, fs, os::unix::ffi::OsStrExt, path::PathBuf, time::Duration};
+use std::{
+    ffi::OsString,
+    fs,
+    os::unix::ffi::OsStrExt,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::Context;
-use lockstep_client::{self as client, Answer, Range, Read, Request, Update};
+use lockstep_client::{self as client, Answer, Client, Range, Read, Request, Update};
 
 use crate::{
     connect::{Connection, seconds},
     exit::Exit,
     modules,
     output::{legible, note, say, say_bytes, table},
+    pasting::{id_argument, quoted, read_id},
 };
+
+/// A copy runs if it reaches a sequencer within this time of its `sent_after_ms`.
+const COPY_LIFETIME_MS: u64 = 10_000;
+/// A replica's description has no time, so a dated id must wait for a sequencer's status.
+const DATE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Deploy a WebAssembly module, as the next version of its name
 #[derive(clap::Args)]
@@ -259,7 +271,7 @@ impl Once {
         if let Some(id) = &self.id {
             // It would count as none, as when a script's variable is unset.
             anyhow::ensure!(!id.is_empty(), "--id is empty: give an id, or leave the flag out");
-            request = request.id(id.as_bytes());
+            request = request.id(read_id(id));
         }
         if self.saved_only {
             request = request.saved_only();
@@ -267,18 +279,33 @@ impl Once {
         let client = self.connection.open().await?;
         if let Some(first_sent_ms) = self.first_sent_ms {
             let window_ms = 1000 * u64::from(client.cluster().request_ttl_s);
-            let now_ms = client.log_time_ms().unwrap_or(first_sent_ms);
-            request = request.sent_after_ms(now_ms.min(first_sent_ms.saturating_add(window_ms)));
+            let no_time = || client::Error::Unreachable("no sequencer tells the log's time".into());
+            let now_ms = log_time_ms(&client, self.timeout).await.ok_or_else(no_time)?;
+            let latest_ms =
+                first_sent_ms.saturating_add(window_ms).saturating_sub(COPY_LIFETIME_MS);
+            request = request.sent_after_ms(now_ms.min(latest_ms));
+        } else if self.id.is_none() {
+            log_time_ms(&client, DATE_TIMEOUT).await;
         }
         let request = client.identify(request);
         let answer = client.execute(request.clone()).await;
-        let exit = report(&answer, &self.connection);
-        if let (Answer::Unknown(_) | Answer::Saved(_), Some(id)) = (&answer, request.get_id()) {
+        let unsettled =
+            request.get_id().filter(|_| matches!(answer, Answer::Unknown(_) | Answer::Saved(_)));
+        let exit = match unsettled {
+            Some(id) if self.connection.json => {
+                let mut json = lockstep_frontend::answer_json(&answer.clone().into());
+                json["id"] = id_argument(id).into();
+                say(json);
+                Exit::of(&answer)
+            }
+            _ => report(&answer, &self.connection),
+        };
+        if let Some(id) = unsettled {
             match answer.reason() {
                 Some(why) if !why.retryable => note("read its keys to see whether it took effect"),
                 _ => note(format_args!(
-                    "to learn its outcome, repeat it with --id '{}'",
-                    legible(id)
+                    "to learn its outcome, repeat it with --id {}",
+                    quoted(id_argument(id).as_bytes())
                 )),
             }
         } else if self.id.is_some() && matches!(&answer, Answer::Refused(why) if why.retryable) {
@@ -286,6 +313,14 @@ impl Once {
         }
         Ok(if self.saved_only && matches!(answer, Answer::Saved(_)) { Exit::Done } else { exit })
     }
+}
+
+async fn log_time_ms(client: &Client, timeout: Duration) -> Option<u64> {
+    let began = Instant::now();
+    while client.log_time_ms().is_none() && began.elapsed() < timeout {
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    client.log_time_ms()
 }
 
 pub fn report(answer: &Answer, connection: &Connection) -> Exit {

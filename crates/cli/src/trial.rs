@@ -26,6 +26,7 @@ use serde_json::{Value, json};
 use crate::{
     exit::Exit,
     output::{at_most, legible, say, table},
+    pasting::quoted,
 };
 
 const LINES_PER_LIST: usize = 40;
@@ -172,7 +173,7 @@ impl Trial {
                 }
             };
             let suffix = if access.prefix { "-prefix" } else { "" };
-            format!("--{verb}{suffix} '{}'", legible(&access.key).replace('\'', r"'\''"))
+            format!("--{verb}{suffix} {}", quoted(&access.key))
         };
         let shown = |value: Option<&Blob>| value.map_or("(absent)".into(), Blob::to_string);
         let change = |(key, after): &(Blob, Option<Blob>)| {

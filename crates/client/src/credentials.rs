@@ -2,7 +2,12 @@
 //!
 //! The token can be given only together with a CA, so it never travels in the clear.
 
-use std::{env, fs, path::Path, time::Duration};
+use std::{
+    env, fs,
+    path::{self, Path, PathBuf},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use lockstep_model::text;
 use tonic::{
@@ -23,28 +28,39 @@ pub(crate) type Signed = InterceptedService<NodeChannel, Bearer>;
 /// The default is for an open cluster. It is not `Debug`, so that it cannot end up in a log.
 #[derive(Clone, Default)]
 pub struct Credentials {
-    ca: Option<Certificate>,
+    ca: Option<Arc<Ca>>,
     bearer: Bearer,
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct Bearer(Option<AsciiMetadataValue>);
 
+struct Ca {
+    path: PathBuf,
+    /// What the file last held.
+    pem: Mutex<String>,
+}
+
+fn read_ca(ca: &Path) -> Result<String, Error> {
+    let unusable = |problem| Error::Credentials(format!("{}: {problem}", ca.display()));
+    let pem = fs::read(ca).and_then(|saved| text::decode(&saved));
+    let pem = pem.map_err(|error| unusable(error.to_string()))?;
+    if !pem.contains("BEGIN CERTIFICATE") {
+        return Err(unusable("it holds no certificate".into()));
+    }
+    Ok(pem)
+}
+
 impl Credentials {
     /// `ca` is the cluster's `ca.pem`.
     pub fn new(ca: &Path, token: &str) -> Result<Credentials, Error> {
-        let unusable = |problem| Error::Credentials(format!("{}: {problem}", ca.display()));
-        let pem = fs::read(ca).and_then(|saved| text::decode(&saved));
-        let pem = pem.map_err(|error| unusable(error.to_string()))?;
-        if !pem.contains("BEGIN CERTIFICATE") {
-            return Err(unusable("it holds no certificate".into()));
-        }
+        let (path, pem) = (path::absolute(ca).unwrap_or(ca.into()), read_ca(ca)?.into());
         let token = token.trim_start_matches('\u{feff}').trim();
         let mut header = AsciiMetadataValue::try_from(format!("Bearer {token}"))
             .map_err(|_| Error::Credentials("the token is not one line of text".into()))?;
         header.set_sensitive(true);
         let bearer = Bearer((!token.is_empty()).then_some(header));
-        Ok(Credentials { ca: Some(Certificate::from_pem(pem)), bearer })
+        Ok(Credentials { ca: Some(Ca { path, pem }.into()), bearer })
     }
 
     /// From `LOCKSTEP_CA` and `LOCKSTEP_TOKEN`. Without the first, for an open cluster.
@@ -58,6 +74,14 @@ impl Credentials {
     /// Empty if there is none.
     pub fn token_in_env() -> String {
         env::var("LOCKSTEP_TOKEN").unwrap_or_default()
+    }
+
+    /// Reads the CA's file again, for the endpoints that are made from now on. Gives what they trust.
+    pub(crate) fn refresh_ca(&self) -> Option<String> {
+        let ca = self.ca.as_ref()?;
+        let (current, mut pem) = (read_ca(&ca.path), ca.pem.lock().unwrap());
+        *pem = current.unwrap_or_else(|_| pem.clone());
+        Some(pem.clone())
     }
 
     pub(crate) fn endpoint(&self, address: &str) -> Result<Endpoint, Error> {
@@ -74,7 +98,7 @@ impl Credentials {
         let Some(ca) = &self.ca else { return Ok(endpoint) };
         let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']);
         let tls = ClientTlsConfig::new()
-            .ca_certificate(ca.clone())
+            .ca_certificate(Certificate::from_pem(&*ca.pem.lock().unwrap()))
             .domain_name(host)
             .timeout(HANDSHAKE_TIMEOUT);
         endpoint.tls_config(tls).map_err(|error| {

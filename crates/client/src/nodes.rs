@@ -7,7 +7,7 @@ use std::{
         Arc, Mutex, RwLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::future::{join_all, select_ok};
@@ -22,6 +22,7 @@ use crate::{
 };
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
+const LOST_AFTER: Duration = Duration::from_secs(1);
 
 /// How many nodes are first asked at a time, and how long a silent one holds up the next.
 const MAX_CONNECTING: usize = 32;
@@ -43,6 +44,12 @@ pub(crate) struct Nodes {
     home: Handle,
     /// Whether every node has been asked something, so that most have a connection.
     has_asked_all: AtomicBool,
+    /// As the client was given them.
+    endpoints: Vec<String>,
+    /// When a sequencer last said that it serves.
+    served_at: Mutex<Instant>,
+    /// The CA with which the places were made.
+    trusted: Mutex<Option<String>>,
     pub succession: Mutex<Succession>,
 }
 
@@ -72,14 +79,8 @@ pub struct NodeReport {
 
 impl Nodes {
     pub async fn describe(addresses: &str, credentials: Credentials) -> Result<Nodes, Error> {
-        let ask = async |address: &str| {
-            let channel = endpoint(address.trim(), &credentials)?.connect_lazy();
-            let mut node = LockstepClient::new(credentials.sign(NodeChannel::to_anyone(channel)));
-            let cluster = within(DESCRIBE_TIMEOUT, node.describe(api::DescribeRequest {})).await;
-            let unreachable =
-                |status| Error::Unreachable(format!("{address}: {}", explain(&status)));
-            cluster.map_err(|status| refusal(&status).unwrap_or_else(|| unreachable(status)))
-        };
+        let trusted = Mutex::new(credentials.refresh_ca());
+        let ask = |address| describe(address, &credentials);
         let (cluster, _) = select_ok(addresses.split(',').map(|one| Box::pin(ask(one)))).await?;
 
         let Some(placement) = placement_of(&cluster) else {
@@ -96,20 +97,22 @@ impl Nodes {
             places,
             home: Handle::current(),
             has_asked_all: false.into(),
+            endpoints: addresses.split(',').map(String::from).collect(),
+            served_at: Instant::now().into(),
+            trusted,
             succession: Mutex::default(),
         })
     }
 
-    /// Where the sequencer with this place among them is now, unless a resize has removed its lane.
-    pub fn endpoint(&self, place: usize) -> Option<Endpoint> {
-        let is_sequencer = |it: &&Place| matches!(it.node.group, Some(api::node::Group::Lane(_)));
+    /// Who and where the sequencer with this place among them is now, unless a resize has removed its lane.
+    pub fn endpoint(&self, place: usize) -> Option<(String, Endpoint)> {
         self.places
             .read()
             .unwrap()
             .iter()
-            .filter(is_sequencer)
+            .filter(|it| is_sequencer(&it.node))
             .nth(place)
-            .map(|it| it.endpoint.clone())
+            .map(|it| (it.node.name.clone(), it.endpoint.clone()))
     }
 
     pub fn channels(&self) -> Vec<(api::Node, Signed)> {
@@ -151,33 +154,65 @@ impl Nodes {
         if (status.replacements > self.replacements()
             || status.shape_version > self.shape_version())
             && let Ok(cluster) = within(timeout, stub.describe(api::DescribeRequest {})).await
-            && cluster.id == self.cluster.id
         {
-            let _home = self.home.enter();
-            let mut places = self.places.write().unwrap();
-            if let Some(placement) =
-                placement_of(&cluster).filter(|_| cluster.shape_version > self.shape_version())
-            {
-                let mut known = HashMap::<_, _>::from_iter(
-                    places.drain(..).map(|it| (it.node.name.clone(), it)),
-                );
-                places.extend(cluster.nodes.iter().map_while(|node| {
-                    known
-                        .remove(&node.name)
-                        .or_else(|| Place::new(&cluster.id, node, &self.credentials).ok())
-                }));
-                *self.latest.write().unwrap() = (cluster.clone().into(), placement);
-            }
-            for (place, node) in places.iter_mut().zip(&cluster.nodes) {
-                if node.name == place.node.name
-                    && node.replacements > place.node.replacements
-                    && let Ok(moved) = Place::new(&cluster.id, node, &self.credentials)
-                {
-                    *place = moved;
-                }
-            }
+            self.follow(&cluster);
+        }
+        if status.serving && status.node.as_ref().is_none_or(is_sequencer) {
+            *self.served_at.lock().unwrap() = Instant::now();
         }
         Ok(status)
+    }
+
+    /// Asks one of the endpoints where the nodes are, unless a sequencer has served lately.
+    pub async fn ask_endpoint_if_lost(&self, turn: usize) {
+        let is_lost = self.served_at.lock().unwrap().elapsed() > LOST_AFTER;
+        let address = &self.endpoints[turn % self.endpoints.len()];
+        if is_lost && let Ok(cluster) = describe(address, &self.credentials).await {
+            self.follow(&cluster);
+        }
+    }
+
+    /// A channel keeps the CA that it was made with, so all are made again once that has changed.
+    pub fn follow_ca(&self) {
+        let mut trusted = self.trusted.lock().unwrap();
+        if std::mem::replace(&mut *trusted, self.credentials.refresh_ca()) == *trusted {
+            return;
+        }
+        let _home = self.home.enter();
+        for place in self.places.write().unwrap().iter_mut() {
+            if let Ok(renewed) = Place::new(&self.cluster.id, &place.node, &self.credentials) {
+                *place = renewed;
+            }
+        }
+    }
+
+    /// Takes what is newer in a description, if that is of this cluster.
+    fn follow(&self, cluster: &api::Cluster) {
+        if cluster.id != self.cluster.id {
+            return;
+        }
+        let _home = self.home.enter();
+        let mut places = self.places.write().unwrap();
+        if let Some(placement) =
+            placement_of(cluster).filter(|_| cluster.shape_version > self.shape_version())
+        {
+            let mut known =
+                HashMap::<_, _>::from_iter(places.drain(..).map(|it| (it.node.name.clone(), it)));
+            places.extend(cluster.nodes.iter().map_while(|node| {
+                known
+                    .remove(&node.name)
+                    .or_else(|| Place::new(&cluster.id, node, &self.credentials).ok())
+            }));
+            *self.latest.write().unwrap() = (cluster.clone().into(), placement);
+        }
+        for (place, node) in places.iter_mut().zip(&cluster.nodes) {
+            if node.name == place.node.name
+                && node.replacements > place.node.replacements
+                && let Ok(moved) = Place::new(&cluster.id, node, &self.credentials)
+            {
+                *place = moved;
+            }
+        }
     }
 
     fn shape_version(&self) -> u32 {
@@ -192,6 +227,18 @@ impl Nodes {
     pub fn replacements(&self) -> u64 {
         self.places.read().unwrap().iter().map(|place| u64::from(place.node.replacements)).sum()
     }
+}
+
+async fn describe(address: &str, credentials: &Credentials) -> Result<api::Cluster, Error> {
+    let channel = endpoint(address.trim(), credentials)?.connect_lazy();
+    let mut node = LockstepClient::new(credentials.sign(NodeChannel::to_anyone(channel)));
+    let cluster = within(DESCRIBE_TIMEOUT, node.describe(api::DescribeRequest {})).await;
+    let unreachable = |status| Error::Unreachable(format!("{address}: {}", explain(&status)));
+    cluster.map_err(|status| refusal(&status).unwrap_or_else(|| unreachable(status)))
+}
+
+fn is_sequencer(node: &api::Node) -> bool {
+    matches!(node.group, Some(api::node::Group::Lane(_)))
 }
 
 /// `None` if the description is impossible.

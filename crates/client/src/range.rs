@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lockstep_api as api;
 
-use crate::{Client, Error, Update};
+use crate::{Answer, Client, Error, Update, answer::reason};
 
 /// A transaction of this many small rows holds up its partition for about a millisecond.
 const DELETED_AT_ONCE: u32 = 1000;
@@ -37,7 +37,7 @@ impl Range {
 
 impl Client {
     /// Deletes every row under a prefix, and returns how many there were. It takes one transaction for
-    /// each page, so after an error the first rows may be gone: call it again.
+    /// each page. If it fails after some rows are gone, it is unknown with `partly_deleted`: call it again.
     pub async fn delete_prefix(&self, prefix: impl AsRef<[u8]>) -> Result<u64, Error> {
         let (mut total, mut rows) = (0, DELETED_AT_ONCE);
         loop {
@@ -45,6 +45,11 @@ impl Client {
             if rows > 1 && answer.reason().is_some_and(|reason| reason.code == "too_large") {
                 rows /= 2;
                 continue;
+            }
+            if total > 0 && !matches!(answer, Answer::Committed(_)) {
+                let message = format!("{total} rows were deleted, and the next page was {answer}");
+                let partly = Answer::Unknown(reason("partly_deleted", message, true));
+                return Err(Error::NotCommitted(partly.into()));
             }
             let result = answer.committed()?.result;
             let deleted: u32 = String::from_utf8_lossy(&result).parse().expect("it is a count");

@@ -122,6 +122,9 @@ impl Request {
     /// a receipt on disk for ever, and one from [`Client::new_id`](crate::Client::new_id) does not.
     pub fn id(mut self, id: impl AsRef<[u8]>) -> Request {
         (self.id, self.id_is_random) = (Id::from_slice(id.as_ref()), false);
+        if self.needs_id() {
+            self.mistake = Some("the id is empty, so a repeat would run again: give one, or none");
+        }
         self
     }
 
@@ -199,7 +202,13 @@ impl Request {
 
     /// Appends one copy to an encoded `api::Requests`. It leaves out default values, since a sequencer
     /// checks a request that has them more slowly.
-    pub(crate) fn append_to(&self, frame: &mut Vec<u8>, sequence: u64, timeout_ms: u32) {
+    pub(crate) fn append_to(
+        &self,
+        frame: &mut Vec<u8>,
+        sequence: u64,
+        timeout_ms: u32,
+        attempt: Option<u128>,
+    ) {
         let delimited = |length: usize| 1 + prost::length_delimiter_len(length) + length;
         let numbers = [
             (1, sequence),
@@ -212,8 +221,14 @@ impl Request {
         let length = lengths.sum::<usize>()
             + if self.id.is_empty() { 0 } else { delimited(self.id.len()) }
             + self.sent_after_ms.map_or(0, |date| encoding::uint64::encoded_len(15, &date))
+            + attempt.map_or(0, |it| 1 + delimited(size_of_val(&it)))
             + delimited(self.body.len());
         open(frame, 1, length);
+        if let Some(attempt) = attempt {
+            encoding::encode_key(16, encoding::WireType::LengthDelimited, frame);
+            frame.push(size_of_val(&attempt) as u8);
+            frame.extend(attempt.to_be_bytes());
+        }
         numbers.for_each(|(field, number)| encoding::uint64::encode(*field, number, frame));
         if !self.id.is_empty() {
             append(frame, 2, &self.id);
@@ -437,7 +452,10 @@ mod tests {
 
     fn on_the_wire(request: impl Into<Request>) -> api::Request {
         let mut frame = Vec::new();
-        request.into().identified_at(Some(LogTime { millis: 5 })).append_to(&mut frame, 300, 9000);
+        request
+            .into()
+            .identified_at(Some(LogTime { millis: 5 }))
+            .append_to(&mut frame, 300, 9000, None);
         api::Requests::decode(&frame[..]).unwrap().requests.remove(0)
     }
 

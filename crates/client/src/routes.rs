@@ -41,6 +41,8 @@ pub(crate) struct Route {
     relief: Relief,
     stream: Option<mpsc::Sender<Frame>>,
     frame: Frame,
+    /// The last attempt under its newest ticket, unless it gives none.
+    pub attempt: Option<u128>,
     pub serving: bool,
     pub leader: bool,
     quiet: bool,
@@ -63,6 +65,7 @@ impl Route {
             relief: Relief::default(),
             stream: None,
             frame: Frame::new(),
+            attempt: None,
             serving: true,
             leader: false,
             quiet: false,
@@ -112,7 +115,8 @@ impl Route {
             self.silent_since = now;
         }
         self.owed += 1;
-        request.append_to(&mut self.frame, sequence, timeout_ms);
+        self.attempt = self.attempt.map(|last| last + 1);
+        request.append_to(&mut self.frame, sequence, timeout_ms, self.attempt);
         if self.frame.len() >= FRAME_BYTES {
             self.flush();
         }

@@ -12,6 +12,7 @@ use tonic::{Code, Status, metadata::MetadataValue};
 use crate::{
     Answer, Client, Request,
     answer::reason,
+    link::first_attempt,
     nodes::{explain, within},
 };
 
@@ -36,15 +37,19 @@ impl Client {
         let stubs = self.nodes.stubs().into_iter();
         let sequencers = stubs.filter(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
         let ask = async |(_, mut stub)| match self.nodes.status(&mut stub, STATUS_TIMEOUT).await? {
-            status if status.serving => Ok(stub),
+            status if status.serving => Ok((stub, first_attempt(&status))),
             _ => Err(Status::unavailable("it does not serve")),
         };
-        let (mut stub, _) = select_ok(sequencers.map(|it| Box::pin(ask(it)))).await.ok()?;
+        let ((mut stub, attempt), _) =
+            select_ok(sequencers.map(|it| Box::pin(ask(it)))).await.ok()?;
 
         let mut frame = Vec::new();
-        self.identify(request).append_to(&mut frame, 0, TIMEOUT.as_millis() as u32);
+        self.identify(request).append_to(&mut frame, 0, TIMEOUT.as_millis() as u32, attempt);
         let mut call = tonic::Request::new(api::Requests::decode(&frame[..]).ok()?.requests.pop()?);
         call.metadata_mut().insert(api::URGENT_HEADER, MetadataValue::from_static("1"));
+        if let Some(hex) = attempt.and_then(|it| format!("{it:032x}").parse().ok()) {
+            call.metadata_mut().insert(api::ATTEMPT_HEADER, hex);
+        }
         match within(TIMEOUT + STATUS_TIMEOUT, stub.execute(call)).await {
             Ok(answer) => Some(answer.into()),
             // Only a refusal at the door comes with this advice.

@@ -176,6 +176,9 @@ fn admit(
     } else if !is_settled {
         connection.note_administrator();
     }
+    if head.uri.path() == "/lockstep.v1.Lockstep/Execute" {
+        client.tenancy.attempts.take_from(&head.headers)?;
+    }
     if is_turned_away {
         return Err(no_room(site));
     }

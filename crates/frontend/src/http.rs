@@ -191,6 +191,7 @@ impl Caller {
         let Options { id, id_is_random, saved_only, timeout_ms, sent_after_ms } = options;
         let operation = Some(operation);
         let request = api::Request {
+            attempt: Default::default(),
             sequence: 0,
             id: id.into(),
             id_is_random,

@@ -58,6 +58,11 @@ fn without_long_strings(text: &[u8]) -> Option<Vec<u8>> {
     })
 }
 
+/// Reads what [`data`] writes.
+pub fn parse_data(json: &[u8]) -> Option<Bytes> {
+    serde_json::from_slice(json).ok().map(|Data(bytes)| bytes)
+}
+
 /// A string, a whole number, or `{"base64": "..."}`.
 #[derive(Default)]
 struct Data(Bytes);
@@ -169,6 +174,7 @@ macro_rules! body {
             fn from(body: $name) -> api::Request {
                 let $name { $($field,)* .. } = body;
                 api::Request {
+                    attempt: Default::default(),
                     sequence: 0,
                     id: body.id.0,
                     id_is_random: body.id_is_random,

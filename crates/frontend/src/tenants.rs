@@ -43,6 +43,7 @@ pub struct Tenancy {
     pub tables: Arc<PoolAccount>,
     pub overdraft: Overdraft,
     pub crew: OnceLock<Arc<Crew>>,
+    pub attempts: crate::attempts::Attempts,
     pub queries: tokio::sync::Mutex<Queries>,
 }
 
@@ -162,6 +163,7 @@ impl Tenancy {
             tables: Pool::new(usize::MAX).open_account(),
             overdraft: Overdraft::new(pools.overdrafts.clone()),
             crew: OnceLock::new(),
+            attempts: Default::default(),
             queries: Default::default(),
         })
     }

@@ -108,6 +108,8 @@ fn read_head(request: &[u8]) -> Option<(Head<'_>, Fields<'_>)> {
             (7, BYTES, false) => call = Some(fields.bytes()?),
             (14, NUMBER, false) => head.id_is_random = fields.number()? != 0,
             (15, NUMBER, false) => head.sent_after_ms = Some(fields.number()?),
+            // The attempt, whose key has a second byte. It has been taken already.
+            (16, BYTES, false) if fields.number()? == 1 => _ = fields.bytes()?,
             _ => return None,
         }
     }
@@ -154,6 +156,7 @@ mod tests {
                 };
                 let (id, operation) = (id.into(), Some(Operation::Call(call)));
                 api::Request {
+                    attempt: vec![7; 16 * usize::from(saved_only)].into(),
                     sequence,
                     id,
                     saved_only,
