@@ -201,3 +201,18 @@ func TestADeployThatWasNeverSentIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyIDIsNotTakenForNone(t *testing.T) {
+	_, err := serve(t, 600, nil).connect(t).Execute(context.Background(), write, WithID(""))
+	if !errors.Is(err, ErrRefused) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPrefixThatIsPartlyDeletedIsNotRefused(t *testing.T) {
+	page := &pb.Answer{Status: pb.Status_STATUS_COMMITTED, Result: []byte("1000")}
+	s := serve(t, 600, []*pb.Answer{page, hotKey, hotKey, hotKey, hotKey, hotKey})
+	if rows, err := s.connect(t).DeletePrefix(context.Background(), "{a}"); rows != 1000 || !errors.Is(err, ErrUnknown) {
+		t.Errorf("got %d rows and %v", rows, err)
+	}
+}

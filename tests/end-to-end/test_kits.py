@@ -114,6 +114,19 @@ def test_assemblyscript(tmp_path: Path) -> None:
         assert failed.returncode != 0
         assert [advice for advice in mistakes.values() if advice not in failed.stderr] == []
 
+    (project / "names.ts").write_text('export { text as key } from "lockstep";')
+    for before, procedure, advice in [
+        ("", "(args: Args): bool { return true; }", "return decimal(number)"),
+        ("", '(args: Args): string { return "a"; }', "return Bytes or void"),
+        ("", "(player: Bytes): Bytes { return player; }", "must take (args: Args)"),
+        ("", "(args: Args): void { new Set<Bytes>().add(args[0]); }", "by content"),
+        ("", "(args: Args): void { new Map<Bytes, i64>().set(args[0], 1); }", "by content"),
+        ('import * as kit from "lockstep";', '(args: Args): void { kit.text("{%}"); }', "not 0"),
+        ('import { key } from "./names";', '(args: Args): void { key("{%}"); }', "not 0"),
+    ]:
+        failed = build(project, f"{before}export function f{procedure}")
+        assert failed.returncode != 0 and advice in failed.stderr, (procedure, failed.stderr)
+
 
 def test_rust(tmp_path: Path) -> None:
     project = tmp_path / "game"

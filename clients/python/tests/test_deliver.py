@@ -339,3 +339,47 @@ def test_each_call_in_a_batch_gets_its_own_true_answer(
     batched: set[int] = set()
     ends = asyncio.run(story())
     assert [ends[id] for id in batched] == [b"%d" % id if id < answered else rest for id in batched]
+
+
+def test_an_operation_keeps_its_lists_as_they_were_given() -> None:
+    items, ranges = ["{a}"], [lockstep.Range("{a}", 1)]
+    call = lockstep.Call("m.p", items, writes=items, reads=items, deposits=items, ranges=ranges)
+    read = lockstep.Read(items, items, ranges)
+    before = build(call, None), build(read, None)
+    items[0], ranges[0] = "{b}", lockstep.Range("{b}", 1)
+    assert (build(call, None), build(read, None)) == before
+
+
+@pytest.mark.parametrize("method", ["execute", "save"])
+def test_an_update_is_sent_as_it_was_when_the_method_was_called(method: str) -> None:
+    async def story() -> None:
+        async with scripted([], ids) as client:
+            update = lockstep.Update().put("{ann}", 1)
+            sending = getattr(client, method)(update)
+            update.exists("{bob}")  # A check's key would place the id.
+            await sending
+
+    ids: list[bytes] = []
+    asyncio.run(story())
+    assert ids[0].startswith(b"{ann}")
+
+
+def test_an_argument_that_would_count_as_none_is_an_error() -> None:
+    async def story() -> None:
+        async with scripted([], []) as client:
+            with pytest.raises(ValueError, match="id is empty"):
+                await client.execute(CLAIM, id="")
+            with pytest.raises(ValueError, match="no version 0"):
+                await client.roll_back("shop", 0)
+
+    asyncio.run(story())
+
+
+def test_a_prefix_that_is_partly_deleted_is_not_refused() -> None:
+    async def story() -> None:
+        page = pb.Answer(status=pb.STATUS_COMMITTED, result=b"1000")
+        async with scripted([page, *[HOT_KEY] * 6], []) as client:
+            await client.delete_prefix("{a}")
+
+    with pytest.raises(lockstep.Unknown, match="1000 rows were deleted"):
+        asyncio.run(story())

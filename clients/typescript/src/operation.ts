@@ -221,7 +221,7 @@ function flag(value: boolean = false): boolean {
 /** For a field of 32 bits. */
 export function count(number: number, least = 0): number {
   if (whole(number) >= least && number < 2 ** 32) return Number(number);
-  throw mistake(`a number from ${least} to ${2 ** 32 - 1}`, number);
+  throw mistake(`a uint32 that is ${least} or more`, number);
 }
 
 function whole(number: number | bigint): bigint {

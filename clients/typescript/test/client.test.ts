@@ -303,6 +303,49 @@ await test("values that would be changed or dropped are refused before anything 
   assert.deepEqual(seen, []);
 });
 
+await test("no argument is dropped, wherever it stands", async () => {
+  const wrong = (value: unknown) => value as never;
+  const seen = await scripted(
+    () => COMMIT,
+    async (client) => {
+      const slips = [
+        ...[17, 17n, true, "", [], new Map([["id", 17]]), Promise.resolve(17), CLAIM].flatMap(
+          (it) => [
+            () => client.execute(CLAIM, wrong(it)),
+            () => client.save(CLAIM, wrong(it)),
+            () => client.rollBack("shop", wrong(it)),
+            () => client.deletePrefix("{a}", wrong(it)),
+            () => client.feed(wrong(it)).next(),
+            () => new Call("m.p", [], wrong(it)),
+            () => new Read(wrong(it)),
+          ],
+        ),
+        () => client.execute(CLAIM, {}, wrong({ id: 17 })),
+        () => client.execute(CLAIM, { id: "" }),
+        () => client.rollBack("shop", { to: 0 }),
+        () => new Call("m.p", [], {}, wrong({ id: 17 })),
+        () => new Call("m.p", [], { discover: wrong("false") }),
+        () => new Update(wrong({ mutations: [] })),
+        () => new Update().delete("a", wrong("b")),
+      ];
+      for (const slip of slips) {
+        await assert.rejects(Promise.resolve().then<unknown>(slip), TypeError, String(slip));
+      }
+    },
+  );
+  assert.deepEqual(seen, []);
+});
+
+await test("a prefix that is partly deleted is not refused", async () => {
+  const pages = [{ status: pb.Status.COMMITTED, result: Buffer.from("1000") }];
+  const refusal = { status: pb.Status.REFUSED, reason: { code: "overloaded", retryable: true } };
+  await scripted(
+    () => pages.pop() ?? refusal,
+    (client) =>
+      assert.rejects(client.deletePrefix("{a}"), { name: "Unknown", code: "partly_deleted" }),
+  );
+});
+
 await test("messages are found however their stream is cut", () => {
   const stream = Buffer.from("\0\0\0\0\x03abc\0\0\0\0\0\0\0\0\0\x01d");
   for (let size = 1; size <= stream.length; size++) {
