@@ -8,13 +8,9 @@ import { argv } from "node:process";
 import { URL, pathToFileURL } from "node:url";
 
 // npm links the kit into a project, so the compiler may not be found from this file.
-const compiler = createRequire(argv[1] ?? "").resolve(
-  "assemblyscript/package.json",
-);
+const compiler = createRequire(argv[1] ?? "").resolve("assemblyscript/package.json");
 /** @type {typeof import("assemblyscript")} */
-const asc = await import(
-  new URL("dist/assemblyscript.js", pathToFileURL(compiler)).href
-);
+const asc = await import(new URL("dist/assemblyscript.js", pathToFileURL(compiler)).href);
 
 /** @typedef {import("assemblyscript").Node} Node */
 
@@ -24,10 +20,7 @@ const ADVICE = [
   [/^Type '\S*String' .* '\S*Bytes/, 'Write text("...").'],
   [/^Type '[iu]\d+' .* '\S*Bytes/, "Write decimal(number)."],
   [/^Type '\S*Bytes' .* '[iu]\d+'/, "Write bytes.toNumber()."],
-  [
-    /^Type '\S*Bytes' .* '\S*String/,
-    'Write text("...%...", bytes), or bytes.toString().',
-  ],
+  [/^Type '\S*Bytes' .* '\S*String/, 'Write text("...%...", bytes), or bytes.toString().'],
   [
     /^Type '\S*Bytes \| null'/,
     "It may be absent. Compare it with null first, or use db.need(key, message).",
@@ -42,26 +35,16 @@ const ADVICE = [
 export default class {
   /** @param {import("assemblyscript").Parser} parser */
   afterParse(parser) {
-    const all = parser.sources
-      .filter((it) => !it.isLibrary)
-      .map((it) => [...descendants(it)]);
+    const all = parser.sources.filter((it) => !it.isLibrary).map((it) => [...descendants(it)]);
     const exported = exportedNamesOfText(all);
     for (const nodes of all) {
       const names = namesOfText(nodes, exported);
       for (const node of nodes) {
         if (node instanceof asc.BinaryExpression) compareAddresses(node);
-        if (
-          node instanceof asc.CallExpression &&
-          isOneOf(names, node.expression)
-        ) {
+        if (node instanceof asc.CallExpression && isOneOf(names, node.expression)) {
           const problem = problemWith(node.args[0], node.args.length - 1);
           if (problem)
-            parser.error(
-              asc.DiagnosticCode.Transform_0_1,
-              node.range,
-              "lockstep",
-              problem,
-            );
+            parser.error(asc.DiagnosticCode.Transform_0_1, node.range, "lockstep", problem);
         }
       }
     }
@@ -81,12 +64,9 @@ export default class {
    * @param {{ runPasses(passes: string[]): void }} module
    */
   afterCompile(module) {
-    const problems = [...this.program.instancesByName.values()].flatMap(
-      misuseOfHandles,
-    );
+    const problems = [...this.program.instancesByName.values()].flatMap(misuseOfHandles);
     // The compiler prints the stack of what a hook throws, and no later diagnostics.
-    if (problems.length > 0)
-      throw Object.assign(new Error(), { stack: problems.join("\n") });
+    if (problems.length > 0) throw Object.assign(new Error(), { stack: problems.join("\n") });
     if (!this.program.options.debugInfo) return;
     // A trap in an inlined function would be put down to its caller.
     this.binaryen.setPassArgument("no-inline", "*");
@@ -118,10 +98,7 @@ function exportedNamesOfText(files) {
     for (const nodes of files) {
       const names = [...exported, ...namesOfText(nodes, exported)];
       for (const node of nodes) {
-        if (
-          node instanceof asc.ExportMember &&
-          names.includes(node.localName.text)
-        )
+        if (node instanceof asc.ExportMember && names.includes(node.localName.text))
           exported.add(node.exportedName.text);
       }
     }
@@ -136,12 +113,9 @@ function exportedNamesOfText(files) {
  */
 function namesOfText(nodes, exported) {
   return nodes.flatMap((node) => {
-    const namespace =
-      node instanceof asc.ImportStatement && node.namespaceName?.text;
+    const namespace = node instanceof asc.ImportStatement && node.namespaceName?.text;
     if (namespace) return [...exported].map((name) => `${namespace}.${name}`);
-    const isText =
-      node instanceof asc.ImportDeclaration &&
-      exported.has(node.foreignName.text);
+    const isText = node instanceof asc.ImportDeclaration && exported.has(node.foreignName.text);
     return isText ? [node.name.text] : [];
   });
 }
@@ -161,24 +135,16 @@ function isOneOf(names, expression) {
  * @returns {string[]}
  */
 function misuseOfHandles(element) {
-  const [, table] =
-    /^~lib\/\w+\/(Set|Map)<[^<,]*\/Bytes\b.*>$/.exec(element.internalName) ??
-    [];
+  const [, table] = /^~lib\/\w+\/(Set|Map)<[^<,]*\/Bytes\b.*>$/.exec(element.internalName) ?? [];
   if (table && element instanceof asc.Class) {
     return [
       `A ${table} does not compare Bytes by content. Use bytes.toString() as its key, or an array's includes(bytes).`,
     ];
   }
-  if (!(
-    element instanceof asc.Function && element.is(asc.CommonFlags.ModuleExport)
-  ))
-    return [];
+  if (!(element instanceof asc.Function && element.is(asc.CommonFlags.ModuleExport))) return [];
   const { parameterTypes, returnType } = element.signature;
-  const takesArgs = parameterTypes.every(
-    (type) => type.getClass()?.name === "Args",
-  );
-  const givesBytes =
-    returnType === asc.Type.void || returnType.getClass()?.name === "Bytes";
+  const takesArgs = parameterTypes.every((type) => type.getClass()?.name === "Args");
+  const givesBytes = returnType === asc.Type.void || returnType.getClass()?.name === "Bytes";
   if (takesArgs && givesBytes) return [];
   return [
     `The procedure \`${element.name}\` must take (args: Args), and return Bytes or void. For a number, return decimal(number), and for a string, text(string).`,
@@ -198,16 +164,10 @@ function compareAddresses(node) {
     Token.Exclamation_Equals_Equals,
   ];
   if (!comparisons.includes(node.operator)) return;
-  if (node.left instanceof asc.NullExpression)
-    [node.left, node.right] = [node.right, node.left];
+  if (node.left instanceof asc.NullExpression) [node.left, node.right] = [node.right, node.left];
   if (!(node.right instanceof asc.NullExpression)) return;
   const { range } = node;
-  const usize = Node.createNamedType(
-    Node.createSimpleTypeName("usize", range),
-    null,
-    false,
-    range,
-  );
+  const usize = Node.createNamedType(Node.createSimpleTypeName("usize", range), null, false, range);
   node.left = Node.createCallExpression(
     Node.createIdentifierExpression("changetype", range),
     [usize],
@@ -223,18 +183,12 @@ function compareAddresses(node) {
  */
 function problemWith(template, parts) {
   if (template instanceof asc.TernaryExpression) {
-    return (
-      problemWith(template.ifThen, parts) || problemWith(template.ifElse, parts)
-    );
+    return problemWith(template.ifThen, parts) || problemWith(template.ifElse, parts);
   }
   if (!(template instanceof asc.StringLiteralExpression)) {
-    return (
-      parts > 0 &&
-      "With arguments, the template of `text` must be a string in quotes."
-    );
+    return parts > 0 && "With arguments, the template of `text` must be a string in quotes.";
   }
   const places = template.value.split("%").length - 1;
-  if (places === parts || (parts === 0 && !template.value.includes("{%}")))
-    return false;
+  if (places === parts || (parts === 0 && !template.value.includes("{%}"))) return false;
   return `The template needs one argument for each \`%\`, so ${places} and not ${parts}. For a percent sign, pass text("%").`;
 }

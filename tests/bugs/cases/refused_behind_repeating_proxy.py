@@ -75,7 +75,9 @@ for server, port in zip(servers, ports, strict=True):
     server.add_insecure_port(f"127.0.0.1:{port + OFFSET}")
     server.start()
 clients = {language: Driver(language, ports[0] + OFFSET) for language in COMMANDS}
-assert all(brief(it.pay("{warm}", timeout_ms=30_000)) == "committed" for it in clients.values())
+for language, client in clients.items():
+    first = client.pay("{warm}", timeout_ms=30_000)
+    assert brief(first) == "committed", (language, first)
 
 cluster.signal(signal.SIGSTOP, *cluster.replicas)
 await_write("refused")

@@ -6,17 +6,12 @@ there hangs or crashes, even with new channels. So the client raises an error in
 
 import gc
 import os
-from typing import Protocol
 from weakref import WeakSet
 
-
-class Connection(Protocol):
-    is_closed: bool
-
-
-connections: WeakSet[Connection] = WeakSet()
+open_nodes: WeakSet[object] = WeakSet()
+closed_channels: WeakSet[object] = WeakSet()
 # Those that existed at the fork. They are kept, since freeing one would call grpcio too.
-_inherited: list[Connection] = []
+_inherited: list[object] = []
 
 
 def check() -> None:
@@ -30,11 +25,11 @@ def check() -> None:
 
 def _free_closed() -> None:
     """grpcio stops its threads only once its last channel has been freed."""
-    if connections and all(connection.is_closed for connection in connections):
+    if closed_channels and not open_nodes:
         gc.collect()
 
 
 # grpcio's own handlers for a fork can crash the child before it gets that error.
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=_free_closed, after_in_child=lambda: _inherited.extend(connections))
+    os.register_at_fork(before=_free_closed, after_in_child=lambda: _inherited.extend([*open_nodes, *closed_channels]))

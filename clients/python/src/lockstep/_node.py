@@ -70,7 +70,7 @@ class Node:
         self._has_answered = self.is_closed = False
         # Whom the calls are for. Any other node refuses them.
         self.addressee = addressee
-        _fork.connections.add(self)
+        _fork.open_nodes.add(self)
 
     def _metadata(self, addressee: str | None = None) -> tuple[tuple[str, str], ...]:
         addressee = addressee or self.addressee
@@ -182,7 +182,9 @@ class Node:
         self.is_closed = True
         # An error that the program keeps may keep this node, and a fork must find no channel.
         channel, self._channel = self._channel, None
+        _fork.open_nodes.discard(self)
         if channel:
+            _fork.closed_channels.add(channel)
             del self._execute, self._pipeline
             await channel.close(None)
 
