@@ -15,8 +15,9 @@ import (
 
 const (
 	// A sequencer itself waits for a second if there is nothing new, and longer for a silent partition.
-	feedPageTimeout = 8 * time.Second
-	feedRetryPause  = 50 * time.Millisecond
+	feedPageTimeout    = 8 * time.Second
+	feedPageTimeoutMax = 10 * time.Minute
+	feedRetryPause     = 50 * time.Millisecond
 )
 
 var feedRefusals = map[codes.Code]string{
@@ -42,6 +43,8 @@ type Feed struct {
 	routes  *routes
 	route   *route
 	request *pb.FeedRequest
+	// Four times what the last page took. A slow link must also carry the rest of a page that was given up.
+	timeout time.Duration
 }
 
 // A FeedPage is the next part of the feed.
@@ -82,7 +85,7 @@ func (c *Client) Feed(cursor string, filter FeedFilter) *Feed {
 	for _, prefix := range filter.Prefixes {
 		wanted.Prefixes = append(wanted.Prefixes, []byte(prefix))
 	}
-	return &Feed{routes: c.routes, request: &pb.FeedRequest{Cursor: cursor, Filter: wanted}}
+	return &Feed{routes: c.routes, timeout: feedPageTimeout, request: &pb.FeedRequest{Cursor: cursor, Filter: wanted}}
 }
 
 // Next gives the next page, which is empty if nothing has happened for a second. It waits out
@@ -96,10 +99,13 @@ func (f *Feed) Next(ctx context.Context) (*FeedPage, error) {
 		if f.route == nil || f.routes.open.Err() != nil {
 			return nil, failure(verdict(pb.Status_STATUS_REFUSED, "closed", "the client has been closed", false), nil)
 		}
+		attempt, cancel := context.WithTimeout(f.routes.addressed(ctx, f.route), f.timeout)
 		asked := time.Now()
-		attempt, cancel := context.WithTimeout(ctx, clamp(2*f.took, feedPageTimeout, maxFeedPageTimeout))
-		page, err := pb.NewFeedClient(f.route.conn).ReadFeed(f.routes.addressed(attempt, f.route), f.request)
+		page, err := pb.NewFeedClient(f.route.conn).ReadFeed(attempt, f.request)
 		cancel()
+		if err == nil || status.Code(err) == codes.DeadlineExceeded {
+			f.timeout = clamp(4*time.Since(asked), feedPageTimeout, feedPageTimeoutMax)
+		}
 		if err == nil {
 			f.request.Cursor = page.Cursor
 			return feedPage(page), nil

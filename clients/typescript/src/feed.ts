@@ -11,6 +11,7 @@ import type { Route, Routes } from "./routes.js";
 
 // A sequencer itself waits for a second if there is nothing new, and longer for a silent partition.
 const PAGE_TIMEOUT_MS = 8000;
+const MAX_PAGE_TIMEOUT_MS = 600_000;
 const RETRY_PAUSE_MS = 50;
 const REFUSALS = new Map<number | undefined, string>([
   [Code.OUT_OF_RANGE, "changes_gone"],
@@ -66,12 +67,15 @@ export async function* pages(
   const request = await first;
   let route: Route | undefined;
   let failed: Route | undefined;
+  let timeoutMs = PAGE_TIMEOUT_MS;
   while (routes.isOpen) {
     route ??= routes.pick(undefined, [], failed);
-    const reading = route?.node.ask(pb.Feed.method.readFeed, request, {
-      timeoutMs: PAGE_TIMEOUT_MS,
-    });
+    const askedMs = performance.now();
+    const reading = route?.node.ask(pb.Feed.method.readFeed, request, { timeoutMs });
     const page = await reading?.catch(throwIfFinal);
+    // A slow link must also carry the rest of a page that was given up.
+    const neededMs = Math.min(4 * (performance.now() - askedMs), MAX_PAGE_TIMEOUT_MS);
+    timeoutMs = Math.max(neededMs, page ? PAGE_TIMEOUT_MS : timeoutMs);
     if (page) {
       request.cursor = page.cursor;
       yield { transactions: page.transactions.map(transaction), cursor: page.cursor };

@@ -21,7 +21,7 @@ use tonic::{
     body::Body,
     codegen::{
         Service, StdError,
-        http::{HeaderMap, HeaderValue, Request, Response, header::AUTHORIZATION},
+        http::{HeaderValue, Request, Response, header::AUTHORIZATION},
     },
     metadata::MetadataMap,
     transport::Channel,
@@ -116,10 +116,11 @@ impl Wanted {
         if self.confirmed_at.lock().unwrap().is_some_and(|at| at.elapsed() < ANSWER_LIFETIME) {
             return Ok(());
         }
-        let headers = HeaderMap::from_iter(token.map(|token| (AUTHORIZATION, token)));
         let mut stub =
             LockstepClient::with_interceptor(channel, |mut request: tonic::Request<()>| {
-                *request.metadata_mut() = MetadataMap::from_headers(headers.clone());
+                let mut headers = std::mem::take(request.metadata_mut()).into_headers();
+                headers.extend(token.clone().map(|token| (AUTHORIZATION, token)));
+                *request.metadata_mut() = MetadataMap::from_headers(headers);
                 Ok(request)
             });
         let identify = async {

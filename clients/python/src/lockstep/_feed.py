@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
+from time import monotonic
 
 import grpc
 
@@ -13,6 +14,7 @@ from .v1 import feed_pb2 as feed_pb
 
 # A sequencer itself waits for a second if there is nothing new, and longer for a silent partition.
 PAGE_TIMEOUT_S = 8.0
+MAX_PAGE_TIMEOUT_S = 600.0
 RETRY_PAUSE_S = 0.05
 REFUSALS = {
     grpc.StatusCode.OUT_OF_RANGE: "changes_gone",
@@ -60,19 +62,25 @@ class FeedPage:
 async def pages(routes: Routes, request: feed_pb.FeedRequest) -> AsyncIterator[FeedPage]:
     route: Route | None = None
     failed: Route | None = None
+    took_s = 0.0
     routes.check_owner()
     while routes.open:
         if route := route or routes.pick(None, (), failed):
+            # A slow link must also carry the rest of a page that was given up.
+            timeout_s = min(max(4 * took_s, PAGE_TIMEOUT_S), MAX_PAGE_TIMEOUT_S)
+            asked = monotonic()
             try:
-                page = await route.node.read_feed(request, PAGE_TIMEOUT_S)
+                page = await route.node.read_feed(request, timeout_s)
             except grpc.aio.AioRpcError as error:
+                if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+                    took_s = timeout_s
                 if code := REFUSALS.get(error.code()):
                     raise refusal(code, error.details() or "") from None
             except (asyncio.CancelledError, grpc.aio.UsageError):
                 if is_cancelled():
                     raise
             else:
-                request.cursor = page.cursor
+                request.cursor, took_s = page.cursor, monotonic() - asked
                 yield FeedPage([transaction(it) for it in page.transactions], page.cursor)
                 continue
         route, failed = None, route
