@@ -5,7 +5,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build dist quick checker test all-targets lint test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention speed overload hostile hostile-wide fuzz demo compare sim model-check planted
+.PHONY: build dist quick checker test all-targets drivers lint test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention speed overload hostile hostile-wide fuzz demo compare sim model-check planted
 
 build:
 	@tools/setup.sh
@@ -70,8 +70,15 @@ test-clients: all-targets
 	cd clients/typescript && npm run --silent prepare && npm test
 	$(PYTHON) pytest --dist loadgroup --no-loadscope-reorder --numprocesses $$(( $$(nproc) / 2 + 1 )) --maxprocesses 8
 
+# The programs through which scripts drive the four clients, and the AssemblyScript compiler.
+drivers: all-targets
+	@tools/setup.sh go node python typescript
+	cd clients/go && go build -o ../../target/go/conform ./internal/conform
+	cd clients/typescript && npm run --silent prepare
+	cd examples/marketplace && npm ci --no-audit --no-fund --loglevel=error
+
 # The quick reproductions of bugs that are fixed.
-test-bugs: all-targets
+test-bugs: drivers
 	@tools/setup.sh python openssl
 	target/python/bin/python tests/bugs/run target/release/lockstep --quick --cores $$(( $$(nproc) > 1 ? 2 : 1 )) --seconds 300
 
@@ -89,8 +96,8 @@ known-issues: build
 	target/python/bin/python tests/bugs/run target/release/lockstep --expected-failures --seconds 200
 
 # Every reproduction of a known bug, open or fixed, compared with tests/bugs/bugs.toml. BUGS names some.
-bugs: build
-	@tools/setup.sh python openssl
+bugs: drivers
+	@tools/setup.sh python openssl postgres
 	tools/old-programs a27f4ec4
 	tools/next-program
 	target/python/bin/python tests/bugs/run target/release/lockstep $(BUGS) $(FLAGS)

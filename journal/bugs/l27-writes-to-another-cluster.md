@@ -21,7 +21,7 @@ Two cases cannot be told from the right cluster: a copy, which has the same id, 
 
 ## Tests
 
-`client_writes_to_other_cluster.py` and `replica_at_sequencers_address.py`.
+`client_writes_to_other_cluster.py` and `replica_at_sequencers_address.py`. `client_meets_successor.py` checks the rule for a cluster that is founded anew.
 
 ## Cost
 

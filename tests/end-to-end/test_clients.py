@@ -245,3 +245,24 @@ def test_byte_order_marks_are_ignored(
     story.take({"connect": ["seq-0-0"], "env": marked})
     story.take({"send": {"op": "read", "keys": ["k"]}})
     story.close()
+
+
+def test_a_running_client_follows_the_file_of_its_ca(
+    secure_cluster: Cluster, command: list[str], tmp_path: Path
+) -> None:
+    ca, own = tmp_path / "ca.pem", Path(secure_cluster.env["LOCKSTEP_CA"]).read_text()
+    read = {"op": "read", "keys": ["k"]}
+    ca.write_text(own)
+    with closing(Story(secure_cluster, command)) as story:
+        story.take({"connect": ["seq-0-0"], "env": {"LOCKSTEP_CA": str(ca)}})
+        story.take({"send": read})
+
+        def is_shut_out_by_a_restart() -> bool:
+            story.take({"kill": ["seq-0-0", "seq-0-1", "seq-0-2"]})
+            story.take({"heal": True})
+            return story.ask([read | {"timeout_ms": 3000}])[0].get("code") == "unreachable"
+
+        ca.write_text((ROOT / "tests/end-to-end/other-ca.pem").read_text())
+        eventually(is_shut_out_by_a_restart)
+        ca.write_text(own)
+        story.take({"send": read})

@@ -32,4 +32,7 @@ def _free_closed() -> None:
 # grpcio's own handlers for a fork can crash the child before it gets that error.
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=_free_closed, after_in_child=lambda: _inherited.extend([*open_nodes, *closed_channels]))
+    os.register_at_fork(
+        before=_free_closed,
+        after_in_child=lambda: _inherited.extend([*open_nodes, *closed_channels]),
+    )
