@@ -62,7 +62,8 @@ async fn run(client: &Client, fields: &Value) -> Value {
     };
     request = request.timeout(Duration::from_millis(fields["timeout_ms"].as_u64().unwrap()));
     // An empty id leaves the matter to the client, which does not tell the id that it makes.
-    request = match fields["id"].as_str().filter(|id| !id.is_empty()) {
+    request = match fields["id"].as_str() {
+        Some("") => request,
         Some(id) => request.id(id),
         None => client.identify(request),
     };
