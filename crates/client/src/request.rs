@@ -546,6 +546,7 @@ mod tests {
             (Request::look_up("mine"), Operation::LookUp(api::LookUp {})),
         ] {
             let expected = api::Request {
+                attempt: Default::default(),
                 sequence: 300,
                 id: "mine".into(),
                 id_is_random: false,
