@@ -7,7 +7,10 @@
 **Cause.** Guesses were dropped only if they made a call too large. And the hidden record of a call without keys lay on a random partition.
 
 **Fix.** Before the gateway holds a call up for a partition that is down or full, it drops the guesses, and searches with none on that partition. The call is refused only once a key there is certain.
-A record that only chance has placed is drawn again. Each was the first try.
+A record that only chance has placed is drawn again.
+
+**A wrong first try** moved the record of any submission without an id. The simulator gives one hidden id to several gateways, which the frontend never does, and its oracle caught the call running twice.
+Only a submission that its maker marks `without_twin` is moved.
 
 **Elsewhere.** Timers always discover, and gain the same. A guess on a hot key is not dropped, because that would add runs to every drop.
 A client's own id for a call that declares no key lies on a random partition too, which the gateway cannot change.

@@ -139,6 +139,12 @@ impl World {
         self.submit_marked(Tenant::ROOT, via, &read, terms, Submission::routine)
     }
 
+    /// For a transaction that is never submitted again.
+    pub fn submit_once(&mut self, via: NodeId, txn: &Txn, timeout_us: Micros) -> SubmissionId {
+        let tenant = self.any_tenant();
+        self.submit_marked(tenant, via, txn, (Wait::Outcome, timeout_us), Submission::without_twin)
+    }
+
     fn submit_marked(
         &mut self,
         tenant: Tenant,

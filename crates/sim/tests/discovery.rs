@@ -25,7 +25,7 @@ fn running() -> World {
 
 fn send(world: &mut World, op: Op) -> SubmissionId {
     let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
-    world.submit(VIA, &txn, Wait::Outcome, 10 * SECOND)
+    world.submit_once(VIA, &txn, 10 * SECOND)
 }
 
 fn ask(world: &mut World, op: Op) -> Answer {
