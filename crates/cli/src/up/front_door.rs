@@ -13,7 +13,7 @@ use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
     sync::{Semaphore, watch},
-    time::{Instant, sleep, timeout_at},
+    time::{sleep, timeout},
 };
 
 use super::health::probe;
@@ -83,15 +83,18 @@ async fn best(addresses: &[String], turn: usize) -> Option<&str> {
         (address, probe(address).await)
     };
     let mut probes: FuturesUnordered<_> = (0..).zip(in_turn.map(String::as_str)).map(ask).collect();
-    let (mut deadline, mut alive) = (Instant::now() + TIMEOUT, None);
-    while let Ok(Some((address, health))) = timeout_at(deadline, probes.next()).await {
-        match health {
-            Ok(Some(_)) => return Some(address),
-            Ok(None) => {
+    // It is spent in small steps, so that a stall of this process is not held against the nodes.
+    let (mut patience, mut alive) = (TIMEOUT, None);
+    while !patience.is_zero() {
+        match timeout(STAGGER, probes.next()).await {
+            Ok(Some((address, Ok(Some(_))))) => return Some(address),
+            Ok(Some((address, Ok(None)))) => {
                 alive = Some(address);
-                deadline = deadline.min(Instant::now() + TIMEOUT_FOR_BETTER);
+                patience = patience.min(TIMEOUT_FOR_BETTER);
             }
-            Err(_) => {}
+            Ok(Some((_, Err(_)))) => {}
+            Ok(None) => break,
+            Err(_) => patience = patience.saturating_sub(STAGGER),
         }
     }
     alive
