@@ -9,8 +9,11 @@
 **Fix.** The first phase loads every row and every timer, and deletes the entry that the put of a timer writes. Only then does a second phase write the entries, which make the timers run.
 Loading the timers themselves last was argued and dropped: one timer could then cancel or set another that a later batch puts back.
 
-**Elsewhere.** A restore and a migration fill the stores before any node runs. A timer that the cluster had before the import runs as ever.
+**Elsewhere.** A restore and a migration fill the stores before any node runs.
+
+**Second try.** An independent test of this fix, by a model, imported into a cluster that had the same timers. Their old entries fired between batches: 14 of 200 payments were lost, and 8 doubled.
+A phase before the rows now cancels the file's timers (`import_over_live_timers.py`).
 
 **Tests.** `no_timer_has_an_entry_until_the_last_phase`, and `import_runs_timers_too_soon.py`.
 
-**Cost.** A file with timers is read a third time. The timers of an interrupted import wait until it is finished.
+**Cost.** A file with timers is read four times. The timers of an interrupted import wait until it is finished.

@@ -12,4 +12,5 @@
 
 **Tests.** `a_killed_import_goes_on…` asserted that a repeat loads all anew. It now asserts that a repeat keeps a later write, and that `--restart` does not. The script is `import_failed_at_its_end.py`.
 
-**Cost.** A script that reloads one file again and again must add `--restart`.
+**Cost.** A script that reloads one file again and again must add `--restart`. An independent test of this fix, by a model, imported A, then B, then A: the third printed "imported", and exited 0 with B's rows in place.
+It now prints "loaded nothing". It still exits 0, because a job that repeats an import until it succeeds must be able to end.

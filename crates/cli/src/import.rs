@@ -95,6 +95,8 @@ pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyh
     let skipped = run.rows_skipped.load(Relaxed);
     if connection.json {
         say(json!({"rows": rows, "loaded_earlier": skipped}));
+    } else if run.was_finished() {
+        say(format_args!("loaded nothing: all {} rows were imported earlier", HumanCount(rows)));
     } else if run.is_resumed {
         say(format_args!(
             "imported {} rows, {} of them earlier",

@@ -14,9 +14,11 @@ use super::{Checked, progress::Plan};
 const BATCH_ROWS: usize = 1000;
 const BATCH_BYTES: usize = 128 << 10;
 
-/// A timer runs only once it has an entry in its queue, so the entries come when all else is there.
+/// A timer runs only once it has an entry in its queue, so the entries come when all else is there. The cluster may
+/// have the same timers already, with entries, so those are cancelled first.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Phase {
+    NoTimers,
     Rows,
     TimerEntries,
 }
@@ -53,7 +55,7 @@ pub fn cut(file: &Checked, plan: Plan, phase: Phase, streams: &[Sender<Batch>]) 
 
 impl Batch {
     fn add(&mut self, key: &[u8], value: &[u8], phase: Phase) {
-        if Entry::of_key(key).is_some() == (phase == Phase::TimerEntries) {
+        if phase == Entry::of_key(key).map_or(Phase::Rows, |_| Phase::TimerEntries) {
             self.put(key, value);
             self.rows += 1;
         }
@@ -61,6 +63,10 @@ impl Batch {
         // The put of a timer writes this entry too.
         let entry = Entry { at_ms: 0, timer }.key();
         match phase {
+            Phase::NoTimers => {
+                self.update = std::mem::take(&mut self.update).delete(key);
+                self.puts += 1;
+            }
             Phase::Rows => self.update = std::mem::take(&mut self.update).delete(&*entry),
             Phase::TimerEntries => {
                 self.put(&entry, Setting::of_value(value).due_ms.to_string().as_bytes())
@@ -91,6 +97,7 @@ fn no_timer_has_an_entry_until_the_last_phase() {
     let [first, filed] = [0, 17].map(|at_ms| Entry { at_ms, timer: timer.clone() }.key());
     let (key, new) = (timer.key(), Update::new);
     for (phase, rows, expected) in [
+        (Phase::NoTimers, 0, new().delete(&*key)),
         (Phase::Rows, 2, new().put(&*key, "17").delete(&*first).put("ann", "17")),
         (Phase::TimerEntries, 1, new().put(&*first, "17").put(&*filed, "17")),
     ] {

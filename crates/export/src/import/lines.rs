@@ -90,7 +90,8 @@ impl<'a> Lines<'a> {
 
     /// Lines of UTF-8 that are appended to UTF-16 pass for other characters, two bytes at a time. They show
     /// as a stretch of plain bytes with a line ending and a separator. Some Indian scripts have such a byte in
-    /// every character, so a stretch of which half is white space does not count.
+    /// every character, so a stretch of which half is white space does not count. Nor does a lone LF in the middle of a file and a stretch,
+    /// which Chinese often has.
     fn hides_lines(&self) -> bool {
         let encoding = self.decoder.encoding();
         if encoding == UTF_8 || self.line.is_ascii() {
@@ -105,6 +106,7 @@ impl<'a> Lines<'a> {
             it.len() > 5.max(2 * it.matches(['\t', '\r', '\n']).count() + 1)
                 && !it.contains(|it: char| it.is_control() && !"\t\r\n".contains(it))
                 && it.contains(['\r', '\n'])
+                && (it.contains("\r\n") || it.ends_with('\n') || !self.line.ends_with(['\r', '\n']))
                 && it.contains([',', ';', '\t'])
         })
     }

@@ -104,9 +104,10 @@ impl Run {
         }
         let stream = |counter_key| Stream { counter_key, passed: 0, loaded: 0 };
         let mut streams = Vec::from_iter(self.plan.counter_keys().into_iter().map(stream));
-        self.load_phase(Phase::Rows, &mut streams).await?;
-        if self.file.has_timers {
-            self.load_phase(Phase::TimerEntries, &mut streams).await?;
+        for phase in [Phase::NoTimers, Phase::Rows, Phase::TimerEntries] {
+            if phase == Phase::Rows || self.file.has_timers {
+                self.load_phase(phase, &mut streams).await?;
+            }
         }
         let finished = self.plan.finished().value();
         let used = streams.iter().filter(|it| it.passed > 0).map(|it| &it.counter_key);

@@ -1,7 +1,7 @@
 //! Loads a file of rows, as ordinary updates.
 //!
 //! The file is read twice. The first pass checks every line and takes a digest of the rows. The second cuts them into
-//! [`batches`], and [`load`]s them. If it has timers, a third sets those going.
+//! [`batches`], and [`load`]s them. If it has timers, one more pass before that cancels those, and one after it sets them going.
 
 mod batches;
 mod lines;
@@ -141,10 +141,11 @@ mod tests {
 
     #[test]
     fn cells_keep_every_character() {
-        let text = "\u{feff}a\u{feff},\"1\n\u{feff}2\"\nb,5\" ਬਹੁਤਬਹੁਤ ऊपरऊपर 上下本上 ഊഞ്ഞാൽ\n";
+        let text = "\u{feff}a\u{feff},\"1\n\u{feff}2\"\nb,5\" ਬਹੁਤਬਹੁਤ ऊपरऊपर 上下本上 上本町 上海本地 ഊഞ്ഞാൽ\n";
         let utf16 = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
         for saved in [text.as_bytes(), &utf16] {
-            let rows = ["a\u{feff}=1\n\u{feff}2", "b=5\" ਬਹੁਤਬਹੁਤ ऊपरऊपर 上下本上 ഊഞ്ഞാൽ"];
+            let rows =
+                ["a\u{feff}=1\n\u{feff}2", "b=5\" ਬਹੁਤਬਹੁਤ ऊपरऊपर 上下本上 上本町 上海本地 ഊഞ്ഞാൽ"];
             assert_eq!(csv(saved).unwrap(), rows);
         }
     }
