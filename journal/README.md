@@ -27,7 +27,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [change log and snapshots](change-log.md) | entries at the host, pending entries in the checkpoint, and a pause for an exact state |
 | [export and import](export.md) | a lease on recording, a spare snapshot, and the first record of progress, which [L15](bugs/l15-import-after-resize.md) replaced |
 | [the change feed](feed.md) | replicas filter, a sequencer merges, and the cursor is the only state |
-| [backup and restore](backup.md) | replicas upload without an election, every hole must be explained, and hosts restore from one deed |
+| [backup and restore](backup.md), [what can be restored](backup-promises.md) | replicas upload without an election, every hole must be explained, and hosts restore from one deed |
 | [absent keys](absent-keys.md) | why a scan pays only for the rows that exist |
 | [reconnaissance](reconnaissance.md) | reconnaissance queries, and validating keys and not values |
 | [driver](driver.md) | sockets, timers and the API's cost |
@@ -209,3 +209,105 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [T2. The model check ran out of memory](bugs/t2-model-check-memory.md)
 - [T2. The story of an overload passed by luck](bugs/t2-overload-story.md)
 - [T2. Stories that passed by their draw](bugs/t2-stories-by-draw.md)
+
+## Bugs of 0.2.0
+
+[The independent tests](independent-tests.md) says what found them, and what all fixes together cost.
+
+- [L13. A resize deleted the folders of a live partition, or dropped a live lane from the cluster file](bugs/l13-resize-deletes-live-folders.md)
+- [L14. A forgotten `join` shut out a live lane or partition](bugs/l14-stray-join.md)
+- [L15. An import that was resumed after a resize missed rows](bugs/l15-import-after-resize.md)
+- [L16. An import ran timers before their rows were there](bugs/l16-import-ran-timers-early.md)
+- [L17. Repeating an import that had failed at its end overwrote later writes](bugs/l17-import-repeated-at-its-end.md)
+- [L18. A backup was healthy while nothing in it could be restored](bugs/l18-bases-miss-moved-slots.md)
+- [L19. A restore went back to an old shrink](bugs/l19-restore-falls-back-to-a-shrink.md)
+- [L20. A backup mixed two histories](bugs/l20-two-histories-mix.md)
+- [L21. A target forgot its retention](bugs/l21-retention-is-forgotten.md)
+- [L22. The backup vouched for objects that it had lost](bugs/l22-lost-object-goes-unnoticed.md)
+- [L23. A whole backup was unusable without its label](bugs/l23-label-kills-the-backup.md)
+- [L24. `backup --stop` gave up after a second, and exited 0](bugs/l24-stop-gives-up-at-once.md)
+- [L25. Two flipped bits cost a partition all three stores](bugs/l25-scattered-damage.md)
+- [L26. A `replace` that nobody had heard later shut out a node that served](bugs/l26-repeated-replace.md)
+- [L27. Clients committed writes in another cluster](bugs/l27-writes-to-another-cluster.md)
+- [L28. A slow `backup --stop` stopped a later backup](bugs/l28-stop-hits-a-later-backup.md)
+- [L29. Commands did not sync the parents of the folders that they created](bugs/l29-new-folders-not-synced.md)
+- [R9. The id that a command advised was another id](bugs/r9-advised-id-pays-twice.md)
+- [R10. Nobody checked which node answered](bugs/r10-who-answered.md)
+- [R11. A restore passed for a time that the backup never reached](bugs/r11-time-never-reached.md)
+- [R12. Valid transactions with ranges aborted](bugs/r12-valid-transactions-abort.md)
+- [R13. An import misread unusual or flawed files, and exited 0](bugs/r13-import-misread-files.md)
+- [R14. The TypeScript client dropped arguments](bugs/r14-typescript-drops-arguments.md)
+- [R15. Python sent a call's lists as they were later](bugs/r15-python-encodes-late.md)
+- [R16. A step of the clocks stopped procedures' time for a year](bugs/r16-clock-step.md)
+- [R17. Cursors and marks of a lost history passed](bugs/r17-lost-history-passes.md)
+- [R18. A page of the feed lacked transactions when recording went on again](bugs/r18-recording-resumes-under-a-page.md)
+- [R19. A pipeline that stayed open hid a roll-back](bugs/r19-open-pipeline-hides-roll-back.md)
+- [R20. `verify` printed a wrong hash of all rows during a resize](bugs/r20-verify-sums-the-wrong-partitions.md)
+- [R21. A `PUT` over HTTP/1.0 without `Content-Length` stored an empty value](bugs/r21-put-without-length.md)
+- [R22. A request that was refused took effect](bugs/r22-refused-behind-a-proxy.md)
+- [R23. `delete --prefix` said that it had no effect](bugs/r23-partly-deleted-prefix.md)
+- [R24. The AssemblyScript kit built procedures that answered wrongly](bugs/r24-kit-mistakes-handles.md)
+- [V19. A revoked admin token moved the backup, and so all rows, to a target of its own](bugs/v19-revoked-token-moves-backup.md)
+- [V20. A restore took its settings from a base up to a day old](bugs/v20-stale-settings.md)
+- [V21. A line break in an S3 variable, or an odd answer from the target, killed every replica](bugs/v21-backup-kills-replicas.md)
+- [V22. Requests filled a full partition's disks, and its replicas could not start](bugs/v22-deletions-fill-full-disks.md)
+- [V23. A burst of `GetRecord` took replicas past their memory](bugs/v23-explain-passes-the-memory.md)
+- [V24. A `feed` or `explain` token stopped the backup, exports and others' feeds](bugs/v24-readers-starve-the-backup.md)
+- [V25. Every user of the machine could read a secure cluster's rows and secret](bugs/v25-readable-folders.md)
+- [V26. One token's timers delay others'](bugs/v26-timer-flood.md)
+- [V27. A caller pays only for the rolls that win](bugs/v27-free-rolls.md)
+- [V28. A range beside many keys causes unpaid copying](bugs/v28-range-beside-keys.md)
+- [V29. `GetRecord` gave the number of another's token](bugs/v29-record-names-the-token.md)
+- [H10. With the default lanes of `up`, one lane's pause froze every partition](bugs/h10-two-lanes-by-default.md)
+- [H11. One paused partition stops a drop, and fails a part of a skewed market](bugs/h11-skew-and-drop.md)
+- [H25. A drop with bots collapsed, and stayed so with every node back](bugs/h25-drop-collapse.md)
+- [H26. One slow replica in each pipeline got a healthy partition's drop refused](bugs/h26-drop-behind-slow-replicas.md)
+- [H27. The operator's commands did not know retired registrars](bugs/h27-retired-registrars.md)
+- [H28. A timer whose keys took over 3 s to find never ran](bugs/h28-timer-never-ran.md)
+- [H29. One legal transaction stopped every reader of the feed](bugs/h29-large-entry-stops-the-feed.md)
+- [H30. `disk_full` outlasted the runbook's remedies](bugs/h30-disk-full-outlasts-remedies.md)
+- [H31. A backup behind a slow link never caught up, and a restore gave up after a second](bugs/h31-slow-link.md)
+- [H31. `backup --to` waited in silence for a target that refused bases](bugs/h31-too-small-target.md)
+- [H32. Calls were refused for a dead partition that they did not need](bugs/h32-refused-for-unneeded-partition.md)
+- [H33. Without the root token, `resize --dir` failed and `up` never got ready](bugs/h33-revoked-root.md)
+- [H34. A node forgot a SIGTERM during a change of lanes](bugs/h34-sigterm-lost.md)
+- [H35. A change of the CA shut running clients out](bugs/h35-clients-keep-the-old-ca.md)
+- [H35. A change of the CA stopped the feed, and misled the console](bugs/h35-feed-keeps-the-old-ca.md)
+- [H36. A change of lanes lost `--trust-disk`, and a restarted sequencer's note](bugs/h36-lost-at-change-of-lanes.md)
+- [H37. `up` never got ready on a resized cluster](bugs/h37-up-never-ready.md)
+- [H38. Replacements that remembered only each other's former machines never met](bugs/h38-replacements-never-meet.md)
+- [H39. A reader of the feed behind a slow link hung for good](bugs/h39-feed-on-a-slow-link.md)
+- [H40. The last sequencer that was moved with its folder never rejoined](bugs/h40-last-sequencer-cannot-move.md)
+- [H41. An interrupted `up --port`, and then another port, left a cluster that never served](bugs/h41-interrupted-up.md)
+- [H42. A shrink ended a running export](bugs/h42-shrink-breaks-export.md)
+- [H43. A shrink that could not fit filled its target, until trades there were refused](bugs/h43-shrink-fills-target.md)
+- [H44. Timers stopped while their partition served](bugs/h44-timers-without-a-way.md)
+- [H45. A client never found sequencers that had all moved](bugs/h45-sequencers-never-found.md)
+- [H46. The advice to a host that was restored late left the cluster down](bugs/h46-restore-advice-leads-nowhere.md)
+- [H47. A long snapshot takes a small disk's room](bugs/h47-snapshot-takes-the-room.md)
+- [H48. One start with the former pin ruined every restored or migrated folder](bugs/h48-former-pin-erases-charter.md)
+- [H49. A migration could not fill a lost folder](bugs/h49-migration-with-lost-folder.md)
+- [H50. A power cut on one host hung a migration on all others](bugs/h50-migration-waits-for-dead-host.md)
+- [H51. A host that missed a migration's last message spun for ever](bugs/h51-migration-never-says-finish.md)
+- [H52. Hosts that shared a cluster file were restored as different clusters](bugs/h52-two-first-restores.md)
+- [H53. A slot that was appended to could never be moved](bugs/h53-appended-slot-cannot-move.md)
+- [H54. A slot that gets large transactions cannot be moved](bugs/h54-large-writes-cancel-move.md)
+- [P11. Times within the retention were refused, and a sound backup was called incomplete](bugs/p11-times-within-the-retention.md)
+- [P12. An outage ended recording under a reader that kept asking](bugs/p12-outage-ends-recording.md)
+- [P13. Neither program could resize a cluster of mixed builds](bugs/p13-resize-in-mixed-builds.md)
+- [P14. A row with huge deposits stopped an export from being imported](bugs/p14-export-could-not-be-imported.md)
+- [P15. A Python child could not connect after its parent had closed the client](bugs/p15-fork-after-close.md)
+- [P16. `lockstep try` committed what a cluster aborts](bugs/p16-try-ignored-limits.md)
+- [P17. `certs` certified a host that was commented out](bugs/p17-hosts-file-misread.md)
+- [P18. Operators were told that all was well](bugs/p18-signals-stay-quiet.md)
+- [P19. A shrink kept the feed's oldest entries, or none](bugs/p19-shrink-keeps-the-oldest.md)
+- [P20. After going back from a migration, a node that had an empty folder could not start](bugs/p20-going-back-with-empty-folder.md)
+- [P21. A resize deleted the old data that a migration had kept](bugs/p21-resize-deletes-way-back.md)
+- [P22. `/v1/changes` accepted `from` twice](bugs/p22-from-twice.md)
+- [P23. A copy from an export and the feed kept fired timers' rows](bugs/p23-copy-keeps-fired-timers.md)
+- [P24. A change to a module that named its version ignored its deadline](bugs/p24-held-versioned-change.md)
+- [P25. The repeat of a committed `enable` was refused for good](bugs/p25-repeated-enable-refused.md)
+- [P26. The tutorial's board, and the trade history at its start](bugs/p26-tutorial-and-trade-history.md)
+- [P27. Three clients took a full token for a lost connection](bugs/p27-full-token-is-unknown.md)
+- [P28. `--first-sent-ms` was wrong at both ends of its window](bugs/p28-first-sent-window.md)
+- [P29. A migrated copy kept the original's addresses of replaced nodes](bugs/p29-migrated-copy-points-home.md)

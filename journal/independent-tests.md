@@ -1,0 +1,1 @@
+# The independent tests of 0.2.0 and of its fixes
