@@ -13,6 +13,12 @@ The sequencer first has the epoch log commit a version in which the name is stil
 Two designs were dropped. Claims in the configuration need a new format, so they protect nobody before an upgrade is finalised, and they give the name to a machine that can reach no peer.
 Trusting a sequencer's own configuration fails if the sequencer was paused, since it then reads old epochs and the application together.
 
+**Second try.** An independent test of the fix, by a model, found that no join was accepted once all three sequencers of the first lane had been replaced.
+The applicant dialled the addresses in its cluster file, and the replicas that it did reach told it no news. Now `join` takes those three addresses from the node that it asks,
+and runs as if its file listed them. So an older file on the host makes no difference. `join_after_first_lane_replaced.py` shows it.
+Having replicas tell an applicant the news was dropped: a claim sent to a remembered address does not count, which keeps copies of a cluster apart.
+In such a cluster, a node that is stopped before its join is accepted must be started with `join` again, and not with `node`.
+
 **Where else.**
 
 - `replace` had the same flaw: see [L26](l26-repeated-replace.md).

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use lockstep_client::{Client, api::Node};
 use lockstep_membership::{founding::Founding, layout::Site};
-use lockstep_model::{Config, NodeId, codec};
+use lockstep_model::{Config, LaneId, NodeId, codec};
 use lockstep_node::{NodeOptions, await_lane, claim_name, claimed_address};
 use lockstep_platform::{ClusterFile, NodeEntry, membership::Claim};
 
@@ -57,15 +57,15 @@ pub struct Claims {
 pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Exit> {
     home.refuse_unready(name)?;
     let node = NodeEntry::at(name, &host, port.into()).map_err(anyhow::Error::msg)?;
-    let (file, config, claims, has_joined) = crate::block_on(async {
+    let (file, config, claims, nodes) = crate::block_on(async {
         let client = Client::connect(&endpoint).await?;
         let text = client.encoded_config().await?.cluster_file;
         let mut file = ClusterFile::of_text(&text).map_err(anyhow::Error::msg)?;
         file.founding = Some(founding_of(&client).await?);
-        let is_it = |it: &Node| it.name == name.to_string() && it.address == node.api;
-        let has_joined = client.cluster().nodes.iter().any(is_it);
-        Ok((file, read_config(&client).await?.0, Claims::ask(&client).await?, has_joined))
+        let nodes = client.cluster().nodes.clone();
+        Ok((file, read_config(&client).await?.0, Claims::ask(&client).await?, nodes))
     })?;
+    let has_joined = nodes.iter().any(|it| it.name == name.to_string() && it.address == node.api);
     let is_joining = config.is_adding(name);
     ensure!(
         is_joining || has_joined,
@@ -92,7 +92,23 @@ pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Ex
     crate::migrate::keep_cluster_file(&path, &home.dir)?;
     ClusterFile::list(&path, &node, config.topology().partitions)?;
     drop(lock);
-    home.serve(&home.cluster_file()?, &options)
+    let mut file = home.cluster_file()?;
+    for listed in &mut file.nodes {
+        if let Some(present) = replacement_in_first_lane(listed, &nodes) {
+            *listed = present;
+        }
+    }
+    home.serve(&file, &options)
+}
+
+/// Where a listed sequencer of the first lane is, if it has been replaced. The node must have that address as if from its
+/// file: nobody tells an applicant any news, and a claim sent to a [remembered address](lockstep_membership::dial_back) does not count.
+fn replacement_in_first_lane(listed: &NodeEntry, nodes: &[Node]) -> Option<NodeEntry> {
+    let name @ NodeId::Sequencer(LaneId(0), _) = listed.name else { return None };
+    let has_moved = |it: &&Node| it.replacements > 0 && it.address != listed.api;
+    let present = nodes.iter().find(|it| it.name == name.to_string()).filter(has_moved)?;
+    let (host, port) = present.address.rsplit_once(':')?;
+    NodeEntry::at(name, host, port.parse().ok()?).ok()
 }
 
 /// A node that was started before `lockstep init` has read its cluster file without the pin.
