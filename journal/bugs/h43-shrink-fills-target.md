@@ -9,10 +9,15 @@
 **Fix.** Replicas report `disk_room_bytes`. The command refuses a plan that would leave any less than a reserve: a sixteenth of its disk, and at most 256 MB.
 The plan misses rows that are not yet stored, so the command also checks the reserve before each move, and stops if that is gone.
 
+**Second try.** An independent test of the fix, by a model, found that it stopped a rebalancing that would have halved a nearly full partition.
+The plan gave that partition some empty slots, and the check before each move demanded the whole reserve. Now a partition that the plan makes smaller only needs room for twice the move's estimate.
+`resize_cannot_relieve_full_partition.py` shows it.
+
 **Where else.** A growth and a rebalancing pass the same checks. Memory for request ids is still judged only by the replica.
 
-**Test.** `shrink_fills_its_target.py`. It shows the check of the plan. No test shows the check before each move.
+**Test.** `shrink_fills_its_target.py`. It shows the check of the plan. No test shows that the check before each move stops one.
 
 **Cost.** A round of statuses before each move, which a silent node makes last 0.3 s. Rows that await compaction count in the plan, so it can refuse a shrink that would just fit.
 
 **What is left.** A single move that is larger than both its estimate and the reserve can still fill its target.
+Moves are not ordered by room, so a resize stops if a nearly full partition is to get large slots before it has given its own away.

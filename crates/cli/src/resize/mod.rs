@@ -27,7 +27,7 @@ use lockstep_model::{
 use lockstep_platform::ClusterFile;
 use tokio::time::{Instant, sleep};
 
-use self::local::LocalCluster;
+use self::{local::LocalCluster, room::Demand};
 use crate::{
     connect::Connection,
     exit::Exit,
@@ -121,7 +121,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         "an earlier resize is unfinished: give --partitions too"
     );
     operator.check(&before, Topology { partitions, lanes }).await?;
-    let goal = match args.partitions {
+    let plan = match args.partitions {
         Some(_) => Some(plan::make(&operator.client, &before, partitions, &args.isolate).await?),
         None => None,
     };
@@ -139,8 +139,8 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     operator.take_turn(&before).await?;
     let default_s = if operator.local.is_some() { 60 } else { 600 };
     let join_timeout = Duration::from_secs(args.join_timeout.unwrap_or(default_s).into());
-    if let Some(goal) = goal {
-        operator.drive(Mover::new(goal, Pace::default(), &before), join_timeout).await?;
+    if let Some((goal, demand)) = plan {
+        operator.drive(Mover::new(goal, Pace::default(), &before), &demand, join_timeout).await?;
     }
     if lanes != has.lanes {
         operator.change_lanes(lanes, join_timeout).await?;
@@ -300,7 +300,12 @@ impl Operator {
         }
     }
 
-    async fn drive(&self, mut mover: Mover, join_timeout: Duration) -> anyhow::Result<()> {
+    async fn drive(
+        &self,
+        mut mover: Mover,
+        demand: &Demand,
+        join_timeout: Duration,
+    ) -> anyhow::Result<()> {
         let (mut beat_at, mut reported_at) = (Instant::now(), Instant::now());
         // What is on standby, and the time and the epoch at which that was first seen.
         let mut standby = (Vec::new(), Instant::now(), Epoch(0));
@@ -339,7 +344,7 @@ impl Operator {
                 }
                 Step::Done => return Ok(()),
                 Step::Propose(next) => {
-                    if let Err(error) = self.check_room(&config, &next).await {
+                    if let Err(error) = self.check_room(demand, &config, &next).await {
                         self.give_up().await?;
                         return Err(error.context("the resize has stopped"));
                     }
@@ -369,14 +374,19 @@ impl Operator {
     }
 
     /// Fails if `next` begins a move to a partition that is nearly full. The plan misses rows that were not yet stored.
-    async fn check_room(&self, config: &Config, next: &Config) -> anyhow::Result<()> {
+    async fn check_room(
+        &self,
+        demand: &Demand,
+        config: &Config,
+        next: &Config,
+    ) -> anyhow::Result<()> {
         let begun = next.moves.active.iter().filter(|it| !config.moves.active.contains(it));
-        let targets = Vec::from_iter(begun.map(|it| it.target));
-        if targets.is_empty() {
+        let begun = Vec::from_iter(begun);
+        if begun.is_empty() {
             return Ok(());
         }
         let reports = self.client.statuses(ROOM_TIMEOUT).await;
-        targets.into_iter().try_for_each(|target| room::check(&reports, target, 0))
+        begun.into_iter().try_for_each(|it| demand.check_move(&reports, it))
     }
 
     /// Whether anyone is still reading a snapshot of a partition on standby.

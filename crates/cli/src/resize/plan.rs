@@ -1,10 +1,6 @@
 //! Decides where each slot should go, by what the replicas say of their slots' sizes and loads, and shows that.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, ensure};
 use lockstep_client::Client;
@@ -14,7 +10,7 @@ use lockstep_model::{
     slot_weights::{SlotUse, weights},
 };
 
-use super::{STATUS_TIMEOUT, room};
+use super::{STATUS_TIMEOUT, room::Demand};
 use crate::output::{at_most, say};
 
 const MEASURING_PERIOD: Duration = Duration::from_secs(2);
@@ -24,7 +20,7 @@ pub async fn make(
     config: &Config,
     partitions: u16,
     tags: &[String],
-) -> anyhow::Result<Goal> {
+) -> anyhow::Result<(Goal, Demand)> {
     let isolated = BTreeSet::from_iter(tags.iter().map(|tag| Slot::of_key(tag.as_bytes())));
     ensure!(
         isolated.len() < partitions.into(),
@@ -61,15 +57,7 @@ pub async fn make(
         say(format_args!("  {line}"));
     }
 
-    let mut gains = BTreeMap::<_, i64>::new();
-    for (&(source, target), slots) in &left {
-        let bytes: u64 = slots.iter().map(|slot| uses[usize::from(slot.0)].bytes).sum();
-        *gains.entry(source).or_default() -= bytes.cast_signed();
-        *gains.entry(target).or_default() += bytes.cast_signed();
-    }
-    let reports = client.statuses(STATUS_TIMEOUT).await;
-    for (target, bytes) in gains.into_iter().filter(|it| it.1 > 0) {
-        room::check(&reports, target, bytes.cast_unsigned()).context("nothing was changed")?;
-    }
-    Ok(goal)
+    let demand = Demand::new(config, &goal, uses);
+    demand.check_plan(&client.statuses(STATUS_TIMEOUT).await).context("nothing was changed")?;
+    Ok((goal, demand))
 }
