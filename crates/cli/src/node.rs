@@ -14,7 +14,6 @@ use clap::ValueEnum;
 use lockstep_model::NodeId;
 use lockstep_node::{Listen, NodeOptions, Protection, run_node};
 use lockstep_platform::{Certs, ClusterFile};
-use rustix::process::{Signal, set_parent_process_death_signal};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
 use crate::{exit::Exit, memory};
@@ -51,9 +50,6 @@ pub struct Args {
     /// started empty with these flags.
     #[arg(long, requires = "trust_disk")]
     accept_data_loss: bool,
-    /// How `up` makes sure that it leaves no node behind
-    #[arg(long, hide = true)]
-    die_with_parent: bool,
     /// For `up`: a resize is adding the node's partition or lane
     #[arg(long, hide = true)]
     joining: bool,
@@ -184,9 +180,6 @@ impl Home {
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
-    if args.die_with_parent {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
-    }
     let Args { home, name, trust_disk, accept_data_loss, joining: is_joining, adopt_log, .. } =
         args;
     ensure!(

@@ -3,6 +3,7 @@
 
 pub mod address;
 mod build_name;
+mod children;
 mod cluster_file;
 pub mod membership;
 pub mod reactor;
@@ -10,6 +11,7 @@ pub mod security;
 pub mod threads;
 
 pub use build_name::build_name;
+pub use children::die_with_parent;
 pub use cluster_file::{ClusterFile, ClusterFileError, NodeEntry, Overrides};
 pub use security::{Certs, CertsError};
 

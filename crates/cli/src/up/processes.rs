@@ -60,10 +60,12 @@ impl Processes {
             // Logs may name keys.
             fs::DirBuilder::new().recursive(true).mode(0o700).create(self.logs())?;
             let log = File::options().create(true).append(true).open(self.log_of(node))?;
-            Command::new(env::current_exe()?)
+            let mut command = Command::new(env::current_exe()?);
+            lockstep_platform::die_with_parent(&mut command);
+            command
                 .args(["node", "--dir"])
                 .arg(&self.dir)
-                .args(["--name", &node.to_string(), "--die-with-parent"])
+                .args(["--name", &node.to_string()])
                 .args(flags)
                 .env_remove("LOCKSTEP_TOKEN")
                 .stdin(Stdio::null())

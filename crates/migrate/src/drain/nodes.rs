@@ -2,8 +2,6 @@
 
 use std::{
     fs::{self, File},
-    io,
-    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     time::Duration,
@@ -12,10 +10,8 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use lockstep_api::{self as api, lockstep_client::LockstepClient, request::Operation};
 use lockstep_model::NodeId;
-use lockstep_platform::security::certified_name;
-use rustix::process::{
-    Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal,
-};
+use lockstep_platform::{die_with_parent, security::certified_name};
+use rustix::process::{Pid, Signal, kill_process};
 use tonic::{
     metadata::AsciiMetadataValue,
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
@@ -203,18 +199,6 @@ impl Drop for OldNode<'_> {
         _ = self.process.kill();
         _ = self.process.wait();
     }
-}
-
-/// A node can ask for this itself, but would miss the death of its parent until it has.
-#[expect(unsafe_code, reason = "there is no safe way to act between fork and exec")]
-fn die_with_parent(command: &mut Command) {
-    let parent = Some(getpid());
-    let before_exec = move || {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
-        if getppid() == parent { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
-    };
-    // SAFETY: it only makes two system calls, and neither allocates nor takes a lock.
-    unsafe { command.pre_exec(before_exec) };
 }
 
 fn log_of(node: &Node) -> PathBuf {
