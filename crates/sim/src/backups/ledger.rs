@@ -104,11 +104,8 @@ impl World {
     }
 
     pub fn check_restores(&mut self) {
-        // A row that has been made to rot fails the proof.
-        if !self.has_any_rot() {
-            self.collect_claims(self.backup_target());
-            TARGETS.into_iter().for_each(|target| self.check_claims(target));
-        }
+        self.collect_claims(self.backup_target());
+        TARGETS.into_iter().for_each(|target| self.check_claims(target));
     }
 
     pub(super) fn demand_claims(&mut self, head: Epoch) {
@@ -236,12 +233,7 @@ impl World {
         plan: Result<Plan>,
     ) -> Option<Plan> {
         let error = match plan {
-            Err(error) if is_owed => error,
-            Err(error)
-                if !error.is::<Unrestorable>() && self.backups.ledger.of(target).end.is_some() =>
-            {
-                error
-            }
+            Err(error) if is_owed || !error.is::<Unrestorable>() => error,
             plan => return plan.ok(),
         };
         assert!(
