@@ -21,3 +21,7 @@ entry does not name its format. V9's limit of 16,384 touched keys remains.
 `delete_first_after_delete.py`, `longest_page_after_delete.py` and `pages_under_prefix.py`. `tests/migration/test_rolling.py` sends such requests through an upgrade from 0.2.0.
 
 **Cost.** A new format. A traced call can declare 32 ranges. A `delete_first` reads one more row for each earlier deletion.
+
+**What remains.** An independent test of this fix, by a model, found an update that 0.2.0 commits and that is now `too_large`: a `delete_first` of 5,000 under an empty inner prefix, and then one of a single row under the
+outer, which has 10 MB. The range is widened by what *may* have been deleted. That is far rarer than the aborts that the fix ends, so the fix stays. Widening only after a run has shown the need has not been tried.
+`widened_range_too_large.py` is the expected failure.

@@ -28,3 +28,5 @@ So a replica gives up such a checkpoint after 10 s if there are later writes, re
 
 **What remains.** What is not stored is held in a 32nd of the memory budget. If a burst and the deletions after it exceed both that and the free space, the replica stays up but waits for a larger volume.
 A disk that another program has filled to the last byte can still fail a small write, which stops the node.
+
+**A later correction.** Records were first dropped as soon as the disk was full. Seed 117 caught one that was forgotten while the margin had room for it. They are dropped only once the margin is thin.

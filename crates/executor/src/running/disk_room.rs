@@ -7,7 +7,7 @@
 //!
 //! Deletions go on, and live on the store's [`Margin`]. Each leaves a record of its id, even if it deletes nothing. So those
 //! that would leave a receipt end when the margin is thin. The others are rationed once it is gone, and never end for
-//! good, since a full replica drops each record as soon as its window has passed.
+//! good, since a replica whose margin is thin drops each record as soon as its window has passed.
 //!
 //! A burst can make a checkpoint that does not fit at all. Deletions cannot be stored behind it, so the replica
 //! then begins again from its store, and replays both before it takes the next.
@@ -139,7 +139,8 @@ impl Running {
         } else {
             storable_bytes
         };
-        self.scheduler.state_mut().records.lacks_disk = self.disk_room.is_full;
+        self.scheduler.state_mut().records.lacks_disk =
+            self.disk_room.is_full && self.disk_room.margin != Margin::Ample;
         Ok(())
     }
 

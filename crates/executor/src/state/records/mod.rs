@@ -40,7 +40,7 @@ const SPILLED: u16 = 0x8000;
 const _: () = assert!(Slot::COUNT <= SPILLED);
 
 pub struct Records {
-    /// Whether the disk is full, so that no record may stay after its window.
+    /// Whether the disk is full and its margin thin, so that no record may stay after its window.
     pub lacks_disk: bool,
     settings: Settings,
     pages: Pages,
