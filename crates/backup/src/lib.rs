@@ -53,3 +53,8 @@ pub trait Target: Send + Sync {
     /// It succeeds if there is no such object.
     fn delete(&self, name: &str) -> Pending<()>;
 }
+
+/// The context of a [`Target`]'s error that only deletions can end.
+#[derive(Debug, thiserror::Error)]
+#[error("the target is full")]
+pub struct Full;

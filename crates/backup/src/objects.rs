@@ -12,7 +12,7 @@ use lockstep_portable::{Object, Promise};
 use prost::Message;
 
 use crate::{
-    Pending, Target,
+    Full, Pending, Target,
     names::{self, BaseName, SegmentName},
 };
 
@@ -90,14 +90,19 @@ impl Objects {
             "it holds the backup of another cluster (founding {founding:016x}). Choose another folder \
              or prefix. A restored or migrated cluster needs its own too"
         );
-        label.since_epoch = match or_flaw(self.get::<Label>(names::LABEL).await)? {
+        let stored = or_flaw(self.get::<Label>(names::LABEL).await)?;
+        label.since_epoch = match &stored {
             Ok(stored) if stored.invited_epoch >= label.invited_epoch => return Ok(()),
             Ok(stored) => stored.since_epoch,
             Err(_) => {
                 self.bases(names::BASES).await?.first().map_or(label.since_epoch, |it| it.epoch.0)
             }
         };
-        self.put(names::LABEL, &label).await
+        match self.put(names::LABEL, &label).await {
+            // The caller may be about to make room, with a shorter retention.
+            Err(error) if error.is::<Full>() && stored.is_ok() => Ok(()),
+            written => written,
+        }
     }
 
     pub(crate) fn put(&self, name: &str, message: &impl Message) -> Pending<()> {

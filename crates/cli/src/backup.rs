@@ -42,6 +42,9 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+/// A slow target gets this many times as long again as it takes to survey it. The replicas and the command may each have
+/// to finish a survey, and to make another.
+const STOP_SURVEYS: u32 = 4;
 
 /// Start, stop or check a continuous backup
 #[derive(clap::Args)]
@@ -84,6 +87,8 @@ struct Wait {
     /// Those that have yet to upload something.
     partitions: BTreeSet<PartitionId>,
     error: Option<anyhow::Error>,
+    /// How long the survey took, unless it failed.
+    took: Duration,
 }
 
 fn retention_s(text: &str) -> Result<u32, &'static str> {
@@ -218,10 +223,15 @@ async fn stop(connection: &Connection) -> Result<()> {
         let objects = Objects { target: open_target(&target)?, founding: client.founding().await? };
         flush(&client, &objects, (&target, change(&client, None).await?), &wait).await
     };
+    let patience = async {
+        sleep(STOP_TIMEOUT).await;
+        let more = STOP_SURVEYS * wait.borrow().took;
+        sleep(more).await;
+    };
     let flushed = async {
         tokio::select! {
             flushed = last_flush => flushed,
-            () = sleep(STOP_TIMEOUT) => {
+            () = patience => {
                 let failure = failure(&client.statuses(STATUS_TIMEOUT).await);
                 Err(failure.map_or_else(|| wait.take().into_error(), anyhow::Error::msg))
             }
@@ -272,13 +282,16 @@ async fn flush(
     wait: &RefCell<Wait>,
 ) -> Result<Epoch> {
     loop {
-        let mut news = Wait::default();
+        let (mut news, began) = (Wait::default(), Instant::now());
         match async { Inventory::load(objects.clone()).await?.arrival(epoch).await }.await {
             Ok(Arrival::Confirmed) if is_own_history(client, epoch).await => return Ok(epoch),
             Ok(Arrival::Confirmed) => news.partitions = [PartitionId(0)].into(),
             Ok(Arrival::Missed) => epoch = change(client, None).await?,
             Ok(Arrival::Awaited(partitions)) => news.partitions = partitions,
             Err(error) => news.error = Some(error),
+        }
+        if news.error.is_none() {
+            news.took = began.elapsed();
         }
         wait.replace(news);
         if let Ok(config) = client.config().await {

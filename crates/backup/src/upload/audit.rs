@@ -14,6 +14,7 @@ use lockstep_portable::{Label, Promise, WantedBase};
 
 use super::{Job, MENDING_NOTE, Upload, stock::FORKED};
 use crate::{
+    Full,
     inventory::{Cause, FIRST, Inventory, Survey},
     names::{self, BaseName, Gap},
 };
@@ -64,16 +65,23 @@ impl Upload {
         if standing.admitted.0 < promise.admitted_epoch {
             return Ok(());
         }
-        let withdrawal = self.withdrawal.borrow().clone();
-        if let Some((horizon, kept)) = withdrawal.filter(|it| it.0.0 > promise.horizon) {
-            inventory.bases.retain(|base| base.epoch > horizon || kept.contains(base));
+        let withdrawal = self.withdrawal.borrow().clone().filter(|it| it.0.0 > promise.horizon);
+        if let Some((horizon, kept)) = &withdrawal {
+            inventory.bases.retain(|base| base.epoch > *horizon || kept.contains(base));
             (promise.horizon, promise.first_epoch) = (horizon.0, horizon.0);
         }
         let survey = inventory.survey_end().await?;
         self.extend(&mut promise, &inventory, &survey, &standing);
         if self.setup.partition == FIRST && inventory.promised_epoch().is_some() {
             self.declare_for_removed(&inventory, &survey, &standing).await?;
-            self.store_promise(promise, &inventory).await?;
+            match self.store_promise(promise.clone(), &inventory).await {
+                Err(error) if error.is::<Full>() && withdrawal.is_some() => {
+                    inventory.promise = Some(promise.clone());
+                    self.delete_withdrawn(&inventory).await?;
+                    self.store_promise(promise, &inventory).await?;
+                }
+                stored => stored?,
+            }
             // Without a span, this may be the bare mount point of the target.
             if !survey.spans.is_empty() {
                 self.objects.claim(Label::default()).await?;

@@ -7,7 +7,7 @@
 //!
 //! - The horizon moves only to an epoch that can be restored, and whose pages have been read back. So a backup that
 //!   has stopped keeps its end, and a damaged base never replaces a sound one.
-//! - Nothing is deleted until a stored promise has withdrawn it.
+//! - Nothing is deleted until a stored promise has withdrawn it, unless the target is too full to take that promise.
 
 use anyhow::Result;
 use lockstep_model::{Epoch, Position};
@@ -63,7 +63,7 @@ impl Upload {
         Ok(self.withdrawal.take().is_none())
     }
 
-    async fn delete_withdrawn(&self, inventory: &Inventory) -> Result<()> {
+    pub(super) async fn delete_withdrawn(&self, inventory: &Inventory) -> Result<()> {
         let Inventory { objects, bases, promise, .. } = inventory;
         let horizon = Epoch(promise.as_ref().map_or(0, |promise| promise.horizon));
         let Some(floor) = bases.first().map(|base| base.epoch).filter(|&it| it <= horizon) else {

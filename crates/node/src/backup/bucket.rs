@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, TryStreamExt};
-use lockstep_backup::{Pending, Target};
+use lockstep_backup::{Full, Pending, Target};
 use object_store::{
     ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key},
@@ -104,10 +104,18 @@ fn describe(error: Error) -> anyhow::Error {
     let text = Vec::from_iter(text.split_whitespace()).join(" ");
     // The library gives most statuses only as text.
     let status = text.split_once("status code: ").and_then(|(_, rest)| rest.get(..3)?.parse().ok());
+    // S3 itself is never full, so each server has its own words for that.
+    let is_full =
+        ["quotaexceeded", "storage cap exceeded"].iter().any(|it| text.to_lowercase().contains(it));
     match (error, status) {
+        _ if is_full || status == Some(507) => anyhow::Error::msg(text).context(Full),
         (Error::Generic { .. }, None | Some(408u16 | 429 | 500 | 502..)) => Transient(text).into(),
         _ => anyhow::Error::msg(text),
     }
+}
+
+fn is_not_implemented(error: &Error) -> bool {
+    ["501 Not Implemented", "<Code>NotImplemented<"].iter().any(|it| error.to_string().contains(it))
 }
 
 impl Target for Bucket {
@@ -123,14 +131,12 @@ impl Target for Bucket {
             match store.put_opts(&path, contents.clone().into(), PutMode::Create.into()).await {
                 Err(Error::AlreadyExists { .. }) => Ok(false),
                 // Not every server that speaks S3 has conditional writes.
-                Err(error) if error.to_string().contains("501 Not Implemented") => {
-                    match store.head(&path).await {
-                        Err(Error::NotFound { .. }) => {
-                            store.put(&path, contents.into()).await.map(|_| true)
-                        }
-                        found => found.map(|_| false),
+                Err(error) if is_not_implemented(&error) => match store.head(&path).await {
+                    Err(Error::NotFound { .. }) => {
+                        store.put(&path, contents.into()).await.map(|_| true)
                     }
-                }
+                    found => found.map(|_| false),
+                },
                 created => created.map(|_| true),
             }
         })

@@ -2,15 +2,15 @@
 
 use std::{
     fs,
-    io::{self, ErrorKind},
-    os::unix::fs::MetadataExt,
+    io::{self, ErrorKind, Write},
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
 };
 
 use anyhow::Context;
 use bytes::Bytes;
 use futures::FutureExt;
-use lockstep_backup::{Pending, Target, names};
+use lockstep_backup::{Full, Pending, Target, names};
 use lockstep_storage::files;
 use tokio::runtime::Handle;
 
@@ -32,9 +32,20 @@ impl Folder {
         let (root, path) = (self.root.clone(), self.root.join(name));
         let call = move || {
             fs::read_dir(&root).with_context(|| format!("cannot use {}", root.display()))?;
-            call(&path).with_context(|| format!("cannot {verb} {}", path.display()))
+            call(&path)
+                .map_err(describe)
+                .with_context(|| format!("cannot {verb} {}", path.display()))
         };
         self.runtime.spawn_blocking(call).map(|ended| ended?).boxed()
+    }
+}
+
+fn describe(error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
+            anyhow::Error::new(error).context(Full)
+        }
+        _ => error.into(),
     }
 }
 
@@ -61,8 +72,22 @@ fn write(root: &Path, path: &Path, contents: &[u8]) -> io::Result<()> {
     files::create_dir(path.parent().expect("it is in the root"))?;
     close_to_others(root);
     let draft = draft_extension();
-    let written = files::replace(path, &draft, files::USUAL_MODE, contents);
+    let written = match (path == root.join(names::LABEL)).then(|| fs::metadata(path)) {
+        Some(Ok(old)) => replace_label(path, &path.with_extension(&draft), &old, contents),
+        _ => files::replace(path, &draft, files::USUAL_MODE, contents),
+    };
     written.inspect_err(|_| _ = fs::remove_file(path.with_extension(draft)))
+}
+
+/// The label keeps its owner and mode, as far as this user can see to that, since [`close_to_others`] goes by it.
+fn replace_label(path: &Path, draft: &Path, old: &fs::Metadata, contents: &[u8]) -> io::Result<()> {
+    let mut file = fs::File::create_new(draft)?;
+    _ = fchown(&file, Some(old.uid()), Some(old.gid()));
+    _ = file.set_permissions(fs::Permissions::from_mode(old.mode() & files::USUAL_MODE));
+    file.write_all(contents)?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    files::sync_dir(path.parent().expect("it is in the root"))
 }
 
 /// Siblings may write one name at once.
