@@ -166,10 +166,16 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
             None => usual_retention_s(&objects, &earlier).await,
         }
     };
+    let keeps_retention = retention_s.is_none() && earlier.target == target;
     let retention_s = claim.await.with_context(|| format!("cannot back up to {target}"))?;
 
     let plan = api::BackupPlan { target: target.into(), retention_s };
-    let (epoch, wait) = (change(&client, Some(plan.clone())).await?, RefCell::default());
+    // The running plan may have left its retention to the target, and then shows only the least.
+    let sent = api::BackupPlan {
+        retention_s: if keeps_retention { 0 } else { retention_s },
+        ..plan.clone()
+    };
+    let (epoch, wait) = (change(&client, Some(sent)).await?, RefCell::default());
     let uploaded = Cell::new(0);
     let flushed = async {
         tokio::select! {

@@ -10,7 +10,7 @@ use crate::LogTime;
 pub struct BackupPlan {
     /// An absolute path, or `s3://BUCKET/PREFIX`.
     pub target: String,
-    /// How far back a restore can go, in log time.
+    /// How far back a restore can go, in log time. From format 18, 0 leaves that to the target.
     pub retention_s: u32,
     /// When the backup was started. Its lag counts from here until it can be restored.
     pub since: LogTime,
@@ -18,10 +18,21 @@ pub struct BackupPlan {
 
 impl BackupPlan {
     pub const DEFAULT_RETENTION_S: u32 = 7 * 86_400;
+    /// The first format in which a plan may leave its retention to the target.
+    pub const OPEN_RETENTION_FORMAT: u32 = 18;
     const MAX_TARGET_BYTES: usize = 1024;
 
+    /// The least that any target keeps.
     pub fn retention(&self) -> Duration {
-        Duration::from_secs(self.retention_s.into())
+        Duration::from_secs(self.retention_s_on(None).into())
+    }
+
+    /// On a target that has recorded this one.
+    pub fn retention_s_on(&self, recorded_s: Option<u32>) -> u32 {
+        match self.retention_s {
+            0 => recorded_s.unwrap_or(0).max(BackupPlan::DEFAULT_RETENTION_S),
+            chosen => chosen,
+        }
     }
 
     /// A target is stored in the log, and shown to operators. So it must have no place for a password.

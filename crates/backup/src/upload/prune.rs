@@ -9,6 +9,8 @@
 //!   has stopped keeps its end, and a damaged base never replaces a sound one.
 //! - Nothing is deleted until a stored promise has withdrawn it, unless the target is too full to take that promise.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use lockstep_model::{Epoch, Position};
 
@@ -43,7 +45,8 @@ impl Upload {
 
     /// Says whether it may have moved.
     async fn move_horizon(&self, inventory: &mut Inventory) -> Result<bool> {
-        let (now, retention) = (self.standing.get().time, self.setup.plan.retention());
+        let retention_s = self.setup.plan.retention_s_on(inventory.retention_s());
+        let (now, retention) = (self.standing.get().time, Duration::from_secs(retention_s.into()));
         let earlier = Epoch(inventory.promise.as_ref().map_or(0, |promise| promise.horizon));
         let old = inventory.bases.iter().rfind(|base| base.time + retention <= now);
         let Some(horizon) = old.map(|base| base.epoch).filter(|&epoch| epoch > earlier) else {
