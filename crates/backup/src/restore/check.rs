@@ -16,7 +16,7 @@ use super::{Means, Proof, Replay, Sink};
 use crate::{
     inventory::{Inventory, Plan, Span, Unrestorable},
     names::{self, BaseName, Gap},
-    objects::{Flaw, Objects},
+    objects::{Flaw, Label, Objects},
 };
 
 pub struct Checked {
@@ -70,6 +70,8 @@ impl Check {
         let (floor, last) = (plan.floor(), plan.epoch);
         let spans = block_on(spans_up_to(inventory, last))?;
         block_on(self.read_older(inventory, floor, means))?;
+        // No restore needs it, but an upload does.
+        block_on(inventory.objects.get_if_any::<Label>(names::LABEL))?;
         let (_, rows, proof) = self.end.take().expect("it has been set");
         let gaps = inventory.gaps.iter().filter(|gap| gap.to > *spans[0].epochs.start());
         Ok(Checked { gaps: gaps.copied().collect(), spans, rows, proof })

@@ -13,6 +13,7 @@ use lockstep_portable::{Branch, Place, Progress, Segment, SegmentBlock, Shape, b
 
 use super::{Job, Upload, stock::Stock};
 use crate::{
+    history::History,
     inventory::FIRST,
     names::{self, SegmentName},
     objects::or_flaw,
@@ -230,7 +231,10 @@ impl Upload {
     fn note_history(&self, progress: &mut Progress) {
         let history = self.history.borrow();
         let begun = history.up_to(Place::to_model(progress.through).epoch).len();
-        let branches = history.branches.iter().take(begun.max(1));
+        // `upgrade finalise` tells a replica of earlier branches. Nobody has compared those with the target's.
+        let first = History::of(progress).branches.first().map(|it| it.epoch).unwrap_or_default();
+        let earlier = history.branches.partition_point(|it| it.epoch < first);
+        let branches = history.branches.iter().take(begun.max(earlier + 1)).skip(earlier);
         progress.branches = branches.flat_map(|&branch| Branch::of(branch)).collect();
         progress.branch = progress.branches.last().copied();
     }

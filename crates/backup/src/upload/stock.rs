@@ -54,7 +54,11 @@ impl Upload {
     /// Says whether this replica is to upload.
     pub(super) async fn take_stock(&self, stock: &mut Stock) -> Result<bool> {
         let stored = or_flaw(self.objects.get(&names::progress(self.setup.partition)).await)?;
-        let standing = self.ask_standing().await?;
+        let (earlier, standing) = (self.standing.get(), self.ask_standing().await?);
+        // A replica that has just started may be on a branch that the cluster has left.
+        let is_live =
+            |it: Standing| it.is_serving && it.is_in_touch && it.branch == standing.branch;
+        let live_branch = (is_live(earlier) && is_live(standing)).then_some(standing.branch);
         let mut progress = match stored {
             Ok(progress) => progress,
             Err(flaw @ Flaw::Foreign(..)) => bail!(flaw),
@@ -64,7 +68,7 @@ impl Upload {
         let (writer, through) = (Zone(0).plus(progress.zone), Place::to_model(progress.through));
         let (seen, now) = (Seen { writer, through, lag }, self.host.now());
         let is_mine = stock.turn.is_mine(self.setup.zone, seen, now, &self.setup.tuning)
-            && self.follow_first(&mut progress).await?;
+            && self.follow_first(&mut progress, live_branch).await?;
         let failure = std::mem::take(&mut progress.failure);
         let is_siblings = writer != self.setup.zone && !failure.is_empty();
         self.report(|it| it.failures[Job::Sibling as usize] = is_siblings.then_some(failure));
@@ -125,9 +129,14 @@ impl Upload {
     }
 
     /// Learns of partition 0's last promise. Says whether that partition is known to upload this cluster's history.
-    async fn follow_first(&self, own: &mut Progress) -> Result<bool> {
+    async fn follow_first(
+        &self,
+        own: &mut Progress,
+        live_branch: Option<log::Branch>,
+    ) -> Result<bool> {
         let valid = if self.setup.partition == FIRST {
-            if self.has_moved_since(own) {
+            let Some(has_moved) = self.has_moved_since(own, live_branch) else { return Ok(false) };
+            if has_moved {
                 self.fit(own)?;
                 let label: Label = self.objects.get(names::LABEL).await?;
                 ensure!(label.invited_epoch >= Place::to_model(own.through).epoch.0, MOVED);
@@ -139,7 +148,9 @@ impl Upload {
             own.first_promise..=own.last_promise
         } else {
             let first = self.objects.get_if_any(&names::progress(FIRST)).await?.unwrap_or_default();
-            if self.fit(&first)? != Fit::Fits || self.has_moved_since(&first) {
+            if self.fit(&first)? != Fit::Fits
+                || self.has_moved_since(&first, live_branch) != Some(false)
+            {
                 return Ok(false);
             }
             first.first_promise..=first.last_promise
@@ -157,9 +168,19 @@ impl Upload {
         Ok(true)
     }
 
-    /// 0.2.0 did not record that.
-    fn has_moved_since(&self, progress: &Progress) -> bool {
-        progress.inheritance.is_some() && progress.moves != self.setup.moves
+    /// Whether it may have, unless that cannot be told yet. 0.2.0 did not record moves, but each begins a branch.
+    fn has_moved_since(
+        &self,
+        progress: &Progress,
+        live_branch: Option<log::Branch>,
+    ) -> Option<bool> {
+        if progress.inheritance.is_some() {
+            return Some(progress.moves != self.setup.moves);
+        }
+        match History::of(progress).branches.last() {
+            Some(&last) if self.setup.moves > 0 => live_branch.map(|live| live != last),
+            _ => Some(false),
+        }
     }
 
     fn fit(&self, progress: &Progress) -> Result<Fit> {
