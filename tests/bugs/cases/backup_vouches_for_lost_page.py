@@ -4,6 +4,7 @@ and nothing can.
 A backup runs. One file under pages/ is lost, as by a clean-up job or a faulty store. The operator
 runs the command again, as one does before risky work. If it exits 0, a restore should succeed.
 
+CASE=damaged leaves the file there, with other contents.
 CONTROL=1 removes no file.
 """
 
@@ -19,8 +20,12 @@ def story():
     up("cluster")
     run("put", "{a}/coins", 100)
     run("backup", "--to", f"{DIR}/backup")
-    if not CONTROL:
-        os.remove(max(glob.glob(f"{DIR}/backup/pages/*/*/*"), key=os.path.getsize))
+    page = max(glob.glob(f"{DIR}/backup/pages/*/*/*"), key=os.path.getsize)
+    if os.environ.get("CASE") == "damaged" and not CONTROL:
+        with open(page, "r+b") as file:
+            file.write(b"rot")
+    elif not CONTROL:
+        os.remove(page)
     run("put", "{b}/coins", 100)
     time.sleep(20)
     told = run("backup", "--to", f"{DIR}/backup", check=False)

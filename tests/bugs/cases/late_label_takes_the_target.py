@@ -4,10 +4,11 @@ copied.
 Each looks for a label and then writes its own, with no condition. S3 is slow with one put. So the
 first cluster is told that all can be restored, and then the second one's label lands on its backup.
 Neither can be restored. CONTROL=1 starts the second command only when the first has ended. The mock
-honours `If-None-Match: *`, as S3 does.
+honours `If-None-Match: *`, as S3 does. With CASE=unconditional it ignores that header.
 """
 
 import json
+import os
 import threading
 
 from bucket import Bucket, Handler
@@ -15,12 +16,13 @@ from common import CONTROL, PORT
 from local import DIR, ENV, main, run, spawn, up
 
 TARGET, OTHER = "s3://b/shop", f"127.0.0.1:{PORT + 40}"
+HAS_CONDITIONS = os.environ.get("CASE") != "unconditional"
 request = threading.local()
 
 
 class Conditional(Handler):
     def do_PUT(self):
-        request.is_create = self.headers.get("if-none-match") == "*"
+        request.is_create = self.headers.get("if-none-match") == "*" and HAS_CONDITIONS
         self.answer()
 
 

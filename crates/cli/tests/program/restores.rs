@@ -203,6 +203,10 @@ fn no_damaged_missing_or_foreign_object_goes_unnoticed() {
         }
         !restore.status.success()
     };
+    let promises = files_in(&site.path("vault/promises")).into_iter();
+    let last_promise = promises
+        .filter(|it| it.extension().is_none())
+        .max_by_key(|it| (it.as_os_str().len(), it.clone()));
     let mut needed_segments = 0;
     for path in files_in(&site.path("vault")).into_iter().filter(|it| it.extension().is_none()) {
         let (name, whole) =
@@ -211,6 +215,9 @@ fn no_damaged_missing_or_foreign_object_goes_unnoticed() {
         flipped[fastrand::usize(..whole.len())] ^= 1;
         fs::write(&path, flipped).unwrap();
         let notices_damage = is_refused("damaged");
+        if name.starts_with("label") || Some(&path) == last_promise.as_ref() {
+            site.expect_error("backup --check vault", "damaged");
+        }
         fs::remove_file(&path).unwrap();
         let notices_loss = is_refused("incomplete");
         if fs::copy(site.path("theirs").join(name), &path).is_ok() {
@@ -282,6 +289,18 @@ fn hosts_that_restore_in_turn_from_a_growing_backup_form_one_cluster() {
 #[cfg(target_os = "linux")]
 #[test]
 fn a_host_that_is_restored_after_the_others_have_started_is_told_a_way_that_works() {
+    restore_a_host_late(|site, line| {
+        site.expect_error(line, "stop it on all hosts, repeat this command");
+    });
+}
+
+#[test]
+#[should_panic = "stop it on all hosts"]
+fn known_issue_h46_a_host_that_has_never_run_is_restored_while_the_others_wait_for_it() {
+    restore_a_host_late(|site, line| _ = site.expect(0, line));
+}
+
+fn restore_a_host_late(try_beside_the_others: fn(&Site, &str)) {
     let (old, site) = (Site::new(), Site::new());
     let up = old.up("up --dir shop --port PORT");
     old.expect(0, "put key value");
@@ -314,7 +333,7 @@ fn a_host_that_is_restored_after_the_others_have_started_is_told_a_way_that_work
     hosts[..2].iter().for_each(|host| _ = site.expect(0, &restore(host)));
     let early = start(&hosts[..2]);
     eventually(|| site.command("status").output().unwrap().status.success());
-    site.expect_error(&restore(&hosts[2]), "stop it on all hosts, repeat this command");
+    try_beside_the_others(&site, &restore(&hosts[2]));
     early.into_iter().for_each(|node| _ = node.stop(Signal::KILL));
     site.expect(0, &restore(&hosts[2]));
     let _nodes = start(&hosts);
