@@ -22,3 +22,7 @@ The command cannot tell which it is, since an erased folder looks the same, so i
 ## Cost
 
 None.
+
+## What remains
+
+The refusal itself: `known_issue_h46_a_host_that_has_never_run_is_restored_while_the_others_wait_for_it`.

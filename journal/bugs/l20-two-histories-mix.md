@@ -26,3 +26,7 @@ Storing the fork in the target was rejected: a copy's mark would stop the origin
 ## Cost
 
 One more read a second for each partition. After a move of the whole cluster, the operator must repeat `--to`.
+
+## What remains
+
+A copy with unchanged addresses that starts first takes the target, since it looks like a reboot: `unmoved_copy_takes_target.py`.

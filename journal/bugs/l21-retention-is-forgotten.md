@@ -12,11 +12,14 @@ Each promise records it, and `--to` takes it from there. A target of 0.2.0 has n
 
 ## Where else
 
-A replica that lags may follow an old plan, so it stores no promise until it has run as far as the last one's writer. A caller of `Configuration.Change` that gives 0, as the command of 0.2.0 does, still gets the running retention or 7 days.
+A replica that lags may follow an old plan, so it stores no promise until it has run as far as the last one's writer.
+
+A caller of `Configuration.Change` may give 0, as the command of 0.2.0 does, and a sequencer cannot read the target. From format 18 the plan keeps the 0, and the uploader takes what the target has recorded, or 7 days if that is longer.
+That is still open before `upgrade finalise`, and if the running retention is over 7 days: the API promises to keep that one, and a plan has no room for both. `api_forgets_retention.py` shows it with `CASE=long`.
 
 ## Tests
 
-`retention_is_forgotten.py`, and `each_target_keeps_its_own_retention`.
+`retention_is_forgotten.py`, `api_forgets_retention.py`, and `each_target_keeps_its_own_retention`.
 
 ## Cost
 

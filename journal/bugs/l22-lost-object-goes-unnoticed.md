@@ -22,3 +22,7 @@ Pruning could delete the last sound base in favour of a damaged one, so it reads
 ## Cost
 
 See [the redesign](../backup-promises.md#what-it-costs).
+
+## What remains
+
+Only `--check` notices damaged contents of the newest pages and segments: `backup_vouches_for_lost_page.py` with `CASE=damaged`.

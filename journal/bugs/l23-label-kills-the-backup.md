@@ -22,3 +22,7 @@ The simulator lost the label together with `progress/0`. Any promise or progress
 ## Cost
 
 A server without conditional writes, or a file system without links, keeps the race between two new clusters.
+
+## What remains
+
+On a server that ignores `If-None-Match`, two clusters can both take a new target: `late_label_takes_the_target.py` with `CASE=unconditional`.

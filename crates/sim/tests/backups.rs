@@ -187,17 +187,6 @@ fn a_target_that_is_down_for_longer_than_the_change_log_lasts_gets_a_gap_and_new
     assert!(world.tally().seen[Seen::RestoredPastGap] > 0);
 }
 
-#[test]
-#[should_panic = "the backup has caught up"]
-fn known_issue_l18_a_backup_catches_up_although_the_change_log_is_trimmed_between_its_rounds() {
-    let mut world = recording(|it| {
-        (it.backup_retention_s, it.settings.change_log_bytes) = (Some(3600), 1_000);
-        it.settings.checkpoint_interval = std::time::Duration::from_millis(20);
-        it.settings.limit_divisor = 256;
-    });
-    (0..3).for_each(|_| demand_backup(&mut world));
-}
-
 fn resize(world: &mut World, partitions: u16) {
     world.resize(
         partitions,

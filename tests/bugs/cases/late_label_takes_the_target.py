@@ -10,6 +10,7 @@ honours `If-None-Match: *`, as S3 does. With CASE=unconditional it ignores that 
 import json
 import os
 import threading
+import time
 
 from bucket import Bucket, Handler
 from common import CONTROL, PORT
@@ -33,14 +34,23 @@ def story():
     up("staging", "--partitions", 1, "--lanes", 1, port=PORT + 40)
     run("put", "coins", 100)
     is_held, may_land = threading.Event(), threading.Event()
+    uploaders = set()
 
     def around(method, key, perform):
         if method == "PUT" and not CONTROL and not is_held.is_set():
             is_held.set()
             may_land.wait(8)
+        if method == "PUT" and not (HAS_CONDITIONS or CONTROL or key.endswith("label")):
+            # The late label lands just before the first upload.
+            may_land.set()
+            time.sleep(1)
         if method == "PUT" and request.is_create and key in bucket.objects:
             return 412, b"<Error><Code>PreconditionFailed</Code></Error>"
-        return perform()
+        answer = perform()
+        if method == "PUT" and not key.endswith("label"):
+            # Each object begins with its founding.
+            uploaders.add(bucket.objects[key][:8])
+        return answer
 
     bucket.around, bucket.RequestHandlerClass = around, Conditional
 
@@ -55,6 +65,8 @@ def story():
     may_land.set()
     (second() if CONTROL else staging).wait(140)
     restored = run("restore", "--from", TARGET, "--dir", f"{DIR}/again", "--json", check=False)
+    if len(uploaders) > 1:
+        return "both clusters have uploaded to one target"
     if first.returncode == 0 and (restored.returncode or json.loads(restored.stdout)["rows"] != 1):
         print("shop, again:", run("backup", "--to", TARGET, check=False).stderr.strip())
         return (
