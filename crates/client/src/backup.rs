@@ -242,9 +242,12 @@ impl ChangeCursor {
         let logged = page.end.map_or(0, |end| end.epoch);
         let is_behind = given.branch_epoch < known.branch_epoch && logged <= known.branch_epoch;
         let epoch = last_read.max(Epoch(known.branch_epoch));
-        match is_behind {
-            true => Verdict::Ahead,
-            false => Branches::from_iter(branches).judge(epoch, known.branch_lot, epoch),
+        let own = Some(api::Branch { epoch: known.branch_epoch, lot: known.branch_lot });
+        let vouches = |left: &api::LeftBranch| left.branch == own && epoch.0 <= left.through;
+        match Branches::from_iter(branches).judge(epoch, known.branch_lot, epoch) {
+            _ if is_behind => Verdict::Ahead,
+            Verdict::Forgotten if page.left_branches.iter().any(vouches) => Verdict::Fits,
+            verdict => verdict,
         }
     }
 
@@ -324,6 +327,22 @@ impl Snapshot {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_replica_vouches_for_an_unlisted_branch_only_as_far_as_it_has_run_it() {
+        let judge = |lot, through| {
+            let origin = |branch_epoch, branch_lot| {
+                Some(api::Origin { branch_epoch, branch_lot, ..Default::default() })
+            };
+            let branch = Some(api::Branch { epoch: 10, lot });
+            let left_branches = vec![api::LeftBranch { branch, through }];
+            let page =
+                api::ChangePage { origin: origin(55, 2), left_branches, ..Default::default() };
+            ChangeCursor { next: Epoch(50).start(), origin: origin(10, 1) }.judge(&page)
+        };
+        assert_eq!(judge(1, 49), Verdict::Fits);
+        assert_eq!([judge(1, 48), judge(3, 49)], [Verdict::Forgotten; 2]);
+    }
 
     #[test]
     fn a_cursor_goes_on_through_a_recovery_only_if_it_has_read_nothing_from_after_the_branch() {

@@ -7,8 +7,11 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Digest, Epoch, LogTime, Position, Slot, Tenant, change_log::Block, history::Branches,
-    log::Branch, quota,
+    Digest, Epoch, LogTime, Position, Slot, Tenant,
+    change_log::Block,
+    history::{Branches, LeftBranches},
+    log::Branch,
+    quota,
 };
 
 /// Chosen by the driver.
@@ -70,6 +73,7 @@ pub enum Reply {
     Standing(Standing),
     Branches {
         branches: Branches,
+        left: LeftBranches,
         admitted: Epoch,
     },
     Changes(ChangePage),

@@ -92,10 +92,11 @@ impl<'a> Call<'a> {
             unreachable!("the core answers in kind")
         };
         // Asked second, so that they cover the page.
-        let Reply::Branches { branches, .. } = self.ask(Query::Branches).await? else {
+        let Reply::Branches { branches, left, .. } = self.ask(Query::Branches).await? else {
             unreachable!("the core answers in kind")
         };
         let at = |it: Position| Some(api::LogPosition { epoch: it.epoch.0, index: it.index });
+        let named = |it: Branch| api::Branch { epoch: it.epoch.0, lot: it.lot };
         let blocks = page.blocks.into_iter();
         let page = api::ChangePage {
             origin: Some(self.origin(page.branch)),
@@ -106,9 +107,10 @@ impl<'a> Call<'a> {
             end: at(page.held.end),
             recording: page.is_recording,
             recorded_since: at(page.recorded_since),
-            branches: branches
+            branches: branches.iter().copied().map(named).collect(),
+            left_branches: left
                 .iter()
-                .map(|it| api::Branch { epoch: it.epoch.0, lot: it.lot })
+                .map(|(it, Epoch(through))| api::LeftBranch { branch: Some(named(it)), through })
                 .collect(),
         };
         Ok((page, room))

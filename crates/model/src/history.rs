@@ -11,7 +11,7 @@
 //!
 //! Invariant: a mark that this history has given out is never judged [`Verdict::Changed`].
 
-use std::{fmt, ops::Deref, str::FromStr};
+use std::{collections::VecDeque, fmt, ops::Deref, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,13 @@ pub struct Mark {
 /// The branches of one history, ascending. The oldest may be forgotten, but none is missing after the first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Branches(Vec<Branch>);
+
+/// The branches that a running replica has left, each with the last epoch that it knows to be on it.
+///
+/// They vouch for its readers while the configuration lists none. They are no [`Branches`], since one message can take
+/// a replica past a whole branch.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LeftBranches(VecDeque<(Branch, Epoch)>);
 
 /// What a sequencer knows of its history.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,6 +91,20 @@ impl Branches {
             None if self.iter().any(|branch| branch.lot == lot) => Verdict::Fits,
             None => Verdict::Forgotten,
         }
+    }
+}
+
+impl LeftBranches {
+    pub fn push(&mut self, branch: Branch, through: Epoch) {
+        if self.0.len() == MAX_BRANCHES {
+            self.0.pop_front();
+        }
+        self.0.push_back((branch, through));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Branch, Epoch)> {
+        // A genesis is on no branch.
+        self.0.iter().copied().filter(|(branch, _)| *branch != Branch::default())
     }
 }
 
@@ -150,10 +171,8 @@ impl Lineage {
             return Verdict::Changed;
         };
         match self.branches.judge(mark.epoch, mark.lot, through) {
-            Verdict::Fits => Verdict::Fits,
-            // A migration knows none of its parent's branches.
-            Verdict::Forgotten if self.branches.at(through).is_none() => Verdict::Forgotten,
-            _ => Verdict::Changed,
+            Verdict::Ahead => Verdict::Changed,
+            verdict => verdict,
         }
     }
 }
@@ -222,9 +241,11 @@ mod tests {
         for kept in [(1, 40, 7), (1, 19, 6)] {
             assert_eq!(judge(kept, parent, restored), Fits);
         }
-        for other in [(1, 41, 7), (3, 40, 7), (1, 20, 6), (1, 9, 5)] {
+        for other in [(1, 41, 7), (3, 40, 7), (1, 20, 6), (1, 10, 5)] {
             assert_eq!(judge(other, parent, restored), Changed, "{other:?}");
         }
+        assert_eq!(judge((1, 9, 5), parent, restored), Forgotten, "the backup's list begins later");
+        assert_eq!(judge((1, 9, 5), parent, &[(1, 4), (10, 6), (41, 9)]), Changed);
         assert_eq!(judge((1, 40, 7), None, restored), Changed);
         assert_eq!(judge((1, 40, 7), parent, &[(42, 9)]), Forgotten, "it was migrated");
     }

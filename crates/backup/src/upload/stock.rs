@@ -88,7 +88,8 @@ impl Upload {
         let Reply::Standing(standing) = self.host.ask(Query::Standing).await? else {
             unreachable!("the core answers in kind")
         };
-        let Reply::Branches { branches, admitted } = self.host.ask(Query::Branches).await? else {
+        let Reply::Branches { branches, admitted, .. } = self.host.ask(Query::Branches).await?
+        else {
             unreachable!("the core answers in kind")
         };
         self.history.replace(History { branches, end: admitted.next().start() });

@@ -96,7 +96,8 @@ impl Running {
         if newest.is_some_and(|it| config.lacks_branch(it, genesis)) {
             return Err(Unanswered::NotServing);
         }
-        Ok(Reply::Branches { branches: config.branches_with(newest.as_slice(), genesis), admitted })
+        let branches = config.branches_with(newest.as_slice(), genesis);
+        Ok(Reply::Branches { branches, left: self.scheduler.left_branches.clone(), admitted })
     }
 
     /// A replica that is behind may, since its past is true.
