@@ -97,8 +97,8 @@ known-issues: build
 
 # Every reproduction of a known bug, open or fixed, compared with tests/bugs/bugs.toml. BUGS names some.
 bugs: drivers
-	@tools/setup.sh python openssl postgres
-	tools/old-programs a27f4ec4
+	@tools/setup.sh python openssl postgres strace
+	tools/old-programs a27f4ec4 40f6e8df
 	tools/next-program
 	target/python/bin/python tests/bugs/run target/release/lockstep $(BUGS) $(FLAGS)
 

@@ -1,7 +1,7 @@
 #!/bin/sh
 # Installs what the build needs and this machine lacks: a C++ compiler and libclang for RocksDB,
 # Rust, and what is named as arguments: buildah, chromium, curl, dpkg, go, go1.24, node, openssl, postgres,
-# prometheus, python, wasm, typescript or a Rust component. Does nothing if all is there.
+# prometheus, python, strace, wasm, typescript or a Rust component. Does nothing if all is there.
 set -eu
 cd "$(dirname "$0")/.."
 
@@ -90,6 +90,7 @@ for tool; do
     python) python_environment ;;
     typescript) typescript_packages ;;
     openssl) have openssl || apt_install openssl ;;
+    strace) have strace || apt_install strace ;;
     curl) have curl || apt_install curl ;;
     *) cargo "${tool#rust}" --version >/dev/null 2>&1 || rustup component add "$tool" ;;
     esac

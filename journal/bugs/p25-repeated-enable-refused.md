@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Test.** `repeated_enable_refused.py`.
+
+**Undone, so this is open.** The Rust client names the current version when nothing has to change. With the fix, `lockstep enable` of a misspelt procedure therefore committed, which is worse, and `control.rs` caught it.
+To tell the two apart, the frontend would need the version before the current one.

@@ -95,8 +95,8 @@ impl Change<'_> {
             if version == next {
                 check_room(&op, current, &modules)?;
             }
-            // The repeat of a change was checked against the module of its own time.
-            if let Some(current) = current.filter(|_| named_version == 0 || version == next) {
+            // A repeat of an older change was checked against the code of its own time.
+            if let Some(current) = current.filter(|current| version >= current.version) {
                 self.check_procedure(&op, current).await?;
             }
             if let Some(same) = unchanged {

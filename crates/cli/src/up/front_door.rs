@@ -13,10 +13,10 @@ use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
     sync::{Semaphore, watch},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout_at},
 };
 
-use super::health::probe;
+use super::health::is_serving;
 
 /// Beyond this, new connections wait in the kernel's backlog.
 const CONNECTIONS: usize = 8192;
@@ -80,21 +80,18 @@ async fn best(addresses: &[String], turn: usize) -> Option<&str> {
         if place > 0 {
             sleep(STAGGER * place).await;
         }
-        (address, probe(address).await)
+        (address, is_serving(address).await)
     };
     let mut probes: FuturesUnordered<_> = (0..).zip(in_turn.map(String::as_str)).map(ask).collect();
-    // It is spent in small steps, so that a stall of this process is not held against the nodes.
-    let (mut patience, mut alive) = (TIMEOUT, None);
-    while !patience.is_zero() {
-        match timeout(STAGGER, probes.next()).await {
-            Ok(Some((address, Ok(Some(_))))) => return Some(address),
-            Ok(Some((address, Ok(None)))) => {
+    let (mut deadline, mut alive) = (Instant::now() + TIMEOUT, None);
+    while let Ok(Some((address, health))) = timeout_at(deadline, probes.next()).await {
+        match health {
+            Ok(true) => return Some(address),
+            Ok(false) => {
                 alive = Some(address);
-                patience = patience.min(TIMEOUT_FOR_BETTER);
+                deadline = deadline.min(Instant::now() + TIMEOUT_FOR_BETTER);
             }
-            Ok(Some((_, Err(_)))) => {}
-            Ok(None) => break,
-            Err(_) => patience = patience.saturating_sub(STAGGER),
+            Err(_) => {}
         }
     }
     alive

@@ -191,7 +191,14 @@ async fn the_largest_transaction_can_be_read_in_every_way_at_the_smallest_memory
         let value = || Vec::from_iter((0..limits::VALUE_BYTES).map(|_| fastrand::u8(..)));
         let update = (0..31).fold(Update::new(), |it, row| it.put(format!("{{a}}/{row}"), value()));
         let request = Request::from(update).timeout(Duration::from_secs(120));
-        last = client.execute(request).await.committed().unwrap().position;
+        // The first may still fill the log's share, until a checkpoint lets that be trimmed.
+        let mut answer = client.execute(request.clone()).await;
+        for _ in 0..100 {
+            let Some(wait) = answer.retry_after() else { break };
+            tokio::time::sleep(wait).await;
+            answer = client.execute(request.clone()).await;
+        }
+        last = answer.committed().unwrap().position;
     }
     let stored = rows(&site);
     client.put("end", "").await.committed().unwrap();

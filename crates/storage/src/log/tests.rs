@@ -207,6 +207,8 @@ fn a_value_that_forges_addresses_does_not_make_a_recycled_segment_look_corrupt()
         let salt = if knows_the_salt { store.salt } else { guess };
         let mut write = append(LogId::Lane, 1..2, rng);
         write.entries[0].data = vec![0xAA; 400].into();
+        // Or it would go to the second segment, if that is ready by now.
+        store.capacity_bytes = u64::MAX;
         store.write(&[write]).unwrap();
         drop(store);
 
