@@ -231,6 +231,8 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [L27. Clients committed writes in another cluster](bugs/l27-writes-to-another-cluster.md)
 - [L28. A slow `backup --stop` stopped a later backup](bugs/l28-stop-hits-a-later-backup.md)
 - [L29. Commands did not sync the parents of the folders that they created](bugs/l29-new-folders-not-synced.md)
+- [L30. A quiet partition spoiled the backup of a lost history](bugs/l30-quiet-partition-spoils-kept-backup.md)
+- [L31. A drill took over the backup of a cluster of 0.2.0](bugs/l31-drill-takes-target-of-old-release.md)
 - [R9. The id that a command advised was another id](bugs/r9-advised-id-pays-twice.md)
 - [R10. Nobody checked which node answered](bugs/r10-who-answered.md)
 - [R11. A restore passed for a time that the backup never reached](bugs/r11-time-never-reached.md)
@@ -247,6 +249,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [R22. A request that was refused took effect](bugs/r22-refused-behind-a-proxy.md)
 - [R23. `delete --prefix` said that it had no effect](bugs/r23-partly-deleted-prefix.md)
 - [R24. The AssemblyScript kit built procedures that answered wrongly](bugs/r24-kit-mistakes-handles.md)
+- [R25. Until an upgrade is finalised, a change of lanes can cost a feed reader its cursor](bugs/r25-upgrade-refuses-sound-cursor.md)
 - [V19. A revoked admin token moved the backup, and so all rows, to a target of its own](bugs/v19-revoked-token-moves-backup.md)
 - [V20. A restore took its settings from a base up to a day old](bugs/v20-stale-settings.md)
 - [V21. A line break in an S3 variable, or an odd answer from the target, killed every replica](bugs/v21-backup-kills-replicas.md)
@@ -292,6 +295,9 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H52. Hosts that shared a cluster file were restored as different clusters](bugs/h52-two-first-restores.md)
 - [H53. A slot that was appended to could never be moved](bugs/h53-appended-slot-cannot-move.md)
 - [H54. A slot that gets large transactions cannot be moved](bugs/h54-large-writes-cancel-move.md)
+- [H55. A full partition that lends rows stays full after its rows are deleted](bugs/h55-full-lender-stays-full.md)
+- [H56. With a backup on, a partition at its floor cannot be emptied](bugs/h56-full-with-backup-stays-full.md)
+- [H57. A full target was never pruned](bugs/h57-full-target-is-never-pruned.md)
 - [P11. Times within the retention were refused, and a sound backup was called incomplete](bugs/p11-times-within-the-retention.md)
 - [P12. An outage ended recording under a reader that kept asking](bugs/p12-outage-ends-recording.md)
 - [P13. Neither program could resize a cluster of mixed builds](bugs/p13-resize-in-mixed-builds.md)
@@ -311,3 +317,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [P27. Three clients took a full token for a lost connection](bugs/p27-full-token-is-unknown.md)
 - [P28. `--first-sent-ms` was wrong at both ends of its window](bugs/p28-first-sent-window.md)
 - [P29. A migrated copy kept the original's addresses of replaced nodes](bugs/p29-migrated-copy-points-home.md)
+- [P30. An `up` that was killed as it started left nodes running](bugs/p30-killed-up-leaves-nodes.md)
+- [P31. No backup started on an S3 server that refuses conditional writes with 400](bugs/p31-conditional-write-refused.md)
+- [P32. Root's `backup --to` locked the operator out of the folder](bugs/p32-root-locks-operator-out-of-backup.md)
+- [P33. `backup --stop` failed on a slow but sound target](bugs/p33-stop-fails-on-distant-bucket.md)
