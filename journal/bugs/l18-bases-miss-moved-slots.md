@@ -26,4 +26,4 @@ See [the redesign](../backup-promises.md#what-it-costs).
 ## What remains
 
 A late write of an old progress hides the idle epochs since the last promise, until the next upload: `late_progress_hides_epochs.py`.
-With a change log of a few KB, the simulator's backup may never catch up: `known_issue_l18_a_backup_catches_up_from_a_tiny_change_log`.
+With a change log of a few KB, the simulator's backup may never catch up, as seed 701750 showed. That is among T1's stalls.
