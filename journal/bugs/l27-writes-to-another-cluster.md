@@ -26,3 +26,5 @@ Two cases cannot be told from the right cluster: a copy, which has the same id, 
 ## Cost
 
 A new connection waits one round trip for its status, or up to a second at a sequencer whose core is stalled.
+
+**Still open.** `client_writes_to_other_cluster.py` with `CASE=copy` shows the command writing to a copy. `client_takes_stranger_for_successor.py` shows all four clients writing to a stranger, if they have not committed before.

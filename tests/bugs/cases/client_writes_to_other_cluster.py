@@ -3,10 +3,15 @@
 Clients are given a live node of their own cluster. They never check who answers at the addresses
 that it lists, so their writes are answered `committed` by the other cluster, and are missing from
 their own. A client that was already running is refused as `history_changed` for good.
+CASE=copy makes the other cluster from a copy of the first one's folders, so it has the same id.
 CONTROL=1 leaves the dead sequencer's address unused.
 """
 
+import os
+import re
+import shutil
 import time
+from pathlib import Path
 
 import common
 from client_drivers import COMMANDS, CONTROL, Driver, EditedCluster, brief, command
@@ -20,14 +25,38 @@ def leader(cluster):
                 return name
 
 
+class Copy(EditedCluster):
+    """The shop's folders, on other ports."""
+
+    def start(self, *names):
+        if self.edits:
+            shutil.copytree(copied, self.dir, dirs_exist_ok=True)
+            file = Path(self.dir, "cluster.toml")
+            file.write_text(
+                re.sub(r':(\d+)"', lambda it: f':{int(it[1]) + 100}"', file.read_text())
+            )
+        super().start(*names)
+
+    def found(self):
+        pass
+
+
+COPY = os.environ.get("CASE") == "copy"
 shop = Cluster()
+if COPY:
+    for name in shop.names:
+        shop.processes[name].terminate()
+        shop.processes.pop(name).wait()
+    copied = shutil.copytree(shop.dir, common.scratch() + "/copy")
+    shop.start(*shop.names)
+    assert shop.ready(*shop.names)
 running = {language: Driver(language) for language in COMMANDS}
 assert all(brief(it.pay("{old}/coins")) == "committed" for it in running.values())
 shop.kill("seq-0-0")
 live = shop.ports["seq-0-1"]
 
 common.harness.PORT = PORT + 100
-staging = EditedCluster(moved={} if CONTROL else {"seq-0-0": PORT})
+staging = (Copy if COPY else EditedCluster)(moved={} if CONTROL else {"seq-0-0": PORT})
 for _ in range(20):
     if (name := leader(staging)) == "seq-0-0":
         break
