@@ -24,3 +24,5 @@
 **Cost.** In a secure cluster, a change of the configuration takes one more read, and needs some partition to run. A replica that starts serves callers up to 50 ms later.
 
 **Tests.** `revoked_admin_moves_backup.py`, and crates/cli/tests/program/revoked.rs. That takes its routes from docs/openapi.json and proto/, and adds two that do not exist.
+
+**Seen in a trial,** twice after a cut and twice after a pause: the revoked admin token listed tokens, committed a write, and read a row written after its revocation. It could not create a token or read the feed.
