@@ -18,3 +18,5 @@ A client's own id for a call that declares no key lies on a random partition too
 **Tests.** `a_dead_partition_gets_a_call_refused_only_if_the_call_touches_it`, `guess_on_dead_partition.py` and `record_on_dead_partition.py`.
 
 **Cost.** A discovering call that does need the dead partition takes a run or two before it is refused.
+
+**Still open.** With `CASE=command`, `record_on_dead_partition.py` had 17 of 60 calls refused for their default id.

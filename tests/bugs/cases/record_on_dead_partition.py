@@ -3,11 +3,15 @@ are refused, whatever their keys.
 
 Each call adds 1 to one key on a partition that is up. CONTROL=1 gives the calls an id with that
 key's tag.
+CASE=command uses `lockstep call --discover`, which makes an id of its own.
 """
 
 import collections
+import json
+import os
 import time
 
+from client_drivers import command
 from common import CONTROL
 from harness import Cluster, conclude, tag_on, word
 from script_module import SCRIPT_MODULE, arguments
@@ -25,6 +29,9 @@ def calls(count):
     }
 
     def send():
+        if os.environ.get("CASE") == "command":
+            options = ["--discover", "--json", *(["--id", new_id(tag)] if CONTROL else [])]
+            return json.loads(command("call", "m.run", *body["args"], *options).stdout)
         return cluster.send("POST", "/v1/call", {**body, "id": new_id(tag)} if CONTROL else body)
 
     return collections.Counter(word(send()) for _ in range(count))
