@@ -12,3 +12,5 @@ Giving every attempt a minute was argued and dropped: timers that wait for a dea
 **Elsewhere.** A timer that is refused at once for overload is still tried again without being listed, since it has not failed.
 
 **Test.** `timer_never_runs.py`. **Cost.** Such a timer does its first 3 s of work twice.
+
+**Still open.** In `looping_timers_not_listed.py`, 226 of 300 timers in endless loops showed no failure after 45 s, on three busy cores.
