@@ -31,14 +31,15 @@ checker:
 	cc -shared -fPIC -o bin/clock_shift.so tests/promises/clock/shift.c
 
 # Everything is installed and compiled first. The parts then run side by side, or in turn on a small machine.
-# The bugs' scripts come after them: with all those clusters starting at once, a slow disk stalls them all.
-TEST_PARTS := test-rust test-clients test-checker test-console lint
+# The Rust tests and the bugs' scripts come after them: with all those clusters starting at once, a slow disk stalls them all.
+TEST_PARTS := test-clients test-checker test-console lint
 test:
 	@tools/setup.sh rustfmt clippy chromium curl dpkg go go1.24 node openssl postgres prometheus python typescript wasm
 	@$(MAKE) --no-print-directory all-targets
 	sync --file-system target # or the nodes' first syncs wait for the compiler's gigabytes
 	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $$(( ($$(nproc) + 4) / 5 )) $(TEST_PARTS)
-	@$(MAKE) --no-print-directory test-bugs
+	sync --file-system target
+	@$(MAKE) --no-print-directory --keep-going test-rust test-bugs
 
 # The tests' libraries turn on more features of shared crates. So `build` would compile the workspace
 # a second time, and replace the program under the parts that are running it.

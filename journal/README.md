@@ -261,6 +261,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [V27. A caller pays only for the rolls that win](bugs/v27-free-rolls.md)
 - [V28. A range beside many keys causes unpaid copying](bugs/v28-range-beside-keys.md)
 - [V29. `GetRecord` gave the number of another's token](bugs/v29-record-names-the-token.md)
+- [V30. An application's token fills the disks with receipts](bugs/v30-receipts-fill-disks.md)
 - [H10. With the default lanes of `up`, one lane's pause froze every partition](bugs/h10-two-lanes-by-default.md)
 - [H11. One paused partition stops a drop, and fails a part of a skewed market](bugs/h11-skew-and-drop.md)
 - [H25. A drop with bots collapsed, and stayed so with every node back](bugs/h25-drop-collapse.md)
@@ -321,3 +322,4 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [P31. No backup started on an S3 server that refuses conditional writes with 400](bugs/p31-conditional-write-refused.md)
 - [P32. Root's `backup --to` locked the operator out of the folder](bugs/p32-root-locks-operator-out-of-backup.md)
 - [P33. `backup --stop` failed on a slow but sound target](bugs/p33-stop-fails-on-distant-bucket.md)
+- [T2. A test of replacements failed on a stalled disk](bugs/t2-replacements-on-a-slow-disk.md)

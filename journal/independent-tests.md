@@ -11,8 +11,9 @@ Each test was made by a model that had not written the code, on real processes.
 | the fixes to transactions, damage and full disks | `1df262b6` | a regression from R12; H55, H56 |
 | the fixes to drops, the feed and history, with a record of 346,727 transactions | `1df262b6`, `4f9c021f` | three regressions from R17, of which R25 is open |
 | the fixes to backups | `1df262b6`, `4f9c021f` | L30, L31, H57, P31, P32, P33 |
+| the gaps that the fixes' authors had named | `e60de235` | what remains of L27, V19, H28 and H32; V30 |
 
-**Not tried by an independent test:** the fixes to these last finds, and those of R10, R16, R18 to R20, V20, V21, V23, V24, V29, H26, H33, H34, H38, H44, P12, P16, P20 to P22, and L13's races.
+**Not tried by an independent test:** the fixes to these last finds, those to revocation, folders, the clients and migration, and those of R10, R16, R18 to R20, V20, V21, V23, V24, V29, H26, H33, H34, H38, H44, P12, P16, P20 to P22, and L13's races.
 
 ## Changed tests
 
@@ -24,6 +25,7 @@ The tests of the fixes also read each changed test, and found these weaker:
 | the ledger excuses a refusal for ever once an object has been lost, if `--check` fails too | as it was |
 | `no_damaged_missing…` let damage to the label and the last promise pass | `--check` must notice both |
 | `released.rs` demands that a cursor of 0.2.0 from before a change of lanes is refused | part of R25 |
+| `security.rs` expects a lone restarted sequencer to list no tokens | that is V18's fix |
 | `seeds.rs` counts four scripted runs towards its coverage | as it was |
 | `imports.rs` expects a repeat to load nothing | that is L17's fix |
 

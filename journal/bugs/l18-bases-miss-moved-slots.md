@@ -27,3 +27,6 @@ See [the redesign](../backup-promises.md#what-it-costs).
 
 A late write of an old progress hides the idle epochs since the last promise, until the next upload: `late_progress_hides_epochs.py`.
 With a change log of a few KB, the simulator's backup may never catch up, as seed 701750 showed. That is among T1's stalls.
+
+**The script once said *OPEN* on the fixed build,** on a busy machine, with no backup in the status. It needs its resize to end within 10 s: after that, `--to` gives up on a target that refuses pages, exits 1 and
+switches the backup off, which the script does not notice. Five runs with a delayed resize all ended so. The script therefore depends on speed, and runs only in `make bugs`.

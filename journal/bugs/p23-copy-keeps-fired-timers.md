@@ -22,3 +22,5 @@ Backups and exports apply the raw change logs, which have the timers' rows.
 ## Cost
 
 Whoever makes such a copy must leave out one prefix.
+
+`feed_copy_keeps_fired_timers.py` is the expected failure.

@@ -27,3 +27,5 @@ Not covered: HTTP, sequencers of 0.2.0, changes of tokens and of the configurati
 
 19 bytes, a pass over the request's fields and a short lock for each request, which was not measured. Up to 400 kB for each token, outside its share.
 A token with over 8,192 busy connections to one sequencer gets some needless retries.
+
+**What remains** is shown by `refused_behind_repeating_proxy.py` with `CASE=token`.

@@ -26,3 +26,5 @@
 **Tests.** `revoked_admin_moves_backup.py`, and crates/cli/tests/program/revoked.rs. That takes its routes from docs/openapi.json and proto/, and adds two that do not exist.
 
 **Seen in a trial,** twice after a cut and twice after a pause: the revoked admin token listed tokens, committed a write, and read a row written after its revocation. It could not create a token or read the feed.
+
+**What remains** is shown by `cut_off_node_serves_revoked_token.py`. A revoked token read a row that was written after its revocation.

@@ -3,25 +3,39 @@
 The replicas are paused, so the sequencers refuse the payments. Once the replicas run again, the
 proxy repeats each request to every sequencer, with its metadata and without. The caller has taken
 "refused" at its word, and has paid under a new id. CONTROL=1 repeats nothing.
+
+CASE=token creates a token in a secure cluster, by the command and by the Python client. The proxy
+repeats that request at once, and passes on the second answer.
 """
 
+import asyncio
 import contextlib
+import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import grpc
-from client_drivers import COMMANDS, CONTROL, Driver, brief
+from client_drivers import COMMANDS, CONTROL, Driver, brief, command
 from common import Cluster, conclude, word
 
+import lockstep
 from lockstep.v1 import lockstep_pb2 as pb
+from lockstep.v1.tokens_pb2 import Token
 
 OFFSET = 100
 EXECUTE = "/lockstep.v1.Lockstep/Execute"
-cluster = Cluster()
+TOKENS = os.environ.get("CASE") == "token"
+cluster = Cluster(secure=TOKENS)
+ca = Path(cluster.dir, "certs/ca.pem")
 ports = [cluster.ports[name] for name in cluster.sequencers]
 direct = [("grpc.enable_http_proxy", 0)]
-channels = {port: grpc.insecure_channel(f"127.0.0.1:{port}", direct) for port in ports}
+if TOKENS:
+    trust = grpc.ssl_channel_credentials(ca.read_bytes())
+    channels = {port: grpc.secure_channel(f"127.0.0.1:{port}", trust, direct) for port in ports}
+else:
+    channels = {port: grpc.insecure_channel(f"127.0.0.1:{port}", direct) for port in ports}
 carried = []
 
 
@@ -30,12 +44,16 @@ class Proxy(grpc.GenericRpcHandler):
         self.channel = channels[port]
 
     def service(self, call):
-        metadata = [it for it in call.invocation_metadata if it[0].startswith("lockstep")]
+        metadata = [
+            it for it in call.invocation_metadata if it[0].startswith(("lockstep", "authorization"))
+        ]
 
         def unary(request, context):
             if call.method == EXECUTE:
                 carried.append((request, metadata))
             try:
+                if call.method.endswith("Tokens/Create") and not CONTROL:
+                    self.channel.unary_unary(call.method)(request, metadata=metadata)
                 reply = self.channel.unary_unary(call.method)(request, metadata=metadata)
             except grpc.RpcError as error:
                 context.abort(error.code(), error.details())
@@ -70,10 +88,39 @@ def await_write(wanted):
         time.sleep(0.1)
 
 
+async def refused_tokens():
+    os.environ.update(LOCKSTEP_CA=str(ca), LOCKSTEP_TOKEN=cluster.token)
+    done = command("token", "create", "command", "--role", "admin", port=ports[0] + OFFSET)
+    print("the command exits with", done.returncode, done.stderr.strip())
+    names = {"command"} if done.returncode == 4 else set()
+    async with await lockstep.connect(f"127.0.0.1:{ports[0] + OFFSET}") as client:
+        try:
+            await client.create_token(Token(name="python", role="admin"))
+        except lockstep.Error as error:
+            print("Python raises", repr(error))
+            if isinstance(error, lockstep.Refused):
+                names.add("python")
+    return names
+
+
 servers = [grpc.server(ThreadPoolExecutor(16), [Proxy(port)]) for port in ports]
 for server, port in zip(servers, ports, strict=True):
-    server.add_insecure_port(f"127.0.0.1:{port + OFFSET}")
+    if TOKENS:
+        pem = ca.with_name("seq-0-0.pem").read_bytes()
+        server.add_secure_port(
+            f"127.0.0.1:{port + OFFSET}", grpc.ssl_server_credentials([(pem, pem)])
+        )
+    else:
+        server.add_insecure_port(f"127.0.0.1:{port + OFFSET}")
     server.start()
+if TOKENS:
+    made = asyncio.run(refused_tokens()) & {
+        it["name"] for it in cluster.send("GET", "/v1/tokens")["tokens"]
+    }
+    for server in servers:
+        server.stop(0)
+    conclude(made, f"tokens that were refused and created: {sorted(made)}")
+
 clients = {language: Driver(language, ports[0] + OFFSET) for language in COMMANDS}
 for language, client in clients.items():
     first = client.pay("{warm}", timeout_ms=30_000)
