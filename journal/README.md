@@ -323,3 +323,4 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [P32. Root's `backup --to` locked the operator out of the folder](bugs/p32-root-locks-operator-out-of-backup.md)
 - [P33. `backup --stop` failed on a slow but sound target](bugs/p33-stop-fails-on-distant-bucket.md)
 - [T2. A test of replacements failed on a stalled disk](bugs/t2-replacements-on-a-slow-disk.md)
+- [T2. The script of unfinished bodies lost its connections](bugs/t2-unfinished-bodies.md)
