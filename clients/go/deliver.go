@@ -79,6 +79,9 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 		case <-ctx.Done():
 			return known.conclude(len(out))
 		case <-review:
+			if refusal := rs.refusalOfHistory(); refusal != nil {
+				known.learn(refusal)
+			}
 			if len(out) < maxCopies && mayRetry() {
 				// Until a copy has been sent, the id can take a newer date.
 				if last == nil && request.IdIsRandom {

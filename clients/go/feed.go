@@ -99,7 +99,7 @@ func (f *Feed) Next(ctx context.Context) (*FeedPage, error) {
 		if f.route == nil || f.routes.open.Err() != nil {
 			return nil, failure(verdict(pb.Status_STATUS_REFUSED, "closed", "the client has been closed", false), nil)
 		}
-		attempt, cancel := context.WithTimeout(f.routes.addressed(ctx, f.route), f.timeout)
+		attempt, cancel := context.WithTimeout(f.routes.named(ctx, f.route.node.Name), f.timeout)
 		asked := time.Now()
 		page, err := pb.NewFeedClient(f.route.conn).ReadFeed(attempt, f.request)
 		cancel()
@@ -112,6 +112,9 @@ func (f *Feed) Next(ctx context.Context) (*FeedPage, error) {
 		}
 		if code, isFinal := feedRefusals[status.Code(err)]; isFinal {
 			return nil, failure(verdict(pb.Status_STATUS_REFUSED, code, status.Convert(err).Message(), false), nil)
+		}
+		if refusal := f.routes.refusalOfHistory(); refusal != nil && f.routes.isLost() {
+			return nil, failure(refusal, nil)
 		}
 		select {
 		case <-ctx.Done():

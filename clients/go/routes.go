@@ -50,6 +50,7 @@ type route struct {
 
 type routes struct {
 	clusterID string
+	identity  string
 	dial      dialer
 	topology  atomic.Pointer[topology]
 	time      *recentTime
@@ -70,12 +71,13 @@ type routes struct {
 	usualWait time.Duration
 	// The greatest history mark among the answers. Each call presents it.
 	history string
-	// Once a sequencer has refused that mark, the answer to every further request.
+	// Once that history is known to be lost, the answer to every further request.
 	historyChanged *pb.Answer
 }
 
 func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
 	rs := &routes{clusterID: cluster.Id, dial: dial, time: newRecentTime(cluster.RequestTtlS), all: map[string]*route{}}
+	rs.identity, rs.history = identityOf(cluster), cluster.History
 	rs.open, rs.stop = context.WithCancel(context.Background())
 	if err := rs.follow(cluster); err != nil {
 		rs.close()
@@ -88,7 +90,8 @@ func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
 func (rs *routes) follow(cluster *pb.Cluster) error {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if cluster.Id != rs.clusterID && !rs.hasSuccessorLocked() {
+	// Only a node of 0.2.0 answers a call that is for another cluster.
+	if cluster.Identity == "" && cluster.Id != rs.clusterID {
 		return nil
 	}
 	if known := rs.topology.Load(); known == nil || cluster.ShapeVersion > known.version {
@@ -217,7 +220,7 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 // stamp names a copy's attempt, so that the sequencer takes it at most once. It also lets the sequencer
 // refuse the call if the cluster has lost what this client has seen.
 func (rs *routes) stamp(ctx context.Context, r *route, request *pb.Request) context.Context {
-	ctx = rs.addressed(ctx, r)
+	ctx = rs.named(ctx, r.node.Name)
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if r.ticket != 0 {

@@ -1,16 +1,16 @@
 // Learning who answers at each sequencer's address, and how it is.
 //
 // A dead sequencer's address can pass to another node, even of another cluster. So each call names
-// the node that it is for, and any other refuses it. A cluster that was restored or founded anew has
-// another id, and must be reached all the same, to judge the client's history mark. The client takes
-// strangers for such a successor only if it has once reached its own cluster, now reaches that
-// nowhere, and finds strangers at two addresses at least.
+// the node that it is for, and any other refuses it. If the client's cluster has been rebuilt, its
+// caller must be told, and not kept waiting. The client takes strangers for such a successor if it
+// has once reached its own cluster, now reaches that nowhere, and finds strangers at two addresses
+// at least.
 
 package lockstep
 
 import (
 	"context"
-	"fmt"
+	"encoding/hex"
 	"strings"
 	"time"
 
@@ -25,6 +25,8 @@ import (
 
 const (
 	nodeHeader = "lockstep-node"
+	succeeded  = "another cluster has taken the place of this client's, and acknowledged writes may be gone. " +
+		"Check your recent writes with a new client"
 
 	statusInterval    = 500 * time.Millisecond
 	statusIntervalMin = 20 * time.Millisecond
@@ -67,11 +69,10 @@ func (rs *routes) forget(r *route) {
 func (rs *routes) poll(r *route) {
 	ctx, cancel := context.WithTimeout(rs.open, statusTimeout)
 	defer cancel()
+	ctx = rs.named(ctx, r.node.Name)
 	asked := time.Now()
 	report, who, err := rs.askOwn(ctx, r)
-	if rs.meet(r, who) {
-		report, err = r.stub.GetStatus(ctx, &pb.StatusRequest{})
-	}
+	rs.meet(r, who)
 	if report.GetServing() {
 		rs.time.hear(report.LogTimeMs, asked)
 	}
@@ -97,7 +98,7 @@ func (rs *routes) poll(r *route) {
 // askOwn gives a status only if it is that of the route's sequencer, in the client's own cluster.
 func (rs *routes) askOwn(ctx context.Context, r *route) (*pb.NodeStatus, met, error) {
 	var trailer metadata.MD
-	report, err := r.stub.GetStatus(rs.named(ctx, r), &pb.StatusRequest{}, grpc.Trailer(&trailer))
+	report, err := r.stub.GetStatus(ctx, &pb.StatusRequest{}, grpc.Trailer(&trailer))
 	if strings.HasSuffix(strings.Join(trailer.Get(nodeHeader), ""), "@") {
 		return nil, metStranger, err
 	} else if err != nil {
@@ -121,35 +122,31 @@ func (rs *routes) askOwn(ctx context.Context, r *route) (*pb.NodeStatus, met, er
 	return report, metOwn, nil
 }
 
-// meet notes who answered, and reports whether that is a successor.
-func (rs *routes) meet(r *route, who met) bool {
+// meet notes who answered, and whether the cluster has a successor.
+func (rs *routes) meet(r *route, who met) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	r.met, rs.hasMetOwn = who, rs.hasMetOwn || who == metOwn
-	return who == metStranger && rs.hasSuccessorLocked()
-}
-
-func (rs *routes) hasSuccessorLocked() bool {
 	var count [metStranger + 1]int
 	for _, r := range rs.all {
 		count[r.met]++
 	}
-	return rs.hasMetOwn && count[metOwn] == 0 && count[metStranger] >= 2
-}
-
-func (rs *routes) named(ctx context.Context, r *route) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, nodeHeader, fmt.Sprintf("%s@%x", r.node.Name, rs.clusterID))
-}
-
-// addressed names the node that a call is for, unless it goes to a successor.
-func (rs *routes) addressed(ctx context.Context, r *route) context.Context {
-	rs.mu.Lock()
-	isSuccessor := r.met == metStranger && rs.hasSuccessorLocked()
-	rs.mu.Unlock()
-	if isSuccessor {
-		return ctx
+	if rs.hasMetOwn && count[metOwn] == 0 && count[metStranger] >= 2 {
+		rs.historyChanged = verdict(pb.Status_STATUS_REFUSED, "history_changed", succeeded, false)
 	}
-	return rs.named(ctx, r)
+}
+
+// identityOf gives what calls name the cluster by.
+func identityOf(cluster *pb.Cluster) string {
+	if cluster.Identity == "" {
+		return hex.EncodeToString([]byte(cluster.Id))
+	}
+	return cluster.Identity
+}
+
+// named says which node a call is for. With an empty name, any node of the cluster will do.
+func (rs *routes) named(ctx context.Context, name string) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, nodeHeader, name+"@"+rs.identity)
 }
 
 // seek asks the endpoints in turn where the sequencers are, for as long as none of them serves.
@@ -161,7 +158,7 @@ func (rs *routes) seek(endpoints []string) {
 		case <-time.After(seekInterval):
 		}
 		if rs.isLost() {
-			if cluster, err := describe(rs.open, endpoints[turn%len(endpoints)], rs.dial); err == nil {
+			if cluster, err := describe(rs.named(rs.open, ""), endpoints[turn%len(endpoints)], rs.dial); err == nil {
 				_ = rs.follow(cluster)
 			}
 		}

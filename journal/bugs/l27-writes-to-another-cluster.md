@@ -11,20 +11,25 @@ No call said whom it was for, and no client checked who answered.
 Every call names its node and cluster in the header of [R10](r10-who-answered.md), and any other node refuses it. A connection carries requests only once a status has come over it.
 A node of 0.2.0 ignores the header, so the client first compares its name and its cluster's id. No client follows another cluster's description.
 
-A cluster that was restored or founded anew must still judge a running client's history mark. So a client leaves the header out once it has reached its own cluster, reaches it nowhere any more, and finds strangers at two addresses.
+**The first try named the cluster by its id,** and left the header out for a *successor*: strangers at two addresses, while the own cluster is reached nowhere. A second independent test lost writes in both ways. A copy has the same id, and a successor commits for a client that has no history mark.
+
+So `Describe` gives an *identity*, which adds the founding and the site to the id. Clients send it back unread, and only `frontend/identity.rs` compares it. No call goes out without it: a client that finds a successor refuses its requests itself, as `history_changed`.
+A restored cluster answers to its parent's identity only if its first lane has the parent's three addresses, and then judges the mark. Anywhere else it may be a drill.
+`Describe` also gives a first history mark, so a client that has had no answer yet is refused by a history that has parted from its own.
 
 ## Elsewhere
 
 The feed, and Python's calls for statuses, hashes and tokens, name their node too. Rust's question to a node that does not name itself lacked gRPC's own headers, which a proxy refused.
 
-Two cases cannot be told from the right cluster: a copy, which has the same id, and a stranger that has two sequencers' addresses while all the others are down.
+**A copy whose cluster file is unchanged** has the original's site, and a client gets there only if it resolves the original's own address to the copy. With all the originals down, that is a restart on other machines: same folders, same file, same names. No design can refuse the one and serve the other.
+With some originals up, the history mark refuses a client that has one from after the copy was made. A client that has none, because it connected through a replica or has been idle since before then, is not protected. Marks in every status would cover it, but would end idle clients at every restore. That was not tried.
 
 ## Tests
 
-`client_writes_to_other_cluster.py` and `replica_at_sequencers_address.py`. `client_meets_successor.py` checks the rule for a cluster that is founded anew.
+`client_writes_to_other_cluster.py` in both cases, `client_takes_stranger_for_successor.py`, `replica_at_sequencers_address.py` and the test of `identity.rs`. `client_meets_successor.py` checks the rule for a cluster that is founded anew.
 
 ## Cost
 
 A new connection waits one round trip for its status, or up to a second at a sequencer whose core is stalled.
-
-**Still open.** `client_writes_to_other_cluster.py` with `CASE=copy` shows the command writing to a copy. `client_takes_stranger_for_successor.py` shows all four clients writing to a stranger, if they have not committed before.
+The header is about 60 bytes longer. A cluster that is rebuilt, or restored at partly other addresses, ends even the clients that have written nothing, and does not count them in `history_changed_total`.
+A client that first reached a node of 0.2.0 knows only the id.

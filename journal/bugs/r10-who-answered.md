@@ -17,7 +17,7 @@ Comparing the partition in each answer was not taken: each new call could forget
 
 Every gRPC channel of the client, the console and the sequencers was read. Pipelines had the same mistake, which is L27.
 Nodes check each other's names in the hello of the peer protocol. `up` probes `/readyz` only of processes that it started, and fails if one cannot listen. `migrate` calls only nodes that it started.
-A copy of a cluster has the original's id and names, so this check does not tell the two apart.
+A copy of a cluster has the original's id and names, so the header has the [identity](l27-writes-to-another-cluster.md), which differs. `client_writes_to_other_cluster.py` checks `status` beside a copy.
 
 ## Tests
 

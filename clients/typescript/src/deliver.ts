@@ -110,6 +110,7 @@ async function pursue(routes: Routes, delivery: Delivery): Promise<pb.Answer> {
 
   try {
     while (mayRetry() || (out.size > 0 && leftMs() + GRACE_MS > 0)) {
+      if (routes.historyChanged) known.learn(routes.historyChanged);
       if (mayRetry() && out.size < MAX_COPIES && !(out.size > 0 && stalled)) sendCopy();
       if (out.size > 0) {
         const waitMs = Math.max(1, Math.ceil(Math.min(routes.quietAfterMs, leftMs() + GRACE_MS)));

@@ -70,6 +70,7 @@ export async function* pages(
   let timeoutMs = PAGE_TIMEOUT_MS;
   while (routes.isOpen) {
     route ??= routes.pick(undefined, [], failed);
+    if (!route && routes.historyChanged) throw failure(routes.historyChanged);
     const askedMs = performance.now();
     const reading = route?.node.ask(pb.Feed.method.readFeed, request, { timeoutMs });
     const page = await reading?.catch(throwIfFinal);

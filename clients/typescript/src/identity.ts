@@ -2,16 +2,19 @@
  * Learning who answers at a sequencer's address.
  *
  * A dead sequencer's address can pass to another node, even of another cluster. So each call names
- * the node that it is for, and any other refuses it. A cluster that was restored or founded anew has
- * another id, and must be reached all the same, to judge the client's history mark. The client takes
- * strangers for such a successor only if it has once reached its own cluster, now reaches that
- * nowhere, and finds strangers at two addresses at least.
+ * the node that it is for, and any other refuses it. If the client's cluster has been rebuilt, its
+ * caller must be told, and not kept waiting. The client takes strangers for such a successor if it
+ * has once reached its own cluster, now reaches that nowhere, and finds strangers at two addresses
+ * at least.
  */
 
 import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { CallError, type Node, NODE_HEADER } from "./node.js";
 
 export const POLL = { timeoutMs: 2000, inBackground: true };
+export const SUCCEEDED =
+  "another cluster has taken the place of this client's, and acknowledged writes may be gone. " +
+  "Check your recent writes with a new client";
 
 /** Who answered the last poll. */
 export type Met = "nobody" | "own" | "stranger";
@@ -20,8 +23,8 @@ export function areSuccessors(met: Met[]): boolean {
   return !met.includes("own") && met.filter((it) => it === "stranger").length >= 2;
 }
 
-export function addresseeOf(name: string, clusterId: string): string {
-  return `${name}@${Buffer.from(clusterId).toString("hex")}`;
+export function addresseeOf(name: string, cluster: pb.Cluster): string {
+  return `${name}@${cluster.identity || Buffer.from(cluster.id).toString("hex")}`;
 }
 
 /** The status of that very node, or undefined if one of another cluster answers. */
@@ -32,8 +35,7 @@ export async function ownStatus(
   isConfirmed: () => boolean,
 ): Promise<pb.NodeStatus | undefined> {
   const { getStatus, describe } = pb.Lockstep.method;
-  const headers = { [NODE_HEADER]: addresseeOf(name, clusterId) };
-  const status = await node.ask(getStatus, {}, { ...POLL, headers }).catch((error: CallError) => {
+  const status = await node.ask(getStatus, {}, POLL).catch((error: CallError) => {
     if (!String(error.ending.trailers?.[NODE_HEADER]).endsWith("@")) throw error;
     return undefined;
   });

@@ -67,11 +67,12 @@ type Headers = Record<string, string | undefined>;
 /** The calls of the API, to one node. */
 export class Node extends Connection {
   /** Whom the calls are for. Any other node refuses them. */
-  addressee: string | undefined;
+  readonly #addressee: string | undefined;
   readonly #authorization: string | undefined;
 
-  constructor(address: string, { tls, authorization }: Access) {
+  constructor(address: string, { tls, authorization }: Access, addressee?: string) {
     super(address, tls);
+    this.#addressee = addressee;
     this.#authorization = authorization;
   }
 
@@ -79,11 +80,7 @@ export class Node extends Connection {
   ask<Input extends DescMessage, Output extends DescMessage>(
     method: DescMethod & { input: Input; output: Output },
     request: MessageInitShape<Input>,
-    {
-      timeoutMs,
-      inBackground,
-      headers = {},
-    }: { timeoutMs: number; inBackground?: boolean; headers?: Headers },
+    { timeoutMs, inBackground }: { timeoutMs: number; inBackground?: boolean },
   ): Promise<MessageShape<Output>> {
     const encoded = toBinary<Input>(method.input, create<Input>(method.input, request));
     return new Promise((resolve, reject) => {
@@ -92,7 +89,7 @@ export class Node extends Connection {
         cancel();
       }, timeoutMs);
       if (inBackground) timer.unref();
-      const cancel = this.send<Output>(method, encoded, headers, resolve, (ending) => {
+      const cancel = this.send<Output>(method, encoded, {}, resolve, (ending) => {
         clearTimeout(timer);
         reject(new CallError(ending));
       });
@@ -110,7 +107,7 @@ export class Node extends Connection {
     const headers = {
       ":path": `/${method.parent.typeName}/${method.name}`,
       authorization: this.#authorization,
-      [NODE_HEADER]: this.addressee,
+      [NODE_HEADER]: this.#addressee,
       ...more,
     };
     const received = (bytes: Buffer) => replied(fromBinary<Output>(method.output, bytes));
@@ -134,7 +131,7 @@ export function answerFor({ code, details, trailers }: Ending): pb.Answer {
 export async function describe(
   endpoints: string,
   access: Access,
-  inBackground = false,
+  { inBackground, addressee }: { inBackground?: boolean; addressee?: string } = {},
 ): Promise<pb.Cluster> {
   if (endpoints.includes("https://") && !access.tls) {
     const message = "an https:// endpoint needs the cluster's CA: set LOCKSTEP_CA";
@@ -142,7 +139,7 @@ export async function describe(
   }
   const nodes: Node[] = [];
   async function ask(address: string): Promise<pb.Cluster> {
-    const node = new Node(address, access);
+    const node = new Node(address, access, addressee);
     nodes.push(node);
     return node.ask(
       pb.Lockstep.method.describe,

@@ -13,9 +13,9 @@
 import type { IHasher } from "hash-wasm";
 import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { isExpired, isOutcome } from "./answer.js";
+import { isExpired, isOutcome, refused } from "./answer.js";
 import { type Cancel, Code } from "./connection.js";
-import { addresseeOf, areSuccessors, type Met, ownStatus, POLL } from "./identity.js";
+import { addresseeOf, areSuccessors, type Met, ownStatus, POLL, SUCCEEDED } from "./identity.js";
 import { type Ids, type Moment, now } from "./ids.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { type Access, CallError, describe, Node } from "./node.js";
@@ -46,14 +46,13 @@ export interface Route {
 
 export class Routes {
   isOpen = true;
-  /** Once a sequencer has refused the client's history mark, the answer to every further request. */
+  /** Once the client's history is known to be lost, the answer to every further request. */
   historyChanged: pb.Answer | undefined;
   readonly ids: Ids;
   readonly #access: Access;
   readonly #xxh3: IHasher;
-  readonly #clusterId: string;
+  readonly #cluster: pb.Cluster;
   #hasMetOwn = false;
-  #hasSuccessor = false;
   #shape: pb.Cluster;
   #all: Route[] = [];
   /** How many replacements of machines have been followed. */
@@ -61,13 +60,14 @@ export class Routes {
   /** A moving average of the time from sending a copy to its outcome. */
   #usualWaitMs = 0;
   /** The greatest history mark among the answers. Each call presents it. */
-  #history = "";
+  #history: string;
 
   constructor(cluster: pb.Cluster, access: Access, ids: Ids, xxh3: IHasher) {
     this.ids = ids;
     this.#access = access;
     this.#xxh3 = xxh3;
-    this.#clusterId = cluster.id;
+    this.#cluster = cluster;
+    this.#history = cluster.history;
     this.#shape = cluster;
     this.#follow(cluster);
   }
@@ -110,7 +110,8 @@ export class Routes {
   /** Connects to each sequencer that is new or has moved, and drops those that are retired. */
   #follow(cluster: pb.Cluster): void {
     if (!this.isOpen || cluster.shapeVersion < this.#shape.shapeVersion) return;
-    if (cluster.id !== this.#clusterId && !this.#hasSuccessor) return;
+    // Only a node of 0.2.0 answers a call that is for another cluster.
+    if (!cluster.identity && cluster.id !== this.#cluster.id) return;
     if (cluster.shapeVersion > this.#shape.shapeVersion) {
       this.#shape = cluster;
       for (const { info, node } of this.#all) {
@@ -133,13 +134,12 @@ export class Routes {
   }
 
   #open(info: pb.Node, lane: number): Route {
-    const node = new Node(info.address, this.#access);
+    const node = new Node(info.address, this.#access, addresseeOf(info.name, this.#cluster));
     const outbox = new Outbox(node, {
       history: () => this.#history,
       hear: (answer, sent) => this.#hear(route, answer, sent),
     });
     const health = { leader: false, behind: false, quiet: false, silentSinceMs: 0 };
-    node.addressee = addresseeOf(info.name, this.#clusterId);
     const route: Route = { info, lane, node, outbox, met: "nobody", knownAtDial: -1, ...health };
     return route;
   }
@@ -150,7 +150,8 @@ export class Routes {
       for (const endpoint of endpoints) {
         await sleep(SEEK_INTERVAL_MS, undefined, { ref: false });
         if (!this.isOpen || this.#all.some((route) => !route.behind)) continue;
-        await describe(endpoint, this.#access, true)
+        const addressee = addresseeOf("", this.#cluster);
+        await describe(endpoint, this.#access, { inBackground: true, addressee })
           .then((cluster) => this.#follow(cluster))
           .catch(() => {});
       }
@@ -193,29 +194,25 @@ export class Routes {
     }
   }
 
-  /** That of the route's own sequencer, or of a successor. */
+  /** That of the route's own sequencer. */
   async #status(route: Route): Promise<pb.NodeStatus> {
     const isConfirmed = () => isKnown(route) && route.met === "own";
     let met: Met = "nobody";
     try {
-      const status = await ownStatus(route.node, route.info.name, this.#clusterId, isConfirmed);
+      const status = await ownStatus(route.node, route.info.name, this.#cluster.id, isConfirmed);
       met = status ? "own" : "stranger";
       if (status) return status;
     } finally {
       this.#meet(route, met);
     }
-    if (this.#hasSuccessor) return route.node.ask(pb.Lockstep.method.getStatus, {}, POLL);
     throw new CallError({ details: "a node of another cluster answers at its address" });
   }
 
   #meet(route: Route, met: Met): void {
-    if (route.met === met) return;
     route.met = met;
     this.#hasMetOwn ||= met === "own";
-    this.#hasSuccessor = this.#hasMetOwn && areSuccessors(this.#all.map((it) => it.met));
-    for (const it of this.#all) {
-      const isSuccessor = this.#hasSuccessor && it.met === "stranger";
-      it.node.addressee = isSuccessor ? undefined : addresseeOf(it.info.name, this.#clusterId);
+    if (this.#hasMetOwn && areSuccessors(this.#all.map((it) => it.met))) {
+      this.historyChanged = refused("history_changed", SUCCEEDED, { retryable: false });
     }
   }
 

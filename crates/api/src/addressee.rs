@@ -1,4 +1,4 @@
-//! The value of [`NODE_HEADER`](crate::NODE_HEADER): `NAME@ID`, with the cluster's id in hex.
+//! The value of [`NODE_HEADER`](crate::NODE_HEADER): `NAME@IDENTITY`.
 
 use std::fmt;
 
@@ -6,13 +6,26 @@ use std::fmt;
 #[derive(Clone)]
 pub struct Addressee {
     pub name: String,
-    cluster: String,
+    /// The cluster's identity, which only nodes can read.
+    pub cluster: String,
+}
+
+/// What stands for the identity of a cluster that gives only its id.
+pub fn identity_of_id(cluster_id: &str) -> String {
+    let digits = cluster_id.bytes().flat_map(|byte| [byte >> 4, byte & 15]);
+    digits.filter_map(|digit| char::from_digit(digit.into(), 16)).collect()
+}
+
+impl crate::Cluster {
+    /// The identity by which calls name this cluster.
+    pub fn addressed_as(&self) -> String {
+        if self.identity.is_empty() { identity_of_id(&self.id) } else { self.identity.clone() }
+    }
 }
 
 impl Addressee {
-    pub fn new(cluster_id: &str, name: &str) -> Addressee {
-        let cluster = cluster_id.bytes().map(|byte| format!("{byte:02x}")).collect();
-        Addressee { name: name.into(), cluster }
+    pub fn new(identity: &str, name: &str) -> Addressee {
+        Addressee { name: name.into(), cluster: identity.into() }
     }
 
     /// Anything malformed stands for a node of no cluster.
@@ -29,18 +42,10 @@ impl Addressee {
     pub fn includes(&self, node: &Addressee) -> bool {
         self.shares_cluster_with(node) && (self.name.is_empty() || self.name == node.name)
     }
-
-    /// How a node names itself in its response. A caller needs no token for that, so it learns no id.
-    pub fn shown_to(mut self, wanted: &Addressee) -> Addressee {
-        if !wanted.shares_cluster_with(&self) {
-            self.cluster.clear();
-        }
-        self
-    }
 }
 
 impl fmt::Display for Addressee {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}@{}", self.name.escape_default(), self.cluster)
+        write!(f, "{}@{}", self.name.escape_default(), self.cluster.escape_default())
     }
 }

@@ -2,7 +2,7 @@
 
 mod addressee;
 
-pub use addressee::Addressee;
+pub use addressee::{Addressee, identity_of_id};
 
 tonic::include_proto!("lockstep.v1");
 

@@ -7,8 +7,9 @@ use tokio::time::{Instant, sleep_until};
 use tonic::Code;
 
 use crate::{
-    Client, NodeChannel,
+    Client,
     nodes::{explain, within},
+    succession::SUCCEEDED,
 };
 
 /// A sequencer itself waits for a second if there is nothing new, and longer for a silent partition.
@@ -68,9 +69,10 @@ impl Feed {
     pub async fn next(&mut self) -> Result<FeedPage, FeedError> {
         sleep_until(self.next_call).await;
         self.next_call = Instant::now() + MIN_PAGE_INTERVAL;
-        let has_successor = self.client.nodes.succession.lock().unwrap().has_happened();
-        let kind = if has_successor { NodeChannel::unnamed } else { NodeChannel::clone };
-        let mut sequencers = self.client.nodes.channels_as(kind);
+        if self.client.nodes.succession.lock().unwrap().has_happened() {
+            return Err(FeedError::HistoryChanged(SUCCEEDED.into()));
+        }
+        let mut sequencers = self.client.nodes.channels();
         sequencers.retain(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
         let mut reasons = Vec::new();
         for _ in 0..sequencers.len().min(3) {

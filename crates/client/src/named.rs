@@ -46,20 +46,15 @@ struct Wanted {
 
 impl NodeChannel {
     /// With an empty name, any node of the cluster will do.
-    pub(crate) fn to(cluster_id: &str, name: &str, channel: Channel) -> NodeChannel {
-        let addressee = Addressee::new(cluster_id, name);
+    pub(crate) fn to(identity: &str, name: &str, channel: Channel) -> NodeChannel {
+        let addressee = Addressee::new(identity, name);
         let wanted = Some(Wanted { addressee, confirmed_at: Mutex::default() }.into());
         NodeChannel { channel, wanted }
     }
 
-    /// For finding the cluster, and for a [successor](crate::succession).
+    /// For finding the cluster.
     pub(crate) fn to_anyone(channel: Channel) -> NodeChannel {
         NodeChannel { channel, wanted: None }
-    }
-
-    /// The same connection, as [`NodeChannel::to_anyone`] would give it.
-    pub(crate) fn unnamed(&self) -> NodeChannel {
-        NodeChannel::to_anyone(self.channel.clone())
     }
 }
 
@@ -125,12 +120,15 @@ impl Wanted {
             });
         let identify = async {
             let id = stub.describe(api::DescribeRequest {}).await?.into_inner().id;
+            // An identity begins with the id, which is all that such a node gives.
+            let wanted = &self.addressee.cluster;
+            let is_own = wanted.split('.').next() == Some(&api::identity_of_id(&id));
             let mut name = self.addressee.name.clone();
             if !name.is_empty() {
                 let status = stub.get_status(api::StatusRequest::default()).await?.into_inner();
                 name = status.node.map_or(name, |node| node.name);
             }
-            Ok(Addressee::new(&id, &name))
+            Ok(Addressee::new(if is_own { wanted } else { "" }, &name))
         };
         self.check(&identify.await.map_err(|status: Status| {
             // A refusal of the question alone must not pass for one of the call, which may have had its effect.

@@ -34,6 +34,8 @@ type Stub = LockstepClient<Signed>;
 
 pub(crate) struct Nodes {
     pub cluster: api::Cluster,
+    /// As every call names the cluster.
+    pub identity: String,
     pub topology: Topology,
     pub credentials: Credentials,
     /// In the order of `cluster.nodes`, but following nodes to the machines that replace them.
@@ -61,11 +63,11 @@ struct Place {
 }
 
 impl Place {
-    fn new(cluster_id: &str, node: &api::Node, credentials: &Credentials) -> Result<Place, Error> {
+    fn new(identity: &str, node: &api::Node, credentials: &Credentials) -> Result<Place, Error> {
         // One address that cannot be read must not cost the whole cluster.
         let endpoint =
             endpoint(&node.address, credentials).or_else(|_| endpoint(NOWHERE, credentials))?;
-        let channel = NodeChannel::to(cluster_id, &node.name, endpoint.connect_lazy());
+        let channel = NodeChannel::to(identity, &node.name, endpoint.connect_lazy());
         Ok(Place { node: node.clone(), channel, endpoint })
     }
 }
@@ -80,18 +82,20 @@ pub struct NodeReport {
 impl Nodes {
     pub async fn describe(addresses: &str, credentials: Credentials) -> Result<Nodes, Error> {
         let trusted = Mutex::new(credentials.refresh_ca());
-        let ask = |address| describe(address, &credentials);
+        let ask = |address| describe(address, &credentials, None);
         let (cluster, _) = select_ok(addresses.split(',').map(|one| Box::pin(ask(one)))).await?;
 
         let Some(placement) = placement_of(&cluster) else {
             return Err(Error::Unreachable(format!("{addresses} describes an impossible cluster")));
         };
-        let places = cluster.nodes.iter().map(|node| Place::new(&cluster.id, node, &credentials));
+        let identity = cluster.addressed_as();
+        let places = cluster.nodes.iter().map(|node| Place::new(&identity, node, &credentials));
         let places = RwLock::new(places.collect::<Result<_, _>>()?);
         let topology = placement.topology();
         Ok(Nodes {
             latest: RwLock::new((cluster.clone().into(), placement)),
             cluster,
+            identity,
             topology,
             credentials,
             places,
@@ -116,12 +120,8 @@ impl Nodes {
     }
 
     pub fn channels(&self) -> Vec<(api::Node, Signed)> {
-        self.channels_as(NodeChannel::clone)
-    }
-
-    pub fn channels_as(&self, kind: fn(&NodeChannel) -> NodeChannel) -> Vec<(api::Node, Signed)> {
         let sign =
-            |place: &Place| (place.node.clone(), self.credentials.sign(kind(&place.channel)));
+            |place: &Place| (place.node.clone(), self.credentials.sign(place.channel.clone()));
         self.places.read().unwrap().iter().map(sign).collect()
     }
 
@@ -167,7 +167,9 @@ impl Nodes {
     pub async fn ask_endpoint_if_lost(&self, turn: usize) {
         let is_lost = self.served_at.lock().unwrap().elapsed() > LOST_AFTER;
         let address = &self.endpoints[turn % self.endpoints.len()];
-        if is_lost && let Ok(cluster) = describe(address, &self.credentials).await {
+        if is_lost
+            && let Ok(cluster) = describe(address, &self.credentials, Some(&self.identity)).await
+        {
             self.follow(&cluster);
         }
     }
@@ -180,17 +182,14 @@ impl Nodes {
         }
         let _home = self.home.enter();
         for place in self.places.write().unwrap().iter_mut() {
-            if let Ok(renewed) = Place::new(&self.cluster.id, &place.node, &self.credentials) {
+            if let Ok(renewed) = Place::new(&self.identity, &place.node, &self.credentials) {
                 *place = renewed;
             }
         }
     }
 
-    /// Takes what is newer in a description, if that is of this cluster.
+    /// Takes what is newer in a description, which must have come over a channel that names this cluster.
     fn follow(&self, cluster: &api::Cluster) {
-        if cluster.id != self.cluster.id {
-            return;
-        }
         let _home = self.home.enter();
         let mut places = self.places.write().unwrap();
         if let Some(placement) =
@@ -201,14 +200,14 @@ impl Nodes {
             places.extend(cluster.nodes.iter().map_while(|node| {
                 known
                     .remove(&node.name)
-                    .or_else(|| Place::new(&cluster.id, node, &self.credentials).ok())
+                    .or_else(|| Place::new(&self.identity, node, &self.credentials).ok())
             }));
             *self.latest.write().unwrap() = (cluster.clone().into(), placement);
         }
         for (place, node) in places.iter_mut().zip(&cluster.nodes) {
             if node.name == place.node.name
                 && node.replacements > place.node.replacements
-                && let Ok(moved) = Place::new(&cluster.id, node, &self.credentials)
+                && let Ok(moved) = Place::new(&self.identity, node, &self.credentials)
             {
                 *place = moved;
             }
@@ -229,9 +228,17 @@ impl Nodes {
     }
 }
 
-async fn describe(address: &str, credentials: &Credentials) -> Result<api::Cluster, Error> {
+async fn describe(
+    address: &str,
+    credentials: &Credentials,
+    identity: Option<&str>,
+) -> Result<api::Cluster, Error> {
     let channel = endpoint(address.trim(), credentials)?.connect_lazy();
-    let mut node = LockstepClient::new(credentials.sign(NodeChannel::to_anyone(channel)));
+    let channel = match identity {
+        Some(identity) => NodeChannel::to(identity, "", channel),
+        None => NodeChannel::to_anyone(channel),
+    };
+    let mut node = LockstepClient::new(credentials.sign(channel));
     let cluster = within(DESCRIBE_TIMEOUT, node.describe(api::DescribeRequest {})).await;
     let unreachable = |status| Error::Unreachable(format!("{address}: {}", explain(&status)));
     cluster.map_err(|status| refusal(&status).unwrap_or_else(|| unreachable(status)))
@@ -302,8 +309,9 @@ async fn join_paced<Task: Future>(tasks: Vec<Task>, patience: Duration) -> Vec<T
 
 impl Credentials {
     /// A channel to one node, which connects when it is first used. It does not send the token.
-    pub fn channel(&self, cluster_id: &str, node: &api::Node) -> Result<NodeChannel, Error> {
-        Ok(NodeChannel::to(cluster_id, &node.name, endpoint(&node.address, self)?.connect_lazy()))
+    /// `identity` is from [`api::Cluster::addressed_as`].
+    pub fn channel(&self, identity: &str, node: &api::Node) -> Result<NodeChannel, Error> {
+        Ok(NodeChannel::to(identity, &node.name, endpoint(&node.address, self)?.connect_lazy()))
     }
 }
 

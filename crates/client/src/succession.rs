@@ -1,11 +1,13 @@
 //! Tells a cluster that has taken the place of the client's from one that has only got a dead node's address.
 //!
-//! A cluster that was restored or founded anew has another id. A running client must reach it all the same, so that it
-//! can judge the client's history mark. But any other cluster must get no request. So a client takes strangers for
-//! its cluster's *successor* only if it has once reached its own, now reaches that nowhere, and finds strangers at two
-//! sequencers' addresses at least, which is the least that a cluster can serve with.
+//! No other cluster ever gets a request. But if the client's has been rebuilt, its caller must be told, and not kept
+//! waiting. A client takes strangers for its cluster's *successor* if it has once reached its own, now reaches that
+//! nowhere, and finds strangers at two sequencers' addresses at least, which is the least that a cluster can serve with.
 
 use std::collections::BTreeMap;
+
+pub(crate) const SUCCEEDED: &str = "another cluster has taken the place of this client's, and \
+    acknowledged writes may be gone. Check your recent writes with a new client";
 
 /// Who answered the last attempt to open a pipeline.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -112,16 +112,9 @@ pub fn start(
     let frontend = &connection.site.frontend;
     let was_stranger = connection.is_stranger();
     let mut client = None;
-    let (mut is_for_me, mut identity) = (true, None);
-    if let Some(header) = head.headers.get(NODE_HEADER) {
-        let wanted = Addressee::parse(header.as_bytes());
-        let me = Addressee::new(&frontend.cluster.id, &frontend.me.to_string());
-        (is_for_me, identity) = (wanted.includes(&me), Some(me.shown_to(&wanted).to_string()));
-    }
-    let admitted = match is_for_me {
-        true => guard::admit(frontend, &head, encrypted),
-        false => Err(Denial::for_another_node()),
-    };
+    let wanted = head.headers.get(NODE_HEADER).map(|it| Addressee::parse(it.as_bytes()));
+    let (identity, addressed) = wanted.map(|it| frontend.answer_to(&it, head.uri.path())).unzip();
+    let admitted = addressed.transpose().and_then(|_| guard::admit(frontend, &head, encrypted));
     let verdict = admitted.and_then(|grant| match grant {
         Some(grant) => admit(&connection, client.insert(connection.client(grant)), &mut head),
         None => admit_without_token(&connection, &head),
@@ -155,7 +148,7 @@ pub fn start(
         if let Some(identity) = identity {
             response
                 .headers_mut()
-                .insert(NODE_HEADER, identity.try_into().expect("it is printable"));
+                .insert(NODE_HEADER, identity.to_string().try_into().expect("it is printable"));
         }
         call.send(response)
     }

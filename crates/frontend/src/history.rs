@@ -92,7 +92,7 @@ impl History {
     }
 
     /// Empty if no epoch is known.
-    fn mark(&self) -> String {
+    pub(crate) fn mark(&self) -> String {
         self.read(Lineage::mark).flatten().map(|mark| mark.to_string()).unwrap_or_default()
     }
 

@@ -14,6 +14,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, stream};
 use lockstep_api::{self as api, lockstep_client::LockstepClient, request::Operation};
+use lockstep_membership::founding::{Holding, Standing};
 use lockstep_model::{
     Abort, AbortCode, Epoch, Genesis, Memory, Output, Position, Topology,
     catalog::{EarlierCode, Module, ModuleInfo},
@@ -449,11 +450,13 @@ async fn a_call_for_another_node_or_cluster_has_no_effect_and_says_who_answers()
     let reactor = Reactor::new().unwrap();
     let frontend = frontend("seq-0-0", &reactor);
     let id = frontend.cluster.id.clone();
+    frontend.standing.send_replace(Some(Standing { folder: Holding::Empty(1), pin: None }));
     let node = serve(frontend, reactor, vec![Answer::Decided(AT, Ok(Output::Rows(Vec::new())))]);
     let ask = async |cluster_id: &str, name: &str| {
         let (name, address) = (name.into(), node.address.clone());
         let wanted = api::Node { name, address, ..Default::default() };
-        let channel = lockstep_client::Credentials::default().channel(cluster_id, &wanted).unwrap();
+        let identity = api::identity_of_id(cluster_id);
+        let channel = lockstep_client::Credentials::default().channel(&identity, &wanted).unwrap();
         let answer = LockstepClient::new(channel).execute(read(0, "a")).await;
         answer.map(drop).map_err(|status| (status.code(), status.message().to_owned()))
     };

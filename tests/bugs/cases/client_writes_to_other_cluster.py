@@ -7,6 +7,7 @@ CASE=copy makes the other cluster from a copy of the first one's folders, so it 
 CONTROL=1 leaves the dead sequencer's address unused.
 """
 
+import json
 import os
 import re
 import shutil
@@ -89,5 +90,10 @@ last = {
     language: [brief(it.pay("{old}/coins")) for _ in range(20)][-1]
     for language, it in running.items()
 }
-showed = any(it > 0 for it in lost.values()) or set(last.values()) != {"committed"}
-conclude(showed, f"confirmed writes that are missing: {lost}; running clients now get {last}")
+nodes = json.loads(command("status", "--json", port=live).stdout)["nodes"]
+is_shown = next(it["reachable"] for it in nodes if it["name"] == "seq-0-0")
+conclude(
+    any(it > 0 for it in lost.values()) or set(last.values()) != {"committed"} or is_shown,
+    f"confirmed writes that are missing: {lost}; running clients now get {last}; "
+    f"the status shows the dead node as reachable: {is_shown}",
+)

@@ -37,7 +37,7 @@ async def ask(
     addresses = {it.name: it.address for it in cluster.nodes}
     if name not in addresses:
         raise refusal("invalid", f"the cluster has no node named {name}: `describe` lists them")
-    node = Node(addresses[name], routes.access, addressee_of(name, cluster.id))
+    node = Node(addresses[name], routes.access, addressee_of(name, cluster))
     try:
         with explained():
             return await node.call(f"Lockstep/{method}", request, reply, timeout_s)

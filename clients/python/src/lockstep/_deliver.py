@@ -68,6 +68,8 @@ async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Ans
 
     try:
         while may_retry() or (out and monotonic() < deadline + GRACE_S):
+            if routes.history_changed:
+                heard[pb.STATUS_REFUSED], final = routes.history_changed, True
             may_send = may_retry() and len(out) < MAX_COPIES and not (out and stalled)
             # Until a copy has been sent, the id can take a newer date.
             if not last and request.id_is_random:

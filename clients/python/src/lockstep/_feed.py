@@ -7,7 +7,7 @@ from time import monotonic
 
 import grpc
 
-from ._answer import Position, position, refusal
+from ._answer import Position, failure, position, refusal
 from ._node import is_cancelled
 from ._routes import Route, Routes
 from .v1 import feed_pb2 as feed_pb
@@ -83,6 +83,8 @@ async def pages(routes: Routes, request: feed_pb.FeedRequest) -> AsyncIterator[F
                 request.cursor, took_s = page.cursor, monotonic() - asked
                 yield FeedPage([transaction(it) for it in page.transactions], page.cursor)
                 continue
+        elif routes.history_changed:
+            raise failure(routes.history_changed)
         route, failed = None, route
         await asyncio.sleep(RETRY_PAUSE_S)
     raise refusal("closed", "the client has been closed")

@@ -1,10 +1,9 @@
 """Learning who answers at a sequencer's address.
 
 A dead sequencer's address can pass to another node, even of another cluster. So each call names the
-node that it is for, and any other refuses it. A cluster that was restored or founded anew has
-another id, and must be reached all the same, to judge the client's history mark. The client takes
-strangers for such a successor only if it has once reached its own cluster, now reaches that
-nowhere, and finds strangers at two addresses at least.
+node that it is for, and any other refuses it. If the client's cluster has been rebuilt, its caller
+must be told, and not kept waiting. The client takes strangers for such a successor if it has once
+reached its own cluster, now reaches that nowhere, and finds strangers at two addresses at least.
 """
 
 from collections.abc import Sequence
@@ -12,10 +11,14 @@ from enum import Enum, auto
 
 import grpc
 
-from ._node import NODE_HEADER, Node, addressee_of, trailer, unavailable
+from ._node import NODE_HEADER, Node, trailer, unavailable
 from .v1 import lockstep_pb2 as pb
 
 STATUS_TIMEOUT_S = 2.0
+SUCCEEDED = (
+    "another cluster has taken the place of this client's, and acknowledged writes may be gone. "
+    "Check your recent writes with a new client"
+)
 
 
 class Met(Enum):
@@ -35,7 +38,7 @@ async def own_status(
 ) -> pb.NodeStatus | None:
     """The status of that very node, or None if one of another cluster answers."""
     try:
-        status = await node.status(STATUS_TIMEOUT_S, addressee_of(name, cluster_id))
+        status = await node.status(STATUS_TIMEOUT_S)
     except grpc.aio.AioRpcError as error:
         if trailer(error, NODE_HEADER).endswith("@"):
             return None

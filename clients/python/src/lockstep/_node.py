@@ -69,12 +69,9 @@ class Node:
         self._basis: tuple[set[str], bytes | None] | None = None
         self._has_answered = self.is_closed = False
         # Whom the calls are for. Any other node refuses them.
-        self.addressee = addressee
+        named = [(NODE_HEADER, addressee)] if addressee else []
+        self._metadata = (*access.metadata, *named)
         _fork.open_nodes.add(self)
-
-    def _metadata(self, addressee: str | None = None) -> tuple[tuple[str, str], ...]:
-        addressee = addressee or self.addressee
-        return (*self._access.metadata, *([(NODE_HEADER, addressee)] if addressee else []))
 
     async def _locate(self, timeout_s: float) -> None:
         """Resolves the name and reads the CA again, unless the last poll was answered."""
@@ -133,23 +130,18 @@ class Node:
 
     async def execute(self, request: pb.Request, history: str) -> pb.Answer:
         self._open_channel()
-        metadata = (*self._metadata(), ("lockstep-history", history))
+        metadata = (*self._metadata, ("lockstep-history", history))
         if request.attempt:
             metadata = (*metadata, ("lockstep-attempt", request.attempt.hex()))
         return await self._execute(request, metadata=metadata)
 
     def pipeline(self, requests: pb.Requests, history: str) -> AsyncIterable[pb.Answers]:
         self._open_channel()
-        metadata = (*self._metadata(), ("lockstep-history", history))
+        metadata = (*self._metadata, ("lockstep-history", history))
         return self._pipeline(requests, metadata=metadata)
 
     async def call(
-        self,
-        method: str,
-        request: Message,
-        reply: type[Reply],
-        timeout_s: float,
-        addressee: str | None = None,
+        self, method: str, request: Message, reply: type[Reply], timeout_s: float
     ) -> Reply:
         if not self._channel:
             await self._locate(timeout_s)
@@ -157,7 +149,7 @@ class Node:
             f"/lockstep.v1.{method}", type(request).SerializeToString, reply.FromString
         )
         try:
-            return await call(request, timeout=timeout_s, metadata=self._metadata(addressee))
+            return await call(request, timeout=timeout_s, metadata=self._metadata)
         except grpc.aio.AioRpcError as error:
             # The frames of its traceback hold the channel, for as long as anyone keeps the error.
             raise error.with_traceback(None) from None
@@ -167,11 +159,9 @@ class Node:
     async def describe(self, timeout_s: float) -> pb.Cluster:
         return await self.call("Lockstep/Describe", pb.DescribeRequest(), pb.Cluster, timeout_s)
 
-    async def status(self, timeout_s: float, addressee: str | None = None) -> pb.NodeStatus:
+    async def status(self, timeout_s: float) -> pb.NodeStatus:
         await self._locate(timeout_s)
-        status = await self.call(
-            "Lockstep/GetStatus", pb.StatusRequest(), pb.NodeStatus, timeout_s, addressee
-        )
+        status = await self.call("Lockstep/GetStatus", pb.StatusRequest(), pb.NodeStatus, timeout_s)
         self._has_answered = True
         return status
 
@@ -189,8 +179,8 @@ class Node:
             await channel.close(None)
 
 
-def addressee_of(name: str, cluster_id: str) -> str:
-    return f"{name}@{cluster_id.encode().hex()}"
+def addressee_of(name: str, cluster: pb.Cluster) -> str:
+    return f"{name}@{cluster.identity or cluster.id.encode().hex()}"
 
 
 def unavailable(why: str) -> grpc.aio.AioRpcError:
@@ -221,14 +211,14 @@ def answer_for(error: grpc.aio.AioRpcError) -> pb.Answer:
     return verdict(pb.STATUS_UNKNOWN, "disconnected", message)
 
 
-async def describe(endpoints: str, access: Access) -> pb.Cluster:
+async def describe(endpoints: str, access: Access, addressee: str | None = None) -> pb.Cluster:
     """Asks all the endpoints at once, and believes the first to answer."""
     if "https://" in endpoints and access.read_ca() is None:
         message = "an https:// endpoint needs the cluster's CA: set LOCKSTEP_CA"
         raise failure(verdict(pb.STATUS_REFUSED, "invalid", message, retryable=False))
 
     async def ask(address: str) -> pb.Cluster | pb.Answer:
-        node = Node(address, access)
+        node = Node(address, access, addressee)
         try:
             return await node.describe(DESCRIBE_TIMEOUT_S)
         except grpc.aio.AioRpcError as error:

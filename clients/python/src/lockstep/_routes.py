@@ -20,8 +20,8 @@ from time import monotonic
 import grpc
 
 from . import _fork
-from ._answer import Error, is_expired, is_outcome
-from ._identity import STATUS_TIMEOUT_S, Met, are_successors, own_status
+from ._answer import Error, is_expired, is_outcome, verdict
+from ._identity import STATUS_TIMEOUT_S, SUCCEEDED, Met, are_successors, own_status
 from ._ids import Moment, RecentTime, now
 from ._node import Access, Node, addressee_of, describe, unavailable
 from ._outbox import Outbox
@@ -61,7 +61,7 @@ class Route:
 
 class Routes:
     def __init__(self, cluster: pb.Cluster, access: Access, endpoints: str) -> None:
-        self._cluster_id, self._has_met_own, self._has_successor = cluster.id, False, False
+        self._cluster, self._has_met_own = cluster, False
         self.access, self._loop = access, asyncio.get_running_loop()
         self._partitions, self._lanes = cluster.partitions, cluster.lanes
         self._owners, self._shape_version = list(cluster.slot_owners), cluster.shape_version
@@ -72,8 +72,8 @@ class Routes:
         # A moving average of the time from sending a copy to its outcome.
         self._usual_wait_s = 0.0
         # The greatest history mark among the answers. Each call presents it.
-        self._history = ""
-        # Once a sequencer has refused that mark, the answer to every further request.
+        self._history = cluster.history
+        # Once that history is known to be lost, the answer to every further request.
         self.history_changed: pb.Answer | None = None
         self.room = asyncio.Semaphore(MAX_IN_FLIGHT)
         self.time = RecentTime(cluster.request_ttl_s)
@@ -92,7 +92,8 @@ class Routes:
 
     def _follow(self, cluster: pb.Cluster) -> None:
         """Connects to each sequencer that is new or has moved, and drops those that are retired."""
-        is_foreign = cluster.id != self._cluster_id and not self._has_successor
+        # Only a node of 0.2.0 answers a call that is for another cluster.
+        is_foreign = not cluster.identity and cluster.id != self._cluster.id
         if is_foreign or cluster.shape_version < self._shape_version:
             return
         self._replacements = sum(info.replacements for info in cluster.nodes)
@@ -112,7 +113,7 @@ class Routes:
         def hear(answer: pb.Answer, sent: Moment) -> None:
             self._hear(route, answer, sent)
 
-        node = Node(info.address, self.access, addressee_of(info.name, self._cluster_id))
+        node = Node(info.address, self.access, addressee_of(info.name, self._cluster))
         route = Route(info, node, Outbox(node, lambda: self._history, hear))
         return route
 
@@ -126,7 +127,8 @@ class Routes:
             await asyncio.sleep(SEEK_INTERVAL_S)
             if all(route.behind for route in self._all.values()):
                 with suppress(Error):
-                    self._follow(await describe(endpoint, self.access))
+                    any_node = addressee_of("", self._cluster)
+                    self._follow(await describe(endpoint, self.access, any_node))
 
     async def _watch(self, route: Route) -> None:
         try:
@@ -158,31 +160,26 @@ class Routes:
             route.is_known &= error.code() != grpc.StatusCode.UNAVAILABLE
 
     async def _status(self, route: Route) -> pb.NodeStatus:
-        """That of the route's own sequencer, or of a successor."""
+        """That of the route's own sequencer."""
         node, name = route.node, route.info.name
         try:
             is_confirmed = route.is_known and route.met is Met.OWN
-            status = await own_status(node, name, self._cluster_id, is_confirmed)
+            status = await own_status(node, name, self._cluster.id, is_confirmed)
         except grpc.aio.AioRpcError:
             self._meet(route, Met.NOBODY)
             raise
         self._meet(route, Met.STRANGER if status is None else Met.OWN)
         if status is not None:
             return status
-        if self._has_successor:
-            return await node.status(STATUS_TIMEOUT_S)
         raise unavailable("a node of another cluster answers at its address")
 
     def _meet(self, route: Route, met: Met) -> None:
-        if route.met is met:
-            return
-        route.met, routes = met, self._all.values()
+        route.met = met
         self._has_met_own |= met is Met.OWN
-        self._has_successor = self._has_met_own and are_successors([it.met for it in routes])
-        for it in routes:
-            is_successor = self._has_successor and it.met is Met.STRANGER
-            own = addressee_of(it.info.name, self._cluster_id)
-            it.node.addressee = None if is_successor else own
+        if self._has_met_own and are_successors([it.met for it in self._all.values()]):
+            self.history_changed = verdict(
+                pb.STATUS_REFUSED, "history_changed", SUCCEEDED, retryable=False
+            )
 
     @property
     def quiet_after_s(self) -> float:

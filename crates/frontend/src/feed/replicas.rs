@@ -161,7 +161,8 @@ impl Replicas {
         }
         channels.retain(|_, (_, used_at)| used_at.elapsed() < MAX_CHANNEL_IDLE);
         let trust = self.frontend.ca.as_ref().map(|ca| Credentials::new(ca, "")).transpose()?;
-        let channel = trust.unwrap_or_default().channel(&self.frontend.cluster.id, node)?;
+        let channel =
+            trust.unwrap_or_default().channel(&self.frontend.identity().to_string(), node)?;
         channels.insert(key.clone(), (channel.clone(), Instant::now()));
         Ok(channel)
     }

@@ -281,7 +281,7 @@ class DescribeRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Cluster(_message.Message):
-    __slots__ = ("id", "partitions", "lanes", "nodes", "request_ttl_s", "log_time_ms", "slot_owners", "shape_version")
+    __slots__ = ("id", "partitions", "lanes", "nodes", "request_ttl_s", "log_time_ms", "slot_owners", "shape_version", "identity", "history")
     ID_FIELD_NUMBER: _ClassVar[int]
     PARTITIONS_FIELD_NUMBER: _ClassVar[int]
     LANES_FIELD_NUMBER: _ClassVar[int]
@@ -290,6 +290,8 @@ class Cluster(_message.Message):
     LOG_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     SLOT_OWNERS_FIELD_NUMBER: _ClassVar[int]
     SHAPE_VERSION_FIELD_NUMBER: _ClassVar[int]
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
     id: str
     partitions: int
     lanes: int
@@ -298,7 +300,9 @@ class Cluster(_message.Message):
     log_time_ms: int
     slot_owners: _containers.RepeatedScalarFieldContainer[int]
     shape_version: int
-    def __init__(self, id: _Optional[str] = ..., partitions: _Optional[int] = ..., lanes: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., request_ttl_s: _Optional[int] = ..., log_time_ms: _Optional[int] = ..., slot_owners: _Optional[_Iterable[int]] = ..., shape_version: _Optional[int] = ...) -> None: ...
+    identity: str
+    history: str
+    def __init__(self, id: _Optional[str] = ..., partitions: _Optional[int] = ..., lanes: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., request_ttl_s: _Optional[int] = ..., log_time_ms: _Optional[int] = ..., slot_owners: _Optional[_Iterable[int]] = ..., shape_version: _Optional[int] = ..., identity: _Optional[str] = ..., history: _Optional[str] = ...) -> None: ...
 
 class Node(_message.Message):
     __slots__ = ("name", "address", "lane", "partition", "zone", "replacements")
