@@ -15,17 +15,17 @@ Three ideas were dropped on paper. To call every refusal *unknown* would hide ov
 
 ## Elsewhere
 
-A unary call can be refused before its body is read, so it has the attempt in a header too.
+A unary call can be refused before its body is read, so it has the attempt in a header too. The first try took that only from `Execute`, so the creation of a token was refused because its own twin had the name.
+Every unary call takes it, and the clients send it with changes of tokens and of the configuration, and with the steps of a resize.
 
-Not covered: HTTP, sequencers of 0.2.0, changes of tokens and of the configuration, and a refusal that comes before the attempt is read. That is `unauthenticated`, or `history_changed` for a batch, after a twin has run.
+Not covered: HTTP, sequencers of 0.2.0, and a refusal that comes before the attempt is read. That is `unauthenticated`, or `history_changed` for a batch, after a twin has run.
 
 ## Tests
 
-`refused_behind_repeating_proxy.py`, and the tests of `attempts.rs`.
+`refused_behind_repeating_proxy.py` in both cases, and the tests of `attempts.rs`.
 
 ## Cost
 
 19 bytes, a pass over the request's fields and a short lock for each request, which was not measured. Up to 400 kB for each token, outside its share.
 A token with over 8,192 busy connections to one sequencer gets some needless retries.
-
-**What remains** is shown by `refused_behind_repeating_proxy.py` with `CASE=token`.
+A change of the configuration takes one more round trip.

@@ -3,17 +3,21 @@
 use std::{iter::zip, time::Duration};
 
 use futures::future::select_ok;
-use lockstep_api::{self as api, configuration_client::ConfigurationClient, node::Group};
+use lockstep_api::{
+    self as api, configuration_client::ConfigurationClient, lockstep_client::LockstepClient,
+    node::Group,
+};
 use lockstep_model::{Config, Placement, Slot, codec, slot_weights::SlotUse};
 use tokio::time::{Instant, sleep_until};
-use tonic::{Code, Status};
+use tonic::Code;
 
 use crate::{
     Answer, Client, Error, NodeReport,
     answer::reason,
     credentials::Signed,
+    link::{first_attempt, once},
     nodes::{explain, within},
-    tokens::{failure, refusal},
+    tokens::{failure, refusal, unanswered},
 };
 
 const GET_TIMEOUT: Duration = Duration::from_secs(3);
@@ -32,8 +36,8 @@ impl Client {
         &self,
         change: api::ConfigChange,
     ) -> Result<api::ChangedConfig, Error> {
-        let (mut sequencer, _) = self.first_with_config().await?;
-        within(CHANGE_TIMEOUT, sequencer.change(change)).await.map_err(|status| {
+        let (mut sequencer, attempt) = self.sequencer_for_change().await?;
+        within(CHANGE_TIMEOUT, sequencer.change(once(attempt, change))).await.map_err(|status| {
             match status.code() {
                 Code::Aborted => Error::NotCommitted(
                     Answer::Refused(reason("conflict", status.message(), false)).into(),
@@ -45,7 +49,7 @@ impl Client {
 
     /// Keeps recording on for half a minute, from the epoch that it gives at the latest. The role `backup` may too.
     pub async fn lease_recording(&self) -> Result<api::ChangedConfig, Error> {
-        let (mut sequencer, _) = self.first_with_config().await?;
+        let mut sequencer = ConfigurationClient::new(self.first_with_config().await?.0);
         let request = api::LeaseRecordingRequest {};
         within(CHANGE_TIMEOUT, sequencer.lease_recording(request)).await.map_err(failure)
     }
@@ -68,16 +72,16 @@ impl Client {
 
     /// The whole configuration, in the cluster's own encoding. It needs an admin's token.
     pub async fn encoded_config(&self) -> Result<api::EncodedConfig, Error> {
-        let (mut sequencer, _) = self.first_with_config().await?;
+        let mut sequencer = ConfigurationClient::new(self.first_with_config().await?.0);
         within(GET_TIMEOUT, sequencer.get_encoded(api::GetConfigRequest {})).await.map_err(failure)
     }
 
     /// Proposes the moves and partitions of `next`. Returns false if another change has come first.
     pub async fn propose_resize(&self, next: &Config) -> Result<bool, Error> {
-        let (mut sequencer, _) = self.first_with_config().await?;
+        let (mut sequencer, attempt) = self.sequencer_for_change().await?;
         let (format, config) = (next.format, codec::encode(next));
         let proposal = api::EncodedConfig { format, config, ..Default::default() };
-        match within(CHANGE_TIMEOUT, sequencer.resize(proposal)).await {
+        match within(CHANGE_TIMEOUT, sequencer.resize(once(attempt, proposal))).await {
             Err(status) if status.code() == Code::Aborted => Ok(false),
             Err(status) if status.code() == Code::InvalidArgument => Err(Error::NotCommitted(
                 Answer::Refused(reason("invalid", status.message(), false)).into(),
@@ -123,17 +127,25 @@ impl Client {
         by_slot.iter().map(of_slot).collect()
     }
 
-    async fn first_with_config(&self) -> Result<(ConfigurationClient<Signed>, api::Config), Error> {
+    /// With an attempt, so that the change cannot be refused because a proxy's twin has made it.
+    async fn sequencer_for_change(
+        &self,
+    ) -> Result<(ConfigurationClient<Signed>, Option<u128>), Error> {
+        let (channel, _) = self.first_with_config().await?;
+        let status =
+            self.nodes.status(&mut LockstepClient::new(channel.clone()), GET_TIMEOUT).await;
+        Ok((ConfigurationClient::new(channel), first_attempt(&status.map_err(unanswered)?)))
+    }
+
+    async fn first_with_config(&self) -> Result<(Signed, api::Config), Error> {
         let nodes = self.nodes.channels().into_iter();
         let sequencers = nodes.filter(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
         let ask = async |(_, channel): (_, Signed)| {
-            let mut sequencer = ConfigurationClient::new(channel);
+            let mut sequencer = ConfigurationClient::new(channel.clone());
             let config = within(GET_TIMEOUT, sequencer.get(api::GetConfigRequest {})).await?;
-            Ok((sequencer, config))
+            Ok((channel, config))
         };
         let asked = select_ok(sequencers.map(|sequencer| Box::pin(ask(sequencer)))).await;
-        asked.map(|(first, _)| first).map_err(|status: Status| {
-            refusal(&status).unwrap_or_else(|| Error::Unreachable(explain(&status)))
-        })
+        asked.map(|(first, _)| first).map_err(unanswered)
     }
 }

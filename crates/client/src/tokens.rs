@@ -13,6 +13,7 @@ use crate::{
     Answer, Client, Error,
     answer::reason,
     credentials::Signed,
+    link::{first_attempt, once},
     nodes::{explain, within},
 };
 
@@ -20,61 +21,70 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(3);
 /// Longer than the sequencer tries for.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// A sequencer that has just answered, and what it said.
+struct Desk {
+    stub: TokensClient<Signed>,
+    list: api::TokenList,
+    status: api::NodeStatus,
+}
+
+impl Desk {
+    /// A change that is made neither late nor twice, whatever holds or repeats it on its way.
+    fn change(&self, token: api::Token) -> tonic::Request<api::Token> {
+        let sent_after_ms = Some(self.status.log_time_ms);
+        once(first_attempt(&self.status), api::Token { sent_after_ms, ..token })
+    }
+}
+
 impl Client {
     pub async fn create_token(&self, token: api::Token) -> Result<api::NewToken, Error> {
-        let (mut desk, _, sent_after_ms) = self.token_desk().await?;
-        within(CHANGE_TIMEOUT, desk.create(api::Token { sent_after_ms, ..token }))
-            .await
-            .map_err(failure)
+        let mut desk = self.token_desk().await?;
+        within(CHANGE_TIMEOUT, desk.stub.create(desk.change(token))).await.map_err(failure)
     }
 
     /// Gives the tokens that are left.
     pub async fn revoke_token(&self, name: &str) -> Result<api::TokenList, Error> {
-        let (mut desk, _, sent_after_ms) = self.token_desk().await?;
-        let token = api::Token { name: name.into(), sent_after_ms, ..Default::default() };
-        within(CHANGE_TIMEOUT, desk.revoke(token)).await.map_err(failure)
+        let mut desk = self.token_desk().await?;
+        let token = api::Token { name: name.into(), ..Default::default() };
+        within(CHANGE_TIMEOUT, desk.stub.revoke(desk.change(token))).await.map_err(failure)
     }
 
     /// Sets the token's relative share of a busy partition, from 1 to 255. Gives all the tokens.
     pub async fn set_token_weight(&self, name: &str, weight: u8) -> Result<api::TokenList, Error> {
-        let (mut desk, _, sent_after_ms) = self.token_desk().await?;
-        let token = api::Token {
-            name: name.into(),
-            weight: weight.into(),
-            sent_after_ms,
-            ..Default::default()
-        };
-        within(CHANGE_TIMEOUT, desk.set_weight(token)).await.map_err(failure)
+        let mut desk = self.token_desk().await?;
+        let token = api::Token { name: name.into(), weight: weight.into(), ..Default::default() };
+        within(CHANGE_TIMEOUT, desk.stub.set_weight(desk.change(token))).await.map_err(failure)
     }
 
     /// The tokens in force at one of the sequencers.
     pub async fn list_tokens(&self) -> Result<api::TokenList, Error> {
-        Ok(self.token_desk().await?.1)
+        Ok(self.token_desk().await?.list)
     }
 
-    /// The first sequencer to answer, or if any is serving, the first of those, and the log's time.
+    /// The first sequencer to answer, or if any is serving, the first of those.
     /// One that does not serve may know only a time so old that the change is refused.
-    async fn token_desk(
-        &self,
-    ) -> Result<(TokensClient<Signed>, api::TokenList, Option<u64>), Error> {
+    async fn token_desk(&self) -> Result<Desk, Error> {
         let sequencers = self.nodes.channels().into_iter();
         let sequencers = sequencers.filter(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
         let ask = async |(_, channel): (_, Signed)| {
             let mut node = api::lockstep_client::LockstepClient::new(channel.clone());
-            let mut desk = TokensClient::new(channel);
-            let list = within(LIST_TIMEOUT, desk.list(api::ListTokensRequest {})).await?;
+            let mut stub = TokensClient::new(channel);
+            let list = within(LIST_TIMEOUT, stub.list(api::ListTokensRequest {})).await?;
             let status =
                 within(LIST_TIMEOUT, node.get_status(api::StatusRequest::default())).await?;
             if !status.serving {
                 tokio::time::sleep(LIST_TIMEOUT / 3).await;
             }
-            Ok((desk, list, Some(status.log_time_ms)))
+            Ok(Desk { stub, list, status })
         };
         let asked = select_ok(sequencers.map(|sequencer| Box::pin(ask(sequencer)))).await;
-        asked.map(|(first, _)| first).map_err(|status: Status| {
-            refusal(&status).unwrap_or_else(|| Error::Unreachable(explain(&status)))
-        })
+        asked.map(|(first, _)| first).map_err(unanswered)
     }
+}
+
+/// For a question, which has had no effect however it failed.
+pub(crate) fn unanswered(status: Status) -> Error {
+    refusal(&status).unwrap_or_else(|| Error::Unreachable(explain(&status)))
 }
 
 pub(crate) fn failure(status: Status) -> Error {

@@ -12,7 +12,7 @@ use tonic::{Code, Status, metadata::MetadataValue};
 use crate::{
     Answer, Client, Request,
     answer::reason,
-    link::first_attempt,
+    link::{first_attempt, once},
     nodes::{explain, within},
 };
 
@@ -45,11 +45,8 @@ impl Client {
 
         let mut frame = Vec::new();
         self.identify(request).append_to(&mut frame, 0, TIMEOUT.as_millis() as u32, attempt);
-        let mut call = tonic::Request::new(api::Requests::decode(&frame[..]).ok()?.requests.pop()?);
+        let mut call = once(attempt, api::Requests::decode(&frame[..]).ok()?.requests.pop()?);
         call.metadata_mut().insert(api::URGENT_HEADER, MetadataValue::from_static("1"));
-        if let Some(hex) = attempt.and_then(|it| format!("{it:032x}").parse().ok()) {
-            call.metadata_mut().insert(api::ATTEMPT_HEADER, hex);
-        }
         match within(TIMEOUT + STATUS_TIMEOUT, stub.execute(call)).await {
             Ok(answer) => Some(answer.into()),
             // Only a refusal at the door comes with this advice.

@@ -169,7 +169,7 @@ fn admit(
     } else if !is_settled {
         connection.note_administrator();
     }
-    if head.uri.path() == "/lockstep.v1.Lockstep/Execute" {
+    if !is_stream(head.uri.path()) {
         client.tenancy.attempts.take_from(&head.headers)?;
     }
     if is_turned_away {

@@ -54,19 +54,20 @@ async def tokens(routes: Routes, timeout_s: float) -> TokenList:
 async def change_token(
     routes: Routes, method: str, token: Token, reply: type[Reply], timeout_s: float
 ) -> Reply:
-    """A change has no id, so it is sent once, with a date that keeps it from being made late."""
-    node, log_time_ms = await serving_sequencer(routes, timeout_s)
-    dated = Token(sent_after_ms=log_time_ms)
+    """A change has no id, so it is sent once, with a date against delays and an attempt."""
+    node, status = await serving_sequencer(routes, timeout_s)
+    dated = Token(sent_after_ms=status.log_time_ms)
     dated.MergeFrom(token)
+    attempt = status.ticket.to_bytes(8) + (1).to_bytes(8) if status.ticket else b""
     with explained():
-        return await node.call(f"Tokens/{method}", dated, reply, timeout_s)
+        return await node.call(f"Tokens/{method}", dated, reply, timeout_s, attempt)
 
 
-async def serving_sequencer(routes: Routes, timeout_s: float) -> tuple[Node, int]:
-    """The first sequencer to say that it serves, and the log's time."""
+async def serving_sequencer(routes: Routes, timeout_s: float) -> tuple[Node, pb.NodeStatus]:
+    """The first sequencer to say that it serves, and its status."""
 
-    async def until_serving(node: Node) -> tuple[Node, int]:
-        request = pb.StatusRequest(time_only=True)
+    async def until_serving(node: Node) -> tuple[Node, pb.NodeStatus]:
+        request = pb.StatusRequest()
         while not node.is_closed:
             try:
                 with explained():
@@ -74,7 +75,7 @@ async def serving_sequencer(routes: Routes, timeout_s: float) -> tuple[Node, int
                         "Lockstep/GetStatus", request, pb.NodeStatus, timeout_s
                     )
                 if status.serving:
-                    return node, status.log_time_ms
+                    return node, status
             except Error as error:
                 if not error.retryable:
                     raise

@@ -128,11 +128,12 @@ class Node:
             raise grpc.aio.UsageError(CLOSED)
         return self._channel
 
+    def _naming(self, attempt: bytes) -> tuple[tuple[str, str], ...]:
+        return (*self._metadata, ("lockstep-attempt", attempt.hex())) if attempt else self._metadata
+
     async def execute(self, request: pb.Request, history: str) -> pb.Answer:
         self._open_channel()
-        metadata = (*self._metadata, ("lockstep-history", history))
-        if request.attempt:
-            metadata = (*metadata, ("lockstep-attempt", request.attempt.hex()))
+        metadata = (*self._naming(request.attempt), ("lockstep-history", history))
         return await self._execute(request, metadata=metadata)
 
     def pipeline(self, requests: pb.Requests, history: str) -> AsyncIterable[pb.Answers]:
@@ -141,7 +142,12 @@ class Node:
         return self._pipeline(requests, metadata=metadata)
 
     async def call(
-        self, method: str, request: Message, reply: type[Reply], timeout_s: float
+        self,
+        method: str,
+        request: Message,
+        reply: type[Reply],
+        timeout_s: float,
+        attempt: bytes = b"",
     ) -> Reply:
         if not self._channel:
             await self._locate(timeout_s)
@@ -149,7 +155,7 @@ class Node:
             f"/lockstep.v1.{method}", type(request).SerializeToString, reply.FromString
         )
         try:
-            return await call(request, timeout=timeout_s, metadata=self._metadata)
+            return await call(request, timeout=timeout_s, metadata=self._naming(attempt))
         except grpc.aio.AioRpcError as error:
             # The frames of its traceback hold the channel, for as long as anyone keeps the error.
             raise error.with_traceback(None) from None
