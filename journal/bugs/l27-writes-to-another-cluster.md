@@ -21,6 +21,8 @@ A restored cluster answers to its parent's identity only if its first lane has t
 
 The feed, and Python's calls for statuses, hashes and tokens, name their node too. Rust's question to a node that does not name itself lacked gRPC's own headers, which a proxy refused.
 
+A sequencer of another founding still gives its status while it waits for peers at the caller's addresses. Without that, `status` lost the note that explains the wait, which a test of founding caught.
+
 **A copy whose cluster file is unchanged** has the original's site, and a client gets there only if it resolves the original's own address to the copy. With all the originals down, that is a restart on other machines: same folders, same file, same names. No design can refuse the one and serve the other.
 With some originals up, the history mark refuses a client that has one from after the copy was made. A client that has none, because it connected through a replica or has been idle since before then, is not protected. Marks in every status would cover it, but would end idle clients at every restore. That was not tried.
 

@@ -9,7 +9,7 @@
 //!
 //! Invariant: a node takes no transaction until it has compared every part of the identity that the call names.
 
-use std::fmt;
+use std::{fmt, time::Instant};
 
 use lockstep_api::{Addressee, identity_of_id};
 use lockstep_membership::{
@@ -57,6 +57,9 @@ impl Frontend {
         let named = Identity::parse(&wanted.cluster).filter(|named| match path {
             // Its answer has the founding and the site, so that its caller can explain a difference.
             "/lockstep.v1.Recovery/GetStanding" => named.id == own.id,
+            "/lockstep.v1.Lockstep/GetStatus" if named.id == own.id && self.is_stray_in(named) => {
+                true
+            }
             _ => own.may_be(named) || self.is_restored_in_place_of(named),
         });
         let is_sure = |named: &Identity| match path {
@@ -71,6 +74,13 @@ impl Frontend {
         let me = Addressee::new(if is_stranger { "" } else { &wanted.cluster }, &name);
         let is_for_me = named.as_ref().is_some_and(is_sure) && wanted.includes(&me);
         (me, is_for_me.then_some(()).ok_or_else(Denial::for_another_node))
+    }
+
+    /// Whether this sequencer waits in vain for peers at that cluster's addresses. Its status says why.
+    fn is_stray_in(&self, named: &Identity) -> bool {
+        self.is_sequencer()
+            && self.log_clock.present_millis(Instant::now()).is_none()
+            && named.addresses == Some(self.addresses())
     }
 
     fn is_restored_in_place_of(&self, named: &Identity) -> bool {
