@@ -153,22 +153,9 @@ fn backup_plan(
     current: &Config,
     wanted: &api::BackupPlan,
 ) -> Option<BackupPlan> {
-    let running = current.backup.as_ref();
-    let present_s = running.map_or(BackupPlan::DEFAULT_RETENTION_S, |it| it.retention_s);
-    // A sequencer cannot read the target.
-    let is_left_to_target = current.format >= BackupPlan::OPEN_RETENTION_FORMAT
-        && running.is_none_or(|it| it.target != wanted.target)
-        && present_s <= BackupPlan::DEFAULT_RETENTION_S;
-    let retention_s = match wanted.retention_s {
-        0 if !is_left_to_target => present_s,
-        chosen => chosen,
-    };
-    let since = match running {
-        Some(plan) if plan.target == wanted.target => plan.since,
-        _ => LogTime { millis: frontend.log_clock.millis() },
-    };
     let target = Some(wanted.target.clone()).filter(|it| !it.is_empty())?;
-    Some(BackupPlan { target, retention_s, since })
+    let now = LogTime { millis: frontend.log_clock.millis() };
+    Some(BackupPlan::after(current.backup.as_ref(), target, wanted.retention_s, now))
 }
 
 async fn current(frontend: &Frontend) -> Result<Arc<Config>, Status> {
@@ -240,9 +227,7 @@ fn describe(config: &Config) -> api::Config {
         registrars: registrars.iter().map(ToString::to_string).collect(),
         recording: config.records(),
         recording_until_ms: recording_until.filter(|_| backup.is_none()).map(|end| end.millis),
-        backup: (backup.as_ref()).map(|it| api::BackupPlan {
-            target: it.target.clone(),
-            retention_s: it.retention_s_on(None),
-        }),
+        backup: (backup.as_ref())
+            .map(|it| api::BackupPlan { target: it.target.clone(), retention_s: it.retention_s }),
     }
 }

@@ -22,7 +22,7 @@ use anyhow::Result;
 pub use bases::Base;
 use futures::{StreamExt, TryStreamExt, stream};
 pub(crate) use holes::{Cause, Piece, Shapes};
-use lockstep_model::{Epoch, PartitionId, Position};
+use lockstep_model::{BackupPlan, Epoch, PartitionId, Position};
 use lockstep_portable::{Place, Progress, Promise};
 pub use plan::Plan;
 pub(crate) use plan::entries;
@@ -175,7 +175,16 @@ impl Inventory {
 
     /// That of the last upload to this target. 0.2.0 recorded none.
     pub fn retention_s(&self) -> Option<u32> {
-        self.promise.as_ref().map(|promise| promise.retention_s)
+        self.promise.as_ref().map(|promise| promise.retention_s).filter(|&it| it > 0)
+    }
+
+    /// That under a plan, unless nobody knows what was chosen for the older objects here.
+    pub(crate) fn retention_s_under(&self, plan: &BackupPlan) -> Option<u32> {
+        if !plan.is_inherited() {
+            return Some(plan.retention_s);
+        }
+        let is_new = self.bases.iter().all(|base| base.time >= plan.since);
+        self.retention_s().or(is_new.then_some(0)).map(|it| it.max(plan.retention_s))
     }
 
     /// The last epoch that has been promised, unless partition 0's uploader is of 0.2.0, which stores no promises.

@@ -122,7 +122,7 @@ impl Upload {
         });
         promise.wanted = wanted.collect();
         (promise.retention_s, promise.admitted_epoch) =
-            (self.setup.plan.retention_s_on(inventory.retention_s()), standing.admitted.0);
+            (inventory.retention_s_under(&self.setup.plan).unwrap_or(0), standing.admitted.0);
 
         let (Some(first), Some(last)) = (survey.spans.first(), survey.last_epoch()) else {
             return promise.stuck_since_ms = Some(self.setup.plan.since.millis);

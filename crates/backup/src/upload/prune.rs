@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use lockstep_model::{Epoch, Position};
 
 use super::{Job, Upload};
@@ -45,7 +45,10 @@ impl Upload {
 
     /// Says whether it may have moved.
     async fn move_horizon(&self, inventory: &mut Inventory) -> Result<bool> {
-        let retention_s = self.setup.plan.retention_s_on(inventory.retention_s());
+        let retention_s = inventory.retention_s_under(&self.setup.plan).context(
+            "the target has not recorded its retention, so nothing is deleted. Repeat \
+             `lockstep backup --to` with --retention",
+        )?;
         let (now, retention) = (self.standing.get().time, Duration::from_secs(retention_s.into()));
         let earlier = Epoch(inventory.promise.as_ref().map_or(0, |promise| promise.horizon));
         let old = inventory.bases.iter().rfind(|base| base.time + retention <= now);
