@@ -27,6 +27,7 @@ pub mod inventory;
 pub mod merge;
 pub mod names;
 pub mod objects;
+mod owner;
 pub mod restore;
 pub mod upload;
 

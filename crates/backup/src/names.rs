@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! label                                      whose backup it is
+//! FOUNDING-LOT.label                         a label that a command is about to write
 //! progress/P                                 how far partition P's upload has got
 //! changes/P/GROUP/FROM-FROM-TO-TO-WALL       a segment, between two positions
 //! bases/P/EPOCH-TIME-WALL-LOT                a base's manifest
@@ -18,6 +19,8 @@ use std::ops::Range;
 use lockstep_model::{Epoch, LogTime, PartitionId, Position};
 use serde::{Deserialize, Serialize};
 
+/// The folder of all that both commands and replicas write, since they may run as different users.
+pub const TOP: &str = "";
 pub const LABEL: &str = "label";
 pub const PROGRESS: &str = "progress";
 pub const SHAPES: &str = "shapes";
@@ -25,7 +28,7 @@ pub const BASES: &str = "bases";
 pub const PAGES: &str = "pages";
 pub const GAPS: &str = "gaps";
 pub const PROMISES: &str = "promises";
-/// All but the label is in these.
+/// All that tells of the data is in these.
 pub const FOLDERS: [&str; 7] = [PROGRESS, "changes", BASES, PAGES, SHAPES, GAPS, PROMISES];
 /// About an hour and a half under load.
 const EPOCHS_PER_GROUP: u64 = 1_000_000;
@@ -66,6 +69,15 @@ pub fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
 
 pub fn partition(name: &str) -> Option<PartitionId> {
     name.parse().ok().map(PartitionId)
+}
+
+pub fn proposed_label(founding: u64, lot: u64) -> String {
+    format!("{founding}-{lot}.{LABEL}")
+}
+
+/// The founding of a proposed label.
+pub fn proposer(name: &str) -> Option<u64> {
+    numbers(name.strip_suffix(LABEL)?.strip_suffix('.')?).map(|[founding, _]| founding)
 }
 
 pub fn progress(partition: PartitionId) -> String {

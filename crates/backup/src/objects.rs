@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_model::{PartitionId, Position};
@@ -12,7 +12,7 @@ use lockstep_portable::{Object, Promise};
 use prost::Message;
 
 use crate::{
-    Full, Pending, Target,
+    Pending, Target,
     names::{self, BaseName, SegmentName},
 };
 
@@ -53,58 +53,6 @@ pub(crate) struct Segments<'a> {
 }
 
 impl Objects {
-    /// Those of whichever founding has uploaded to the target, or else has labelled it.
-    pub async fn find(target: Arc<dyn Target>) -> Result<Option<Objects>> {
-        let mut flaw = None;
-        let mut owner_of = async |name: &str| {
-            let found = target.get(name).await?.map(|stored| open(name, stored)).transpose();
-            let object = found.map_err(|it| flaw.get_or_insert(it)).ok().flatten();
-            anyhow::Ok(object.map(|it| Objects { target: target.clone(), founding: it.founding }))
-        };
-        for name in [&names::progress(PartitionId(0)), names::LABEL] {
-            if let Some(owner) = owner_of(name).await? {
-                return Ok(Some(owner));
-            }
-        }
-        for folder in [names::PROMISES, names::PROGRESS] {
-            for name in target.list(folder).await?.iter().filter(|it| it.parse::<u64>().is_ok()) {
-                if let Some(owner) = owner_of(&format!("{folder}/{name}")).await? {
-                    return Ok(Some(owner));
-                }
-            }
-        }
-        flaw.map_or(Ok(None), |flaw| bail!(flaw))
-    }
-
-    /// Labels a target that is unused. If it holds this founding's backup, its label is brought up to date.
-    pub async fn claim(&self, mut label: Label) -> Result<()> {
-        let mut owner = Objects::find(self.target.clone()).await?;
-        if owner.is_none() {
-            // Its answer is no use, since a request that is repeated may meet its own object.
-            self.create(names::LABEL, &label).await?;
-            owner = Objects::find(self.target.clone()).await?;
-        }
-        let Objects { founding, .. } = owner.ok_or(Flaw::Missing(names::LABEL.into()))?;
-        ensure!(
-            founding == self.founding,
-            "it holds the backup of another cluster (founding {founding:016x}). Choose another folder \
-             or prefix. A restored or migrated cluster needs its own too"
-        );
-        let stored = or_flaw(self.get::<Label>(names::LABEL).await)?;
-        label.since_epoch = match &stored {
-            Ok(stored) if stored.invited_epoch >= label.invited_epoch => return Ok(()),
-            Ok(stored) => stored.since_epoch,
-            Err(_) => {
-                self.bases(names::BASES).await?.first().map_or(label.since_epoch, |it| it.epoch.0)
-            }
-        };
-        match self.put(names::LABEL, &label).await {
-            // The caller may be about to make room, with a shorter retention.
-            Err(error) if error.is::<Full>() && stored.is_ok() => Ok(()),
-            written => written,
-        }
-    }
-
     pub(crate) fn put(&self, name: &str, message: &impl Message) -> Pending<()> {
         self.put_bytes(name, message.encode_to_vec().into())
     }
@@ -229,7 +177,7 @@ impl Segments<'_> {
     }
 }
 
-fn open(name: &str, stored: Bytes) -> Result<Object, Flaw> {
+pub(crate) fn open(name: &str, stored: Bytes) -> Result<Object, Flaw> {
     let whole =
         stored.split_last_chunk().filter(|(it, sum)| crc32fast::hash(it).to_le_bytes() == **sum);
     match whole.and_then(|(encoded, _)| Object::decode(stored.slice_ref(encoded)).ok()) {

@@ -154,13 +154,9 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
             DirBuilder::new().recursive(true).mode(0o700).create(target)?;
             lockstep_storage::files::sync_dir(parent)?;
         }
-        objects
-            .claim(Label {
-                cluster: client.cluster().id.clone(),
-                since_epoch,
-                invited_epoch: since_epoch,
-            })
-            .await?;
+        let cluster = client.cluster().id.clone();
+        let label = Label { cluster, since_epoch, invited_epoch: since_epoch };
+        objects.claim(label, lockstep_platform::entropy()).await?;
         match retention_s.or((earlier.target == target).then_some(earlier.retention_s)) {
             Some(retention_s) => Ok(retention_s),
             None => usual_retention_s(&objects, &earlier).await,

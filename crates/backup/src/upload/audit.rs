@@ -84,7 +84,7 @@ impl Upload {
             }
             // Without a span, this may be the bare mount point of the target.
             if !survey.spans.is_empty() {
-                self.objects.claim(Label::default()).await?;
+                self.objects.renew_label(Label::default()).await?;
             }
         } else if self.audits.get() {
             self.promise.borrow_mut().1 = Some(promise);

@@ -61,7 +61,7 @@ impl Upload {
         let live_branch = (is_live(earlier) && is_live(standing)).then_some(standing.branch);
         let mut progress = match stored {
             Ok(progress) => progress,
-            Err(flaw @ Flaw::Foreign(..)) => bail!(flaw),
+            Err(flaw @ Flaw::Foreign(..)) if !self.objects.is_owned().await? => bail!(flaw),
             Err(_) => self.first_progress(&standing).await?,
         };
         let lag = Duration::from_millis(standing.time.millis.saturating_sub(progress.log_time_ms));
@@ -69,6 +69,9 @@ impl Upload {
         let (seen, now) = (Seen { writer, through, lag }, self.host.now());
         let is_mine = stock.turn.is_mine(self.setup.zone, seen, now, &self.setup.tuning)
             && self.follow_first(&mut progress, live_branch).await?;
+        if is_mine && !self.has_turn.get() {
+            self.objects.is_owned().await?;
+        }
         let failure = std::mem::take(&mut progress.failure);
         let is_siblings = writer != self.setup.zone && !failure.is_empty();
         self.report(|it| it.failures[Job::Sibling as usize] = is_siblings.then_some(failure));

@@ -136,10 +136,13 @@ impl Target for Folder {
     }
 
     fn delete(&self, name: &str) -> Pending<()> {
-        self.call("delete", name, |path| {
+        let is_at_top = !name.contains('/');
+        self.call("delete", name, move |path| {
             if_found(fs::remove_file(path))?;
-            // It fails unless that was the folder's last file.
-            _ = fs::remove_dir(path.parent().expect("it is in the root"));
+            if !is_at_top {
+                // It fails unless that was the folder's last file.
+                _ = fs::remove_dir(path.parent().expect("it is in the root"));
+            }
             Ok(())
         })
     }

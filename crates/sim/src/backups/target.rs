@@ -77,7 +77,7 @@ impl Target for SimulatedTarget {
     }
 
     fn list(&self, folder: &str) -> Pending<Vec<String>> {
-        self.call(&format!("{folder}/"), 0, |stored, folder| {
+        self.call(format!("{folder}/").trim_start_matches('/'), 0, |stored, folder| {
             let within = stored.range(folder.clone()..).map_while(|it| it.0.strip_prefix(&folder));
             let mut names = Vec::from_iter(within.filter_map(|it| it.split('/').next()));
             names.dedup();

@@ -136,7 +136,7 @@ impl Uploads {
     /// As `lockstep backup --to` does.
     pub fn label(&self, target: &str, scenario: &Scenario) {
         let label = Label { since_epoch: scenario.settings.genesis.epoch.0, ..Label::default() };
-        block_on(self.objects(target, true).claim(label)).expect("no other cluster uses it");
+        block_on(self.objects(target, true).claim(label, 0)).expect("no other cluster uses it");
     }
 
     pub fn objects(&self, target: &str, is_direct: bool) -> Objects {

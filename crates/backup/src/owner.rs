@@ -1,0 +1,111 @@
+//! Whose target it is.
+//!
+//! Not every target has conditional writes, so two clusters that are given a new one cannot just race for the label.
+//! Each first stores a *proposed label* under a name of its own, and then looks for the other's. At least one of them
+//! sees the other, and gives way.
+//!
+//! Invariant: no single object of another founding changes the owner, however late it arrives.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+
+use crate::{
+    Full, Target,
+    inventory::FIRST,
+    names,
+    objects::{Flaw, Label, Objects, open, or_flaw},
+};
+
+impl Objects {
+    /// Those of the founding that `progress/0` and the label name. Unless they agree, other objects decide.
+    pub async fn find(target: Arc<dyn Target>) -> Result<Option<Objects>> {
+        let mut flaw = None;
+        let mut founding_of = async |name: &str| {
+            let found = target.get(name).await?.map(|stored| open(name, stored)).transpose();
+            anyhow::Ok(
+                found.map_err(|it| flaw.get_or_insert(it)).ok().flatten().map(|it| it.founding),
+            )
+        };
+        let of = |founding| Objects { target: target.clone(), founding };
+        let uploader = founding_of(&names::progress(FIRST)).await?;
+        let labeller = founding_of(names::LABEL).await?;
+        if uploader.is_some() && uploader == labeller {
+            return Ok(uploader.map(of));
+        }
+        for folder in [names::PROMISES, names::PROGRESS] {
+            for name in target.list(folder).await?.iter().filter(|it| it.parse::<u64>().is_ok()) {
+                if let Some(founding) = founding_of(&format!("{folder}/{name}")).await? {
+                    return Ok(Some(of(founding)));
+                }
+            }
+        }
+        match (uploader.or(labeller), flaw) {
+            (None, Some(flaw)) => bail!(flaw),
+            (founding, _) => Ok(founding.map(of)),
+        }
+    }
+
+    /// Whether the target is this founding's. It fails if it is another's.
+    pub(crate) async fn is_owned(&self) -> Result<bool> {
+        let Some(Objects { founding, .. }) = Objects::find(self.target.clone()).await? else {
+            return Ok(false);
+        };
+        ensure!(
+            founding == self.founding,
+            "it holds the backup of another cluster (founding {founding:016x}). Choose another folder \
+             or prefix. A restored or migrated cluster needs its own too"
+        );
+        Ok(true)
+    }
+
+    /// Labels a target that is unused. If it holds this founding's backup, its label is brought up to date. `lot` is random.
+    pub async fn claim(&self, label: Label, lot: u64) -> Result<()> {
+        if !self.is_owned().await? {
+            let proposal = names::proposed_label(self.founding, lot);
+            let proposed = self.propose(&proposal, &label).await;
+            if proposed.is_ok() {
+                // A write that fails may yet succeed, so the proposal then stays.
+                self.create(names::LABEL, &label).await?;
+            }
+            _ = self.target.delete(&proposal).await;
+            proposed?;
+            ensure!(self.is_owned().await?, Flaw::Missing(names::LABEL.into()));
+        }
+        self.renew_label(label).await
+    }
+
+    /// It succeeds for one founding at most.
+    async fn propose(&self, name: &str, label: &Label) -> Result<()> {
+        self.put(name, label).await?;
+        let mut listed = self.target.list(names::TOP).await?.into_iter();
+        // A rival deletes its proposal once it has written the label.
+        if !self.is_owned().await?
+            && let Some(rival) =
+                listed.find(|it| names::proposer(it).is_some_and(|it| it != self.founding))
+        {
+            bail!(
+                "another cluster is starting a backup there. Choose another folder or prefix, or \
+                 delete `{rival}` if that command has ended"
+            );
+        }
+        Ok(())
+    }
+
+    /// For a target that is this founding's.
+    pub(crate) async fn renew_label(&self, mut label: Label) -> Result<()> {
+        let stored = or_flaw(self.get::<Label>(names::LABEL).await)?;
+        label.since_epoch = match &stored {
+            Ok(stored) if stored.invited_epoch >= label.invited_epoch => return Ok(()),
+            Ok(stored) => stored.since_epoch,
+            Err(_) => {
+                self.bases(names::BASES).await?.first().map_or(label.since_epoch, |it| it.epoch.0)
+            }
+        };
+        match self.put(names::LABEL, &label).await {
+            // The caller may be about to make room, with a shorter retention.
+            Err(error) if error.is::<Full>() && stored.is_ok() => Ok(()),
+            written => written,
+        }
+    }
+}
