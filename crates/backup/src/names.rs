@@ -4,6 +4,7 @@
 //! label                                      whose backup it is
 //! FOUNDING-LOT.label                         a label that a command is about to write
 //! progress/P                                 how far partition P's upload has got
+//! reached/P-FROM-FROM-TO-TO-WALL             a copy of that, which a late write cannot set back
 //! changes/P/GROUP/FROM-FROM-TO-TO-WALL       a segment, between two positions
 //! bases/P/EPOCH-TIME-WALL-LOT                a base's manifest
 //! pages/P/EPOCH-TIME-WALL-LOT/NUMBER         its pages
@@ -17,19 +18,21 @@
 use std::ops::Range;
 
 use lockstep_model::{Epoch, LogTime, PartitionId, Position};
+use lockstep_portable::{Place, Progress};
 use serde::{Deserialize, Serialize};
 
 /// The folder of all that both commands and replicas write, since they may run as different users.
 pub const TOP: &str = "";
 pub const LABEL: &str = "label";
 pub const PROGRESS: &str = "progress";
+pub const REACHED: &str = "reached";
 pub const SHAPES: &str = "shapes";
 pub const BASES: &str = "bases";
 pub const PAGES: &str = "pages";
 pub const GAPS: &str = "gaps";
 pub const PROMISES: &str = "promises";
 /// All that tells of the data is in these.
-pub const FOLDERS: [&str; 7] = [PROGRESS, "changes", BASES, PAGES, SHAPES, GAPS, PROMISES];
+pub const FOLDERS: [&str; 8] = [PROGRESS, REACHED, "changes", BASES, PAGES, SHAPES, GAPS, PROMISES];
 /// About an hour and a half under load.
 const EPOCHS_PER_GROUP: u64 = 1_000_000;
 
@@ -51,6 +54,10 @@ pub struct BaseName {
     /// Random, since siblings may take bases of one epoch.
     pub lot: u64,
 }
+
+/// A copy of a progress. Its range is the stretch without entries at the progress's end.
+#[derive(Clone, Debug)]
+pub struct Reached(pub SegmentName);
 
 /// The changes go on with the epoch `to`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,10 +110,13 @@ impl SegmentName {
     }
 
     pub fn path(&self) -> String {
-        let SegmentName { partition, range: Range { start, end }, wall_ms } = self;
-        let (folder, group) = (SegmentName::folder(*partition), SegmentName::group(*end));
-        let [start, end] = [start, end].map(|it| format!("{}-{}", it.epoch, it.index));
-        format!("{folder}/{group}/{start}-{end}-{wall_ms}")
+        let group = SegmentName::group(self.range.end);
+        format!("{}/{group}/{}", SegmentName::folder(self.partition), self.file())
+    }
+
+    fn file(&self) -> String {
+        let Range { start, end } = self.range;
+        format!("{}-{}-{}-{}-{}", start.epoch, start.index, end.epoch, end.index, self.wall_ms)
     }
 
     pub fn parse(partition: PartitionId, name: &str) -> Option<SegmentName> {
@@ -115,6 +125,27 @@ impl SegmentName {
             Some(Position { epoch: Epoch(epoch), index: index.try_into().ok()? })
         };
         Some(SegmentName { partition, range: at(from, from_index)?..at(to, to_index)?, wall_ms })
+    }
+}
+
+impl Reached {
+    pub fn of(partition: PartitionId, progress: &Progress) -> Reached {
+        let range = Place::to_model(progress.sealed)..Place::to_model(progress.through);
+        Reached(SegmentName { partition, range, wall_ms: progress.wall_ms })
+    }
+
+    /// It is greater for a progress that has got further.
+    pub fn extent(&self) -> (Position, u64) {
+        (self.0.range.end, self.0.wall_ms)
+    }
+
+    pub fn path(&self) -> String {
+        format!("{REACHED}/{}-{}", self.0.partition, self.0.file())
+    }
+
+    pub fn parse(name: &str) -> Option<Reached> {
+        let (first, rest) = name.split_once('-')?;
+        SegmentName::parse(partition(first)?, rest).map(Reached)
     }
 }
 

@@ -8,12 +8,12 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_model::{PartitionId, Position};
 pub use lockstep_portable::Label;
-use lockstep_portable::{Object, Promise};
+use lockstep_portable::{Object, Progress, Promise};
 use prost::Message;
 
 use crate::{
     Pending, Target,
-    names::{self, BaseName, SegmentName},
+    names::{self, BaseName, Reached, SegmentName},
 };
 
 pub(crate) const CALLS_AT_ONCE: usize = 8;
@@ -82,6 +82,23 @@ impl Objects {
     pub(crate) async fn last_promise(&self) -> Result<Option<(u64, Result<Promise, Flaw>)>> {
         let Some(number) = self.promises().await?.into_iter().max() else { return Ok(None) };
         Ok(Some((number, or_flaw(self.get(&names::promise(number)).await)?)))
+    }
+
+    /// The furthest of the partition's `copies`, if that is further than `known`.
+    pub(crate) async fn progress_beyond(
+        &self,
+        (partition, known): (PartitionId, &Progress),
+        copies: &[Reached],
+    ) -> Result<Option<Progress>> {
+        let own = copies.iter().filter(|it| it.0.partition == partition);
+        let extent = Reached::of(partition, known).extent();
+        let Some(name) = own.max_by_key(|it| it.extent()).filter(|it| it.extent() > extent) else {
+            return Ok(None);
+        };
+        let copy: Option<Progress> = or_flaw(self.get(&name.path()).await)?.ok();
+        // Only the progress itself shows whether a replica of 0.2.0 has uploaded since.
+        let Progress { first_promise, last_promise, .. } = *known;
+        Ok(copy.map(|copy| Progress { first_promise, last_promise, ..copy }))
     }
 
     pub(crate) async fn get<M: Message + Default>(&self, name: &str) -> Result<M> {

@@ -23,7 +23,10 @@ class Freezing(Bucket):
         if len(self.versions) == 2:
             return 403, b"<Error><Code>AccessDenied</Code></Error>"
         answer = perform()
-        self.versions = [*self.versions, self.objects[key]] if key == PROGRESS else []
+        if key == PROGRESS:
+            self.versions = [*self.versions, self.objects[key]]
+        elif not key.startswith("shop/reached/"):
+            self.versions = []
         return answer
 
 

@@ -119,8 +119,12 @@ impl Inventory {
         let later = self.gaps.iter().filter(|it| it.partition == partition && it.to > at.epoch);
         let gap = later.min_by_key(|gap| gap.from);
         let until = gap.map_or(NEVER, |gap| gap.from).start();
+        let copies = self.reached.iter().filter(|it| it.0.partition == partition);
+        let silences = copies.map(|it| it.0.range.clone()).chain(std::iter::once(sealed..through));
+        if let Some(end) = silences.filter(|it| it.contains(&at)).map(|it| it.end).max() {
+            return (end, None);
+        }
         match gap {
-            _ if (sealed..through).contains(&at) => (through, None),
             Some(gap) if gap.from <= at.epoch => {
                 let end = gap.to.start();
                 (if at < sealed { end.min(sealed) } else { end }, Some(Cause::Gap))

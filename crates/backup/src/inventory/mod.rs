@@ -31,7 +31,7 @@ pub use survey::{Arrival, Survey};
 pub use times::Span;
 
 use crate::{
-    names::{self, BaseName, Gap},
+    names::{self, BaseName, Gap, Reached},
     objects::{CALLS_AT_ONCE, Flaw, Objects, or_flaw},
 };
 
@@ -47,6 +47,7 @@ pub struct Inventory {
     pub(crate) promise: Option<Promise>,
     pub(crate) last_promise: u64,
     pub(crate) progress: BTreeMap<PartitionId, Progress>,
+    pub(crate) reached: Vec<Reached>,
     pub(crate) shapes: Shapes,
     /// The epochs of the stored shapes that differ from the one before.
     pub(crate) reshapings: BTreeSet<Epoch>,
@@ -81,6 +82,7 @@ impl Inventory {
             promise: None,
             last_promise: 0,
             progress: BTreeMap::new(),
+            reached: Vec::new(),
             shapes: Shapes::default(),
             reshapings: BTreeSet::new(),
             unshaped_from: Epoch(0),
@@ -102,6 +104,15 @@ impl Inventory {
         self.progress = partitions.iter().map(|&it| (it, Progress::default())).collect();
         let found = self.read_all(partitions, names::progress).await?;
         self.progress.extend(found);
+        self.reached = self.objects.list(names::REACHED, Reached::parse).await?;
+        for (&partition, progress) in &mut self.progress {
+            if progress.through.is_some()
+                && let Some(further) =
+                    self.objects.progress_beyond((partition, progress), &self.reached).await?
+            {
+                *progress = further;
+            }
+        }
         Ok(())
     }
 

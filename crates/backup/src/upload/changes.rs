@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
+use futures::future::join;
 use lockstep_executor::query::{Query, Reply, Unanswered};
 use lockstep_model::{Epoch, LogTime, Position, Time};
 use lockstep_portable::{Branch, Place, Progress, Segment, SegmentBlock, Shape, blocks};
@@ -15,7 +16,7 @@ use super::{Job, Upload, stock::Stock};
 use crate::{
     history::History,
     inventory::FIRST,
-    names::{self, SegmentName},
+    names::{self, Reached, SegmentName},
     objects::or_flaw,
 };
 
@@ -32,6 +33,8 @@ struct Memory {
     overtaken_at: Option<Time>,
     /// The last that was stored, and up to where the log is known to have no other.
     shape: Option<(Arc<Shape>, Position)>,
+    /// The last copy of a progress that this replica has stored, with its `resumed_epoch`.
+    copy: Option<(String, u64)>,
 }
 
 /// What has been read in this round.
@@ -79,7 +82,8 @@ impl Upload {
             let is_trimmed = matches!(error.downcast_ref(), Some(Unanswered::Trimmed(_)));
             let is_gap = is_gap.or(self.has_waited(from, memory).then_some(true)).ok_or(error)?;
             memory.overtaken_at = is_trimmed.then(|| self.host.now());
-            return self.skip(before, resume_at, is_gap).await.map(|()| Duration::ZERO);
+            let progress = self.skip(before, resume_at, is_gap).await?;
+            return self.store(progress, memory).await.map(|()| Duration::ZERO);
         }
 
         let through = Place::to_model(progress.through);
@@ -121,7 +125,7 @@ impl Upload {
                 return Ok(tuning.interval / 2);
             }
         }
-        self.store(progress).await?;
+        self.store(progress, memory).await?;
         Ok(match memory.overtaken_at {
             _ if through < present && read.is_ok() => Duration::ZERO,
             Some(at) if self.host.now() - at < HURRY_FACTOR * tuning.gap_timeout => {
@@ -214,7 +218,7 @@ impl Upload {
         now - memory.lacking.get_or_insert((at, now)).1 >= self.setup.tuning.gap_timeout
     }
 
-    async fn skip(&self, mut progress: Progress, to: Position, is_gap: bool) -> Result<()> {
+    async fn skip(&self, mut progress: Progress, to: Position, is_gap: bool) -> Result<Progress> {
         self.seal_silence(&mut progress).await?;
         if is_gap {
             let from = Place::to_model(progress.through).epoch;
@@ -225,7 +229,7 @@ impl Upload {
         (progress.resumed_epoch, progress.log_time_ms) =
             (to.epoch.0, self.standing.get().time.millis);
         self.note_history(&mut progress);
-        self.store(progress).await
+        Ok(progress)
     }
 
     fn note_history(&self, progress: &mut Progress) {
@@ -239,7 +243,7 @@ impl Upload {
         progress.branch = progress.branches.last().copied();
     }
 
-    async fn store(&self, mut progress: Progress) -> Result<()> {
+    async fn store(&self, mut progress: Progress, memory: &mut Memory) -> Result<()> {
         (progress.zone, progress.moves) = (self.setup.zone.0.into(), self.setup.moves);
         if let (number, Some(promise)) = &*self.promise.borrow() {
             let stuck_since_ms = promise.stuck_since_ms.filter(|_| self.audits.get());
@@ -253,7 +257,14 @@ impl Upload {
             let failures = [Job::Bases, Job::Audit].map(|job| &report.failures[job as usize]);
             progress.failure = failures.into_iter().flatten().next().cloned().unwrap_or_default();
         });
-        self.objects.put(&names::progress(self.setup.partition), &progress).await?;
+        let copy = Reached::of(self.setup.partition, &progress).path();
+        self.objects.put(&copy, &progress).await?;
+        // One from before a gap may be all that tells of a stretch without entries.
+        let outdated = memory.copy.replace((copy.clone(), progress.resumed_epoch));
+        let outdated = outdated.filter(|it| it.0 != copy && it.1 == progress.resumed_epoch);
+        let stored = self.objects.put(&names::progress(self.setup.partition), &progress);
+        // The pruning deletes those that are left.
+        join(stored, self.objects.delete(outdated.map(|it| it.0))).await.0?;
         self.publish(progress);
         Ok(())
     }

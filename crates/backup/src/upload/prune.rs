@@ -13,11 +13,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lockstep_model::{Epoch, Position};
+use lockstep_portable::Place;
 
 use super::{Job, Upload};
 use crate::{
     inventory::{FIRST, Inventory, Unrestorable},
-    names::{self, Gap},
+    names::{self, Gap, Reached, SegmentName},
     objects::Flaw,
 };
 
@@ -71,6 +72,7 @@ impl Upload {
 
     pub(super) async fn delete_withdrawn(&self, inventory: &Inventory) -> Result<()> {
         let Inventory { objects, bases, promise, .. } = inventory;
+        objects.delete(inventory.spare_copies().map(Reached::path)).await?;
         let horizon = Epoch(promise.as_ref().map_or(0, |promise| promise.horizon));
         let Some(floor) = bases.first().map(|base| base.epoch).filter(|&it| it <= horizon) else {
             return Ok(());
@@ -102,5 +104,17 @@ impl Upload {
         let shapes = inventory.shapes.0.range(Epoch(0)..=floor).rev().skip(1);
         objects.delete(shapes.map(|(&epoch, _)| names::shape(epoch))).await?;
         objects.delete(inventory.gaps.iter().filter(|gap| gap.to < floor).map(Gap::path)).await
+    }
+}
+
+impl Inventory {
+    /// The copies of progresses that tell nothing beyond the promise.
+    fn spare_copies(&self) -> impl Iterator<Item = &Reached> {
+        self.reached.iter().filter(|Reached(SegmentName { partition, range, .. })| {
+            let promised = self.promise.as_ref().and_then(|it| it.progress.get(partition.index()));
+            let mut gaps = self.gaps.iter().filter(|gap| gap.partition == *partition);
+            promised.is_some_and(|it| Place::to_model(it.through) > range.end)
+                && !gaps.any(|gap| gap.from.start() < range.end && range.start < gap.to.start())
+        })
     }
 }

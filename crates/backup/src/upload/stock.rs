@@ -10,6 +10,7 @@
 use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join;
 use lockstep_executor::query::{Query, Reply, Standing, Unanswered};
 use lockstep_model::{Epoch, Position, Zone, log};
 use lockstep_portable::{Entry, Label, Place, Progress, Segment, blocks, entry::Kind};
@@ -21,7 +22,7 @@ use super::{
 use crate::{
     history::History,
     inventory::{FIRST, entries},
-    names,
+    names::{self, Reached},
     objects::{Flaw, or_flaw},
 };
 
@@ -69,14 +70,17 @@ impl Upload {
         let (seen, now) = (Seen { writer, through, lag }, self.host.now());
         let is_mine = stock.turn.is_mine(self.setup.zone, seen, now, &self.setup.tuning)
             && self.follow_first(&mut progress, live_branch).await?;
-        if is_mine && !self.has_turn.get() {
-            self.objects.is_owned().await?;
-        }
         let failure = std::mem::take(&mut progress.failure);
         let is_siblings = writer != self.setup.zone && !failure.is_empty();
         self.report(|it| it.failures[Job::Sibling as usize] = is_siblings.then_some(failure));
 
-        let progress = self.furthest(progress);
+        let mut progress = self.furthest(progress);
+        if is_mine && !self.has_turn.get() {
+            let copies = self.objects.list(names::REACHED, Reached::parse);
+            let (copies, _) = try_join(copies, self.objects.is_owned()).await?;
+            let known = (self.setup.partition, &progress);
+            progress = self.objects.progress_beyond(known, &copies).await?.unwrap_or(progress);
+        }
         let fits = match self.fit(&progress)? {
             Fit::Forgotten => self.compare(&progress, stock).await?,
             fit => fit == Fit::Fits,

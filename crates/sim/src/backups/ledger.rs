@@ -12,14 +12,11 @@ use anyhow::Result;
 use futures::executor::block_on;
 use lockstep_backup::{
     inventory::{Arrival, Inventory, Plan, Unrestorable},
-    names,
     restore::{Checked, Means, check},
 };
 use lockstep_model::{Epoch, LogTime, NodeId, Zone};
-use lockstep_portable::{Object, Place, Progress};
-use prost::Message;
 
-use super::{target::Stored, uploads::TARGETS};
+use super::uploads::TARGETS;
 use crate::{Seen, world::World};
 
 /// At a time, about so many claims are planned, and so many of those are replayed too.
@@ -34,12 +31,9 @@ pub struct Ledger {
 #[derive(Default)]
 struct Account {
     claims: Vec<Claim>,
-    /// The last epoch that has been claimed, and the last that `--to` has.
+    /// The last epoch that has been claimed.
     end: Option<Epoch>,
-    confirmed: Option<Epoch>,
     has_lost: bool,
-    /// By name: the last epoch that a progress has reached, and whether a late write has set it back since.
-    progress: BTreeMap<String, (Epoch, bool)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -60,23 +54,6 @@ impl Ledger {
 
     pub fn note_loss(&mut self, target: &'static str) {
         self.of(target).has_lost = true;
-    }
-
-    /// A late write of an old progress hides a stretch without entries. Only the word of `--to` outlasts that.
-    pub fn note_call(&mut self, name: &str, stored: &Stored) {
-        for target in TARGETS.into_iter().filter(|_| name.starts_with(names::PROGRESS)) {
-            let Some(bytes) = stored.get(&format!("{target}/{name}")) else { continue };
-            let object = Object::decode(&bytes[..bytes.len() - 4]).expect("an object");
-            let reached =
-                Place::to_model(Progress::decode(object.body).expect("a progress").through);
-            let Account { claims, end, confirmed, progress, .. } = self.of(target);
-            let (furthest, is_set_back) = progress.entry(name.into()).or_default();
-            (*furthest, *is_set_back) = (reached.epoch.max(*furthest), reached.epoch < *furthest);
-            if *is_set_back {
-                claims.retain(|it| it.epoch.next() < reached.epoch || Some(it.epoch) <= *confirmed);
-                *end = claims.iter().map(|claim| claim.epoch).max().max(*confirmed);
-            }
-        }
     }
 }
 
@@ -128,10 +105,6 @@ impl World {
         let account = self.backups.ledger.of(target);
         if matches!(arrival, Arrival::Confirmed) {
             account.add(Claim { epoch: changed, wall_ms: None });
-            account.confirmed = Some(changed);
-        }
-        if account.progress.values().any(|&(_, is_set_back)| is_set_back) {
-            return;
         }
         account.end = account.end.max(by_status.filter(|_| !account.has_lost));
         for span in checked.map(|checked| checked.spans).unwrap_or_default() {

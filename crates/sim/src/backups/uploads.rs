@@ -302,10 +302,8 @@ impl World {
         match step.map(|step| *step) {
             Some(Step::Sleep(_, wake)) => _ = wake.send(()),
             Some(Step::GiveUp(id)) => _ = uploads.queries.remove(&id),
-            Some(Step::Call { name, effect, leave, .. }) => {
-                let stored = &mut uploads.shared.lock().stored;
-                effect(stored);
-                self.backups.ledger.note_call(&name, stored);
+            Some(Step::Call { effect, leave, .. }) => {
+                effect(&mut uploads.shared.lock().stored);
                 _ = leave.map(|leave| leave.send(()));
             }
             Some(Step::Ask(..)) | None => {}
