@@ -11,6 +11,7 @@
 //! shapes/EPOCH                               the slot map from that epoch on
 //! gaps/P-FROM-TO-TIME                        epochs whose changes no replica could supply
 //! promises/NUMBER                            what the target is known to have held
+//! suspect_NAME                               has no contents: that object, with `_` for `/`, was found damaged
 //! ```
 //!
 //! Names say enough to plan a restore without reading a segment. They can never change.
@@ -85,6 +86,16 @@ pub fn proposed_label(founding: u64, lot: u64) -> String {
 /// The founding of a proposed label.
 pub fn proposer(name: &str) -> Option<u64> {
     numbers(name.strip_suffix(LABEL)?.strip_suffix('.')?).map(|[founding, _]| founding)
+}
+
+pub fn suspicion(object: &str) -> String {
+    format!("suspect_{}", object.replace('/', "_"))
+}
+
+/// The object that a suspicion is of.
+pub fn suspect(name: &str) -> Option<String> {
+    Some(name.strip_prefix("suspect_")?.replace('_', "/"))
+        .filter(|it| !it.contains('.') && !it.starts_with('/'))
 }
 
 pub fn progress(partition: PartitionId) -> String {

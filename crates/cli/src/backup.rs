@@ -14,7 +14,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use chrono::{DateTime, SecondsFormat};
 use indicatif::{DecimalBytes, HumanCount};
 use lockstep_backup::{
-    inventory::{Arrival, Inventory, Span},
+    inventory::{Arrival, Inventory, Sound, Span},
     objects::{Label, Objects},
     restore::{Checked, check},
     upload::{FAILURE_NOTE, MENDING_NOTE},
@@ -89,6 +89,8 @@ struct Wait {
     error: Option<anyhow::Error>,
     /// How long the survey took, unless it failed.
     took: Duration,
+    /// Set while the objects of this epoch, which are all there, are being read back.
+    arrived: Option<Epoch>,
 }
 
 fn retention_s(text: &str) -> Result<u32, &'static str> {
@@ -171,7 +173,7 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
         retention_s: if keeps_retention { 0 } else { retention_s },
         ..plan.clone()
     };
-    let (epoch, wait) = (change(&client, Some(sent)).await?, RefCell::default());
+    let (epoch, wait) = (change(&client, Some(sent)).await?, RefCell::<Wait>::default());
     let uploaded = Cell::new(0);
     let flushed = async {
         tokio::select! {
@@ -179,7 +181,10 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
             trouble = watch(&client, &uploaded, &wait) => Err(trouble),
         }
     };
-    let status = || format!("waiting for the backup: {} uploaded", DecimalBytes(uploaded.get()));
+    let status = || match wait.borrow().arrived {
+        Some(_) => "reading the backup back".into(),
+        None => format!("waiting for the backup: {} uploaded", DecimalBytes(uploaded.get())),
+    };
     let epoch = match with_progress(status, flushed).await {
         Err(error) if error.is::<Unusable>() && earlier.target != target => {
             replace_plan(&client, target, earlier).await?;
@@ -234,6 +239,10 @@ async fn stop(connection: &Connection) -> Result<()> {
         tokio::select! {
             flushed = last_flush => flushed,
             () = patience => {
+                if let Some(epoch) = wait.borrow().arrived {
+                    note("there was no time to read all of the backup back: `lockstep backup --check` does that");
+                    return Ok(epoch);
+                }
                 let failure = failure(&client.statuses(STATUS_TIMEOUT).await);
                 Err(failure.map_or_else(|| wait.take().into_error(), anyhow::Error::msg))
             }
@@ -283,17 +292,26 @@ async fn flush(
     (target, mut epoch): (&str, Epoch),
     wait: &RefCell<Wait>,
 ) -> Result<Epoch> {
+    let mut sound = Sound::new();
     loop {
         let (mut news, began) = (Wait::default(), Instant::now());
-        match async { Inventory::load(objects.clone()).await?.arrival(epoch).await }.await {
-            Ok(Arrival::Confirmed) if is_own_history(client, epoch).await => return Ok(epoch),
-            Ok(Arrival::Confirmed) => news.partitions = [PartitionId(0)].into(),
-            Ok(Arrival::Missed) => epoch = change(client, None).await?,
-            Ok(Arrival::Awaited(partitions)) => news.partitions = partitions,
+        let survey = async {
+            let mut inventory = Inventory::load(objects.clone()).await?;
+            anyhow::Ok((inventory.arrival(epoch).await?, inventory))
+        };
+        match survey.await.inspect(|_| news.took = began.elapsed()) {
+            Ok((Arrival::Confirmed, mut inventory)) if is_own_history(client, epoch).await => {
+                wait.replace(Wait { arrived: Some(epoch), took: news.took, ..Wait::default() });
+                match inventory.sound_plan(epoch, &mut sound).await {
+                    Ok(Some(_)) => return Ok(epoch),
+                    Ok(None) => news.error = Some(anyhow!("an object is damaged or missing")),
+                    Err(error) => news.error = Some(error),
+                }
+            }
+            Ok((Arrival::Confirmed, _)) => news.partitions = [PartitionId(0)].into(),
+            Ok((Arrival::Missed, _)) => epoch = change(client, None).await?,
+            Ok((Arrival::Awaited(partitions), _)) => news.partitions = partitions,
             Err(error) => news.error = Some(error),
-        }
-        if news.error.is_none() {
-            news.took = began.elapsed();
         }
         wait.replace(news);
         if let Ok(config) = client.config().await {
@@ -329,7 +347,9 @@ async fn watch(client: &Client, uploaded: &Cell<u64>, wait: &RefCell<Wait>) -> a
         for (partition, more) in counters(&reports, "backup_bytes") {
             *bytes.entry(partition).or_insert(0) += more;
         }
-        if wait.borrow().partitions.iter().any(|it| bytes.get(it) != earlier_bytes.get(it)) {
+        if wait.borrow().arrived.is_some()
+            || wait.borrow().partitions.iter().any(|it| bytes.get(it) != earlier_bytes.get(it))
+        {
             moved_at = Instant::now();
         }
         uploaded.set(bytes.values().sum());

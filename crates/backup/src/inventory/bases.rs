@@ -40,7 +40,7 @@ impl Inventory {
     /// `None` if it has a flaw that shows without reading its pages.
     pub(crate) async fn open(&mut self, name: BaseName) -> Result<Option<Arc<Base>>> {
         if !self.opened.contains_key(&name) {
-            let base = or_flaw(Base::read(&self.objects, name).await)?;
+            let base = or_flaw(Base::read(&self.objects, name, &self.suspects).await)?;
             match &base {
                 Ok(base) => _ = self.shapes.0.insert(name.epoch, base.shape.clone()),
                 Err(flaw) => _ = self.flaws.insert(name.manifest(), flaw.clone()),
@@ -100,7 +100,7 @@ impl BaseSet {
 }
 
 impl Base {
-    async fn read(objects: &Objects, name: BaseName) -> Result<Base> {
+    async fn read(objects: &Objects, name: BaseName, suspects: &BTreeSet<String>) -> Result<Base> {
         let base = Base::of(name, objects.get(&name.manifest()).await?);
         let base = base.with_context(|| format!("cannot read `{}`", name.manifest()))?;
         let listed = objects.list(&name.pages(), |number| number.parse::<u32>().ok()).await?;
@@ -108,6 +108,7 @@ impl Base {
         if let Some(number) = (0..base.build_pages().end).find(|it| !listed.contains(it)) {
             bail!(Flaw::Missing(name.page(number)));
         }
+        objects.verify(base.page_names().filter(|page| suspects.contains(page)), drop).await?;
         Ok(base)
     }
 

@@ -90,7 +90,7 @@ impl Inventory {
         let mut segments = self.objects.segments(partition, at).await?;
         // By start and end. Segments come by their ends, so a later one may yet hold `at`.
         let mut unused = BTreeMap::<_, SegmentName>::new();
-        let (mut pieces, mut holes) = (Vec::new(), Vec::new());
+        let (mut pieces, mut holes, mut damaged) = (Vec::new(), Vec::new(), Vec::new());
         while at < end {
             if let Some(first) = unused.first_entry().filter(|it| it.get().range.start <= at) {
                 let segment = first.remove();
@@ -98,10 +98,16 @@ impl Inventory {
                 at = at.max(range.end);
                 pieces.extend((!range.is_empty()).then_some(Piece { segment, range }));
             } else if let Some(segment) = segments.next().await? {
-                unused.insert((segment.range.start, segment.range.end), segment);
+                match self.flaw_of_segment(&segment).await? {
+                    Some(flaw) => damaged.push((segment.range, flaw)),
+                    None => _ = unused.insert((segment.range.start, segment.range.end), segment),
+                }
             } else {
                 let next = unused.keys().next().map_or(end, |(start, _)| end.min(*start));
-                let (until, cause) = self.explain(partition, at);
+                let (until, cause) = match damaged.iter().find(|it| it.0.contains(&at)) {
+                    Some((range, flaw)) => (range.end, Some(Cause::Lost(flaw.clone()))),
+                    None => self.explain(partition, at),
+                };
                 let until = until.min(next);
                 let epochs =
                     at.epoch..if until.index > 0 { until.epoch.next() } else { until.epoch };

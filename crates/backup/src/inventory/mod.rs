@@ -5,9 +5,10 @@
 //! all of them. `times` translates between epochs and the time of day.
 //!
 //! The inventory holds what the target lists together with what its last promise names. So an object that has been
-//! lost is still asked for, and shows as a [`Flaw`].
+//! lost is still asked for, and shows as a [`Flaw`]. So does one whose `damage` anybody has found.
 
 mod bases;
+mod damage;
 mod holes;
 mod plan;
 mod survey;
@@ -20,7 +21,8 @@ use std::{
 
 use anyhow::Result;
 pub use bases::Base;
-use futures::{StreamExt, TryStreamExt, stream};
+pub use damage::Sound;
+use futures::{StreamExt, TryStreamExt, future::try_join, stream};
 pub(crate) use holes::{Cause, Piece, Shapes};
 use lockstep_model::{BackupPlan, Epoch, PartitionId, Position};
 use lockstep_portable::{Place, Progress, Promise};
@@ -55,6 +57,8 @@ pub struct Inventory {
     unshaped_from: Epoch,
     /// By name: the objects that were asked for and cannot be used. A base has its manifest's name.
     pub(crate) flaws: BTreeMap<String, Flaw>,
+    /// The objects that must be read before they are relied on.
+    pub(crate) suspects: BTreeSet<String>,
     opened: BTreeMap<BaseName, Option<Arc<Base>>>,
 }
 
@@ -74,7 +78,8 @@ pub enum Unrestorable {
 impl Inventory {
     /// It reads in the opposite order to that in which uploaders write, so it can run beside them.
     pub async fn load(objects: Objects) -> Result<Inventory> {
-        let promise = objects.last_promise().await?;
+        let (promise, top) =
+            try_join(objects.last_promise(), objects.target.list(names::TOP)).await?;
         let mut inventory = Inventory {
             bases: BTreeSet::from_iter(objects.bases(names::BASES).await?),
             objects,
@@ -87,6 +92,7 @@ impl Inventory {
             reshapings: BTreeSet::new(),
             unshaped_from: Epoch(0),
             flaws: BTreeMap::new(),
+            suspects: top.iter().filter_map(|name| names::suspect(name)).collect(),
             opened: BTreeMap::new(),
         };
         inventory.read_progress().await?;

@@ -22,7 +22,7 @@ use crate::{
 /// So that a slow reader still finds the one that it has listed.
 const KEPT_PROMISES: u64 = 32;
 /// While all is well, an audit rests this many times as long as it has taken.
-const REST_FACTOR: u32 = 10;
+pub const REST_FACTOR: u32 = 10;
 
 impl Upload {
     pub(super) async fn audit(&self) {

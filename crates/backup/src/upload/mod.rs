@@ -2,12 +2,12 @@
 //!
 //! A partition's three replicas share the work through the target alone. Each watches the partition's progress, and
 //! whoever wrote that last has the *turn* (`turn`). Two that both believe so only waste some work. The one whose turn
-//! it is does four things side by side:
+//! it is does five things side by side:
 //!
 //! - `changes` uploads the change log, once a second, after taking `stock`. `gaps` declares what it cannot get.
 //! - `bases` uploads a snapshot whenever a restore needs one, or the last has become too old.
 //! - `audit` finds what can be restored, and stores that as a promise. Partition 0 does that for all.
-//! - `prune` deletes what is past the retention. Partition 0 does that for all too.
+//! - `scrub` looks for damage, and `prune` deletes what is past the retention. Partition 0 does both for all too.
 //!
 //! It is one future, which meets the world only through a [`Host`] and a [`Target`](crate::Target). It needs nothing
 //! that the target does not have, so it may be dropped at any point.
@@ -17,6 +17,7 @@ mod bases;
 mod changes;
 mod gaps;
 mod prune;
+mod scrub;
 mod stock;
 mod turn;
 
@@ -29,7 +30,7 @@ use std::{
 };
 
 use anyhow::Result;
-use futures::future::{BoxFuture, join4};
+use futures::future::{BoxFuture, join5};
 use lockstep_executor::query::{Answer, Query, Standing, Unanswered};
 use lockstep_model::{BackupPlan, Epoch, LogTime, PartitionId, Time, Zone, tuning::BackupTuning};
 pub use lockstep_portable::Inheritance;
@@ -74,7 +75,7 @@ pub struct Report {
     /// By this replica.
     pub uploaded_bytes: u64,
     /// By [`Job`].
-    failures: [Option<String>; 5],
+    failures: [Option<String>; 6],
 }
 
 #[derive(Clone, Copy)]
@@ -82,6 +83,7 @@ enum Job {
     Changes,
     Bases,
     Audit,
+    Scrub,
     Prune,
     /// Those of the sibling that has the turn.
     Sibling,
@@ -122,7 +124,14 @@ pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc
         promise,
         withdrawal,
     };
-    join4(upload.upload_changes(), upload.upload_bases(), upload.audit(), upload.prune()).await;
+    join5(
+        upload.upload_changes(),
+        upload.upload_bases(),
+        upload.audit(),
+        upload.scrub(),
+        upload.prune(),
+    )
+    .await;
 }
 
 impl Upload {

@@ -17,9 +17,8 @@ use lockstep_portable::Place;
 
 use super::{Job, Upload};
 use crate::{
-    inventory::{FIRST, Inventory, Unrestorable},
+    inventory::{FIRST, Inventory, Sound},
     names::{self, Gap, Reached, SegmentName},
-    objects::Flaw,
 };
 
 const SEGMENTS_AT_A_TIME: usize = 1000;
@@ -27,25 +26,29 @@ const SEGMENTS_AT_A_TIME: usize = 1000;
 impl Upload {
     pub(super) async fn prune(&self) {
         let (tuning, retention) = (&self.setup.tuning, self.setup.plan.retention());
+        let mut sound = Sound::new();
         loop {
             self.host
                 .sleep((retention / 4).clamp(tuning.interval, tuning.max_prune_interval))
                 .await;
             let is_mine = self.setup.partition == FIRST && self.has_turn.get();
-            self.note(Job::Prune, if is_mine { self.prune_once().await } else { Ok(()) });
+            let pruned = if is_mine { self.prune_once(&mut sound).await } else { Ok(()) };
+            if self.note(Job::Prune, pruned).is_some() {
+                sound.clear();
+            }
         }
     }
 
-    async fn prune_once(&self) -> Result<()> {
+    async fn prune_once(&self, sound: &mut Sound) -> Result<()> {
         let mut inventory = Inventory::load(self.objects.clone()).await?;
-        if self.move_horizon(&mut inventory).await? {
+        if self.move_horizon(&mut inventory, sound).await? {
             inventory = Inventory::load(self.objects.clone()).await?;
         }
         self.delete_withdrawn(&inventory).await
     }
 
     /// Says whether it may have moved.
-    async fn move_horizon(&self, inventory: &mut Inventory) -> Result<bool> {
+    async fn move_horizon(&self, inventory: &mut Inventory, sound: &mut Sound) -> Result<bool> {
         let retention_s = inventory.retention_s_under(&self.setup.plan).context(
             "the target has not recorded its retention, so nothing is deleted. Repeat \
              `lockstep backup --to` with --retention",
@@ -56,13 +59,7 @@ impl Upload {
         let Some(horizon) = old.map(|base| base.epoch).filter(|&epoch| epoch > earlier) else {
             return Ok(false);
         };
-        let plan = match inventory.plan(horizon).await {
-            Err(error) if error.is::<Unrestorable>() || error.is::<Flaw>() => return Ok(false),
-            plan => plan?,
-        };
-        for base in plan.bases.iter().filter(|base| base.name.epoch > earlier) {
-            self.objects.verify(base.page_names(), drop).await?;
-        }
+        let Some(plan) = inventory.sound_plan(horizon, sound).await? else { return Ok(false) };
         self.withdrawal.replace(Some((horizon, plan.bases.iter().map(|it| it.name).collect())));
         while self.withdrawal.borrow().is_some() && self.has_turn.get() {
             self.host.sleep(self.setup.tuning.interval / 4).await;
@@ -100,6 +97,12 @@ impl Upload {
                 }
             }
             objects.delete(old).await?;
+        }
+        for suspect in &inventory.suspects {
+            let (folder, file) = suspect.rsplit_once('/').unwrap_or_default();
+            if !objects.target.list(folder).await?.iter().any(|it| it == file) {
+                objects.delete([names::suspicion(suspect)]).await?;
+            }
         }
         let shapes = inventory.shapes.0.range(Epoch(0)..=floor).rev().skip(1);
         objects.delete(shapes.map(|(&epoch, _)| names::shape(epoch))).await?;

@@ -17,6 +17,8 @@ pub struct BackupTuning {
     /// A base is renewed at this age, and old objects are looked for this often, unless the retention is shorter.
     pub max_base_age: Duration,
     pub max_prune_interval: Duration,
+    /// The longest rest between two readings of all that a restore needs.
+    pub max_scrub_interval: Duration,
     /// A base is also renewed once the changes since pass half its size, and this.
     pub min_renewal_bytes: u64,
     pub segment_bytes: usize,
@@ -32,6 +34,7 @@ impl BackupTuning {
             gap_timeout: 30 * interval,
             max_base_age: 86_400 * interval,
             max_prune_interval: 600 * interval,
+            max_scrub_interval: 86_400 * interval,
             min_renewal_bytes: base.limit(256 << 20, 16 << 10) as u64,
             segment_bytes: base.limit(16 << 20, 2048),
         }

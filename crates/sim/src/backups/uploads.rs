@@ -41,6 +41,7 @@ const TUNING: BackupTuning = BackupTuning {
     gap_timeout: Duration::from_millis(1000),
     max_base_age: Duration::from_millis(4000),
     max_prune_interval: Duration::from_millis(700),
+    max_scrub_interval: Duration::from_millis(2000),
     min_renewal_bytes: 16 << 10,
     segment_bytes: 2 << 10,
 };
