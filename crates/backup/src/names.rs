@@ -12,6 +12,7 @@
 //! gaps/P-FROM-TO-TIME                        epochs whose changes no replica could supply
 //! promises/NUMBER                            what the target is known to have held
 //! suspect_NAME                               has no contents: that object, with `_` for `/`, was found damaged
+//! dispute_EPOCH                              has no contents: a twin of the cluster has another history from there
 //! ```
 //!
 //! Names say enough to plan a restore without reading a segment. They can never change.
@@ -96,6 +97,14 @@ pub fn suspicion(object: &str) -> String {
 pub fn suspect(name: &str) -> Option<String> {
     Some(name.strip_prefix("suspect_")?.replace('_', "/"))
         .filter(|it| !it.contains('.') && !it.starts_with('/'))
+}
+
+pub fn dispute(epoch: Epoch) -> String {
+    format!("dispute_{epoch}")
+}
+
+pub fn disputed(name: &str) -> Option<Epoch> {
+    name.strip_prefix("dispute_")?.parse().ok().map(Epoch)
 }
 
 pub fn progress(partition: PartitionId) -> String {

@@ -92,6 +92,12 @@ impl Objects {
         Ok(())
     }
 
+    /// For an operator who has declared that the target's history is the original's.
+    pub async fn settle_disputes(&self) -> Result<()> {
+        self.delete(self.list(names::TOP, names::disputed).await?.into_iter().map(names::dispute))
+            .await
+    }
+
     /// For a target that is this founding's.
     pub(crate) async fn renew_label(&self, mut label: Label) -> Result<()> {
         let stored = or_flaw(self.get::<Label>(names::LABEL).await)?;

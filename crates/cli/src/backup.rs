@@ -194,6 +194,7 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
             flushed.context("the backup has not caught up. `lockstep status` shows its lag")?
         }
     };
+    objects.settle_disputes().await?;
     if connection.json {
         say(json!({"target": plan.target, "retention_s": plan.retention_s, "epoch": epoch}));
     } else {

@@ -45,6 +45,7 @@ pub struct Inventory {
     /// Plans use no others.
     pub bases: BTreeSet<BaseName>,
     pub gaps: BTreeSet<Gap>,
+    pub dispute: Option<Dispute>,
     /// The last, unless that is void.
     pub(crate) promise: Option<Promise>,
     pub(crate) last_promise: u64,
@@ -61,6 +62,14 @@ pub struct Inventory {
     pub(crate) suspects: BTreeSet<String>,
     opened: BTreeMap<BaseName, Option<Arc<Base>>>,
 }
+
+/// The first epoch that may be a copy's, and not the original's.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error(
+    "the cluster was copied or rolled back, and has had two histories since epoch {0}. The backup \
+     holds the one that started first"
+)]
+pub struct Dispute(pub Epoch);
 
 /// Why a sound backup cannot give an epoch.
 #[derive(Debug, thiserror::Error)]
@@ -84,6 +93,7 @@ impl Inventory {
             bases: BTreeSet::from_iter(objects.bases(names::BASES).await?),
             objects,
             gaps: BTreeSet::new(),
+            dispute: top.iter().filter_map(|name| names::disputed(name)).min().map(Dispute),
             promise: None,
             last_promise: 0,
             progress: BTreeMap::new(),

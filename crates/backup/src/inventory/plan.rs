@@ -57,7 +57,8 @@ impl Inventory {
         Ok(Plan { objects, epoch, bases, sources, pieces, shapes, progress, progress_time })
     }
 
-    /// For the last epoch that can be restored. It fails if the backup has had a later one, or may have.
+    /// For the last epoch that can be restored. It fails if the backup has had a later one, or may have, or
+    /// if it is disputed.
     pub async fn newest(&mut self) -> Result<Plan> {
         let survey = self.survey_end().await?;
         let Some(last) = survey.last_epoch() else {
@@ -75,7 +76,13 @@ impl Inventory {
             (None, None) if is_past_gap => {
                 anyhow!("the backup is incomplete: it lacks a set of bases after its last gap")
             }
-            _ => return self.plan(last).await,
+            _ => match self.dispute.filter(|it| it.0 <= last) {
+                Some(dispute) => bail!(
+                    "{dispute}. `--at {last}` restores that one, and `--at {}` what both share",
+                    dispute.0.back(1)
+                ),
+                None => return self.plan(last).await,
+            },
         };
         Err(lack.context(format!("only `--at {last}` or earlier can be restored")))
     }

@@ -12,7 +12,7 @@ use lockstep_executor::query::Standing;
 use lockstep_model::{Epoch, PartitionId, Time};
 use lockstep_portable::{Label, Promise, WantedBase};
 
-use super::{Job, MENDING_NOTE, Upload, stock::FORKED};
+use super::{Job, MENDING_NOTE, Upload, twins::Forked};
 use crate::{
     Full,
     inventory::{Cause, FIRST, Inventory, Survey},
@@ -89,10 +89,13 @@ impl Upload {
         } else if self.audits.get() {
             self.promise.borrow_mut().1 = Some(promise);
         }
-        ensure!(!survey.holes.iter().any(|hole| matches!(hole.cause, Cause::Fork)), FORKED);
-        match survey.loss {
-            Some(loss) => bail!("{loss}{MENDING_NOTE}"),
-            None => Ok(()),
+        ensure!(!survey.holes.iter().any(|hole| matches!(hole.cause, Cause::Fork)), Forked);
+        match (survey.loss, inventory.dispute) {
+            (Some(loss), _) => bail!("{loss}{MENDING_NOTE}"),
+            (_, Some(dispute)) => bail!(
+                "{dispute}. Run `lockstep backup --stop` in the copy, and `lockstep backup --to` in the original"
+            ),
+            _ => Ok(()),
         }
     }
 

@@ -20,6 +20,7 @@ mod prune;
 mod scrub;
 mod stock;
 mod turn;
+mod twins;
 
 use std::{
     cell::{Cell, RefCell},

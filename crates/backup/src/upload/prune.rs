@@ -55,7 +55,9 @@ impl Upload {
         )?;
         let (now, retention) = (self.standing.get().time, Duration::from_secs(retention_s.into()));
         let earlier = Epoch(inventory.promise.as_ref().map_or(0, |promise| promise.horizon));
-        let old = inventory.bases.iter().rfind(|base| base.time + retention <= now);
+        let old = inventory.bases.iter().rfind(|base| {
+            base.time + retention <= now && inventory.dispute.is_none_or(|it| base.epoch < it.0)
+        });
         let Some(horizon) = old.map(|base| base.epoch).filter(|&epoch| epoch > earlier) else {
             return Ok(false);
         };

@@ -3,7 +3,7 @@
 //!
 //! # Invariants
 //!
-//! - A replica writes nothing unless its history has all that the target holds of its own partition, and of partition 0.
+//! - A replica uploads nothing unless its history has all that the target holds of its own partition, and of partition 0.
 //!   So a copy of the cluster cannot get in through a partition that the original lacks.
 //! - A cluster at new addresses may be a copy whose original has yet to go on. So it writes nothing until it is told to.
 
@@ -18,6 +18,7 @@ use lockstep_portable::{Entry, Label, Place, Progress, Segment, blocks, entry::K
 use super::{
     Job, Upload,
     turn::{Seen, Turn},
+    twins::Forked,
 };
 use crate::{
     history::History,
@@ -26,8 +27,6 @@ use crate::{
     objects::{Flaw, or_flaw},
 };
 
-pub const FORKED: &str = "the target holds epochs that this cluster does not have, because it has lost \
-                      writes or is a copy. Keep that backup, and start another at a new target";
 const MOVED: &str = "the cluster has new addresses, so it may be a copy. If it has moved and the original \
                      is gone, repeat `lockstep backup --to`. In a copy, run `lockstep backup --stop`";
 /// How many of the last segments are compared with the change log, if branches cannot tell.
@@ -39,6 +38,7 @@ pub struct Stock {
     pub turn: Turn,
     /// The last comparison with the change log: up to where, under which branch, and whether they agreed.
     compared: Option<((Position, log::Branch), bool)>,
+    has_disputed: bool,
 }
 
 /// How a replica's history stands to a target's, if they are not known to differ.
@@ -60,12 +60,29 @@ impl Upload {
         let is_live =
             |it: Standing| it.is_serving && it.is_in_touch && it.branch == standing.branch;
         let live_branch = (is_live(earlier) && is_live(standing)).then_some(standing.branch);
-        let mut progress = match stored {
+        let progress = match stored {
             Ok(progress) => progress,
             Err(flaw @ Flaw::Foreign(..)) if !self.objects.is_owned().await? => bail!(flaw),
             Err(_) => self.first_progress(&standing).await?,
         };
-        let lag = Duration::from_millis(standing.time.millis.saturating_sub(progress.log_time_ms));
+        let is_mine = self.follow(progress.clone(), live_branch, stock).await;
+        let is_forked = is_mine.as_ref().is_err_and(|error| error.is::<Forked>());
+        if is_forked && live_branch.is_some() && !stock.has_disputed {
+            stock.has_disputed = self.dispute(&progress).await.is_ok();
+        }
+        is_mine
+    }
+
+    /// Takes the stored progress over, if it is of this history. Says whether this replica is to upload.
+    async fn follow(
+        &self,
+        mut progress: Progress,
+        live_branch: Option<log::Branch>,
+        stock: &mut Stock,
+    ) -> Result<bool> {
+        let lag = Duration::from_millis(
+            self.standing.get().time.millis.saturating_sub(progress.log_time_ms),
+        );
         let (writer, through) = (Zone(0).plus(progress.zone), Place::to_model(progress.through));
         let (seen, now) = (Seen { writer, through, lag }, self.host.now());
         let is_mine = stock.turn.is_mine(self.setup.zone, seen, now, &self.setup.tuning)
@@ -193,7 +210,7 @@ impl Upload {
 
     fn fit(&self, progress: &Progress) -> Result<Fit> {
         let (theirs, own) = (History::of(progress), self.history.borrow());
-        ensure!(own.fork(&theirs).is_none(), FORKED);
+        ensure!(own.fork(&theirs).is_none(), Forked);
         Ok(match theirs.branches.last() {
             Some(last) if last.epoch >= own.end.epoch => Fit::Behind,
             Some(last) if !own.branches.contains(last) => Fit::Forgotten,
@@ -207,7 +224,7 @@ impl Upload {
         if stock.compared.is_none_or(|(compared, _)| compared != subject) {
             stock.compared = self.has_same_end(progress).await?.map(|agrees| (subject, agrees));
         }
-        ensure!(stock.compared.is_none_or(|(_, agrees)| agrees), FORKED);
+        ensure!(stock.compared.is_none_or(|(_, agrees)| agrees), Forked);
         Ok(stock.compared.is_some())
     }
 

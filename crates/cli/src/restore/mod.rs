@@ -32,7 +32,7 @@ use crate::{
     backup::{describe_span, inventory_of, rfc3339, target_of},
     edit_lock::EditLock,
     exit::Exit,
-    output::{say, with_progress},
+    output::{note, say, with_progress},
     shape::{DEFAULT_PORT, Shape},
 };
 
@@ -181,6 +181,12 @@ async fn prepare(args: &Args) -> Result<Job> {
         None => choose(&mut inventory, args.at).await?,
     };
 
+    if let Some(dispute) = inventory.dispute.filter(|it| it.0 <= plan.epoch) {
+        // Both histories have that time, so it does not choose between them.
+        let is_chosen = deed.is_some() || matches!(args.at, Some(When::Epoch(_)));
+        ensure!(is_chosen, "{dispute}. `--at {}` restores that one", plan.epoch);
+        note(dispute);
+    }
     let settings = plan.settings().await?;
     let inherited = settings.unwrap_or(plan.base_settings());
     let cluster = given.map_or_else(|| local_cluster(&args.shape, &plan, inherited), Ok)?;
