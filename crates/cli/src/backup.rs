@@ -14,6 +14,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use chrono::{DateTime, SecondsFormat};
 use indicatif::{DecimalBytes, HumanCount};
 use lockstep_backup::{
+    Full,
     inventory::{Arrival, Inventory, Sound, Span},
     objects::{Label, Objects},
     restore::{Checked, check},
@@ -26,7 +27,10 @@ use lockstep_client::{
 use lockstep_model::{BackupPlan, Epoch, PartitionId};
 use lockstep_node::{Patient, open_target};
 use serde_json::json;
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use crate::{
     config::describe_backup,
@@ -38,7 +42,7 @@ use crate::{
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// For how long all of a partition's replicas may fail, and for how long those that are awaited may upload nothing.
+/// For how long a partition may be unable to use the target, and for how long those that are awaited may upload nothing.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -178,7 +182,7 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
     let flushed = async {
         tokio::select! {
             flushed = flush(&client, &objects, (target, epoch), &wait) => flushed,
-            trouble = watch(&client, &uploaded, &wait) => Err(trouble),
+            trouble = watch(&client, epoch, &uploaded, &wait) => Err(trouble),
         }
     };
     let status = || match wait.borrow().arrived {
@@ -244,7 +248,7 @@ async fn stop(connection: &Connection) -> Result<()> {
                     note("there was no time to read all of the backup back: `lockstep backup --check` does that");
                     return Ok(epoch);
                 }
-                let failure = failure(&client.statuses(STATUS_TIMEOUT).await);
+                let failure = failures(&client.statuses(STATUS_TIMEOUT).await).into_values().next();
                 Err(failure.map_or_else(|| wait.take().into_error(), anyhow::Error::msg))
             }
         }
@@ -338,29 +342,50 @@ fn counters(reports: &[NodeReport], name: &str) -> impl Iterator<Item = (Partiti
     })
 }
 
-/// Ends once waiting has become pointless.
-async fn watch(client: &Client, uploaded: &Cell<u64>, wait: &RefCell<Wait>) -> anyhow::Error {
+/// Ends once waiting has become pointless. `epoch` is that of the change of plan.
+async fn watch(
+    client: &Client,
+    epoch: Epoch,
+    uploaded: &Cell<u64>,
+    wait: &RefCell<Wait>,
+) -> anyhow::Error {
     let (mut worked_at, mut moved_at) = (Instant::now(), Instant::now());
-    let mut earlier_bytes = BTreeMap::new();
+    let (mut earlier_bytes, mut earlier_owners) = (BTreeMap::new(), Vec::new());
     loop {
         sleep(STATUS_TIMEOUT).await;
         let (reports, mut bytes) = (client.statuses(STATUS_TIMEOUT).await, BTreeMap::new());
         for (partition, more) in counters(&reports, "backup_bytes") {
             *bytes.entry(partition).or_insert(0) += more;
         }
-        if wait.borrow().arrived.is_some()
-            || wait.borrow().partitions.iter().any(|it| bytes.get(it) != earlier_bytes.get(it))
-        {
+        let mut failures = failures(&reports);
+        // Pages count as they are sent, even if they are then refused.
+        let gets_on = |it: &PartitionId| {
+            bytes.get(it) != earlier_bytes.get(it) && !failures.contains_key(&it.0.into())
+        };
+        if wait.borrow().arrived.is_some() || wait.borrow().partitions.iter().any(gets_on) {
             moved_at = Instant::now();
         }
         uploaded.set(bytes.values().sum());
         earlier_bytes = bytes;
-        match failure(&reports) {
-            Some(failure) if worked_at.elapsed() > FAILURE_TIMEOUT => {
+        // A resize that goes on may yet relieve the partition that is awaited.
+        if let Ok(Ok(config)) = timeout(STATUS_TIMEOUT, client.config()).await
+            && config.slot_owners != earlier_owners
+        {
+            (earlier_owners, moved_at) = (config.slot_owners, Instant::now());
+        }
+        let is_stalled = moved_at.elapsed() > STALL_TIMEOUT;
+        // A target that has taken a partition's changes can be used, so its errors may well pass.
+        failures.retain(|&partition, failure| {
+            let mut epochs = counters(&reports, "backup_epoch");
+            let has_stored = epochs.any(|it| u32::from(it.0.0) == partition && it.1 >= epoch.0);
+            is_stalled || !has_stored || failure.contains(&Full.to_string())
+        });
+        match failures.into_values().next() {
+            Some(failure) if is_stalled || worked_at.elapsed() > FAILURE_TIMEOUT => {
                 return Unusable(failure).into();
             }
             Some(_) => {}
-            None if moved_at.elapsed() > STALL_TIMEOUT => return wait.take().into_error(),
+            None if is_stalled => return wait.take().into_error(),
             None => worked_at = Instant::now(),
         }
     }
@@ -375,8 +400,8 @@ impl Wait {
     }
 }
 
-/// Why some partition cannot upload, if all of its replicas that answer say why.
-fn failure(reports: &[NodeReport]) -> Option<String> {
+/// Why each partition cannot upload, if all of its replicas that answer say why.
+fn failures(reports: &[NodeReport]) -> BTreeMap<u32, String> {
     let mut by_partition = BTreeMap::new();
     for NodeReport { node, status } in reports {
         if let (Some(Group::Partition(partition)), Ok(status)) = (node.group, status) {
@@ -387,7 +412,7 @@ fn failure(reports: &[NodeReport]) -> Option<String> {
             *known = failure.and(known.take());
         }
     }
-    by_partition.into_values().flatten().next()
+    by_partition.into_iter().filter_map(|(partition, it)| Some((partition, it?))).collect()
 }
 
 async fn report_on(target: &str, as_json: bool) -> Result<()> {
