@@ -278,6 +278,20 @@ fn a_backup_makes_up_for_any_object_that_it_has_lost() {
     assert!(world.tally().seen[Seen::LossReported] > 0);
 }
 
+#[test]
+fn a_backup_finds_damage_by_itself_and_makes_up_for_it() {
+    let mut world = after_a_stop();
+    for folder in ["pages/1", "changes/2", "pages/0", "changes/0"] {
+        demand_backup(&mut world);
+        check_for(&mut world, SECOND);
+        for name in world.backup_objects().keys().filter(|name| name.starts_with(folder)) {
+            world.damage_backup_object(name);
+        }
+        assert_eq!(world.backup_end(), None);
+    }
+    demand_backup(&mut world);
+}
+
 /// Only a quarter of all seeds have one.
 #[test]
 #[ignore = "it is long: BACKUP_SEEDS=FIRST..END chooses the seeds"]

@@ -224,8 +224,9 @@ fn no_damaged_missing_or_foreign_object_goes_unnoticed() {
             assert_eq!(is_refused("another cluster"), notices_damage, "{name:?}");
         }
         fs::write(&path, whole).unwrap();
-        let may_be_spare =
-            ["changes", "shapes", "label", "promises"].iter().any(|it| name.starts_with(it));
+        let may_be_spare = ["changes", "shapes", "label", "promises", "reached"]
+            .iter()
+            .any(|it| name.starts_with(it));
         assert!(may_be_spare || (notices_damage && notices_loss), "{name:?}");
         needed_segments += usize::from(name.starts_with("changes") && notices_loss);
     }

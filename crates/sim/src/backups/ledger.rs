@@ -3,7 +3,7 @@
 //!
 //! 1. Every claimed epoch and time restores, until its retention has passed.
 //! 2. A restore to the end never ends before a claim.
-//! 3. Only after a target has lost an object may either fail, and then a check must fail too.
+//! 3. Either may fail only if the target has lost or damaged an object since the claim, and then a check must fail too.
 //! 4. Once the faults have ended, the claims reach the present.
 
 use std::collections::BTreeMap;
@@ -11,12 +11,14 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use futures::executor::block_on;
 use lockstep_backup::{
-    inventory::{Arrival, Inventory, Plan, Unrestorable},
+    inventory::{Arrival, Inventory, Plan, Sound, Unrestorable},
     restore::{Checked, Means, check},
 };
 use lockstep_model::{Epoch, LogTime, NodeId, Zone};
+use lockstep_portable::{Object, Progress};
+use prost::Message;
 
-use super::uploads::TARGETS;
+use super::{target::Stored, uploads::TARGETS};
 use crate::{Seen, world::World};
 
 /// At a time, about so many claims are planned, and so many of those are replayed too.
@@ -30,10 +32,24 @@ pub struct Ledger {
 
 #[derive(Default)]
 struct Account {
+    /// Oldest first.
     claims: Vec<Claim>,
     /// The last epoch that has been claimed.
     end: Option<Epoch>,
-    has_lost: bool,
+    /// How many objects have been lost, by now and when the end was last vouched for.
+    losses: u32,
+    mended_losses: u32,
+    unaware: Unaware,
+}
+
+/// Status cannot know of a loss before an audit has looked.
+#[derive(Clone, Copy, Default)]
+enum Unaware {
+    #[default]
+    OfNothing,
+    /// Until partition 0's progress names the promise with this number.
+    UntilPromise(u64),
+    UpTo(Epoch),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,6 +57,8 @@ struct Claim {
     /// For a time, the last epoch that is not later.
     epoch: Epoch,
     wall_ms: Option<u64>,
+    /// Those of its target by then.
+    losses: u32,
 }
 
 impl Ledger {
@@ -52,17 +70,46 @@ impl Ledger {
         self.targets.remove(target);
     }
 
-    pub fn note_loss(&mut self, target: &'static str) {
-        self.of(target).has_lost = true;
+    pub fn note_loss(&mut self, target: &'static str, stored: &Stored) {
+        self.of(target).losses += 1;
+        self.await_audit(target, stored);
+    }
+
+    pub fn await_audit(&mut self, target: &'static str, stored: &Stored) {
+        let listed = stored.keys().filter_map(|it| it.strip_prefix("promises/")?.parse().ok());
+        // The next promise may come from an audit that has already looked.
+        let promise = listed.fold(named_promise(stored), u64::max) + 2;
+        let account = self.of(target);
+        account.unaware = match account.unaware {
+            Unaware::UntilPromise(earlier) => Unaware::UntilPromise(promise.max(earlier)),
+            _ => Unaware::UntilPromise(promise),
+        };
     }
 }
 
+fn named_promise(stored: &Stored) -> u64 {
+    let object = stored.get("progress/0").and_then(|it| Object::decode(&it[..it.len() - 4]).ok());
+    object.map_or(0, |it| Progress::decode(it.body).expect("a progress").last_promise)
+}
+
 impl Account {
-    fn add(&mut self, claim: Claim) {
+    /// A restore to the end has been vouched for.
+    fn reach(&mut self, epoch: Epoch) {
+        (self.end, self.mended_losses) = (self.end.max(Some(epoch)), self.losses);
+    }
+
+    fn add(&mut self, epoch: Epoch, wall_ms: Option<u64>) {
+        let claim = Claim { epoch, wall_ms, losses: self.losses };
         self.claims.retain(|earlier| *earlier != claim);
         self.claims.push(claim);
-        self.end = self.end.max(claim.wall_ms.is_none().then_some(claim.epoch));
+        self.end = self.end.max(wall_ms.is_none().then_some(epoch));
     }
+}
+
+/// Fails as a restore by that plan would.
+fn read_back(plan: Result<Plan>, inventory: &Inventory) -> Result<Plan> {
+    let plan = plan?;
+    block_on(inventory.read_back(&plan, &mut Sound::new()))?.map_or(Ok(plan), |it| Err(it.into()))
 }
 
 impl World {
@@ -73,7 +120,8 @@ impl World {
 
     /// The last epoch that the backup can be restored to.
     pub fn backup_end(&self) -> Option<Epoch> {
-        block_on(self.inventory(self.backup_target()).newest()).ok().map(|plan| plan.epoch)
+        let mut inventory = self.inventory(self.backup_target());
+        read_back(block_on(inventory.newest()), &inventory).ok().map(|plan| plan.epoch)
     }
 
     pub fn backup_gaps(&self) -> usize {
@@ -100,22 +148,43 @@ impl World {
 
     fn collect_claims(&mut self, target: &'static str) {
         let changed = self.log_history.last_change();
-        let arrival = block_on(self.inventory(target).arrival(changed)).expect("it fails no check");
+        let (mut inventory, head) = (self.inventory(target), self.head());
+        let arrival = block_on(inventory.arrival(changed)).expect("it fails no check");
         let (by_status, checked) = (self.claim_of_status(), self.check_backup(target));
-        let account = self.backups.ledger.of(target);
-        if matches!(arrival, Arrival::Confirmed) {
-            account.add(Claim { epoch: changed, wall_ms: None });
+        let stored = self.backup_objects();
+        // Nor can status know of damage before the scrub has found it, which `demand_claims` waits for.
+        let is_hidden = block_on(inventory.newest()).is_ok() && self.backup_end().is_none();
+        if is_hidden {
+            self.backups.ledger.await_audit(target, &stored);
         }
-        account.end = account.end.max(by_status.filter(|_| !account.has_lost));
+        let promise = named_promise(&stored);
+        let account = self.backups.ledger.of(target);
+        if matches!(arrival, Arrival::Confirmed)
+            && read_back(block_on(inventory.plan(changed)), &inventory).is_ok()
+        {
+            account.add(changed, None);
+        }
+        match (account.unaware, by_status) {
+            (Unaware::UntilPromise(number), _) if promise >= number => {
+                account.unaware = Unaware::UpTo(head)
+            }
+            (Unaware::UpTo(last), Some(epoch)) if epoch > last => account.reach(epoch),
+            (Unaware::OfNothing, Some(epoch)) => account.reach(epoch),
+            _ => {}
+        }
         for span in checked.map(|checked| checked.spans).unwrap_or_default() {
             let dice = &mut self.backups.uploads.dice;
             let mut ends_and_one_between = |first, last| [first, last, dice.between(first, last)];
             let epochs = ends_and_one_between(span.epochs.start().0, span.epochs.end().0);
             let times = ends_and_one_between(*span.wall_ms.start(), *span.wall_ms.end());
-            let by_epoch = epochs.map(|it| Claim { epoch: Epoch(it), wall_ms: None });
-            let by_time = times.map(|it| Claim { epoch: self.epoch_at(it), wall_ms: Some(it) });
+            let by_epoch = epochs.map(|it| (Epoch(it), None));
+            let by_time = times.map(|it| (self.epoch_at(it), Some(it)));
             let account = self.backups.ledger.of(target);
-            by_epoch.into_iter().chain(by_time).for_each(|claim| account.add(claim));
+            account.reach(*span.epochs.end());
+            by_epoch
+                .into_iter()
+                .chain(by_time)
+                .for_each(|(epoch, wall_ms)| account.add(epoch, wall_ms));
         }
     }
 
@@ -146,13 +215,12 @@ impl World {
         let (mut inventory, now) = (self.inventory(target), self.log_history.head().time);
         let retention = self.scenario.backup_plan(now).expect("it has a backup").retention();
         let expired = self.last_epoch_with(|time, _| time + retention <= now);
-        let Account { claims, end, .. } = self.backups.ledger.of(target);
+        let Account { claims, end, losses, mended_losses, .. } = self.backups.ledger.of(target);
         claims.retain(|claim| Some(claim.epoch) > expired);
-        let (claims, end) = (claims.clone(), *end);
+        let (claims, end, may_fail) = (claims.clone(), *end, mended_losses < losses);
 
-        if let Some(plan) =
-            self.judge_plan(target, "its end", end.is_some(), block_on(inventory.newest()))
-        {
+        let plan = read_back(block_on(inventory.newest()), &inventory);
+        if let Some(plan) = self.judge_plan(target, "its end", (end.is_some(), may_fail), plan) {
             assert!(Some(plan.epoch) >= end, "{target} ends at {}, before {end:?}", plan.epoch);
             let is_past_gap = inventory.gaps.iter().any(|gap| gap.to < plan.epoch);
             self.tally.seen[Seen::RestoredPastGap] += u64::from(is_past_gap);
@@ -163,7 +231,12 @@ impl World {
         let epoch = Epoch(self.backups.uploads.dice.between(epochs.0, epochs.1));
         let wall_ms = self.log_history.record_at(epoch).map(|record| record.wall_ms);
         for wall_ms in [None, wall_ms] {
-            self.restore_claim((target, &mut inventory), Claim { epoch, wall_ms }, false, true);
+            self.restore_claim(
+                (target, &mut inventory),
+                Claim { epoch, wall_ms, losses: 0 },
+                false,
+                true,
+            );
         }
         for &claim in &claims {
             let lot = self.backups.uploads.dice.between(1, claims.len() as u64);
@@ -184,7 +257,10 @@ impl World {
             Some(wall_ms) => block_on(inventory.at_time(wall_ms)),
             None => block_on(inventory.plan(claim.epoch)),
         };
-        let Some(plan) = self.judge_plan(target, &format!("{claim:?}"), is_owed, plan) else {
+        let losses = self.backups.ledger.of(target).losses;
+        let plan = if losses > 0 { read_back(plan, inventory) } else { plan };
+        let terms = (is_owed, claim.losses < losses);
+        let Some(plan) = self.judge_plan(target, &format!("{claim:?}"), terms, plan) else {
             return;
         };
         for (position, effect) in &self.past().effects {
@@ -202,17 +278,14 @@ impl World {
         &mut self,
         target: &'static str,
         what: &str,
-        is_owed: bool,
+        (is_owed, may_fail): (bool, bool),
         plan: Result<Plan>,
     ) -> Option<Plan> {
         let error = match plan {
             Err(error) if is_owed || !error.is::<Unrestorable>() => error,
             plan => return plan.ok(),
         };
-        assert!(
-            self.backups.ledger.of(target).has_lost,
-            "{target} cannot restore {what}: {error:#}"
-        );
+        assert!(may_fail, "{target} cannot restore {what}: {error:#}");
         if is_owed {
             assert!(
                 self.check_backup(target).is_err(),

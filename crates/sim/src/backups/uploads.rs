@@ -16,6 +16,7 @@ use futures::{
     future::{BoxFuture, LocalBoxFuture},
 };
 use lockstep_backup::{
+    names,
     objects::{Label, Objects},
     upload::{self, Host, Report, Setup},
 };
@@ -168,8 +169,15 @@ impl World {
     pub fn lose_backup_object(&mut self, name: &str) {
         tracing::info!("the backup loses `{name}`");
         let target = self.backup_target();
+        self.backups.ledger.note_loss(target, &self.backup_objects());
         self.backups.uploads.shared.lock().stored.remove(&format!("{target}/{name}"));
-        self.backups.ledger.note_loss(target);
+    }
+
+    pub fn damage_backup_object(&mut self, name: &str) {
+        self.lose_backup_object(name);
+        tracing::info!("the backup has rubbish in its place");
+        let path = format!("{}/{name}", self.backup_target());
+        self.backups.uploads.shared.lock().stored.insert(path, "rubbish".into());
     }
 
     /// As an operator may on purpose. That ends all claims.
@@ -262,7 +270,9 @@ impl World {
             let names = Vec::from_iter(
                 self.backup_objects().into_keys().filter(|it| it.starts_with(folder)),
             );
-            lot.checked_rem(names.len()).inspect(|&at| self.lose_backup_object(&names[at]));
+            let harm =
+                if lot < 1 << 29 { World::lose_backup_object } else { World::damage_backup_object };
+            lot.checked_rem(names.len()).inspect(|&at| harm(self, &names[at]));
         }
     }
 
@@ -303,8 +313,11 @@ impl World {
         match step.map(|step| *step) {
             Some(Step::Sleep(_, wake)) => _ = wake.send(()),
             Some(Step::GiveUp(id)) => _ = uploads.queries.remove(&id),
-            Some(Step::Call { effect, leave, .. }) => {
+            Some(Step::Call { name, effect, leave, .. }) => {
                 effect(&mut uploads.shared.lock().stored);
+                if names::suspect(&name).is_some() {
+                    self.backups.ledger.await_audit(self.backup_target(), &self.backup_objects());
+                }
                 _ = leave.map(|leave| leave.send(()));
             }
             Some(Step::Ask(..)) | None => {}
