@@ -5,6 +5,7 @@ can be restored, for up to a day.
 By default the target refuses one partition's pages during the resize, which is sure to hit the
 moment. CASE=gap does that to a backup that was stopped and started, whose restore then exits 0 with
 the rows from before the stop.
+CASE=slow has the resize end only after 20 s, which `backup --to` must wait out.
 CASE=plain has no fault, and tries up to 12 resizes. CONTROL=1 lets the resize end first.
 """
 
@@ -70,7 +71,7 @@ def story():
         assert not CONTROL or resize(1).wait() == 0
         bucket.refused = "shop/pages/1/"
         spawn("backup", "--to", target)
-        time.sleep(2)
+        time.sleep(20 if CASE == "slow" else 2)
         assert CONTROL or resize(1).wait() == 0
         bucket.refused = ()
         return judge(target)
