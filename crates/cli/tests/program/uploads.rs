@@ -8,6 +8,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use lockstep_client::api;
 use lockstep_model::{PartitionId, Zone};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -169,7 +170,10 @@ async fn a_damaged_base_never_replaces_a_sound_one() {
     while let Ok(snapshot) = client.snapshot(PartitionId(0), Zone(0)).await {
         snapshot.close().await;
     }
-    site.expect(0, "backup --to vault --retention 1s");
+    // The command would wait for the damage to be mended.
+    let running = client.config().await.unwrap().backup.unwrap();
+    let backup = Some(api::BackupPlan { retention_s: 1, ..running });
+    client.change_config(api::ConfigChange { backup, ..Default::default() }).await.unwrap();
     eventually(|| site.expect(0, "status").out.contains("fails its checksum"));
     site.expect(0, &format!("restore --from vault --dir copy --at {first}"));
 }
