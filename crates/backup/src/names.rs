@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! label                                      whose backup it is
-//! FOUNDING-LOT.label                         a label that a command is about to write
+//! FOUNDING-LOT.label                         a proposal for that, which is stored first
 //! progress/P                                 how far partition P's upload has got
 //! reached/P-FROM-FROM-TO-TO-WALL             a copy of that, which a late write cannot set back
 //! changes/P/GROUP/FROM-FROM-TO-TO-WALL       a segment, between two positions

@@ -62,31 +62,24 @@ impl Objects {
     /// Labels a target that is unused. If it holds this founding's backup, its label is brought up to date. `lot` is random.
     pub async fn claim(&self, label: Label, lot: u64) -> Result<()> {
         if !self.is_owned().await? {
-            let proposal = names::proposed_label(self.founding, lot);
-            let proposed = self.propose(&proposal, &label).await;
-            if proposed.is_ok() {
-                // A write that fails may yet succeed, so the proposal then stays.
-                self.create(names::LABEL, &label).await?;
-            }
-            _ = self.target.delete(&proposal).await;
-            proposed?;
+            self.propose(&label, lot).await?;
+            // A command of 0.2.0 proposes nothing.
+            self.create(names::LABEL, &label).await?;
             ensure!(self.is_owned().await?, Flaw::Missing(names::LABEL.into()));
         }
         self.renew_label(label).await
     }
 
-    /// It succeeds for one founding at most.
-    async fn propose(&self, name: &str, label: &Label) -> Result<()> {
-        self.put(name, label).await?;
-        let mut listed = self.target.list(names::TOP).await?.into_iter();
-        // A rival deletes its proposal once it has written the label.
-        if !self.is_owned().await?
-            && let Some(rival) =
-                listed.find(|it| names::proposer(it).is_some_and(|it| it != self.founding))
-        {
+    /// It succeeds for one founding at most, whose proposal stays for good.
+    async fn propose(&self, label: &Label, lot: u64) -> Result<()> {
+        let name = names::proposed_label(self.founding, lot);
+        self.put(&name, label).await?;
+        let is_rival = |name: &String| names::proposer(name).is_some_and(|it| it != self.founding);
+        if let Some(rival) = self.target.list(names::TOP).await?.into_iter().find(is_rival) {
+            _ = self.target.delete(&name).await;
             bail!(
                 "another cluster is starting a backup there. Choose another folder or prefix, or \
-                 delete `{rival}` if that command has ended"
+                 delete `{rival}` if that backup has been given up"
             );
         }
         Ok(())
