@@ -5,23 +5,17 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
+use anyhow::{Context, Result, ensure};
 use lockstep_backup::{
     inventory::{Inventory, Plan},
     names::BaseName,
 };
 use lockstep_membership::founding::{Charter, Founding};
 use lockstep_model::{Config, Digest, Epoch, Genesis, Parent, Topology, codec};
-use lockstep_platform::ClusterFile;
 use lockstep_storage::files;
 use serde::{Deserialize, Serialize};
-use tokio::{net::TcpStream, time::timeout};
-
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 pub struct Deed {
@@ -92,21 +86,4 @@ impl Deed {
     fn digest(&self) -> Digest {
         Digest::of(&[&codec::encode(self)])
     }
-}
-
-/// A name may be a founder only once. A folder that is restored after the cluster has run would have forgotten its votes.
-pub async fn check_nothing_runs(cluster: &ClusterFile) -> Result<()> {
-    let probes =
-        cluster.nodes.iter().map(|node| timeout(PROBE_TIMEOUT, TcpStream::connect(&node.api)));
-    let mut answers = cluster.nodes.iter().zip(join_all(probes).await);
-    let Some((node, _)) = answers.find(|(_, answer)| matches!(answer, Ok(Ok(_)))) else {
-        return Ok(());
-    };
-    bail!(
-        "something runs at {}, the address of {}. If that is the old cluster, stop it. If it is the restored \
-         one, and this host's nodes have never run in it, stop it on all hosts, repeat this command, and start it again. \
-         If they have run in it, start them on empty folders instead, and they will catch up from their groups",
-        node.api,
-        node.name
-    )
 }

@@ -7,6 +7,7 @@
 
 mod deed;
 mod folders;
+mod others;
 mod stores;
 
 use std::{path::PathBuf, sync::atomic::Ordering::Relaxed, thread};
@@ -43,6 +44,7 @@ const THREADS: std::ops::RangeInclusive<usize> = 4..=8;
 /// Make a new cluster from a backup
 #[derive(clap::Args)]
 #[command(mut_arg("partitions", |it| it.help("Shares of the keys [default: as many as the cluster had]")))]
+#[command(mut_arg("lanes", |it| it.help("Groups of three sequencers [default: as many as the cluster had, or with --partitions as for a new cluster]")))]
 #[command(after_help = "\
 It brings back the rows, the modules, the tokens and the records of request ids, and checks the rows against
 the hashes that the cluster recorded. The new cluster cannot touch the old one, and has no backup running.
@@ -104,6 +106,16 @@ struct Restored {
     proof: Proof,
 }
 
+impl Args {
+    /// Those that are to be restored.
+    fn nodes_in(&self, cluster: &ClusterFile) -> Vec<NodeId> {
+        let host = self.host.as_deref().map(|host| host.trim_matches(['[', ']']));
+        let here =
+            cluster.nodes.iter().filter(|it| host.is_none_or(|host| host == host_of(&it.api)));
+        here.map(|node| node.name).collect()
+    }
+}
+
 fn when(text: &str) -> Result<When, &'static str> {
     let time = || DateTime::parse_from_rfc3339(text).ok()?.timestamp_millis().try_into().ok();
     let when = text.parse().ok().map(Epoch).map(When::Epoch).or_else(|| time().map(When::WallMs));
@@ -158,7 +170,7 @@ async fn prepare(args: &Args) -> Result<Job> {
     let cluster_path = args.cluster.clone().unwrap_or(args.dir.join(ClusterFile::NAME));
     let mut deed = None;
     if let Some(cluster) = &given {
-        deed::check_nothing_runs(cluster).await?;
+        others::check(cluster, &cluster_path, &args.nodes_in(cluster)).await?;
         deed =
             cluster.founding.map(|pin| Deed::read(&cluster_path, pin, &inventory)).transpose()?;
     } else {
@@ -200,10 +212,7 @@ async fn prepare(args: &Args) -> Result<Job> {
         Some(deed) => deed,
         None => Deed::draft(&plan, cluster.topology()).await?,
     };
-    let host = args.host.as_deref().map(|host| host.trim_matches(['[', ']']));
-    let here =
-        cluster.nodes.iter().filter(|node| host.is_none_or(|host| host == host_of(&node.api)));
-    let names = Vec::from_iter(here.map(|node| node.name));
+    let names = args.nodes_in(&cluster);
     ensure!(!names.is_empty(), "{} has no node on that --host", cluster_path.display());
     let (folders, means) = (Folders::claim(&args.dir, names)?, means(args.dir.clone()));
     Ok(Job {
@@ -212,7 +221,7 @@ async fn prepare(args: &Args) -> Result<Job> {
         deed,
         cluster,
         cluster_path,
-        is_one_of_many: host.is_some(),
+        is_one_of_many: args.host.is_some(),
         folders,
         means,
     })

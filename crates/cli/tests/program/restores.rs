@@ -289,19 +289,7 @@ fn hosts_that_restore_in_turn_from_a_growing_backup_form_one_cluster() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn a_host_that_is_restored_after_the_others_have_started_is_told_a_way_that_works() {
-    restore_a_host_late(|site, line| {
-        site.expect_error(line, "stop it on all hosts, repeat this command");
-    });
-}
-
-#[test]
-#[should_panic = "stop it on all hosts"]
-fn known_issue_h46_a_host_that_has_never_run_is_restored_while_the_others_wait_for_it() {
-    restore_a_host_late(|site, line| _ = site.expect(0, line));
-}
-
-fn restore_a_host_late(try_beside_the_others: fn(&Site, &str)) {
+fn a_host_that_has_never_run_is_restored_while_the_others_wait_for_it() {
     let (old, site) = (Site::new(), Site::new());
     let up = old.up("up --dir shop --port PORT");
     old.expect(0, "put key value");
@@ -332,13 +320,12 @@ fn restore_a_host_late(try_beside_the_others: fn(&Site, &str)) {
         nodes
     };
     hosts[..2].iter().for_each(|host| _ = site.expect(0, &restore(host)));
-    let early = start(&hosts[..2]);
+    let _early = start(&hosts[..2]);
     eventually(|| site.command("status").output().unwrap().status.success());
-    try_beside_the_others(&site, &restore(&hosts[2]));
-    early.into_iter().for_each(|node| _ = node.stop(Signal::KILL));
     site.expect(0, &restore(&hosts[2]));
-    let _nodes = start(&hosts);
+    let _late = start(&hosts[2..]);
     eventually(|| site.command("get key").output().unwrap().stdout == b"value\n");
+    site.expect_error(&restore(&hosts[0]).replace("--dir ", "--dir new-"), "nodes on this host");
 }
 
 #[test]
