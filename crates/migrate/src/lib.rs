@@ -156,7 +156,8 @@ async fn prepare(
     let openings = meeting.share(host.nodes.iter().map(|node| {
         let (format, replacements) = (node.format, node.membership.replacements.clone());
         let (ticket, secret) = (lockstep_platform::entropy(), lockstep_platform::secret());
-        let (founding, has_moved) = (node.founding, host.has_moved);
+        let has_moved = host.has_moved.or_else(|| moving::can_obey(cluster, host, node));
+        let founding = node.founding;
         (node.name, Opening { format, founding, replacements, has_moved, ticket, secret })
     }));
     let openings: BTreeMap<NodeId, Opening> = openings.await?;
