@@ -192,6 +192,9 @@ impl World {
     }
 
     pub(crate) fn new_request(&mut self) {
+        if self.backups.pauses_load {
+            return self.after(100 * MS, Event::NewRequest);
+        }
         let Clients { workload, kinds, pace, .. } = &mut self.clients;
         let (dice, usual_us) = (&mut workload.dice, self.scenario.request_gap_us);
         if self.now >= pace.1 {

@@ -4,6 +4,7 @@
 //! 1. Every claimed epoch and time restores, until its retention has passed.
 //! 2. A restore to the end never ends before a claim.
 //! 3. Either may fail only if the target has lost or damaged an object since the claim, and then a check must fail too.
+//!    Nobody can miss an object that no other tells of yet, so only the word of `--to` outlasts the loss of such a one.
 //! 4. Once the faults have ended, the claims reach the present.
 
 use std::collections::BTreeMap;
@@ -12,10 +13,11 @@ use anyhow::Result;
 use futures::executor::block_on;
 use lockstep_backup::{
     inventory::{Arrival, Inventory, Plan, Sound, Unrestorable},
+    names::{self, Gap, Reached, SegmentName},
     restore::{Checked, Means, check},
 };
 use lockstep_model::{Epoch, LogTime, NodeId, Zone};
-use lockstep_portable::{Object, Progress};
+use lockstep_portable::{Object, Place, Progress, Promise};
 use prost::Message;
 
 use super::{target::Stored, uploads::TARGETS};
@@ -24,6 +26,8 @@ use crate::{Seen, world::World};
 /// At a time, about so many claims are planned, and so many of those are replayed too.
 const PLANNED_CLAIMS: u64 = 24;
 const REPLAYED_CLAIMS: u64 = 2;
+/// A log under this size can lose entries before any reader gets them. A cluster file allows none under 1 MB.
+const TINY_LOG_BYTES: u64 = 16 << 10;
 
 #[derive(Default)]
 pub struct Ledger {
@@ -36,6 +40,8 @@ struct Account {
     claims: Vec<Claim>,
     /// The last epoch that has been claimed.
     end: Option<Epoch>,
+    /// The last that `--to` has claimed.
+    confirmed: Option<Epoch>,
     /// How many objects have been lost, by now and when the end was last vouched for.
     losses: u32,
     mended_losses: u32,
@@ -70,15 +76,19 @@ impl Ledger {
         self.targets.remove(target);
     }
 
-    pub fn note_loss(&mut self, target: &'static str, stored: &Stored) {
-        self.of(target).losses += 1;
+    pub fn note_loss(&mut self, target: &'static str, name: &str, stored: &Stored) {
+        let account = self.of(target);
+        account.losses += 1;
+        if leaves_no_trace(name, stored) {
+            account.claims.retain(|claim| Some(claim.epoch) <= account.confirmed);
+            account.end = account.confirmed;
+        }
         self.await_audit(target, stored);
     }
 
     pub fn await_audit(&mut self, target: &'static str, stored: &Stored) {
-        let listed = stored.keys().filter_map(|it| it.strip_prefix("promises/")?.parse().ok());
         // The next promise may come from an audit that has already looked.
-        let promise = listed.fold(named_promise(stored), u64::max) + 2;
+        let promise = last_promise(stored).max(named_promise(stored)) + 2;
         let account = self.of(target);
         account.unaware = match account.unaware {
             Unaware::UntilPromise(earlier) => Unaware::UntilPromise(promise.max(earlier)),
@@ -87,9 +97,36 @@ impl Ledger {
     }
 }
 
+/// The default, if it is lost or damaged.
+fn read<M: Message + Default>(stored: &Stored, name: &str) -> M {
+    let object = stored.get(name).and_then(|it| Object::decode(&it[..it.len() - 4]).ok());
+    M::decode(object.unwrap_or_default().body).expect("it is of that kind")
+}
+
 fn named_promise(stored: &Stored) -> u64 {
-    let object = stored.get("progress/0").and_then(|it| Object::decode(&it[..it.len() - 4]).ok());
-    object.map_or(0, |it| Progress::decode(it.body).expect("a progress").last_promise)
+    read::<Progress>(stored, "progress/0").last_promise
+}
+
+fn last_promise(stored: &Stored) -> u64 {
+    stored.keys().filter_map(|it| it.strip_prefix("promises/")?.parse().ok()).fold(0, u64::max)
+}
+
+/// Whether a target without this object is just as it was before the object arrived.
+fn leaves_no_trace(name: &str, stored: &Stored) -> bool {
+    let progress = |partition| read::<Progress>(stored, &names::progress(partition));
+    match Vec::from_iter(name.split('/'))[..] {
+        [names::BASES, ..] => {
+            let promise: Promise = read(stored, &names::promise(last_promise(stored)));
+            !promise.names.iter().any(|it| it == name)
+        }
+        [names::REACHED, file] => Reached::parse(file).is_some_and(|it| {
+            it.extent() > Reached::of(it.0.partition, &progress(it.0.partition)).extent()
+        }),
+        ["changes", partition, _, file] => names::partition(partition)
+            .and_then(|partition| SegmentName::parse(partition, file))
+            .is_some_and(|it| it.range.end > Place::to_model(progress(it.partition).sealed)),
+        _ => false,
+    }
 }
 
 impl Account {
@@ -134,15 +171,30 @@ impl World {
     }
 
     pub(super) fn demand_claims(&mut self, head: Epoch) {
-        self.demand("the backup has caught up", |world| {
+        self.demand_of_backup("the backup has caught up", head, |world| {
             // The operator repeats the command, if the target has lost both its label and its bases.
             world.backups.uploads.label(world.backup_target(), &world.scenario);
             world.backup_end() >= Some(head)
         });
-        self.demand("status says so", |world| world.claim_of_status() >= Some(head));
-        self.demand("the backup is confirmed", |world| {
+        self.demand_of_backup("status says so", head, |world| {
+            world.claim_of_status() >= Some(head)
+        });
+        self.demand_of_backup("the backup is confirmed", head, |world| {
             let arrival = block_on(world.inventory(world.backup_target()).arrival(head));
             !matches!(arrival.expect("it is whole"), Arrival::Awaited(_))
+        });
+        self.backups.pauses_load = false;
+    }
+
+    /// Under load, unless that overflows a tiny change log even without faults, after `head`.
+    fn demand_of_backup(&mut self, what: &str, head: Epoch, holds: impl Fn(&World) -> bool) {
+        self.demand(what, |world| {
+            let is_late_gap = |name: &String| {
+                name.strip_prefix("gaps/").and_then(Gap::parse).is_some_and(|gap| gap.from > head)
+            };
+            world.backups.pauses_load |= world.scenario.settings.change_log_bytes < TINY_LOG_BYTES
+                && world.backup_objects().keys().any(is_late_gap);
+            holds(world)
         });
     }
 
@@ -163,6 +215,7 @@ impl World {
             && read_back(block_on(inventory.plan(changed)), &inventory).is_ok()
         {
             account.add(changed, None);
+            account.confirmed = Some(changed);
         }
         match (account.unaware, by_status) {
             (Unaware::UntilPromise(number), _) if promise >= number => {

@@ -46,6 +46,8 @@ pub struct Backups {
     read: Vec<Vec<Range<Position>>>,
     uploads: Uploads,
     ledger: Ledger,
+    /// Set while a backup catches up after the load has overflowed the change logs.
+    pub pauses_load: bool,
 }
 
 struct Reader {
@@ -90,6 +92,7 @@ impl Backups {
             queries: 0,
             uploads: Uploads::new(scenario),
             ledger: Ledger::default(),
+            pauses_load: false,
             hosts: BTreeMap::new(),
             read: vec![Vec::new(); scenario.topology.partitions.into()],
         }

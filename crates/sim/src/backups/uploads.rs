@@ -17,7 +17,7 @@ use futures::{
 };
 use lockstep_backup::{
     names,
-    objects::{Label, Objects},
+    objects::{Flaw, Label, Objects},
     upload::{self, Host, Report, Setup},
 };
 use lockstep_executor::query::{Answer, Query, QueryId, Unanswered};
@@ -31,6 +31,7 @@ use crate::{
     world::{Event, World},
 };
 
+const RUBBISH: &[u8] = b"rubbish";
 const FOUNDING: u64 = 7;
 pub const TARGETS: [&str; 2] = ["/vault", "/spare"];
 const QUERY_TIMEOUT_US: Micros = 6 * SECOND;
@@ -138,7 +139,13 @@ impl Uploads {
     /// As `lockstep backup --to` does.
     pub fn label(&self, target: &str, scenario: &Scenario) {
         let label = Label { since_epoch: scenario.settings.genesis.epoch.0, ..Label::default() };
-        block_on(self.objects(target, true).claim(label, 0)).expect("no other cluster uses it");
+        let claim = || block_on(self.objects(target, true).claim(label.clone(), 0));
+        if claim().is_err_and(|it| matches!(it.downcast_ref(), Some(Flaw::Damaged(..)))) {
+            // Nothing tells whose it is, so the operator deletes the rubbish.
+            let is_rubbish = |path: &str, it: &[u8]| path.starts_with(target) && it == RUBBISH;
+            self.shared.lock().stored.retain(|path, it| !is_rubbish(path, it));
+        }
+        claim().expect("no other cluster uses it");
     }
 
     pub fn objects(&self, target: &str, is_direct: bool) -> Objects {
@@ -169,7 +176,7 @@ impl World {
     pub fn lose_backup_object(&mut self, name: &str) {
         tracing::info!("the backup loses `{name}`");
         let target = self.backup_target();
-        self.backups.ledger.note_loss(target, &self.backup_objects());
+        self.backups.ledger.note_loss(target, name, &self.backup_objects());
         self.backups.uploads.shared.lock().stored.remove(&format!("{target}/{name}"));
     }
 
@@ -177,7 +184,7 @@ impl World {
         self.lose_backup_object(name);
         tracing::info!("the backup has rubbish in its place");
         let path = format!("{}/{name}", self.backup_target());
-        self.backups.uploads.shared.lock().stored.insert(path, "rubbish".into());
+        self.backups.uploads.shared.lock().stored.insert(path, RUBBISH.into());
     }
 
     /// As an operator may on purpose. That ends all claims.
