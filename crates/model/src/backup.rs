@@ -10,43 +10,47 @@ use crate::LogTime;
 pub struct BackupPlan {
     /// An absolute path, or `s3://BUCKET/PREFIX`.
     pub target: String,
-    /// How far back a restore can go, in log time. If it is [inherited](BackupPlan::is_inherited), that is the least.
+    /// How far back a restore can go, in log time. An [inherited](BackupPlan::is_inherited) one counts down from
+    /// `u32::MAX`, so read it with [`BackupPlan::least_retention_s`]. A replica of 0.2.0 then deletes nothing.
     pub retention_s: u32,
-    /// When the backup was started, to the second. Its lag counts from here until it can be restored.
+    /// When the backup was started. Its lag counts from here until it can be restored.
     pub since: LogTime,
 }
 
 impl BackupPlan {
     pub const DEFAULT_RETENTION_S: u32 = 7 * 86_400;
+    /// A hundred years.
+    const MAX_RETENTION_S: u32 = 36_525 * 86_400;
     const MAX_TARGET_BYTES: usize = 1024;
-    /// The milliseconds of `since` in a plan whose retention is inherited. A field would have to wait for `upgrade finalise`.
-    const INHERITED_MS: u64 = 999;
 
     /// The plan that a change asks for. A retention of 0 chooses none.
     pub fn after(running: Option<&Self>, target: String, retention_s: u32, now: LogTime) -> Self {
         let same = running.filter(|it| it.target == target);
-        if retention_s > 0 {
-            let mut plan =
-                BackupPlan { target, retention_s, since: same.map_or(now, |it| it.since) };
-            plan.since.millis -= u64::from(plan.is_inherited());
-            return plan;
-        }
-        same.cloned().unwrap_or(BackupPlan {
-            target,
-            retention_s: running.map_or(0, |it| it.retention_s).max(Self::DEFAULT_RETENTION_S),
-            since: LogTime {
-                millis: (now.millis / 1000).saturating_sub(1) * 1000 + Self::INHERITED_MS,
-            },
-        })
+        let retention_s = match (retention_s, same) {
+            (0, Some(same)) => same.retention_s,
+            (0, None) => {
+                let least_s =
+                    running.map_or(0, Self::least_retention_s).max(Self::DEFAULT_RETENTION_S);
+                (u32::MAX - least_s).max(Self::MAX_RETENTION_S)
+            }
+            (chosen, _) => chosen.min(Self::MAX_RETENTION_S),
+        };
+        BackupPlan { target, retention_s, since: same.map_or(now, |it| it.since) }
     }
 
     /// Whether the retention is another target's or the default, so that it must not shorten this target's.
     pub fn is_inherited(&self) -> bool {
-        self.since.millis % 1000 == Self::INHERITED_MS
+        (Self::MAX_RETENTION_S + 1..=u32::MAX - Self::DEFAULT_RETENTION_S)
+            .contains(&self.retention_s)
     }
 
+    pub fn least_retention_s(&self) -> u32 {
+        if self.is_inherited() { u32::MAX - self.retention_s } else { self.retention_s }
+    }
+
+    /// The least that any target keeps.
     pub fn retention(&self) -> Duration {
-        Duration::from_secs(self.retention_s.into())
+        Duration::from_secs(self.least_retention_s().into())
     }
 
     /// A target is stored in the log, and shown to operators. So it must have no place for a password.
@@ -77,16 +81,16 @@ fn a_target_cannot_hold_credentials() {
 
 #[test]
 fn a_retention_is_inherited_until_one_is_chosen_for_that_target() {
-    for now in (0..3000).map(|millis| LogTime { millis }) {
-        let mut running = None;
-        let mut change = |target: &str, days: u32| {
-            let plan = BackupPlan::after(running.as_ref(), target.into(), days * 86_400, now);
-            let plan = running.insert(plan);
-            (plan.retention_s / 86_400, plan.is_inherited())
-        };
-        assert_eq!([change("/a", 0), change("/a", 8)], [(7, true), (8, false)]);
-        assert_eq!([change("/a", 0), change("/b", 0)], [(8, false), (8, true)]);
-        assert_eq!([change("/b", 0), change("/b", 1)], [(8, true), (1, false)]);
-        assert_eq!([change("/a", 0), change("/b", 2)], [(7, true), (2, false)]);
-    }
+    let mut running = None;
+    let mut change = |target: &str, days: u32| {
+        let plan =
+            BackupPlan::after(running.as_ref(), target.into(), days * 86_400, LogTime::default());
+        let plan = running.insert(plan);
+        (plan.least_retention_s() / 86_400, plan.is_inherited())
+    };
+    assert_eq!([change("/a", 0), change("/a", 8)], [(7, true), (8, false)]);
+    assert_eq!([change("/a", 0), change("/b", 0)], [(8, false), (8, true)]);
+    assert_eq!([change("/b", 0), change("/b", 1)], [(8, true), (1, false)]);
+    assert_eq!([change("/a", 0), change("/b", 49_000)], [(7, true), (36_525, false)]);
+    assert_eq!(change("/a", 0), (36_525, false));
 }

@@ -211,7 +211,7 @@ impl Inventory {
             return Some(plan.retention_s);
         }
         let is_new = self.bases.iter().all(|base| base.time >= plan.since);
-        self.retention_s().or(is_new.then_some(0)).map(|it| it.max(plan.retention_s))
+        self.retention_s().or(is_new.then_some(0)).map(|it| it.max(plan.least_retention_s()))
     }
 
     /// The last epoch that has been promised, unless partition 0's uploader is of 0.2.0, which stores no promises.
