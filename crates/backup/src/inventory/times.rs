@@ -108,6 +108,13 @@ impl Inventory {
         Ok(wall_ms)
     }
 
+    /// The latest time that any partition's upload has reached.
+    pub fn last_wall_ms(&self) -> u64 {
+        // 0.2.0 took it from the uploader's own clock.
+        let logged = self.progress.values().filter(|it| it.inheritance.is_some());
+        logged.map(|it| it.wall_ms).max().unwrap_or(0)
+    }
+
     /// A log time that an epoch is known to have reached.
     pub(crate) fn log_time_by(&self, epoch: Epoch) -> LogTime {
         let bases = self.bases.iter().filter(|base| base.epoch <= epoch).map(|it| it.time.millis);

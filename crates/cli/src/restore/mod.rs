@@ -10,7 +10,7 @@ mod folders;
 mod others;
 mod stores;
 
-use std::{path::PathBuf, sync::atomic::Ordering::Relaxed, thread};
+use std::{path::PathBuf, sync::atomic::Ordering::Relaxed, thread, time::SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use chrono::DateTime;
@@ -37,6 +37,8 @@ use crate::{
     shape::{DEFAULT_PORT, Shape},
 };
 
+/// Between this machine and the cluster, if both keep good time.
+const MAX_CLOCK_ERROR_MS: u64 = 10_000;
 const SORTING_BYTES: usize = 384 << 20;
 /// Enough to keep several requests to S3 under way even on one core.
 const THREADS: std::ops::RangeInclusive<usize> = 4..=8;
@@ -198,6 +200,16 @@ async fn prepare(args: &Args) -> Result<Job> {
         let is_chosen = deed.is_some() || matches!(args.at, Some(When::Epoch(_)));
         ensure!(is_chosen, "{dispute}. `--at {}` restores that one", plan.epoch);
         note(dispute);
+    }
+    if let (Some(When::WallMs(wall_ms)), None) = (args.at, &deed) {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        ensure!(
+            wall_ms > now_ms || inventory.last_wall_ms() <= now_ms + MAX_CLOCK_ERROR_MS,
+            "the cluster's time had reached {}, which is ahead of this machine's clock. So transactions \
+             may bear later times than they ran at. By the cluster's time, you have asked for `--at {}`",
+            rfc3339(inventory.last_wall_ms()),
+            plan.epoch
+        );
     }
     let settings = plan.settings().await?;
     let inherited = settings.unwrap_or(plan.base_settings());
