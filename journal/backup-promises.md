@@ -27,7 +27,11 @@ The simulator asked the backup what to expect. It keeps a ledger of claims inste
 - With both the label and `progress/0` lost, the target had no owner.
 
 Some seeds have a change log of 1 to 3 KB, which is trimmed between two rounds of the upload, so one gap follows another. An upload that has been overtaken so reads eight times as often for a while.
-That mended five of eight such seeds. Seeds 701750 and 61004183 still did not catch up, and one was not run to its end. The lag shows it.
+That mended five of eight such seeds. In the others the log is smaller than what is pending between two appends, so entries go before any reader can have them. A cluster file allows no log under 1 MB.
+So the ledger pauses the load if a log under 16 KB has got a gap after the faults have ended, and demands that the backup then catches up.
+
+A lost or damaged object excuses only the claims that were made before it. Status is believed again two promises later. If no other object told of the lost one yet, the target is as it was before that arrived,
+so no check can miss it. Only the claims of `--to` are kept then. The ledger has no roll-backs of the whole cluster: `two_histories_mix.py` and its neighbours have those.
 
 ## What it costs
 

@@ -8,8 +8,8 @@ The command took an open port for a cluster that has run. But founders wait for 
 
 ## The fix
 
-The error and the guide tell the two cases apart. A host whose nodes have never run is restored once the others have been stopped. Only one whose nodes have run starts on empty folders.
-The command cannot tell which it is, since an erased folder looks the same, so it still refuses.
+A first try only mended the advice. The command asks the running nodes. It goes on if all pin the restored founding, none is this host's, and one of this host's groups has no member that serves.
+It cannot tell an erased folder from one that was never filled, and need not: a restored folder is then an old copy of the node's, which catches up before it votes.
 
 ## Where else
 
@@ -17,12 +17,8 @@ The command cannot tell which it is, since an erased folder looks the same, so i
 
 ## Tests
 
-`a_host_that_is_restored_after_the_others_have_started_is_told_a_way_that_works`.
+`a_host_that_has_never_run_is_restored_while_the_others_wait_for_it`.
 
 ## Cost
 
-None.
-
-## What remains
-
-The refusal itself: `known_issue_h46_a_host_that_has_never_run_is_restored_while_the_others_wait_for_it`.
+In a secure cluster, a late host needs the root token.

@@ -23,10 +23,16 @@ A partition that is down gave no lag at all, so partition 0 reports for it after
 
 See [the redesign](../backup-promises.md#what-it-costs).
 
-## What remains
+## A late progress
 
-A late write of an old progress hides the idle epochs since the last promise, until the next upload: `late_progress_hides_epochs.py`.
-With a change log of a few KB, the simulator's backup may never catch up, as seed 701750 showed. That is among T1's stalls.
+Only a partition's progress told of its last stretch without entries, and a late write could set that back. A restore then ended early, and lacked the other partitions' changes in that stretch.
 
-**The script once said *OPEN* on the fixed build,** on a busy machine, with no backup in the status. It needs its resize to end within 10 s: after that, `--to` gives up on a target that refuses pages, exits 1 and
-switches the backup off, which the script does not notice. Five runs with a delayed resize all ended so. The script therefore depends on speed, and runs only in `make bugs`.
+Each progress is first stored under a name of its own, in `reached/`, and the one before is deleted. The inventory takes the furthest, and so does a replica that takes the turn.
+An empty segment for each idle second was rejected: it would have to be deleted under a reader, or an idle backup would grow. Claiming only what a promise holds would have made the lag ten seconds to ten minutes.
+
+`late_progress_hides_epochs.py` shows it, and the simulator's ledger has lost its excuse for it. It costs one more write and one deletion a second for each partition.
+
+## `--to` gave up too soon
+
+`bases_miss_moved_slots.py` failed whenever its resize took over 10 s. One partition's pages were refused meanwhile, so `--to` called the target unusable and switched the whole backup off.
+A partition whose changes have arrived gets two minutes, counted from the last move of a slot, unless the target is full. `CASE=slow` shows it.

@@ -27,6 +27,14 @@ Storing the fork in the target was rejected: a copy's mark would stop the origin
 
 One more read a second for each partition. After a move of the whole cluster, the operator must repeat `--to`.
 
-## What remains
+## Twins
 
-A copy with unchanged addresses that starts first takes the target, since it looks like a reboot: `unmoved_copy_takes_target.py`.
+A copy with unchanged addresses that started first took the target, and a restore silently gave its rows.
+
+**No design can tell which is the original.** Stop a cluster, copy its disks, and start both, one after the other. The run in which the copy starts first and the one in which the original does are the same to every node
+and to the target. And until the second starts, both are the same as a plain reboot, after which the backup has to go on. So the first must upload, and a restore that chooses by itself is wrong in one of the two runs.
+
+The second therefore stores a *dispute*. Both then report a failure, the shared history is not pruned, and a restore past it needs an epoch. The second goes on at a new target, and `--to` in the first ends the dispute.
+Letting the second upload beside the first was rejected, since a restore would still have to ask. A twin's segment that slips in while both start counts as [damage](l22-lost-object-goes-unnoticed.md). No test covers that race.
+
+`unmoved_copy_takes_target.py` shows it. The cost: after a roll-back, or a late drill at the same addresses, a restore needs `--at EPOCH`.

@@ -14,8 +14,15 @@ Each promise records it, and `--to` takes it from there. A target of 0.2.0 has n
 
 A replica that lags may follow an old plan, so it stores no promise until it has run as far as the last one's writer.
 
-A caller of `Configuration.Change` may give 0, as the command of 0.2.0 does, and a sequencer cannot read the target. From format 18 the plan keeps the 0, and the uploader takes what the target has recorded, or 7 days if that is longer.
-That is still open before `upgrade finalise`, and if the running retention is over 7 days: the API promises to keep that one, and a plan has no room for both. `api_forgets_retention.py` shows it with `CASE=long`.
+A caller of `Configuration.Change` may give 0, as the command of 0.2.0 does, and a sequencer cannot read the target. The plan then marks its retention as *inherited*, and the uploader takes the longer of that and the target's.
+If an older backup there has recorded none, nothing is pruned, and status asks for `--retention`.
+
+| Where the mark is | Verdict |
+|---|---|
+| a retention of 0 | it loses the running retention, which the API promises to keep, and 0.2.0 would prune everything |
+| a new field | it has to wait for `upgrade finalise`. Refusing 0 until then would break the command of 0.2.0 |
+| the milliseconds of the plan's start | it misreads one plan of 0.2.0 in a thousand |
+| **the retention counts down from the largest number** | chosen. 0.2.0 reads over a hundred years, and deletes nothing |
 
 ## Tests
 
@@ -24,3 +31,4 @@ That is still open before `upgrade finalise`, and if the running retention is ov
 ## Cost
 
 A script that starts a stopped backup of 0.2.0 needs `--retention` once.
+After going back to 0.2.0 with an inherited retention, nothing is pruned until one is given.

@@ -13,7 +13,7 @@ A backup of 0.2.0 has no promises, so there `--at` is needed whenever the last g
 
 ## Where else
 
-Pruning could delete the last sound base in favour of a damaged one, so it reads the pages back first. A progress that is lost or damaged is written again. Damage inside a page or a segment of the newest bases still shows only to `--check`.
+Pruning could delete the last sound base in favour of a damaged one, so it reads the pages back first. A progress that is lost or damaged is written again.
 
 ## Tests
 
@@ -23,6 +23,13 @@ Pruning could delete the last sound base in favour of a damaged one, so it reads
 
 See [the redesign](../backup-promises.md#what-it-costs).
 
-## What remains
+## Damage
 
-Only `--check` notices damaged contents of the newest pages and segments: `backup_vouches_for_lost_page.py` with `CASE=damaged`.
+Only `--check` read the contents of pages and segments. One function reads a plan back, for `--to`, for pruning, and for a *scrub* that partition 0 repeats. Whoever finds damage stores a *suspicion*, and every inventory
+reads a suspect before it relies on it. From there on it is a lost object. Deleting the damaged object would have been simpler, but one bad read would then destroy a sound one.
+
+No design can know of damage before it reads the object, so status is as fresh as the last pass: seconds for a small backup, and up to a day for a large one.
+
+`backup_vouches_for_lost_page.py` with `CASE=damaged` shows it, and so does `a_backup_finds_damage_by_itself_and_makes_up_for_it` in the simulator.
+
+Each `--to` reads as much as a restore would. The scrub averages at most one read and 256 KB a second, or one reading of all a day if that is more. Pruning reads the segments between its bases too.

@@ -21,8 +21,13 @@ The simulator lost the label together with `progress/0`. Any promise or progress
 
 ## Cost
 
-A server without conditional writes, or a file system without links, keeps the race between two new clusters.
+A new target takes one more write and one more listing.
 
-## What remains
+## Without conditional writes
 
-On a server that ignores `If-None-Match`, two clusters can both take a new target: `late_label_takes_the_target.py` with `CASE=unconditional`.
+On a server that ignores `If-None-Match`, both clusters could still take a new target. Each command first stores a proposed label under a name of its own, and then lists the others. Whichever lists later sees
+the other, so one wins at most. Both may lose, and are then told to choose another target. The winner's proposal stays: deleting it made `--to` depend on a server's answer to a deletion.
+
+A stray `label` or `progress/0` of another founding is outvoted by the promises, and written again. A replica checks the owner whenever it takes the turn.
+
+`late_label_takes_the_target.py` shows it with `CASE=unconditional`.

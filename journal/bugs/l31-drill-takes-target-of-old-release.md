@@ -13,7 +13,7 @@ Asking every cluster that has ever moved for `--to` was not taken: a rolling upg
 
 ## Where else
 
-A copy with unchanged addresses looks like a reboot, which is what remains of L20.
+A copy with unchanged addresses looks like a reboot, and [disputes the target](l20-two-histories-mix.md#twins).
 
 ## Tests
 
