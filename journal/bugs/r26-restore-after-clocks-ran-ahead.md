@@ -1,10 +1,11 @@
 # R26. A restore to a time left out earlier writes, after all clocks had been ahead
 
-Suspected from reading the code, and confirmed by a model. All clocks were an hour ahead for three seconds. `restore --at` a later time exited 0 with 1 of the 51 rows that were confirmed by then.
+Suspected from reading the code, and confirmed by a model. A step of all clocks under a running cluster does no harm, since sequencers ignore it. But all machines booted with clocks an hour ahead, and
+`restore --at` a later time exited 0 with 1 of the 51 rows that were confirmed by then.
 
 ## The cause
 
-`--at` goes by the time that procedures saw. That never goes back, so it stays ahead of the true time for about ten times as long as the step was.
+`--at` goes by the time that procedures saw. That never goes back, so it stays ahead of the true time for many hours.
 
 ## The fix
 

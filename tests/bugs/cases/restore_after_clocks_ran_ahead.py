@@ -1,16 +1,17 @@
-"""All clocks are an hour ahead for a few seconds, and are set right. The cluster's time stays ahead.
-50 rows are written and backed up. `restore --at` a time after them exits 0 without them.
+"""All machines boot with clocks an hour ahead, which are soon set right. The cluster's time stays
+ahead. 50 rows are written and backed up. `restore --at` a time after them exits 0 without them.
 It needs `cc`. CASE=later restores an hour later. CONTROL=1 leaves the clocks alone.
 """
 
 import datetime
+import glob
 import json
 import os
 import subprocess
 import time
 
 from common import CONTROL
-from local import DIR, ENV, main, run, up
+from local import DIR, ENV, main, run, stop, up
 
 
 def story():
@@ -18,12 +19,16 @@ def story():
     target, ahead = f"{DIR}/backup", f"{DIR}/ahead"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{DIR}/clock.so", source], check=True)
     ENV.update(LD_PRELOAD=f"{DIR}/clock.so", AHEAD=ahead)
-    up("shop")
+    cluster = up("shop")
     run("put", "{a}/old", "v")
     run("backup", "--to", target)
     if not CONTROL:
+        stop(cluster)
+        # They count only until a reboot.
+        for boot_time in glob.glob(f"{DIR}/shop/seq-*/clock"):
+            os.remove(boot_time)
         open(ahead, "w").close()
-        time.sleep(3)
+        up("shop")
         os.remove(ahead)
     for number in range(50):
         run("put", f"{{p{number}}}/new", "v")
