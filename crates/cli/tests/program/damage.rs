@@ -76,6 +76,18 @@ fn a_row_survives_that_only_one_damaged_replica_can_read() {
 }
 
 #[test]
+fn every_row_survives_though_each_replica_has_lost_its_manifest() {
+    let (up, site) = cluster_with_saves();
+    assert!(up.stop(Signal::TERM));
+    let [blotted, cut, removed] = REPLICAS.map(|it| site.path(&format!("shop/{it}/data/MANIFEST")));
+    blot(&blotted, 2);
+    fs::write(cut, "").unwrap();
+    fs::remove_file(removed).unwrap();
+    let _up = site.up(UP);
+    assert_whole_again(&site);
+}
+
+#[test]
 fn no_store_is_given_up_for_a_file_that_all_have_lost() {
     let (_up, site) = cluster_with_saves();
     for name in REPLICAS {

@@ -1,5 +1,8 @@
 //! The file that lists a [version](super::version)'s tables. It is replaced whole, which is what makes a commit atomic.
 //!
+//! No sibling has the same manifest, and the tables are of no use without it. So a second file holds a copy, for a
+//! [salvage](super::salvage). That is written first, and so is never the older of the two.
+//!
 //! Invariant: a table is durable before any manifest lists it, and is removed only once a durable manifest does not.
 
 use std::{
@@ -23,6 +26,7 @@ use crate::files::{self, disk_fault};
 
 /// It holds a CRC-32 of the rest, and a [`Manifest`].
 pub const NAME: &str = "MANIFEST";
+const COPY_NAME: &str = "MANIFEST.copy";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -30,28 +34,52 @@ pub struct Manifest {
 }
 
 pub fn save(dir: &Path, version: &Version) -> Result<(), Fault> {
-    let (mut manifest, path) = (Manifest::default(), dir.join(NAME));
+    let mut manifest = Manifest::default();
     for (listed, family) in manifest.families.iter_mut().zip(&version.families) {
         *listed = convert(&family.layers, |table| Ok(table.id))?;
     }
     let encoded = codec::encode(&manifest);
     let stored = [&crc32fast::hash(&encoded).to_le_bytes(), &encoded[..]].concat();
-    files::sync_dir(dir).map_err(disk_fault(dir))?;
-    files::replace(&path, "new", files::USUAL_MODE, &stored).map_err(disk_fault(&path))
+    // The first of these also makes the tables' names durable.
+    [COPY_NAME, NAME].into_iter().try_for_each(|name| write(&dir.join(name), &stored))
+}
+
+fn write(path: &Path, stored: &[u8]) -> Result<(), Fault> {
+    files::replace(path, "new", files::USUAL_MODE, stored).map_err(disk_fault(path))
+}
+
+/// A crash can leave a copy that lists other tables, and an earlier release leaves none, or an old one.
+fn renew_copy(dir: &Path) -> Result<(), Fault> {
+    let (path, copy) = (dir.join(NAME), dir.join(COPY_NAME));
+    let stored = fs::read(&path).map_err(table::read_fault(&path))?;
+    // A store must open on a full disk too.
+    if !fs::read(&copy).is_ok_and(|it| it == stored) && write(&copy, &stored).is_err() {
+        _ = fs::remove_file(copy);
+    }
+    Ok(())
 }
 
 /// Opens the listed tables and removes all others, or begins an empty store.
 pub fn load(directory: &Arc<Directory>) -> Result<Version, Fault> {
-    let (manifest, mut version) = (read(directory)?, Version::default());
+    let (manifest, mut version) = (read(directory, NAME)?, Version::default());
     for (family, listed) in version.families.iter_mut().zip(&manifest.families) {
         family.layers = convert(listed, |&id| Table::open(directory, id).map(Arc::new))?;
     }
+    renew_copy(&directory.path)?;
     remove_unlisted(&directory.path, &version).map(|()| version)
 }
 
-/// Reads the manifest, or writes that of an empty store. Later tables get numbers that no file has.
-pub fn read(directory: &Directory) -> Result<Manifest, Fault> {
-    let (dir, path) = (&directory.path, directory.path.join(NAME));
+/// Reads the manifest, or its copy if it is damaged. Says whether it is.
+pub fn salvage(directory: &Directory) -> Result<(Manifest, bool), Fault> {
+    match read(directory, NAME) {
+        Err(fault @ Fault::Corrupt(_)) => Ok((read(directory, COPY_NAME).or(Err(fault))?, true)),
+        manifest => Ok((manifest?, false)),
+    }
+}
+
+/// Reads a manifest, or writes that of an empty store. Later tables get numbers that no file has.
+fn read(directory: &Directory, name: &str) -> Result<Manifest, Fault> {
+    let (dir, path) = (&directory.path, directory.path.join(name));
     let present = table_files(dir)?;
     let stored = match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound && present.is_empty() => {

@@ -55,8 +55,9 @@ struct Hole {
 
 impl Salvaged {
     pub fn read(directory: &Arc<Directory>, is_sound: IsSound) -> Result<Salvaged, Fault> {
-        let mut all = Salvaged::default();
-        for (family, layers) in manifest::read(directory)?.families.iter().enumerate() {
+        let (manifest, has_found_damage) = manifest::salvage(directory)?;
+        let mut all = Salvaged { has_found_damage, ..Salvaged::default() };
+        for (family, layers) in manifest.families.iter().enumerate() {
             let mut depths = 0..;
             let mut salvage = |ids: &Vec<TableId>| {
                 all.read_run(directory, ids, (family, depths.next().expect("endless")), is_sound)
