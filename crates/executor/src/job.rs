@@ -148,8 +148,8 @@ pub(crate) enum Reader {
 }
 
 pub(crate) enum Product {
-    /// With the [overdraft](StateStore::overdraft), what the change log holds, and the store for reads that do not wait.
-    Restored(Option<Box<Restored>>, (Measurement, u64), Holdings, Arc<dyn StateStore>),
+    /// With what the change log holds, and the store for reads that do not wait.
+    Restored(Option<Box<Restored>>, Measurement, Holdings, Arc<dyn StateStore>),
     Loaded(Vec<Loaded>, LoadTicket),
     ArgumentsLoaded(TaskId, Op),
     BuildLoaded(Digest, Bytes),
@@ -190,6 +190,7 @@ pub(crate) enum Product {
 pub(crate) struct Measurement {
     pub room: u64,
     pub margin: Margin,
+    pub overdraft: u64,
     pub is_compacting: bool,
 }
 
@@ -197,7 +198,8 @@ impl Measurement {
     fn of(store: &dyn StateStore) -> Result<Measurement, Fault> {
         // In the other order, a compaction that ended in between would seem to have freed nothing.
         let is_compacting = store.tend_compaction()?;
-        Ok(Measurement { room: store.room()?, margin: store.margin()?, is_compacting })
+        let (room, margin, overdraft) = (store.room()?, store.margin()?, store.overdraft()?);
+        Ok(Measurement { room, margin, overdraft, is_compacting })
     }
 }
 
@@ -224,7 +226,7 @@ impl Job {
                 if let Some(restored) = &restored {
                     log.truncate(restored.summary.recording.logged)?;
                 }
-                let room = (Measurement::of(&**store)?, store.overdraft()?);
+                let room = Measurement::of(&**store)?;
                 Product::Restored(restored.map(Box::new), room, log.holdings(), store.clone())
             }
             Work::Load(groups, ticket) => {

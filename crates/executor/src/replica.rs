@@ -412,8 +412,7 @@ impl Replica {
                 status.task_bytes = running.scheduler.task_bytes() as u64;
                 let (change_log, recorder) = (&running.change_log, running.scheduler.recorder());
                 status.change_log_bytes = change_log.holdings.bytes;
-                status.pending_entry_bytes =
-                    recorder.unstored_bytes() as u64 + recorder.recording.stored_bytes();
+                status.pending_entry_bytes = recorder.pending_bytes();
                 status.change_gap = change_log.first_gap(recorder);
                 status.notes.extend(running.scheduler.move_tasks.unproven.keys().map(|id| {
                     format!(

@@ -26,6 +26,8 @@ use lockstep_model::{
 use crate::{
     files::{self, disk_fault},
     retired_logs,
+    state::space::MIN_FLOOR_BYTES,
+    volume::Volume,
 };
 
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
@@ -135,6 +137,11 @@ impl ChangeFiles {
 
     fn append(&self, block: &Block) -> io::Result<()> {
         let frame = frame(block);
+        let store = self.dir.parent().expect("it is within a folder");
+        if Volume::free_bytes_at(store)? < MIN_FLOOR_BYTES + frame.len() as u64 {
+            // The rest is for the checkpoints that delete.
+            return Err(io::Error::from_raw_os_error(libc::ENOSPC));
+        }
         let mut state = self.state();
         let before = state.segments.range(..block.to).next_back();
         assert!(before.is_none_or(|(_, it)| it.to <= block.from), "blocks never overlap");

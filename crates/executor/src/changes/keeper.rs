@@ -54,6 +54,8 @@ pub struct Situation {
     pub admitted: Epoch,
     pub time: LogTime,
     pub disk_room: u64,
+    /// How much of the pending entries checkpoints have room for.
+    pub max_pending_bytes: u64,
     /// Whether a reader waits for the log to grow.
     pub is_awaited: bool,
 }
@@ -76,12 +78,14 @@ impl Keeper {
     }
 
     pub fn poll(&mut self, recorder: &mut Recorder, situation: Situation, context: &mut Context) {
-        let Situation { complete, admitted, time, disk_room, is_awaited } = situation;
+        let Situation { complete, admitted, time, disk_room, max_pending_bytes, is_awaited } =
+            situation;
         let (settings, tuning) = (&context.settings, context.tuning.executor);
         let job_bytes = BLOCKS_PER_JOB * tuning.change_block_bytes;
         let share = disk_room.saturating_add(self.holdings.bytes) / ROOM_DIVISOR;
         let max_bytes = settings.change_log_bytes.min(share.max(job_bytes as u64));
-        if recorder.recording.stored_bytes() > max_bytes {
+        let cannot_keep = self.failure.is_some() && recorder.pending_bytes() > max_pending_bytes;
+        if cannot_keep || recorder.recording.stored_bytes() > max_bytes {
             tracing::error!("too many entries are pending: the change log will have a gap");
             context.counters.count(Event::EntriesDropped);
             recorder.logged(admitted.next().start().min(recorder.recording.end), 0);
@@ -90,7 +94,7 @@ impl Keeper {
         let recording = recorder.recording;
         let end = complete.next().min(recording.end.epoch);
         let can_append = end.start() > recording.logged;
-        let pending_bytes = recorder.unstored_bytes() as u64 + recording.stored_bytes();
+        let pending_bytes = recorder.pending_bytes();
         let is_urgent = self.is_in_doubt
             || !self.filling.arrived.is_empty()
             || (can_append && pending_bytes >= tuning.change_block_bytes as u64);
@@ -242,7 +246,14 @@ mod tests {
         for complete in [Epoch(4), Epoch(6)] {
             context.now = context.now + context.tuning.executor.max_append_interval;
             let (admitted, disk_room, is_awaited) = (complete, 1 << 30, false);
-            let situation = Situation { complete, admitted, time, disk_room, is_awaited };
+            let situation = Situation {
+                complete,
+                admitted,
+                time,
+                disk_room,
+                max_pending_bytes: u64::MAX,
+                is_awaited,
+            };
             keeper.poll(recorder, situation, context);
             let job = context.effects.jobs.pop().unwrap();
             let Work::WriteChanges(writing) = job.0 else { panic!("it has written nothing") };

@@ -104,6 +104,10 @@ impl Recorder {
         self.unstored_bytes
     }
 
+    pub fn pending_bytes(&self) -> u64 {
+        self.unstored_bytes as u64 + self.recording.stored_bytes()
+    }
+
     #[inline]
     pub fn records(&self, epoch: Epoch) -> bool {
         epoch < self.recording.end.epoch && epoch >= self.recording.logged.epoch

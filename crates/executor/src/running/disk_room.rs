@@ -9,6 +9,9 @@
 //! that would leave a receipt end when the margin is thin. The others are rationed once it is gone, and never end for
 //! good, since a replica whose margin is thin drops each record as soon as its window has passed.
 //!
+//! A checkpoint also *carries* the sent log and the change log's pending entries. Once the margin is gone, each of those
+//! gets only a part of what is left, so that they cannot keep deletions from being stored: loans wait, and entries are dropped.
+//!
 //! A burst can make a checkpoint that does not fit at all. Deletions cannot be stored behind it, so the replica
 //! then begins again from its store, and replays both before it takes the next.
 
@@ -32,7 +35,7 @@ const COMPACTING_INTERVAL: Duration = Duration::from_millis(20);
 const FULL_INTERVAL: Duration = Duration::from_millis(100);
 /// A checkpoint that takes this long may be waiting for room.
 const SLOW_CHECKPOINT: Duration = Duration::from_secs(1);
-/// One that has waited this long on a full disk is given up, if there are later writes.
+/// One that has waited this long on a full disk is given up, if a later one may be smaller.
 const HOPELESS_CHECKPOINT: Duration = Duration::from_secs(10);
 /// The quota of dated ids' records, for all tenants together, once the margin is gone. That is a few hundred.
 const LAST_RECORD_BYTES: usize = 4 << 10;
@@ -42,6 +45,10 @@ pub(super) struct DiskRoom {
     pub bytes: u64,
     is_full: bool,
     margin: Margin,
+    /// How far one checkpoint may pass the room.
+    overdraft: u64,
+    /// What the last checkpoint carried.
+    pub carried_bytes: u64,
     next_measurement: Option<Time>,
     /// No checkpoint starts meanwhile, since the measurement could miss it.
     pub is_measuring: bool,
@@ -50,7 +57,8 @@ pub(super) struct DiskRoom {
 }
 
 impl DiskRoom {
-    pub fn new(Measurement { room, margin, is_compacting }: Measurement, now: Time) -> DiskRoom {
+    pub fn new(measurement: Measurement, now: Time) -> DiskRoom {
+        let Measurement { room, margin, overdraft, is_compacting } = measurement;
         let is_full = room == 0 && !is_compacting;
         let interval =
             is_compacting.then_some(COMPACTING_INTERVAL).or(is_full.then_some(FULL_INTERVAL));
@@ -59,6 +67,8 @@ impl DiskRoom {
             bytes: room,
             is_full,
             margin,
+            overdraft,
+            carried_bytes: 0,
             next_measurement,
             is_measuring: false,
             is_partial: false,
@@ -71,10 +81,18 @@ impl DiskRoom {
     }
 
     pub fn measured(&mut self, mut measurement: Measurement, now: Time) {
-        if self.is_partial && measurement.room > 0 {
+        let is_void = self.is_partial && measurement.room > 0;
+        if is_void {
             (measurement.room, measurement.is_compacting) = (self.bytes, true);
         }
-        *self = DiskRoom::new(measurement, now);
+        *self = DiskRoom { carried_bytes: self.carried_bytes, ..DiskRoom::new(measurement, now) };
+        if is_void && self.bytes > 0 {
+            self.next_measurement = Some(now + SLOW_CHECKPOINT);
+        }
+    }
+
+    pub fn max_carried_bytes(&self) -> u64 {
+        if self.margin == Margin::Gone { self.overdraft } else { u64::MAX }
     }
 }
 
@@ -111,6 +129,16 @@ impl Running {
             && self.scheduler.state().records.open_bytes() > LAST_RECORD_BYTES
     }
 
+    pub(super) fn carried_bytes(&self) -> u64 {
+        (self.scheduler.exchange().sent_log.bytes() + self.scheduler.recorder().unstored_bytes())
+            as u64
+    }
+
+    /// The size at which the sent log holds requests back.
+    pub(super) fn sent_log_share(&self, context: &Context) -> usize {
+        context.settings.memory.sent_log_bytes.min(self.disk_room.max_carried_bytes() as usize)
+    }
+
     /// For how long the checkpoint has been under way, if one is.
     pub fn checkpoint_age(&self, now: Time) -> Duration {
         if self.checkpointing { now - self.last_checkpoint.0 } else { Duration::ZERO }
@@ -119,10 +147,13 @@ impl Running {
     /// Admission does not heed one full disk beside two with room, so that replica holds itself back. But if no
     /// sibling serves meanwhile, it goes on in memory, so that reads need not wait for the disk.
     pub(super) fn heed_disk(&mut self, context: &mut Context) -> Result<(), Fault> {
+        let may_be_smaller = self.scheduler.state().cache.write_buffer_bytes() > 0
+            || self.disk_room.carried_bytes
+                > self.disk_room.overdraft.max(2 * self.carried_bytes());
         if self.is_disk_full()
             && self.disk_room.margin == Margin::Gone
             && self.checkpoint_age(context.now) >= HOPELESS_CHECKPOINT
-            && self.scheduler.state().cache.write_buffer_bytes() > 0
+            && may_be_smaller
         {
             return Err(Fault::NoRoom);
         }
@@ -133,7 +164,7 @@ impl Running {
         }
         let is_needed = self.checkpoint_age(context.now) >= SLOW_CHECKPOINT
             && !context.sibling_reports.has_one_serving(context.now, &context.tuning.executor);
-        let storable_bytes = self.disk_room.bytes.saturating_add(self.disk_overdraft);
+        let storable_bytes = self.disk_room.bytes.saturating_add(self.disk_room.overdraft);
         self.scheduler.storable_bytes = if is_needed || context.now < context.replays_until {
             u64::MAX
         } else {
@@ -147,8 +178,7 @@ impl Running {
     pub(super) fn start_measurement(&mut self, context: &mut Context) {
         let next = self.disk_room.next_measurement;
         let slow_from = Some(self.last_checkpoint.0 + SLOW_CHECKPOINT);
-        let during_checkpoint = next.max(slow_from).filter(|_| self.disk_room.bytes == 0);
-        match (if self.checkpointing { during_checkpoint } else { next })
+        match (if self.checkpointing { next.max(slow_from) } else { next })
             .filter(|_| !self.disk_room.is_measuring)
         {
             Some(due) if context.now >= due => {

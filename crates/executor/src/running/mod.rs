@@ -91,8 +91,6 @@ pub struct Running {
     /// That of the stored checkpoint.
     pub watermark: Watermark,
     disk_room: DiskRoom,
-    /// How far one checkpoint may pass that.
-    disk_overdraft: u64,
     has_starved_ready: bool,
     pileup: Pileup,
     held_results: HeldResults,
@@ -137,7 +135,7 @@ pub struct Running {
 impl Running {
     pub fn new(
         restored: Restored,
-        (measurement, disk_overdraft): (Measurement, u64),
+        measurement: Measurement,
         holdings: Holdings,
         store: Arc<dyn StateStore>,
         context: &mut Context,
@@ -173,7 +171,6 @@ impl Running {
             seeding: Vec::new(),
             watermark,
             disk_room: DiskRoom::new(measurement, now),
-            disk_overdraft,
             has_starved_ready: false,
             held_results: HeldResults::default(),
             pileup: Pileup::default(),
@@ -443,10 +440,9 @@ impl Running {
             return;
         }
         self.next_reclaim = context.now + context.settings.report_interval;
-        let (sent_log, memory) =
-            (&mut self.scheduler.exchange_mut().sent_log, &context.settings.memory);
-        let mut reclaims =
-            sent_log.reclaims(memory.sent_log_bytes, context.now, &context.tuning.executor);
+        let share = self.sent_log_share(context);
+        let sent_log = &mut self.scheduler.exchange_mut().sent_log;
+        let mut reclaims = sent_log.reclaims(share, context.now, &context.tuning.executor);
         reclaims.add(self.reclaims_for_retirement(context));
         reclaims.add(self.reclaims_for_wrong_copies(context));
         if !reclaims.is_empty() {

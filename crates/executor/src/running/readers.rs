@@ -114,6 +114,7 @@ impl Running {
             admitted: self.admitted(),
             time: self.scheduler.time(),
             disk_room: self.disk_room.bytes,
+            max_pending_bytes: self.disk_room.max_carried_bytes(),
             is_awaited: !waiting.is_empty(),
         };
         self.readers.waiting = waiting;

@@ -39,6 +39,7 @@ pub fn start(tree: Arc<Tree>) -> JoinHandle<()> {
         _ = rustix::process::nice(NICENESS);
         while !tree.is_stopping.load(Relaxed) {
             if let Err(fault) = work_or_wait(&tree) {
+                let fault = tree.excuse(fault);
                 tree.state().failure.get_or_insert(fault);
                 return;
             }

@@ -23,7 +23,7 @@ mod read_limit;
 mod run;
 mod salvage;
 mod scrub;
-mod space;
+pub(crate) mod space;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -46,7 +46,10 @@ use bytes::Bytes;
 use lockstep_model::{
     Blob, Memory,
     change_log::ChangeLog,
-    store::{Direction, Fault, IsSound, Margin, Salvage, Scratch, StateStore, View, Visit, Write},
+    store::{
+        Direction, FAMILY_STARTS, Fault, IsSound, Margin, Salvage, Scratch, StateStore, View,
+        Visit, Write,
+    },
 };
 use policy::{Backlog, Policy};
 use read_limit::ReadLimit;
@@ -82,8 +85,6 @@ pub struct TableStore {
     read_limit: ReadLimit,
     checkpoint_pace: Mutex<Pace>,
     checkpoint_has_time: AtomicBool,
-    /// Whether a commit that does not fit waits, and does not fail.
-    is_patient: AtomicBool,
     change_log: ChangeFiles,
 }
 
@@ -158,7 +159,6 @@ impl TableStore {
             read_limit: ReadLimit::new(),
             checkpoint_pace: Mutex::new(Pace::start()),
             checkpoint_has_time: false.into(),
-            is_patient: false.into(),
             change_log: ChangeFiles::open(&dir.join(ChangeFiles::FOLDER))?,
         };
         store.fit_to(&store.space()?);
@@ -167,8 +167,8 @@ impl TableStore {
 
     /// Until this is dropped, a commit that does not fit on the disk waits for room.
     pub fn patience(&self) -> Patience<'_> {
-        self.is_patient.store(true, Relaxed);
-        Patience(&self.is_patient)
+        self.tree.is_patient.store(true, Relaxed);
+        Patience(&self.tree.is_patient)
     }
 
     /// Runs one of a great many reads. They are [slowed down](read_limit) while compaction is behind.
@@ -265,7 +265,7 @@ impl TableStore {
 
     fn wait_for_room(&self, fits: impl Fn(&Space) -> bool) -> Result<(), Fault> {
         let (dir, mut has_waited) = (&self.tree.directory.path, false);
-        while self.is_patient.load(Relaxed) {
+        while self.tree.is_patient.load(Relaxed) {
             let space = self.space()?;
             if fits(&space) {
                 return Ok(());
@@ -279,6 +279,15 @@ impl TableStore {
             thread::sleep(10 * WAIT_INTERVAL);
         }
         if has_waited { Err(disk_fault(dir)(io::ErrorKind::StorageFull.into())) } else { Ok(()) }
+    }
+
+    /// Whether a write will still take more room after the merges. To delete a row, a checkpoint may have to write the rest
+    /// of its pack, and must write its own summary and pending entries. Those are in the last family, and the next replaces them.
+    fn adds_for_good(&self, (key, value): Write) -> Result<bool, Fault> {
+        let Some(value) = value.filter(|_| family_of(key) + 1 < FAMILY_STARTS.len()) else {
+            return Ok(false);
+        };
+        Ok(self.get(key)?.is_none_or(|old| old.len() < value.len()))
     }
 
     /// Writes a commit's tables for one family, and estimates their [growth](version::Layer::growth).
@@ -300,10 +309,9 @@ impl TableStore {
         for (key, value) in writes {
             fitting_bytes = fitting_bytes.saturating_sub(block::entry_bytes((key, value)) as u64);
             if fitting_bytes == 0 {
-                // So may deletions, while a merge still fits.
-                let may_go_below =
-                    |space: &Space| value.is_none() && space.free_bytes >= 6 * LAST_BYTES;
-                self.wait_for_room(|space| space.above_floor() > 0 || may_go_below(space))?;
+                let adds = self.adds_for_good((key, value))?;
+                let room = if adds { Space::above_floor } else { Space::beside_merge };
+                self.wait_for_room(|space| room(space) > 0)?;
                 // Other commits and a merge write too.
                 fitting_bytes = (self.space()?.above_floor() / 8).max(LAST_BYTES / 2);
             }
@@ -365,7 +373,7 @@ impl StateStore for TableStore {
         }
         while let Some(family) = writes.peek().map(|(key, _)| family_of(key)) {
             let within = std::iter::from_fn(|| writes.next_if(|(key, _)| family_of(key) == family));
-            runs.push((family, self.write(family, within)?));
+            runs.push((family, self.write(family, within).map_err(|it| self.tree.excuse(it))?));
         }
         self.tree.change(|version| {
             let mut runs = runs.into_iter();

@@ -4,7 +4,8 @@
 //! its output before it frees its inputs. So growth must end earlier, and leave two things free: room for
 //! compaction, and a margin for the writes that were admitted before the limit was noticed.
 //!
-//! What has been admitted must be run, so a burst can pass any margin. A commit then waits above a *floor* of free space.
+//! What has been admitted must be run, so a burst can pass any margin. New rows then wait above a *floor* of free space.
+//! What lies below that is for the commits that delete, and for the merges that free what they have deleted.
 
 use std::{io, path::Path};
 
@@ -24,9 +25,11 @@ const MIN_MARGIN_BYTES: u64 = 16 << 20;
 const MAX_MARGIN_BYTES: u64 = 512 << 20;
 /// No table takes the last of a disk, which is for the manifest and the node's other small files.
 pub const LAST_BYTES: u64 = 256 << 10;
+/// No commit takes this much, so that a merge can always free what has been deleted.
+const MERGE_BYTES: u64 = 6 * LAST_BYTES;
 /// The floor has room for eight of a merge's [tables](super::policy::Policy::table_bytes), and for the largest rows.
 const FLOOR_DIVISOR: u64 = 32;
-const MIN_FLOOR_BYTES: u64 = 4 << 20;
+pub const MIN_FLOOR_BYTES: u64 = 4 << 20;
 
 pub struct Space {
     pub disk_bytes: u64,
@@ -63,9 +66,18 @@ impl Space {
         room <= table_bytes.min(COMPACTION_BYTES) / 2
     }
 
-    /// How much one commit may take of the margin.
+    /// How much one commit may take of the margin, or of what is left of it.
     pub fn overdraft(&self) -> u64 {
-        self.margin() / 4
+        self.margin().min(self.beside_merge()).max(LAST_BYTES) / 4
+    }
+
+    pub fn is_near_floor(&self) -> bool {
+        self.above_floor() <= self.margin() / 2
+    }
+
+    /// How much a commit can write that adds no rows.
+    pub fn beside_merge(&self) -> u64 {
+        self.free_bytes.saturating_sub(MERGE_BYTES)
     }
 
     /// Whether so much of the margin is gone that one more overdraft might not fit beside a compaction.
@@ -80,7 +92,7 @@ impl Space {
         self.room_before(self.margin() / 2, table_bytes, live_bytes) == 0
     }
 
-    /// How much a commit can write before it must wait.
+    /// How much a commit can add before it must wait.
     pub fn above_floor(&self) -> u64 {
         let floor = (self.usable_bytes / FLOOR_DIVISOR).clamp(MIN_FLOOR_BYTES, MAX_MARGIN_BYTES);
         self.free_bytes.saturating_sub(floor)

@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeSet,
+    io,
     path::Path,
     sync::{
         Arc, Condvar, Mutex, MutexGuard, OnceLock, RwLock, Weak,
@@ -19,6 +20,7 @@ use super::{
     manifest,
     policy::{Backlog, Policy},
     run::{self, Run},
+    space::Space,
     table::Directory,
     version::{Layer, Version},
 };
@@ -35,6 +37,8 @@ pub struct Tree {
     pub is_behind: AtomicBool,
     pub is_short: AtomicBool,
     pub is_stopping: AtomicBool,
+    /// Whether a commit that does not fit waits, and does not fail.
+    pub is_patient: AtomicBool,
     /// What the [scrub](super::scrub) has found, and how many files it has put back.
     pub damage: OnceLock<Fault>,
     pub restored_files: AtomicU64,
@@ -73,6 +77,7 @@ impl Tree {
             is_behind,
             is_short,
             is_stopping,
+            is_patient: false.into(),
             damage,
             restored_files,
             scrub_busy_since: Mutex::default(),
@@ -82,6 +87,14 @@ impl Tree {
     pub fn note_restored(&self, path: &Path) {
         tracing::error!("{} was lost while in use, and has been written again", path.display());
         self.restored_files.fetch_add(1, Relaxed);
+    }
+
+    /// Others can take the last of the disk between a look at it and a write. That is no reason to stop the node.
+    pub fn excuse(&self, fault: Fault) -> Fault {
+        let no_space = io::Error::from_raw_os_error(libc::ENOSPC).to_string();
+        let is_full = matches!(&fault, Fault::Disk(why) if why.ends_with(&no_space))
+            && Space::of(&self.directory.path).is_ok_and(|it| it.is_near_floor());
+        if is_full && self.is_patient.load(Relaxed) { Fault::NoRoom } else { fault }
     }
 
     pub fn current(&self) -> Arc<Version> {
@@ -117,7 +130,8 @@ impl Tree {
         state.failure.clone().map_or(Ok(()), Err)?;
         let old = self.current();
         let mut new = Version::clone(&old);
-        edit(&mut new).inspect_err(|fault| state.failure = Some(fault.clone()))?;
+        let edited = edit(&mut new).map_err(|fault| self.excuse(fault));
+        edited.inspect_err(|fault| state.failure = Some(fault.clone()))?;
         let kept = BTreeSet::from_iter(new.tables().map(|table| table.id.number));
         state.retired.extend(old.tables().filter(|it| !kept.contains(&it.id.number)).cloned());
         state.earlier.retain(|version| version.strong_count() > 0);
