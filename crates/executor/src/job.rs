@@ -191,6 +191,8 @@ pub(crate) struct Measurement {
     pub room: u64,
     pub margin: Margin,
     pub overdraft: u64,
+    /// Whether snapshots have taken most of the room.
+    pub is_pinned: bool,
     pub is_compacting: bool,
 }
 
@@ -199,7 +201,15 @@ impl Measurement {
         // In the other order, a compaction that ended in between would seem to have freed nothing.
         let is_compacting = store.tend_compaction()?;
         let (room, margin, overdraft) = (store.room()?, store.margin()?, store.overdraft()?);
-        Ok(Measurement { room, margin, overdraft, is_compacting })
+        let lasting_room = store.lasting_room()?;
+        let is_pinned = room < lasting_room / 4 && store.is_pinned();
+        Ok(Measurement {
+            room,
+            margin,
+            overdraft,
+            is_pinned,
+            is_compacting: is_compacting || is_pinned,
+        })
     }
 }
 

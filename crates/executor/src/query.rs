@@ -179,7 +179,9 @@ pub enum Unanswered {
     NoSibling,
     #[error("the replica's transactions wait for another partition: try again later")]
     Unsettled,
-    #[error("there is no such snapshot, or its lease has ended: open another")]
+    #[error(
+        "there is no such snapshot, its lease has ended, or writes needed its room on the disk: open another"
+    )]
     NoSnapshot,
     #[error("the snapshot has no such part, or the cursor is not one that it gave")]
     NoSuchPart,

@@ -124,6 +124,16 @@ pub trait StateStore: View {
     /// How many more bytes of rows fit on the disk, beside what the store needs to go on working.
     fn room(&self) -> Result<u64, Fault>;
 
+    /// What the [room](StateStore::room) would be if nothing were kept that has been overwritten or deleted.
+    fn lasting_room(&self) -> Result<u64, Fault> {
+        self.room()
+    }
+
+    /// Whether [snapshots](StateStore::snapshot) keep so much that compaction has to leave their rows alone.
+    fn is_pinned(&self) -> bool {
+        false
+    }
+
     /// If [room](StateStore::room) is short, frees what finished compactions have left, and says whether
     /// another is under way. It must then be called again soon, even if nothing is committed.
     fn tend_compaction(&self) -> Result<bool, Fault> {

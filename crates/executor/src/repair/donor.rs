@@ -34,6 +34,8 @@ pub struct Donor {
     /// The requests that jobs are working on.
     scans: Vec<(NodeId, u64)>,
     is_checking: bool,
+    /// Whether rounds should end soon, since their snapshots take the disk's room.
+    pub is_hurried: bool,
     /// When the store was last found to be sound.
     checked_at: Option<Time>,
 }
@@ -201,10 +203,8 @@ impl Donor {
                 rows: Vec::new(),
                 kept: Vec::new(),
                 is_outdated: !watermark.includes(gone),
-                has_many_changes: session
-                    .written
-                    .as_ref()
-                    .is_some_and(|it| it.bytes() > half_share),
+                has_many_changes: self.is_hurried
+                    || session.written.as_ref().is_some_and(|it| it.bytes() > half_share),
             };
             let (view, chunk_bytes) = (view.clone(), context.settings.fetch_chunk_bytes);
             context.start(Work::Donate(Donation {
@@ -238,6 +238,11 @@ impl Donor {
     pub fn scanned(&mut self, to: NodeId, rows: Rows, context: &mut Context) {
         self.scans.retain(|&scan| scan != (to, rows.request));
         context.send(to, Sibling::Rows(rows));
+    }
+
+    /// Ends the sessions that hold a snapshot. Their recipients keep what they have copied, and look for a donor again.
+    pub fn give_way(&mut self) {
+        self.sessions.retain(|_, session| !matches!(session.stage, Stage::Offered(_)));
     }
 
     pub fn forget_abandoned(&mut self, context: &Context) {

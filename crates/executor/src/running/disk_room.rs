@@ -5,12 +5,14 @@
 //! whose room a compaction frees. So the disk is *full* only once a measurement finds no room and
 //! no compaction that could make some. Until then room is *awaited*, and writers wait too.
 //!
+//! No compaction frees what a snapshot reads. Once snapshots have taken most of the room, they give way.
+//!
 //! Deletions go on, and live on the store's [`Margin`]. Each leaves a record of its id, even if it deletes nothing. So those
 //! that would leave a receipt end when the margin is thin. The others are rationed once it is gone, and never end for
 //! good, since a replica whose margin is thin drops each record as soon as its window has passed.
 //!
-//! A checkpoint also *carries* the sent log and the change log's pending entries. Once the margin is gone, each of those
-//! gets only a part of what is left, so that they cannot keep deletions from being stored: loans wait, and entries are dropped.
+//! A checkpoint also *carries* unfinished tasks, the sent log and pending entries. Once the margin is gone, the last two
+//! get only a part of what is left, so that they cannot keep deletions from being stored: loans wait, and entries are dropped.
 //!
 //! A burst can make a checkpoint that does not fit at all. Deletions cannot be stored behind it, so the replica
 //! then begins again from its store, and replays both before it takes the next.
@@ -44,6 +46,7 @@ pub(super) struct DiskRoom {
     /// What the store could take when it was measured, less what is being stored now.
     pub bytes: u64,
     is_full: bool,
+    is_pinned: bool,
     margin: Margin,
     /// How far one checkpoint may pass the room.
     overdraft: u64,
@@ -58,7 +61,7 @@ pub(super) struct DiskRoom {
 
 impl DiskRoom {
     pub fn new(measurement: Measurement, now: Time) -> DiskRoom {
-        let Measurement { room, margin, overdraft, is_compacting } = measurement;
+        let Measurement { room, margin, overdraft, is_pinned, is_compacting } = measurement;
         let is_full = room == 0 && !is_compacting;
         let interval =
             is_compacting.then_some(COMPACTING_INTERVAL).or(is_full.then_some(FULL_INTERVAL));
@@ -68,6 +71,7 @@ impl DiskRoom {
             is_full,
             margin,
             overdraft,
+            is_pinned,
             carried_bytes: 0,
             next_measurement,
             is_measuring: false,
@@ -130,8 +134,9 @@ impl Running {
     }
 
     pub(super) fn carried_bytes(&self) -> u64 {
-        (self.scheduler.exchange().sent_log.bytes() + self.scheduler.recorder().unstored_bytes())
-            as u64
+        (self.scheduler.task_bytes()
+            + self.scheduler.exchange().sent_log.bytes()
+            + self.scheduler.recorder().unstored_bytes()) as u64
     }
 
     /// The size at which the sent log holds requests back.
@@ -148,6 +153,7 @@ impl Running {
     /// sibling serves meanwhile, it goes on in memory, so that reads need not wait for the disk.
     pub(super) fn heed_disk(&mut self, context: &mut Context) -> Result<(), Fault> {
         let may_be_smaller = self.scheduler.state().cache.write_buffer_bytes() > 0
+            || !self.scheduler.has_room()
             || self.disk_room.carried_bytes
                 > self.disk_room.overdraft.max(2 * self.carried_bytes());
         if self.is_disk_full()
@@ -156,6 +162,13 @@ impl Running {
             && may_be_smaller
         {
             return Err(Fault::NoRoom);
+        }
+        self.donor.is_hurried = self.disk_room.is_pinned;
+        if self.disk_room.is_pinned {
+            self.snapshots.give_way();
+            if self.disk_room.bytes == 0 {
+                self.donor.give_way();
+            }
         }
         if context.now < context.replays_until
             && (self.impediment(context.now).is_none() || !self.scheduler.has_room())

@@ -91,6 +91,13 @@ impl Snapshots {
         context.answer(id, Ok(Reply::Closed));
     }
 
+    /// Ends every lease, so that the disk gets back what they keep.
+    pub fn give_way(&mut self) {
+        if !std::mem::take(&mut self.leases).is_empty() {
+            tracing::warn!("closing all snapshots, since writes need the room that they keep");
+        }
+    }
+
     pub fn page_read(&mut self, id: QueryId, answer: Answer, context: &mut Context) {
         self.running_pages.retain(|it| it.0 != id);
         context.answer(id, answer);

@@ -7,6 +7,7 @@
 //! is why each partition has a spare from the start: if a replica fails, its sibling goes on with the same slot.
 
 mod cut;
+mod spool;
 mod stream;
 
 use std::{
@@ -18,12 +19,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all};
 use lockstep_client::{Client, Snapshot};
 use lockstep_model::{Epoch, Slot, StateHash, explicit_tag};
-use tokio::time::sleep;
+use spool::Spool;
+use tokio::{task::spawn_blocking, time::sleep};
 
 /// Each has two pages in memory, and keeps one thread busy at most.
 const PARTITIONS_AT_ONCE: usize = 8;
@@ -74,20 +76,30 @@ impl Export {
                 }
             }
         };
+        let spool = Arc::new(Spool::default());
+        let (export, drained, closer) = (self.clone(), spool.clone(), spool.closer());
+        let writing = spawn_blocking(move || drained.drain(&mut *export.out.lock().unwrap()));
         let exported = tokio::select! {
-            exported = self.export(client, &opened) => exported,
+            exported = self.export(client, &opened, &spool) => exported,
             never = renew => never,
         };
         join_all(all().iter().map(|snapshot| snapshot.close())).await;
+        drop(closer);
+        writing.await?.context("cannot write the rows")?;
         exported
     }
 
-    async fn export(self: &Arc<Self>, client: &Client, opened: &Opened) -> Result<Exported> {
+    async fn export(
+        self: &Arc<Self>,
+        client: &Client,
+        opened: &Opened,
+        spool: &Arc<Spool>,
+    ) -> Result<Exported> {
         let only = explicit_tag(&self.prefix).map(Slot::of_tag);
         let cut = Arc::new(cut::take(client, only, opened).await?);
         let slots = cut.sources.iter().map(|source| source.slots.len() as u64).sum::<u64>();
         self.progress.slots.store(slots.max(1), Relaxed);
-        let streams = (0..cut.sources.len()).map(|source| stream::run(self, &cut, source));
+        let streams = (0..cut.sources.len()).map(|source| stream::run(self, spool, &cut, source));
         let streams = futures::stream::iter(streams).buffer_unordered(PARTITIONS_AT_ONCE);
         let hash = streams.try_collect::<Vec<_>>().await?.into_iter().sum();
         ensure!(
@@ -98,8 +110,8 @@ impl Export {
         Ok(Exported { epoch: cut.epoch, rows_hash: cut.rows_hash })
     }
 
-    fn write(&self, encoded: &[u8], rows: u64) -> io::Result<()> {
-        self.out.lock().unwrap().write_all(encoded)?;
+    fn write(&self, spool: &Spool, encoded: &[u8], rows: u64) -> io::Result<()> {
+        spool.add(encoded)?;
         self.progress.rows.fetch_add(rows, Relaxed);
         self.progress.bytes.fetch_add(encoded.len() as u64, Relaxed);
         Ok(())

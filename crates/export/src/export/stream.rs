@@ -15,7 +15,7 @@ use lockstep_portable::{Row, SlotPage, unpack};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
-    Export,
+    Export, Spool,
     cut::{Base, Cut, is_transient},
 };
 use lockstep_backup::merge::SlotMerge;
@@ -27,6 +27,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 
 struct Stream {
     export: Arc<Export>,
+    spool: Arc<Spool>,
     cut: Arc<Cut>,
     source: usize,
     base: usize,
@@ -48,10 +49,16 @@ struct Output {
 }
 
 /// Gives the hash of the source's rows.
-pub async fn run(export: &Arc<Export>, cut: &Arc<Cut>, number: usize) -> Result<StateHash> {
+pub async fn run(
+    export: &Arc<Export>,
+    spool: &Arc<Spool>,
+    cut: &Arc<Cut>,
+    number: usize,
+) -> Result<StateHash> {
     let source = &cut.sources[number];
     let mut stream = Stream {
         export: export.clone(),
+        spool: spool.clone(),
         cut: cut.clone(),
         source: number,
         base: 0,
@@ -144,7 +151,7 @@ impl Stream {
     fn flush(&mut self) -> Result<()> {
         let Output { encoded, encoded_rows, .. } = &mut self.output;
         self.export
-            .write(encoded, std::mem::take(encoded_rows))
+            .write(&self.spool, encoded, std::mem::take(encoded_rows))
             .context("cannot write the rows")?;
         encoded.clear();
         Ok(())

@@ -428,6 +428,17 @@ impl StateStore for TableStore {
         Ok(space.room(table_bytes, live_bytes))
     }
 
+    fn lasting_room(&self) -> Result<u64, Fault> {
+        let space = self.space()?;
+        let Usage { table_bytes, live_bytes, .. } = self.fit_to(&space);
+        let free_bytes = space.free_bytes.saturating_add(table_bytes - live_bytes);
+        Ok(Space { free_bytes, ..space }.room(live_bytes, live_bytes))
+    }
+
+    fn is_pinned(&self) -> bool {
+        !self.tree.state().spared_tables(&self.tree.current()).is_empty()
+    }
+
     fn tend_compaction(&self) -> Result<bool, Fault> {
         let space = self.space()?;
         let Usage { table_bytes, is_compacting, .. } = self.fit_to(&space);

@@ -192,7 +192,7 @@ impl State {
     }
 
     /// Merging a table that a snapshot holds frees nothing, and could double the store.
-    fn spared_tables(&self, version: &Version) -> BTreeSet<u64> {
+    pub fn spared_tables(&self, version: &Version) -> BTreeSet<u64> {
         let mut numbers = BTreeSet::new();
         if run::bytes_of(&self.retired) > self.policy.max_pinned_bytes(version.live_bytes()) {
             for snapshot in self.earlier.iter().filter_map(Weak::upgrade) {
