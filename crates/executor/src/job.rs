@@ -189,6 +189,7 @@ pub(crate) enum Product {
 
 pub(crate) struct Measurement {
     pub room: u64,
+    pub lasting_room: u64,
     pub margin: Margin,
     pub overdraft: u64,
     /// Whether snapshots have taken most of the room.
@@ -205,6 +206,7 @@ impl Measurement {
         let is_pinned = room < lasting_room / 4 && store.is_pinned();
         Ok(Measurement {
             room,
+            lasting_room,
             margin,
             overdraft,
             is_pinned,

@@ -45,6 +45,8 @@ const LAST_RECORD_BYTES: usize = 4 << 10;
 pub(super) struct DiskRoom {
     /// What the store could take when it was measured, less what is being stored now.
     pub bytes: u64,
+    /// What it could take after all compactions.
+    lasting_bytes: u64,
     is_full: bool,
     is_pinned: bool,
     margin: Margin,
@@ -61,13 +63,15 @@ pub(super) struct DiskRoom {
 
 impl DiskRoom {
     pub fn new(measurement: Measurement, now: Time) -> DiskRoom {
-        let Measurement { room, margin, overdraft, is_pinned, is_compacting } = measurement;
+        let Measurement { room, lasting_room, margin, overdraft, is_pinned, is_compacting } =
+            measurement;
         let is_full = room == 0 && !is_compacting;
         let interval =
             is_compacting.then_some(COMPACTING_INTERVAL).or(is_full.then_some(FULL_INTERVAL));
         let next_measurement = interval.map(|interval| now + interval);
         DiskRoom {
             bytes: room,
+            lasting_bytes: lasting_room,
             is_full,
             margin,
             overdraft,
@@ -115,10 +119,15 @@ impl Running {
     pub(super) fn disk_state(&self) -> DiskState {
         let takes_receipts =
             self.disk_room.margin == Margin::Ample && self.scheduler.config().format >= 18;
+        let census = &self.scheduler.state().records.receipts.totals().census;
+        let over_quota = census.over_quota(self.disk_room.lasting_bytes);
         match self.disk_room_left() {
             0 if self.disk_room.is_full && takes_receipts => DiskState::FullOfRows,
             0 if self.disk_room.is_full => DiskState::Full,
             0 => DiskState::AwaitsRoom,
+            _ if self.scheduler.config().format >= 18 && !over_quota.is_empty() => {
+                DiskState::FullForReceiptsOf(over_quota)
+            }
             _ => DiskState::HasRoom,
         }
     }

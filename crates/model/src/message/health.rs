@@ -72,7 +72,7 @@ impl HealthIssue {
         let mut health_issue = best.cloned();
         let disks = DiskState::of_partition(reports.clone().filter_map(|report| match report {
             Some(HealthIssue::Unavailable) => None,
-            Some(HealthIssue::Partial { disk, .. }) => Some(*disk),
+            Some(HealthIssue::Partial { disk, .. }) => Some(disk.clone()),
             _ => Some(DiskState::HasRoom),
         }));
         let mut all_over_quota = Vec::new();
@@ -109,7 +109,7 @@ impl Payer {
 }
 
 /// Whether a store has [room](crate::store::StateStore::room) to grow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskState {
     HasRoom,
     /// It has none now, but a checkpoint or a compaction that is under way may find some.
@@ -117,6 +117,8 @@ pub enum DiskState {
     Full,
     /// It is full, but can still take the receipts of deletions. Since format 18.
     FullOfRows,
+    /// It has room, but these tenants have used their quota of it for receipts. Since format 18.
+    FullForReceiptsOf(Vec<Tenant>),
 }
 
 impl DiskState {
@@ -124,10 +126,11 @@ impl DiskState {
     fn of_partition(disks: impl Iterator<Item = DiskState>) -> DiskState {
         let mut disks = Vec::from_iter(disks);
         disks.sort_unstable_by_key(|disk| match disk {
-            DiskState::HasRoom => 0,
-            DiskState::AwaitsRoom => 1,
-            DiskState::FullOfRows => 2,
-            DiskState::Full => 3,
+            DiskState::HasRoom => (0, 0),
+            DiskState::FullForReceiptsOf(tenants) => (0, tenants.len()),
+            DiskState::AwaitsRoom => (1, 0),
+            DiskState::FullOfRows => (2, 0),
+            DiskState::Full => (3, 0),
         });
         disks.into_iter().take(2).next_back().unwrap_or(DiskState::HasRoom)
     }

@@ -38,6 +38,8 @@ pub enum ThrottleReason {
     DiskShare(PartitionId),
     /// The request could add to what the partition stores, and its disks have no room for that.
     DiskFull(PartitionId),
+    /// The tenant's receipts have used their quota of the partition's disks.
+    ReceiptQuota(PartitionId),
     /// The partition's disks have no room until a compaction ends.
     Compacting(PartitionId),
     BusyCatalog,
@@ -119,6 +121,8 @@ impl ThrottleReason {
                 (Failover, Overloaded, ThrottledDiskShare, "CALLER reads more from the disks of PLACE than its share"),
             Reason::DiskFull(at) =>
                 (None, Refusal::DiskFull(at), ThrottledDiskFull, "the disks of PLACE are full"),
+            Reason::ReceiptQuota(at) =>
+                (None, Refusal::DiskFull(at), ThrottledDiskFull, "CALLER has used its quota of the disks of PLACE for receipts"),
             Reason::Compacting(_) =>
                 (FewOnly, Overloaded, ThrottledDiskFull, "the disks of PLACE have no room until a compaction ends"),
             Reason::GateFull(gate @ GateId::Sequencer, _) =>
@@ -155,7 +159,7 @@ impl ThrottleReason {
             NoLeader | EpochsFull | BusyCatalog => Default::default(),
             LogFull { lane, .. } => (format!("lane {lane}"), String::new()),
             Unavailable(at) | Behind(at) | LocksFull(at) | Spreading(at) | OverQuota(at)
-            | DiskShare(at) | DiskFull(at) | Compacting(at) => {
+            | DiskShare(at) | DiskFull(at) | ReceiptQuota(at) | Compacting(at) => {
                 (format!("partition {at}"), String::new())
             }
             SentLogFull(at, to) => (format!("partition {at}"), format!("partition {to}")),

@@ -13,6 +13,7 @@
 //!
 //! Invariant: [`Records::get`] depends only on the log.
 
+mod census;
 mod filter;
 mod pages;
 pub mod receipts;

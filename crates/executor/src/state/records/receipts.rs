@@ -21,7 +21,7 @@ use lockstep_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::filter::Filter;
+use super::{census::Census, filter::Filter};
 use crate::state::{
     CheckpointNumber, Load,
     checksum::{self, Checked},
@@ -41,6 +41,8 @@ const PURGE_FACTOR: usize = 4;
 const PURGE_COUNT: u64 = 12_000;
 const PURGE_COUNT_WHEN_FULL: u64 = 100_000;
 const MAX_PURGE_BYTES: u64 = 64 << 20;
+/// The same for the [`Census`].
+const COUNTED_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReceiptKey(pub Slot, pub Digest);
@@ -63,6 +65,8 @@ pub struct ReceiptTotals {
     pub retired: StateHash,
     /// The stored key at which the search for old receipts goes on.
     purge_cursor: Blob,
+    #[serde(skip)]
+    pub census: Census,
 }
 
 pub struct Receipts {
@@ -301,7 +305,13 @@ impl ReceiptChanges {
         totals: &mut ReceiptTotals,
         hash_key: &HashKey,
     ) -> Result<Vec<Change>, Fault> {
-        let new = &self.generation;
+        let (new, census) = (&self.generation, &mut totals.census);
+        if let Some(from) = census.next {
+            let max_bytes = COUNTED_BYTES + PURGE_FACTOR * new.bytes;
+            census.next = scan(store, (&from.stored(), layout::RECORDS), max_bytes, |_, it| {
+                *census.bytes_of(it.tenant) += stored_bytes(&it);
+            })?;
+        }
         // Numbers sort several times faster than writes. Of one key, the last write comes last.
         let number =
             |(write, at): (&Write, u32)| (write.key.0, u128::from_be_bytes(write.key.1.0), at);
@@ -320,7 +330,12 @@ impl ReceiptChanges {
             if may_replace && let Some(old) = Checked(store).get(&stored_key)? {
                 totals.retire(key, &Receipt::decode(&old)?, hash_key);
             }
-            receipt.iter().for_each(|it| totals.add(it));
+            if let Some(receipt) = receipt {
+                totals.add(receipt);
+                if totals.census.has_passed(key) {
+                    *totals.census.bytes_of(receipt.tenant) += stored_bytes(receipt);
+                }
+            }
             let value = receipt.as_ref().map(|it| it.stored(&stored_key));
             writes.push((stored_key, value));
         }
@@ -352,6 +367,9 @@ impl ReceiptTotals {
     }
 
     fn retire(&mut self, key: ReceiptKey, receipt: &Receipt, hash_key: &HashKey) {
+        if self.census.has_passed(key) {
+            *self.census.bytes_of(receipt.tenant) -= stored_bytes(receipt);
+        }
         self.count -= 1;
         self.bytes -= stored_bytes(receipt);
         self.retired += receipt.hash(key, hash_key);

@@ -85,16 +85,10 @@ impl Admission {
                 HealthIssue::Behind | HealthIssue::Draining => {
                     return (!submission.is_urgent).then_some(ThrottleReason::Behind(partition));
                 }
-                &HealthIssue::Partial { disk, .. }
-                    if disk != DiskState::HasRoom
-                        && (submission.may_grow(partition, &self.placement)
-                            || (disk != DiskState::FullOfRows
-                                && submission.leaves_receipt_on(partition))) =>
+                HealthIssue::Partial { disk, .. }
+                    if let Some(reason) = self.disk_issue(submission, partition, disk) =>
                 {
-                    return Some(match disk {
-                        DiskState::AwaitsRoom => ThrottleReason::Compacting(partition),
-                        _ => ThrottleReason::DiskFull(partition),
-                    });
+                    return Some(reason);
                 }
                 HealthIssue::Partial {
                     stuck,
@@ -130,6 +124,30 @@ impl Admission {
             (is_over && submission.recorded_on == Some(partition) && !submission.leaves_receipt())
                 .then_some(ThrottleReason::OverQuota(partition))
         })
+    }
+
+    fn disk_issue(
+        &self,
+        submission: &Submission,
+        partition: PartitionId,
+        disk: &DiskState,
+    ) -> Option<ThrottleReason> {
+        let grows = || submission.may_grow(partition, &self.placement);
+        let leaves_receipt = submission.leaves_receipt_on(partition);
+        match disk {
+            DiskState::HasRoom => None,
+            DiskState::FullForReceiptsOf(tenants) => {
+                let is_over = tenants.contains(&submission.caller.tenant) && !submission.is_urgent;
+                (leaves_receipt && is_over).then_some(ThrottleReason::ReceiptQuota(partition))
+            }
+            DiskState::AwaitsRoom => {
+                (leaves_receipt || grows()).then_some(ThrottleReason::Compacting(partition))
+            }
+            DiskState::FullOfRows => grows().then_some(ThrottleReason::DiskFull(partition)),
+            DiskState::Full => {
+                (leaves_receipt || grows()).then_some(ThrottleReason::DiskFull(partition))
+            }
+        }
     }
 
     fn has_room_for_deposits(&self, submission: &Submission, partition: PartitionId) -> bool {
