@@ -363,6 +363,10 @@ impl StateStore for TableStore {
     }
 
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
+        // Anyone can delete absent keys, even on a full partition, and a merge would free nothing for those.
+        let is_sparing = self.space()?.is_near_floor();
+        let writes = writes
+            .filter(|&(key, value)| !is_sparing || value.is_some() || self.get(key) != Ok(None));
         let (mut writes, mut runs) = (writes.peekable(), Vec::new());
         if writes.peek().is_none() {
             return Ok(());
