@@ -143,6 +143,10 @@ impl Part {
         self.notes.as_ref().map_or(0, Notes::bytes)
     }
 
+    pub fn burst_bytes(&self, min_bytes: usize) -> usize {
+        self.notes.as_ref().map_or(0, |notes| notes.burst_bytes(min_bytes))
+    }
+
     pub fn unsent_bytes(&self) -> usize {
         self.notes.as_ref().map_or(0, |notes| notes.unsent_bytes)
     }

@@ -51,6 +51,15 @@ impl Notes {
         self.unsent_bytes + self.sent_bytes + self.unstored.charged_bytes()
     }
 
+    /// How much of that is from epochs that have each written at least `min_bytes`.
+    pub fn burst_bytes(&self, min_bytes: usize) -> usize {
+        let mut epochs = BTreeMap::<Epoch, usize>::new();
+        for ((epoch, key), values) in &self.rows {
+            *epochs.entry(*epoch).or_default() += bytes_of(key, values);
+        }
+        epochs.into_values().filter(|&bytes| bytes >= min_bytes).sum()
+    }
+
     pub fn add(&mut self, epoch: Epoch, rows: &[RowWrite], records: &[(IdempotencyRecord, Kept)]) {
         if epoch < self.since {
             return;

@@ -84,6 +84,8 @@ pub struct Running {
     wall_time: wall_time::WallTime,
     /// What it last told the epoch leader of its moves, and when.
     wished: (Wishes, Time),
+    /// When that last changed.
+    wished_since: Time,
     /// The version of a paused configuration, and the epoch at which it was first seen.
     pause: Option<(u32, Epoch)>,
     /// The joining replicas for which a job reads a part of a seed.
@@ -167,6 +169,7 @@ impl Running {
             readers: Readers::default(),
             snapshots: Snapshots::default(),
             wished: (Wishes::default(), now),
+            wished_since: now,
             pause: None,
             seeding: Vec::new(),
             watermark,

@@ -4,9 +4,11 @@
 //! when it has the checkpoint that the step reads, and has room. It says how far it has got, and the leader stays
 //! within a few steps of that.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use lockstep_model::{
-    Epoch, NodeId, PartitionId, Reclaim,
+    Epoch, NodeId, PartitionId, Reclaim, Slot, limits,
     message::{Relayed, SeedPart, Up},
     moves::{Cause, Move, Next, Phase, Wish, Wishes},
     standby::Stage,
@@ -25,6 +27,11 @@ use crate::{
 const MAX_CATCH_UPS: u32 = 8;
 /// A move's notes may take this much, or else a quarter of the memory for a checkpoint.
 const MIN_NOTED_BYTES: usize = 64 << 10;
+/// One transaction can write more than that. So an epoch with this much of notes is a *burst*, and bursts have room of their own:
+/// for four of the largest transactions, with the rows that they replace.
+const MIN_BURST_BYTES: usize = limits::VALUE_BYTES;
+const MAX_BURST_BYTES: usize = 8 * limits::TXN_BYTES;
+const MAX_BURST_WAIT: Duration = Duration::from_secs(3);
 /// They share the threads that store checkpoints.
 const MAX_SEED_READS: usize = 2;
 
@@ -32,7 +39,23 @@ fn max_noted_bytes(context: &Context) -> usize {
     (context.settings.memory.checkpoint_bytes / 4).max(MIN_NOTED_BYTES)
 }
 
+/// Of a move whose notes have passed their share.
+fn burst_bytes(part: &Part, context: &Context) -> usize {
+    let is_over = part.noted_bytes() > max_noted_bytes(context);
+    if is_over { part.burst_bytes(MIN_BURST_BYTES).min(MAX_BURST_BYTES) } else { 0 }
+}
+
 impl Running {
+    /// The slots whose requests should wait until their move has sent its bursts.
+    pub(super) fn slots_behind_bursts(&self, context: &Context) -> impl Iterator<Item = Slot> {
+        let is_behind = move |of: &&Move| {
+            let part = self.scheduler.moving().parts.get(&of.id);
+            part.is_some_and(|it| burst_bytes(it, context) > MAX_BURST_BYTES / 3)
+        };
+        let copying = self.scheduler.config().moves.active.iter();
+        copying.filter(is_behind).flat_map(|of| of.slots.iter())
+    }
+
     /// Whether the partition takes part in a move, is a standby, or has paused for a change of lanes.
     pub(super) fn is_resizing(&self, context: &Context) -> bool {
         !self.scheduler.moving().parts.is_empty()
@@ -95,6 +118,9 @@ impl Running {
         let stored_pause =
             self.pause.filter(|it| it.1 <= self.scheduler.move_tasks.stored).map(|it| it.0);
         let wishes = Wishes { moves: wishes.collect(), standby, stored_pause };
+        if wishes != self.wished.0 {
+            self.wished_since = context.now;
+        }
         let is_due = wishes != self.wished.0
             || context.now - self.wished.1 >= context.settings.report_interval;
         if is_due && wishes != Wishes::default() && self.impediment(context.now).is_none() {
@@ -195,7 +221,10 @@ impl Running {
     /// Why a copy should not go on.
     fn objection(&self, part: &Part, is_source: bool, context: &Context) -> Option<Cause> {
         let (memory, records) = (&context.settings.memory, &self.scheduler.state().records);
-        if part.noted_bytes() > max_noted_bytes(context) {
+        // Bursts hold requests back, so they get no room while the move stands still.
+        let has_stalled = context.now - self.wished_since > MAX_BURST_WAIT;
+        let excused_bytes = if has_stalled { 0 } else { burst_bytes(part, context) };
+        if part.noted_bytes() > max_noted_bytes(context) + excused_bytes {
             Some(Cause::TooBusy)
         } else if is_source {
             records.has_slotless(self.scheduler.time()).then_some(Cause::OldRecords)
