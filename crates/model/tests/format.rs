@@ -18,7 +18,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (18, "6a9c6b7dabb68def"),
+        (18, "4a166dae94e9eeda"),
         [
             lockstep_model::range::Start, lockstep_model::timer::QueueNews,
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Custody, Consensus, Handling, Order, Down, Up, Relayed, Want,

@@ -173,6 +173,23 @@ fn any_one_flipped_bit_of_a_table_is_found_and_costs_no_row() {
 }
 
 #[test]
+fn a_table_that_has_lost_a_whole_entry_is_damaged_though_its_block_looks_right() {
+    let dir = tempfile::tempdir().unwrap();
+    let rows = ["/a", "/b", "/c"].map(|key| (key.into(), Some("value".into())));
+    TableStore::open(dir.path()).unwrap().commit(&mut writes_of(&rows)).unwrap();
+    let path = &tables(dir.path())[0];
+    let mut bytes = fs::read(path).unwrap();
+    // The first value's length grows, so that it swallows the second entry.
+    let [first, second] =
+        [b"/a", b"/b"].map(|key| bytes.windows(2).position(|it| it == key).unwrap());
+    bytes[first - size_of::<u32>()] += (second - first) as u8;
+    fs::write(path, bytes).unwrap();
+    let store = TableStore::open(dir.path()).unwrap();
+    assert!(matches!(store.get(b"/b"), Err(Fault::Corrupt(_))));
+    assert!(matches!(read_all(&store), Err(Fault::Corrupt(_))));
+}
+
+#[test]
 fn several_threads_commit_at_once_and_nobody_sees_half_a_commit() {
     let dir = tempfile::tempdir().unwrap();
     let store = TableStore::open(dir.path()).unwrap();
