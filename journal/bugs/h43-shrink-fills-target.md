@@ -19,5 +19,7 @@ The plan gave that partition some empty slots, and the check before each move de
 
 **Cost.** A round of statuses before each move, which a silent node makes last 0.3 s. Rows that await compaction count in the plan, so it can refuse a shrink that would just fit.
 
-**What is left.** A single move that is larger than both its estimate and the reserve can still fill its target.
-Moves are not ordered by room, so a resize stops if a nearly full partition is to get large slots before it has given its own away.
+**Third try.** A single move that was larger than both its estimate and the reserve still filled its target, and 16 trades were refused in `unforeseen_move_fills_target.py`.
+A replica objects to a move once it has under a quarter of the room with which the move began, and under half of its margin.
+
+**What is left.** Moves are not ordered by room, so a resize stops, with its reason, if a nearly full partition is to get large slots before it has given its own away. No script shows that.

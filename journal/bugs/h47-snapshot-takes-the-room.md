@@ -6,10 +6,15 @@
 
 **Cause.** A snapshot keeps its tables. They count against the room, and no merge can free them.
 
-**Not fixed.** Since [V22](v22-deletions-fill-full-disks.md) no commit can use up the disk, and since [P18](p18-signals-stay-quiet.md) the stall is reported. Ending the snapshots of a replica that lacks room was weighed and not built:
-a full partition could then be neither exported nor backed up. A fix should end only a snapshot whose own tables would give the room back.
+**Fix.** A replica closes its snapshots once they hold up compaction and have taken three quarters of the room that it would otherwise have. A full partition has no such room, so it can still be exported and backed up.
+
+- A backup begins its base again.
+- A donor asks its recipient to end the round, and drops the session only when no room is left. No test shows this part.
+- An export cannot begin again, since it has printed rows. So it keeps what a slow output has not taken in a temporary file, and is soon done with its snapshots (`export/spool.rs`).
+
+**Cost.** An export with a slow reader takes up to a quarter of what is free in `TMPDIR`. It fails if both of a partition's snapshots are closed. A base that takes longer than the overwrites need for that room is never finished.
 
 **Where else.** The same reading found that the bound on [a backlog's cold rows](../loads-at-once.md#a-backlog-that-fed-itself) had been seen only in a unit test. `backlog_of_cold_scans.py` tries it on real processes, with 270 MB of rows and a budget of 512 MB.
 The cache reached 80 MiB of its 64, and the process 171 MiB. It was not run on a build without the bound, nor with 10 GB.
 
-**Test.** `slow_export_takes_the_room.py` is the expected failure.
+**Test.** `slow_export_takes_the_room.py`.

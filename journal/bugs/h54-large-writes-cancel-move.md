@@ -6,6 +6,9 @@
 
 **Cause.** The source keeps each write's old and new value in memory until it has sent them, and may use 1/256 of its budget for that: 2 MB here, and 16 MB by default. One transaction can be more.
 
-**Fix.** None has been tried. The notes would have to go to the store, or the slot's writers be slowed. Until then, pause such writers while their slot moves.
+**Fix.** An epoch that notes 256 KiB or more is a *burst*. Bursts have 64 MiB of their own, which is four of the largest transactions. From a third of that, the source reports the move's slots as stuck, so their requests wait
+until pages have taken the bursts. That also bounds a page, which holds all writes since the last. A move that stands still for 3 s gets no such room, so that a dead target cannot hold requests back.
 
-**Tests.** `tests/bugs/cases/large_writes_cancel_move.py`, which is expected to fail.
+**Test.** `large_writes_cancel_move.py`.
+
+**Cost.** Each move can take 64 MiB more of its source's memory. While bursts pile up, requests for all of the move's slots wait, and can get `hot_key`.

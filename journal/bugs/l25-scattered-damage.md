@@ -36,4 +36,8 @@ a zeroed sector, a cut or its removal. All 28 clusters came back with every row 
 **Cost.** The scrub reads 4 MiB a second, with 30 s between passes. A state transfer begins only after its donor has read its store once. A damaged replica does not serve while it reads its store twice. None of these was measured on a large store.
 
 **What remains.** One of the three must be able to make its own checkpoint whole. It cannot if more than one bit of a block is wrong in a part that only it has: its newest summary, pending entries of its change log, or a chunk of dated ids' records, which siblings cut differently.
-Nor can it without its manifest. If that holds for all three at once, or all have lost the same row, they keep their files and do not serve.
+If that holds for all three at once, or all have lost the same row, they keep their files and do not serve.
+`every_summary_damaged.py` shows that. A second copy of those parts would double what a checkpoint writes of its sent log and records, and was not built.
+
+**The manifest** was such a part too. Each store writes `MANIFEST.copy` before it, which only a salvage reads. A start renews a copy that differs, so one that 0.2.0 has left behind does not last.
+That costs one more sync for each commit and each step of a merge. `every_row_survives_though_each_replica_has_lost_its_manifest` shows it.

@@ -27,6 +27,9 @@ So a replica gives up such a checkpoint after 10 s if there are later writes, re
 **Cost.** A deletion under a chosen id can be refused, and waits for compactions like a write. On a full partition, a repeat after its window no longer finds its outcome. A store on a disk of under 4 GiB has more and smaller files. Health reports have a new variant.
 
 **What remains.** What is not stored is held in a 32nd of the memory budget. If a burst and the deletions after it exceed both that and the free space, the replica stays up but waits for a larger volume.
-A disk that another program has filled to the last byte can still fail a small write, which stops the node.
+So it does if the burst alone exceeds the free space and only older rows are deleted, since a checkpoint is atomic. `burst_outlasts_deletions.py` shows that.
+
+**A disk filled to the last byte** by another program failed a write, which stopped the node. A replica whose disk is at its floor replays instead, and its next checkpoint waits for room.
+`brimful_disk.py` shows it. A disk that refuses writes while it claims to have room still stops the node. So can the node's files outside the store, which were not changed.
 
 **A later correction.** Records were first dropped as soon as the disk was full. Seed 117 caught one that was forgotten while the margin had room for it. They are dropped only once the margin is thin.

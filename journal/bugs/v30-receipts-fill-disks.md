@@ -4,6 +4,17 @@
 
 **How it showed.** About 12,000 calls with chosen ids and results of 4 KB brought disks of 128 MiB to `disk_full`. Another token's writes were still refused 20 s after the first was revoked.
 
-**Cause,** inferred from the documents: receipts stay for ever by default, and no quota counts a token's.
+**Cause.** Receipts stay for ever by default, and no quota counted a token's.
 
-**Still open.** `receipts_fill_disks.py` shows it.
+**Fix.** A token's receipts may take three fifths of what all else leaves of a partition's room, by the formula that shares memory. Its requests with chosen ids then get `disk_full`.
+No receipt is dropped, so no id runs twice. The room is reckoned as after all compactions, so overwrites do not move the quota. Replicas name such tokens in `DiskState::FullForReceiptsOf`, from format 18 on.
+
+The count by token is not stored, since the stores of 0.2.0 and restored ones would lack it. Checkpoints count the receipts again after a start (`executor/state/records/census.rs`).
+A default retention was weighed and not built: a late repeat would run again.
+
+**Where else.** A token whose procedures write rows can still fill a disk with those, but rows can be deleted. A cluster without tokens has one caller, and no quota. An admin's urgent requests pass it.
+
+**Test.** `receipts_fill_disks.py`.
+
+**Cost.** A shop with one token can use only three fifths of its free room for receipts. After a start, each checkpoint reads 16 MiB of receipts, and four times what it adds, until all are counted.
+Until two replicas have counted, a token can pass its quota by up to a quarter of all receipts.

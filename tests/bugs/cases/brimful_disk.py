@@ -1,4 +1,4 @@
-"""Another program takes the last byte of each replica's disk, again and again, while rows are written.
+"""Another program takes the last byte of each disk, again and again, while rows are written.
 
 No replica may stop, reads must go on while the disks are full, also after a restart, and writes
 must go on once the file is gone. With CONTROL=1 there is no such program. It needs `unshare`.
@@ -14,7 +14,9 @@ from common import CONTROL, conclude, noise, until, word
 from volumes import Volumes
 
 cluster, stop = Volumes(96, settings="checkpoint_interval_s = 1"), threading.Event()
-ballast = [os.open(f"{cluster.dir}/{it}/ballast", os.O_CREAT | os.O_RDWR) for it in cluster.replicas]
+ballast = [
+    os.open(f"{cluster.dir}/{it}/ballast", os.O_CREAT | os.O_RDWR) for it in cluster.replicas
+]
 
 
 def write():

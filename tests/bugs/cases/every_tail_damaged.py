@@ -1,36 +1,36 @@
-"""If both holders of a lane's last entry have a damaged tail, the lane stays down, and nobody says why.
+"""A lane whose last entry is damaged on every holder stays down, and no node names the damage.
 
-Two sequencers acknowledge payments while the third is down. The power fails, and the last payment is
-blank in both of their logs. All three return. No note or log names the damage. With CONTROL=1 only
-one log is damaged.
+The power fails after a large write. That write is then blank in each log that has it, of the lane's
+members and of its deputies. All nodes return. With CONTROL=1 the lane's members are spared.
 """
 
+import time
 from pathlib import Path
 
-from common import CONTROL, Cluster, conclude, until, word
+from common import CONTROL, Cluster, conclude, noise, until, word
+from harness import tag_on
 
-cluster = Cluster(settings="checkpoint_interval_s = 600")
-first, away, last = cluster.sequencers
-cluster.kill(away)
-for tag in ["ann"] * 30 + ["last-payer"]:
-    assert until(lambda tag=tag: cluster.pay(tag) == "committed", 20)
-cluster.kill(first, last, *cluster.replicas)
+cluster = Cluster(partitions=6, lanes=6, settings="checkpoint_interval_s = 600")
+time.sleep(3)
+key, value = f"{{{tag_on(3, 6)}}}/save", noise(20_000)
+body = {"mutations": [{"key": key, "put": value}], "timeout_ms": 10_000}
+assert until(lambda: word(cluster.send("POST", "/v1/update", body, "seq-3-0")) == "committed", 30)
+cluster.kill(*cluster.names)
 cluster.forget_notes(*cluster.sequencers)
-for name in [first, last][CONTROL:]:
-    segments = Path(f"{cluster.dir}/{name}/data").glob("[0-9]*")
-    [path] = [it for it in segments if b"last-payer" in it.read_bytes()]
-    path.write_bytes(path.read_bytes().replace(b"last-payer", bytes(10)))
-cluster.start(*cluster.sequencers, *cluster.replicas)
+for path in Path(cluster.dir).glob("seq-*/data/*.log"):
+    log, part = path.read_bytes(), value[:30].encode()
+    if part in log and not (CONTROL and "seq-3" in str(path)):
+        path.write_bytes(log.replace(part, bytes(30)))
+cluster.start(*cluster.names)
 
 
 def reads():
-    body = {"keys": ["{last-payer}/coins"], "timeout_ms": 1000}
-    answer = cluster.send("POST", "/v1/read", body)
-    return word(answer) == "committed" and answer
+    answer = cluster.send("POST", "/v1/read", {"keys": [key], "timeout_ms": 1000})
+    return word(answer) == "committed" and value in str(answer)
 
 
 serves = until(reads, 20)
 notes = [cluster.notes(name) for name in cluster.sequencers]
 said = str(notes) + "".join(map(cluster.log, cluster.sequencers))
 is_named = "corrupt" in said or "damage" in said
-conclude(not serves and not is_named, f"it serves: {serves}; damage is named: {is_named}. {notes}")
+conclude(not (serves or is_named), f"it serves: {serves}; damage is named: {is_named}. {notes}")

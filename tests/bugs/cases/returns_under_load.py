@@ -1,6 +1,6 @@
 """A replica that has missed more than the logs keep never catches up, or gets trades refused.
 
-The budget is the least, so an archive holds 256 MiB. One replica is away while all 200 MB of rows are
+The budget is the least. One replica is away while all 200 MB of rows are
 overwritten. It returns while they go on being overwritten, at 8 MB a second or the rate given after
 the port. A backup takes its base and an export is read meanwhile. With CONTROL=1 it is never away.
 """

@@ -1,7 +1,7 @@
 """A replica fetches state for ever, since each round lasts longer than its siblings' archives.
 
 The budget is the least. Writers overwrite a few rows at 60 MB a second. One replica is away for
-longer than the logs last, and returns on a disk whose syncs take 0.6 s. It can execute the load, but
+more than the logs keep, and returns on a disk whose syncs take 0.6 s. It can execute the load, but
 more than 256 MiB of inputs come during even the shortest round. With CONTROL=1 its disk is quick.
 It needs `cc`.
 """

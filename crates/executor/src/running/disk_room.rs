@@ -116,6 +116,24 @@ impl Running {
         self.disk_room.bytes.saturating_sub(unstored as u64)
     }
 
+    /// The same, after all compactions.
+    pub(super) fn lasting_room_left(&self) -> u64 {
+        self.disk_room.lasting_bytes.saturating_sub(self.disk_room.bytes - self.disk_room_left())
+    }
+
+    /// Whether the slots that are arriving are about to take the last room from callers.
+    pub(super) fn is_filled_by_moves(&self) -> bool {
+        self.lasting_room_left()
+            < (self.room_before_moves / 4).min(self.disk_room.overdraft.saturating_mul(2))
+    }
+
+    /// Notes that all that has been written is being stored.
+    pub(super) fn charge_checkpoint(&mut self) {
+        let left = (self.disk_room_left(), self.lasting_room_left());
+        (self.disk_room.bytes, self.disk_room.lasting_bytes) = left;
+        self.disk_room.carried_bytes = self.carried_bytes();
+    }
+
     pub(super) fn disk_state(&self) -> DiskState {
         let takes_receipts =
             self.disk_room.margin == Margin::Ample && self.scheduler.config().format >= 18;

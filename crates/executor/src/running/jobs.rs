@@ -157,8 +157,7 @@ impl Running {
             self.next_checkpoint = context.now + settings.checkpoint_interval;
             self.last_checkpoint = (context.now, context.now);
             (self.checkpointing, self.is_checkpoint_hastened) = (true, false);
-            (self.disk_room.bytes, self.disk_room.carried_bytes) =
-                (self.disk_room_left(), self.carried_bytes());
+            self.charge_checkpoint();
             let has_entries = self.scheduler.recorder().unstored_bytes() > 0;
             context.counters.add(Event::EntriesStored, usize::from(has_entries));
             if is_settled {

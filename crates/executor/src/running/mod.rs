@@ -86,6 +86,8 @@ pub struct Running {
     wished: (Wishes, Time),
     /// When that last changed.
     wished_since: Time,
+    /// The room on the disk when no slots were last arriving.
+    room_before_moves: u64,
     /// The version of a paused configuration, and the epoch at which it was first seen.
     pause: Option<(u32, Epoch)>,
     /// The joining replicas for which a job reads a part of a seed.
@@ -170,6 +172,7 @@ impl Running {
             snapshots: Snapshots::default(),
             wished: (Wishes::default(), now),
             wished_since: now,
+            room_before_moves: 0,
             pause: None,
             seeding: Vec::new(),
             watermark,

@@ -72,6 +72,10 @@ impl Running {
         let (config, admitted) = (self.scheduler.config(), self.admitted());
         self.pause.take_if(|(version, _)| *version != config.version);
         self.pause = self.pause.or(config.is_paused().then_some((config.version, admitted)));
+        let is_arriving = |of: &Move| (of.phase, of.target) == (Phase::Copying, context.partition);
+        if !config.moves.active.iter().any(is_arriving) {
+            self.room_before_moves = self.lasting_room_left();
+        }
         if !self.is_resizing(context) {
             return;
         }
@@ -228,7 +232,10 @@ impl Running {
             Some(Cause::TooBusy)
         } else if is_source {
             records.has_slotless(self.scheduler.time()).then_some(Cause::OldRecords)
-        } else if self.is_disk_full() || records.bytes() > memory.record_bytes {
+        } else if self.is_disk_full()
+            || self.is_filled_by_moves()
+            || records.bytes() > memory.record_bytes
+        {
             Some(Cause::NoRoom)
         } else {
             (part.copied == Cursor::End && !part.is_proven).then_some(Cause::Mismatch)
