@@ -348,8 +348,10 @@ impl Running {
             false => tuning.max_run_per_turn,
         };
         self.has_starved_ready = could_run && !self.scheduler.can_run();
-        self.scheduler.run_ready(max, has_more, turn);
-        if is_holding && self.replay_window.held_until().is_some() {
+        // Long tasks must not yield to short ones that the window holds back until long ones have run.
+        let window_is_full = is_holding && self.replay_window.held_until().is_some();
+        self.scheduler.run_ready(max, has_more && !window_is_full, turn);
+        if window_is_full {
             is_holding = self.window_holds(window, *now);
         }
         if self.scheduler.has_ready() || (has_more && !is_holding && self.scheduler.can_queue()) {
