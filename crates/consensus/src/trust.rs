@@ -150,7 +150,14 @@ impl Provenance {
         let guard = guard.filter(|_| vote.term > 0);
         let term = guard.map_or(vote.term, |guard| guard.bound.term.max(vote.term));
         let guard = guard.filter(|_| !self.trust_disk);
+        let is_old_copy = |guard: Promise| guard.durable.is_none_or(|durable| last < durable);
         if let Some(guard) = guard {
+            // The guard counts a resumption before the disk does, and a process may end in between.
+            // A log that lacks nothing but that count is not outdated.
+            let (enrolment, resumptions) = guard.roster.start_of(me);
+            if vote.roster.enrolments[me] == enrolment && vote.term == term && !is_old_copy(guard) {
+                vote.roster.resumptions[me] = resumptions.max(vote.roster.resumptions[me]);
+            }
             vote = hearing(me, vote, guard.roster);
         }
         // A guard speaks for one enrolment, and only to a log that took part under it.
@@ -159,7 +166,6 @@ impl Provenance {
                 && vote.roster.enrolments[me] == vote.enrolled_as
         });
         vote.roster.resumptions[me] += u32::from(guard.is_some());
-        let is_old_copy = |guard: Promise| guard.durable.is_none_or(|durable| last < durable);
         let proved_old = self.is_intact(vote) && guard.is_some_and(is_old_copy);
         if proved_old {
             vote.intact_for = None;
