@@ -55,6 +55,8 @@ impl Sequencer {
             (Message::ExecResults { origin, pace, exec_results }, _) if origin == context.me => {
                 self.gateway.hear_exec_results(pace, &exec_results, context);
             }
+            // A checkpoint from an earlier era can hold transactions of a lane that is gone.
+            (Message::ExecResults { origin, .. }, _) if !context.topology.contains(origin) => {}
             (message @ Message::ExecResults { origin, .. }, _) => {
                 Router::pass_on_exec_results(context.next_hop(from, origin), message, context)
             }
