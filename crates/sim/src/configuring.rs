@@ -3,7 +3,7 @@
 //! Changes come in pairs through different sequencers, so that they race. Every answer is compared with
 //! the log, and so is the configuration of every sequencer and replica that is inspected.
 
-use lockstep_model::{Config, LogTime, NodeId};
+use lockstep_model::{Config, Epoch, LogTime, NodeId};
 use lockstep_sequencer::ConfigAnswer;
 
 use crate::{
@@ -78,7 +78,10 @@ impl World {
         };
         // A turn that has not ended has released nothing.
         if let Some((epoch, config)) = known.filter(|(epoch, _)| *epoch <= self.head()) {
-            let logged = self.log_history.config_at(epoch);
+            // An empty store has admitted no epoch, and begins with the first configuration of its era.
+            let began = self.scenario.settings.genesis.clone().in_era(self.era.as_ref()).epoch;
+            let is_empty = epoch == Epoch(0) && config.era == self.config().era;
+            let logged = self.log_history.config_at(if is_empty { began } else { epoch });
             assert_eq!(**config, *logged, "{node} has another configuration at epoch {epoch}");
         }
     }

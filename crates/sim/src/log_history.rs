@@ -95,6 +95,11 @@ impl LogHistory {
         &begun.next_back().expect("the genesis has one").1.0
     }
 
+    /// Those that began after this epoch, oldest first.
+    pub fn configs_after(&self, epoch: Epoch) -> impl DoubleEndedIterator<Item = &Config> {
+        self.configs.range(epoch.next()..).map(|(_, (config, _))| &**config)
+    }
+
     pub fn epoch_of_change(&self, nonce: u64) -> Option<Epoch> {
         self.changes.get(&nonce).copied().flatten()
     }

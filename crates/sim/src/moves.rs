@@ -3,10 +3,10 @@
 //! Most checks are the usual ones: the oracle knows only which partition owns each slot in each epoch. A row or a record
 //! that a move loses, doubles or brings back makes some outcome or hash differ from the oracle's.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_model::{
-    Config, NodeId, PartitionId, Slot, SlotSet, Zone,
+    Config, Epoch, NodeId, PartitionId, Slot, SlotSet, Zone,
     log::EpochRecord,
     message::Watermark,
     moves::{Cause, MAX_PAGE_BYTES, Move, Phase},
@@ -27,12 +27,20 @@ pub struct Movers {
     ended: Option<Step>,
     has_resized: bool,
     removed: BTreeSet<PartitionId>,
+    /// By target and epoch: the size of the largest page that has been sent or offered.
+    page_bytes: BTreeMap<(PartitionId, Epoch), usize>,
 }
 
 impl Movers {
     pub fn new(seed: u64) -> Movers {
-        let (mover, ended, has_resized, removed) = Default::default();
-        Movers { dice: Dice::new(seed.rotate_left(20)), mover, ended, has_resized, removed }
+        let (mover, ended, has_resized, removed, page_bytes) = Default::default();
+        let dice = Dice::new(seed.rotate_left(20));
+        Movers { dice, mover, ended, has_resized, removed, page_bytes }
+    }
+
+    pub fn largest_page_after(&self, epoch: Epoch, target: PartitionId) -> usize {
+        let later = self.page_bytes.range((target, epoch.next())..(target, Epoch(u64::MAX)));
+        later.map(|(_, &bytes)| bytes).max().unwrap_or(0)
     }
 }
 
@@ -239,13 +247,17 @@ impl World {
         }
     }
 
-    pub(crate) fn is_page(&self, id: LoanId) -> bool {
-        self.log_history
-            .config_at(id.epoch)
-            .moves
-            .active
-            .iter()
-            .any(|it| it.id.page(id.epoch) == id)
+    /// `None` if the row set is no page.
+    pub(crate) fn move_of_page(&self, id: LoanId) -> Option<&Move> {
+        let moves = &self.log_history.config_at(id.epoch).moves.active;
+        moves.iter().find(|it| it.id.page(id.epoch) == id)
+    }
+
+    pub(crate) fn notice_row_set(&mut self, id: LoanId, bytes: usize) {
+        if let Some(&Move { target, .. }) = self.move_of_page(id) {
+            let largest = self.movers.page_bytes.entry((target, id.epoch)).or_default();
+            *largest = bytes.max(*largest);
+        }
     }
 
     /// Moves need no operator to end, and leave nothing behind.

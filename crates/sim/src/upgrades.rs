@@ -5,7 +5,7 @@
 //! build panics if it meets the new format. Every procedure's result depends on the format, so the oracle sees
 //! a transaction that runs by the wrong one.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, panic};
 
 use lockstep_model::{Config, NodeId, codec::FORMAT_VERSION};
 
@@ -54,6 +54,18 @@ impl World {
         FORMAT_VERSION
     }
 
+    /// No operator asks a replaced machine for its promise. If it has the old build, it stops when it meets
+    /// the new format, as it must. Any other panic is a failure.
+    pub(crate) fn happen_without_promise_of_format(&mut self, node: NodeId, event: Event) {
+        let Err(panic) = panic::catch_unwind(panic::AssertUnwindSafe(|| self.happen(event))) else {
+            return;
+        };
+        match panic.downcast_ref::<String>() {
+            Some(message) if message.ends_with("run a newer build") => self.kill(node, 0),
+            _ => panic::resume_unwind(panic),
+        }
+    }
+
     /// Restarts one node of the old build, or else tries to finalise.
     pub(crate) fn go_on_upgrading(&mut self) {
         if self.config().format == FORMAT_VERSION {
@@ -77,4 +89,27 @@ impl World {
         let gap_us = self.upgrade.dice.spread(100 * MS, 2 * SECOND);
         self.after(gap_us, Event::Upgrade);
     }
+}
+
+#[test]
+fn a_replaced_machine_on_the_old_build_stops_when_it_meets_the_new_format() {
+    let topology = lockstep_model::Topology { lanes: 1, partitions: 1 };
+    let mut scenario = Scenario::calm(2, topology);
+    scenario.settings.genesis.format = OLD_FORMAT;
+    let mut world = World::new(scenario);
+    let nodes = Vec::from_iter(topology.nodes());
+    for &node in &nodes {
+        while world.upgrade.runs_old_build.contains(&node) != (node == nodes[0]) {
+            world.kill(node, MS);
+            world.run_for(SECOND);
+        }
+    }
+    world.upgrade.has_promised.extend(&nodes);
+    world.demand_serving();
+    // No peer hears of the replacement.
+    world.replace_alive(nodes[0], nodes.clone(), 60 * SECOND);
+    world.configure(nodes[1], |current| Config { format: FORMAT_VERSION, ..current.next() });
+    world.demand("the old process stops", |world| world.replaced_running() == 0);
+    world.settle();
+    assert_eq!(world.config().format, FORMAT_VERSION);
 }
