@@ -254,7 +254,11 @@ impl World {
     fn any_open_sequencer(&mut self) -> Option<NodeId> {
         let sequencers = self.scenario.topology.sequencers();
         let is_open = |it: &Machine| it.process.is_some() && self.now >= it.reserved_until;
-        let up: Vec<_> = sequencers.filter(|&node| is_open(self.machine(node))).collect();
+        let mut up: Vec<_> = sequencers.filter(|&node| is_open(self.machine(node))).collect();
+        let leads = |node: &NodeId| self.sequencer_status(*node).is_some_and(|it| it.lane_leader);
+        if self.scenario.sends_to_leaders && up.iter().any(leads) {
+            up.retain(leads);
+        }
         (!up.is_empty()).then(|| self.dice.pick(&up))
     }
 

@@ -77,19 +77,16 @@ impl IdRules {
         }
     }
 
-    /// Keeps a new record, and says whether it is a receipt.
-    pub fn keep(&mut self, txn: &Txn, record: IdempotencyRecord, now: LogTime) -> bool {
-        let is_receipt = self.leaves_receipt(txn);
-        if is_receipt {
+    /// Keeps a new record, and gives the last time at which it counts, unless it is a receipt.
+    pub fn keep(&mut self, txn: &Txn, record: IdempotencyRecord, now: LogTime) -> Option<u64> {
+        if self.leaves_receipt(txn) {
             self.receipts.insert(record.id, (record, now.millis));
-        } else {
-            let life_ms =
-                (self.settings.request_ttl + self.settings.copy_lifetime).as_millis() as u64;
-            let step_ms = self.settings.expiry_step_ms();
-            self.others
-                .insert(record.id, (record, (now.millis + life_ms).div_ceil(step_ms) * step_ms));
+            return None;
         }
-        is_receipt
+        let life_ms = (self.settings.request_ttl + self.settings.copy_lifetime).as_millis() as u64;
+        let until = (now.millis + life_ms).next_multiple_of(self.settings.expiry_step_ms());
+        self.others.insert(record.id, (record, until));
+        Some(self.window(txn).map_or(until, |(_, last)| last))
     }
 
     /// Until when a request that is sent is promised the answer of this one, which has run at `now`.

@@ -167,6 +167,27 @@ impl World {
         }
     }
 
+    /// Two faults that do something new only to a healthy cluster, which one at a random time seldom meets.
+    pub(crate) fn disturb_calm(&mut self) {
+        if self.healed {
+            return;
+        }
+        if self.scenario.sends_to_leaders && self.dice.percent(20) {
+            let (replica, span_us) = (self.any_replica(), self.dice.between(10 * MS, 50 * MS));
+            self.pause(replica, span_us);
+        }
+        if self.scenario.drains_beside_dead_peer
+            && self.epoch_voters() == self.epoch_members.len()
+            && self.dice.percent(20)
+        {
+            let mut members = self.epoch_members.clone();
+            members.sort_by_cached_key(|_| self.dice.any());
+            self.crash_all(members.split_off(members.len() / 2 + 1), 3 * SECOND);
+            let down_us = self.dice.spread(MS, SECOND);
+            self.drain(members[0], 2 * SECOND, down_us);
+        }
+    }
+
     pub(crate) fn strike_if_allowed(&mut self, incident: Incident, node: NodeId) {
         let destroys = matches!(
             incident,

@@ -138,7 +138,7 @@ impl World {
             && !setting_applies
     }
 
-    fn epoch_voters(&self) -> usize {
+    pub(crate) fn epoch_voters(&self) -> usize {
         let votes = |node: &&NodeId| self.sequencer_status(**node).is_some_and(|it| it.epoch_voter);
         self.epoch_members.iter().filter(votes).count()
     }

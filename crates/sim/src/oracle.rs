@@ -26,6 +26,12 @@ use crate::{
     workload::ALARM,
 };
 
+/// Names a copy by its origin, boot, batch number and ordinal.
+type Envelope = (NodeId, u64, u64, u32);
+
+/// By the last time at which the records count.
+type RecordBytes = BTreeMap<u64, usize>;
+
 pub struct Oracle {
     placement: Placement,
     settings: Settings,
@@ -33,13 +39,13 @@ pub struct Oracle {
     rows: BTreeMap<Blob, Blob>,
     pub ids: IdRules,
     /// By partition: the most memory that the records can take which were made there or copied there so far.
-    record_bytes: Vec<usize>,
-    slot_record_bytes: Vec<usize>,
+    record_bytes: Vec<RecordBytes>,
+    slot_record_bytes: BTreeMap<Slot, RecordBytes>,
     copying: Vec<Move>,
     former_owners: BTreeSet<(Slot, PartitionId)>,
-    /// The look-ups and recalls that came after their id's window, each with the partitions that have owned the id.
-    /// It is `None` if the window ended before the genesis, which brings no such records.
-    late_asks: HashMap<(NodeId, u64, u64, u32), Option<Vec<PartitionId>>>,
+    /// The look-ups and recalls that came after their id's window, each with the end of that window and
+    /// the partitions that have owned the id.
+    late_asks: HashMap<Envelope, (u64, Vec<PartitionId>)>,
     catalog: Catalog,
     /// Kept only for a world with backups.
     pub past: Option<Past>,
@@ -49,8 +55,7 @@ pub struct Oracle {
     /// The same two for the hashes of the rows alone.
     current_rows: Vec<StateHash>,
     rows_hashes: Vec<Vec<StateHash>>,
-    /// By origin, boot, batch number and ordinal.
-    exec_results: HashMap<(NodeId, u64, u64, u32), ExecResult>,
+    exec_results: HashMap<Envelope, ExecResult>,
 }
 
 /// One copy of a request, at its place in the order.
@@ -83,14 +88,14 @@ impl Oracle {
         let current = Vec::from_iter(current_rows.iter().map(|&rows| rows + catalog.hash()));
         Oracle {
             placement,
-            slot_record_bytes: vec![0; Slot::COUNT.into()],
+            slot_record_bytes: BTreeMap::new(),
             copying: Vec::new(),
             former_owners: BTreeSet::new(),
             format: settings.genesis.format,
             ids: IdRules::new(settings.clone()),
             settings,
             rows,
-            record_bytes: vec![0; topology.partitions.into()],
+            record_bytes: vec![RecordBytes::new(); topology.partitions.into()],
             late_asks: HashMap::default(),
             catalog,
             past: None,
@@ -116,17 +121,26 @@ impl Oracle {
         Some(self.rows_hashes.get(since_genesis as usize)?[partition.index()])
     }
 
-    pub fn exec_result(&self, envelope: (NodeId, u64, u64, u32)) -> Option<&ExecResult> {
+    pub fn exec_result(&self, envelope: Envelope) -> Option<&ExecResult> {
         self.exec_results.get(&envelope)
     }
 
     /// Whether a replica may say of this copy that it has evicted the record. It must have needed the memory.
-    pub fn may_be_evicted(&self, envelope: (NodeId, u64, u64, u32)) -> bool {
+    pub fn may_be_evicted(&self, envelope: Envelope) -> bool {
+        self.late_asks.get(&envelope).is_some_and(|(ended, homes)| {
+            // The genesis brings no records whose windows have ended.
+            *ended < self.settings.genesis.time.millis
+                || homes.iter().any(|&home| self.may_have_evicted(home, *ended))
+        })
+    }
+
+    /// The oldest records go first, a step of time at once. So one whose window has `ended` may be gone only if
+    /// the records of that step and of all later ones do not fit.
+    pub fn may_have_evicted(&self, partition: PartitionId, ended: u64) -> bool {
         let memory = &self.settings.memory;
-        let room = memory.closed_record_bytes.min(memory.record_bytes);
-        let was_full = |home: &PartitionId| self.record_bytes[home.index()] > room;
-        let homes = self.late_asks.get(&envelope);
-        homes.is_some_and(|homes| homes.as_ref().is_none_or(|it| it.iter().any(was_full)))
+        let from = ended.saturating_sub(self.settings.expiry_step_ms());
+        let newer = self.record_bytes[partition.index()].range(from..).map(|(_, bytes)| bytes);
+        newer.sum::<usize>() > memory.closed_record_bytes.min(memory.record_bytes)
     }
 
     pub fn rows(&self) -> &BTreeMap<Blob, Blob> {
@@ -169,8 +183,10 @@ impl Oracle {
         let copying =
             Vec::from_iter(active.iter().filter(|it| it.phase == Phase::Copying).cloned());
         for begun in copying.iter().filter(|it| self.copying.iter().all(|old| old.id != it.id)) {
-            let bytes = begun.slots.iter().map(|slot| self.slot_record_bytes[usize::from(slot.0)]);
-            self.record_bytes[begun.target.index()] += bytes.sum::<usize>();
+            let moved = begun.slots.iter().filter_map(|slot| self.slot_record_bytes.get(&slot));
+            for (&until, bytes) in moved.flatten() {
+                *self.record_bytes[begun.target.index()].entry(until).or_default() += bytes;
+            }
         }
         self.copying = copying;
     }
@@ -243,9 +259,8 @@ impl Oracle {
                 let slot = |partition| (it.slot, PartitionId(partition));
                 let former = self.former_owners.range(slot(0)..slot(u16::MAX)).map(|it| it.1);
                 let homes = former.chain([self.placement.partition_of_slot(it.slot)]).collect();
-                let genesis = self.settings.genesis.time;
-                let is_inherited = self.ids.window(&txn).is_some_and(|it| it.1 < genesis.millis);
-                self.late_asks.insert(copy, (!is_inherited).then_some(homes));
+                let (_, ended) = self.ids.window(&txn).expect("it is late for one");
+                self.late_asks.insert(copy, (ended, homes));
             }
             let binds_until = self.ids.binds_until(&txn, time);
             runs.push(Run {
@@ -323,13 +338,13 @@ impl Oracle {
             self.current[partition.index()] +=
                 self.settings.hash_key.of_record(&codec::encode(&record));
             let bytes = codec::encoded_len(&record) + 24;
-            let is_receipt = self.ids.keep(txn, record, epoch.time);
-            if !is_receipt {
+            if let Some(until) = self.ids.keep(txn, record, epoch.time) {
                 let copying = self.copying.iter().filter(|it| it.slots.contains(request.slot));
                 for holder in copying.map(|it| it.target).chain([partition]) {
-                    self.record_bytes[holder.index()] += bytes;
+                    *self.record_bytes[holder.index()].entry(until).or_default() += bytes;
                 }
-                self.slot_record_bytes[usize::from(request.slot.0)] += bytes;
+                let of_slot = self.slot_record_bytes.entry(request.slot).or_default();
+                *of_slot.entry(until).or_default() += bytes;
             }
         }
         (exec_result, took_effect)

@@ -68,6 +68,10 @@ pub struct Scenario {
     pub batch_percent: u64,
     /// How often a request comes with a rush on a drop. No seed draws this.
     pub rush_percent: u64,
+    /// Whether clients send only to the lanes' leaders while there are some, as the Rust client does.
+    pub sends_to_leaders: bool,
+    /// Whether sequencers are told to stop just as their peers crash, so that they hand their notes over.
+    pub drains_beside_dead_peer: bool,
     /// Is shown every message that a node sends.
     pub overhear: fn(&Message),
 }
@@ -163,7 +167,7 @@ impl Scenario {
         // A leader hands over only after a tenure, and after it has been slow for a while.
         let for_handovers_us = if incidents[Incident::SlowMachine] > 0 { 2 * SECOND } else { 0 };
 
-        Scenario {
+        let mut scenario = Scenario {
             seed,
             topology,
             settings,
@@ -204,8 +208,16 @@ impl Scenario {
             request_gap_us: dice.spread(3 * MS, 40 * MS),
             batch_percent: id_dice.pick(&[0, 5, 30]),
             rush_percent: 0,
+            sends_to_leaders: seed % 61 == 5,
+            drains_beside_dead_peer: seed % 61 == 7,
             overhear: |_| {},
+        };
+        // Followers take strides only under a steady load with little contention.
+        if scenario.sends_to_leaders {
+            scenario.kinds[Kind::BlindWrite] = 30 * scenario.kinds.values().sum::<u64>();
+            (scenario.request_gap_us, scenario.batch_percent) = (MS, 0);
         }
+        scenario
     }
 
     pub fn founding_topology(&self) -> Topology {
@@ -292,6 +304,8 @@ impl Scenario {
             request_gap_us: 5 * MS,
             batch_percent: 0,
             rush_percent: 0,
+            sends_to_leaders: false,
+            drains_beside_dead_peer: false,
             overhear: |_| {},
         }
     }

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use lockstep_executor::{checksum, pack};
 use lockstep_model::{
-    Blob, Change,
+    Blob, Change, Epoch,
     change_log::{ChangeLog, MemoryChangeLog},
     message::fingerprint,
     store::{Direction, Fault, Margin, Scratch, StateStore, View, Visit, Write},
@@ -51,8 +51,8 @@ pub struct State {
     quick_reads: u64,
     /// Whether scratch files read back as zeros.
     pub loses_scratch: bool,
-    /// Whether anything has happened that may leave a gap in the change log.
-    pub may_lack_changes: bool,
+    /// If anything has happened that may leave a gap in the change log: the last epoch that the gap can hold.
+    pub may_lack_changes_through: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,9 +77,17 @@ fn is_row_or_record(key: &[u8]) -> bool {
     key[0] <= 0x80
 }
 
+impl State {
+    pub const UNTIL_IT_SERVES: Option<Epoch> = Some(Epoch(u64::MAX));
+}
+
 impl StateDisk {
     pub fn holding(rows: Rows) -> Arc<StateDisk> {
-        let state = Mutex::new(State { rows, may_lack_changes: true, ..State::default() });
+        let state = Mutex::new(State {
+            rows,
+            may_lack_changes_through: State::UNTIL_IT_SERVES,
+            ..State::default()
+        });
         Arc::new(StateDisk { state, ..StateDisk::default() })
     }
 

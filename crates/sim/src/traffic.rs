@@ -1,11 +1,11 @@
 //! Counts what each machine sends, for stories about the message path.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lockstep_model::{
     NodeId,
-    message::{Message, Relayed},
+    message::{Message, Order, Relayed},
 };
 
 use crate::World;
@@ -14,6 +14,8 @@ use crate::World;
 pub struct Traffic {
     /// The server puts all of one turn's messages to one peer in one frame.
     pub frames: u64,
+    /// Those of them that hold nothing but pongs.
+    pub pong_frames: u64,
     /// The groups of writes that its logs' disk has begun.
     pub syncs: u64,
     /// Of the row sets that it has sent unasked.
@@ -31,7 +33,13 @@ impl World {
     pub(crate) fn count_traffic(&mut self, node: NodeId, turn: &[(NodeId, Message, Bytes)]) {
         turn.iter().for_each(|(_, message, _)| (self.scenario.overhear)(message));
         let traffic = &mut self.machine_mut(node).traffic;
-        traffic.frames += turn.iter().map(|(to, ..)| to).collect::<BTreeSet<_>>().len() as u64;
+        let mut has_only_pongs = BTreeMap::new();
+        for (to, message, _) in turn {
+            *has_only_pongs.entry(to).or_insert(true) &=
+                matches!(message, Message::Order(Order::Pong { .. }));
+        }
+        traffic.frames += has_only_pongs.len() as u64;
+        traffic.pong_frames += has_only_pongs.into_values().filter(|&it| it).count() as u64;
         for (_, message, bytes) in turn {
             if let Message::RowSets(_) = message {
                 traffic.row_set_bytes += bytes.len() as u64;

@@ -44,8 +44,9 @@ pub struct World {
     pub(crate) wall_errors_ms: [i64; Zone::ALL.len()],
     /// Whether a replica may have lent a rotten row, so that its loan differs from its siblings'.
     pub(crate) has_lent_rot: bool,
-    /// The fingerprint of every other loan, and with `false` of every return.
-    pub(crate) row_sets: lockstep_model::HashMap<(lockstep_model::slice::LoanId, bool), u64>,
+    /// The fingerprint of every other loan, and with `false` of every return: without a page's ended
+    /// records, and with them.
+    pub(crate) row_sets: lockstep_model::HashMap<(lockstep_model::slice::LoanId, bool), [u64; 2]>,
 
     /// By partition: all that any sequencer has said may be dropped.
     pub(crate) watermarks: Vec<Watermark>,

@@ -5,10 +5,15 @@ use lockstep_sim::{Scenario, World};
 
 /// The cluster and its shares are those of a seed that once failed.
 fn drains(seed: u64, limit_divisor: u32) {
-    let scenario = Scenario::as_found(seed).with_many_deposits(limit_divisor);
-    assert!(scenario.settings.memory.inbox_bytes < 400, "the seed no longer draws a tiny inbox");
-    for seed in seed..seed + 2 {
-        World::play(Scenario { seed, ..scenario.clone() });
+    for scenario in [Scenario::as_found(seed), Scenario::draw(seed)] {
+        let scenario = scenario.with_many_deposits(limit_divisor);
+        assert!(
+            scenario.settings.memory.inbox_bytes < 400,
+            "the seed no longer draws a tiny inbox"
+        );
+        for seed in seed..seed + 2 {
+            World::play(Scenario { seed, ..scenario.clone() });
+        }
     }
 }
 

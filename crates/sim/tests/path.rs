@@ -67,7 +67,7 @@ struct Period {
     counters: [Counters; 2],
     /// Of the sequencer that sent the most.
     frames_per_tick: u64,
-    /// The frames and the syncs of all sequencers together.
+    /// The frames and the syncs of all sequencers together. A pong must leave at once, and does not count.
     totals_per_tick: [u64; 2],
 }
 
@@ -174,7 +174,7 @@ impl Market {
                 let traffic = self.world.take_traffic();
                 frames = TOPOLOGY.sequencers().map(|node| traffic[&node].frames).max().unwrap();
                 for it in TOPOLOGY.sequencers().map(|node| &traffic[&node]) {
-                    totals = [totals[0] + it.frames, totals[1] + it.syncs];
+                    totals = [totals[0] + it.frames - it.pong_frames, totals[1] + it.syncs];
                 }
             }
         }
@@ -434,7 +434,7 @@ fn a_steady_tick_takes_few_frames_and_syncs() {
     let [frames, syncs] = market.trade(2 * SECOND).totals_per_tick;
     println!("{frames} frames and {syncs} syncs a tick");
     // Three leaders write three times, six followers once, and the epoch log's five members once more.
-    assert!(syncs <= 23 && frames <= 155, "{frames} frames and {syncs} syncs a tick");
+    assert!(syncs <= 23 && frames <= 145, "{frames} frames and {syncs} syncs a tick");
 }
 
 #[test]

@@ -774,5 +774,6 @@ fn large_loans_do_not_strand_a_replica_that_is_seconds_behind_its_siblings() {
 fn drawn_scenarios_with_tiny_sent_logs_pass() {
     for seed in [2994, 7_003_212, 613] {
         World::play(Scenario::as_found(seed));
+        World::play(Scenario::draw(seed));
     }
 }

@@ -244,16 +244,25 @@ impl World {
     }
 
     /// Only a lost disk, a state transfer, trimming or a backlog can make a gap. A crash cannot.
-    pub(crate) fn check_change_gap(&self, node: NodeId) {
-        let machine = self.machine(node);
-        let Some(status) = machine.replica_status(self.now) else { return };
+    pub(crate) fn check_change_gap(&mut self, node: NodeId) {
+        let (head, Some(status)) = (self.head(), self.replica_status(node)) else { return };
+        let machine = self.machine_mut(node);
         let causes = [Counted::TransferStarted, Counted::EntriesDropped];
         let mut disk = machine.state_disk.state();
-        disk.may_lack_changes |= causes.iter().any(|&it| status.counters.get(it) > 0);
+        let causes = causes.iter().map(|&it| status.counters.get(it)).sum();
+        let process = machine.process.as_mut().expect("it has a status");
+        if std::mem::replace(&mut process.causes_of_gaps, causes) < causes {
+            disk.may_lack_changes_through = crate::state_disk::State::UNTIL_IT_SERVES;
+        }
+        if status.serving {
+            disk.may_lack_changes_through = disk.may_lack_changes_through.min(Some(head));
+        }
         // A crash can make the replica forget a trim, or come before it has heard of one.
         let trimmed = machine.state_disk.change_log.trimmed();
-        let is_whole = status.change_gap.is_none_or(|gap| gap.end <= trimmed);
-        assert!(disk.may_lack_changes || is_whole, "{node} has lost changes");
+        if let Some(gap) = status.change_gap.filter(|gap| gap.end > trimmed) {
+            let is_excused = Some(gap.end.epoch.back(1)) <= disk.may_lack_changes_through;
+            assert!(is_excused, "{node} has lost the changes of {gap:?}");
+        }
     }
 
     /// The readers must catch up, and have found every transaction wherever they could read all logs.
