@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_model::{
-    Config, Epoch, NodeId, PartitionId, Slot, SlotSet, Zone,
+    Blob, Config, Epoch, NodeId, PartitionId, Slot, SlotSet, Zone,
     log::EpochRecord,
     message::Watermark,
     moves::{Cause, MAX_PAGE_BYTES, Move, Phase},
@@ -15,10 +15,16 @@ use lockstep_model::{
 };
 
 use crate::{
-    Incident, MS, SECOND, Seen,
+    Incident, MS, Micros, SECOND, Seen,
     dice::Dice,
+    workload::BULK_PREFIX,
     world::{Event, World},
 };
+
+/// A longer wait for a step is a stall, however many pages there are.
+const MAX_STEP_US: Micros = 50 * MS;
+/// What a page counts for a row, beside its key and value.
+const ITEM_BYTES: usize = 32;
 
 pub struct Movers {
     dice: Dice,
@@ -26,6 +32,9 @@ pub struct Movers {
     mover: Option<Mover>,
     ended: Option<Step>,
     has_resized: bool,
+    /// The steps since the healing that the bulk rows account for, and the time that they took.
+    bulk_steps: (usize, Micros),
+    last_step_at: Micros,
     removed: BTreeSet<PartitionId>,
     /// By target and epoch: the size of the largest page that has been sent or offered.
     page_bytes: BTreeMap<(PartitionId, Epoch), usize>,
@@ -33,9 +42,10 @@ pub struct Movers {
 
 impl Movers {
     pub fn new(seed: u64) -> Movers {
-        let (mover, ended, has_resized, removed, page_bytes) = Default::default();
+        let (mover, ended, has_resized, bulk_steps, last_step_at, removed, page_bytes) =
+            Default::default();
         let dice = Dice::new(seed.rotate_left(20));
-        Movers { dice, mover, ended, has_resized, removed, page_bytes }
+        Movers { dice, mover, ended, has_resized, bulk_steps, last_step_at, removed, page_bytes }
     }
 
     pub fn largest_page_after(&self, epoch: Epoch, target: PartitionId) -> usize {
@@ -121,18 +131,25 @@ impl World {
             // This voids any proposal that is still on its way.
             let version = self.config().version;
             self.resize(topology.partitions, pace);
-            self.demand("the cluster has grown to its full size", |world| {
-                if world.config().version == version {
-                    world.edit_config(topology.sequencers().next().expect("there is one"), |_| {});
-                }
-                let is_full = world.config().version > version
-                    && world.config().placement.topology() == topology;
-                let is_done = is_full && world.resize_result() == Some(&Step::Done);
-                if !is_done && world.resize_result().is_some() {
-                    world.resize(topology.partitions, pace);
-                }
-                is_done
-            });
+            self.demand_by(
+                World::clock_for_moves,
+                "the cluster has grown to its full size",
+                |world| {
+                    if world.config().version == version {
+                        world.edit_config(
+                            topology.sequencers().next().expect("there is one"),
+                            |_| {},
+                        );
+                    }
+                    let is_full = world.config().version > version
+                        && world.config().placement.topology() == topology;
+                    let is_done = is_full && world.resize_result() == Some(&Step::Done);
+                    if !is_done && world.resize_result().is_some() {
+                        world.resize(topology.partitions, pace);
+                    }
+                    is_done
+                },
+            );
         }
     }
 
@@ -211,6 +228,9 @@ impl World {
     pub(crate) fn notice_moves(&mut self, record: &EpochRecord) {
         use Incident::*;
         self.notice_partitions(record);
+        if !record.move_steps.is_empty() {
+            self.notice_step();
+        }
         let config = self.log_history.config_at(record.epoch);
         let is_new_phase = |it: &Move| record.config_change.is_some() && it.since == config.version;
         let acting = config
@@ -260,9 +280,28 @@ impl World {
         }
     }
 
+    /// Bulk rows do not shrink with a seed's pages, and take thousands of the smallest: to copy, and again to purge.
+    fn notice_step(&mut self) {
+        let gap_us = self.now - std::mem::replace(&mut self.movers.last_step_at, self.now);
+        let page_bytes = self.max_page_bytes();
+        let rows = self.oracle.rows().range(Blob::from(BULK_PREFIX)..);
+        let bulk = rows.take_while(|(key, _)| key.starts_with(BULK_PREFIX.as_bytes()));
+        let sizes = bulk.map(|(key, value)| page_bytes.min(key.len() + value.len() + ITEM_BYTES));
+        if self.healed && self.movers.bulk_steps.0 < 2 * sizes.sum::<usize>() / page_bytes {
+            let (steps, took_us) = &mut self.movers.bulk_steps;
+            (*steps, *took_us) = (*steps + 1, *took_us + gap_us.min(MAX_STEP_US));
+        }
+    }
+
+    /// It stands still while the pages of bulk rows are moving.
+    fn clock_for_moves(&self) -> Micros {
+        self.now - self.movers.bulk_steps.1
+    }
+
     /// Moves need no operator to end, and leave nothing behind.
     pub fn demand_end_of_moves(&mut self) {
-        self.demand("every move has ended, and no replica has rows of another's slots", |world| {
+        let what = "every move has ended, and no replica has rows of another's slots";
+        self.demand_by(World::clock_for_moves, what, |world| {
             let is_clean = |node| {
                 world.has_rot(node)
                     || world.replica_status(node).is_some_and(|it| !it.has_foreign_rows)

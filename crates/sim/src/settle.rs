@@ -85,10 +85,19 @@ impl World {
     ///
     /// # Panics
     /// If that takes too long.
-    pub fn demand(&mut self, what: &str, mut holds: impl FnMut(&mut World) -> bool) {
-        let limit = self.now + TIMEOUT_US;
+    pub fn demand(&mut self, what: &str, holds: impl FnMut(&mut World) -> bool) {
+        self.demand_by(World::now, what, holds)
+    }
+
+    pub(crate) fn demand_by(
+        &mut self,
+        clock: fn(&World) -> Micros,
+        what: &str,
+        mut holds: impl FnMut(&mut World) -> bool,
+    ) {
+        let limit = clock(self) + TIMEOUT_US;
         while !holds(self) {
-            assert!(self.now < limit, "waited in vain until {what}\n{}", self.describe());
+            assert!(clock(self) < limit, "waited in vain until {what}\n{}", self.describe());
             self.run_for(10 * MS);
         }
         tracing::info!("at {} ms, {what}", self.now / MS);

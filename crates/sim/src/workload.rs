@@ -62,6 +62,7 @@ pub enum Kind {
 }
 
 pub const MODULE: &str = "shop";
+pub const BULK_PREFIX: &str = "{t1}!bulk/";
 pub const BLIND_SUFFIX: &str = "!blind";
 /// In the keys that say when a timer should ring. Nothing else touches them.
 pub const ALARM: &str = "!alarm/";
@@ -359,13 +360,13 @@ impl Workload {
             _ => (limits::TXN_BYTES / limits::VALUE_BYTES / 2, limits::VALUE_BYTES),
         };
         match self.bulk_left {
-            half @ 6.. => fill(format!("{{t1}}!bulk/{half}/").into(), count, bytes),
+            half @ 6.. => fill(format!("{BULK_PREFIX}{half}/").into(), count, bytes),
             5 => {
                 let value = vec![b'y'; limits::VALUE_BYTES].into();
                 update(vec![self.mutation(), Mutation::Put("{t0}!large".into(), value)])
             }
             4 => read(vec![Access::read(self.key()), Access::read("{t0}!large")]),
-            _ => read(vec![Access::write(self.key()), Access::read("{t1}!bulk/").as_prefix()]),
+            _ => read(vec![Access::write(self.key()), Access::read(BULK_PREFIX).as_prefix()]),
         }
     }
 

@@ -21,21 +21,19 @@ fn running(edit: impl FnOnce(&mut Scenario)) -> World {
     world
 }
 
-/// Returns the slot of the row.
-fn put_on_source(world: &mut World, bytes: usize) -> Slot {
-    let key = world.tag_on(SOURCE, "crate");
-    let mutations = vec![Mutation::Put(key.clone().into(), vec![7; bytes].into())];
+fn commit(world: &mut World, mutations: Vec<Mutation>) {
     let op = Op::Update { checks: Vec::new(), mutations };
     let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
     let id = world.submit(VIA, &txn, Wait::Outcome, 5 * SECOND);
     world.demand("it commits", |world| matches!(world.answer(id), Some(Answer::Decided(_, Ok(_)))));
-    Slot::of_key(key.as_bytes())
 }
 
 #[test]
 fn a_page_may_be_larger_than_its_targets_inbox() {
     let mut world = running(|it| it.settings.memory.inbox_bytes = 4 << 10);
-    let slot = put_on_source(&mut world, 200_000);
+    let key = world.tag_on(SOURCE, "crate");
+    let slot = Slot::of_key(key.as_bytes());
+    commit(&mut world, vec![Mutation::Put(key.into(), vec![7; 200_000].into())]);
     world.lengthen_links(10 * MS, 5 * SECOND);
     world.move_slots(VIA, [slot].into_iter().collect(), TARGET);
     world.demand("the page has room", |world| {
@@ -66,4 +64,25 @@ fn configurations_may_be_larger_than_the_share_for_slices() {
     });
     assert!(largest > 150_000, "{largest}");
     world.settle();
+}
+
+#[test]
+fn the_smallest_pages_move_bulk_rows_however_long_that_takes() {
+    let mut world = running(|it| {
+        it.settings.limit_divisor = 512;
+        (it.topology.partitions, it.distance_us) = (2, 4 * MS);
+        it.settings.epoch_interval = std::time::Duration::from_millis(20);
+    });
+    for batch in 0..20 {
+        let put = |row| Mutation::Put(format!("{{t1}}!bulk/{batch}/{row}").into(), "x".into());
+        commit(&mut world, (0..800).map(put).collect());
+    }
+    let slot = Slot::of_key(b"{t1}");
+    let target = PartitionId(1 - world.config().placement.partition_of_slot(slot).0);
+    world.move_slots(VIA, [slot].into_iter().collect(), target);
+    world.run_for(SECOND);
+    let began = world.now();
+    world.settle();
+    assert!(world.now() - began > 30 * SECOND, "it took {} us", world.now() - began);
+    assert_eq!(world.config().placement.partition_of_slot(slot), target);
 }
