@@ -9,7 +9,6 @@
 **Fix.** That of [V19](v19-revoked-token-moves-backup.md): a node in doubt about its copy refuses the list, as it does every route but status and recovery.
 
 **Cost.** Good tokens get no list from such a node either. A node that has heard from nobody holds the same files whether or not a token was revoked meanwhile, so no design can serve the one and refuse the other.
-A sequencer that has kept running through an outage still lists.
 
 **Tests.** `revoked_token_lists.py`, and `revoked::a_node_that_may_have_missed_a_revocation_serves_only_status_and_recovery`.
 `security::checkout_and_status_go_on_while_partitions_and_sequencers_are_lost` demanded the list from a lone sequencer after its restart, which is this bug. It demands the list before that restart, and the refusal after it.

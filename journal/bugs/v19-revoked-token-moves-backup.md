@@ -18,13 +18,27 @@
 
 **Tried, and undone:** hiding keys from the status of a node in doubt. That also cut `lockstep recover` out of its notes, in the very outage that needs the advice. A test of recovery caught it.
 
-**What remains.** Such a sequencer still runs the token's transactions for a second or two, as docs/security.md says. Ending that needs the table's version in the log.
 `Recovery.Vouch` trusts two sequencers' copies, since the catalog cannot be read before the recovery.
 
 **Cost.** In a secure cluster, a change of the configuration takes one more read, and needs some partition to run. A replica that starts serves callers up to 50 ms later.
 
 **Tests.** `revoked_admin_moves_backup.py`, and crates/cli/tests/program/revoked.rs. That takes its routes from docs/openapi.json and proto/, and adds two that do not exist.
 
-**Seen in a trial,** twice after a cut and twice after a pause: the revoked admin token listed tokens, committed a write, and read a row written after its revocation. It could not create a token or read the feed.
+## A node that was cut off or paused
 
-**What remains** is shown by `cut_off_node_serves_revoked_token.py`. A revoked token read a row that was written after its revocation.
+**How it showed.** A second independent test cut a sequencer off during a revocation. There the token listed the tokens, committed a write, and read a row that was written after its revocation.
+
+**Fix.** A revocation also goes into the configuration, as ranges of tenants. Assemblers mark those tenants' transactions as no-ops, like copies that are late. A root token that replaces a revoked one gets a number of its own, and so do the nodes' own reads.
+For what it answers alone, a node needs a lease, which ends soon after it was last in touch. A revocation is answered once every node has it or has lost its lease.
+
+Two designs were dropped on paper. Replicas could check the catalog's table, but a gateway says *saved* before any replica has run the request, so a saved write could be lost. A refused connection could count as a node that is down, but a firewall refuses too.
+
+**Elsewhere.** A change of the configuration is checked against the version that it follows. A page of the feed over HTTP was not checked again after its wait.
+
+**What no design can close.** A node that is cut off sees the same as one whose cluster is down, and its copy lists the revoked token beside the operator's. So it gives both the status, and takes both tokens' vouchers and claims, or neither's.
+Nodes of 0.2.0 know no such configuration, so the log decides only from format 18.
+
+**Cost.** A revocation is one more version of the configuration, and takes 3.6 s while a node does not answer. So `revoked_admin_moves_backup.py`, with 40 of those, takes over three minutes.
+`token list`, hashes and change logs need a majority of the sequencers. After the first revocation, assemblers read each local transaction's tenant, which was not measured.
+
+**Tests.** `cut_off_node_serves_revoked_token.py`, crates/sim/tests/revoked.rs, and `a_node_that_is_out_of_touch_answers_nothing_alone_but_status_and_recovery`.

@@ -270,7 +270,8 @@ impl Call {
         };
         // A gRPC call is checked again where its message is received.
         if let Some(client) = head.extensions.get::<Client>()
-            && let Err(denial) = revocation::check_again(&client.grant)
+            && let Err(denial) =
+                revocation::check_lease(&site.frontend, &client.grant, head.uri.path()).await
         {
             return denial.reply_to(&head);
         }

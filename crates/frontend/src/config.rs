@@ -13,12 +13,13 @@ use axum::{
 };
 use lockstep_api::{self as api, configuration_server::SERVICE_NAME};
 use lockstep_model::{
-    BackupPlan, BadChange, Config, LogTime,
+    BackupPlan, BadChange, Config, LogTime, Tenant,
     codec::{self, FORMATS},
+    revoked::Revoked,
 };
 use lockstep_sequencer::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer};
 use tokio::{sync::oneshot, time::timeout};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::{Client, Command, Frontend, grpc, tokens, wire};
 
@@ -63,7 +64,7 @@ async fn call(
                     Config { backup: backup_plan(frontend, current, wanted), ..next }
                 };
                 tokens::check_in_catalog(frontend, client).await?;
-                change(frontend, if_version, edit).await
+                change(frontend, client.grant.tenant, if_version, edit).await
             };
             grpc::unary(request, change).await
         }
@@ -93,7 +94,8 @@ async fn call(
                     Config { placement, moves, standby, lane_change, ..current.next() }
                 };
                 tokens::check_in_catalog(frontend, client).await?;
-                change(frontend, Some(wanted.version.wrapping_sub(1)), edit).await
+                change(frontend, client.grant.tenant, Some(wanted.version.wrapping_sub(1)), edit)
+                    .await
             };
             grpc::unary(request, resize).await
         }
@@ -109,7 +111,7 @@ async fn call(
         "LeaseRecording" => {
             let lease = |encoded| async move {
                 let api::LeaseRecordingRequest {} = wire::message(encoded)?;
-                lease_recording(frontend, RECORDING_LEASE).await
+                lease_recording(frontend, client.grant.tenant, RECORDING_LEASE).await
             };
             grpc::unary(request, lease).await
         }
@@ -123,13 +125,30 @@ async fn call(
 
 pub async fn lease_recording(
     frontend: &Frontend,
+    by: Tenant,
     period: Duration,
 ) -> Result<api::ChangedConfig, Status> {
     let edit = |current: &Config| {
         let millis = frontend.log_clock.millis() + period.as_millis() as u64;
         current.with_recording_lease(LogTime { millis })
     };
-    change(frontend, None, edit).await
+    change(frontend, by, None, edit).await
+}
+
+/// Returns once the epoch log has these revocations, if its format can hold any.
+pub async fn list_revoked(frontend: &Frontend, revoked: Revoked) -> Result<(), Status> {
+    while !revoked.is_empty() {
+        let current = current(frontend).await?;
+        if current.format < Revoked::FORMAT || current.revoked.includes(&revoked) {
+            break;
+        }
+        let edit = |current: &Config| Config { revoked: revoked.clone(), ..current.next() };
+        match change(frontend, Tenant::NODE, Some(current.version), edit).await {
+            Err(status) if status.code() == Code::Aborted => {}
+            changed => return changed.map(drop),
+        }
+    }
+    Ok(())
 }
 
 async fn promise(
@@ -168,20 +187,26 @@ async fn current(frontend: &Frontend) -> Result<Arc<Config>, Status> {
 
 async fn change(
     frontend: &Frontend,
+    by: Tenant,
     if_version: Option<u32>,
     edit: impl Fn(&Config) -> Config,
 ) -> Result<api::ChangedConfig, Status> {
-    let changed = timeout(CONFIG_CHANGE_TIMEOUT, propose(frontend, if_version, edit)).await;
+    let changed = timeout(CONFIG_CHANGE_TIMEOUT, propose(frontend, by, if_version, edit)).await;
     changed.unwrap_or_else(|_| Err(unknown()))
 }
 
 async fn propose(
     frontend: &Frontend,
+    by: Tenant,
     if_version: Option<u32>,
     edit: impl Fn(&Config) -> Config,
 ) -> Result<api::ChangedConfig, Status> {
     loop {
         let current = current(frontend).await?;
+        // The change follows only this very version, so none is made after its caller's revocation.
+        if current.revoked.contains(by) {
+            return Err(Status::unauthenticated(api::BAD_TOKEN));
+        }
         if if_version.is_some_and(|version| version != current.version) {
             return Err(Status::aborted(BadChange::Conflict(current.version).to_string()));
         }
@@ -217,6 +242,7 @@ fn describe(config: &Config) -> api::Config {
         recording_until,
         backup,
         branches: _,
+        revoked: _,
     } = config;
     let lanes = placement.topology().all_partitions().map(|it| placement.dispatcher_of(it));
     api::Config {

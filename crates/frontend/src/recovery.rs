@@ -93,7 +93,8 @@ fn standing(frontend: &Frontend, offered: Option<&Charter>) -> Result<api::Stand
     let standing = frontend.standing.borrow().clone();
     let Standing { folder, pin } = standing.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))?;
     // The charter has the cluster's secret. No cluster serves without a pin, so none revokes a token before.
-    let is_reticent = pin.is_some() && revocation::doubt(frontend).is_some();
+    let is_reticent = pin.is_some()
+        && (revocation::doubt(frontend).is_some() || revocation::is_out_of_touch(frontend));
     let folder = match folder {
         Holding::Member(charter) if is_reticent && offered != Some(&charter) => {
             Holding::Reticent { founding: charter.founding(), founders: charter.founders }

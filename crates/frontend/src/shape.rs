@@ -3,13 +3,13 @@
 //! The API's threads route requests by it, and describe it to clients. If it is out of date, the core routes again.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicU32, Ordering::Relaxed},
 };
 
 use arc_swap::{ArcSwap, Guard};
 use lockstep_model::{Config, NodeId, codec::FORMAT_VERSION, era::Era};
-use lockstep_platform::ClusterFile;
+use lockstep_platform::{ClusterFile, security::Keyring};
 
 pub struct Shape {
     /// The first configuration that was seen with the present shape.
@@ -17,6 +17,9 @@ pub struct Shape {
     seen_version: AtomicU32,
     /// This build's newest, until the core knows the cluster's.
     format: AtomicU32,
+    /// In a secure cluster: who is told of revocations, and the version of the last that it was told.
+    pub(crate) keyring: OnceLock<Arc<Keyring>>,
+    told_version: AtomicU32,
 }
 
 impl Shape {
@@ -27,6 +30,8 @@ impl Shape {
             .map_or_else(|| Config::first(cluster.topology()), Era::first_config);
         Shape {
             format: FORMAT_VERSION.into(),
+            keyring: OnceLock::new(),
+            told_version: 0.into(),
             seen_version: first.version.into(),
             config: ArcSwap::from_pointee(first),
         }
@@ -37,6 +42,12 @@ impl Shape {
     pub fn publish(&self, config: &Arc<Config>) {
         if config.format != self.format() {
             self.format.store(config.format, Relaxed);
+        }
+        if config.version != self.told_version.load(Relaxed)
+            && let Some(keyring) = self.keyring.get()
+        {
+            self.told_version.store(config.version, Relaxed);
+            keyring.follow_log(&config.revoked);
         }
         if config.version > self.seen_version.load(Relaxed) {
             self.seen_version.store(config.version, Relaxed);

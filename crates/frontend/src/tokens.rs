@@ -3,13 +3,14 @@
 //! The table is an entry of the catalog, under a name that no caller can use. A change reads the
 //! current version and creates the next, which fails if another change came first. So changes are
 //! ordered and as durable as any other, and any one running partition is enough to make them.
+//! A revocation then goes into the configuration too, and is answered once [no node can miss it](revocation).
 
 use std::{num::NonZeroU8, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json, Router,
     extract::{Path, Request, State},
-    http::StatusCode,
+    http::{HeaderMap, StatusCode},
     response::Response,
     routing::{delete, get, post},
 };
@@ -19,11 +20,13 @@ use lockstep_model::{AbortCode, Output, Tenant, Weight, txn::Txn};
 use lockstep_sequencer::{Answer, Caller, Refusal, Wait};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::{Code, Status};
 
 use crate::{
-    Client, Frontend, grpc,
+    Client, Frontend, config,
+    feed::Replicas,
+    grpc,
     guard::Denial,
     http::{NoParams, Params},
     json, revocation, wire,
@@ -38,7 +41,7 @@ const MAX_CHECK_TIME: Duration = Duration::from_secs(60);
 const MAX_BYTES: usize = 64 << 10;
 /// The node itself.
 pub const NODE: Caller =
-    Caller { tenant: Tenant::ROOT, weight: Weight(NonZeroU8::MIN), is_admin: true };
+    Caller { tenant: Tenant::NODE, weight: Weight(NonZeroU8::MIN), is_admin: true };
 
 pub fn routes(frontend: Arc<Frontend>) -> Router {
     Router::new()
@@ -59,6 +62,7 @@ pub async fn refresh(frontend: Arc<Frontend>) {
         // A copy that the catalog has not borne out may be false, and that cannot wait for room.
         let desk = Desk { is_routine: desk.keyring.table().version == last_read.version, ..desk };
         if let Ok(table) = desk.read(last_read.clone(), next, None).await {
+            _ = config::list_revoked(&frontend, table.revoked()).await;
             last_read = table;
         }
         sleep_until(next).await;
@@ -129,7 +133,7 @@ impl<'a> Desk<'a> {
             secret = token;
             table.with(&name, &hash, rights.clone(), weight)
         };
-        let version = self.change(by, add).await?;
+        let version = self.change(by, add).await?.version;
         tracing::info!("`{}` created the {role} token `{name}`", by.grant.name);
         Ok(api::NewToken { secret, version })
     }
@@ -146,9 +150,21 @@ impl<'a> Desk<'a> {
         Ok(self.list())
     }
 
-    async fn revoke(&self, by: &Client, name: &str) -> Result<api::TokenList, Denial> {
-        self.change(by, |table| table.without(name, self.keyring.root_hash())).await?;
+    async fn revoke(
+        &self,
+        by: &Client,
+        nodes: &Replicas,
+        name: &str,
+    ) -> Result<api::TokenList, Denial> {
+        let table = self.change(by, |table| table.without(name, self.keyring.root_hash())).await?;
         tracing::info!("`{}` revoked the token `{name}`", by.grant.name);
+        let list_in_log = async {
+            while config::list_revoked(self.frontend, table.revoked()).await.is_err() {
+                sleep(CHECK_RETRY).await;
+            }
+        };
+        timeout(TIMEOUT / 2, list_in_log).await.map_err(|_| no_answer())?;
+        revocation::await_spread(nodes, &by.grant, table.version).await;
         Ok(self.list())
     }
 
@@ -171,7 +187,7 @@ impl<'a> Desk<'a> {
         &self,
         by: &Client,
         mut edit: impl FnMut(Table) -> Result<Table, String>,
-    ) -> Result<u64, Denial> {
+    ) -> Result<Table, Denial> {
         let deadline = Instant::now() + TIMEOUT;
         // A change that lay unread beyond its timeout could undo what its caller has done since.
         let mut unread_since = Some(by.backlog.since());
@@ -188,19 +204,11 @@ impl<'a> Desk<'a> {
             let write = Txn::write_tokens(catalog_version(next.version), next.encode());
             match self.run(&write, deadline, None).await {
                 Answer::Decided(_, Ok(_)) => {
-                    let version = next.version;
-                    self.keyring.adopt(next);
-                    return Ok(version);
+                    self.keyring.adopt(next.clone());
+                    return Ok(next);
                 }
                 Answer::Decided(_, Err(abort)) if abort.code == AbortCode::VersionConflict => {}
-                Answer::Saved(_) | Answer::Unknown => {
-                    return Err(Denial {
-                        http: StatusCode::GATEWAY_TIMEOUT,
-                        grpc: Code::DeadlineExceeded,
-                        code: "no_answer",
-                        message: "the change may yet take effect: list the tokens to see".into(),
-                    });
-                }
+                Answer::Saved(_) | Answer::Unknown => return Err(no_answer()),
                 answer => return Err(unavailable(answer)),
             }
         }
@@ -276,6 +284,15 @@ fn invalid(message: String) -> Denial {
     Denial { http: StatusCode::BAD_REQUEST, grpc: Code::InvalidArgument, code: "invalid", message }
 }
 
+fn no_answer() -> Denial {
+    Denial {
+        http: StatusCode::GATEWAY_TIMEOUT,
+        grpc: Code::DeadlineExceeded,
+        code: "no_answer",
+        message: "the change may yet take effect: list the tokens to see".into(),
+    }
+}
+
 fn unavailable(answer: Answer) -> Denial {
     match answer {
         Answer::Refused(refusal) => unreachable_table(&refusal.to_string()),
@@ -308,13 +325,14 @@ async fn grpc_call(
             grpc::unary(request, create).await
         }
         "Revoke" => {
+            let nodes = &Replicas::new(&frontend, client, request.headers());
             let revoke = |encoded| async move {
                 let api::Token { name, weight, sent_after_ms, .. } =
                     without_rights(token(encoded)?)?;
                 if weight != 0 {
                     return Err(Status::invalid_argument("Revoke takes no `weight`"));
                 }
-                Ok(desk(sent_after_ms)?.revoke(client, &name).await?)
+                Ok(desk(sent_after_ms)?.revoke(client, nodes, &name).await?)
             };
             grpc::unary(request, revoke).await
         }
@@ -401,11 +419,13 @@ async fn http_set_weight(
 }
 
 async fn http_revoke(
+    headers: HeaderMap,
     frontend: State<Arc<Frontend>>,
     by: Extension<Client>,
     Path(name): Path<String>,
     Params(date): Params<Date>,
 ) -> Reply {
     let desk = Desk::dated(&frontend, date.sent_after_ms)?;
-    Ok(Json(json::tokens(&desk.revoke(&by, &name).await?)))
+    let nodes = Replicas::new(&frontend, &by, &headers);
+    Ok(Json(json::tokens(&desk.revoke(&by, &nodes, &name).await?)))
 }

@@ -18,6 +18,9 @@
 //! A node that starts may have slept through a revocation. So its copy is *unconfirmed*, and it
 //! runs no transaction, until some other sequencer has replied to it.
 //!
+//! A sequencer's [`Tokens::Checked`] also renews a replica's *lease* on its copy. So a replica whose question goes
+//! without one soon asks the next sequencer.
+//!
 //! # The invariants
 //!
 //! - The version that a process holds never goes down, whatever is delayed or repeated, unless
@@ -44,6 +47,9 @@ pub struct Gossip {
     /// A replica cannot read the catalog, so it asks often until a sequencer has checked its copy.
     awaits_check: bool,
     ask_at: Time,
+    /// When a replica asks again, unless a sequencer has borne out its copy by then.
+    retry_at: Option<Time>,
+    is_replica: bool,
     /// At most three for each message of this turn.
     replies: Vec<(NodeId, Tokens)>,
 }
@@ -73,18 +79,27 @@ impl Gossip {
             is_confirmed,
             awaits_check,
             ask_at,
+            retry_at: None,
+            is_replica: awaits_check,
             replies,
         }
     }
 
     /// When [`Gossip::speak`] must be called at the latest.
     pub fn deadline(&self) -> Time {
-        self.ask_at
+        self.retry_at.map_or(self.ask_at, |at| at.min(self.ask_at))
     }
 
     /// Whether the node may serve callers, once the copy that [`Gossip::hear`] left is in force.
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed
+    }
+
+    /// Whether the message renews this node's lease on the copy `held`.
+    pub fn is_renewal(&self, from: NodeId, message: &Tokens, held: TableStamp) -> bool {
+        self.is_replica
+            && matches!(from, NodeId::Sequencer(..))
+            && *message == Tokens::Checked(held)
     }
 
     /// A table that cannot be read is an error, and confirms nothing.
@@ -99,6 +114,9 @@ impl Gossip {
             self.replicas.push(from);
         }
         let held = copy.stamp();
+        if self.is_renewal(from, &message, held) {
+            self.retry_at = None;
+        }
         match message {
             Tokens::Have(theirs) => {
                 copy.note_claim(from, theirs);
@@ -131,12 +149,13 @@ impl Gossip {
             let neighbours = self.sequencers.iter().chain(&self.replicas);
             self.replies.extend(neighbours.map(|&to| (to, Tokens::Have(held))));
         }
-        if now >= self.ask_at {
+        if now >= self.deadline() {
             self.sequencers.rotate_left(1);
             self.replies.push((self.sequencers[0], Tokens::Have(held)));
             let GossipTuning { interval, unconfirmed_interval } = self.tuning;
             let is_sure = self.is_confirmed && !self.awaits_check;
             self.ask_at = now + if is_sure { interval } else { unconfirmed_interval };
+            self.retry_at = self.is_replica.then(|| now + interval / 4);
         }
         std::mem::take(&mut self.replies)
     }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     BackupPlan, LogTime, NodeId, PartitionId, Placement, Topology, Zone, codec::FORMAT_VERSION,
-    era::LaneChange, history::Branches, moves::Moves, standby::Standby,
+    era::LaneChange, history::Branches, moves::Moves, revoked::Revoked, standby::Standby,
 };
 
 const REGISTRARS_PER_ZONE: u16 = 3;
@@ -43,6 +43,8 @@ pub struct Config {
     /// The branches of the history, up to the epoch that began this version. See [`Config::list_branches`].
     #[serde(skip)]
     pub branches: Branches,
+    #[serde(skip)]
+    pub revoked: Revoked,
 }
 
 /// How a [`Config`] is encoded.
@@ -51,14 +53,17 @@ enum AnyConfig {
     First(#[serde(with = "Config")] Config),
     /// From format 18.
     WithBranches(#[serde(with = "Config")] Config, Branches),
+    WithRevoked(#[serde(with = "Config")] Config, Branches, Revoked),
 }
 
 impl Serialize for Config {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut config = self.clone();
-        match std::mem::take(&mut config.branches) {
-            branches if branches.is_empty() => AnyConfig::First(config),
-            branches => AnyConfig::WithBranches(config, branches),
+        let (config, branches, revoked) =
+            (self.clone(), self.branches.clone(), self.revoked.clone());
+        match (branches.is_empty(), revoked.is_empty()) {
+            (true, true) => AnyConfig::First(config),
+            (false, true) => AnyConfig::WithBranches(config, branches),
+            (_, false) => AnyConfig::WithRevoked(config, branches, revoked),
         }
         .serialize(serializer)
     }
@@ -69,6 +74,9 @@ impl<'a> Deserialize<'a> for Config {
         Ok(match AnyConfig::deserialize(deserializer)? {
             AnyConfig::First(config) => config,
             AnyConfig::WithBranches(config, branches) => Config { branches, ..config },
+            AnyConfig::WithRevoked(config, branches, revoked) => {
+                Config { branches, revoked, ..config }
+            }
         })
     }
 }
@@ -94,6 +102,8 @@ pub enum BadChange {
     Registrars,
     #[error("only the cluster can list the branches of its history")]
     Branches,
+    #[error("a revocation cannot be undone, and is listed only from format {}", Revoked::FORMAT)]
+    Revoked,
     #[error("the format can only rise, and no higher than {FORMAT_VERSION}")]
     Format,
 }
@@ -117,6 +127,7 @@ impl Config {
             recording_until: None,
             backup: None,
             branches: Branches::default(),
+            revoked: Revoked::default(),
         }
     }
 
@@ -163,6 +174,7 @@ impl Config {
             recording_until: _,
             backup: _,
             branches,
+            revoked,
         } = next;
         if version.checked_sub(1) != Some(self.version) {
             Err(BadChange::Conflict(self.version))
@@ -172,6 +184,10 @@ impl Config {
             Err(BadChange::Registrars)
         } else if *branches != self.branches {
             Err(BadChange::Branches)
+        } else if !revoked.includes(&self.revoked)
+            || self.format < Revoked::FORMAT && !revoked.is_empty()
+        {
+            Err(BadChange::Revoked)
         } else {
             self.check_lanes(next)?;
             self.check_partitions(next).and_then(|()| self.check_moves(next))

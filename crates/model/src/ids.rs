@@ -45,6 +45,8 @@ impl Tenant {
     /// Every caller of a cluster that has no tokens.
     pub const ANYONE: Tenant = Tenant(0);
     pub const ROOT: Tenant = Tenant(1);
+    /// A node's own reads and writes of the catalog. Root tokens that replace a revoked one are numbered from here.
+    pub const NODE: Tenant = Tenant(1 << 30);
     /// No token has this number. It pays for the disk reads of [moves](crate::moves).
     pub const MOVES: Tenant = Tenant(u32::MAX);
     /// The calls that [timers](crate::timer) make. Together they get one token's share.

@@ -36,6 +36,7 @@ pub struct Oracle {
     placement: Placement,
     settings: Settings,
     format: u32,
+    revoked: lockstep_model::revoked::Revoked,
     rows: BTreeMap<Blob, Blob>,
     pub ids: IdRules,
     /// By partition: the most memory that the records can take which were made there or copied there so far.
@@ -92,6 +93,7 @@ impl Oracle {
             copying: Vec::new(),
             former_owners: BTreeSet::new(),
             format: settings.genesis.format,
+            revoked: Default::default(),
             ids: IdRules::new(settings.clone()),
             settings,
             rows,
@@ -195,6 +197,7 @@ impl Oracle {
         let Contents { batches } = contents;
         if let Some(change) = &record.config_change {
             self.format = change.config.format;
+            self.revoked = change.config.revoked.clone();
             self.follow(&change.config.placement);
             self.count_copied_records(&change.config.moves.active);
             // A number that is used again begins without the records that were made under it.
@@ -228,7 +231,9 @@ impl Oracle {
             let is_misplaced = keys.chain(request.map(|it| it.slot)).any(|slot| {
                 home.is_some_and(|home| self.placement.partition_of_slot(slot) != home)
             });
+            let is_revoked = self.revoked.contains(txn.read_write_set.tenant);
             let (exec_result, took_effect) = match &txn.op {
+                op if op.changes_catalog() && is_revoked => (ExecResult::Expired, false),
                 op if op.changes_catalog() => {
                     let mut added = StateHash::default();
                     let exec_result = self.catalog.change(op, position, &mut added);
@@ -247,7 +252,7 @@ impl Oracle {
                         receipts_since: record.receipts_since,
                     };
                     let env = Env { format: self.format, position, wall_ms: record.wall_ms, seed };
-                    self.run(&txn, env, record, time > *deadline || is_misplaced)
+                    self.run(&txn, env, record, time > *deadline || is_misplaced || is_revoked)
                 }
             };
             let (copy, origin) = ((id.origin, id.boot, id.number, ordinal), id.origin);

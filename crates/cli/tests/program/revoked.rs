@@ -99,6 +99,15 @@ fn assert_refused_except(shop: &Shop, caller: (&str, &str), refusal: &[u8], open
 
 #[tokio::test]
 async fn a_node_that_may_have_missed_a_revocation_serves_only_status_and_recovery() {
+    restart_without_copies_after_revoking("stolen").await;
+}
+
+#[tokio::test]
+async fn the_epoch_log_ends_a_revoked_token_before_any_partition_runs() {
+    restart_without_copies_after_revoking("root").await;
+}
+
+async fn restart_without_copies_after_revoking(revoked: &str) {
     let mut shop = Shop::open(1);
     let standings =
         shop.client(&shop.root).await.standings(std::time::Duration::from_secs(60)).await;
@@ -112,7 +121,9 @@ async fn a_node_that_may_have_missed_a_revocation_serves_only_status_and_recover
         "POST /lockstep.v1.Configuration/PromiseFormat",
         &promise,
     )();
-    shop.site.expect(0, "token revoke root");
+    let stolen = shop.token("stolen", "--role admin");
+    let secret = if revoked == "root" { shop.root.clone() } else { stolen };
+    shop.site.expect(0, &format!("token revoke {revoked}"));
     assert!(shop.up.stop(Signal::INT));
     for name in ["seq-0-0", "seq-0-1", "seq-0-2", "rep-0-0"] {
         fs::remove_file(shop.site.path(&format!("shop/{name}/tokens.json"))).unwrap();
@@ -136,24 +147,29 @@ async fn a_node_that_may_have_missed_a_revocation_serves_only_status_and_recover
     }
     assert!(unwitting.stop(Signal::INT));
     let _sequencers = ["seq-0-1", "seq-0-2"].map(start);
-    await_note(sequencer, b"its tokens with the catalog's");
-    assert_refused_except(&shop, sequencer, WAITS, &[&WITHOUT_TOKEN, &IN_DOUBT, &[VOUCH]]);
+    if revoked == "root" {
+        eventually(|| shop.https(sequencer.0, &secret, "GET /v1/status") == 401);
+        assert_refused_except(&shop, sequencer, b"HTTP/1.1 401", &[&WITHOUT_TOKEN]);
+    } else {
+        await_note(sequencer, b"its tokens with the catalog's");
+        assert_refused_except(&shop, sequencer, WAITS, &[&WITHOUT_TOKEN, &IN_DOUBT, &[VOUCH]]);
 
-    // What gets past the guard runs no transaction, and gives no secret away.
-    let read = api::Read { keys: vec!["k".into()], ..Default::default() };
-    let operation = Some(api::request::Operation::Read(read));
-    let request = api::Request { operation, ..Default::default() };
-    assert!(has(&begin(&shop, sequencer, EXECUTE, &request.encode_to_vec())(), WAITS));
-    let requests = api::Requests { requests: vec![request] }.encode_to_vec();
-    assert!(has(&begin(&shop, sequencer, PIPELINE, &requests)(), WAITS));
-    charter.founders[0] ^= 1;
-    for route in [GET_STANDING, FOUND] {
-        let reply = begin(&shop, sequencer, route, &charter.encode_to_vec())();
-        assert!(has(&reply, b"seq-0-0") && !has(&reply, &charter.genesis), "{route}");
+        // What gets past the guard runs no transaction, and gives no secret away.
+        let read = api::Read { keys: vec!["k".into()], ..Default::default() };
+        let operation = Some(api::request::Operation::Read(read));
+        let request = api::Request { operation, ..Default::default() };
+        assert!(has(&begin(&shop, sequencer, EXECUTE, &request.encode_to_vec())(), WAITS));
+        let requests = api::Requests { requests: vec![request] }.encode_to_vec();
+        assert!(has(&begin(&shop, sequencer, PIPELINE, &requests)(), WAITS));
+        charter.founders[0] ^= 1;
+        for route in [GET_STANDING, FOUND] {
+            let reply = begin(&shop, sequencer, route, &charter.encode_to_vec())();
+            assert!(has(&reply, b"seq-0-0") && !has(&reply, &charter.genesis), "{route}");
+        }
     }
 
     let _replicas = ["rep-0-0", "rep-0-1", "rep-0-2"].map(start);
-    for caller in [sequencer, replica] {
+    for caller in [(sequencer.0, &*secret), (replica.0, &*secret)] {
         eventually(|| shop.http(caller.0, "", "GET /readyz") == 200);
         assert_refused_except(&shop, caller, b"HTTP/1.1 401", &[&WITHOUT_TOKEN]);
     }
@@ -196,4 +212,38 @@ fn the_configuration_changes_only_for_a_token_that_the_catalog_lists() {
     let refused = shop.site.expect(5, "config --recording on");
     assert!(refused.err.contains("the table of tokens cannot be reached"), "{}", refused.err);
     assert_eq!(shop.site.json(0, "config"), before);
+}
+
+#[test]
+fn a_node_that_is_out_of_touch_answers_nothing_alone_but_status_and_recovery() {
+    const OUT_OF_TOUCH: &[u8] = b"the node waits: it is out of touch";
+    let shop = Shop::open(1);
+    let (sequencer, replica) = (("seq-0-0", &*shop.root), ("rep-0-0", &*shop.root));
+    let alone = [(sequencer, "GET /v1/tokens"), (replica, "GET /v1/hash")];
+    let await_all = |code| {
+        for ((node, token), route) in alone {
+            eventually(|| shop.https(node, token, route) == code);
+        }
+    };
+    await_all(200);
+    let majority = ["seq-0-1", "seq-0-2"];
+    majority.into_iter().for_each(|name| shop.site.signal(name, Signal::KILL));
+    await_all(503);
+
+    let closed = ["oken", "Configuration", "Backup", "Feed", "changes", "ash", "uture"];
+    std::thread::scope(|scope| {
+        for route in routes().into_iter().filter(|it| closed.iter().any(|part| it.contains(part))) {
+            let shop = &shop;
+            scope.spawn(move || {
+                let is_closed = |caller| has(&begin(shop, caller, &route, &[])(), OUT_OF_TOUCH);
+                assert!(is_closed(sequencer), "{route}");
+                assert!(is_closed(replica) || route.ends_with("PromiseFormat"), "{route}");
+            });
+        }
+    });
+    shop.site.expect(0, "status");
+
+    eventually(|| majority.iter().all(|name| shop.site.has_ended(name)));
+    let _back = majority.map(|name| shop.site.spawn(&format!("node --dir shop --name {name}")));
+    await_all(200);
 }

@@ -14,7 +14,7 @@ use axum::http::HeaderMap;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use lockstep_api::{FeedFilter, FeedRequest, PartitionFeedRequest, partition_feed_page::Item};
-use lockstep_model::{Epoch, PartitionId, Position, history::Verdict};
+use lockstep_model::{Epoch, PartitionId, Position, Tenant, history::Verdict};
 use tokio::{task::JoinSet, time::sleep};
 use tonic::{Code, Status};
 
@@ -91,13 +91,13 @@ pub async fn read(
     }
     if cursor.is_empty() {
         // The lease's epoch is later than every transaction that has been answered.
-        let start = lease(frontend.clone()).await?.start();
+        let start = lease(frontend.clone(), client.grant.tenant).await?.start();
         check(frontend, &Cursor { next: start, mark: None }).await?;
         return Ok((page(frontend, Vec::new(), start)?, room));
     }
     let cursor: Cursor = cursor.parse()?;
     check(frontend, &cursor).await?;
-    renew_lease(frontend);
+    renew_lease(frontend, client.grant.tenant);
 
     let replicas = Replicas::new(frontend, client, headers);
     // The set ends the task if the caller goes away.
@@ -137,14 +137,14 @@ async fn check(frontend: &Frontend, Cursor { next, mark }: &Cursor) -> Result<()
     })
 }
 
-async fn lease(frontend: Arc<Frontend>) -> Result<Epoch, Status> {
-    let leased = config::lease_recording(&frontend, READER_ABSENCE + RENEWAL_PERIOD).await;
+async fn lease(frontend: Arc<Frontend>, by: Tenant) -> Result<Epoch, Status> {
+    let leased = config::lease_recording(&frontend, by, READER_ABSENCE + RENEWAL_PERIOD).await;
     *frontend.merger.leased_at.lock().unwrap() = leased.is_ok().then(Instant::now);
     leased.map(|it| Epoch(it.epoch)).map_err(|status| Status::unavailable(status.message()))
 }
 
 /// Keeps recording on for a reader that asks, whether or not it can be given a page.
-fn renew_lease(frontend: &Arc<Frontend>) {
+fn renew_lease(frontend: &Arc<Frontend>, by: Tenant) {
     let mut leased_at = frontend.merger.leased_at.lock().unwrap();
     if leased_at.is_none_or(|it| it.elapsed() >= RENEWAL_PERIOD) {
         *leased_at = Some(Instant::now());
@@ -152,7 +152,7 @@ fn renew_lease(frontend: &Arc<Frontend>) {
         tokio::spawn(async move {
             // Switching it on again would drop what this reader has yet to read.
             match frontend.query(Command::Config).await.flatten().is_some_and(|it| it.records()) {
-                true => _ = lease(frontend).await,
+                true => _ = lease(frontend, by).await,
                 false => *frontend.merger.leased_at.lock().unwrap() = None,
             }
         });

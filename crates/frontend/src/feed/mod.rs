@@ -33,6 +33,7 @@ pub use filter::feed_writes;
 use futures::stream;
 use lockstep_api::feed_server::SERVICE_NAME;
 pub use merge::Merger;
+pub use replicas::Replicas;
 use tonic::{Code, Status};
 
 use crate::{
@@ -89,6 +90,8 @@ pub async fn over_http(
         json::request(params).map_err(|why| Denial::invalid(StatusCode::BAD_REQUEST, why))?;
     let (page, mut room) =
         merge::read(&frontend, &client, &headers, request).await.map_err(denial)?;
+    // It may have waited for transactions that came after a revocation.
+    crate::revocation::check_again(&client.grant)?;
     room.need(JSON_GROWTH * page.bytes())?;
     // The helper holds the room, since it goes on if the caller goes away.
     let (text, mut room) = on_helper(move || (json::page(&page), room)).await;

@@ -13,6 +13,16 @@ pub struct GossipTuning {
 }
 
 impl GossipTuning {
+    /// For how long a node vouches for its copy of the tokens after it was last in touch.
+    pub fn lease(&self) -> Duration {
+        2 * self.interval
+    }
+
+    /// How lately a sequencer must have been in touch to renew a replica's lease.
+    pub fn recent_touch(&self) -> Duration {
+        self.interval / 2
+    }
+
     pub(super) fn derive(base: &Base) -> GossipTuning {
         GossipTuning {
             interval: 10 * base.report_interval,

@@ -220,6 +220,11 @@ impl Transport {
         reactor.wait(deadline)
     }
 
+    /// See [`Gossip::note_touch`].
+    pub fn note_touch(&self) {
+        self.gossip.iter().for_each(Gossip::note_touch);
+    }
+
     /// Ends a turn: queues `messages`, and writes once to each connection that has something.
     pub fn send(&mut self, now: Time, messages: impl Iterator<Item = (NodeId, Message)>) {
         let gossip = self.gossip.as_mut().filter(|_| self.charter.is_some());

@@ -10,6 +10,7 @@ use lockstep_membership::gossip;
 use lockstep_model::{
     NodeId, Time,
     message::{Message, TableStamp, Tokens},
+    tuning::GossipTuning,
 };
 
 use super::Keyring;
@@ -18,6 +19,7 @@ use crate::ClusterFile;
 pub struct Gossip {
     keyring: Arc<Keyring>,
     rules: gossip::Gossip,
+    tuning: GossipTuning,
     /// The keyring's count of news when it was last looked at, and what it held then.
     seen: Option<(u64, TableStamp)>,
 }
@@ -26,7 +28,7 @@ impl Gossip {
     pub fn new(keyring: Arc<Keyring>, me: NodeId, cluster: &ClusterFile) -> Gossip {
         let tuning = cluster.protocol_tuning(me).gossip;
         let rules = gossip::Gossip::new(me, cluster.topology(), tuning, crate::entropy());
-        Gossip { keyring, rules, seen: None }
+        Gossip { keyring, rules, tuning, seen: None }
     }
 
     pub fn deadline(&self) -> Time {
@@ -34,13 +36,24 @@ impl Gossip {
     }
 
     pub fn hear(&mut self, from: NodeId, message: Tokens) {
-        if let Err(error) = self.keyring.update(|copy| self.rules.hear(from, message, copy)) {
+        let heard = self.keyring.update(|copy| {
+            if self.rules.is_renewal(from, &message, copy.stamp()) {
+                self.keyring.touch.note(self.tuning.lease());
+            }
+            self.rules.hear(from, message, copy)
+        });
+        if let Err(error) = heard {
             tracing::warn!("cannot read the tokens from {from}: {error}");
         }
         // Only now, so that no caller is served from the table that the reply has replaced.
         if self.rules.is_confirmed() {
             self.keyring.confirm();
         }
+    }
+
+    /// For a sequencer that hears new epochs, and has put their revocations in force.
+    pub fn note_touch(&self) {
+        self.keyring.touch.note(self.tuning.lease());
     }
 
     /// What to send in this turn.
@@ -60,6 +73,10 @@ impl Gossip {
             }
         };
         messages.extend(self.rules.speak(now, held));
+        messages.retain(|message| {
+            !matches!(message, (NodeId::Replica(..), Tokens::Checked(_)))
+                || self.keyring.touch.unbroken_since(self.tuning.recent_touch()).is_some()
+        });
         messages.into_iter().map(|(to, it)| (to, Message::Tokens(it)))
     }
 }

@@ -20,8 +20,11 @@ use std::{
 
 use crossbeam_channel::{Receiver, Sender};
 use lockstep_membership::copy::{Claims, TableCopy};
+use lockstep_model::revoked::Revoked;
 
-use super::{CertsError, Grant, Identity, Listed, SECRET, Seal, Table, secret, write};
+use super::{
+    CertsError, Grant, Identity, Listed, SECRET, Seal, Table, secret, touch::Touch, write,
+};
 use crate::{reactor::Inbox, threads};
 
 const FILE: &str = "tokens.json";
@@ -37,6 +40,7 @@ pub struct Keyring {
     confirmed: AtomicBool,
     /// Mirrors the copy's, so that a transaction takes no lock.
     checked: AtomicBool,
+    pub touch: Touch,
     to_store: Sender<()>,
     /// Wakes the core thread, to tell the neighbours.
     pub(super) changed: Arc<Inbox<()>>,
@@ -48,6 +52,8 @@ struct Held {
     grants: BTreeMap<String, Arc<Grant>>,
     /// The hashes that the latest change of the copy has put out of force.
     just_revoked: Vec<String>,
+    /// What the epoch log says, which the copy may not show yet.
+    revoked_in_log: Revoked,
 }
 
 impl Keyring {
@@ -72,6 +78,7 @@ impl Keyring {
             stored_version: version.into(),
             confirmed: false.into(),
             checked: false.into(),
+            touch: Touch::default(),
             to_store,
             changed,
         });
@@ -140,6 +147,17 @@ impl Keyring {
         self.update(|copy| copy.adopt(table));
     }
 
+    /// Puts out of force the tokens that the configuration lists.
+    pub fn follow_log(&self, revoked: &Revoked) {
+        let mut held = self.held.write().unwrap();
+        if held.revoked_in_log != *revoked {
+            held.revoked_in_log = revoked.clone();
+            let earlier = std::mem::take(&mut held.just_revoked);
+            held.put_in_force(&self.root_hash);
+            held.just_revoked.extend(earlier);
+        }
+    }
+
     /// Call this before reading the catalog, and [`Keyring::judge`] afterwards.
     pub fn take_claims(&self) -> Claims {
         self.update(TableCopy::take_claims)
@@ -185,8 +203,12 @@ impl Keyring {
 
 impl Held {
     fn new(table: Table, root_hash: &str) -> Held {
-        let mut held =
-            Held { copy: TableCopy::new(table), grants: BTreeMap::new(), just_revoked: Vec::new() };
+        let mut held = Held {
+            copy: TableCopy::new(table),
+            grants: BTreeMap::new(),
+            just_revoked: Vec::new(),
+            revoked_in_log: Revoked::default(),
+        };
         held.put_in_force(root_hash);
         held
     }
@@ -194,9 +216,17 @@ impl Held {
     fn put_in_force(&mut self, root_hash: &str) {
         let table = self.copy.table();
         let mut before = std::mem::take(&mut self.grants);
-        for Listed { name, hash, rights, tenant, weight } in table.in_force(root_hash) {
-            let grant =
-                before.remove(hash).unwrap_or_else(|| Grant::new(name, rights, tenant).into());
+        let in_force =
+            table.in_force(root_hash).filter(|it| !self.revoked_in_log.contains(it.tenant));
+        for Listed { name, hash, rights, tenant, weight } in in_force {
+            let grant = match before.remove(hash) {
+                Some(grant) if grant.tenant == tenant => grant,
+                // A root token gets a new number when the node hears that an earlier one was revoked.
+                renumbered => {
+                    renumbered.inspect(|it| it.revoke());
+                    Grant::new(name, rights, tenant).into()
+                }
+            };
             grant.set_weight(weight);
             self.grants.insert(hash.into(), grant);
         }

@@ -15,6 +15,7 @@ mod reload;
 mod seal;
 mod secret;
 mod table;
+mod touch;
 
 use std::{
     fs, io,

@@ -6,11 +6,11 @@
 //! The root token is not in it. Each node has its hash in a file, so that a new cluster can be used
 //! at all, and so that whoever controls the machines can always get back in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lockstep_membership::copy::Versioned;
-use lockstep_model::{Tenant, Weight, limits, txn::validate_name};
+use lockstep_model::{Tenant, Weight, limits, revoked::Revoked, txn::validate_name};
 use lockstep_storage::sealed;
 use serde::{Deserialize, Serialize, de};
 
@@ -82,13 +82,26 @@ impl Table {
             name: ROOT,
             hash: root_hash,
             rights: Rights::ADMIN,
-            tenant: Tenant::ROOT,
+            tenant: root_after(self.revoked_roots.len()),
             weight: Weight::default(),
         });
         let others = self.tokens.iter().map(|(name, Entry { tenant, hash, rights, weight })| {
             Listed { name, hash, rights: rights.clone(), tenant: *tenant, weight: *weight }
         });
         root.into_iter().chain(others)
+    }
+
+    /// The numbers that no token in force has, and that none will get.
+    pub fn revoked(&self) -> Revoked {
+        let in_force = BTreeSet::from_iter(self.tokens.values().map(|it| it.tenant));
+        let given = (1..=self.version as u32).map(|version| Tenant(Tenant::ROOT.0 + version));
+        let mut roots = (0..self.revoked_roots.len()).map(root_after);
+        let first_root = roots.next();
+        first_root
+            .into_iter()
+            .chain(given.filter(|it| !in_force.contains(it)))
+            .chain(roots)
+            .collect()
     }
 
     pub fn with(
@@ -135,6 +148,10 @@ impl Table {
     }
 }
 
+fn root_after(revoked_roots: usize) -> Tenant {
+    if revoked_roots == 0 { Tenant::ROOT } else { Tenant(Tenant::NODE.0 + revoked_roots as u32) }
+}
+
 fn unknown(name: &str) -> String {
     format!("no token in force is named {name:.64}")
 }
@@ -172,6 +189,16 @@ mod tests {
         for (older, newer) in [(1, 2), (1, 3), (3, 4)] {
             assert!(Table { version: 99, ..history[older].clone() }.revives(&history[newer]));
         }
+    }
+
+    #[test]
+    fn the_numbers_of_revoked_tokens_are_never_those_of_later_ones() {
+        let table = with(with(Table::default(), "kept"), "stolen").without("stolen", "").unwrap();
+        let table = with(table.without(ROOT, "first").unwrap(), "later");
+        let second_root = table.in_force("second").next().unwrap().tenant;
+        assert!([Tenant::ROOT, Tenant(3)].iter().all(|&it| table.revoked().contains(it)));
+        assert!(!table.in_force("second").any(|it| table.revoked().contains(it.tenant)));
+        assert!(table.without(ROOT, "second").unwrap().revoked().contains(second_root));
     }
 
     #[test]

@@ -387,6 +387,7 @@ impl Sequencer {
             let txns = batches.iter().flat_map(Batch::counts).map(u64::from).sum();
             context.strides.note_assembled(txns, context.placement.topology(), context.now);
             self.router.plan(epoch, &loan_counts, context);
+            self.gateway.revoked = assembled.revoked;
             self.gateway.hear_epoch((epoch, time), own_batches, context);
             if assembled.changes_catalog {
                 self.gateway.unread_change = Some(epoch);
