@@ -10,16 +10,20 @@ The error's traceback kept a closed node and its channel, and the check at a for
 
 A closed node drops its channel, and no traceback keeps one. That alone did not help: the check counts open nodes and surviving channels, and not closed nodes.
 
+**It came back now and then,** with a second cause. grpcio shuts down on a thread of its own once its last channel is freed. A child that is forked meanwhile waits for ever for that thread.
+On three busy cores, 22 of 200 children hung. So a fork after `close` first waits until grpcio's threads have ended, and then none of 200 did. Only Linux names a process's threads.
+
 ## Elsewhere
 
 Calls for tokens and statuses take the same path.
 
+A fork beside an *open* client was tried too. With grpcio imported before the client, none of 180 children crashed. With a channel made before that import, one of 180 aborted.
+grpcio has then read its settings already, so the client's `GRPC_ENABLE_FORK_SUPPORT=0` comes too late. Such a program must set that itself.
+
 ## Tests
 
-`py_fork_after_close.py`.
+`py_fork_after_close.py`, which forks a hundred times.
 
 ## Cost
 
-None.
-
-**Still open.** With the fix, the script was clear in two runs of the quick scripts, and said *OPEN* in a third. That is not traced, so `py_fork_after_close.py` is an expected failure.
+The first fork after a `close` waits for the shutdown, and for 5 s if the program has gRPC channels of its own.

@@ -180,7 +180,7 @@ class Node:
         channel, self._channel = self._channel, None
         _fork.open_nodes.discard(self)
         if channel:
-            _fork.closed_channels.add(channel)
+            _fork.note_closed(channel)
             del self._execute, self._pipeline
             await channel.close(None)
 
