@@ -37,7 +37,7 @@ Reading the branches from the segments was not tried: a segment names only its l
 So a replica remembers each branch that it leaves, with the last epoch that it ran on it, and a page gives them in the added field `left_branches`. They only ever turn `Forgotten` into `Fits`.
 `unfinalised_export_fails.py` and `a_replica_vouches_for_an_unlisted_branch_only_as_far_as_it_has_run_it` show it.
 
-**Sound cursors of the feed get `changes_gone` after a change of lanes.** That is [R25](r25-upgrade-refuses-sound-cursor.md), which is open. Having sequencers remember the dropped branches was tried, and failed.
+**Sound cursors of the feed get `changes_gone` after a change of lanes.** That is [R25](r25-upgrade-refuses-sound-cursor.md).
 
 ## Tests
 
@@ -46,7 +46,7 @@ So a replica remembers each branch that it leaves, with the last epoch that it r
 ## Cost
 
 A second encoding of `Config`, of about 14 bytes more for each branch. One more version of the configuration after each power cut, so an `--if-version` from before it is a `conflict`.
-A cursor that 0.2.0 gave for an epoch before its last change of lanes names no branch, and gets `changes_gone`. So the recording of 0.2.0 is compared with the branch filled in.
+A cursor that 0.2.0 gave for an epoch before its last change of lanes names no branch. So the recording of 0.2.0 is compared with the branch filled in.
 Until `upgrade finalise`, a replica knows only the branches that it has run since it started, so `Client::changes` can give `Gone` across a power cut of all its replicas. `explain` does not work while all sequencers are down.
 
 The extra epoch changes what the simulator's seeds do. None of the sweep's then reached the counter `hurried`, which one of about 260 had reached before, once. So the sweep also plays four seeds in which a replica stalls during strides.

@@ -1,6 +1,6 @@
-# R25. Until an upgrade is finalised, a change of lanes can cost a feed reader its cursor
+# R25. Until an upgrade is finalised, a change of lanes could cost a feed reader its cursor
 
-Found by an independent test of the fix of [R17](r17-lost-history-passes.md), by a model. It is open, and 0.2.0 does not have it.
+Found by an independent test of the fix of [R17](r17-lost-history-passes.md), by a model. 0.2.0 does not have it.
 
 In a cluster of format 17, a sound cursor gets `changes_gone`, although every change is still there. It shows in two ways:
 
@@ -16,12 +16,22 @@ Format 17 keeps only the closing branch through a change of lanes, and 0.2.0 wri
 1. Each sequencer remembered the dropped branches, and used them to check cursors. That failed, and was taken out: a node replaces its process at a change of lanes, so it remembers nothing.
 2. Letting such cursors pass at format 17 was not taken. A reader of a lost history would go on with no error, which is R17, and worse than a refusal.
 
-Left to try: each sequencer stores the dropped branches in a file that 0.2.0 ignores, and asks the others before it refuses. That would not help a cursor with zeros, which names no branch.
+## Fix
 
-## Meanwhile
+While the format lists no branches, each sequencer keeps them in the file `branches`, which 0.2.0 ignores. So it judges cursors and marks across a change of lanes as format 18 does.
+A sequencer that lacks a branch, as one of a new lane does, asks those of the first lane.
 
-Finalise before changing the lanes. If the cluster has never been rolled back, a refused reader can go on from its cursor's position, which is the part before the `@`.
+Two kinds of cursor cannot be judged by anyone, because 0.2.0 has destroyed the evidence: one with zeros, and one from before a change of lanes that 0.2.0 made. They pass, as they did there, but only for epochs whose branch format 17 drops. Any other cursor that is too old to tell is still refused.
 
-## Test
+## Elsewhere
 
-`upgrade_refuses_sound_cursor.py`, with the cases `away` and `mixed`.
+A sequencer that lacks a branch marks its cursors with the next that it knows. One that knew more would have called those `history_changed`, so such a mark fits wherever that later branch is.
+
+## Tests
+
+`upgrade_refuses_sound_cursor.py` in both cases. `lane_change_forgets_history.py` with `CASE=unfinalised` checks that a lost cursor stays refused, on the new lane too.
+`the_folders_of_0_2_0_open_whole` demanded the refusal of a sound cursor of 0.2.0, and demands its changes instead.
+
+## Cost
+
+A small file. A lost cursor passes if the first lane's sequencers all ran 0.2.0 during the change of lanes, or have all lost their folders since.

@@ -102,9 +102,9 @@ fn the_folders_of_0_2_0_open_whole() {
     let recorded =
         known["feed"]["changes"].to_string().replace("@0000000000000000-", &format!("@{branch}-"));
     assert_eq!(changes(&site, &format!("--from {cursor} --to now"))[0], feed[1]);
-    assert_includes(&feed.into(), &serde_json::from_str(&recorded).unwrap(), "the feed");
+    assert_includes(&feed.clone().into(), &serde_json::from_str(&recorded).unwrap(), "the feed");
     let unchecked = known["feed"]["changes"][0]["cursor"].as_str().unwrap();
-    site.expect_error(&format!("changes --from {unchecked} --to now"), "cannot tell");
+    assert_eq!(changes(&site, &format!("--from {unchecked} --to now"))[0], feed[1]);
 }
 
 #[test]

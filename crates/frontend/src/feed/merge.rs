@@ -14,11 +14,12 @@ use axum::http::HeaderMap;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use lockstep_api::{FeedFilter, FeedRequest, PartitionFeedRequest, partition_feed_page::Item};
-use lockstep_model::{Epoch, PartitionId, Position, Tenant, history::Verdict};
+use lockstep_model::{Epoch, PartitionId, Position, Tenant};
 use tokio::{task::JoinSet, time::sleep};
-use tonic::{Code, Status};
+use tonic::Status;
 
 use super::{
+    check::check,
     cursor::{Cursor, from_api, last_epoch_before, to_api},
     filter,
     replicas::{Replicas, Routes},
@@ -89,17 +90,17 @@ pub async fn read(
     if !room.want(2 * PAGE_BYTES) {
         return Err(Denial::no_room().into());
     }
+    let replicas = Replicas::new(frontend, client, headers);
     if cursor.is_empty() {
         // The lease's epoch is later than every transaction that has been answered.
         let start = lease(frontend.clone(), client.grant.tenant).await?.start();
-        check(frontend, &Cursor { next: start, mark: None }).await?;
+        check(&replicas, &Cursor { next: start, mark: None }).await?;
         return Ok((page(frontend, Vec::new(), start)?, room));
     }
     let cursor: Cursor = cursor.parse()?;
-    check(frontend, &cursor).await?;
+    check(&replicas, &cursor).await?;
     renew_lease(frontend, client.grant.tenant);
 
-    let replicas = Replicas::new(frontend, client, headers);
     // The set ends the task if the caller goes away.
     let mut task = JoinSet::new();
     let merge = async move { await_page(&replicas, &filter, cursor.next).await };
@@ -109,32 +110,6 @@ pub async fn read(
     let page = page.ok_or_else(|| Status::unavailable("the node is stopping"))??;
     room.need(2 * page.bytes().saturating_sub(PAGE_BYTES))?;
     Ok((page, room))
-}
-
-/// Fails unless all that comes before the cursor is part of this history.
-async fn check(frontend: &Frontend, Cursor { next, mark }: &Cursor) -> Result<(), Status> {
-    if let Some(mark) = *mark {
-        let verdict = frontend.check_mark(mark).await.map_err(|denial| match denial.grpc {
-            Code::FailedPrecondition => Status::failed_precondition(
-                "the cursor is of another history: the cluster was restored or founded anew, or is \
-                 another one. Transactions that this reader was given may be gone",
-            ),
-            _ => denial.into(),
-        })?;
-        if verdict == Verdict::Forgotten {
-            return Err(Status::out_of_range(
-                "the cursor is so old that the cluster cannot tell whether it is of this history",
-            ));
-        }
-    }
-    let own = frontend.history.mark_at(last_epoch_before(*next)).ok_or_else(out_of_touch)?;
-    frontend.check_mark(own).await.map(drop).map_err(|denial| match denial.grpc {
-        Code::FailedPrecondition => Status::failed_precondition(format!(
-            "the position {next} is of another history: this one has only reached epoch {}",
-            frontend.history.head()
-        )),
-        _ => denial.into(),
-    })
 }
 
 async fn lease(frontend: Arc<Frontend>, by: Tenant) -> Result<Epoch, Status> {
@@ -236,6 +211,6 @@ fn page(frontend: &Frontend, transactions: Vec<Bytes>, next: Position) -> Result
     Ok(Page { transactions, cursor: Cursor { next, mark: Some(mark) }.to_string() })
 }
 
-fn out_of_touch() -> Status {
+pub(super) fn out_of_touch() -> Status {
     Status::unavailable("no epochs are arriving here: try another sequencer")
 }

@@ -8,6 +8,7 @@
 //! Invariant: no node keeps anything for a reader between two calls. The reader's cursor is all the state, so any
 //! sequencer can go on from it, and a slow reader costs nothing.
 
+mod check;
 mod cursor;
 mod filter;
 pub mod json;
