@@ -6,13 +6,12 @@
 
 **Cause.** A repeat of the current version was checked against that version, which neither has the procedure nor lists it as disabled.
 
-**Fix.** Only a change that names no version, or the next one, is checked.
+**A wrong first try** checked only a change that names no version, or the next one. The clients name the current version when nothing has to change, so `lockstep enable` of a misspelt procedure committed. `control.rs` caught that.
+
+**Fix.** The two differ in whether the version before had the procedure disabled. The frontend asks the catalog by a `disable` that names that version. It creates nothing, and commits exactly if so.
 
 **Elsewhere.** The check for room in the catalog already skipped repeats.
 
-**Cost.** None.
+**Cost.** One more operation on the catalog before such a refusal.
 
 **Test.** `repeated_enable_refused.py`.
-
-**Undone, so this is open.** The Rust client names the current version when nothing has to change. With the fix, `lockstep enable` of a misspelt procedure therefore committed, which is worse, and `control.rs` caught it.
-To tell the two apart, the frontend would need the version before the current one.

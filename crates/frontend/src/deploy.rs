@@ -97,7 +97,7 @@ impl Change<'_> {
             }
             // A repeat of an older change was checked against the code of its own time.
             if let Some(current) = current.filter(|current| version >= current.version) {
-                self.check_procedure(&op, current).await?;
+                self.check_procedure(&op, current, named_version).await?;
             }
             if let Some(same) = unchanged {
                 return Ok(Answer::Decided(same.deployed, Ok(Output::Modules(vec![same.clone()]))));
@@ -130,7 +130,13 @@ impl Change<'_> {
 
     /// Refuses to disable or enable a procedure that the module lacks. A procedure that is disabled
     /// passes, because a deploy may have removed it since, and it must be possible to enable it.
-    async fn check_procedure(&self, op: &Op, current: &ModuleInfo) -> Result<(), Stop> {
+    /// So does the repeat of that change.
+    async fn check_procedure(
+        &self,
+        op: &Op,
+        current: &ModuleInfo,
+        named_version: u32,
+    ) -> Result<(), Stop> {
         let Op::Revise {
             name,
             revision: Revision::Disable(procedure) | Revision::Enable(procedure),
@@ -150,9 +156,27 @@ impl Change<'_> {
         if known.iter().any(|known| *known.as_bytes() == procedure[..]) {
             return Ok(());
         }
+        if named_version == current.version && self.was_disabled_before(current, procedure).await? {
+            return Ok(());
+        }
         let known = known.join(", ");
         let message = format!("`{name}` has no procedure `{procedure}`: it has {known:.400}");
         Err(refusal("not_deployed", message))
+    }
+
+    /// A change that names an existing version creates nothing, and commits if that version is as it asks.
+    async fn was_disabled_before(
+        &self,
+        module: &ModuleInfo,
+        procedure: &Blob,
+    ) -> Result<bool, Stop> {
+        let (name, revision) = (module.name.clone(), Revision::Disable(procedure.clone()));
+        let question = Op::Revise { name, version: module.version - 1, revision };
+        match self.run(question, Wait::Outcome).await {
+            Answer::Decided(_, outcome) => Ok(outcome.is_ok()),
+            refused @ Answer::Refused(_) => Err(convert::answer(refused).into()),
+            _ => Err(unavailable()),
+        }
     }
 
     /// Gives the modules as they were at some time before the deadline.
