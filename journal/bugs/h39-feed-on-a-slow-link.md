@@ -13,7 +13,7 @@ Doubling was tried first. Python and TypeScript then still had no page in 35 s, 
 
 ## Elsewhere
 
-The Rust client's `Client::changes` has a fixed 5 s for a page of about 512 KiB, and a snapshot's page of 2 MiB has 30 s. Those are unchanged. An export on a link that is too slow for them fails with an error.
+Exports had the same mistake, which is [H60](h60-export-on-a-slow-link.md).
 
 ## Tests
 

@@ -21,6 +21,7 @@ use crate::{
     Client,
     credentials::Signed,
     nodes::{explain, within},
+    page_timeout::PageTimeout,
 };
 
 /// A replica itself waits for a second if it has no new entries.
@@ -64,6 +65,7 @@ pub struct ChangeReader {
     pub cursor: ChangeCursor,
     /// The replica that is asked first.
     pub zone: Zone,
+    timeout: PageTimeout,
 }
 
 /// Exactly the state of one partition after an epoch. The replica drops it after half a minute without a read.
@@ -71,11 +73,18 @@ pub struct Snapshot {
     replica: NodeId,
     stub: BackupClient<Signed>,
     opened: api::Snapshot,
+    timeout: PageTimeout,
 }
 
 impl Client {
     pub fn changes(&self, partition: PartitionId, cursor: ChangeCursor) -> ChangeReader {
-        ChangeReader { client: self.clone(), partition, cursor, zone: Zone(0) }
+        ChangeReader {
+            client: self.clone(),
+            partition,
+            cursor,
+            zone: Zone(0),
+            timeout: PageTimeout::at_least(CHANGES_TIMEOUT),
+        }
     }
 
     /// The number that the cluster file pins.
@@ -102,7 +111,14 @@ impl Client {
         for &replica in replicas {
             let mut stub = self.backup_stub(replica)?;
             match within(SNAPSHOT_TIMEOUT, stub.open_snapshot(api::OpenSnapshotRequest {})).await {
-                Ok(opened) => return Ok(Snapshot { replica, stub, opened }),
+                Ok(opened) => {
+                    return Ok(Snapshot {
+                        replica,
+                        stub,
+                        opened,
+                        timeout: PageTimeout::at_least(SNAPSHOT_TIMEOUT),
+                    });
+                }
                 Err(status) => failures.push((replica, unless_refused(status)?)),
             }
         }
@@ -210,7 +226,7 @@ impl ChangeReader {
         let mut failures = Vec::new();
         for replica in replicas(self.partition, self.zone) {
             let mut stub = self.client.backup_stub(replica)?;
-            let page = within(CHANGES_TIMEOUT, stub.read_changes(request)).await;
+            let page = self.timeout.limit(stub.read_changes(request)).await;
             match page.and_then(|page| self.cursor.advance(&page).map(|()| page.blocks)) {
                 Ok(blocks) => {
                     // A log grows even while the cluster is idle, so this one may be stuck.
@@ -305,6 +321,13 @@ impl Snapshot {
         Ok(self.read(Some(Part::Build(Bytes::copy_from_slice(&digest.0)))).await?.data)
     }
 
+    /// Keeps it for another half a minute.
+    pub async fn renew(&self) {
+        let no_slots = Some(Part::Slots(api::SlotRange::default()));
+        let request = api::SnapshotRequest { lease: self.opened.lease, part: no_slots };
+        _ = within(SNAPSHOT_TIMEOUT, self.stub.clone().read_snapshot(request)).await;
+    }
+
     /// Frees the replica's disk sooner than the lease would.
     pub async fn close(&self) {
         let request = api::CloseSnapshotRequest { lease: self.opened.lease };
@@ -314,7 +337,7 @@ impl Snapshot {
     async fn read(&self, part: Option<Part>) -> Result<api::SnapshotPage, BackupError> {
         let (request, mut stub) =
             (api::SnapshotRequest { lease: self.opened.lease, part }, self.stub.clone());
-        within(SNAPSHOT_TIMEOUT, stub.read_snapshot(request)).await.or_else(|status| {
+        self.timeout.limit(stub.read_snapshot(request)).await.or_else(|status| {
             let status = unless_refused(status)?;
             Err(match status.code() {
                 Code::NotFound => BackupError::SnapshotLost(explain(&status)),

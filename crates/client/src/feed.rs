@@ -6,18 +6,10 @@ use lockstep_api::{self as api, FeedFilter, FeedPage, feed_client::FeedClient, n
 use tokio::time::{Instant, sleep_until};
 use tonic::Code;
 
-use crate::{
-    Client,
-    nodes::{explain, within},
-    succession::SUCCEEDED,
-};
+use crate::{Client, nodes::explain, page_timeout::PageTimeout, succession::SUCCEEDED};
 
 /// A sequencer itself waits for a second if there is nothing new, and longer for a silent partition.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(8);
-/// A slow link may need longer for a full page, and must also carry the rest of one that was given up. So a call may take
-/// this many times as long as the last page or timeout did.
-const TIMEOUT_FACTOR: u32 = 4;
-const MAX_PAGE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Each page costs a call to every partition, so a reader that keeps up does not ask more often.
 const MIN_PAGE_INTERVAL: Duration = Duration::from_millis(15);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -44,7 +36,7 @@ pub struct Feed {
     /// Counts through the sequencers.
     turn: usize,
     next_call: Instant,
-    timeout: Duration,
+    timeout: PageTimeout,
 }
 
 impl Client {
@@ -58,7 +50,7 @@ impl Client {
             request,
             turn,
             next_call: Instant::now(),
-            timeout: PAGE_TIMEOUT,
+            timeout: PageTimeout::at_least(PAGE_TIMEOUT),
         }
     }
 }
@@ -79,19 +71,13 @@ impl Feed {
             let (node, channel) = &sequencers[self.turn % sequencers.len()];
             let mut stub =
                 FeedClient::new(channel.clone()).max_decoding_message_size(api::MAX_MESSAGE_BYTES);
-            let asked = Instant::now();
-            let status = match within(self.timeout, stub.read_feed(self.request.clone())).await {
+            let status = match self.timeout.limit(stub.read_feed(self.request.clone())).await {
                 Ok(page) => {
                     self.request.cursor.clone_from(&page.cursor);
-                    self.timeout =
-                        (TIMEOUT_FACTOR * asked.elapsed()).clamp(PAGE_TIMEOUT, MAX_PAGE_TIMEOUT);
                     return Ok(page);
                 }
                 Err(status) => status,
             };
-            if asked.elapsed() >= self.timeout {
-                self.timeout = MAX_PAGE_TIMEOUT.min(TIMEOUT_FACTOR * self.timeout);
-            }
             let reason = explain(&status);
             match status.code() {
                 Code::OutOfRange => return Err(FeedError::Gone(reason)),

@@ -5,33 +5,19 @@ however steadily its bytes come. It then asks for the same page again, for ever.
 take 14 s. CONTROL=1 has a link of 6 Mbit/s. It needs root, for a network namespace of its own.
 """
 
-import os
 import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor, wait
 
-if not os.environ.get("IN_NAMESPACE"):
-    os.environ["IN_NAMESPACE"] = "1"
-    os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv])
-
+import slow_link
 from client_drivers import CONTROL, Driver, command
 from harness import Cluster, conclude, word
 
-
-def run(line):
-    subprocess.run(line.split(), check=True)
-
-
-run("ip link set lo up mtu 1500")
+slow_link.enter_namespace()
 cluster = Cluster()
 cursor = cluster.send("GET", "/v1/changes")["cursor"]
 for number in range(330):
     assert word(cluster.send("PUT", f"/v1/keys/{number}", "x" * 10_000)) == "committed"
-run("tc qdisc add dev lo root handle 1: htb")
-run(f"tc class add dev lo parent 1: classid 1:1 htb rate {6 if CONTROL else 2}mbit")
-for name in cluster.sequencers:
-    sent = f"match ip sport {cluster.ports[name]} 0xffff"
-    run(f"tc filter add dev lo parent 1: protocol ip u32 {sent} flowid 1:1")
+slow_link.limit([cluster.ports[name] for name in cluster.sequencers], 6000 if CONTROL else 2000)
 
 stuck = []
 with ThreadPoolExecutor() as pool:

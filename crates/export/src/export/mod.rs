@@ -20,7 +20,6 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all};
 use lockstep_client::{Client, Snapshot};
 use lockstep_model::{Epoch, Slot, StateHash, explicit_tag};
@@ -70,9 +69,7 @@ impl Export {
                 sleep(RENEWAL_PERIOD).await;
                 // A replica that hangs must not delay the renewals of the others.
                 for snapshot in all() {
-                    tokio::spawn(
-                        async move { snapshot.slots(Slot(0)..Slot(0), Bytes::new()).await },
-                    );
+                    tokio::spawn(async move { snapshot.renew().await });
                 }
             }
         };
