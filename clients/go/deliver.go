@@ -26,6 +26,7 @@ import (
 
 const (
 	maxCopies  = 3
+	maxRedraws = 16 // Of an unlucky id. Every partition may be down.
 	backOffMin = 5 * time.Millisecond
 	backOffMax = 500 * time.Millisecond
 
@@ -65,6 +66,7 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 	answerBy := time.Now().Add(timeout - clamp(timeout/10, 0, grace))
 	var known knowledge
 	var last *route
+	var redraws int
 	out, replies := map[*route]bool{}, make(chan reply, maxCopies)
 	review, backOff := time.After(0), backOffMin
 	pause := func() {
@@ -102,16 +104,19 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 			if isOutcome(answer) || request.SavedOnly && answer.Status == pb.Status_STATUS_SAVED {
 				return answer
 			}
-			if isExpired(answer) {
+			delete(out, ended.from)
+			known.learn(answer)
+			isUnlucky := redraws < maxRedraws && rs.topology.Load().hasUnluckyID(request, known.conclude(len(out)))
+			if isUnlucky {
+				redraws, backOff = redraws+1, backOffMin
+			}
+			if isExpired(answer) || isUnlucky {
 				if !request.IdIsRandom {
 					return answer
 				}
 				// No caller has seen the id, so start again under a new one, and hear no more of the old.
 				known, last = knowledge{refused: answer}, nil
 				out, replies = map[*route]bool{}, make(chan reply, maxCopies)
-			} else {
-				delete(out, ended.from)
-				known.learn(answer)
 			}
 			pause()
 		}

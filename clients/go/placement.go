@@ -31,6 +31,16 @@ func (t topology) homeLane(request *pb.Request) int {
 	return int(partition % t.lanes)
 }
 
+// hasUnluckyID says whether only chance has placed a request's id, and on the partition for which it
+// is refused.
+func (t topology) hasUnluckyID(request *pb.Request, answer *pb.Answer) bool {
+	if answer.Status != pb.Status_STATUS_REFUSED || answer.Reason == nil || answer.Reason.Partition == nil {
+		return false
+	}
+	home, _ := t.home(request)
+	return request.IdIsRandom && len(firstKey(request)) == 0 && t.partitions > 1 && home == *answer.Reason.Partition
+}
+
 func (t topology) home(request *pb.Request) (partition uint32, known bool) {
 	key := request.Id
 	if explicitTag(key) == nil {

@@ -18,6 +18,8 @@ import { QUIET_MIN_MS, type Route, type Routes } from "./routes.js";
 import { Throttles } from "./throttle.js";
 
 const MAX_COPIES = 3;
+// How often an unlucky id is replaced. Every partition may be down.
+const MAX_REDRAWS = 16;
 const TIMEOUT_MAX_MS = 300_000;
 const BACK_OFF_MIN_MS = 5;
 const BACK_OFF_MAX_MS = 500;
@@ -67,9 +69,12 @@ export class Courier {
       return refused("client_full", "too many requests are in flight", { retryable: true });
     }
     try {
+      let redraws = 0;
       let answer = await pursue(this.#routes, delivery);
       // No caller has seen an id that the client made, so a new one can take its place.
-      while (isExpired(answer) && request.idIsRandom && performance.now() < delivery.deadlineMs) {
+      while (request.idIsRandom && performance.now() < delivery.deadlineMs) {
+        if (redraws < MAX_REDRAWS && this.#routes.hasUnluckyId(request, answer)) redraws += 1;
+        else if (!isExpired(answer)) break;
         await sleep(BACK_OFF_MIN_MS);
         answer = await pursue(this.#routes, delivery);
       }

@@ -20,7 +20,7 @@ import { type Ids, type Moment, now } from "./ids.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { type Access, CallError, describe, Node } from "./node.js";
 import { Outbox } from "./outbox.js";
-import { homePartition } from "./placement.js";
+import { firstKey, homePartition } from "./placement.js";
 
 // A sequencer is quiet after twice the usual wait, within these bounds.
 export const QUIET_MIN_MS = 20;
@@ -78,6 +78,18 @@ export class Routes {
 
   homePartition(request: pb.Request): number | undefined {
     return homePartition(request, this.#shape, this.#xxh3);
+  }
+
+  /** Whether only chance has placed its id, and on the partition for which it is refused. */
+  hasUnluckyId(request: pb.Request, { status, reason }: pb.Answer): boolean {
+    return (
+      status === pb.Status.REFUSED &&
+      reason?.partition !== undefined &&
+      request.idIsRandom &&
+      firstKey(request).length === 0 &&
+      this.#shape.partitions > 1 &&
+      reason.partition === this.homePartition(request)
+    );
   }
 
   /** The route for the next copy. While others are out, only one that may rescue the request. */

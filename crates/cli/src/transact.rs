@@ -287,8 +287,7 @@ impl Once {
         } else if self.id.is_none() {
             log_time_ms(&client, DATE_TIMEOUT).await;
         }
-        let request = client.identify(request);
-        let answer = client.execute(request.clone()).await;
+        let (request, answer) = client.identify_and_execute(request).await;
         let unsettled =
             request.get_id().filter(|_| matches!(answer, Answer::Unknown(_) | Answer::Saved(_)));
         let exit = match unsettled {

@@ -80,7 +80,7 @@ impl Answer {
 }
 
 pub(crate) fn reason(code: &str, message: impl Into<String>, retryable: bool) -> Reason {
-    Reason { code: code.into(), message: message.into(), retryable, retry_after_ms: 0 }
+    Reason { code: code.into(), message: message.into(), retryable, ..Default::default() }
 }
 
 impl From<api::Answer> for Answer {

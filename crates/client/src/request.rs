@@ -164,6 +164,14 @@ impl Request {
         (self.id, self.id_is_random) = (ids::fresh(&self.tag, date), true);
     }
 
+    /// Whether only chance has placed its id, and on the partition for which it is refused.
+    pub(crate) fn has_unlucky_id(&self, refusal: &api::Reason, placement: &Placement) -> bool {
+        self.id_is_random
+            && self.tag.is_empty()
+            && placement.topology().partitions > 1
+            && self.home(placement).is_some_and(|home| refusal.partition == Some(home.0.into()))
+    }
+
     pub fn get_id(&self) -> Option<&[u8]> {
         (!self.id.is_empty()).then_some(&self.id)
     }

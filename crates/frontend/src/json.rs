@@ -346,7 +346,7 @@ pub fn answer(answer: &api::Answer) -> Value {
     if let Some(at) = answer.position {
         object["position"] = position(at);
     }
-    if let Some(api::Reason { code, message, retryable, retry_after_ms }) = &answer.reason {
+    if let Some(api::Reason { code, message, retryable, retry_after_ms, .. }) = &answer.reason {
         object["reason"] = json!({"code": code, "message": message, "retryable": retryable});
         if *retry_after_ms > 0 {
             object["reason"]["retry_after_ms"] = json!(retry_after_ms);

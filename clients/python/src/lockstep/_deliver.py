@@ -18,6 +18,8 @@ from ._routes import QUIET_MIN_S, Route, Routes
 from .v1 import lockstep_pb2 as pb
 
 MAX_COPIES = 3
+# How often an unlucky id is replaced. Every partition may be down.
+MAX_REDRAWS = 16
 TIMEOUT_MAX_S = 300
 BACK_OFF_MIN_S = 0.005
 BACK_OFF_MAX_S = 0.5
@@ -46,9 +48,14 @@ async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.A
     except TimeoutError:
         return verdict(pb.STATUS_REFUSED, "client_full", "too many requests are in flight")
     try:
+        redraws = 0
         answer = await pursue(routes, request, deadline)
         # No caller has seen an id that the client made, so a new one can take its place.
-        while is_expired(answer) and request.id_is_random and monotonic() < deadline:
+        while request.id_is_random and monotonic() + BACK_OFF_MIN_S < deadline:
+            if redraws < MAX_REDRAWS and routes.has_unlucky_id(request, answer):
+                redraws += 1
+            elif not is_expired(answer):
+                break
             await asyncio.sleep(BACK_OFF_MIN_S)
             answer = await pursue(routes, request, deadline)
         routes.throttles.learn(call_class, answer, monotonic())

@@ -25,7 +25,7 @@ from ._identity import STATUS_TIMEOUT_S, SUCCEEDED, Met, are_successors, own_sta
 from ._ids import Moment, RecentTime, now
 from ._node import Access, Node, addressee_of, describe, unavailable
 from ._outbox import Outbox
-from ._placement import home_lane, home_partition
+from ._placement import first_key, home_lane, home_partition
 from ._throttle import CallClass, Throttles
 from .v1 import lockstep_pb2 as pb
 
@@ -193,6 +193,17 @@ class Routes:
 
     def class_of(self, request: pb.Request) -> CallClass:
         return request.call.procedure, home_partition(request, self._partitions, self._owners)
+
+    def has_unlucky_id(self, request: pb.Request, answer: pb.Answer) -> bool:
+        """Whether only chance has placed its id, and on the partition for which it is refused."""
+        return (
+            answer.status == pb.STATUS_REFUSED
+            and answer.reason.HasField("partition")
+            and request.id_is_random
+            and not first_key(request)
+            and self._partitions > 1
+            and answer.reason.partition == home_partition(request, self._partitions, self._owners)
+        )
 
     def pick(self, home: int | None, out: Collection[Route], last: Route | None) -> Route | None:
         """The route for the next copy. While others are out, only one that may rescue it."""

@@ -261,7 +261,7 @@ impl State {
 }
 
 fn reason(code: &str, message: String) -> api::Reason {
-    api::Reason { code: code.into(), message, retryable: true, retry_after_ms: 0 }
+    api::Reason { code: code.into(), message, retryable: true, ..Default::default() }
 }
 
 #[tonic::async_trait]

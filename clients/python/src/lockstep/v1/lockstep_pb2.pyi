@@ -227,16 +227,18 @@ class Answer(_message.Message):
     def __init__(self, sequence: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., position: _Optional[_Union[Position, _Mapping]] = ..., reason: _Optional[_Union[Reason, _Mapping]] = ..., result: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., modules: _Optional[_Iterable[_Union[Module, _Mapping]]] = ..., found: _Optional[_Union[Answer, _Mapping]] = ..., leader_zone: _Optional[int] = ..., log_time_ms: _Optional[int] = ..., history: _Optional[str] = ..., slow_down: _Optional[bool] = ...) -> None: ...
 
 class Reason(_message.Message):
-    __slots__ = ("code", "message", "retryable", "retry_after_ms")
+    __slots__ = ("code", "message", "retryable", "retry_after_ms", "partition")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
+    PARTITION_FIELD_NUMBER: _ClassVar[int]
     code: str
     message: str
     retryable: bool
     retry_after_ms: int
-    def __init__(self, code: _Optional[str] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., retry_after_ms: _Optional[int] = ...) -> None: ...
+    partition: int
+    def __init__(self, code: _Optional[str] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., retry_after_ms: _Optional[int] = ..., partition: _Optional[int] = ...) -> None: ...
 
 class Row(_message.Message):
     __slots__ = ("key", "value")
