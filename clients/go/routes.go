@@ -49,11 +49,11 @@ type route struct {
 }
 
 type routes struct {
-	clusterID string
-	identity  string
-	dial      dialer
-	topology  atomic.Pointer[topology]
-	time      *recentTime
+	// The description by which calls name the cluster.
+	cluster  atomic.Pointer[pb.Cluster]
+	dial     dialer
+	topology atomic.Pointer[topology]
+	time     *recentTime
 	// open is done once the client is closed.
 	open context.Context
 	stop context.CancelFunc
@@ -76,8 +76,8 @@ type routes struct {
 }
 
 func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
-	rs := &routes{clusterID: cluster.Id, dial: dial, time: newRecentTime(cluster.RequestTtlS), all: map[string]*route{}}
-	rs.identity, rs.history = identityOf(cluster), cluster.History
+	rs := &routes{history: cluster.History, dial: dial, time: newRecentTime(cluster.RequestTtlS), all: map[string]*route{}}
+	rs.cluster.Store(cluster)
 	rs.open, rs.stop = context.WithCancel(context.Background())
 	if err := rs.follow(cluster); err != nil {
 		rs.close()
@@ -91,10 +91,15 @@ func (rs *routes) follow(cluster *pb.Cluster) error {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	// Only a node of 0.2.0 answers a call that is for another cluster.
-	if cluster.Identity == "" && cluster.Id != rs.clusterID {
+	if cluster.Identity == "" && cluster.Id != rs.cluster.Load().Id {
 		return nil
 	}
-	if known := rs.topology.Load(); known == nil || cluster.ShapeVersion > known.version {
+	isRestored := rs.isRestored(cluster.Founding)
+	if isRestored {
+		rs.cluster.Store(cluster)
+		rs.keepOnly(nil)
+	}
+	if known := rs.topology.Load(); known == nil || isRestored || cluster.ShapeVersion > known.version {
 		rs.topology.Store(&topology{cluster.Partitions, cluster.Lanes, cluster.ShapeVersion, cluster.SlotOwners})
 		rs.keepOnly(cluster.Nodes)
 	} else if cluster.ShapeVersion < known.version {

@@ -88,7 +88,7 @@ func (rs *routes) poll(r *route) {
 	moved := report.GetReplacements() > rs.replacements || report.GetShapeVersion() > rs.topology.Load().version
 	rs.mu.Unlock()
 	// If this fails, the next status leads here again.
-	if moved {
+	if moved || rs.isRestored(report.GetFounding()) {
 		if cluster, err := r.stub.Describe(ctx, &pb.DescribeRequest{}); err == nil {
 			_ = rs.follow(cluster)
 		}
@@ -113,7 +113,7 @@ func (rs *routes) askOwn(ctx context.Context, r *route) (*pb.NodeStatus, met, er
 		switch cluster, err := r.stub.Describe(ctx, &pb.DescribeRequest{}); {
 		case err != nil:
 			return nil, metNobody, err
-		case cluster.Id != rs.clusterID:
+		case cluster.Id != rs.cluster.Load().Id:
 			return nil, metStranger, other
 		case report.Node != nil && report.Node.Name != r.node.Name:
 			return nil, metNobody, other
@@ -136,6 +136,12 @@ func (rs *routes) meet(r *route, who met) {
 	}
 }
 
+// isRestored says whether a node that answers to the cluster's identity has been restored from its backup.
+func (rs *routes) isRestored(founding string) bool {
+	known := rs.cluster.Load().GetFounding()
+	return known != "" && founding != "" && known != founding
+}
+
 // identityOf gives what calls name the cluster by.
 func identityOf(cluster *pb.Cluster) string {
 	if cluster.Identity == "" {
@@ -146,7 +152,7 @@ func identityOf(cluster *pb.Cluster) string {
 
 // named says which node a call is for. With an empty name, any node of the cluster will do.
 func (rs *routes) named(ctx context.Context, name string) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, nodeHeader, name+"@"+rs.identity)
+	return metadata.AppendToOutgoingContext(ctx, nodeHeader, name+"@"+identityOf(rs.cluster.Load()))
 }
 
 // seek asks the endpoints in turn where the sequencers are, for as long as none of them serves.

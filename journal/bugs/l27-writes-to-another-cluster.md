@@ -15,6 +15,7 @@ A node of 0.2.0 ignores the header, so the client first compares its name and it
 
 So `Describe` gives an *identity*, which adds the founding and the site to the id. Clients send it back unread, and only `frontend/identity.rs` compares it. No call goes out without it: a client that finds a successor refuses its requests itself, as `history_changed`.
 A restored cluster answers to its parent's identity only if its first lane has the parent's three addresses, and then judges the mark. Anywhere else it may be a drill.
+A third independent test found that clients lost such a cluster at its first replacements, since they kept the parent's name and counts. So a client that sees another founding in a status takes the whole new description.
 `Describe` also gives a first history mark, so a client that has had no answer yet is refused by a history that has parted from its own.
 
 ## Elsewhere
@@ -28,7 +29,7 @@ With some originals up, the history mark refuses a client that has one from afte
 
 ## Tests
 
-`client_writes_to_other_cluster.py` in both cases, `client_takes_stranger_for_successor.py`, `replica_at_sequencers_address.py` and the test of `identity.rs`. `client_meets_successor.py` checks the rule for a cluster that is founded anew.
+`client_writes_to_other_cluster.py` in both cases, `client_takes_stranger_for_successor.py`, `client_loses_restored_cluster.py` in both cases, `replica_at_sequencers_address.py` and the test of `identity.rs`. `client_meets_successor.py` checks the rule for a cluster that is founded anew.
 
 ## Cost
 

@@ -23,6 +23,11 @@ export function areSuccessors(met: Met[]): boolean {
   return !met.includes("own") && met.filter((it) => it === "stranger").length >= 2;
 }
 
+/** Whether a node that answers to the cluster's identity has been restored from its backup. */
+export function isRestored(known: pb.Cluster, founding: string): boolean {
+  return known.founding !== "" && founding !== "" && known.founding !== founding;
+}
+
 export function addresseeOf(name: string, cluster: pb.Cluster): string {
   return `${name}@${cluster.identity || Buffer.from(cluster.id).toString("hex")}`;
 }

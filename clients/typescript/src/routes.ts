@@ -15,7 +15,15 @@ import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isExpired, isOutcome, refused } from "./answer.js";
 import { type Cancel, Code } from "./connection.js";
-import { addresseeOf, areSuccessors, type Met, ownStatus, POLL, SUCCEEDED } from "./identity.js";
+import {
+  addresseeOf,
+  areSuccessors,
+  isRestored,
+  type Met,
+  ownStatus,
+  POLL,
+  SUCCEEDED,
+} from "./identity.js";
 import { type Ids, type Moment, now } from "./ids.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { type Access, CallError, describe, Node } from "./node.js";
@@ -51,7 +59,7 @@ export class Routes {
   readonly ids: Ids;
   readonly #access: Access;
   readonly #xxh3: IHasher;
-  readonly #cluster: pb.Cluster;
+  #cluster: pb.Cluster;
   #hasMetOwn = false;
   #shape: pb.Cluster;
   #all: Route[] = [];
@@ -121,6 +129,10 @@ export class Routes {
 
   /** Connects to each sequencer that is new or has moved, and drops those that are retired. */
   #follow(cluster: pb.Cluster): void {
+    if (isRestored(this.#cluster, cluster.founding)) {
+      this.#cluster = this.#shape = cluster;
+      for (const route of this.#all.splice(0)) route.node.close();
+    }
     if (!this.isOpen || cluster.shapeVersion < this.#shape.shapeVersion) return;
     // Only a node of 0.2.0 answers a call that is for another cluster.
     if (!cluster.identity && cluster.id !== this.#cluster.id) return;
@@ -193,7 +205,8 @@ export class Routes {
       route.outbox.takeTicket(status.ticket);
       if (status.serving) this.ids.hear(status.logTimeMs, asked);
       const isResized = status.shapeVersion > this.#shape.shapeVersion;
-      if (isResized || status.replacements > this.#replacements) {
+      const isNew = isResized || isRestored(this.#cluster, status.founding);
+      if (isNew || status.replacements > this.#replacements) {
         this.#follow(await route.node.ask(pb.Lockstep.method.describe, {}, POLL));
       }
     } catch (error) {

@@ -35,7 +35,7 @@ type Stub = LockstepClient<Signed>;
 pub(crate) struct Nodes {
     pub cluster: api::Cluster,
     /// As every call names the cluster.
-    pub identity: String,
+    identity: Mutex<String>,
     pub topology: Topology,
     pub credentials: Credentials,
     /// In the order of `cluster.nodes`, but following nodes to the machines that replace them.
@@ -95,7 +95,7 @@ impl Nodes {
         Ok(Nodes {
             latest: RwLock::new((cluster.clone().into(), placement)),
             cluster,
-            identity,
+            identity: identity.into(),
             topology,
             credentials,
             places,
@@ -106,6 +106,16 @@ impl Nodes {
             trusted,
             succession: Mutex::default(),
         })
+    }
+
+    pub fn identity(&self) -> String {
+        self.identity.lock().unwrap().clone()
+    }
+
+    /// Whether a node that answers to the cluster's identity has been restored from its backup.
+    fn is_restored(&self, founding: &str) -> bool {
+        let known = &self.latest.read().unwrap().0.founding;
+        !known.is_empty() && !founding.is_empty() && known != founding
     }
 
     /// Who and where the sequencer with this place among them is now, unless a resize has removed its lane.
@@ -152,7 +162,8 @@ impl Nodes {
     ) -> tonic::Result<api::NodeStatus> {
         let status = within(timeout, stub.get_status(api::StatusRequest::default())).await?;
         if (status.replacements > self.replacements()
-            || status.shape_version > self.shape_version())
+            || status.shape_version > self.shape_version()
+            || self.is_restored(&status.founding))
             && let Ok(cluster) = within(timeout, stub.describe(api::DescribeRequest {})).await
         {
             self.follow(&cluster);
@@ -168,7 +179,7 @@ impl Nodes {
         let is_lost = self.served_at.lock().unwrap().elapsed() > LOST_AFTER;
         let address = &self.endpoints[turn % self.endpoints.len()];
         if is_lost
-            && let Ok(cluster) = describe(address, &self.credentials, Some(&self.identity)).await
+            && let Ok(cluster) = describe(address, &self.credentials, Some(&self.identity())).await
         {
             self.follow(&cluster);
         }
@@ -182,7 +193,7 @@ impl Nodes {
         }
         let _home = self.home.enter();
         for place in self.places.write().unwrap().iter_mut() {
-            if let Ok(renewed) = Place::new(&self.identity, &place.node, &self.credentials) {
+            if let Ok(renewed) = Place::new(&self.identity(), &place.node, &self.credentials) {
                 *place = renewed;
             }
         }
@@ -192,22 +203,27 @@ impl Nodes {
     fn follow(&self, cluster: &api::Cluster) {
         let _home = self.home.enter();
         let mut places = self.places.write().unwrap();
-        if let Some(placement) =
-            placement_of(cluster).filter(|_| cluster.shape_version > self.shape_version())
+        let is_restored = self.is_restored(&cluster.founding) && placement_of(cluster).is_some();
+        if is_restored {
+            *self.identity.lock().unwrap() = cluster.addressed_as();
+            places.clear();
+        }
+        if let Some(placement) = placement_of(cluster)
+            .filter(|_| is_restored || cluster.shape_version > self.shape_version())
         {
             let mut known =
                 HashMap::<_, _>::from_iter(places.drain(..).map(|it| (it.node.name.clone(), it)));
             places.extend(cluster.nodes.iter().map_while(|node| {
                 known
                     .remove(&node.name)
-                    .or_else(|| Place::new(&self.identity, node, &self.credentials).ok())
+                    .or_else(|| Place::new(&self.identity(), node, &self.credentials).ok())
             }));
             *self.latest.write().unwrap() = (cluster.clone().into(), placement);
         }
         for (place, node) in places.iter_mut().zip(&cluster.nodes) {
             if node.name == place.node.name
                 && node.replacements > place.node.replacements
-                && let Ok(moved) = Place::new(&self.identity, node, &self.credentials)
+                && let Ok(moved) = Place::new(&self.identity(), node, &self.credentials)
             {
                 *place = moved;
             }

@@ -38,7 +38,7 @@ impl Client {
 
     pub(crate) fn channel_to_other(&self, node: &api::Node) -> Result<Signed, Error> {
         let credentials = &self.nodes.credentials;
-        Ok(credentials.sign(credentials.channel(&self.nodes.identity, node)?))
+        Ok(credentials.sign(credentials.channel(&self.nodes.identity(), node)?))
     }
 }
 

@@ -35,6 +35,11 @@ impl Frontend {
         Identity { addresses: Some(self.addresses()), ..self.identity_anywhere() }
     }
 
+    /// Empty until it is pinned.
+    pub(crate) fn founding(&self) -> String {
+        self.identity_anywhere().founding.map(|it| it.to_string()).unwrap_or_default()
+    }
+
     fn identity_anywhere(&self) -> Identity {
         let founding = self.standing.borrow().as_ref().map_or(self.cluster.founding, |it| it.pin);
         let (id, site) = (identity_of_id(&self.cluster.id), self.replacements.site());

@@ -33,6 +33,11 @@ def are_successors(met: Sequence[Met]) -> bool:
     return Met.OWN not in met and met.count(Met.STRANGER) >= 2
 
 
+def is_restored(known: pb.Cluster, founding: str) -> bool:
+    """Whether a node that answers to the cluster's identity has been restored from its backup."""
+    return bool(known.founding and founding) and known.founding != founding
+
+
 async def own_status(
     node: Node, name: str, cluster_id: str, is_confirmed: bool
 ) -> pb.NodeStatus | None:

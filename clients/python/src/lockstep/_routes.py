@@ -21,7 +21,7 @@ import grpc
 
 from . import _fork
 from ._answer import Error, is_expired, is_outcome, verdict
-from ._identity import STATUS_TIMEOUT_S, SUCCEEDED, Met, are_successors, own_status
+from ._identity import STATUS_TIMEOUT_S, SUCCEEDED, Met, are_successors, is_restored, own_status
 from ._ids import Moment, RecentTime, now
 from ._node import Access, Node, addressee_of, describe, unavailable
 from ._outbox import Outbox
@@ -92,6 +92,8 @@ class Routes:
 
     def _follow(self, cluster: pb.Cluster) -> None:
         """Connects to each sequencer that is new or has moved, and drops those that are retired."""
+        if is_restored(self._cluster, cluster.founding):
+            self._cluster, self._shape_version, self._all = cluster, -1, {}
         # Only a node of 0.2.0 answers a call that is for another cluster.
         is_foreign = not cluster.identity and cluster.id != self._cluster.id
         if is_foreign or cluster.shape_version < self._shape_version:
@@ -151,7 +153,8 @@ class Routes:
             if status.serving:
                 self.time.hear(status.log_time_ms, asked)
             is_resized = status.shape_version > self._shape_version
-            if is_resized or status.replacements > self._replacements:
+            is_new = is_resized or is_restored(self._cluster, status.founding)
+            if is_new or status.replacements > self._replacements:
                 self._follow(await route.node.describe(STATUS_TIMEOUT_S))
         except grpc.aio.AioRpcError as error:
             route.leader, route.behind = False, True

@@ -283,7 +283,7 @@ class DescribeRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Cluster(_message.Message):
-    __slots__ = ("id", "partitions", "lanes", "nodes", "request_ttl_s", "log_time_ms", "slot_owners", "shape_version", "identity", "history")
+    __slots__ = ("id", "partitions", "lanes", "nodes", "request_ttl_s", "log_time_ms", "slot_owners", "shape_version", "identity", "history", "founding")
     ID_FIELD_NUMBER: _ClassVar[int]
     PARTITIONS_FIELD_NUMBER: _ClassVar[int]
     LANES_FIELD_NUMBER: _ClassVar[int]
@@ -294,6 +294,7 @@ class Cluster(_message.Message):
     SHAPE_VERSION_FIELD_NUMBER: _ClassVar[int]
     IDENTITY_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
+    FOUNDING_FIELD_NUMBER: _ClassVar[int]
     id: str
     partitions: int
     lanes: int
@@ -304,7 +305,8 @@ class Cluster(_message.Message):
     shape_version: int
     identity: str
     history: str
-    def __init__(self, id: _Optional[str] = ..., partitions: _Optional[int] = ..., lanes: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., request_ttl_s: _Optional[int] = ..., log_time_ms: _Optional[int] = ..., slot_owners: _Optional[_Iterable[int]] = ..., shape_version: _Optional[int] = ..., identity: _Optional[str] = ..., history: _Optional[str] = ...) -> None: ...
+    founding: str
+    def __init__(self, id: _Optional[str] = ..., partitions: _Optional[int] = ..., lanes: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., request_ttl_s: _Optional[int] = ..., log_time_ms: _Optional[int] = ..., slot_owners: _Optional[_Iterable[int]] = ..., shape_version: _Optional[int] = ..., identity: _Optional[str] = ..., history: _Optional[str] = ..., founding: _Optional[str] = ...) -> None: ...
 
 class Node(_message.Message):
     __slots__ = ("name", "address", "lane", "partition", "zone", "replacements")
@@ -331,7 +333,7 @@ class StatusRequest(_message.Message):
     def __init__(self, time_only: _Optional[bool] = ..., with_history: _Optional[bool] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "pid", "serving", "lane_leader", "epoch_leader", "epoch", "durable_epoch", "cpu_seconds", "resident_bytes", "notes", "counters", "lane_voter", "epoch_voter", "lag_epochs", "load", "busiest_keys", "replacements", "stage_times", "contended_sets", "log_time_ms", "ticket", "build", "format", "newest_format", "oldest_stored_format", "shape_version", "history", "moves", "retired_registrars", "joining_nodes")
+    __slots__ = ("node", "pid", "serving", "lane_leader", "epoch_leader", "epoch", "durable_epoch", "cpu_seconds", "resident_bytes", "notes", "counters", "lane_voter", "epoch_voter", "lag_epochs", "load", "busiest_keys", "replacements", "stage_times", "contended_sets", "log_time_ms", "ticket", "build", "format", "newest_format", "oldest_stored_format", "shape_version", "history", "moves", "retired_registrars", "joining_nodes", "founding")
     class CountersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -369,6 +371,7 @@ class NodeStatus(_message.Message):
     MOVES_FIELD_NUMBER: _ClassVar[int]
     RETIRED_REGISTRARS_FIELD_NUMBER: _ClassVar[int]
     JOINING_NODES_FIELD_NUMBER: _ClassVar[int]
+    FOUNDING_FIELD_NUMBER: _ClassVar[int]
     node: Node
     pid: int
     serving: bool
@@ -399,7 +402,8 @@ class NodeStatus(_message.Message):
     moves: _containers.RepeatedCompositeFieldContainer[SlotMove]
     retired_registrars: _containers.RepeatedCompositeFieldContainer[Node]
     joining_nodes: _containers.RepeatedCompositeFieldContainer[Node]
-    def __init__(self, node: _Optional[_Union[Node, _Mapping]] = ..., pid: _Optional[int] = ..., serving: _Optional[bool] = ..., lane_leader: _Optional[bool] = ..., epoch_leader: _Optional[bool] = ..., epoch: _Optional[int] = ..., durable_epoch: _Optional[int] = ..., cpu_seconds: _Optional[float] = ..., resident_bytes: _Optional[int] = ..., notes: _Optional[_Iterable[str]] = ..., counters: _Optional[_Mapping[str, int]] = ..., lane_voter: _Optional[bool] = ..., epoch_voter: _Optional[bool] = ..., lag_epochs: _Optional[int] = ..., load: _Optional[_Union[Load, _Mapping]] = ..., busiest_keys: _Optional[_Iterable[_Union[BusyKey, _Mapping]]] = ..., replacements: _Optional[int] = ..., stage_times: _Optional[_Union[StageTimes, _Mapping]] = ..., contended_sets: _Optional[_Iterable[_Union[ContendedSet, _Mapping]]] = ..., log_time_ms: _Optional[int] = ..., ticket: _Optional[int] = ..., build: _Optional[str] = ..., format: _Optional[int] = ..., newest_format: _Optional[int] = ..., oldest_stored_format: _Optional[int] = ..., shape_version: _Optional[int] = ..., history: _Optional[_Iterable[_Union[PastLoad, _Mapping]]] = ..., moves: _Optional[_Iterable[_Union[SlotMove, _Mapping]]] = ..., retired_registrars: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., joining_nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ...) -> None: ...
+    founding: str
+    def __init__(self, node: _Optional[_Union[Node, _Mapping]] = ..., pid: _Optional[int] = ..., serving: _Optional[bool] = ..., lane_leader: _Optional[bool] = ..., epoch_leader: _Optional[bool] = ..., epoch: _Optional[int] = ..., durable_epoch: _Optional[int] = ..., cpu_seconds: _Optional[float] = ..., resident_bytes: _Optional[int] = ..., notes: _Optional[_Iterable[str]] = ..., counters: _Optional[_Mapping[str, int]] = ..., lane_voter: _Optional[bool] = ..., epoch_voter: _Optional[bool] = ..., lag_epochs: _Optional[int] = ..., load: _Optional[_Union[Load, _Mapping]] = ..., busiest_keys: _Optional[_Iterable[_Union[BusyKey, _Mapping]]] = ..., replacements: _Optional[int] = ..., stage_times: _Optional[_Union[StageTimes, _Mapping]] = ..., contended_sets: _Optional[_Iterable[_Union[ContendedSet, _Mapping]]] = ..., log_time_ms: _Optional[int] = ..., ticket: _Optional[int] = ..., build: _Optional[str] = ..., format: _Optional[int] = ..., newest_format: _Optional[int] = ..., oldest_stored_format: _Optional[int] = ..., shape_version: _Optional[int] = ..., history: _Optional[_Iterable[_Union[PastLoad, _Mapping]]] = ..., moves: _Optional[_Iterable[_Union[SlotMove, _Mapping]]] = ..., retired_registrars: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., joining_nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., founding: _Optional[str] = ...) -> None: ...
 
 class StageTimes(_message.Message):
     __slots__ = ("stages", "groups")
