@@ -26,7 +26,6 @@ import (
 
 const (
 	maxCopies  = 3
-	maxRedraws = 16 // Of an unlucky id. Every partition may be down.
 	backOffMin = 5 * time.Millisecond
 	backOffMax = 500 * time.Millisecond
 
@@ -66,7 +65,7 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 	answerBy := time.Now().Add(timeout - clamp(timeout/10, 0, grace))
 	var known knowledge
 	var last *route
-	var redraws int
+	avoided := map[uint32]bool{}
 	out, replies := map[*route]bool{}, make(chan reply, maxCopies)
 	review, backOff := time.After(0), backOffMin
 	pause := func() {
@@ -87,7 +86,7 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 			if len(out) < maxCopies && mayRetry() {
 				// Until a copy has been sent, the id can take a newer date.
 				if last == nil && request.IdIsRandom {
-					request.Id = freshID(firstKey(request), rs.time.get())
+					rs.topology.Load().drawID(request, rs.time.get(), avoided)
 				}
 				if r := rs.pick(rs.topology.Load().homeLane(request), out, last); r != nil {
 					out[r], last = true, r
@@ -106,11 +105,7 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 			}
 			delete(out, ended.from)
 			known.learn(answer)
-			isUnlucky := redraws < maxRedraws && rs.topology.Load().hasUnluckyID(request, known.conclude(len(out)))
-			if isUnlucky {
-				redraws, backOff = redraws+1, backOffMin
-			}
-			if isExpired(answer) || isUnlucky {
+			if isExpired(answer) || rs.topology.Load().avoid(request, known.conclude(len(out)), avoided) {
 				if !request.IdIsRandom {
 					return answer
 				}

@@ -31,14 +31,33 @@ func (t topology) homeLane(request *pb.Request) int {
 	return int(partition % t.lanes)
 }
 
-// hasUnluckyID says whether only chance has placed a request's id, and on the partition for which it
-// is refused.
-func (t topology) hasUnluckyID(request *pb.Request, answer *pb.Answer) bool {
+// Every partition may be down, and those that are up may own no slots.
+const (
+	maxAvoided = 8
+	maxDraws   = 100
+)
+
+// avoid says whether another id may succeed, because chance put this one on the refusing partition.
+func (t topology) avoid(request *pb.Request, answer *pb.Answer, avoided map[uint32]bool) bool {
 	if answer.Status != pb.Status_STATUS_REFUSED || answer.Reason == nil || answer.Reason.Partition == nil {
 		return false
 	}
 	home, _ := t.home(request)
-	return request.IdIsRandom && len(firstKey(request)) == 0 && t.partitions > 1 && home == *answer.Reason.Partition
+	if !request.IdIsRandom || len(firstKey(request)) > 0 || home != *answer.Reason.Partition || avoided[home] {
+		return false
+	}
+	avoided[home] = true
+	return len(avoided) < maxAvoided && len(avoided) < int(t.partitions)
+}
+
+func (t topology) drawID(request *pb.Request, dateMs uint64, avoided map[uint32]bool) {
+	request.Id = freshID(firstKey(request), dateMs)
+	for draws := 1; len(avoided) > 0 && draws < maxDraws; draws++ {
+		if home, _ := t.home(request); !avoided[home] {
+			return
+		}
+		request.Id = freshID(nil, dateMs)
+	}
 }
 
 func (t topology) home(request *pb.Request) (partition uint32, known bool) {

@@ -12,14 +12,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { isExpired, isOutcome, refused, unknown } from "./answer.js";
 import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { type Cancel, MAX_MESSAGE_BYTES } from "./connection.js";
-import { firstKey } from "./placement.js";
 import { Room } from "./room.js";
 import { QUIET_MIN_MS, type Route, type Routes } from "./routes.js";
 import { Throttles } from "./throttle.js";
 
 const MAX_COPIES = 3;
-// How often an unlucky id is replaced. Every partition may be down.
-const MAX_REDRAWS = 16;
 const TIMEOUT_MAX_MS = 300_000;
 const BACK_OFF_MIN_MS = 5;
 const BACK_OFF_MAX_MS = 500;
@@ -69,14 +66,13 @@ export class Courier {
       return refused("client_full", "too many requests are in flight", { retryable: true });
     }
     try {
-      let redraws = 0;
-      let answer = await pursue(this.#routes, delivery);
+      const avoided: number[] = [];
+      let answer = await pursue(this.#routes, delivery, avoided);
       // No caller has seen an id that the client made, so a new one can take its place.
       while (request.idIsRandom && performance.now() < delivery.deadlineMs) {
-        if (redraws < MAX_REDRAWS && this.#routes.hasUnluckyId(request, answer)) redraws += 1;
-        else if (!isExpired(answer)) break;
+        if (!isExpired(answer) && !this.#routes.avoid(request, answer, avoided)) break;
         await sleep(BACK_OFF_MIN_MS);
-        answer = await pursue(this.#routes, delivery);
+        answer = await pursue(this.#routes, delivery, avoided);
       }
       this.#throttles.learn(callClass, answer, performance.now());
       return answer;
@@ -87,7 +83,7 @@ export class Courier {
 }
 
 /** Sends copies under one id. */
-async function pursue(routes: Routes, delivery: Delivery): Promise<pb.Answer> {
+async function pursue(routes: Routes, delivery: Delivery, avoided: number[]): Promise<pb.Answer> {
   const { request, partition, deadlineMs } = delivery;
   const out = new Map<Route, Cancel>();
   const known = new Knowledge(request.savedOnly);
@@ -101,7 +97,7 @@ async function pursue(routes: Routes, delivery: Delivery): Promise<pb.Answer> {
 
   function sendCopy(): void {
     // Until a copy has been sent, the id can take a newer date.
-    if (!last && request.idIsRandom) request.id = routes.ids.fresh(firstKey(request));
+    if (!last && request.idIsRandom) routes.drawId(request, avoided);
     const route = routes.pick(partition, [...out.keys()], last);
     if (!route) return;
     last = route;

@@ -36,6 +36,9 @@ const QUIET_MAX_MS = 1000;
 const STATUS_INTERVAL_MS = 500;
 const RECONNECT_INTERVAL_MS = 125;
 const SEEK_INTERVAL_MS = 1000;
+// Every partition may be down, and those that are up may own no slots.
+const MAX_AVOIDED = 8;
+const MAX_DRAWS = 100;
 
 export interface Route {
   readonly info: pb.Node;
@@ -88,16 +91,18 @@ export class Routes {
     return homePartition(request, this.#shape, this.#xxh3);
   }
 
-  /** Whether only chance has placed its id, and on the partition for which it is refused. */
-  hasUnluckyId(request: pb.Request, { status, reason }: pb.Answer): boolean {
-    return (
-      status === pb.Status.REFUSED &&
-      reason?.partition !== undefined &&
-      request.idIsRandom &&
-      firstKey(request).length === 0 &&
-      this.#shape.partitions > 1 &&
-      reason.partition === this.homePartition(request)
-    );
+  /** Whether another id may succeed, because chance put this one on the refusing partition. */
+  avoid(request: pb.Request, { status, reason }: pb.Answer, avoided: number[]): boolean {
+    if (status !== pb.Status.REFUSED || reason?.partition === undefined) return false;
+    if (firstKey(request).length || reason.partition !== this.homePartition(request)) return false;
+    return avoided.push(reason.partition) < Math.min(MAX_AVOIDED, this.#shape.partitions);
+  }
+
+  drawId(request: pb.Request, avoided: number[]): void {
+    for (let draws = 0; draws < MAX_DRAWS; draws++) {
+      request.id = this.ids.fresh(firstKey(request));
+      if (avoided.every((it) => it !== this.homePartition(request))) return;
+    }
   }
 
   /** The route for the next copy. While others are out, only one that may rescue the request. */

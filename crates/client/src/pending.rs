@@ -13,8 +13,6 @@ use tokio::time::Instant;
 use crate::{Answer, Request, answer::reason, ids::Moment};
 
 pub(crate) const MAX_COPIES: usize = 3;
-/// How often an unlucky id is replaced. Every partition may be down.
-pub(crate) const MAX_REDRAWS: u8 = 16;
 /// The cluster is protecting itself, and a retry would only add to the load.
 const OVERLOAD_CODES: [&str; 5] =
     ["overloaded", "over_quota", "disk_full", "hot_key", "partition_unavailable"];
@@ -36,7 +34,6 @@ pub(crate) struct Pending {
     /// Where and when the newest copy went.
     pub last_sent: Option<(usize, Instant)>,
     pub retries: u32,
-    pub redraws: u8,
     pub saved: Option<Position>,
     /// Whether an answer has ruled out further copies.
     pub shed: bool,
@@ -66,7 +63,6 @@ impl Pending {
             copies: SmallVec::new(),
             last_sent: None,
             retries: 0,
-            redraws: 0,
             saved: None,
             shed: false,
             in_doubt: false,

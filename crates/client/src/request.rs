@@ -30,6 +30,10 @@ const ROLL_BACK: u32 = 11;
 const DISABLE: u32 = 12;
 const ENABLE: u32 = 13;
 
+/// Every partition may be down, and those that are up may own no slots.
+const MAX_AVOIDED: usize = 8;
+const MAX_DRAWS: usize = 100;
+
 /// A transaction, ready to send. Made from a [`Read`], an [`Update`] or a [`Call`].
 #[derive(Clone, Debug, Default)]
 pub struct Request {
@@ -52,6 +56,8 @@ pub struct Request {
     pub(crate) timeout: Option<Duration>,
     sent_after_ms: Option<u64>,
     lane: Option<u16>,
+    /// The partitions that have refused its earlier ids.
+    avoided: Option<Box<(Placement, Vec<PartitionId>)>>,
 }
 
 /// Reads keys, prefixes and ranges at one point in the order.
@@ -161,15 +167,29 @@ impl Request {
     }
 
     pub(crate) fn draw_id(&mut self, date: Option<LogTime>) {
-        (self.id, self.id_is_random) = (ids::fresh(&self.tag, date), true);
+        for _ in 0..MAX_DRAWS {
+            (self.id, self.id_is_random) = (ids::fresh(&self.tag, date), true);
+            if !self.is_on_avoided_partition() {
+                return;
+            }
+        }
     }
 
-    /// Whether only chance has placed its id, and on the partition for which it is refused.
-    pub(crate) fn has_unlucky_id(&self, refusal: &api::Reason, placement: &Placement) -> bool {
-        self.id_is_random
-            && self.tag.is_empty()
-            && placement.topology().partitions > 1
-            && self.home(placement).is_some_and(|home| refusal.partition == Some(home.0.into()))
+    /// If only chance has placed its id on the partition for which it is refused, keeps its next ids off that one.
+    pub(crate) fn avoid(&mut self, refusal: &api::Reason, placement: &Placement) -> bool {
+        let is_refused_at = |home: &PartitionId| refusal.partition == Some(home.0.into());
+        let home = self.home(placement).filter(|_| self.id_is_random && self.tag.is_empty());
+        let Some(home) = home.filter(is_refused_at) else { return false };
+        let mut avoided = self.avoided.take().map_or_else(Vec::new, |it| it.1);
+        avoided.push(home);
+        let may_succeed = avoided.len() < MAX_AVOIDED.min(placement.topology().partitions.into());
+        self.avoided = Some(Box::new((placement.clone(), avoided)));
+        may_succeed
+    }
+
+    fn is_on_avoided_partition(&self) -> bool {
+        let Some((placement, avoided)) = self.avoided.as_deref() else { return false };
+        self.home(placement).is_some_and(|home| avoided.contains(&home))
     }
 
     pub fn get_id(&self) -> Option<&[u8]> {

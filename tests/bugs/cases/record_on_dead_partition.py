@@ -50,4 +50,7 @@ cluster.kill(*[f"rep-2-{zone}" for zone in range(3)])
 time.sleep(3)
 answers = calls(60)
 assert answers["committed"], "the key is stuck"
-conclude(answers["committed"] < 57, f"calls whose only key is on partition 0 got {dict(answers)}")
+needed = 60 if IS_BY_CLIENTS else 57
+conclude(
+    answers["committed"] < needed, f"calls whose only key is on partition 0 got {dict(answers)}"
+)

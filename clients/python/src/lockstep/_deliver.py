@@ -11,15 +11,11 @@ import random
 from time import monotonic
 
 from ._answer import is_expired, is_outcome, verdict
-from ._ids import fresh_id
 from ._node import MAX_MESSAGE_BYTES
-from ._placement import first_key
 from ._routes import QUIET_MIN_S, Route, Routes
 from .v1 import lockstep_pb2 as pb
 
 MAX_COPIES = 3
-# How often an unlucky id is replaced. Every partition may be down.
-MAX_REDRAWS = 16
 TIMEOUT_MAX_S = 300
 BACK_OFF_MIN_S = 0.005
 BACK_OFF_MAX_S = 0.5
@@ -48,23 +44,23 @@ async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.A
     except TimeoutError:
         return verdict(pb.STATUS_REFUSED, "client_full", "too many requests are in flight")
     try:
-        redraws = 0
-        answer = await pursue(routes, request, deadline)
+        avoided: list[int] = []
+        answer = await pursue(routes, request, deadline, avoided)
         # No caller has seen an id that the client made, so a new one can take its place.
         while request.id_is_random and monotonic() + BACK_OFF_MIN_S < deadline:
-            if redraws < MAX_REDRAWS and routes.has_unlucky_id(request, answer):
-                redraws += 1
-            elif not is_expired(answer):
+            if not (is_expired(answer) or routes.avoid(request, answer, avoided)):
                 break
             await asyncio.sleep(BACK_OFF_MIN_S)
-            answer = await pursue(routes, request, deadline)
+            answer = await pursue(routes, request, deadline, avoided)
         routes.throttles.learn(call_class, answer, monotonic())
         return answer
     finally:
         routes.room.release()
 
 
-async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Answer:
+async def pursue(
+    routes: Routes, request: pb.Request, deadline: float, avoided: list[int]
+) -> pb.Answer:
     """Sends copies under one id."""
     out: dict[asyncio.Future[pb.Answer], Route] = {}
     heard: dict[pb.Status, pb.Answer] = {}
@@ -80,7 +76,7 @@ async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Ans
             may_send = may_retry() and len(out) < MAX_COPIES and not (out and stalled)
             # Until a copy has been sent, the id can take a newer date.
             if not last and request.id_is_random:
-                request.id = fresh_id(first_key(request), routes.time.get())
+                routes.draw_id(request, avoided)
             if may_send and (route := routes.pick(routes.home_lane(request), out.values(), last)):
                 out[routes.send(route, copy_of(request, deadline))] = last = route
             if out:

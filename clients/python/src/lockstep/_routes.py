@@ -22,7 +22,7 @@ import grpc
 from . import _fork
 from ._answer import Error, is_expired, is_outcome, verdict
 from ._identity import STATUS_TIMEOUT_S, SUCCEEDED, Met, are_successors, is_restored, own_status
-from ._ids import Moment, RecentTime, now
+from ._ids import Moment, RecentTime, fresh_id, now
 from ._node import Access, Node, addressee_of, describe, unavailable
 from ._outbox import Outbox
 from ._placement import first_key, home_lane, home_partition
@@ -36,6 +36,9 @@ QUIET_MAX_S = 1.0
 MAX_IN_FLIGHT = 512
 STATUS_INTERVAL_S = 0.5
 SEEK_INTERVAL_S = 1.0
+# Every partition may be down, and those that are up may own no slots.
+MAX_AVOIDED = 8
+MAX_DRAWS = 100
 
 
 @dataclass(eq=False)
@@ -197,16 +200,22 @@ class Routes:
     def class_of(self, request: pb.Request) -> CallClass:
         return request.call.procedure, home_partition(request, self._partitions, self._owners)
 
-    def has_unlucky_id(self, request: pb.Request, answer: pb.Answer) -> bool:
-        """Whether only chance has placed its id, and on the partition for which it is refused."""
-        return (
-            answer.status == pb.STATUS_REFUSED
-            and answer.reason.HasField("partition")
-            and request.id_is_random
-            and not first_key(request)
-            and self._partitions > 1
-            and answer.reason.partition == home_partition(request, self._partitions, self._owners)
-        )
+    def _home(self, request: pb.Request) -> int | None:
+        return home_partition(request, self._partitions, self._owners)
+
+    def avoid(self, request: pb.Request, answer: pb.Answer, avoided: list[int]) -> bool:
+        """Whether another id may succeed, because chance put this one on the refusing partition."""
+        is_refused = answer.status == pb.STATUS_REFUSED and answer.reason.HasField("partition")
+        if not is_refused or first_key(request) or answer.reason.partition != self._home(request):
+            return False
+        avoided.append(answer.reason.partition)
+        return len(avoided) < min(MAX_AVOIDED, self._partitions)
+
+    def draw_id(self, request: pb.Request, avoided: Collection[int]) -> None:
+        for _ in range(MAX_DRAWS):
+            request.id = fresh_id(first_key(request), self.time.get())
+            if not avoided or self._home(request) not in avoided:
+                return
 
     def pick(self, home: int | None, out: Collection[Route], last: Route | None) -> Route | None:
         """The route for the next copy. While others are out, only one that may rescue it."""
