@@ -61,15 +61,16 @@ async fn run(client: &Client, fields: &Value) -> Value {
         }
     };
     request = request.timeout(Duration::from_millis(fields["timeout_ms"].as_u64().unwrap()));
-    // An empty id leaves the matter to the client, which does not tell the id that it makes.
-    request = match fields["id"].as_str() {
-        Some("") => request,
-        Some(id) => request.id(id),
-        None => client.identify(request),
-    };
     let saved_only = fields["saved_only"] == true;
+    request = if saved_only { request.saved_only() } else { request };
+    let (request, answer) = match fields["id"].as_str() {
+        // An empty id leaves the matter to the client, which does not tell the id that it makes.
+        Some("") => (request.clone(), client.execute(request).await),
+        Some(id) => client.identify_and_execute(request.id(id)).await,
+        None => client.identify_and_execute(request).await,
+    };
     let id = String::from_utf8_lossy(request.get_id().unwrap_or_default()).into_owned();
-    match client.execute(if saved_only { request.saved_only() } else { request }).await {
+    match answer {
         Answer::Committed(_) if saved_only => json!({"status": "saved"}),
         answer => {
             let mut described = describe(&answer);
