@@ -11,4 +11,4 @@
 **Cost.** Good tokens get no list from such a node either. A node that has heard from nobody holds the same files whether or not a token was revoked meanwhile, so no design can serve the one and refuse the other.
 
 **Tests.** `revoked_token_lists.py`, and `revoked::a_node_that_may_have_missed_a_revocation_serves_only_status_and_recovery`.
-`security::checkout_and_status_go_on_while_partitions_and_sequencers_are_lost` demanded the list from a lone sequencer after its restart, which is this bug. It demands the list before that restart, and the refusal after it.
+`security::checkout_and_status_go_on_while_partitions_and_sequencers_are_lost` demanded the list from a lone sequencer after its restart, which is this bug. It demands the list while a majority runs, and the refusal afterwards.

@@ -311,7 +311,12 @@ fn sequencers_whose_copies_all_lack_a_revocation_run_nothing_until_they_have_rea
     };
     let output = || site.command(&status).output().unwrap().stdout;
     eventually(|| serde_json::from_slice(&output()).is_ok_and(waits_for_catalog));
-    assert_eq!(shop.https("seq-0-0", &stolen, "PUT /v1/keys/k"), 503);
+    // It waits until the epoch log runs again, which has the revocation too.
+    eventually(|| {
+        let code = shop.https("seq-0-0", &stolen, "PUT /v1/keys/k");
+        assert!(matches!(code, 401 | 503), "{code}");
+        code == 401
+    });
     assert_eq!(shop.https("seq-0-0", &newest, "PUT /v1/keys/k"), 503, "it is not called unknown");
 
     let _replicas = ["rep-0-0", "rep-0-1", "rep-0-2"].map(start);
@@ -435,8 +440,10 @@ fn checkout_and_status_go_on_while_partitions_and_sequencers_are_lost() {
 
     // Then the majority goes, and the last sequencer restarts with nobody to ask.
     site.signal("seq-0-1", Signal::KILL);
-    site.signal("seq-0-2", Signal::KILL);
+    eventually(|| shop.https("seq-0-0", &shop.root, "GET /v1/tokens") == 200);
     assert!(site.expect(0, "token list").out.contains("pager"));
+    site.signal("seq-0-2", Signal::KILL);
+    eventually(|| shop.https("seq-0-0", &shop.root, "GET /v1/tokens") == 503);
     drop(restarted);
     let _alone = site.spawn("node --dir shop --name seq-0-0");
     eventually(|| shop.http("seq-0-0", "", "GET /healthz") == 200);
