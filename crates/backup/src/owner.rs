@@ -91,11 +91,11 @@ impl Objects {
             .await
     }
 
-    /// For a target that is this founding's.
+    /// For a target that is this founding's. A label that invites nobody only replaces one that is lost.
     pub(crate) async fn renew_label(&self, mut label: Label) -> Result<()> {
         let stored = or_flaw(self.get::<Label>(names::LABEL).await)?;
         label.since_epoch = match &stored {
-            Ok(stored) if stored.invited_epoch >= label.invited_epoch => return Ok(()),
+            Ok(_) if label.invited_epoch == 0 => return Ok(()),
             Ok(stored) => stored.since_epoch,
             Err(_) => {
                 self.bases(names::BASES).await?.first().map_or(label.since_epoch, |it| it.epoch.0)

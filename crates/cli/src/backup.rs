@@ -18,13 +18,14 @@ use lockstep_backup::{
     inventory::{Arrival, Inventory, Sound, Span},
     objects::{Label, Objects},
     restore::{Checked, check},
-    upload::{FAILURE_NOTE, MENDING_NOTE},
+    upload::{FAILURE_NOTE, MENDING_NOTE, Site},
 };
 use lockstep_client::{
     Client, NodeReport,
     api::{self, node::Group},
 };
-use lockstep_model::{BackupPlan, Epoch, PartitionId};
+use lockstep_membership::layout;
+use lockstep_model::{BackupPlan, Epoch, PartitionId, codec};
 use lockstep_node::{Patient, open_target};
 use serde_json::json;
 use tokio::{
@@ -161,7 +162,12 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
             lockstep_storage::files::sync_dir(parent)?;
         }
         let cluster = client.cluster().id.clone();
-        let label = Label { cluster, since_epoch, invited_epoch: since_epoch };
+        let label = Label {
+            cluster,
+            since_epoch,
+            invited_epoch: since_epoch,
+            invited_site: Some(site_of(&client).await?),
+        };
         objects.claim(label, lockstep_platform::entropy()).await?;
         match retention_s.or((earlier.target == target).then_some(earlier.retention_s)) {
             Some(retention_s) => Ok(retention_s),
@@ -208,6 +214,19 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
         ));
     }
     Ok(())
+}
+
+async fn site_of(client: &Client) -> Result<Site> {
+    let mut site = Site::default();
+    for standing in client.standings(STATUS_TIMEOUT).await? {
+        if let Ok(layout::Site { moves, files }) = codec::decode(&standing.site) {
+            site.moves = site.moves.max(moves);
+            site.files.extend(files);
+        }
+    }
+    site.files.sort_unstable();
+    site.files.dedup();
+    Ok(site)
 }
 
 /// For a target that is not in use. No other target's retention may shorten it.

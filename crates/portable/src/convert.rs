@@ -76,6 +76,13 @@ impl Progress {
     }
 }
 
+impl crate::Site {
+    pub fn is_same(&self, other: Option<&Self>) -> bool {
+        let shares_file = other.is_some_and(|it| it.files.iter().any(|it| self.files.contains(it)));
+        self.moves == other.map_or(0, |it| it.moves) && (self.moves == 0 || shares_file)
+    }
+}
+
 impl Branch {
     pub fn of(branch: log::Branch) -> Option<Branch> {
         Some(Branch { epoch: branch.epoch.0, lot: branch.lot })

@@ -244,7 +244,7 @@ impl Upload {
     }
 
     async fn store(&self, mut progress: Progress, memory: &mut Memory) -> Result<()> {
-        (progress.zone, progress.moves) = (self.setup.zone.0.into(), self.setup.moves);
+        (progress.zone, progress.site) = (self.setup.zone.0.into(), Some(self.setup.site.clone()));
         if let (number, Some(promise)) = &*self.promise.borrow() {
             let stuck_since_ms = promise.stuck_since_ms.filter(|_| self.audits.get());
             let is_unbased =

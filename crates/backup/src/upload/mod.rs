@@ -34,7 +34,7 @@ use anyhow::Result;
 use futures::future::{BoxFuture, join5};
 use lockstep_executor::query::{Answer, Query, Standing, Unanswered};
 use lockstep_model::{BackupPlan, Epoch, LogTime, PartitionId, Time, Zone, tuning::BackupTuning};
-pub use lockstep_portable::Inheritance;
+pub use lockstep_portable::{Inheritance, Site};
 use lockstep_portable::{Place, Progress, Promise};
 
 use crate::{history::History, names::BaseName, objects::Objects};
@@ -62,8 +62,7 @@ pub struct Setup {
     /// This process's settings, and the last epoch that ran before it started.
     pub inheritance: Inheritance,
     pub started_after: Epoch,
-    /// How often the whole cluster has moved, or been copied, to new addresses.
-    pub moves: u32,
+    pub site: Site,
 }
 
 /// What one replica knows of its partition's backup.

@@ -164,6 +164,7 @@ impl Upload {
             if has_moved {
                 self.fit(own)?;
                 let label: Label = self.objects.get(names::LABEL).await?;
+                ensure!(self.setup.site.is_same(label.invited_site.as_ref()), MOVED);
                 ensure!(label.invited_epoch >= Place::to_model(own.through).epoch.0, MOVED);
             }
             if own.first_promise == 0 {
@@ -200,10 +201,10 @@ impl Upload {
         live_branch: Option<log::Branch>,
     ) -> Option<bool> {
         if progress.inheritance.is_some() {
-            return Some(progress.moves != self.setup.moves);
+            return Some(!self.setup.site.is_same(progress.site.as_ref()));
         }
         match History::of(progress).branches.last() {
-            Some(&last) if self.setup.moves > 0 => live_branch.map(|live| live != last),
+            Some(&last) if self.setup.site.moves > 0 => live_branch.map(|live| live != last),
             _ => Some(false),
         }
     }

@@ -23,7 +23,9 @@ impl Upload {
         let (theirs, own) = (History::of(progress), self.history.borrow().clone());
         // A copy begins with a branch of its own. One at new addresses knows that it is not the original.
         let last = theirs.branches.last().filter(|it| !own.branches.contains(it));
-        let Some(last) = last.filter(|_| self.setup.moves <= progress.moves) else { return Ok(()) };
+        let (site, other) = (&self.setup.site, progress.site.as_ref());
+        let may_be_original = site.is_same(other) || other.is_some_and(|it| site.moves < it.moves);
+        let Some(last) = last.filter(|_| may_be_original) else { return Ok(()) };
         let epoch = own.fork(&theirs).unwrap_or(last.epoch);
         self.objects.put_bytes(&names::dispute(epoch), Default::default()).await
     }

@@ -19,7 +19,7 @@ use futures::{FutureExt, future::BoxFuture};
 use lockstep_backup::{
     Target,
     objects::Objects,
-    upload::{self, Host, Inheritance, Setup},
+    upload::{self, Host, Inheritance, Setup, Site},
 };
 use lockstep_executor::query::{Answer, Query, Unanswered};
 use lockstep_frontend::{Command, Commands, Inquirer, Report};
@@ -57,7 +57,7 @@ pub struct Uploader {
     is_secure: bool,
     /// The last epoch that the replica had run before this process started.
     started_after: Option<Epoch>,
-    moves: u32,
+    site: Site,
     running: Option<Running>,
 }
 
@@ -76,6 +76,7 @@ struct Machine {
 impl Uploader {
     pub fn new(node: &crate::node::Node, founding: u64, is_secure: bool) -> Uploader {
         let (cluster, commands) = (node.cluster.clone(), node.commands.clone());
+        let site = node.known.site();
         Uploader {
             name: node.name,
             cluster,
@@ -83,7 +84,9 @@ impl Uploader {
             founding,
             is_secure,
             started_after: None,
-            moves: node.known.site().map_or(0, |site| site.moves),
+            site: site
+                .map(|it| Site { moves: it.moves, files: it.files.into() })
+                .unwrap_or_default(),
             running: None,
         }
     }
@@ -112,7 +115,7 @@ impl Uploader {
             tuning,
             inheritance,
             started_after,
-            moves: self.moves,
+            site: self.site.clone(),
         };
         let commands = self.commands.clone();
         let (_stop, stopped) = oneshot::channel();

@@ -297,7 +297,7 @@ impl World {
         let uploads = &mut self.backups.uploads;
         let Some(plan) = plan else { return drop(uploads.running.remove(&node)) };
         if uploads.running.get(&node).is_none_or(|it| (it.life, &it.plan) != (life, &plan)) {
-            let (inheritance, started_after, moves) = Default::default();
+            let (inheritance, started_after, site) = Default::default();
             let setup = Setup {
                 partition,
                 zone,
@@ -305,7 +305,7 @@ impl World {
                 tuning: uploads.tuning,
                 inheritance,
                 started_after,
-                moves,
+                site,
             };
             let (host, report) = (Rc::new(uploads.shared.clone()), Arc::<Mutex<_>>::default());
             let objects = uploads.objects(&plan.target, false);
