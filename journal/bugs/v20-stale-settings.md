@@ -15,9 +15,12 @@ Taking a new base at each change was rejected, since the epochs before that base
 
 A restore host by host never looked at security. It refuses a secure cluster's backup unless there are certificates. The settings are those of partition 0's uploader, so they change when that replica restarts.
 
+An independent test of the operator's tools found that a backup which was behind over two restarts gave the old settings to all epochs before the last. The uploader cannot know when in that stretch they changed,
+so it records the safer of the two: secure, and the longer retention of receipts. A change that is made and undone within one such stretch leaves no trace, since the log holds no settings.
+
 ## Tests
 
-`restore_takes_stale_settings.py`, in both cases.
+`restore_takes_stale_settings.py`, in both cases, and `late_upload_takes_stale_settings.py`.
 
 ## Cost
 

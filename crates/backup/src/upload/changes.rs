@@ -12,7 +12,7 @@ use lockstep_executor::query::{Query, Reply, Unanswered};
 use lockstep_model::{Epoch, LogTime, Position, Time};
 use lockstep_portable::{Branch, Place, Progress, Segment, SegmentBlock, Shape, blocks};
 
-use super::{Job, Upload, stock::Stock};
+use super::{Inheritance, Job, Upload, stock::Stock};
 use crate::{
     history::History,
     inventory::FIRST,
@@ -149,7 +149,15 @@ impl Upload {
         let since = self.setup.started_after.next().start();
         match progress.inheritance {
             Some(same) if same == self.setup.inheritance => {}
-            Some(_) if Place::to_model(progress.through) < since => return Ok(since),
+            Some(earlier) if Place::to_model(progress.through) < since => {
+                // Another process may have made the change, in any of these epochs.
+                let safer = Some(safer_of(earlier, self.setup.inheritance));
+                if safer != progress.inheritance {
+                    self.seal_silence(progress).await?;
+                    progress.inheritance = safer;
+                }
+                return Ok(since);
+            }
             Some(_) => self.seal_silence(progress).await?,
             // 0.2.0 took the wall time from the uploader's clock.
             None => (progress.wall_ms, progress.reached_ms) = (0, progress.log_time_ms),
@@ -267,5 +275,15 @@ impl Upload {
         join(stored, self.objects.delete(outdated.map(|it| it.0))).await.0?;
         self.publish(progress);
         Ok(())
+    }
+}
+
+/// The settings that expose no row and forget no id, whichever of the two were in force.
+fn safer_of(earlier: Inheritance, later: Inheritance) -> Inheritance {
+    let retentions = earlier.receipt_retention_s.zip(later.receipt_retention_s);
+    Inheritance {
+        secure: earlier.secure || later.secure,
+        receipt_retention_s: retentions.map(|(one, other)| one.max(other)),
+        ..earlier
     }
 }
