@@ -12,11 +12,12 @@ The command changed the plan with no condition, and set its own plan again in ea
 
 ## Where else
 
-The command has no other change of the plan.
+The command has no other change of the plan. A later test found that a backup which was started again on the same target passed for the old one. So the configuration shows when a backup was started,
+and the command compares that too.
 
 ## Tests
 
-`backup_commands_overlap.py`.
+`backup_commands_overlap.py` and `stop_hits_restarted_backup.py`.
 
 ## Cost
 

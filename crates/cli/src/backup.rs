@@ -86,6 +86,25 @@ pub struct Args {
 #[error("{0}")]
 struct Unusable(String);
 
+/// One backup, from its start until it is stopped or moved.
+struct Run {
+    target: String,
+    /// A sequencer of 0.2.0 gives none.
+    since_ms: Option<u64>,
+}
+
+impl Run {
+    fn of(config: api::Config) -> Option<Run> {
+        Some(Run { target: config.backup?.target, since_ms: config.backup_since_ms })
+    }
+
+    fn is_in(&self, config: api::Config) -> bool {
+        Run::of(config).is_some_and(|it| {
+            it.target == self.target && it.since_ms.zip(self.since_ms).is_none_or(|(a, b)| a == b)
+        })
+    }
+}
+
 /// What a command has last learnt from the target.
 #[derive(Default)]
 struct Wait {
@@ -183,11 +202,13 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
         retention_s: if keeps_retention { 0 } else { retention_s },
         ..plan.clone()
     };
-    let (epoch, wait) = (change(&client, Some(sent)).await?, RefCell::<Wait>::default());
+    let (epoch, run) = change(&client, Some(sent)).await?;
+    let (run, wait) =
+        (run.context("the cluster has not taken the plan")?, RefCell::<Wait>::default());
     let uploaded = Cell::new(0);
     let flushed = async {
         tokio::select! {
-            flushed = flush(&client, &objects, (target, epoch), &wait) => flushed,
+            flushed = flush(&client, &objects, (&run, epoch), &wait) => flushed,
             trouble = watch(&client, epoch, &uploaded, &wait) => Err(trouble),
         }
     };
@@ -197,7 +218,7 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
     };
     let epoch = match with_progress(status, flushed).await {
         Err(error) if error.is::<Unusable>() && earlier.target != target => {
-            replace_plan(&client, target, earlier).await?;
+            replace_plan(&client, &run, earlier).await?;
             return Err(error.context("the backup was not started"));
         }
         flushed => {
@@ -241,7 +262,7 @@ async fn usual_retention_s(objects: &Objects, running: &api::BackupPlan) -> Resu
 
 async fn stop(connection: &Connection) -> Result<()> {
     let client = connection.open().await?;
-    let Some(plan) = client.config().await?.backup else {
+    let Some(run) = Run::of(client.config().await?) else {
         say(if connection.json {
             "{\"target\":null,\"epoch\":null}"
         } else {
@@ -249,10 +270,10 @@ async fn stop(connection: &Connection) -> Result<()> {
         });
         return Ok(());
     };
-    let (target, wait) = (plan.target, RefCell::<Wait>::default());
+    let (target, wait) = (&run.target, RefCell::<Wait>::default());
     let last_flush = async {
-        let objects = Objects { target: open_target(&target)?, founding: client.founding().await? };
-        flush(&client, &objects, (&target, change(&client, None).await?), &wait).await
+        let objects = Objects { target: open_target(target)?, founding: client.founding().await? };
+        flush(&client, &objects, (&run, change(&client, None).await?.0), &wait).await
     };
     let patience = async {
         sleep(STOP_TIMEOUT).await;
@@ -273,7 +294,7 @@ async fn stop(connection: &Connection) -> Result<()> {
         }
     };
     let flushed = with_progress(|| "waiting for the last changes".into(), flushed).await;
-    replace_plan(&client, &target, api::BackupPlan::default()).await?;
+    replace_plan(&client, &run, api::BackupPlan::default()).await?;
     if connection.json {
         say(json!({"target": target, "epoch": flushed.as_ref().ok()}));
     } else if let Ok(epoch) = flushed {
@@ -285,17 +306,22 @@ async fn stop(connection: &Connection) -> Result<()> {
     flushed.map(drop).with_context(lack)
 }
 
-/// Gives the epoch of the change. Without a plan, nothing else changes.
-async fn change(client: &Client, backup: Option<api::BackupPlan>) -> Result<Epoch> {
+/// Gives the epoch of the change, and the backup from then on. Without a plan, nothing else changes.
+async fn change(client: &Client, backup: Option<api::BackupPlan>) -> Result<(Epoch, Option<Run>)> {
     let change = api::ConfigChange { backup, ..Default::default() };
-    Ok(Epoch(client.change_config(change).await?.epoch))
+    let api::ChangedConfig { epoch, config } = client.change_config(change).await?;
+    Ok((Epoch(epoch), config.and_then(Run::of)))
 }
 
-/// Ends the backup to `target`, and leaves alone one that another command has started meanwhile.
-async fn replace_plan(client: &Client, target: &str, plan: api::BackupPlan) -> Result<()> {
+/// Ends that backup, and leaves alone one that another command has started meanwhile.
+async fn replace_plan(client: &Client, run: &Run, plan: api::BackupPlan) -> Result<()> {
     loop {
-        let api::Config { version, backup, .. } = client.config().await?;
-        if backup.is_none_or(|running| running.target != target) {
+        let config = client.config().await?;
+        let (version, is_on) = (config.version, config.backup.is_some());
+        if !run.is_in(config) {
+            if is_on {
+                note("another command has started a backup since, which goes on");
+            }
             return Ok(());
         }
         let (if_version, backup) = (Some(version), Some(plan.clone()));
@@ -313,7 +339,7 @@ async fn replace_plan(client: &Client, target: &str, plan: api::BackupPlan) -> R
 async fn flush(
     client: &Client,
     objects: &Objects,
-    (target, mut epoch): (&str, Epoch),
+    (run, mut epoch): (&Run, Epoch),
     wait: &RefCell<Wait>,
 ) -> Result<Epoch> {
     let mut sound = Sound::new();
@@ -333,14 +359,13 @@ async fn flush(
                 }
             }
             Ok((Arrival::Confirmed, _)) => news.partitions = [PartitionId(0)].into(),
-            Ok((Arrival::Missed, _)) => epoch = change(client, None).await?,
+            Ok((Arrival::Missed, _)) => epoch = change(client, None).await?.0,
             Ok((Arrival::Awaited(partitions), _)) => news.partitions = partitions,
             Err(error) => news.error = Some(error),
         }
         wait.replace(news);
         if let Ok(config) = client.config().await {
-            let is_on = config.backup.is_some_and(|running| running.target == target);
-            ensure!(is_on, "another command has stopped or moved it");
+            ensure!(run.is_in(config), "another command has stopped or moved it");
         }
         sleep(POLL_INTERVAL).await;
     }

@@ -50,6 +50,7 @@ pub async fn run(Args { recording, if_version, connection }: Args) -> anyhow::Re
         recording,
         recording_until_ms,
         backup,
+        backup_since_ms: _,
     } = config;
     if connection.json {
         say(json!({

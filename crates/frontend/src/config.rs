@@ -253,6 +253,7 @@ fn describe(config: &Config) -> api::Config {
         registrars: registrars.iter().map(ToString::to_string).collect(),
         recording: config.records(),
         recording_until_ms: recording_until.filter(|_| backup.is_none()).map(|end| end.millis),
+        backup_since_ms: backup.as_ref().map(|it| it.since.millis),
         backup: (backup.as_ref()).map(|it| api::BackupPlan {
             target: it.target.clone(),
             retention_s: it.least_retention_s(),
