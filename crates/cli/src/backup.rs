@@ -175,7 +175,8 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
     let earlier = config.and_then(|config| config.backup).unwrap_or_default();
     let objects = Objects { target: open_target(target)?, founding: client.founding().await? };
     let claim = async {
-        if let Some(parent) = Path::new(target).parent().filter(|_| target.starts_with('/')) {
+        let is_new_folder = target.starts_with('/') && !Path::new(target).is_dir();
+        if let Some(parent) = Path::new(target).parent().filter(|_| is_new_folder) {
             lockstep_storage::files::create_dir(parent)?;
             DirBuilder::new().recursive(true).mode(0o700).create(target)?;
             lockstep_storage::files::sync_dir(parent)?;
