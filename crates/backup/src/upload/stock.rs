@@ -96,7 +96,9 @@ impl Upload {
             let copies = self.objects.list(names::REACHED, Reached::parse);
             let (copies, _) = try_join(copies, self.objects.is_owned()).await?;
             let known = (self.setup.partition, &progress);
-            progress = self.objects.progress_beyond(known, &copies).await?.unwrap_or(progress);
+            let further = self.objects.progress_beyond(known, &copies).await?;
+            // A base that came before the first progress would make that look lost.
+            progress = further.filter(|_| progress.branch.is_some()).unwrap_or(progress);
         }
         let fits = match self.fit(&progress)? {
             Fit::Forgotten => self.compare(&progress, stock).await?,
