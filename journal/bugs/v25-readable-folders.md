@@ -17,3 +17,8 @@ They also leave all as it is if the label belongs to another ordinary user: that
 **Cost.** Eight `stat` calls for each object that is written to a folder. A user outside the nodes' group cannot run `--check` on a backup that another has started.
 
 **Tests.** `readable_folders.py`, and `modes::folders_and_backups_are_closed_to_other_users_even_if_they_were_open`. Both judge by modes, and do not switch user.
+
+## After a migration
+
+An independent test of the operator's tools found that `migrate` moved the new secret into a folder that stayed open until its node started. It closes that first, and the guide's script for going back
+makes a closed folder too. `migration_leaves_secret_readable.py` shows it.

@@ -104,6 +104,8 @@ pub fn switch_all(job: &Job, mut host: Host) -> anyhow::Result<Outcome> {
     (job.report)("switching to the new data");
     for node in &host.nodes {
         sealed::write(&node.folder.join(IDENTITY), FENCE).context(unfinished)?;
+        // The new secret is about to move there. If this fails, the node warns of it.
+        _ = files::withdraw(&node.folder, files::OTHERS_RIGHTS);
     }
     update_host_files(job, format, founding);
     for node in &host.nodes {
