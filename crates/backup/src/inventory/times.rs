@@ -19,6 +19,7 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Span {
     pub epochs: RangeInclusive<Epoch>,
+    /// Empty if time has stood still throughout, since later epochs may then have that time too.
     pub wall_ms: RangeInclusive<u64>,
 }
 
@@ -75,7 +76,7 @@ impl Inventory {
         // The next epoch may have that very time.
         let last_ms = self.reached_ms(after).await?.max(self.uploaded_ms(after)).saturating_sub(1);
         let first_ms = self.reached_ms(*epochs.start()).await?;
-        Ok(Span { epochs, wall_ms: first_ms..=last_ms.max(first_ms) })
+        Ok(Span { epochs, wall_ms: first_ms..=last_ms })
     }
 
     /// The time that all partitions' uploads have reached, if this is the first epoch that they have yet to complete.

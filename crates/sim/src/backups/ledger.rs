@@ -229,10 +229,14 @@ impl World {
             let dice = &mut self.backups.uploads.dice;
             let mut ends_and_one_between = |first, last| [first, last, dice.between(first, last)];
             let epochs = ends_and_one_between(span.epochs.start().0, span.epochs.end().0);
-            let times = ends_and_one_between(*span.wall_ms.start(), *span.wall_ms.end());
+            let times = ends_and_one_between(
+                *span.wall_ms.start(),
+                *span.wall_ms.end().max(span.wall_ms.start()),
+            );
             let by_epoch = epochs.map(|it| (Epoch(it), None));
             let by_time = times.map(|it| (self.epoch_at(it), Some(it)));
             let account = self.backups.ledger.of(target);
+            let by_time = by_time.into_iter().filter(|_| !span.wall_ms.is_empty());
             account.reach(*span.epochs.end());
             by_epoch
                 .into_iter()
