@@ -243,7 +243,11 @@ impl Upload {
         let mut stored = Vec::new();
         for name in all.iter().rev().take(COMPARED_SEGMENTS) {
             if name.range.end >= start {
-                for block in self.objects.get::<Segment>(&name.path()).await?.blocks {
+                let Ok(Segment { blocks, .. }) = or_flaw(self.objects.get(&name.path()).await)?
+                else {
+                    break;
+                };
+                for block in blocks {
                     stored.extend(outline(entries(&block)?));
                 }
                 start = start.min(name.range.start);
