@@ -25,6 +25,9 @@ The simulator asked the backup what to expect. It keeps a ledger of claims inste
 - A time was claimed, and taken back by a later gap, or by a partition that joined.
 - With one segment lost and a longer one in its place, `--at` a time kept later transactions.
 - With both the label and `progress/0` lost, the target had no owner.
+- While time stood still, `--at` a time ended with the backup, though later transactions had that time too (seed 81000569).
+- Before `upgrade finalise`, a damaged segment stopped the comparison of histories, and so the upload, for good (81000678).
+- A shape that was lost before a promise named it showed only to a restore. The progress names it meanwhile (81000953).
 
 Some seeds have a change log of 1 to 3 KB, which is trimmed between two rounds of the upload, so one gap follows another. An upload that has been overtaken so reads eight times as often for a while.
 That mended five of eight such seeds. In the others the log is smaller than what is pending between two appends, so entries go before any reader can have them. A cluster file allows no log under 1 MB.

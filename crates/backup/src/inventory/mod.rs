@@ -52,7 +52,7 @@ pub struct Inventory {
     pub(crate) progress: BTreeMap<PartitionId, Progress>,
     pub(crate) reached: Vec<Reached>,
     pub(crate) shapes: Shapes,
-    /// The epochs of the stored shapes that differ from the one before.
+    /// The epochs of the stored shapes that differ from the one before, or are lost.
     pub(crate) reshapings: BTreeSet<Epoch>,
     /// The first epoch whose shape may be unknown, since partition 0 had not uploaded it.
     unshaped_from: Epoch,
@@ -167,7 +167,11 @@ impl Inventory {
             end = segment.range.end;
         }
         self.unshaped_from = end.epoch;
-        let mut epochs = self.reshapings.clone();
+        let floor = self.bases.first().map(|base| base.epoch);
+        let unpromised = self.progress.get(&FIRST).into_iter().flat_map(|it| &it.shape_epochs);
+        let unpromised = unpromised.map(|&it| Epoch(it)).filter(|&it| Some(it) > floor);
+        let unpromised = BTreeSet::from_iter(unpromised);
+        let mut epochs = &self.reshapings | &unpromised;
         epochs.extend(self.objects.list(names::SHAPES, |name| name.parse().ok().map(Epoch)).await?);
         for (epoch, shape) in self.read_all(epochs, names::shape).await? {
             if self.shapes.at(epoch).is_none_or(|earlier| **earlier != shape) {
@@ -175,6 +179,7 @@ impl Inventory {
             }
             self.shapes.0.insert(epoch, Arc::new(shape));
         }
+        self.reshapings.extend(unpromised.iter().filter(|it| !self.shapes.0.contains_key(it)));
         Ok(())
     }
 

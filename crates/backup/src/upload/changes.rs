@@ -96,6 +96,7 @@ impl Upload {
             }
             if known.as_deref() != Some(&shape) {
                 self.objects.put(&names::shape(epoch), &shape).await?;
+                progress.shape_epochs.extend((self.setup.partition == FIRST).then_some(epoch.0));
                 known = Some(shape.into());
             }
         }
@@ -259,6 +260,8 @@ impl Upload {
                 promise.last_epoch + 1 < progress.resumed_epoch.max(progress.shrunk_epoch).max(2);
             let own = progress.unbased_since_ms.filter(|_| is_unbased);
             progress.unbased_since_ms = own.into_iter().chain(stuck_since_ms).min();
+            let promised = Place::to_model(promise.progress.first().and_then(|it| it.through));
+            progress.shape_epochs.retain(|&epoch| epoch >= promised.epoch.0);
             progress.last_promise = if self.setup.partition == FIRST { *number } else { 0 };
         }
         self.report(|report| {
