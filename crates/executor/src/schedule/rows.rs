@@ -3,6 +3,8 @@
 //! [`Performer::run`] decides what a transaction does, and leaves these steps to a [`Rows`]. A task finds its rows [in place](InPlace), in the
 //! cache and in the inbox. The members of a [streak](super::streaks) keep theirs at hand.
 
+use std::ops::Range;
+
 use lockstep_model::{
     Blob, Counters, Event, StateHash, Workspace,
     slice::{LoanId, LoanUse},
@@ -15,6 +17,9 @@ use crate::exchange::ROW_SET_OVERHEAD_BYTES;
 
 /// About what an encoded record takes besides its outcome.
 pub const RECORD_OVERHEAD_BYTES: usize = 34;
+
+/// Fewer can get their places in a loan one by one.
+const MANY_KEYS: usize = 64;
 
 const HERE: &str = "all its loans are here";
 
@@ -78,22 +83,32 @@ impl Rows for InPlace {
         let loan = |index: usize| task.row_set(borrowing.loans[index].loan);
         let (accesses, mut start) = (&txn.read_write_set.accesses, 0);
         let source = |at: usize| borrowing.source(at).filter(|_| !accesses[at].is_deposit());
-        while start < accesses.len() {
-            // A run of its own accesses, and then a lent one.
-            let lent = (start..accesses.len()).find_map(|at| Some((at, source(at)?)));
-            let end = lent.map_or(accesses.len(), |(at, _)| at);
-            if let Err(load) = state.gather_all(&accesses[start..end], workspace) {
+        let mut gather = |places: Range<usize>, source: Option<usize>| {
+            let Some(source) = source else {
                 // Ask for all the cold rows now, or each would cost another attempt.
-                return Err(state
-                    .cold_rows(Some(load), task.own_accesses(), task.allowance())
-                    .into());
+                return state.gather_all(&accesses[places], workspace).map_err(|load| {
+                    state.cold_rows(Some(load), task.own_accesses(), task.allowance())
+                });
+            };
+            let (access, portion) = (&accesses[places.start], borrowing.loans[source].portion);
+            inbox.get(loan(source)).expect(HERE).gather(access, portion, workspace);
+            Ok(())
+        };
+        // Ranges come last, or each later key could have to move a whole page to get its place.
+        let mut ranges = Vec::new();
+        for (at, access) in accesses.iter().enumerate() {
+            let source = source(at);
+            if source.is_some() || access.is_range() {
+                gather(start..at, None)?;
+                start = at + 1;
+                match access.is_range() {
+                    true => ranges.push((at..start, source)),
+                    false => gather(at..start, source)?,
+                }
             }
-            if let Some((at, source)) = lent {
-                let portion = borrowing.loans[source].portion;
-                inbox.get(loan(source)).expect(HERE).gather(&accesses[at], portion, workspace);
-            }
-            start = end + 1;
         }
+        gather(start..accesses.len(), None)?;
+        ranges.into_iter().try_for_each(|(place, source)| gather(place, source))?;
         Ok(())
     }
 
@@ -145,6 +160,15 @@ impl Rows for InPlace {
         let (request, mut change) = (txn.read_write_set.request, StateHash::default());
         let loan = |index: usize| task.row_set(borrowing.loans[index].loan);
         let inbox = &mut exchange.inbox;
+        if workspace.key_count() > MANY_KEYS {
+            let (mut keys, mut passed) = (vec![Vec::new(); borrowing.loans.len()], 0);
+            for (key, _) in workspace.changes() {
+                run.source_of(key, &mut passed).inspect(|&source| keys[source].push(key));
+            }
+            for (source, keys) in keys.into_iter().enumerate().filter(|it| !it.1.is_empty()) {
+                inbox.get(loan(source)).expect(HERE).make_places_for(keys);
+            }
+        }
         let mut passed = 0;
         state.cache.write_all(workspace.changes().filter_map(|(key, value)| {
             let Some(source) = run.source_of(key, &mut passed) else {

@@ -16,7 +16,7 @@ use super::room::Pool;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holding {
     pub(super) row_set: RowSet,
-    /// By row. It ends with the last row that has been changed.
+    /// By row. It may end with the last row that has been changed.
     changed_rows: SmallVec<[bool; 16]>,
     changed_record: bool,
     has_deposits: bool,
@@ -57,6 +57,7 @@ impl Holding {
         &mut self,
         Holding { row_set, finished_users, has_deposits, .. }: Holding,
     ) {
+        self.make_places_for(row_set.rows.iter().map(|(key, _)| key));
         row_set.rows.iter().for_each(|(key, value)| self.write(key, value.as_ref()));
         row_set.record.into_iter().for_each(|record| self.set_record(record));
         (self.finished_users, self.has_deposits) = (finished_users, has_deposits);
@@ -113,6 +114,19 @@ impl Holding {
     #[inline]
     fn find(&self, key: &Blob) -> Result<usize, usize> {
         blob::search(self.rows(), key, |(key, _)| key)
+    }
+
+    /// Adds those that are missing of some keys that are about to be written. Each write would otherwise move all the later rows.
+    pub fn make_places_for<'a>(&mut self, keys: impl IntoIterator<Item = &'a Blob>) {
+        let new = keys.into_iter().filter(|key| self.find(key).is_err());
+        let mut rows = Vec::from_iter(new.map(|key| ((key.clone(), None), false)));
+        if rows.is_empty() {
+            return;
+        }
+        let changed = self.changed_rows.drain(..).chain(std::iter::repeat(false));
+        rows.extend(self.row_set.rows.drain(..).zip(changed));
+        rows.sort_by(|((a, _), _), ((b, _), _)| a.cmp(b));
+        (self.row_set.rows, self.changed_rows) = rows.into_iter().unzip();
     }
 
     #[inline]
