@@ -51,6 +51,8 @@ pub enum Discovery {
     Guessed(Vec<Blob>),
     /// Some may be guesses, and a stale run gives its trace.
     Traced(Box<Tracing>),
+    /// One of the others, but a run that [rolls](crate::env) has no effect. From format 18.
+    Rehearsed(Box<Discovery>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,6 +145,11 @@ fn prefixes_of(accesses: &[Access]) -> impl Iterator<Item = Blob> {
 }
 
 impl Discovery {
+    #[inline]
+    pub fn unrehearsed(&self) -> &Discovery {
+        if let Discovery::Rehearsed(discovery) = self { discovery } else { self }
+    }
+
     /// What keeps a finished run from being final, if anything. `result` may become an abort.
     #[inline]
     pub(crate) fn wanted(
@@ -159,7 +166,7 @@ impl Discovery {
         // A scan pays for passing every declared key, guessed or not.
         let may_lack_fuel = workspace.has_scanned()
             && matches!(result, Err(Halt::Abort(abort)) if abort.code == AbortCode::OutOfFuel);
-        let tracing = match self {
+        let tracing = match self.unrehearsed() {
             Discovery::Traced(tracing) => tracing,
             _ if !undeclared.is_empty() => {
                 undeclared.truncate(limits::KEYS);
@@ -171,7 +178,7 @@ impl Discovery {
                     depth as usize > limits::KEYS && accesses.iter().any(|access| access.prefix);
                 return (workspace.overfull() || may_lack_fuel || may_lack_keys).then(too_large);
             }
-            Discovery::Declared => return None,
+            Discovery::Declared | Discovery::Rehearsed(_) => return None,
         };
         if workspace.overfull() {
             return (accesses != tracing.declared).then(too_large);
@@ -204,6 +211,7 @@ impl Discovery {
     pub fn bytes(&self) -> usize {
         match self {
             Discovery::Declared => 0,
+            Discovery::Rehearsed(discovery) => discovery.bytes(),
             Discovery::Guessed(prefixes) => bytes_of(prefixes),
             Discovery::Traced(tracing) => {
                 let accesses = tracing.declared.iter().chain(tracing.permitted.iter().flatten());

@@ -6,6 +6,11 @@
 //! log several times, to find its keys or to get a larger allowance, rolls the same each time. A request
 //! without an id changes nothing, and has its position hashed instead.
 //!
+//! An abort undoes a payment, so a caller must not be able to make the rolls that it dislikes abort, by leaving
+//! their keys out. A key that a call wants after a roll is therefore found, as if the call discovered its keys. That takes
+//! another run, which a caller could still prevent. So once a gateway has seen this, it has that caller's further calls
+//! [rehearsed](crate::discovery::Discovery::Rehearsed): each takes another run, whatever it rolls.
+//!
 //! Invariant: no two runs that take effect have the same seed. A chosen id can run again once its receipt
 //! has been dropped, and its caller would know the roll. So the horizon of receipts is hashed too.
 
@@ -93,9 +98,14 @@ impl Surroundings {
         self.env.wall_ms
     }
 
+    #[inline]
+    pub fn has_rolled(&self) -> bool {
+        self.rolls > 0
+    }
+
     /// The seed, if the transaction has rolled.
     pub fn used_seed(&self) -> Option<Digest> {
-        (self.rolls > 0).then(|| self.env.seed_of(self.request))
+        self.has_rolled().then(|| self.env.seed_of(self.request))
     }
 
     /// The next 64 random bits. They tell nothing of the others.

@@ -42,6 +42,8 @@ pub enum ExecResult {
     /// A look-up or a recall came after its id's window, and this replica may have evicted the record. It
     /// is the only result on which replicas may differ.
     Evicted,
+    /// The call has [rolled](crate::env), and was stale or only rehearsed. Nothing was written or recorded. From format 18.
+    Rolled(Option<Wanted>),
 }
 
 /// What a stale run found out.
@@ -102,6 +104,13 @@ pub enum AbortCode {
 }
 
 impl Abort {
+    pub(crate) const AFTER_ROLL: &str = "after a roll, ";
+
+    /// Whether a roll led to a key that was not declared, in a run that could not be repeated.
+    pub fn is_for_rolled_key(&self) -> bool {
+        self.code == AbortCode::UndeclaredKey && self.message.starts_with(Abort::AFTER_ROLL)
+    }
+
     pub fn new(code: AbortCode, message: impl Into<String>) -> Abort {
         let mut message = message.into();
         let fits = (0..=limits::MESSAGE_BYTES).rfind(|&end| message.is_char_boundary(end));

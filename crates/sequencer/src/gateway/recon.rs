@@ -31,7 +31,7 @@
 
 use lockstep_model::{
     Allowance, Event, NodeId, PartitionId, Time, Wanted, Zone,
-    discovery::Discovery,
+    discovery::{Discovery, Tracing},
     limits,
     message::{Message, ReconQuery, Relayed, Trip},
     txn::{Access, Op},
@@ -65,6 +65,8 @@ pub struct Recon {
     pub is_optimistic: bool,
     /// Whether the submission has come to declare more than its caller did.
     pub has_found_keys: bool,
+    /// Whether its runs are [rehearsals](super::rehearsals), since none has rolled yet.
+    pub rehearses: bool,
     /// The hop that is under way.
     pub hop: Option<Hop>,
 }
@@ -210,9 +212,10 @@ impl Recon {
         let needs_search = std::mem::take(&mut self.needs_search)
             || accesses.len() > limits::KEYS
             || accesses.iter().filter(|access| access.is_range()).count() > limits::RANGES;
+        txn.discovery = txn.discovery.unrehearsed().clone();
         let prefixes = match &txn.discovery {
             Discovery::Guessed(prefixes) => prefixes.clone(),
-            Discovery::Declared | Discovery::Traced(_) => Vec::new(),
+            _ => Vec::new(),
         };
         if accesses != txn.read_write_set.accesses {
             let before = std::mem::replace(&mut txn.read_write_set.accesses, accesses);
@@ -222,10 +225,15 @@ impl Recon {
         if needs_search && !self.is_searching() {
             let declared =
                 self.declared.take().expect("only guesses make a run stale for its size");
-            (self.search, self.depth) = (Some(Search::new(declared, prefixes)), None);
+            let permitted = (!old.discovers).then(|| declared.clone());
+            let tracing = Tracing { declared, permitted, prefixes, too_large: None };
+            (self.search, self.depth) = (Some(Search::new(tracing)), None);
         }
         if let Some(search) = &self.search {
             search.declare(&mut txn);
+        }
+        if self.rehearses {
+            txn.discovery = Discovery::Rehearsed(Box::new(txn.discovery));
         }
         Submission::new(&txn, &context.placement, old.wait, old.timeout, old.caller)
     }

@@ -1,7 +1,7 @@
 //! Takes a request through its reconnaissance: each hop is admitted, and the keys found are declared.
 
 use lockstep_model::{
-    Event, PartitionId, Slot,
+    Event, PartitionId, Slot, Wanted,
     message::{Payer, ReconQuery},
 };
 
@@ -49,9 +49,10 @@ impl Gateway {
     pub(super) fn start_recon(&mut self, slot: usize, context: &mut Context) -> bool {
         let charge = self.quote(slot, context);
         let request = &mut self.requests[slot];
-        let recon = request.recon.as_mut().expect("the request discovers its keys");
+        let recon = request.recon.as_mut().expect("the request can go stale");
         let allowance = charge.allowance.min(ReconQuery::MAX_ALLOWANCE);
         if recon.is_optimistic
+            || !request.submission.discovers
             || recon.is_searching()
             || allowance < request.min_allowance
             || self.admission.health_issue(&request.submission, charge.payer()).is_some()
@@ -112,6 +113,21 @@ impl Gateway {
         };
         if !goes_on {
             self.end_recon(slot, context);
+        }
+    }
+
+    /// Goes on after the latest copy was stale, or a rehearsal.
+    pub(super) fn run_again(&mut self, slot: usize, wanted: Option<Wanted>, context: &mut Context) {
+        context.counters.count(Event::StaleRun);
+        let request = &mut self.requests[slot];
+        request.forget_copy(context.now);
+        let recon = request.recon.as_mut().expect("only reconnaissance goes stale");
+        if wanted.is_some_and(|it| !recon.went_stale(it, context)) && request.live_copies == 0 {
+            return self.finish(slot, Answer::Refused(Refusal::Stale), context);
+        }
+        let has_had_query = recon.has_had_query;
+        if self.declare_found(slot, context) && (has_had_query || !self.start_recon(slot, context)) {
+            self.offer(slot, context);
         }
     }
 

@@ -25,17 +25,16 @@ pub struct Search {
 }
 
 impl Search {
-    /// Starts again from what the caller `declared`.
-    pub fn new(declared: Vec<Access>, prefixes: Vec<Blob>) -> Search {
-        let tracing = Tracing { declared, prefixes, ..Tracing::default() };
+    /// Starts again from what the caller declared.
+    pub fn new(tracing: Tracing) -> Search {
         Search { tracing, trace: Vec::new(), fitted: 0, length: 0, max_guesses: limits::KEYS }
     }
 
     /// Goes on from a call that is traced from its first run, whose accesses are all guesses.
     pub fn of(txn: Txn) -> Option<Search> {
         let Discovery::Traced(tracing) = txn.discovery else { return None };
-        let (trace, start) = (txn.read_write_set.accesses, Search::new(Vec::new(), Vec::new()));
-        Some(Search { tracing: *tracing, length: trace.len(), trace, ..start })
+        let trace = txn.read_write_set.accesses;
+        Some(Search { length: trace.len(), trace, ..Search::new(*tracing) })
     }
 
     /// Takes in what the last run found.
