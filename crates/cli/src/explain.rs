@@ -182,6 +182,10 @@ impl Recorded {
         let mut txn = Draft { id: None, accesses: Vec::new(), op: Op::ListModules }.seal(0)?;
         (txn.op, txn.read_write_set.allowance) = (self.entry.op()?, Allowance::FULL);
         txn.read_write_set.accesses = self.accesses.clone();
+        let mut entries = self.effect.writes.iter().filter_map(|it| timer::Entry::of_key(&it.key));
+        let mut given = self.accesses.iter().filter_map(|it| timer::Entry::of_key(&it.key));
+        let entry = entries.next().or_else(|| given.next());
+        txn.read_write_set.tenant = entry.map(|it| it.tenant).unwrap_or_default();
         let (mut catalog, mut workspace) = (Catalog::default(), Workspace::default());
         if let Op::Call { module, discover, .. } = &mut txn.op {
             // The keys that it discovered are among the accesses.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use lockstep_model::{
     Allowance, Env, Epoch, PartitionId, Placement, Position, Row, Runtime, Size, Surroundings,
-    Time, Workspace, message::ReconQuery, run_call, txn::Access,
+    Tenant, Time, Workspace, message::ReconQuery, run_call, txn::Access,
 };
 
 use crate::state::{LoadGroup, State};
@@ -68,6 +68,7 @@ pub fn advance(
     state: &mut State,
     placement: &Placement,
     partition: PartitionId,
+    tenant_for_timers: Tenant,
     runtime: &mut dyn Runtime,
 ) -> Result<(), LoadGroup> {
     if state.catalog.lacks_code(&recon_query.module, LATEST) {
@@ -106,7 +107,7 @@ pub fn advance(
         view.set_allowance(recon_query.allowance);
         // The true seed would let a caller learn a roll from the keys that it leads to.
         let env = Env { wall_ms: recon_query.wall_ms, ..Env::default() };
-        view.surroundings = Surroundings::new(env, None);
+        view.surroundings = Surroundings::new(env, None).of(tenant_for_timers);
         for (key, value) in recon_query.known.iter().flat_map(|(_, rows)| rows) {
             view.give_row(key.clone(), value.clone());
         }
@@ -196,8 +197,15 @@ mod tests {
             trip: Default::default(),
         };
         let placement = &Topology { partitions: 1, lanes: 1 }.into();
-        advance(&mut recon_query, &mut state, placement, PartitionId(0), &mut NoProcedures)
-            .unwrap();
+        advance(
+            &mut recon_query,
+            &mut state,
+            placement,
+            PartitionId(0),
+            Tenant::TIMERS,
+            &mut NoProcedures,
+        )
+        .unwrap();
         assert!(recon_query.missing().next().is_none(), "its trip is over");
     }
 
@@ -226,8 +234,15 @@ mod tests {
             trip,
         };
         let placement = &Topology { partitions: 1, lanes: 1 }.into();
-        advance(&mut recon_query, &mut state, placement, PartitionId(0), &mut NoProcedures)
-            .unwrap();
+        advance(
+            &mut recon_query,
+            &mut state,
+            placement,
+            PartitionId(0),
+            Tenant::TIMERS,
+            &mut NoProcedures,
+        )
+        .unwrap();
         recon_query
     }
 

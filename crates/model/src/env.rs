@@ -14,7 +14,7 @@
 //! Invariant: no two runs that take effect have the same seed. A chosen id can run again once its receipt
 //! has been dropped, and its caller would know the roll. So the horizon of receipts is hashed too.
 
-use crate::{Digest, HashKey, LogTime, Position, txn::Request};
+use crate::{Digest, HashKey, LogTime, Position, Tenant, txn::Request};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Env {
@@ -44,6 +44,9 @@ pub enum Seed {
 pub struct Surroundings {
     env: Env,
     request: Option<Request>,
+    tenant: Tenant,
+    /// From the first roll on.
+    seed: Option<Digest>,
     rolls: u64,
 }
 
@@ -91,7 +94,21 @@ impl Surroundings {
 
     #[inline]
     pub fn new(env: Env, request: Option<Request>) -> Surroundings {
-        Surroundings { env, request, rolls: 0 }
+        Surroundings { env, request, tenant: Tenant::ANYONE, seed: None, rolls: 0 }
+    }
+
+    #[inline]
+    pub fn of(self, tenant: Tenant) -> Surroundings {
+        Surroundings { tenant, ..self }
+    }
+
+    /// See [`Tenant::for_timers`]. A run without the secret must be given that tenant.
+    pub(crate) fn tenant_for_timers(&self) -> Tenant {
+        match self.env.seed {
+            Seed::Secret { key, .. } => self.tenant.for_timers(&key, self.env.format),
+            Seed::Known(_) if self.tenant.is_of_timers() => self.tenant,
+            Seed::Known(_) => Tenant::TIMERS,
+        }
     }
 
     pub fn wall_ms(&self) -> u64 {
@@ -105,13 +122,12 @@ impl Surroundings {
 
     /// The seed, if the transaction has rolled.
     pub fn used_seed(&self) -> Option<Digest> {
-        self.has_rolled().then(|| self.env.seed_of(self.request))
+        self.seed
     }
 
     /// The next 64 random bits. They tell nothing of the others.
     pub fn roll(&mut self) -> u64 {
-        let seed = self.env.seed_of(self.request);
-        self.env.seed = Seed::Known(seed);
+        let seed = *self.seed.get_or_insert_with(|| self.env.seed_of(self.request));
         self.rolls += 1;
         Digest::of(&[&seed.0, &self.rolls.to_le_bytes()]).short()
     }

@@ -49,8 +49,27 @@ impl Tenant {
     pub const NODE: Tenant = Tenant(1 << 30);
     /// No token has this number. It pays for the disk reads of [moves](crate::moves).
     pub const MOVES: Tenant = Tenant(u32::MAX);
-    /// The calls that [timers](crate::timer) make. Together they get one token's share.
+    /// The calls of the [timers](crate::timer) that no token's call has set, and of all before format 18.
     pub const TIMERS: Tenant = Tenant(u32::MAX - 1);
+    const OF_TOKENS_TIMERS: std::ops::Range<u32> = 2 << 30..3 << 30;
+
+    #[inline]
+    pub fn is_of_timers(self) -> bool {
+        self == Tenant::TIMERS || Tenant::OF_TOKENS_TIMERS.contains(&self.0)
+    }
+
+    /// The tenant of the timers that this one sets. It stands in keys, so it does not tell the token's number.
+    pub fn for_timers(self, key: &crate::HashKey, format: u32) -> Tenant {
+        let numbers = Tenant::OF_TOKENS_TIMERS;
+        match self {
+            _ if self.is_of_timers() => self,
+            _ if self == Tenant::ANYONE || format < 18 => Tenant::TIMERS,
+            _ => {
+                let draw = key.seed(b"timers", &self.0.to_le_bytes()).short();
+                Tenant(numbers.start + (draw % numbers.len() as u64) as u32)
+            }
+        }
+    }
 }
 
 /// A tenant's claim on a busy partition, relative to those of the other tenants that want it.

@@ -14,6 +14,9 @@
 //! {lockstep/timers/7}/due/00000001800000060000/auctions.close/lot9   1800000060000
 //! ```
 //!
+//! The entries of the timers that one token's calls set lie apart, under `by/TENANT/due/`, and run as a
+//! [tenant](Tenant::for_timers) of their own. So no token's timers wait behind another's.
+//!
 //! A key that depends on `now()` differs in every run, so no transaction could declare it. Setting a timer
 //! therefore writes its entry at time 0. An entry only says "look at this timer": [`Entry::fire`] runs the
 //! timer if it is due, moves the entry if it is not, and drops the entry if the timer is gone.
@@ -27,8 +30,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Halt, Row, Workspace, limits,
-    message::fingerprint,
+    Blob, Halt, Row, Tenant, Workspace, limits,
+    message::{Relayed, fingerprint},
     txn::{Access, Draft, Invalid, Op, Txn, validate_name},
 };
 
@@ -62,6 +65,7 @@ pub struct Setting {
 /// Says that a timer must be looked at, from some time on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
+    pub tenant: Tenant,
     pub at_ms: u64,
     pub timer: Timer,
 }
@@ -76,6 +80,24 @@ pub enum QueueNews {
     WantEntries { after: Option<Blob>, until_ms: u64 },
     /// Its reply.
     Entries { rows: Vec<Row>, has_more: bool },
+}
+
+impl Relayed {
+    pub fn of_timers(queue: u8, mut news: Vec<(Tenant, QueueNews)>) -> Relayed {
+        match news[..] {
+            [(Tenant::TIMERS, _)] => Relayed::Timers(queue, news.remove(0).1),
+            _ => Relayed::TimersOf(queue, news),
+        }
+    }
+
+    /// Undoes [`Relayed::of_timers`].
+    pub fn into_timers(self) -> Option<(u8, Vec<(Tenant, QueueNews)>)> {
+        match self {
+            Relayed::Timers(queue, news) => Some((queue, vec![(Tenant::TIMERS, news)])),
+            Relayed::TimersOf(queue, news) => Some((queue, news)),
+            _ => None,
+        }
+    }
 }
 
 #[inline]
@@ -93,8 +115,16 @@ pub fn timers_prefix(queue: u8) -> Blob {
 }
 
 /// What the keys of a queue's entries begin with.
-pub fn entries_prefix(queue: u8) -> Blob {
-    format!("{STEM}{queue}}}/due/").into()
+pub fn entries_prefix(queue: u8, tenant: Tenant) -> Blob {
+    match tenant {
+        Tenant::TIMERS => format!("{STEM}{queue}}}/due/").into(),
+        _ => format!("{STEM}{queue}}}/by/{}/due/", tenant.0).into(),
+    }
+}
+
+/// The same for all tenants but [`Tenant::TIMERS`].
+pub fn tokens_entries_prefix(queue: u8) -> Blob {
+    format!("{STEM}{queue}}}/by/").into()
 }
 
 fn split(bytes: &[u8], separator: u8) -> Option<(&[u8], &[u8])> {
@@ -140,19 +170,24 @@ impl Timer {
         [&timers_prefix(self.queue())[..], &self.name()].concat().into()
     }
 
-    pub(crate) fn entry_key(&self, at_ms: u64) -> Blob {
+    pub(crate) fn entry_key(&self, tenant: Tenant, at_ms: u64) -> Blob {
         let time = format!("{at_ms:0TIME_DIGITS$}/");
-        [&entries_prefix(self.queue())[..], time.as_bytes(), &self.name()].concat().into()
+        [&entries_prefix(self.queue(), tenant)[..], time.as_bytes(), &self.name()].concat().into()
     }
 
     /// Replaces any earlier setting.
     pub fn set(&self, due_ms: u64, workspace: &mut Workspace) -> Result<(), Halt> {
-        self.put(due_ms.to_string().into(), workspace)
+        self.put(due_ms.to_string().into(), workspace.surroundings.tenant_for_timers(), workspace)
     }
 
-    pub(crate) fn put(&self, setting: Blob, workspace: &mut Workspace) -> Result<(), Halt> {
+    pub(crate) fn put(
+        &self,
+        setting: Blob,
+        tenant: Tenant,
+        workspace: &mut Workspace,
+    ) -> Result<(), Halt> {
         let due_ms = Setting::of_value(&setting).due_ms;
-        workspace.set_reserved(&self.entry_key(0), Some(due_ms.to_string().into()))?;
+        workspace.set_reserved(&self.entry_key(tenant, 0), Some(due_ms.to_string().into()))?;
         workspace.set_reserved(&self.key(), Some(setting))
     }
 
@@ -176,14 +211,18 @@ impl Setting {
 
 impl Entry {
     pub fn of_key(key: &[u8]) -> Option<Entry> {
-        let rest = split(key.strip_prefix(STEM.as_bytes())?, b'/')?.1.strip_prefix(b"due/")?;
-        let (time, name) = split(rest, b'/')?;
-        let entry = Entry { at_ms: parse_ms(time)?, timer: Timer::of_name(name)? };
-        (*entry.key() == *key).then_some(entry)
+        let (mut rest, mut tenant) =
+            (split(key.strip_prefix(STEM.as_bytes())?, b'/')?.1, Tenant::TIMERS);
+        if let Some((number, after)) = rest.strip_prefix(b"by/").and_then(|it| split(it, b'/')) {
+            (rest, tenant) = (after, Tenant(str::from_utf8(number).ok()?.parse().ok()?));
+        }
+        let (time, name) = split(rest.strip_prefix(b"due/")?, b'/')?;
+        let entry = Entry { tenant, at_ms: parse_ms(time)?, timer: Timer::of_name(name)? };
+        (tenant.is_of_timers() && *entry.key() == *key).then_some(entry)
     }
 
     pub fn key(&self) -> Blob {
-        self.timer.entry_key(self.at_ms)
+        self.timer.entry_key(self.tenant, self.at_ms)
     }
 
     /// The transaction that looks at the timer. It returns [`RAN`] if it has run the procedure. `later_ms` is
@@ -202,7 +241,8 @@ impl Entry {
         let Timer { module, procedure, argument } = self.timer.clone();
         let handler = [HANDLER, &procedure].concat().into();
         let keys = [self.key(), self.timer.key()];
-        let keys = keys.into_iter().chain(moves_to_ms.map(|ms| self.timer.entry_key(ms)));
+        let keys =
+            keys.into_iter().chain(moves_to_ms.map(|ms| self.timer.entry_key(self.tenant, ms)));
         let args = [vec![argument, self.at_ms.to_string().into()], more_args].concat();
         let op = Op::Call { module, procedure, args, discover: true };
         let draft = Draft { id: None, accesses: keys.map(Access::write).collect(), op };
@@ -233,19 +273,24 @@ pub(crate) fn handle(
     const MADE_HERE: &str = "only `Entry::handler` makes such calls";
     let timer = Timer::new(module, procedure, &args[0]).expect(MADE_HERE);
     let now_ms = workspace.surroundings.wall_ms();
-    workspace.set_reserved(&timer.entry_key(parse_ms(&args[1]).expect(MADE_HERE)), None)?;
+    let tenant = workspace.surroundings.tenant_for_timers();
+    let entry = timer.entry_key(tenant, parse_ms(&args[1]).expect(MADE_HERE));
+    // An import holds a timer back by deleting its entries, which a sequencer may have read already.
+    if workspace.surroundings.format() >= 18 && workspace.is_known_absent(&entry) {
+        return Ok(Blob::default());
+    }
+    workspace.set_reserved(&entry, None)?;
     match (workspace.get(&timer.key())?.map(|value| Setting::of_value(value)), &args[2..]) {
         (None, _) => {}
-        (Some(Setting { due_ms, .. }), _) if due_ms > now_ms => {
-            workspace.set_reserved(&timer.entry_key(due_ms), Some(due_ms.to_string().into()))?
-        }
+        (Some(Setting { due_ms, .. }), _) if due_ms > now_ms => workspace
+            .set_reserved(&timer.entry_key(tenant, due_ms), Some(due_ms.to_string().into()))?,
         (Some(Setting { failures, .. }), [reason, max_backoff_ms]) => {
             let backoff_ms = FIRST_BACKOFF_MS << failures.min(32);
             let backoff_ms = backoff_ms.min(parse_ms(max_backoff_ms).expect(MADE_HERE));
             let (due_ms, failures) =
                 (now_ms.saturating_add(backoff_ms), failures.saturating_add(1));
             let setting = [format!("{due_ms} {failures} ").as_bytes(), reason].concat();
-            timer.put(setting.into(), workspace)?
+            timer.put(setting.into(), tenant, workspace)?
         }
         (Some(_), _) => {
             timer.cancel(workspace)?;

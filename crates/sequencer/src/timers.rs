@@ -4,6 +4,8 @@
 //! the leader *sweeps* the queue: it asks that replica for the due entries, a page at a time, and submits a transaction
 //! for each through its own gateway. If one aborts, it submits another that postpones the timer.
 //!
+//! Each tenant's entries in a queue are swept apart, and have places of their own.
+//!
 //! A transaction has a few seconds, so that timers which wait for a dead partition soon make way for others. Finding many keys
 //! can take longer, so a few of those that run out of time get a *patient* attempt. The rest are postponed.
 //!
@@ -42,9 +44,13 @@ const MAX_PATIENT: usize = MAX_UNANSWERED / 4;
 /// In report intervals: how long an entry is left alone if it could not even be postponed.
 const REST_INTERVALS: u32 = 10;
 
+/// In report intervals. An entry that is further ahead will be reported again in time.
+const SOON_INTERVALS: u32 = 10;
+
 #[derive(Default)]
 pub struct Timers {
-    queues: BTreeMap<u8, Queue>,
+    /// Only those that have something to do soon.
+    queues: BTreeMap<(u8, Tenant), Queue>,
     unanswered: BTreeMap<SubmissionId, Attempt>,
     submitted: u64,
     /// The keys of the entries that have a transaction under way, or are resting.
@@ -94,7 +100,7 @@ impl Timers {
     pub fn hear(
         &mut self,
         route: Route,
-        number: u8,
+        (number, tenant): (u8, Tenant),
         news: QueueNews,
         wall_ms: u64,
         context: &mut Context,
@@ -107,9 +113,13 @@ impl Timers {
             ask_from: context.now,
             unanswered: 0,
         };
-        let queue = self.queues.entry(number).or_insert_with(new);
+        let soon_ms =
+            wall_ms + (SOON_INTERVALS * context.settings.report_interval).as_millis() as u64;
+        let queue = self.queues.entry((number, tenant)).or_insert_with(new);
         match news {
-            QueueNews::First { at_ms } => (queue.route, queue.first_ms) = (route, Some(at_ms)),
+            QueueNews::First { at_ms } => {
+                (queue.route, queue.first_ms) = (route, Some(at_ms).filter(|&it| it <= soon_ms))
+            }
             QueueNews::WantEntries { .. } => {}
             QueueNews::Entries { rows, has_more } => {
                 queue.after = rows.last().filter(|_| has_more).map(|(key, _)| key.clone());
@@ -147,8 +157,8 @@ impl Timers {
                 } else {
                     TIMEOUT_INTERVALS
                 };
+                let caller = Caller { tenant: attempt.entry.tenant, ..Caller::default() };
                 self.unanswered.insert(id, attempt);
-                let caller = Caller { tenant: Tenant::TIMERS, ..Caller::default() };
                 let timeout = intervals * context.settings.report_interval;
                 let submission =
                     Submission::new(&txn, &context.placement, Wait::Outcome, timeout, caller);
@@ -168,7 +178,13 @@ impl Timers {
             self.busy.remove(&key);
         }
         let until_ms = chain.head().wall_ms;
-        for (&number, queue) in &mut self.queues {
+        self.queues.retain(|_, it| {
+            it.first_ms.is_some()
+                || it.after.is_some()
+                || it.unanswered > 0
+                || context.now < it.ask_from
+        });
+        for (&(number, tenant), queue) in &mut self.queues {
             if queue.first_ms.is_some_and(|first_ms| first_ms <= until_ms)
                 && queue.unanswered < MAX_UNANSWERED
                 && context.is_due(queue.ask_from)
@@ -176,8 +192,11 @@ impl Timers {
                 (queue.first_ms, queue.ask_from) =
                     (None, context.now + context.settings.report_interval);
                 let news = QueueNews::WantEntries { after: queue.after.clone(), until_ms };
-                let (from, to, body) =
-                    (context.me, queue.route.replica, Relayed::Timers(number, news).into());
+                let (from, to, body) = (
+                    context.me,
+                    queue.route.replica,
+                    Relayed::of_timers(number, vec![(tenant, news)]).into(),
+                );
                 context.send(
                     queue.route.dispatcher,
                     Message::Relay { from, to, via: to.zone(), body },
@@ -187,7 +206,9 @@ impl Timers {
     }
 
     fn queue(&mut self, attempt: &Attempt) -> &mut Queue {
-        self.queues.get_mut(&attempt.queue).expect("no queue is forgotten")
+        self.queues
+            .get_mut(&(attempt.queue, attempt.entry.tenant))
+            .expect("no busy queue is forgotten")
     }
 
     fn take_answers(&mut self, context: &mut Context) {

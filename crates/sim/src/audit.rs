@@ -100,7 +100,7 @@ impl Audit {
 
     pub fn ran(&mut self, run: Run, tally: &mut Tally) {
         count(&run, tally);
-        if run.txn.read_write_set.tenant == Tenant::TIMERS {
+        if run.txn.read_write_set.tenant.is_of_timers() {
             let is_timer = matches!(&run.txn.op, Op::Call { procedure, .. } if handled_procedure(procedure).is_some());
             return assert!(
                 is_timer || run.txn.op == Op::Recall,

@@ -177,7 +177,9 @@ impl Running {
                     self.recon_queries.push_back((from, context.now, recon_query));
                 }
             }
-            (Relayed::Timers(queue, news), _) => self.timer_reads.hear(from, queue, news),
+            (news @ (Relayed::Timers(..) | Relayed::TimersOf(..)), _) => {
+                self.timer_reads.hear(from, news)
+            }
             (Relayed::WantRowSets { .. }, NodeId::Sequencer(..)) | (Relayed::Suspect, _) => {}
         }
     }

@@ -27,11 +27,14 @@ impl Running {
                     continue;
                 }
             }
+            let for_timers =
+                recon_query.tenant.for_timers(&context.settings.hash_key, config.format);
             match recon::advance(
                 &mut recon_query,
                 state,
                 &config.placement,
                 partition,
+                for_timers,
                 &mut *context.runtime,
             ) {
                 Ok(()) => {

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::LazyLock};
 use lockstep_model::{
     Allowance, Blob, NodeId, Row, Tenant, Time,
     message::{Payer, Relayed},
-    range::KeyRange,
+    range::{KeyRange, after_prefix},
     timer::{self, Entry, QueueNews},
 };
 
@@ -17,23 +17,28 @@ use crate::{context::Context, state::LoadGroup};
 /// Its rows are the most entries in one reply.
 const ALLOWANCE: Allowance = Allowance::at_level(3);
 
-static PREFIXES: LazyLock<Vec<Blob>> =
-    LazyLock::new(|| (0..timer::QUEUES).map(timer::entries_prefix).collect());
+static PREFIXES: LazyLock<Vec<Blob>> = LazyLock::new(|| {
+    (0..timer::QUEUES).map(|it| timer::entries_prefix(it, Tenant::TIMERS)).collect()
+});
 
 /// What is yet to be read. A read that must wait for the disk is tried again in each turn, since a full
 /// cache may drop its rows in the turn in which they come.
 #[derive(Default)]
 pub struct TimerReads {
     next_report: Time,
-    unreported: Vec<u8>,
-    /// By queue: who has asked for the entries after some key, up to some time.
-    wanted: BTreeMap<u8, (NodeId, Option<Blob>, u64)>,
+    /// Each queue with the first entries that have been read so far.
+    unreported: Vec<(u8, Vec<(Tenant, QueueNews)>)>,
+    /// By queue and tenant: who has asked for the entries after some key, up to some time.
+    wanted: BTreeMap<(u8, Tenant), (NodeId, Option<Blob>, u64)>,
 }
 
 impl TimerReads {
-    pub fn hear(&mut self, from: NodeId, queue: u8, news: QueueNews) {
-        if let QueueNews::WantEntries { after, until_ms } = news {
-            self.wanted.insert(queue, (from, after, until_ms));
+    pub fn hear(&mut self, from: NodeId, news: Relayed) {
+        let Some((queue, news)) = news.into_timers() else { return };
+        for (tenant, news) in news {
+            if let QueueNews::WantEntries { after, until_ms } = news {
+                self.wanted.insert((queue, tenant), (from, after, until_ms));
+            }
         }
     }
 }
@@ -51,39 +56,78 @@ impl Running {
         let (mut reads, config) =
             (std::mem::take(&mut self.timer_reads), self.scheduler.config().clone());
         let (now, partition) = (context.now, context.partition);
-        let own_prefix = |queue: u8| {
-            Some(&PREFIXES[usize::from(queue)])
-                .filter(|it| config.placement.partition_of(it) == partition)
-        };
+        let is_own =
+            |queue: u8| config.placement.partition_of(&PREFIXES[usize::from(queue)]) == partition;
         if now >= reads.next_report {
             reads.next_report = now + context.settings.report_interval;
             if self.subscription.is_current(self.admitted(), now) {
-                reads.unreported = (0..timer::QUEUES).collect();
+                for queue in 0..timer::QUEUES {
+                    if !reads.unreported.iter().any(|it| it.0 == queue) {
+                        reads.unreported.push((queue, Vec::new()));
+                    }
+                }
             }
         }
-        reads.unreported.retain(|&queue| {
-            let Some(prefix) = own_prefix(queue) else { return false };
-            let (rows, is_cold) = self.entries(KeyRange::first(prefix, 1), u64::MAX);
-            let Some(Entry { at_ms, .. }) = rows.first().and_then(|it| Entry::of_key(&it.0)) else {
-                return is_cold;
-            };
-            let to = self.subscription.dispatcher();
-            self.relay(to, to.zone(), Relayed::Timers(queue, QueueNews::First { at_ms }), context);
-            false
+        reads.unreported.retain_mut(|&mut (queue, ref mut firsts)| {
+            if !is_own(queue) {
+                return false;
+            }
+            let is_cold = self.find_firsts(queue, config.format, firsts).is_none();
+            if !is_cold && !firsts.is_empty() {
+                let to = self.subscription.dispatcher();
+                self.relay(
+                    to,
+                    to.zone(),
+                    Relayed::of_timers(queue, std::mem::take(firsts)),
+                    context,
+                );
+            }
+            is_cold
         });
-        reads.wanted.retain(|&queue, (to, after, until_ms)| {
-            let Some(prefix) = own_prefix(queue) else { return false };
+        reads.wanted.retain(|&(queue, tenant), (to, after, until_ms)| {
+            if !is_own(queue) {
+                return false;
+            }
+            let prefix = timer::entries_prefix(queue, tenant);
             let range =
-                KeyRange { after: after.as_deref(), ..KeyRange::first(prefix, ALLOWANCE.rows()) };
+                KeyRange { after: after.as_deref(), ..KeyRange::first(&prefix, ALLOWANCE.rows()) };
             let (rows, has_more) = self.entries(range, *until_ms);
             let is_cold = has_more && rows.is_empty();
             if !is_cold {
-                let reply = Relayed::Timers(queue, QueueNews::Entries { rows, has_more });
+                let reply = Relayed::of_timers(
+                    queue,
+                    vec![(tenant, QueueNews::Entries { rows, has_more })],
+                );
                 self.relay(*to, to.zone(), reply, context);
             }
             is_cold
         });
         self.timer_reads = reads;
+    }
+
+    /// Goes on listing each tenant's first entry in a queue. `None` if it must wait for the disk.
+    fn find_firsts(
+        &mut self,
+        queue: u8,
+        format: u32,
+        firsts: &mut Vec<(Tenant, QueueNews)>,
+    ) -> Option<()> {
+        let mut first = |prefix: &[u8], after: Option<&[u8]>| {
+            let (rows, has_more) =
+                self.entries(KeyRange { after, ..KeyRange::first(prefix, 1) }, u64::MAX);
+            let entry = rows.first().and_then(|it| Entry::of_key(&it.0));
+            let news = entry.map(|it| (it.tenant, QueueNews::First { at_ms: it.at_ms }));
+            (news.is_some() || !has_more).then_some(news)
+        };
+        let prefix = timer::tokens_entries_prefix(queue);
+        let past = |&(tenant, _): &(Tenant, _)| after_prefix(&timer::entries_prefix(queue, tenant));
+        while format >= 18
+            && let Some(news) = first(&prefix, firsts.last().map(past).as_deref())?
+        {
+            firsts.push(news);
+        }
+        firsts.extend(first(&PREFIXES[usize::from(queue)], None)?);
+        Some(())
     }
 
     /// The cached entries of a range up to some time, and whether there may be more. It loads those that are cold.

@@ -163,9 +163,7 @@ impl Output {
         self.merged += 1;
         if self.merged > self.written {
             self.written = self.merged;
-            if key.starts_with(&export.prefix)
-                && !key.starts_with(lockstep_model::IMPORTS_STEM.as_bytes())
-            {
+            if key.starts_with(&export.prefix) && !lockstep_model::import_keys::is_progress(key) {
                 (export.encode)(&mut self.encoded, key, value);
                 self.encoded_rows += 1;
             }

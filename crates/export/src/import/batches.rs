@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use lockstep_client::Update;
 use lockstep_model::{
-    deposit, limits, split_deposits,
+    Tenant, deposit, limits, split_deposits,
     timer::{Entry, Setting, Timer},
 };
 use tokio::sync::mpsc::Sender;
@@ -15,7 +15,7 @@ const BATCH_ROWS: usize = 1000;
 const BATCH_BYTES: usize = 128 << 10;
 
 /// A timer runs only once it has an entry in its queue, so the entries come when all else is there. The cluster may
-/// have the same timers already, with entries, so those are cancelled first.
+/// have the same timers already, with entries, so those are cancelled first, and their entries deleted.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Phase {
     NoTimers,
@@ -61,7 +61,7 @@ impl Batch {
         }
         let Some(timer) = Timer::of_key(key) else { return };
         // The put of a timer writes this entry too.
-        let entry = Entry { at_ms: 0, timer }.key();
+        let entry = Entry { tenant: Tenant::TIMERS, at_ms: 0, timer }.key();
         match phase {
             Phase::NoTimers => {
                 self.update = std::mem::take(&mut self.update).delete(key);
@@ -94,7 +94,8 @@ fn as_one_deposit(value: &[u8]) -> Option<(&[u8], i64)> {
 #[test]
 fn no_timer_has_an_entry_until_the_last_phase() {
     let timer = Timer::new(b"bonus", b"pay", b"ann").unwrap();
-    let [first, filed] = [0, 17].map(|at_ms| Entry { at_ms, timer: timer.clone() }.key());
+    let [first, filed] =
+        [0, 17].map(|at_ms| Entry { tenant: Tenant::TIMERS, at_ms, timer: timer.clone() }.key());
     let (key, new) = (timer.key(), Update::new);
     for (phase, rows, expected) in [
         (Phase::NoTimers, 0, new().delete(&*key)),

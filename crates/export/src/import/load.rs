@@ -13,9 +13,12 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures::{TryStreamExt, stream::FuturesUnordered};
-use lockstep_client::{Answer, Client, Read, Request, Update};
-use lockstep_model::AbortCode;
+use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
+use lockstep_client::{Answer, Client, Range, Read, Request, Update};
+use lockstep_model::{
+    AbortCode, Blob, Tenant,
+    timer::{self, Entry},
+};
 use tokio::{
     sync::mpsc,
     task::spawn_blocking,
@@ -30,6 +33,7 @@ use super::{
 
 /// For how long a request is repeated.
 const PATIENCE: Duration = Duration::from_secs(120);
+const ENTRIES_PER_PAGE: u32 = 1000;
 const PAUSE: Duration = Duration::from_millis(50);
 
 /// One loading of a file, by as many processes as it takes.
@@ -108,6 +112,12 @@ impl Run {
             if phase == Phase::Rows || self.file.has_timers {
                 self.load_phase(phase, &mut streams).await?;
             }
+            if phase == Phase::NoTimers && self.file.has_timers {
+                let prefixes = (0..timer::QUEUES).flat_map(|it| {
+                    [timer::entries_prefix(it, Tenant::TIMERS), timer::tokens_entries_prefix(it)]
+                });
+                try_join_all(prefixes.map(|it| drop_idle_entries(&self.client, it))).await?;
+            }
         }
         let finished = self.plan.finished().value();
         let used = streams.iter().filter(|it| it.passed > 0).map(|it| &it.counter_key);
@@ -163,6 +173,27 @@ impl Run {
 
     fn plan_key(&self) -> String {
         Plan::key(self.file.digest)
+    }
+}
+
+/// Deletes the entries whose timers are gone, since those would run a timer as soon as its row is back.
+async fn drop_idle_entries(client: &Client, prefix: Blob) -> Result<()> {
+    let mut range = Range::new(&*prefix, ENTRIES_PER_PAGE);
+    loop {
+        let page = decide(client, Read::new().range(range.clone()).into()).await.committed()?.rows;
+        let Some(last) = page.last() else { return Ok(()) };
+        let entries =
+            page.iter().filter_map(|it| Some((&it.key, Entry::of_key(&it.key)?.timer.key())));
+        let mut entries = Vec::from_iter(entries);
+        let timers = entries.iter().fold(Read::new().key(&last.key), |read, it| read.key(&*it.1));
+        let live = decide(client, timers.into()).await.committed()?.rows;
+        entries.retain(|(_, timer)| live.binary_search_by(|it| it.key[..].cmp(timer)).is_err());
+        let update = entries
+            .iter()
+            .fold(Update::new(), |update, (entry, timer)| update.absent(&**timer).delete(entry));
+        if entries.is_empty() || commits(client, update).await? {
+            range = range.after(&last.key);
+        }
     }
 }
 

@@ -5,7 +5,10 @@
 //! run has finished, each stream has a *counter* of its batches. None of these expires, as a receipt could.
 
 use anyhow::{Context, Result};
-use lockstep_model::{Digest, IMPORTS_STEM, Slot};
+use lockstep_model::{
+    Digest, Slot,
+    import_keys::{PLANS, STEM},
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 const STREAMS_PER_PARTITION: usize = 16;
@@ -32,7 +35,7 @@ impl Plan {
 
     /// Its tag shares a slot with `{import}`, where release 0.2.0 left its marks, so beginning needs one partition.
     pub fn key(file: Digest) -> String {
-        format!("{IMPORTS_STEM}plans32527}}/{file}")
+        format!("{STEM}{PLANS}}}/{file}")
     }
 
     pub fn value(self) -> String {
@@ -65,7 +68,7 @@ impl Plan {
     pub fn counter_keys(self) -> Vec<String> {
         let Plan { file, run, partitions, .. } = self;
         Vec::from_iter((0..self.streams()).map(|stream| {
-            let mut tags = (0..).map(|number: u32| format!("{IMPORTS_STEM}{number}}}"));
+            let mut tags = (0..).map(|number: u32| format!("{STEM}{number}}}"));
             let partition = stream % usize::from(partitions);
             let tag = tags.find(|tag| self.partition_of(tag.as_bytes()) == partition);
             format!("{}/{file}/{run}/{stream}", tag.expect("tags fall on every partition"))
@@ -75,4 +78,15 @@ impl Plan {
     fn partition_of(self, key: &[u8]) -> usize {
         (Slot::of_key(key).0 % self.partitions).into()
     }
+}
+
+#[test]
+fn only_the_keys_of_a_plan_count_as_progress() {
+    use lockstep_model::import_keys::is_progress;
+    let file = Digest::of(&[b"rows"]);
+    for key in Plan::new(file, 3, 2).counter_keys().into_iter().chain([Plan::key(file)]) {
+        assert!(is_progress(key.as_bytes()), "{key}");
+        assert!(!is_progress(format!("{key}}}/coins").as_bytes()), "{key}");
+    }
+    assert!(!is_progress(b"{lockstep/imports/ann}/coins"));
 }

@@ -45,10 +45,9 @@ pub fn show(filter: &FeedFilter, position: Position, ran: &Transaction, out: &mu
         Ok(Ok(Output::Value(result))) if ran.call.is_some() => result,
         _ => Default::default(),
     };
-    let is_timer = Tenant(ran.tenant) == Tenant::TIMERS;
-    let is_fed = |key: &[u8]| {
-        !timer::is_reserved(key) && !key.starts_with(lockstep_model::IMPORTS_STEM.as_bytes())
-    };
+    let is_timer = Tenant(ran.tenant).is_of_timers();
+    let is_fed =
+        |key: &[u8]| !timer::is_reserved(key) && !lockstep_model::import_keys::is_progress(key);
     let writes = || ran.writes().filter(|(key, _)| is_fed(key));
     let deposits = || ran.deposits().filter(|(key, _)| is_fed(key));
 

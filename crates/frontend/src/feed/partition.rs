@@ -90,7 +90,7 @@ pub async fn record(
     let Some(mut ran) = blocks::transaction(entry.unwrap_or_default()).map_err(damaged)? else {
         return Ok((Default::default(), room));
     };
-    if !call.client.is_admin() && Tenant(ran.tenant) != Tenant::TIMERS {
+    if !call.client.is_admin() && !Tenant(ran.tenant).is_of_timers() {
         ran.tenant = Tenant::ANYONE.0;
     }
     let digest = match &ran.operation {

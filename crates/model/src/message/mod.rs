@@ -426,6 +426,8 @@ pub enum Relayed {
     Seed(SeedPart, Bytes),
     /// About the queue of timers with this number.
     Timers(u8, crate::timer::QueueNews),
+    /// [`Relayed::Timers`] for each of some tenants. From format 18.
+    TimersOf(u8, Vec<(crate::Tenant, crate::timer::QueueNews)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -126,7 +126,8 @@ impl Gateway {
             return self.finish(slot, Answer::Refused(Refusal::Stale), context);
         }
         let has_had_query = recon.has_had_query;
-        if self.declare_found(slot, context) && (has_had_query || !self.start_recon(slot, context)) {
+        if self.declare_found(slot, context) && (has_had_query || !self.start_recon(slot, context))
+        {
             self.offer(slot, context);
         }
     }

@@ -64,20 +64,26 @@ impl Sequencer {
                 let leader = self.lane.group.leader();
                 match *body {
                     Relayed::ReconQuery(query) => self.gateway.hear_recon_query(query, context),
-                    Relayed::Timers(_, QueueNews::First { .. }) if from == replica => {
-                        let stand_in = || standing_in_for(context.lane, context).next();
-                        if let Some(to) = leader.or_else(stand_in) {
-                            context.send(to, Message::Relay { from: replica, to, via, body });
+                    body => match body.into_timers() {
+                        Some((queue, news))
+                            if from == replica
+                                && matches!(news[..], [(_, QueueNews::First { .. }), ..]) =>
+                        {
+                            let stand_in = || standing_in_for(context.lane, context).next();
+                            if let Some(to) = leader.or_else(stand_in) {
+                                let body = Relayed::of_timers(queue, news).into();
+                                context.send(to, Message::Relay { from: replica, to, via, body });
+                            }
                         }
-                    }
-                    Relayed::Timers(queue, news) => self.timers.hear(
-                        Route { replica, dispatcher: from },
-                        queue,
-                        news,
-                        self.chain.head().wall_ms,
-                        context,
-                    ),
-                    _ => {}
+                        Some((queue, news)) => {
+                            let (route, wall_ms) =
+                                (Route { replica, dispatcher: from }, self.chain.head().wall_ms);
+                            for (tenant, news) in news {
+                                self.timers.hear(route, (queue, tenant), news, wall_ms, context);
+                            }
+                        }
+                        None => {}
+                    },
                 }
             }
             (message @ Message::Relay { to, via, .. }, _) => {
