@@ -1,9 +1,19 @@
 """A caller who declares only the best prize's key pays only for the rolls that win it.
 
 The procedure takes a coin, rolls one of eight prizes, and adds it under a key of its own. Every
-other roll aborts with `undeclared_key`, which undoes the payment. docs/procedures.md warns of this.
-With CONTROL=1 all prizes are declared.
+other roll aborts with `undeclared_key`, which undoes the payment.
+With CONTROL=1 all prizes are declared. CASE is another way to the same end:
+
+    prefix     it declares the prize as a prefix
+    saved      it asks only that each call is saved
+    raced      it sends another request under the same id just behind each call, which takes the id
+               from any call that needs a second run
+    burst      the same, but all at once, to a sequencer that has seen none of its calls
 """
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from common import CONTROL, Cluster, conclude, word
 
@@ -36,13 +46,30 @@ cluster = Cluster(secure=True)
 assert word(cluster.send("PUT", "/v1/modules/box", code)) == "committed"
 token = cluster.grant("game", "application", ["box.buy"])
 keys = ["{eve}/coins"] + [f"{{eve}}/prize/{number}" for number in range(8)]
-for _ in range(200):
-    cluster.send(
-        "POST",
-        "/v1/call",
-        {"procedure": "box.buy", "args": keys, "writes": keys if CONTROL else keys[:2]},
-        token=token,
-    )
+case = os.environ.get("CASE")
+call = {"procedure": "box.buy", "args": keys, "writes": keys if CONTROL else keys[:2]}
+if case == "prefix" and not CONTROL:
+    call |= {"writes": keys[:1], "write_prefixes": keys[1:2]}
+
+
+def buy(**more):
+    return cluster.send("POST", "/v1/call", call | more, token=token)
+
+
+def race(number):
+    """The second request is for a wallet that it has not declared, so it aborts before it rolls."""
+    with ThreadPoolExecutor() as pool:
+        pool.submit(buy, id=f"{{eve}}{number}")
+        time.sleep(0.002)
+        buy(id=f"{{eve}}{number}", args=["{eve}/none"])
+
+
+if case in ("raced", "burst"):
+    with ThreadPoolExecutor(200 if case == "burst" else 1) as pool:
+        list(pool.map(race, range(200)))
+else:
+    for _ in range(200):
+        buy(saved_only=case == "saved")
 rows = {
     row["key"]: int(row["value"])
     for row in cluster.send("POST", "/v1/read", {"keys": keys}).get("rows", [])
