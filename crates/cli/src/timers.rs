@@ -3,7 +3,7 @@
 use std::{ffi::OsString, os::unix::ffi::OsStrExt};
 
 use anyhow::Context;
-use chrono::{DateTime, SecondsFormat};
+use chrono::{DateTime, SecondsFormat, Utc};
 use futures::future::try_join_all;
 use lockstep_client::{Client, Error, Range, Read, Update};
 use lockstep_frontend::data_json;
@@ -19,6 +19,7 @@ use crate::{
 };
 
 const ROWS_PER_PAGE: u32 = 1000;
+const OVERDUE_MS: u64 = 20_000;
 
 /// List the timers that procedures have set, the earliest first
 #[derive(clap::Args)]
@@ -29,7 +30,7 @@ Examples:
   lockstep timers --failing
   lockstep timers --cancel auctions.close lot9")]
 pub struct Args {
-    /// List only those whose last attempt failed
+    /// List only those whose last attempt failed, or that are over 20 s late by this machine's clock
     #[arg(long)]
     failing: bool,
     /// List at most this many. All are counted
@@ -95,10 +96,9 @@ async fn read_queue(
     let (mut count, mut timers) = (0, Vec::new());
     loop {
         let rows = client.execute(Read::new().range(range.clone())).await.committed()?.rows;
-        let page = rows
-            .iter()
-            .filter_map(|it| Some((Timer::of_key(&it.key)?, Setting::of_value(&it.value))));
-        let wanted = page.filter(|(_, setting)| setting.failures > 0 || !args.failing);
+        let page =
+            rows.iter().filter_map(|it| Some((Timer::of_key(&it.key)?, setting_of(&it.value))));
+        let wanted = page.filter(|(_, setting)| !setting.reason.is_empty() || !args.failing);
         timers.extend(wanted.inspect(|_| count += 1));
         keep_earliest(&mut timers, args.limit);
         match rows.get(ROWS_PER_PAGE as usize - 1) {
@@ -106,6 +106,17 @@ async fn read_queue(
             None => return Ok((count, timers)),
         }
     }
+}
+
+/// A timer that never gets its turn has no failure on record.
+fn setting_of(value: &[u8]) -> Setting {
+    let mut setting = Setting::of_value(value);
+    let late_ms = (Utc::now().timestamp_millis() as u64).saturating_sub(setting.due_ms);
+    if setting.failures == 0 && late_ms > OVERDUE_MS {
+        setting.reason =
+            "overdue: it waits behind other timers, or for an outage or an import to end".into();
+    }
+    setting
 }
 
 fn keep_earliest(timers: &mut Vec<(Timer, Setting)>, limit: usize) {

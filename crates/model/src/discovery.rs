@@ -35,8 +35,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbortCode, Allowance, Blob, DEPOSIT_TAIL_BYTES, Digest, Halt, Output, Placement, Size, Wanted,
-    Workspace, codec, limits,
+    AbortCode, Allowance, Blob, DEPOSIT_TAIL_BYTES, Digest, Halt, LogTime, Output, Placement, Size,
+    Wanted, Workspace, codec, limits,
     txn::{Access, AccessKind, Txn},
     workspace::Prefixes,
 };
@@ -51,8 +51,10 @@ pub enum Discovery {
     Guessed(Vec<Blob>),
     /// Some may be guesses, and a stale run gives its trace.
     Traced(Box<Tracing>),
-    /// One of the others, but a run that [rolls](crate::env) has no effect. From format 18.
+    /// Another, but a run that [rolls](crate::env) has no effect. From format 18.
     Rehearsed(Box<Discovery>),
+    /// One of the first three, and it rolls as a run with this horizon of receipts did. From format 18.
+    RollsAsAt(LogTime, Box<Discovery>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,9 +147,24 @@ fn prefixes_of(accesses: &[Access]) -> impl Iterator<Item = Blob> {
 }
 
 impl Discovery {
+    /// Without what it says about rolls.
     #[inline]
-    pub fn unrehearsed(&self) -> &Discovery {
-        if let Discovery::Rehearsed(discovery) = self { discovery } else { self }
+    pub fn of_keys(&self) -> &Discovery {
+        match self {
+            Discovery::Rehearsed(discovery) | Discovery::RollsAsAt(_, discovery) => {
+                discovery.of_keys()
+            }
+            _ => self,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn horizon_of_rolls(&self) -> Option<LogTime> {
+        match self {
+            Discovery::Rehearsed(discovery) => discovery.horizon_of_rolls(),
+            Discovery::RollsAsAt(horizon, _) => Some(*horizon),
+            _ => None,
+        }
     }
 
     /// What keeps a finished run from being final, if anything. `result` may become an abort.
@@ -166,7 +183,7 @@ impl Discovery {
         // A scan pays for passing every declared key, guessed or not.
         let may_lack_fuel = workspace.has_scanned()
             && matches!(result, Err(Halt::Abort(abort)) if abort.code == AbortCode::OutOfFuel);
-        let tracing = match self.unrehearsed() {
+        let tracing = match self.of_keys() {
             Discovery::Traced(tracing) => tracing,
             _ if !undeclared.is_empty() => {
                 undeclared.truncate(limits::KEYS);
@@ -178,7 +195,7 @@ impl Discovery {
                     depth as usize > limits::KEYS && accesses.iter().any(|access| access.prefix);
                 return (workspace.overfull() || may_lack_fuel || may_lack_keys).then(too_large);
             }
-            Discovery::Declared | Discovery::Rehearsed(_) => return None,
+            _ => return None,
         };
         if workspace.overfull() {
             return (accesses != tracing.declared).then(too_large);
@@ -211,7 +228,9 @@ impl Discovery {
     pub fn bytes(&self) -> usize {
         match self {
             Discovery::Declared => 0,
-            Discovery::Rehearsed(discovery) => discovery.bytes(),
+            Discovery::Rehearsed(discovery) | Discovery::RollsAsAt(_, discovery) => {
+                discovery.bytes()
+            }
             Discovery::Guessed(prefixes) => bytes_of(prefixes),
             Discovery::Traced(tracing) => {
                 let accesses = tracing.declared.iter().chain(tracing.permitted.iter().flatten());

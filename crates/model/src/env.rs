@@ -12,7 +12,8 @@
 //! [rehearsed](crate::discovery::Discovery::Rehearsed): each takes another run, whatever it rolls.
 //!
 //! Invariant: no two runs that take effect have the same seed. A chosen id can run again once its receipt
-//! has been dropped, and its caller would know the roll. So the horizon of receipts is hashed too.
+//! has been dropped, and its caller would know the roll. So the horizon of receipts is hashed too: that of the
+//! first run that rolled, which the later copies carry.
 
 use crate::{Digest, HashKey, LogTime, Position, Tenant, txn::Request};
 
@@ -66,6 +67,17 @@ impl Env {
     /// For a run whose time and rolls do not matter.
     pub fn at(position: Position) -> Env {
         Env { format: crate::codec::FORMAT_VERSION, position, wall_ms: 0, seed: Seed::default() }
+    }
+
+    /// The horizon of receipts, if the rolls of this request depend on it. With `carried`, it becomes that.
+    pub(crate) fn horizon_of_rolls(
+        &mut self,
+        request: Option<Request>,
+        carried: Option<LogTime>,
+    ) -> Option<LogTime> {
+        let Seed::Secret { receipts_since, .. } = &mut self.seed else { return None };
+        *receipts_since = carried.unwrap_or(*receipts_since);
+        (receipts_since.millis > 0 && request?.kind.is_chosen()).then_some(*receipts_since)
     }
 
     /// The seed of the transaction with this request. It tells nothing of any other's.

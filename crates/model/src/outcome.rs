@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Position, Row,
+    Blob, LogTime, Position, Row,
     catalog::{Module, ModuleInfo},
     limits,
     txn::Access,
@@ -42,8 +42,13 @@ pub enum ExecResult {
     /// A look-up or a recall came after its id's window, and this replica may have evicted the record. It
     /// is the only result on which replicas may differ.
     Evicted,
-    /// The call has [rolled](crate::env), and was stale or only rehearsed. Nothing was written or recorded. From format 18.
-    Rolled(Option<Wanted>),
+    /// The call has [rolled](crate::env), and must run again. Nothing was written or recorded. From format 18.
+    Rolled {
+        /// The horizon of receipts, if its rolls depend on that.
+        horizon: Option<LogTime>,
+        /// That it was stale or over its allowance. `None` if it was only a rehearsal.
+        why: Option<Box<ExecResult>>,
+    },
 }
 
 /// What a stale run found out.

@@ -59,7 +59,7 @@ fn identity(txn: &Txn) -> Digest {
 
 /// What a transaction may touch, unless it discovers its keys.
 fn permitted(txn: &Txn) -> &Vec<Access> {
-    match txn.discovery.unrehearsed() {
+    match txn.discovery.of_keys() {
         Discovery::Traced(it) => it.permitted.as_ref().unwrap_or(&txn.read_write_set.accesses),
         _ => &txn.read_write_set.accesses,
     }
@@ -240,7 +240,7 @@ impl Audit {
 
 fn count(run: &Run, tally: &mut Tally) {
     match &run.exec_result {
-        ExecResult::Stale(_) | ExecResult::Rolled(_) => tally.saw(Seen::RunStale),
+        ExecResult::Stale(_) | ExecResult::Rolled { .. } => tally.saw(Seen::RunStale),
         ExecResult::OverAllowance => tally.saw(Seen::OverAllowance),
         ExecResult::Expired => tally.saw(Seen::CopyExpired),
         ExecResult::IdReused { .. } => tally.saw(Seen::IdReused),

@@ -8,10 +8,11 @@ With CONTROL=1 all prizes are declared. CASE is another way to the same end:
     saved      it asks only that each call is saved
     raced      it sends another request under the same id just behind each call, which takes the id
                from any call that needs a second run
-    burst      the same, but all at once, to a sequencer that has seen none of its calls
+    burst      the same, but all at once, before the sequencer has had any of their results
 """
 
 import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -64,9 +65,17 @@ def race(number):
         buy(id=f"{{eve}}{number}", args=["{eve}/none"])
 
 
-if case in ("raced", "burst"):
-    with ThreadPoolExecutor(200 if case == "burst" else 1) as pool:
-        list(pool.map(race, range(200)))
+if case == "raced":
+    for number in range(200):
+        race(number)
+elif case == "burst":
+    replicas = [f"rep-0-{zone}" for zone in range(3)]
+    with ThreadPoolExecutor(300) as pool:
+        cluster.signal(signal.SIGSTOP, *replicas)
+        races = pool.map(race, range(300))
+        time.sleep(0.05)
+        cluster.signal(signal.SIGCONT, *replicas)
+        list(races)
 else:
     for _ in range(200):
         buy(saved_only=case == "saved")

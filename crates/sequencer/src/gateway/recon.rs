@@ -30,7 +30,7 @@
 //! Invariant: a query affects only how soon a call succeeds, and never its outcome.
 
 use lockstep_model::{
-    Allowance, Event, NodeId, PartitionId, Time, Wanted, Zone,
+    Allowance, Event, LogTime, NodeId, PartitionId, Time, Wanted, Zone,
     discovery::{Discovery, Tracing},
     limits,
     message::{Message, ReconQuery, Relayed, Trip},
@@ -67,6 +67,8 @@ pub struct Recon {
     pub has_found_keys: bool,
     /// Whether its runs are [rehearsals](super::rehearsals), since none has rolled yet.
     pub rehearses: bool,
+    /// See [`Discovery::RollsAsAt`].
+    pub horizon_of_rolls: Option<LogTime>,
     /// The hop that is under way.
     pub hop: Option<Hop>,
 }
@@ -212,7 +214,7 @@ impl Recon {
         let needs_search = std::mem::take(&mut self.needs_search)
             || accesses.len() > limits::KEYS
             || accesses.iter().filter(|access| access.is_range()).count() > limits::RANGES;
-        txn.discovery = txn.discovery.unrehearsed().clone();
+        txn.discovery = txn.discovery.of_keys().clone();
         let prefixes = match &txn.discovery {
             Discovery::Guessed(prefixes) => prefixes.clone(),
             _ => Vec::new(),
@@ -231,6 +233,9 @@ impl Recon {
         }
         if let Some(search) = &self.search {
             search.declare(&mut txn);
+        }
+        if let Some(horizon) = self.horizon_of_rolls {
+            txn.discovery = Discovery::RollsAsAt(horizon, Box::new(txn.discovery));
         }
         if self.rehearses {
             txn.discovery = Discovery::Rehearsed(Box::new(txn.discovery));

@@ -18,7 +18,8 @@ pub struct Rehearsals(BTreeSet<(Tenant, Option<u64>)>);
 pub fn may_choose_roll(exec_result: &ExecResult) -> bool {
     match exec_result {
         ExecResult::Decided(_, Err(abort)) => abort.is_for_rolled_key(),
-        other => matches!(other, ExecResult::Rolled(_)),
+        ExecResult::Rolled { why, .. } => matches!(why.as_deref(), Some(ExecResult::Stale(_))),
+        _ => false,
     }
 }
 

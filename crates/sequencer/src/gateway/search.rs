@@ -3,7 +3,8 @@
 //!
 //! Declaring only what is certain would take a run for each key. So a run also declares the guesses
 //! that follow in the trace: half as many after a run that was too large, and twice as many after
-//! one that was not. Guesses end before the first on a partition that is to be avoided.
+//! one that was not. Guesses end before the first on a partition that is to be avoided, unless the call
+//! is certain to need that.
 
 use lockstep_model::{
     Blob, PartitionId, Wanted,
@@ -51,8 +52,11 @@ impl Search {
             self.fitted = room.min(depth as usize);
             self.max_guesses = (2 * self.max_guesses + 1).min(limits::KEYS);
             let guesses = self.trace.iter().skip(self.fitted + 1).take(self.max_guesses);
-            let is_wanted =
-                |it: &&Access| !avoided.contains(&context.placement.partition_of(&it.key));
+            let partition_of = |access: &Access| context.placement.partition_of(&access.key);
+            let certain = self.trace.iter().take(self.fitted + 1).chain(&self.tracing.declared);
+            let mut avoided = avoided.to_vec();
+            avoided.retain(|&it| !certain.clone().any(|access| partition_of(access) == it));
+            let is_wanted = |it: &&Access| !avoided.contains(&partition_of(it));
             self.length = room.min(self.fitted + 1 + guesses.take_while(is_wanted).count());
             if room == self.fitted && room < self.trace.len() {
                 self.give_up();
