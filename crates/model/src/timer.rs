@@ -57,7 +57,7 @@ pub struct Timer {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Setting {
     pub due_ms: u64,
-    /// How many attempts have failed since it was set, and why the last did.
+    /// How many attempts in a row have failed with one code, and why the last did.
     pub failures: u32,
     pub reason: String,
 }
@@ -284,7 +284,12 @@ pub(crate) fn handle(
         (None, _) => {}
         (Some(Setting { due_ms, .. }), _) if due_ms > now_ms => workspace
             .set_reserved(&timer.entry_key(tenant, due_ms), Some(due_ms.to_string().into()))?,
-        (Some(Setting { failures, .. }), [reason, max_backoff_ms]) => {
+        (Some(Setting { mut failures, reason: last, .. }), [reason, max_backoff_ms]) => {
+            // The many tries of an outage must not put off the retry of a first abort.
+            let [last, code] = [last.as_bytes(), reason].map(|it| split(it, b':').map(|it| it.0));
+            if workspace.surroundings.format() >= 18 && last != code {
+                failures = 0;
+            }
             let backoff_ms = FIRST_BACKOFF_MS << failures.min(32);
             let backoff_ms = backoff_ms.min(parse_ms(max_backoff_ms).expect(MADE_HERE));
             let (due_ms, failures) =
