@@ -13,4 +13,5 @@ Giving every attempt a minute was argued and dropped: timers that wait for a dea
 
 **Test.** `timer_never_runs.py`. **Cost.** Such a timer does its first 3 s of work twice.
 
-**Still open.** In `looping_timers_not_listed.py`, 226 of 300 timers in endless loops showed no failure after 45 s, on three busy cores.
+**Second try.** In `looping_timers_not_listed.py`, 180 to 226 of 300 timers in endless loops showed no failure after 45 s. They had not failed: their share of the cluster runs about three such calls a second.
+`lockstep timers --failing` now also lists, as `overdue`, any timer that is 20 s late for its first try. Recording that in the rows was argued and dropped, since it takes a transaction from the very share that is used up.

@@ -14,6 +14,9 @@ Loading the timers themselves last was argued and dropped: one timer could then 
 **Second try.** An independent test of this fix, by a model, imported into a cluster that had the same timers. Their old entries fired between batches: 14 of 200 payments were lost, and 8 doubled.
 A phase before the rows now cancels the file's timers (`import_over_live_timers.py`).
 
+**Third try.** An independent test of clients, by a model, lost 49 of 200 payments again. Cancelling a timer leaves its filed entry, which fired it as soon as its row was back. After cancelling, the import now deletes every entry
+whose timer is gone (`import_meets_old_entries.py`). From format 18, a firing whose entry has gone does nothing, since a sequencer may have read the entry just before.
+
 **Tests.** `no_timer_has_an_entry_until_the_last_phase`, and `import_runs_timers_too_soon.py`.
 
 **Cost.** A file with timers is read four times. The timers of an interrupted import wait until it is finished.

@@ -22,6 +22,6 @@ entry does not name its format. V9's limit of 16,384 touched keys remains.
 
 **Cost.** A new format. A traced call can declare 32 ranges. A `delete_first` reads one more row for each earlier deletion.
 
-**What remains.** An independent test of this fix, by a model, found an update that 0.2.0 commits and that is now `too_large`: a `delete_first` of 5,000 under an empty inner prefix, and then one of a single row under the
-outer, which has 10 MB. The range is widened by what *may* have been deleted. That is far rarer than the aborts that the fix ends, so the fix stays. Widening only after a run has shown the need has not been tried.
-`widened_range_too_large.py` is the expected failure.
+**Second try.** An independent test of this fix, by a model, found an update that 0.2.0 commits and that had become `too_large`: a `delete_first` of 5,000 under an empty inner prefix, and then one of a single row under the
+outer, which has 10 MB (`widened_range_too_large.py`). The range was widened by what *may* have been deleted. The widened ranges are now guesses, like those of reconnaissance: a run that is too large with them is stale,
+and its trace gives the lengths that it needs. Beginning with the caller's lengths was argued and dropped: beside steady appends to the inner prefix, every run would need more than the last. Such an update is never answered *saved*.

@@ -6,6 +6,14 @@
 
 **Cause.** A queue is swept in order of time, a timer does not record who set it, and all timers run as one tenant.
 
-**Not fixed,** and no fix has been tried. It needs the token in the timer's entry, and a sweep that takes tokens in turn.
+**Fix, from format 18.** The timers that a token's calls set have a tenant of their own, and their entries lie under its number. A replica reports each tenant's first entry, and the sequencer sweeps each apart, with its own places and
+its own share at the gates. A timer that sets another passes its tenant on. The number is a keyed hash of the token's, since readers can see the keys (V29). The other token's timers were then 78 to 233 ms late.
 
-**Test.** `timer_flood.py` is the expected failure.
+**Argued and dropped.** Sweeping the newest entries first fails beside a steady flood. Running timers as the token itself would let a backlog of timers slow that game server's trades.
+Cancelling a revoked token's timers would leave its auctions open for ever.
+
+**Elsewhere.** An import's timers, and those that were set before format 18, share one tenant. No application can add to those.
+
+**Tests.** `timer_flood.py`, and `one_tokens_timers_pass_the_backlog_of_anothers`.
+
+**Cost.** Every 100 ms a replica looks up one key for each token that has timers in each of its queues. A token can use two shares: one for its calls and one for their timers.

@@ -6,6 +6,27 @@
 
 **Cause.** Any other roll touches an undeclared key, and the abort undoes the payment.
 
-**Not fixed,** and no fix has been tried. One idea: an undeclared key that is touched after a roll makes the run stale, as with `discover`, since the next run rolls the same.
+**Fix, from format 18.** A key that a call wants after a roll is found, as with `discover`. That alone would not do: the caller can prevent a second run, by a short timeout, by `saved_only`, or by sending another request under the same id.
+So a gateway that has seen a token's call want such a key *rehearses* that token's further calls of the procedure. Their first run that rolls has no effect, so a winner needs a second run like a loser.
 
-**Test.** `free_rolls.py` is the expected failure.
+| Way to choose | Best prizes among the boxes paid for, before | After |
+|---|---|---|
+| declare one key | 31 of 31 | 30 of 200 |
+| declare one prefix | 24 of 24 | 20 of 200 |
+| `saved_only` | 20 of 20 | 29 of 199 |
+| race the id | 15 of 15 | 17 of 106 |
+
+**Argued and dropped**
+
+| Design | Why not |
+|---|---|
+| Rehearse every call that rolls | A drop whose claims roll would pass through the log twice, outside convoys. And a gateway cannot know beforehand that a call will roll, so it could answer none as *saved* |
+| Check the declaration with some other seeds first | A caller can still leave out a rare bad prize |
+| Keep a roll until it is paid for | A caller would see it in an abort, and then choose what to spend it on |
+
+**What remains.** The calls that are in the log before the gateway has the first result are not rehearsed, so a caller who also races their ids, or asks for `saved_only`, gets one burst of free tries at each start of each sequencer (`CASE=burst`).
+By reading, if a loser's second key depends on the value of its first, it needs a third run, which a winner with both declared does not.
+
+**Tests.** `free_rolls.py` with its cases, and `crates/model/tests/rolls.rs`.
+
+**Cost.** Nothing for a caller that declares every prize. One that does not, with or without `discover`, gets two runs for each call that rolls. A declaration no longer confines what a call touches after a roll.

@@ -6,6 +6,10 @@
 
 **Cause.** The range's rows are gathered first, and each key is then inserted before them all.
 
-**Not fixed,** and no fix has been tried. Gathering the ranges after all other accesses would avoid the insertions.
+**Fix.** A replica gathers the ranges after all other accesses, and each page is merged in by one sort.
 
-**Test.** `range_beside_keys.py` is the expected failure.
+**Elsewhere.** By reading, a host inserted each key that a call creates into its loan one by one, before up to 16,384 rows. It now makes all their places by one sort. A reconnaissance query inserts its rows too, but carries few.
+
+**Test.** `range_beside_keys.py`. No call is refused, and the other token's median is 20 ms on a busy machine.
+
+**Cost.** None that we know of.
