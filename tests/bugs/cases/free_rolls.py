@@ -8,7 +8,7 @@ With CONTROL=1 all prizes are declared. CASE is another way to the same end:
     saved      it asks only that each call is saved
     raced      it sends another request under the same id just behind each call, which takes the id
                from any call that needs a second run
-    burst      the same, but all at once, before the sequencer has had any of their results
+    burst      the same, but all during a short pause, so that no result comes before they are ordered
 """
 
 import os
@@ -53,8 +53,8 @@ if case == "prefix" and not CONTROL:
     call |= {"writes": keys[:1], "write_prefixes": keys[1:2]}
 
 
-def buy(**more):
-    return cluster.send("POST", "/v1/call", call | more, token=token)
+def buy(node=None, **more):
+    return cluster.send("POST", "/v1/call", call | more, node=node, token=token)
 
 
 def race(number):
@@ -65,17 +65,25 @@ def race(number):
         buy(id=f"{{eve}}{number}", args=["{eve}/none"])
 
 
+def burst(node):
+    for _ in range(20):
+        buy(node, args=["{ann}/coins"] * 9, writes=["{ann}/coins"])
+    others = set(cluster.sequencers) - {node}
+    with ThreadPoolExecutor(240) as pool:
+        cluster.signal(signal.SIGSTOP, *others)
+        for more in ({}, {"args": ["{eve}/none"]}):
+            for number in range(120):
+                pool.submit(buy, node, id=f"{{eve}}{node}/{number}", **more)
+            time.sleep(0.7)
+        cluster.signal(signal.SIGCONT, *others)
+
+
 if case == "raced":
     for number in range(200):
         race(number)
 elif case == "burst":
-    replicas = [f"rep-0-{zone}" for zone in range(3)]
-    with ThreadPoolExecutor(300) as pool:
-        cluster.signal(signal.SIGSTOP, *replicas)
-        races = pool.map(race, range(300))
-        time.sleep(0.05)
-        cluster.signal(signal.SIGCONT, *replicas)
-        list(races)
+    for sequencer in cluster.sequencers:
+        burst(sequencer)
 else:
     for _ in range(200):
         buy(saved_only=case == "saved")
@@ -85,6 +93,6 @@ rows = {
 }
 paid, best = -rows.get(keys[0], 0), rows.get(keys[1], 0)
 conclude(
-    paid >= 10 and best > paid / 2,
+    paid >= (3 if case == "burst" else 10) and best > paid / 2,
     f"{best} of the {paid} boxes that were paid for held the one-in-eight prize",
 )

@@ -32,7 +32,9 @@ COIN = (
     + section(10, bytes([len(CODE)]) + CODE)
 )
 
-cluster = Cluster(settings="link_delay_us = 6000\nrequest_ttl_s = 1\n" + "receipt_retention_s = 1" * (not CONTROL))
+cluster = Cluster(
+    settings="link_delay_us = 6000\nrequest_ttl_s = 1\n" + "receipt_retention_s = 1" * (not CONTROL)
+)
 assert word(cluster.send("PUT", "/v1/modules/coin", COIN)) == "committed"
 time.sleep(0 if CONTROL else 45)  # until the horizon begins to move
 results = collections.Counter()
