@@ -1,8 +1,8 @@
 """A call with `discover` that meets a pause of 2 s then finds one key in each run, and times out.
 
-It reads 1,000 keys of partition 1, which takes a few milliseconds. That partition is paused, and ten
-calls are sent in the last half second of the pause. Each is retried until its 10 s are over, as the
-clients do. The gateway never guesses on that partition again, though it is healthy by then.
+It reads 1,000 keys of partition 1, which takes a few milliseconds. That partition is paused, and
+ten calls are sent in the last half second of the pause. Each is retried until its 10 s are over, as
+the clients do. The gateway never guesses on that partition again, though it is healthy by then.
 CONTROL=1 leaves out the pause.
 """
 

@@ -1,14 +1,13 @@
 """A caller who declares only the best prize's key pays only for the rolls that win it.
 
 The procedure takes a coin, rolls one of eight prizes, and adds it under a key of its own. Every
-other roll aborts with `undeclared_key`, which undoes the payment.
-With CONTROL=1 all prizes are declared. CASE is another way to the same end:
+other roll aborts with `undeclared_key`, which undoes the payment. With CONTROL=1 all prizes are
+declared. CASE is another way to the same end:
 
-    prefix     it declares the prize as a prefix
-    saved      it asks only that each call is saved
-    raced      it sends another request under the same id just behind each call, which takes the id
-               from any call that needs a second run
-    burst      the same, but all during a short pause, so that no result comes before they are ordered
+    prefix     it declares the prize as a prefix     saved      it asks only that each call is saved
+raced      it sends another request under the same id just behind each call, which takes the id
+from any call that needs a second run     burst      the same, but all during a short pause, so that
+no result comes before they are ordered
 """
 
 import os

@@ -1,9 +1,9 @@
 """With `receipt_retention_s`, a request under a chosen id does not roll the same in each run.
 
 The procedure tosses a coin, and writes the key `0` or `1`. The caller declares `0`, and leaves `1`
-to `discover`, which takes one more run. The seed includes the horizon of receipts, and if that moves
-between the runs, the coin is tossed again. So a 1 can become a 0, and committed calls get too many
-zeros. No call aborts or is repeated.
+to `discover`, which takes one more run. The seed includes the horizon of receipts, and if that
+moves between the runs, the coin is tossed again. So a 1 can become a 0, and committed calls get too
+many zeros. No call aborts or is repeated.
 CONTROL=1 sets no retention.
 """
 
