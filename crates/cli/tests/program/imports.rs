@@ -3,7 +3,7 @@
 use std::{fmt::Write, fs, fs::File};
 
 use lockstep_client::Update;
-use lockstep_model::{PartitionId, Topology, limits};
+use lockstep_model::{PartitionId, Topology, limits, message::fingerprint};
 use rustix::process::Signal;
 
 use crate::{
@@ -120,4 +120,21 @@ fn imports_of_one_file_side_by_side_load_each_row_once_and_leave_only_the_plan()
             .map_or(0, Vec::len)
     };
     assert_eq!([count("plans32527"), count("0")], [1, 0]);
+}
+
+#[test]
+fn small_rows_replace_more_than_one_transaction_may_read() {
+    let site = Site::new();
+    let _up = site.up("up --dir D --partitions 1 --lanes 1 --port PORT");
+    // These all go to one of the partition's 16 streams.
+    let keys = (0..).map(|number| format!("{{p{number}}}/inventory"));
+    let keys =
+        Vec::from_iter(keys.filter(|it| (fingerprint(it.as_bytes()) >> 32) % 16 == 1).take(80));
+    for value in [&"x".repeat(250_000), "[]"] {
+        let rows = String::from_iter(keys.iter().map(|key| format!("{key},{value}\n")));
+        fs::write(site.path("rows.csv"), rows).unwrap();
+        assert_eq!(site.json(0, "import rows.csv")["rows"], 80);
+    }
+    let rows = parse(&site.expect(0, "export").out);
+    assert!(rows.len() == 80 && rows.values().all(|value| value == b"[]"));
 }

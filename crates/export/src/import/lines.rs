@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, BufReader, Read};
 
-use encoding_rs::{Decoder, DecoderResult, UTF_8, UTF_16LE};
+use encoding_rs::{BIG5, Decoder, DecoderResult, EUC_JP, GBK, UTF_8, UTF_16LE};
 
 /// More than the longest row takes, even with every byte escaped.
 pub const MAX_ROW_BYTES: usize = 4 << 20;
@@ -91,7 +91,7 @@ impl<'a> Lines<'a> {
     /// Lines of UTF-8 that are appended to UTF-16 pass for other characters, two bytes at a time. They show
     /// as a stretch of plain bytes with a line ending and a separator. Some Indian scripts have such a byte in
     /// every character, so a stretch of which half is white space does not count. Nor does a lone LF in the middle of a file and a stretch,
-    /// which Chinese often has.
+    /// which Chinese often has, or a line of [everyday characters](is_everyday).
     fn hides_lines(&self) -> bool {
         let encoding = self.decoder.encoding();
         if encoding == UTF_8 || self.line.is_ascii() {
@@ -108,6 +108,17 @@ impl<'a> Lines<'a> {
                 && it.contains(['\r', '\n'])
                 && (it.contains("\r\n") || it.ends_with('\n') || !self.line.ends_with(['\r', '\n']))
                 && it.contains([',', ';', '\t'])
-        })
+        }) && !self.line.chars().all(is_everyday)
     }
+}
+
+/// Whether it is in the first level of a Chinese or Japanese character set, or cannot be two bytes of ASCII text.
+/// Any two digits make another character, and so do most pairs of letters.
+fn is_everyday(character: char) -> bool {
+    let is_plain = |byte: &u8| byte.is_ascii_graphic() || byte.is_ascii_whitespace();
+    let text = character.to_string();
+    !u16::try_from(character).is_ok_and(|it| it.to_le_bytes().iter().all(is_plain))
+        || matches!(*GBK.encode(&text).0, [0xb0..=0xd7, 0xa1..=0xfe])
+        || matches!(*BIG5.encode(&text).0, [0xa4..=0xc5, _])
+        || matches!(*EUC_JP.encode(&text).0, [0xa1 | 0xa4 | 0xa5 | 0xb0..=0xcf, _])
 }

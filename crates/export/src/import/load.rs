@@ -1,7 +1,7 @@
-//! Sends a file's batches, each at most once however often the import is killed, repeated or run side by side.
+//! Sends a file's [steps](batches), each at most once however often the import is killed, repeated or run side by side.
 //!
-//! A stream's batches go one after another. Each checks and raises its stream's [counter](super::progress) in the
-//! transaction that writes its rows. So a batch that is sent again changes nothing, and later writes to its rows stand.
+//! A stream's updates go one after another. Each checks and raises its stream's [counter](super::progress) in the
+//! transaction that writes its rows. So a step that is sent again changes nothing, and later writes to its rows stand.
 
 use std::{
     sync::{
@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
-use lockstep_client::{Answer, Client, Range, Read, Request, Update};
+use lockstep_client::{Answer, Client, Options, Range, Read, Request, Update};
 use lockstep_model::{
     AbortCode, Blob, Tenant,
     timer::{self, Entry},
@@ -27,12 +27,15 @@ use tokio::{
 
 use super::{
     Checked,
-    batches::{self, Batch, Phase},
+    batches::{self, Batch, Phase, Step},
     progress::Plan,
+    window::Window,
 };
 
 /// For how long a request is repeated.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// A large row cannot be sent in parts, so an update is given the time that it takes at this speed.
+const MIN_BYTES_PER_S: usize = 16 << 10;
 const ENTRIES_PER_PAGE: u32 = 1000;
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -41,6 +44,7 @@ pub struct Run {
     client: Client,
     file: Arc<Checked>,
     plan: Plan,
+    window: Window,
     /// Whether an earlier process began it.
     pub is_resumed: bool,
     /// The rows that are in the cluster, and those of them that another process loaded.
@@ -50,7 +54,7 @@ pub struct Run {
 
 struct Stream {
     counter_key: String,
-    /// How many of its batches this process has passed, and how many are known to be loaded.
+    /// How many of its steps this process has passed, and how many are known to be loaded.
     passed: u64,
     loaded: u64,
 }
@@ -93,7 +97,7 @@ impl Run {
         };
         let [rows_done, rows_skipped] =
             [if plan.is_finished { file.rows } else { 0 }; 2].map(AtomicU64::new);
-        Ok(Run { client, file, plan, is_resumed, rows_done, rows_skipped })
+        Ok(Run { client, file, plan, window: Window::new(), is_resumed, rows_done, rows_skipped })
     }
 
     /// Whether an earlier process has loaded everything.
@@ -139,28 +143,53 @@ impl Run {
     }
 
     async fn send(&self, stream: &mut Stream, mut batches: mpsc::Receiver<Batch>) -> Result<()> {
-        while let Some(Batch { update, rows, .. }) = batches.recv().await {
-            let (counter, number) = (&stream.counter_key, stream.passed);
-            let update = match number {
-                // The counter is absent again once the run is over.
-                0 => update.absent(counter).equals(self.plan_key(), self.plan.value()),
-                _ => update.equals(counter, number.to_string()),
-            };
-            let update = update.put(counter, (number + 1).to_string());
-            if stream.loaded > number || !commits(&self.client, update).await? {
-                if stream.loaded <= number {
-                    stream.loaded = self.loaded(stream).await?;
+        while let Some(batch) = batches.recv().await {
+            let (mut rest, mut max_steps) = (&batch.steps[..], batch.steps.len());
+            while !rest.is_empty() {
+                let known = stream.loaded.saturating_sub(stream.passed).min(rest.len() as u64);
+                let mut steps = &rest[..known as usize];
+                if steps.is_empty() {
+                    let allowed = &rest[..rest.len().min(max_steps)];
+                    steps = batches::first_bytes(allowed, self.window.request_bytes());
+                    let answer = self.send_next(stream, steps).await;
+                    // An update reads the values that it replaces, whose sizes only the cluster knows.
+                    if is_abort(&answer, AbortCode::TooLarge) && steps.len() > 1 {
+                        max_steps = steps.len() / 2;
+                        continue;
+                    } else if !has_committed(answer)? {
+                        stream.loaded = self.loaded(stream).await?;
+                        let has_advanced = stream.loaded > stream.passed;
+                        ensure!(has_advanced, "its progress has been erased: add --restart");
+                        continue;
+                    }
                 }
-                ensure!(stream.loaded > number, "its progress has been erased: add --restart");
-                self.rows_skipped.fetch_add(rows, Relaxed);
+                let rows = steps.iter().filter(|it| it.loads_row).count() as u64;
+                self.rows_done.fetch_add(rows, Relaxed);
+                self.rows_skipped.fetch_add(if known > 0 { rows } else { 0 }, Relaxed);
+                stream.passed += steps.len() as u64;
+                rest = &rest[steps.len()..];
             }
-            stream.passed += 1;
-            self.rows_done.fetch_add(rows, Relaxed);
         }
         Ok(())
     }
 
-    /// How many of a stream's batches the cluster has.
+    /// Sends these steps as one update, whose checks fail unless they are the stream's next.
+    async fn send_next(&self, stream: &Stream, steps: &[Step]) -> Answer {
+        let update = steps.iter().fold(Update::new(), |update, step| step.add_to(update));
+        let counter = &stream.counter_key;
+        let update = match stream.passed {
+            // The counter is absent again once the run is over.
+            0 => update.absent(counter).equals(self.plan_key(), self.plan.value()),
+            passed => update.equals(counter, passed.to_string()),
+        };
+        let update = update.put(counter, (stream.passed + steps.len() as u64).to_string());
+        let bytes: usize = steps.iter().map(Step::bytes).sum();
+        let sending = Duration::from_secs((bytes / MIN_BYTES_PER_S) as u64);
+        let request = Request::from(update).timeout(Options::default().timeout + sending);
+        repeat(|| self.window.send(bytes, self.client.execute(request.clone()))).await
+    }
+
+    /// How many of a stream's steps the cluster has.
     async fn loaded(&self, stream: &Stream) -> Result<u64> {
         let [plan, counter] = read(&self.client, [&self.plan_key(), &stream.counter_key]).await?;
         let plan = plan.map(|it| Plan::parse(self.file.digest, &it)).transpose()?;
@@ -211,16 +240,25 @@ async fn read<const N: usize>(client: &Client, keys: [&str; N]) -> Result<[Optio
 
 /// False if one of its checks fails.
 async fn commits(client: &Client, update: Update) -> Result<bool> {
-    match decide(client, update.into()).await {
-        Answer::Aborted(_, why) if why.code == <&str>::from(AbortCode::CheckFailed) => Ok(false),
-        answer => Ok(answer.committed().map(|_| true)?),
-    }
+    has_committed(decide(client, update.into()).await)
+}
+
+fn has_committed(answer: Answer) -> Result<bool> {
+    Ok(!is_abort(&answer, AbortCode::CheckFailed) && answer.committed().map(|_| true)?)
+}
+
+fn is_abort(answer: &Answer, code: AbortCode) -> bool {
+    matches!(answer, Answer::Aborted(_, why) if why.code == <&str>::from(code))
 }
 
 async fn decide(client: &Client, request: Request) -> Answer {
+    repeat(|| client.execute(request.clone())).await
+}
+
+async fn repeat<Attempt: Future<Output = Answer>>(attempt: impl Fn() -> Attempt) -> Answer {
     let deadline = Instant::now() + PATIENCE;
     loop {
-        let answer = client.execute(request.clone()).await;
+        let answer = attempt().await;
         let may_repeat = match &answer {
             Answer::Refused(why) | Answer::Unknown(why) => why.retryable,
             other => matches!(other, Answer::Saved(_)),

@@ -8,6 +8,7 @@ mod lines;
 mod load;
 mod progress;
 mod table;
+mod window;
 
 use std::{
     fs::File,
@@ -147,6 +148,19 @@ mod tests {
             let rows =
                 ["a\u{feff}=1\n\u{feff}2", "b=5\" ਬਹੁਤਬਹੁਤ ऊपरऊपर 上下本上 上本町 上海本地 ഊഞ്ഞാൽ"];
             assert_eq!(csv(saved).unwrap(), rows);
+        }
+    }
+
+    #[test]
+    fn common_ideographs_are_not_taken_for_appended_lines() {
+        for (value, ending) in
+            [("上本町", ""), ("剧本上", "\r\n"), ("剧本上", ""), ("不上本", "\n")]
+        {
+            for to_bytes in [u16::to_le_bytes, u16::to_be_bytes] {
+                let text = format!("\u{feff}home,{value}{ending}");
+                let saved = Vec::from_iter(text.encode_utf16().flat_map(to_bytes));
+                assert_eq!(csv(&saved).unwrap(), [format!("home={value}")]);
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Each file that has ever been imported has a *plan*, under its digest. A plan names the *run*, which only a
 //! restart changes, and fixes how the rows are dealt to *streams*, whatever becomes of the partitions. Until the
-//! run has finished, each stream has a *counter* of its batches. None of these expires, as a receipt could.
+//! run has finished, each stream has a *counter* of its [steps](super::batches). None of these expires, as a receipt could.
 
 use anyhow::{Context, Result};
 use lockstep_model::{
