@@ -22,10 +22,14 @@ pub fn check(call: &Parts) -> Result<(), Denial> {
         }
     }
     // Such a body would end with the connection. The server takes it for empty.
-    if (call.version, &call.method) == (Version::HTTP_10, &Method::PUT)
+    if call.version == Version::HTTP_10
+        && matches!(call.method, Method::PUT | Method::POST | Method::PATCH)
         && !call.headers.contains_key(CONTENT_LENGTH)
     {
-        return Err(invalid("over HTTP/1.0, a PUT needs a `content-length`".into()));
+        return Err(invalid(format!(
+            "over HTTP/1.0, a {} needs a `content-length`, even of 0, as `curl -d ''` sends",
+            call.method
+        )));
     }
     match call.headers.get_all(AUTHORIZATION).iter().nth(1) {
         Some(_) => Err(invalid("send only one `authorization` header".into())),

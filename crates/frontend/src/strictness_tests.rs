@@ -169,6 +169,9 @@ fn a_client_that_ends_its_side_after_its_request_is_answered() {
 #[test]
 fn a_value_of_unknown_length_is_not_taken_for_empty() {
     let node = node("seq-0-0", vec![Answer::Saved(AT)]);
-    assert_invalid(node.raw("PUT /v1/keys/k HTTP/1.0", b""), "content-length");
+    for call in ["PUT /v1/keys/k", "POST /v1/modules/m/rollback", "POST /v1/procedures/m.p/enable"]
+    {
+        assert_invalid(node.raw(&format!("{call} HTTP/1.0"), b""), "content-length");
+    }
     assert_eq!(node.submitted.load(SeqCst), 0);
 }
