@@ -132,7 +132,9 @@ func copyFor(request *pb.Request, answerBy time.Time) *pb.Request {
 func send(ctx context.Context, rs *routes, r *route, request *pb.Request, replies chan<- reply) {
 	sent := time.Now()
 	var trailer metadata.MD
-	answer, err := r.stub.Execute(rs.stamp(ctx, r, request), request, grpc.Trailer(&trailer))
+	ctx, checked := rs.stamp(ctx, r, request)
+	answer, err := r.stub.Execute(ctx, request, grpc.Trailer(&trailer))
+	rs.hearMark(answer.GetHistory(), checked)
 	rs.settle(r, answer, time.Since(sent))
 	if err != nil {
 		answer = answerFor(err, trailer)

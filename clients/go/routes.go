@@ -210,9 +210,6 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 			}
 		}
 	}
-	if answer.GetHistory() > rs.history {
-		rs.history = answer.History
-	}
 	if answer.GetReason().GetCode() == "history_changed" {
 		rs.historyChanged = answer
 	}
@@ -223,8 +220,8 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 }
 
 // stamp names a copy's attempt, so that the sequencer takes it at most once. It also lets the sequencer
-// refuse the call if the cluster has lost what this client has seen.
-func (rs *routes) stamp(ctx context.Context, r *route, request *pb.Request) context.Context {
+// refuse the call if the cluster has lost what this client has seen, and gives the mark that it presents.
+func (rs *routes) stamp(ctx context.Context, r *route, request *pb.Request) (context.Context, string) {
 	ctx = rs.named(ctx, r.node.Name)
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
@@ -233,7 +230,25 @@ func (rs *routes) stamp(ctx context.Context, r *route, request *pb.Request) cont
 		request.Attempt = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.ticket), r.attempts)
 		ctx = metadata.AppendToOutgoingContext(ctx, "lockstep-attempt", hex.EncodeToString(request.Attempt))
 	}
-	return metadata.AppendToOutgoingContext(ctx, "lockstep-history", rs.history)
+	return metadata.AppendToOutgoingContext(ctx, "lockstep-history", rs.history), rs.history
+}
+
+// hearMark keeps the greater mark. Another branch may lack what the client has seen since the call
+// presented checked.
+func (rs *routes) hearMark(heard, checked string) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if heard > rs.history && (rs.history == checked || branchOf(rs.history) == branchOf(heard)) {
+		rs.history = heard
+	}
+}
+
+func branchOf(mark string) string {
+	const epochDigits = 16
+	if len(mark) < epochDigits {
+		return ""
+	}
+	return mark[epochDigits:]
 }
 
 func (rs *routes) refusalOfHistory() *pb.Answer {

@@ -150,3 +150,13 @@ func TestAnotherLaneTakesWhatTheHomeLaneCannot(t *testing.T) {
 	}
 	answeredBy(t, client, "{ann}")
 }
+
+func TestALateAnswerDoesNotReplaceAMarkThatItsSequencerHasNotChecked(t *testing.T) {
+	const first, lost, other = "0000000000000001-a", "0000000000000002-a", "0000000000000003-b"
+	rs := &routes{history: first}
+	for _, step := range [][3]string{{lost, first, lost}, {other, first, lost}, {other, lost, other}} {
+		if rs.hearMark(step[0], step[1]); rs.history != step[2] {
+			t.Fatalf("after %v the mark is %s", step, rs.history)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import grpc
 import pytest
 
 import lockstep
+from lockstep._mark import Mark
 from lockstep._operation import build
 from lockstep._throttle import THROTTLED, Throttles
 from lockstep.v1 import lockstep_pb2 as pb
@@ -20,6 +21,7 @@ SAVED = pb.Answer(status=pb.STATUS_SAVED)
 NO_LEADER = pb.Answer(status=pb.STATUS_REFUSED, reason=pb.Reason(code="no_leader", retryable=True))
 HOT_KEY = pb.Answer(status=pb.STATUS_REFUSED, reason=pb.Reason(code="hot_key", retryable=True))
 SILENCE, CRASH = "silence", "crash"
+LOST_MARK = "lost"
 CLAIM = lockstep.Call("shop.claim", writes=["{bob}/coins", "{drop}"])
 
 STORIES = {
@@ -60,6 +62,8 @@ async def scripted(
 
     async def status(request: bytes, context: Any) -> bytes:
         questions.append(pb.StatusRequest.FromString(request).time_only)
+        if dict(context.invocation_metadata()).get("lockstep-history") == LOST_MARK:
+            await context.abort(grpc.StatusCode.FAILED_PRECONDITION, "it was rolled back")
         return pb.NodeStatus(serving=True, log_time_ms=status_ms()).SerializeToString()
 
     calls = {"Execute": execute, "Describe": describe, "GetStatus": status}
@@ -383,3 +387,22 @@ def test_a_prefix_that_is_partly_deleted_is_not_refused() -> None:
 
     with pytest.raises(lockstep.Unknown, match="1000 rows were deleted"):
         asyncio.run(story())
+
+
+def test_a_late_answer_does_not_replace_a_mark_that_its_sequencer_has_not_checked() -> None:
+    first, lost, other = f"{1:016x}-a", f"{2:016x}-a", f"{3:016x}-b"
+    mark = Mark(first)
+    for heard, checked, kept in [(lost, first, lost), (other, first, lost), (other, lost, other)]:
+        mark.hear(heard, checked)
+        assert mark.text == kept
+
+
+def test_a_change_of_tokens_is_refused_once_the_history_is_lost() -> None:
+    async def story() -> None:
+        async with scripted([pb.Answer(status=COMMIT.status, history=LOST_MARK)] * 3, []) as client:
+            await client.execute(CLAIM)
+            await client.revoke_token("shop")
+
+    with pytest.raises(lockstep.Refused) as refusal:
+        asyncio.run(story())
+    assert refusal.value.code == "history_changed"

@@ -24,8 +24,8 @@ const { execute, pipeline } = pb.Lockstep.method;
 export interface Listener {
   /** The mark that each call presents. */
   history(): string;
-  /** Gets each answer that the sequencer itself gave. */
-  hear(answer: pb.Answer, sent: Moment): void;
+  /** Gets each answer that the sequencer itself gave, and the mark that its call presented. */
+  hear(answer: pb.Answer, sent: Moment, checked: string): void;
 }
 
 interface Copy {
@@ -105,13 +105,14 @@ export class Outbox {
 
   #sendOne(copy: Copy): void {
     const sent = now();
+    const checked = this.#listener.history();
     const answered = (answer: pb.Answer) => {
-      this.#listener.hear(answer, sent);
+      this.#listener.hear(answer, sent, checked);
       this.#settle(copy, answer);
     };
     const ended = (ending: Ending) => copy.answered && this.#settle(copy, answerFor(ending));
     const headers = {
-      "lockstep-history": this.#listener.history(),
+      "lockstep-history": checked,
       "lockstep-attempt": copy.attempt?.toString("hex"),
     };
     copy.leave = this.#node.send(execute, copy.request, headers, answered, ended);
@@ -119,10 +120,11 @@ export class Outbox {
 
   #sendBatch(copies: Copy[]): void {
     const sent = now();
+    const checked = this.#listener.history();
     const answered = ({ answers, history }: pb.Answers) => {
       for (const answer of answers) {
         answer.history = history;
-        this.#listener.hear(answer, sent);
+        this.#listener.hear(answer, sent, checked);
         const copy = copies[Number(answer.sequence)];
         if (copy) this.#settle(copy, answer);
       }
@@ -141,11 +143,11 @@ export class Outbox {
       let answer = unknown("disconnected", details);
       if (code === Code.FAILED_PRECONDITION) {
         answer = refused("history_changed", details, { retryable: false });
-        this.#listener.hear(answer, sent);
+        this.#listener.hear(answer, sent, checked);
       }
       for (const copy of copies) this.#settle(copy, answer);
     };
-    const headers = { "lockstep-history": this.#listener.history() };
+    const headers = { "lockstep-history": checked };
     const cancel = this.#node.send(pipeline, numbered(copies), headers, answered, ended);
     const leave = () => isAwaited() || cancel();
     for (const copy of copies) copy.leave = leave;

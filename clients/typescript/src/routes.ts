@@ -166,7 +166,7 @@ export class Routes {
     const node = new Node(info.address, this.#access, addresseeOf(info.name, this.#cluster));
     const outbox = new Outbox(node, {
       history: () => this.#history,
-      hear: (answer, sent) => this.#hear(route, answer, sent),
+      hear: (answer, sent, checked) => this.#hear(route, answer, sent, checked),
     });
     const health = { leader: false, behind: false, quiet: false, silentSinceMs: 0 };
     const route: Route = { info, lane, node, outbox, met: "nobody", knownAtDial: -1, ...health };
@@ -246,10 +246,10 @@ export class Routes {
     }
   }
 
-  #hear(route: Route, answer: pb.Answer, sent: Moment): void {
+  #hear(route: Route, answer: pb.Answer, sent: Moment, checked: string): void {
     route.silentSinceMs = performance.now();
     route.quiet = false;
-    if (answer.history > this.#history) this.#history = answer.history;
+    this.#history = markToKeep(this.#history, answer.history, checked);
     if (answer.reason?.code === "history_changed") this.historyChanged = answer;
     // Only a sequencer that has just had the request ordered is sure to know the present time.
     if (answer.position || isExpired(answer)) this.ids.hear(answer.logTimeMs, sent);
@@ -282,4 +282,11 @@ function cost(route: Route, home: number | undefined, last: Route | undefined): 
   const elsewhere = !last && route.lane !== home;
   const flaws = [route.quiet, route.behind, sameLane, sameZone, !route.leader, elsewhere];
   return flaws.reduce((rank, flaw) => 2 * rank + Number(flaw), 0) * 2 ** 20 + route.outbox.owed;
+}
+
+/** The greater, unless it is of another branch, which may lack what has been seen since `checked`. */
+export function markToKeep(kept: string, heard: string, checked: string): string {
+  const epochDigits = 16;
+  const continues = kept === checked || kept.slice(epochDigits) === heard.slice(epochDigits);
+  return continues && heard > kept ? heard : kept;
 }

@@ -13,6 +13,7 @@ import { Call, type Client, connect, type LockstepError, Read, Update } from "..
 import * as pb from "../src/lockstep/v1/lockstep_pb.js";
 import { build } from "../src/operation.js";
 import { homePartition } from "../src/placement.js";
+import { markToKeep } from "../src/routes.js";
 import { THROTTLED, Throttles } from "../src/throttle.js";
 
 type Fields = Omit<MessageInitShape<typeof pb.AnswerSchema>, "$typeName">;
@@ -380,4 +381,11 @@ await test("requests are placed as the shared vectors say", async () => {
       name,
     );
   }
+});
+
+await test("a late answer does not replace a mark that its sequencer has not checked", () => {
+  const [first, lost, other] = ["0000000000000001-a", "0000000000000002-a", "0000000000000003-b"];
+  assert.equal(markToKeep(first, lost, ""), lost);
+  assert.equal(markToKeep(lost, other, first), lost);
+  assert.equal(markToKeep(lost, other, lost), other);
 });

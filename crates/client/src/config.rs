@@ -132,8 +132,8 @@ impl Client {
         &self,
     ) -> Result<(ConfigurationClient<Signed>, Option<u128>), Error> {
         let (channel, _) = self.first_with_config().await?;
-        let status =
-            self.nodes.status(&mut LockstepClient::new(channel.clone()), GET_TIMEOUT).await;
+        let mut node = LockstepClient::new(channel.clone());
+        let status = self.nodes.status_if_history_holds(&mut node, GET_TIMEOUT).await;
         Ok((ConfigurationClient::new(channel), first_attempt(&status.map_err(unanswered)?)))
     }
 

@@ -17,8 +17,8 @@ use tokio::{runtime::Handle, sync::Semaphore};
 use tonic::transport::Endpoint;
 
 use crate::{
-    Client, Credentials, Error, NodeChannel, credentials::Signed, succession::Succession,
-    tokens::refusal,
+    Client, Credentials, Error, NodeChannel, credentials::Signed, mark::Mark,
+    succession::Succession, tokens::refusal,
 };
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -53,6 +53,7 @@ pub(crate) struct Nodes {
     /// The CA with which the places were made.
     trusted: Mutex<Option<String>>,
     pub succession: Mutex<Succession>,
+    pub mark: Mark,
 }
 
 struct Place {
@@ -94,6 +95,7 @@ impl Nodes {
         let topology = placement.topology();
         Ok(Nodes {
             latest: RwLock::new((cluster.clone().into(), placement)),
+            mark: Mark(cluster.history.clone().into()),
             cluster,
             identity: identity.into(),
             topology,
@@ -172,6 +174,21 @@ impl Nodes {
             *self.served_at.lock().unwrap() = Instant::now();
         }
         Ok(status)
+    }
+
+    /// Asks a sequencer for its status, which it refuses if it has lost what this client has seen.
+    pub async fn status_if_history_holds(
+        &self,
+        stub: &mut Stub,
+        timeout: Duration,
+    ) -> tonic::Result<api::NodeStatus> {
+        let mut call = tonic::Request::new(api::StatusRequest::default());
+        self.mark.present(&mut call);
+        within(timeout, stub.get_status(call)).await.map_err(|mut status| {
+            // For `refusal`, since other calls mean something else by the same code.
+            status.metadata_mut().insert(api::HISTORY_HEADER, 1.into());
+            status
+        })
     }
 
     /// Asks one of the endpoints where the nodes are, unless a sequencer has served lately.

@@ -70,8 +70,7 @@ impl Client {
             let mut node = api::lockstep_client::LockstepClient::new(channel.clone());
             let mut stub = TokensClient::new(channel);
             let list = within(LIST_TIMEOUT, stub.list(api::ListTokensRequest {})).await?;
-            let status =
-                within(LIST_TIMEOUT, node.get_status(api::StatusRequest::default())).await?;
+            let status = self.nodes.status_if_history_holds(&mut node, LIST_TIMEOUT).await?;
             if !status.serving {
                 tokio::time::sleep(LIST_TIMEOUT / 3).await;
             }
@@ -97,6 +96,9 @@ pub(crate) fn refusal(status: &Status) -> Option<Error> {
     let code = match status.code() {
         Code::Unauthenticated => "unauthenticated",
         Code::PermissionDenied => "forbidden",
+        Code::FailedPrecondition if status.metadata().contains_key(api::HISTORY_HEADER) => {
+            "history_changed"
+        }
         Code::InvalidArgument | Code::FailedPrecondition => "invalid",
         _ => return None,
     };

@@ -47,8 +47,12 @@ impl Client {
         self.identify(request).append_to(&mut frame, 0, TIMEOUT.as_millis() as u32, attempt);
         let mut call = once(attempt, api::Requests::decode(&frame[..]).ok()?.requests.pop()?);
         call.metadata_mut().insert(api::URGENT_HEADER, MetadataValue::from_static("1"));
+        let checked = self.nodes.mark.present(&mut call);
         match within(TIMEOUT + STATUS_TIMEOUT, stub.execute(call)).await {
-            Ok(answer) => Some(answer.into()),
+            Ok(answer) => {
+                self.nodes.mark.hear(answer.history.clone(), &checked);
+                Some(answer.into())
+            }
             // Only a refusal at the door comes with this advice.
             Err(status)
                 if status.code() == Code::ResourceExhausted

@@ -406,3 +406,19 @@ async fn a_client_that_is_told_to_slow_down_holds_back_only_that_procedure_on_th
     }
     panic!("every call was sent");
 }
+
+#[tokio::test]
+async fn a_pipeline_whose_opening_is_delayed_across_a_roll_back_carries_nothing() {
+    let cluster = Cluster::start(1).await;
+    cluster.delay_openings("seq-0-1", true);
+    let client = cluster.client(Options::default()).await;
+    cluster.set_mark("7", false);
+    client.execute(write()).await.committed().unwrap();
+
+    cluster.set_mark("7", true);
+    ["seq-0-0", "seq-0-2"].iter().for_each(|it| cluster.set(it, Manner::Refuse("no_leader")));
+    cluster.delay_openings("seq-0-1", false);
+    assert!(client.execute(write()).await.committed().is_err());
+    assert!(cluster.ids_seen_by("seq-0-1").is_empty());
+    assert_eq!(code(&client.execute(write()).await), "history_changed");
+}

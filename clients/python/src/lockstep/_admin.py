@@ -46,7 +46,7 @@ async def ask(
 
 
 async def tokens(routes: Routes, timeout_s: float) -> TokenList:
-    node, _ = await serving_sequencer(routes, timeout_s)
+    node, _ = await serving_sequencer(routes, timeout_s, routes.mark.text)
     with explained():
         return await node.call("Tokens/List", ListTokensRequest(), TokenList, timeout_s)
 
@@ -55,7 +55,7 @@ async def change_token(
     routes: Routes, method: str, token: Token, reply: type[Reply], timeout_s: float
 ) -> Reply:
     """A change has no id, so it is sent once, with a date against delays and an attempt."""
-    node, status = await serving_sequencer(routes, timeout_s)
+    node, status = await serving_sequencer(routes, timeout_s, routes.mark.text)
     dated = Token(sent_after_ms=status.log_time_ms)
     dated.MergeFrom(token)
     attempt = status.ticket.to_bytes(8) + (1).to_bytes(8) if status.ticket else b""
@@ -63,16 +63,18 @@ async def change_token(
         return await node.call(f"Tokens/{method}", dated, reply, timeout_s, attempt)
 
 
-async def serving_sequencer(routes: Routes, timeout_s: float) -> tuple[Node, pb.NodeStatus]:
-    """The first sequencer to say that it serves, and its status."""
+async def serving_sequencer(
+    routes: Routes, timeout_s: float, history: str = ""
+) -> tuple[Node, pb.NodeStatus]:
+    """The first sequencer to say that it serves and has this history mark, and its status."""
 
     async def until_serving(node: Node) -> tuple[Node, pb.NodeStatus]:
         request = pb.StatusRequest()
         while not node.is_closed:
             try:
-                with explained():
+                with explained(REFUSALS | {grpc.StatusCode.FAILED_PRECONDITION: "history_changed"}):
                     status = await node.call(
-                        "Lockstep/GetStatus", request, pb.NodeStatus, timeout_s
+                        "Lockstep/GetStatus", request, pb.NodeStatus, timeout_s, history=history
                     )
                 if status.serving:
                     return node, status
@@ -100,12 +102,12 @@ async def serving_sequencer(routes: Routes, timeout_s: float) -> tuple[Node, pb.
 
 
 @contextmanager
-def explained() -> Iterator[None]:
+def explained(refusals: dict[grpc.StatusCode, str] = REFUSALS) -> Iterator[None]:
     try:
         yield
     except grpc.aio.AioRpcError as error:
         message = error.details() or error.code().name
-        if code := REFUSALS.get(error.code()):
+        if code := refusals.get(error.code()):
             raise refusal(code, message) from None
         raise failure(verdict(pb.STATUS_UNKNOWN, "no_answer", message)) from None
     except (asyncio.CancelledError, grpc.aio.UsageError):

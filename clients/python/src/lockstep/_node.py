@@ -148,14 +148,16 @@ class Node:
         reply: type[Reply],
         timeout_s: float,
         attempt: bytes = b"",
+        history: str = "",
     ) -> Reply:
         if not self._channel:
             await self._locate(timeout_s)
         call = self._open_channel().unary_unary(
             f"/lockstep.v1.{method}", type(request).SerializeToString, reply.FromString
         )
+        metadata = (*self._naming(attempt), ("lockstep-history", history))
         try:
-            return await call(request, timeout=timeout_s, metadata=self._naming(attempt))
+            return await call(request, timeout=timeout_s, metadata=metadata)
         except grpc.aio.AioRpcError as error:
             # The frames of its traceback hold the channel, for as long as anyone keeps the error.
             raise error.with_traceback(None) from None

@@ -13,6 +13,7 @@ import grpc
 
 from ._answer import verdict
 from ._ids import Moment, now
+from ._mark import Mark
 from ._node import CLOSED, Node, answer_for, is_cancelled
 from .v1 import lockstep_pb2 as pb
 
@@ -26,11 +27,9 @@ Copy = tuple[pb.Request, asyncio.Future[pb.Answer]]
 
 
 class Outbox:
-    def __init__(
-        self, node: Node, history: Callable[[], str], hear: Callable[[pb.Answer, Moment], None]
-    ) -> None:
-        """Each call presents the mark that `history` gives. `hear` gets the sequencer's answers."""
-        self._node, self._history, self._hear = node, history, hear
+    def __init__(self, node: Node, mark: Mark, hear: Callable[[pb.Answer, Moment], None]) -> None:
+        """Each call presents `mark`. `hear` gets the sequencer's answers."""
+        self._node, self._mark, self._hear = node, mark, hear
         self._loop = asyncio.get_running_loop()
         self._unsent: list[Copy] = []
         self.owed = 0
@@ -93,11 +92,12 @@ class Outbox:
                 answer.set_result(rest)
 
     async def _execute(self, request: pb.Request) -> pb.Answer:
-        sent = now()
+        sent, checked = now(), self._mark.text
         try:
-            answer = await self._node.execute(request, self._history())
+            answer = await self._node.execute(request, checked)
         except grpc.aio.AioRpcError as error:
             return answer_for(error)
+        self._mark.hear(answer.history, checked)
         self._hear(answer, sent)
         return answer
 
@@ -112,10 +112,11 @@ class Outbox:
         for sequence, (request, _) in enumerate(copies):
             request.sequence = sequence
         batch, sent = pb.Requests(requests=[request for request, _ in copies]), now()
+        checked = self._mark.text
         try:
-            async for message in self._node.pipeline(batch, self._history()):
+            async for message in self._node.pipeline(batch, checked):
+                self._mark.hear(message.history, checked)
                 for answer in message.answers:
-                    answer.history = message.history
                     self._hear(answer, sent)
                     if not (awaited := copies[answer.sequence][1]).done():
                         awaited.set_result(answer)

@@ -23,6 +23,7 @@ from . import _fork
 from ._answer import Error, is_expired, is_outcome, verdict
 from ._identity import STATUS_TIMEOUT_S, SUCCEEDED, Met, are_successors, is_restored, own_status
 from ._ids import Moment, RecentTime, fresh_id, now
+from ._mark import Mark
 from ._node import Access, Node, addressee_of, describe, unavailable
 from ._outbox import Outbox
 from ._placement import first_key, home_lane, home_partition
@@ -74,9 +75,8 @@ class Routes:
         self._replacements = 0
         # A moving average of the time from sending a copy to its outcome.
         self._usual_wait_s = 0.0
-        # The greatest history mark among the answers. Each call presents it.
-        self._history = cluster.history
-        # Once that history is known to be lost, the answer to every further request.
+        self.mark = Mark(cluster.history)
+        # Once the mark's history is known to be lost, the answer to every further request.
         self.history_changed: pb.Answer | None = None
         self.room = asyncio.Semaphore(MAX_IN_FLIGHT)
         self.time = RecentTime(cluster.request_ttl_s)
@@ -119,7 +119,7 @@ class Routes:
             self._hear(route, answer, sent)
 
         node = Node(info.address, self.access, addressee_of(info.name, self._cluster))
-        route = Route(info, node, Outbox(node, lambda: self._history, hear))
+        route = Route(info, node, Outbox(node, self.mark, hear))
         return route
 
     def _spawn(self, work: Coroutine[None, None, None]) -> None:
@@ -236,7 +236,6 @@ class Routes:
 
     def _hear(self, route: Route, answer: pb.Answer, sent: Moment) -> None:
         route.silent_since, route.quiet = monotonic(), False
-        self._history = max(self._history, answer.history)
         if answer.reason.code == "history_changed":
             self.history_changed = answer
         # Only a sequencer that has just had the request ordered is sure to know the present time.

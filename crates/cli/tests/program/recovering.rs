@@ -7,11 +7,13 @@ use std::{
     process::Command,
 };
 
+use lockstep_client::{Error, Options, api};
 use lockstep_model::{Topology, log::RECENT_BRANCHES};
 use lockstep_platform::ClusterFile;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
+    exports::connect,
     feeds::over_http,
     harness::{Running, Site, eventually},
 };
@@ -154,6 +156,36 @@ fn await_line(process: &mut Running, words: &str) {
     assert!(found.as_ref().is_some_and(|line| line.contains(words)), "{found:?}");
 }
 
+fn reboot(cluster: &mut Cluster, meanwhile: &str) {
+    cluster.cut_all_power();
+    let mut shell = Command::new("sh");
+    shell.args(["-c", meanwhile]).current_dir(cluster.site.path(""));
+    assert!(shell.status().unwrap().success());
+    cluster.start_all_but(&[]);
+    cluster.put("bob");
+}
+
+#[test]
+fn a_client_that_saw_a_lost_write_can_neither_fork_nor_change_the_configuration() {
+    let mut cluster = Cluster::new(ONE_LANE, |_, _| {});
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(connect(&cluster.site));
+    reboot(&mut cluster, "cp -a shop copy");
+    eventually(|| runtime.block_on(client.put("shield", "ann")).committed().is_ok());
+    reboot(&mut cluster, "rm -r shop && mv copy shop");
+
+    let is_refused = |outcome: Result<(), Error>| match outcome.unwrap_err() {
+        Error::NotCommitted(answer) => {
+            answer.reason().is_some_and(|it| it.code == "history_changed")
+        }
+        _ => false,
+    };
+    let by_fork = async || client.fork(Options::default()).get("shield").await.map(drop);
+    eventually(|| is_refused(runtime.block_on(by_fork())));
+    let change = api::ConfigChange { recording: Some(true), ..Default::default() };
+    eventually(|| is_refused(runtime.block_on(client.change_config(change.clone())).map(drop)));
+}
+
 /// Epochs list only the last few branches, and a new era's list none of the old one's.
 #[test]
 fn a_lost_history_stays_refused_through_many_power_cuts_and_a_change_of_lanes() {
@@ -165,20 +197,6 @@ fn a_lost_history_stays_refused_through_many_power_cuts_and_a_change_of_lanes() 
             page["reason"]["code"] != "not_serving"
         });
         page["cursor"].as_str().or(page["reason"]["code"].as_str()).unwrap().to_owned()
-    };
-    let reboot = |cluster: &mut Cluster, meanwhile: &str| {
-        cluster.cut_all_power();
-        let mut shell = Command::new("sh");
-        assert!(
-            shell
-                .args(["-c", meanwhile])
-                .current_dir(cluster.site.path(""))
-                .status()
-                .unwrap()
-                .success()
-        );
-        cluster.start_all_but(&[]);
-        cluster.put("bob");
     };
     let kept = ask(&cluster, "");
     reboot(&mut cluster, "cp -a shop copy");

@@ -50,6 +50,9 @@ struct State {
     leader_zone: Option<u32>,
     /// What statuses say besides.
     status: api::NodeStatus,
+    /// What answers give as the history mark, and whether a call that presents it is refused.
+    mark: (String, bool),
+    delays_openings: bool,
 }
 
 #[derive(Clone)]
@@ -157,6 +160,14 @@ impl Cluster {
         self.nodes[name].state.lock().unwrap().status = status;
     }
 
+    pub fn set_mark(&self, mark: &str, is_lost: bool) {
+        self.nodes.values().for_each(|it| it.state.lock().unwrap().mark = (mark.into(), is_lost));
+    }
+
+    pub fn delay_openings(&self, name: &str, delays: bool) {
+        self.nodes[name].state.lock().unwrap().delays_openings = delays;
+    }
+
     pub fn set_all(&self, manner: Manner) {
         self.nodes.keys().for_each(|name| self.set(name, manner));
     }
@@ -200,6 +211,13 @@ impl Node {
         self.state.lock().unwrap().manner
     }
 
+    fn check_mark<Message>(&self, call: &Request<Message>) -> Result<()> {
+        match (&self.state.lock().unwrap().mark, call.metadata().get(api::HISTORY_HEADER)) {
+            ((lost, true), Some(mark)) if mark == lost => Err(Status::failed_precondition("lost")),
+            _ => Ok(()),
+        }
+    }
+
     fn answer(&self, requests: Vec<api::Request>) -> Option<Result<api::Answers>> {
         let mut state = self.state.lock().unwrap();
         let ids = requests.iter().map(|request| request.id.clone());
@@ -238,7 +256,7 @@ impl Node {
         };
         Some(Ok(api::Answers {
             answers: requests.into_iter().map(answer).collect(),
-            ..Default::default()
+            history: state.mark.0.clone(),
         }))
     }
 }
@@ -251,6 +269,10 @@ impl lockstep_server::Lockstep for Node {
         &self,
         requests: Request<Streaming<api::Requests>>,
     ) -> Result<Response<Self::PipelineStream>> {
+        while self.state.lock().unwrap().delays_openings {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        self.check_mark(&requests)?;
         let (node, same) = (self.clone(), self.clone());
         let answers = requests.into_inner().filter_map(move |frame| {
             std::future::ready(frame.ok().and_then(|frame| node.answer(frame.requests)))
@@ -274,6 +296,7 @@ impl lockstep_server::Lockstep for Node {
         &self,
         request: Request<api::StatusRequest>,
     ) -> Result<Response<api::NodeStatus>> {
+        self.check_mark(&request)?;
         if self.manner() == Manner::HangUp && !self.leader {
             return Err(Status::unavailable("dying"));
         }

@@ -1,0 +1,16 @@
+"""The greatest history mark among a client's answers."""
+
+from dataclasses import dataclass
+
+# A mark begins with its epoch. The rest names its branch.
+EPOCH_DIGITS = 16
+
+
+@dataclass
+class Mark:
+    text: str
+
+    def hear(self, heard: str, checked: str) -> None:
+        """Another branch may lack what the client has seen since the call presented `checked`."""
+        if self.text == checked or self.text[EPOCH_DIGITS:] == heard[EPOCH_DIGITS:]:
+            self.text = max(self.text, heard)

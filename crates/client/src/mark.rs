@@ -1,0 +1,49 @@
+//! The greatest [history mark](lockstep_model::history) among the answers of a client and its forks.
+
+use std::sync::Mutex;
+
+use lockstep_api::HISTORY_HEADER;
+
+/// A mark begins with its epoch. The rest names its branch.
+const EPOCH_DIGITS: usize = 16;
+
+pub(crate) struct Mark(pub Mutex<String>);
+
+impl Mark {
+    pub fn get(&self) -> String {
+        self.0.lock().unwrap().clone()
+    }
+
+    /// Puts the mark on a call, and gives it.
+    pub fn present<Message>(&self, call: &mut tonic::Request<Message>) -> String {
+        let mark = self.get();
+        if let Ok(value) = mark.parse() {
+            call.metadata_mut().insert(HISTORY_HEADER, value);
+        }
+        mark
+    }
+
+    /// Takes in the mark of a sequencer that has `checked` one of this client's. Returns false, and takes
+    /// nothing, if that sequencer's history may lack what the client has seen since.
+    pub fn hear(&self, heard: String, checked: &str) -> bool {
+        let mut kept = self.0.lock().unwrap();
+        let continues = heard.is_empty()
+            || *kept == checked
+            || kept.get(EPOCH_DIGITS..) == heard.get(EPOCH_DIGITS..);
+        if continues && heard > *kept {
+            *kept = heard;
+        }
+        continues
+    }
+}
+
+#[test]
+fn a_late_call_does_not_replace_a_mark_that_its_sequencer_has_not_checked() {
+    let [first, lost, other] =
+        [(1, 'a'), (2, 'a'), (3, 'b')].map(|(epoch, branch)| format!("{epoch:016x}{branch}"));
+    let mark = Mark(first.clone().into());
+    assert!(mark.hear(lost.clone(), &first) && !mark.hear(other.clone(), &first));
+    assert_eq!(mark.get(), lost);
+    assert!(mark.hear(other.clone(), &lost));
+    assert_eq!(mark.get(), other);
+}
