@@ -55,6 +55,8 @@ pub struct Overview {
     pub lanes: Vec<Group>,
     pub partitions: Vec<Group>,
     pub registrars: Registrars,
+    /// Replicas whose change logs have a gap, while a sibling's has none.
+    pub refilling: Vec<String>,
     /// Alarms first, then what most nodes say, and slow machines last.
     pub notes: Vec<Note>,
 }
@@ -139,6 +141,7 @@ impl Overview {
             lanes: groups(Kind::Lane, &lanes),
             partitions: partition_groups,
             registrars: Registrars::of(reports, retired),
+            refilling: partitions.values().flat_map(|it| refilling(it)).collect(),
             notes: notes(
                 (reports.iter().chain(retired.iter().filter(|it| is_stopped(it))))
                     .chain(joining.iter().filter(|it| it.status.is_ok())),
@@ -162,6 +165,7 @@ impl Overview {
         let all_vote = |group: &Group| group.survives == Some((group.members.len().max(1) - 1) / 2);
         self.members().all(|member| member.state == State::Serving)
             && self.registrars.worry().is_none()
+            && self.refilling.is_empty()
             && self
                 .lanes
                 .iter()
@@ -213,6 +217,7 @@ impl Overview {
             (per_second(self.traffic.unknown), "no outcome in time for"),
             (self.backup.as_ref().and_then(Backup::worry), "the backup is"),
             (self.registrars.worry(), "some registrars"),
+            (list(self.refilling.iter()), "the change log is being refilled at"),
             (flagged("certificate_expiring"), "certificates expire soon at"),
         ]
         .into_iter()
@@ -239,6 +244,14 @@ pub(crate) fn list(items: impl Iterator<Item = impl ToString>) -> Option<String>
         few @ ([_] | [_, _] | [_, _, _]) => Some(few.join(", ")),
         [first, others @ ..] => Some(format!("{first} and {} others", others.len())),
     }
+}
+
+fn refilling(siblings: &[&NodeReport]) -> Vec<String> {
+    let has_gap = |it: &NodeStatus| counter(it, "change_log_has_gap") > 0;
+    let lacking = siblings.iter().filter(|it| it.status.as_ref().is_ok_and(has_gap));
+    let lacking = Vec::from_iter(lacking.map(|it| it.node.name.clone()));
+    // A gap that all have may be there for good.
+    if lacking.len() < siblings.len() { lacking } else { Vec::new() }
 }
 
 fn is_short_of_disk(status: &NodeStatus) -> bool {

@@ -5,7 +5,7 @@
 
 mod screen;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use lockstep_client::{Error, NodeReport, api::node::Group};
 use lockstep_console::Overview;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     connect::{Connection, seconds},
     exit::Exit,
-    output::{say, table},
+    output::{note, say, table},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -35,7 +35,7 @@ pub struct Args {
     /// How long to wait for each node
     #[arg(long, value_name = "SECONDS", default_value = "1.5", value_parser = seconds)]
     timeout: Duration,
-    /// First wait until every node has caught up and votes, so that the next may be restarted. Exits 8 after SECONDS [default: 300]
+    /// First wait until every node has caught up, votes and has stored what it serves, so that the next may be restarted or erased. Exits 8 after SECONDS [default: 300]
     #[arg(long, value_name = "SECONDS", num_args = 0..=1, default_missing_value = "300", value_parser = seconds)]
     wait: Option<Duration>,
     #[command(flatten)]
@@ -51,12 +51,14 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             opened => break opened?,
         }
     };
-    let (reports, others, overview) = loop {
+    let mut stored = Stored::default();
+    let (reports, others, overview, unstored) = loop {
         let reports = client.statuses(args.timeout).await;
         let others = client.other_nodes(&reports, args.timeout).await;
         let overview = Overview::of(&client.latest_cluster(), &reports, &others);
-        if overview.is_whole() || !is_patient() {
-            break (reports, others, overview);
+        let unstored = stored.first_lacking(&reports);
+        if (overview.is_whole() && unstored.is_none()) || !is_patient() {
+            break (reports, others, overview, unstored);
         }
         sleep(POLL_INTERVAL).await;
     };
@@ -74,7 +76,34 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     } else {
         table(screen::screen(&overview));
     }
+    if let Some(name) = unstored.filter(|_| args.wait.is_some()) {
+        note(format_args!("{name} has yet to store a checkpoint that it could restart from"));
+        return Ok(Exit::Incomplete);
+    }
     Ok(if args.wait.is_none() || overview.is_whole() { Exit::Done } else { Exit::Incomplete })
+}
+
+/// The replicas, by name and process, that have been seen with a checkpoint that they could restart from.
+///
+/// A partition's log is trimmed once two replicas have stored theirs, so the third often lacks one for a moment. In a
+/// large cluster some replica always does.
+#[derive(Default)]
+struct Stored(BTreeSet<(String, u32)>);
+
+impl Stored {
+    fn first_lacking(&mut self, reports: &[NodeReport]) -> Option<String> {
+        let mut lacking = None;
+        for NodeReport { node, status } in reports {
+            let Ok(status) = status else { continue };
+            let process = (node.name.clone(), status.pid);
+            match status.counters.get("restartable") {
+                Some(0) if !self.0.contains(&process) => lacking = lacking.or(Some(process.0)),
+                Some(1) => _ = self.0.insert(process),
+                _ => {}
+            }
+        }
+        lacking
+    }
 }
 
 /// Said by `up` and `status` while the links are delayed, so that the delay is not forgotten.

@@ -218,6 +218,29 @@ fn a_replica_that_serves_from_a_stalled_or_full_disk_is_not_healthy() {
 }
 
 #[test]
+fn a_change_log_is_waited_for_while_a_sibling_can_refill_it() {
+    let mut fleet = Fleet::healthy();
+    (0..FLEET.lanes).for_each(|lane| fleet.node(&format!("seq-{lane}-0")).lane_leader = true);
+    assert!(fleet.overview().is_whole());
+    for (name, is_whole) in [("rep-5-0", false), ("rep-5-1", false), ("rep-5-2", true)] {
+        fleet.node(name).counters.insert("change_log_has_gap".into(), 1);
+        assert_eq!(fleet.overview().is_whole(), is_whole);
+        assert_eq!(fleet.overview().headline.contains("refilled at rep-5-0"), !is_whole);
+    }
+}
+
+#[test]
+fn each_replicas_process_is_waited_for_until_it_has_once_been_restartable() {
+    let (mut fleet, mut stored) = (Fleet::healthy(), Stored::default());
+    for (pid, restartable, is_awaited) in [(1, 0, true), (1, 1, false), (1, 0, false), (2, 0, true)]
+    {
+        fleet.node("rep-5-0").pid = pid;
+        fleet.node("rep-5-0").counters.insert("restartable".into(), restartable);
+        assert_eq!(stored.first_lacking(&fleet.0).is_some(), is_awaited);
+    }
+}
+
+#[test]
 fn requests_that_get_no_outcome_are_not_healthy() {
     let mut fleet = Fleet::healthy();
     fleet.load("seq-0-0").per_second.insert("unknown".into(), 7.0);
