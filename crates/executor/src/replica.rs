@@ -209,6 +209,7 @@ impl Replica {
                 let summary = &restored.summary;
                 tracing::info!(epoch = %summary.admitted.epoch, "restored the checkpoint");
                 context.record_shares.recall(summary.record_shares);
+                context.runtime.forget_modules();
                 self.phase = Phase::Running(Box::new(Running::new(
                     *restored, room, holdings, store, context,
                 )));
