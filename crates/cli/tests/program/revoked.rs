@@ -247,3 +247,16 @@ fn a_node_that_is_out_of_touch_answers_nothing_alone_but_status_and_recovery() {
     let _back = majority.map(|name| shop.site.spawn(&format!("node --dir shop --name {name}")));
     await_all(200);
 }
+
+#[test]
+fn a_backup_token_may_only_read_the_configuration_and_lease_recording() {
+    let shop = Shop::open(1);
+    let token = shop.token("nightly", "--role backup");
+    let mut allowed = routes();
+    allowed.retain(|route| {
+        route.contains("Configuration/")
+            && !has(&begin(&shop, ("seq-0-0", &token), route, &[])(), b"forbidden")
+    });
+    let methods = allowed.iter().filter_map(|route| route.rsplit('/').next());
+    assert_eq!(Vec::from_iter(methods), ["Get", "LeaseRecording"]);
+}
