@@ -13,8 +13,9 @@
 | the index column of pandas was refused with no cause | it has no name | it is ignored |
 
 **Tries.** Refusing U+0A0D and U+0D0A, which are CR LF misread, would miss LF alone, and U+0D0A is a Malayalam letter. The first rule counted a line's true ending as part of a stretch, and would have refused many lines of Chinese. An independent test of the second, by a model, found that it refused 上本町, so a lone LF counts only at the end of a stretch or in a last line without an ending (`import_refuses_sound_utf16.py`).
+Another found that 上本町 was still refused there, and 剧本上 at the end of any line in big-endian. So a line passes if all its doubtful characters are in the first level of a Chinese or Japanese character set (`import_refuses_last_utf16_line.py`).
 
-**What cannot be told.** An open quote that a later quote closes just before a separator is a valid CSV. A few runs of Chinese in UTF-16 look like hidden lines; the message says to save the file in UTF-8.
+**What cannot be told.** An open quote that a later quote closes just before a separator is a valid CSV. 上本町 has the very bytes of an appended line `N,g:u`, and is read as Japanese. Such a run beside a rare ideograph is refused; the message says to save the file in UTF-8.
 
 **Elsewhere.** JSON lines shared the lenient decoder. `text::decode` was strict already.
 

@@ -1,0 +1,18 @@
+# L33. `status --wait` passed a replica that lacked its checkpoint or its change log
+
+**Found by** a check of the guides' [unsafe defaults](../contradictions.md), by a model.
+
+**How it showed.** A partition's three folders were erased in turn under load, with `status --wait` in between. It succeeded each time, and all three change logs then had a lasting gap. No loss of rows was seen.
+
+**Cause.** The wait asked only whether a replica serves. Two guides told the operator to watch two counters as well, and a third said to wait for `healthy`.
+
+**Fix.** It waits until each replica's process has once been `restartable`, and while a change log has a gap that a sibling's lacks. Such a gap is `DEGRADED` too.
+Asking all replicas to be restartable at once was dropped on paper: a log is trimmed once two have stored a checkpoint, so among 600 replicas some third always trails.
+
+**Elsewhere.** It already waited for registrars. `replace` checks the siblings' checkpoints, but not their change logs.
+
+**What remains.** While all three replicas have a gap, the wait cannot tell whether one of them lacks more than the others.
+
+**Tests.** `wait_passes_refilled_replica.py`, and two in `cli/src/status/tests.rs`.
+
+**Cost.** The wait can take one more checkpoint, and as long as the copying of a change log.
