@@ -6,7 +6,7 @@
 //!
 //! Invariant: from the epoch whose configuration lists a tenant, each of its transactions runs as a no-op.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +14,14 @@ use crate::{Allowance, Tenant, codec};
 
 /// Ascending ranges with gaps between them. Each gap holds a token in force, so there are few.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revoked(Arc<[Range<u32>]>);
+pub struct Revoked(Arc<[Numbers]>);
+
+/// From `start`, and up to but not including `end`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Numbers {
+    start: u32,
+    end: u32,
+}
 
 impl Revoked {
     /// The first format whose configuration lists any.
@@ -42,18 +49,18 @@ impl Revoked {
     }
 
     #[inline]
-    fn range_around(&self, number: u32) -> Option<&Range<u32>> {
+    fn range_around(&self, number: u32) -> Option<&Numbers> {
         self.0.get(self.0.partition_point(|it| it.end <= number)).filter(|it| it.start <= number)
     }
 }
 
 impl FromIterator<Tenant> for Revoked {
     fn from_iter<All: IntoIterator<Item = Tenant>>(ascending: All) -> Revoked {
-        let mut ranges = Vec::<Range<u32>>::new();
+        let mut ranges = Vec::<Numbers>::new();
         for Tenant(number) in ascending {
             match ranges.last_mut().filter(|last| last.end == number) {
                 Some(last) => last.end += 1,
-                None => ranges.push(number..number + 1),
+                None => ranges.push(Numbers { start: number, end: number + 1 }),
             }
         }
         Revoked(ranges.into())

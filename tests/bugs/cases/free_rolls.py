@@ -4,10 +4,11 @@ The procedure takes a coin, rolls one of eight prizes, and adds it under a key o
 other roll aborts with `undeclared_key`, which undoes the payment. With CONTROL=1 all prizes are
 declared. CASE is another way to the same end:
 
-    prefix     it declares the prize as a prefix     saved      it asks only that each call is saved
-raced      it sends another request under the same id just behind each call, which takes the id
-from any call that needs a second run     burst      the same, but all during a short pause, so that
-no result comes before they are ordered
+    prefix  it declares the prize as a prefix
+    saved   it asks only that each call is saved
+    raced   it sends another request under the same id just behind each call, which takes the id
+            from any call that needs a second run
+    burst   the same, but all during a short pause, so that they are ordered before any result
 """
 
 import os
