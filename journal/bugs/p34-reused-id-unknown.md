@@ -10,4 +10,4 @@
 
 **Left to try.** From format 18, the result could say whether the receipt outlives every copy. That leaves only a receipt's last ten seconds.
 
-**Test.** `a_reused_id_is_refused_however_many_copies_it_has_unless_its_receipt_may_expire` shows it.
+**Test.** `known_issue_p34_a_reused_id_is_refused_under_a_retention_too` shows it.

@@ -11,4 +11,4 @@ The cluster sees the same in both stories: a second token, the same id, another 
 
 **Left to try.** The operator could name each token's space of ids, and give a replacement the same. That is a new feature, and 0.2.0's tokens would still share one.
 
-**Test.** `a_payment_under_a_taken_id_is_refused_and_not_saved` shows the refusal.
+**Test.** `known_issue_v32_no_token_can_use_up_anothers_id` shows the refusal.

@@ -802,3 +802,10 @@ fn windows_end_in_their_time_on_a_lane_that_has_one_sequencer_left() {
     world.run_for(OUTAGE / 2);
     world.settle();
 }
+
+#[test]
+#[should_panic(expected = "IdReused")]
+fn known_issue_v32_no_token_can_use_up_anothers_id() {
+    let answer = pay_under_a_taken_id(Tenant(8), Wait::Outcome, false);
+    assert!(matches!(answer, Answer::Decided(_, Ok(_))), "{answer:?}");
+}

@@ -102,3 +102,12 @@ fn a_reused_id_is_refused_however_many_copies_it_has_unless_its_receipt_may_expi
         assert_eq!(reuse_an_id(true, retention, delay_us), refused);
     }
 }
+
+#[test]
+#[should_panic(expected = "left: Unknown")]
+fn known_issue_p34_a_reused_id_is_refused_under_a_retention_too() {
+    for delay_us in (0..10).map(|step| step * 1000) {
+        let answer = reuse_an_id(false, Some(Duration::from_secs(3)), delay_us);
+        assert_eq!(answer, Answer::Refused(Refusal::IdReused));
+    }
+}
