@@ -28,6 +28,7 @@ The simulator asked the backup what to expect. It keeps a ledger of claims inste
 - While time stood still, `--at` a time ended with the backup, though later transactions had that time too (seed 81000569).
 - Before `upgrade finalise`, a damaged segment stopped the comparison of histories, and so the upload, for good (81000678).
 - A shape that was lost before a promise named it showed only to a restore. The progress names it meanwhile (81000953).
+- `--at` a time failed on a damaged segment that no restore needs, and that `--check` therefore passes (82000650).
 
 Some seeds have a change log of 1 to 3 KB, which is trimmed between two rounds of the upload, so one gap follows another. An upload that has been overtaken so reads eight times as often for a while.
 That mended five of eight such seeds. In the others the log is smaller than what is pending between two appends, so entries go before any reader can have them. A cluster file allows no log under 1 MB.

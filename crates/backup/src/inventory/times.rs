@@ -12,7 +12,7 @@ use lockstep_portable::{Place, Segment};
 use super::{Inventory, Plan, Unrestorable, entries, holes::NEVER};
 use crate::{
     names::{BaseName, SegmentName},
-    objects::Segments,
+    objects::{Segments, or_flaw},
 };
 
 /// Each of these epochs and times can be restored.
@@ -59,7 +59,9 @@ impl Inventory {
             if name.wall_ms <= wall_ms {
                 reached = Some(name.range.end);
             } else if name.range.start.epoch < first {
-                let later = self.times_in(&name).await?.into_iter().find(|it| it.1 > wall_ms);
+                // One that is damaged counts as lost. Another may hold the same entries.
+                let Ok(times) = or_flaw(self.times_in(&name).await)? else { continue };
+                let later = times.into_iter().find(|it| it.1 > wall_ms);
                 first = first.min(later.map_or(name.range.end.epoch, |(epoch, _)| epoch));
                 // Otherwise a segment that ends later may hold what lies before this one.
                 if Some(name.range.start) <= reached {
@@ -99,8 +101,8 @@ impl Inventory {
                 if name.range.end.epoch <= epoch {
                     wall_ms = wall_ms.max(name.wall_ms);
                 } else if name.range.start.epoch <= epoch {
-                    let earlier =
-                        self.times_in(&name).await?.into_iter().filter(|it| it.0 <= epoch);
+                    let Ok(times) = or_flaw(self.times_in(&name).await)? else { continue };
+                    let earlier = times.into_iter().filter(|it| it.0 <= epoch);
                     wall_ms = earlier.map(|it| it.1).fold(wall_ms, u64::max);
                     break;
                 }
