@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use lockstep_client::{
-    Client,
+    Client, NodeReport,
     api::{self, node::Group, node_evidence::Role},
 };
 use lockstep_console::Registrars;
@@ -133,6 +133,11 @@ async fn require_registrars(client: &Client, plan: &Plan) -> anyhow::Result<()> 
     let registrars = Vec::from_iter(any.registrars.iter().flat_map(|it| it.parse::<NodeId>()));
     let reports = client.statuses(NODE_TIMEOUT).await;
     let retired = client.other_nodes(&reports, NODE_TIMEOUT).await.retired_registrars;
+    let lacks_records = |it: &&NodeReport| {
+        it.status.as_ref().is_ok_and(|it| it.counters.get("registrar_lacks_epoch_log") == Some(&1))
+    };
+    let emptied = reports.iter().chain(&retired).filter(lacks_records);
+    let mut emptied = Vec::from_iter(emptied.flat_map(|it| it.node.name.parse::<NodeId>()));
     let Registrars { retired, stopped, .. } = Registrars::of(&reports, &retired);
     let runs_retired = |name: String| retired.contains(&name) && !stopped.contains(&name);
     let is_absent = |it: &NodeId| !has_charter(it) && !runs_retired(it.to_string());
@@ -143,6 +148,16 @@ async fn require_registrars(client: &Client, plan: &Plan) -> anyhow::Result<()> 
         "refusing to recover, because most of the registrars must run, and these do not: {}.\n\
          They would know if a sequencer has run on another folder. Nothing was changed. Start them, \
          or see \"Waiting for registrars\" in docs/runbook.md",
+        names(&absent)
+    );
+    emptied.retain(|it| !absent.contains(it));
+    ensure!(
+        !is_bare || (absent.len() + emptied.len()) * 2 < registrars.len(),
+        "refusing to recover, because most of the registrars must run with their records.\n  \
+         without their records: {}\n  not running:           {}\n\
+         Nothing was changed. Start those that have their disks, or see \"Waiting for registrars\" in \
+         docs/runbook.md",
+        names(&emptied),
         names(&absent)
     );
     Ok(())

@@ -184,8 +184,11 @@ impl Registrar {
 
     /// Whether it counts for every group, and would after a restart.
     pub fn is_complete(&self) -> bool {
-        let records = self.durable.as_ref();
-        self.groups.keys().all(|&group| records.is_some_and(|it| it.of(group).is_complete))
+        self.groups.keys().all(|&group| self.counts_for(group))
+    }
+
+    pub fn counts_for(&self, group: GroupId) -> bool {
+        self.durable.as_ref().is_some_and(|it| it.of(group).is_complete)
     }
 
     /// Reports the end of the write that was last asked for. One that failed is tried again.

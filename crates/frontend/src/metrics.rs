@@ -67,6 +67,7 @@ const SIZES: &[(&str, &str)] = &[
     ("open_snapshots", "Snapshots that exports and backups are reading"),
     ("disk_room_bytes", "How many more bytes of rows fit on the disk"),
     ("registrar_catching_up", "1 while a registrar that has lost its records does not count"),
+    ("registrar_lacks_epoch_log", "1 while such a registrar does not count for the epoch log"),
     ("certificate_expiring", "1 if the node's certificate ends within 60 days, or has ended"),
     ("slow", "1 if the sequencer has lately been much slower than another member of its lane"),
 ];

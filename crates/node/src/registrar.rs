@@ -106,6 +106,8 @@ impl RegistrarDriver {
 
     pub fn add_to(&self, report: &mut Report) {
         report.sizes.push(("registrar_catching_up", (!self.core.is_complete()).into()));
+        let counts = self.core.counts_for(GroupId::Epochs);
+        report.sizes.push(("registrar_lacks_epoch_log", (!counts).into()));
     }
 
     /// Adds what is to be sent to `messages`, and brings `deadline` forward if need be.
