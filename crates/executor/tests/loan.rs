@@ -450,6 +450,9 @@ impl Cluster {
                 }
                 Relayed::RowSets(reply) => (*to, show_row_sets(from, &reply.row_sets)),
                 Relayed::ReconQuery(_) => unreachable!("every key is declared"),
+                Relayed::WantPreview { .. }
+                | Relayed::Preview { .. }
+                | Relayed::ProxyLoans { .. } => unreachable!("there is no drop"),
                 Relayed::Timers(..) | Relayed::TimersOf(..) => unreachable!("no timer is set"),
                 Relayed::Suspect | Relayed::WantSeed(_) | Relayed::Seed(..) => {
                     unreachable!("only sequencers send that")

@@ -251,6 +251,15 @@ impl EncodedLends {
         lend.append_to(buffer);
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = Lend> {
+        let mut rest = self.bytes();
+        std::iter::from_fn(move || {
+            let mut lend = (!rest.is_empty()).then(Lend::default)?;
+            lend.take_over(&mut rest).expect("a sequencer encoded this");
+            Some(lend)
+        })
+    }
+
     /// For [`Lend::take_over`].
     #[inline]
     pub fn bytes(&self) -> &[u8] {
@@ -344,6 +353,16 @@ impl EncodedHosted {
         };
         reader.go_on_from(0);
         reader
+    }
+
+    /// Each transaction, still encoded, whether or not it is in a streak.
+    pub fn txns(&self) -> impl Iterator<Item = &[u8]> {
+        let (whole, large) = (&self.run, self.large.iter());
+        let mut reader = HostedReader { whole, run: whole, streaks: &[], large };
+        std::iter::from_fn(move || {
+            let next = (!reader.is_at_stop()).then(|| reader.take(&mut Borrowing::default()))?;
+            Some(next.expect("a sequencer encoded this").1)
+        })
     }
 
     fn bytes(&self) -> usize {

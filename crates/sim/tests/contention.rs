@@ -24,6 +24,8 @@ const DISTANCE_US: Micros = 3 * MS;
 const TRIP_US: Micros = 6 * DISTANCE_US;
 /// A trade that meets no queue makes nine hops, and waits for a tick and two disks.
 const TRADE_US: Micros = 9 * DISTANCE_US + 15 * MS;
+/// A claim is previewed first, which takes two hops to its lender and two back.
+const CLAIM_US: Micros = TRADE_US + 4 * DISTANCE_US;
 
 /// The background load only deploys the module, and writes now and then.
 fn scenario() -> Scenario {
@@ -194,7 +196,7 @@ fn reads_and_scans_of_the_bots_wallets_do_not_lengthen_a_drops_wait() {
         period.p99_us(Class::Contended)
     };
     let unwatched_us = p99_us(None);
-    assert!(unwatched_us < TRADE_US + TRIP_US);
+    assert!(unwatched_us < CLAIM_US + TRIP_US);
     assert!(p99_us(Some(|bot| Access::read(coins(bot)))) < unwatched_us + TRIP_US / 2);
     assert!(p99_us(Some(|bot| Access::read(bot).as_prefix())) < unwatched_us + TRIP_US / 2);
 }
@@ -403,7 +405,7 @@ fn bridges_between_busy_hosts_keep_level_queues_and_delay_no_ordinary_trade() {
     let without = market.measure(|market| shop(market, &shops, false));
     let with = market.measure(|market| shop(market, &shops, true));
     // A key may have to finish one trip and make another. A bridge also waits for the beat before.
-    assert!(with.p99_us(Class::Contended) < TRADE_US + 2 * TRIP_US);
+    assert!(with.p99_us(Class::Contended) < CLAIM_US + 2 * TRIP_US);
     assert!(with.p99_us(Class::Bridge) < 2 * (TRADE_US + 2 * TRIP_US));
     // Of about 70 beats, only a few at a change of cadence may spread over two epochs.
     let split = with.bridged_in.iter().filter(|epoch| with.bridged_in.contains(&epoch.next()));

@@ -9,6 +9,7 @@ use std::time::Duration;
 use enum_map::EnumMap;
 use lockstep_model::{
     Event, NodeId, PartitionId, Topology, Zone,
+    message::{Message, Relayed},
     txn::{Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
@@ -209,14 +210,40 @@ fn a_drop_that_only_deposits_into_its_buyers_passes_their_paused_partition() {
 }
 
 #[test]
-#[should_panic = "the drop has stopped"]
-fn known_issue_h11_a_drop_serves_other_buyers_beside_a_paused_partition() {
+fn a_drop_serves_other_buyers_beside_a_paused_partition() {
     let mut sale = Sale::open(scenario(1, MS), 50);
     pause_buyers(&mut sale);
     sale.run(900 * MS);
     // About 600 of the 4,500 requests name that partition.
     let unserved = sale.open.len() + sale.uncommitted.len();
     assert!(unserved < 1500, "the drop has stopped: {unserved} requests are unserved");
+}
+
+/// The buyer's own partition is healthy, and previews the wallet. But an earlier trade has lent it away.
+#[test]
+#[should_panic = "the drop has stopped"]
+fn known_issue_h11_a_drop_passes_a_buyer_who_has_just_traded_with_a_paused_partition() {
+    let mut sale = Sale::open(scenario(1, MS), 50);
+    let [buyer, seller] = [PartitionId(2), BUYERS].map(|it| sale.world.tag_on(it, "trader"));
+    pause_buyers(&mut sale);
+    sale.trade(seller, buyer.clone());
+    sale.run(20 * MS);
+    sale.trade(buyer, sale.drop.clone());
+    sale.run(880 * MS);
+    let unserved = sale.open.len() + sale.uncommitted.len();
+    assert!(unserved < 1500, "the drop has stopped: {unserved} requests are unserved");
+}
+
+/// No node of an earlier release may be asked for a preview.
+#[test]
+fn no_claim_is_previewed_before_format_18() {
+    let mut scenario = scenario(1, MS);
+    scenario.settings.genesis.format = 17;
+    scenario.overhear = |message| {
+        let Message::Relay { body, .. } = message else { return };
+        assert!(!matches!(**body, Relayed::WantPreview { .. }));
+    };
+    Sale::open(scenario, 50).close();
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -297,4 +324,97 @@ fn drawn_drops_refuse_nothing_soon_after_a_whole_group_is_back() {
         sale.run(2 * SECOND);
         sale.close();
     }
+}
+
+/// Nobody trades here, so no healthy buyer waits for that partition.
+#[test]
+fn drawn_drops_serve_all_other_buyers_beside_a_stopped_partition() {
+    use Upset::*;
+    for mut sale in seeds().map(Sale::draw) {
+        let upset = sale.random.choice([Restart, Pause, Isolation]).unwrap();
+        let mut owed = Vec::new();
+        for elapsed_ms in 0..2000 {
+            if elapsed_ms == 500 {
+                Zone::ALL
+                    .into_iter()
+                    .for_each(|it| sale.upset(NodeId::Replica(BUYERS, it), upset, 3 * SECOND));
+            }
+            for among in [sale.bots, PLAYERS] {
+                let buyer = sale.player(among);
+                sale.trade(buyer.clone(), sale.drop.clone());
+                if elapsed_ms > 1500 && TOPOLOGY.partition_of(buyer.as_bytes()) != BUYERS {
+                    owed.push(sale.open.last().unwrap().0);
+                }
+            }
+            sale.wait_a_millisecond();
+        }
+        sale.world.run_for(500 * MS);
+        owed.retain(|&id| !matches!(sale.world.answer(id), Some(Answer::Decided(_, Ok(_)))));
+        assert_eq!(owed.len(), 0, "the drop has stopped");
+        sale.world.settle();
+    }
+}
+
+impl Sale {
+    /// Does something to a buyer's rows that a proxy loan must not miss.
+    fn meddle(&mut self, buyers: u32) {
+        let [buyer, other] = [(); 2].map(|()| self.player(buyers));
+        let coins = |player: &str| format!("{player}/coins").into();
+        let change = match self.random.u8(..4) {
+            0 => Mutation::Add(coins(&buyer), 1000),
+            1 => Mutation::Deposit(coins(&buyer), 1_000_000),
+            2 => Mutation::Delete(coins(&buyer)),
+            _ => Mutation::DeleteFirst(format!("{buyer}/").into(), 2),
+        };
+        let payer = if self.random.bool() { other } else { buyer };
+        let fees = ["fee", "tax"].map(|it| Mutation::Add(format!("{payer}.{it}").into(), 1));
+        let id = format!("{payer}{}", self.random.u64(..));
+        // With this, a payer who is the buyer hosts a transaction that would have been local.
+        let stranger = self.player(PLAYERS);
+        let tip = self.random.bool().then(|| Mutation::Add(coins(&stranger), 1));
+        self.send(HOST, id, [change].into_iter().chain(fees).chain(tip).collect());
+    }
+
+    /// A claim that adds to its buyer's coins or deletes them. Its id is often that of one just before.
+    fn claim_again(&mut self, buyers: u32) {
+        let (buyer, number) = (self.player(buyers), self.world.now() / (30 * MS));
+        let coins = format!("{buyer}/coins").into();
+        let change =
+            if number % 5 == 0 { Mutation::Delete(coins) } else { Mutation::Add(coins, 1) };
+        let mutations = vec![change, Mutation::Add(format!("{}/coins", self.drop).into(), 1)];
+        self.send(HOST, format!("{buyer}{number}"), mutations);
+    }
+}
+
+/// The world compares every replica's results and hashes with the serial run's.
+#[test]
+fn drawn_drops_get_no_proxy_loan_that_differs_from_its_homes() {
+    use Upset::*;
+    let mut taken = 0;
+    for mut sale in seeds().map(Sale::draw) {
+        let (buyers, meddles_one_in) = (sale.random.u32(50..1000), sale.random.u32(1..6));
+        for _ in 0..8 {
+            let home = PartitionId(sale.random.u16(1..TOPOLOGY.partitions));
+            let upset = sale.random.choice([Restart, Pause, Pause, Isolation]).unwrap();
+            for elapsed_ms in 0..350 {
+                if elapsed_ms == 300 {
+                    Zone::ALL
+                        .into_iter()
+                        .for_each(|it| sale.upset(NodeId::Replica(home, it), upset, 600 * MS));
+                }
+                (0..3).for_each(|_| sale.claim_again(buyers));
+                if elapsed_ms > 240 && sale.random.u32(..meddles_one_in) == 0 {
+                    (0..4).for_each(|_| sale.meddle(buyers));
+                }
+                sale.wait_a_millisecond();
+            }
+            while !sale.open.is_empty() {
+                sale.wait_a_millisecond();
+            }
+        }
+        sale.world.settle();
+        taken += sale.world.tally().counters.get(Event::ProxyLoansTaken);
+    }
+    println!("hosts took proxy loans {taken} times");
+    assert!(taken > 0);
 }

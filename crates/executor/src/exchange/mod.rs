@@ -41,6 +41,8 @@
 //! the host stays the same, [`renewals`] skip that round trip. The gateways see to it that the host
 //! does stay the same (`sequencer/src/contention`).
 //!
+//! If a home falls silent during a drop, its dispatcher makes the loans: see [`proxy_loans`].
+//!
 //! The script [`tests/scripts/loan`](../../tests/scripts/loan) plays this trade between real
 //! replicas and shows every message, and then a lost loan, a renewal and a replay.
 //!
@@ -87,6 +89,7 @@
 mod inbox;
 mod lending;
 mod pools;
+mod proxy_loans;
 mod renewals;
 mod reply;
 mod sent_log;

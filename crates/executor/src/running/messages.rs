@@ -177,10 +177,19 @@ impl Running {
                     self.recon_queries.push_back((from, context.now, recon_query));
                 }
             }
+            (Relayed::WantPreview { ticket, wanted }, _) => {
+                if self.subscription.is_current(self.admitted(), context.now) {
+                    self.previews.want(from, ticket, wanted, context.now);
+                }
+            }
+            (Relayed::ProxyLoans { home, loans }, _) => {
+                self.previews.hear_proxy_loans((from, home), loans, context.now)
+            }
             (news @ (Relayed::Timers(..) | Relayed::TimersOf(..)), _) => {
                 self.timer_reads.hear(from, news)
             }
-            (Relayed::WantRowSets { .. }, NodeId::Sequencer(..)) | (Relayed::Suspect, _) => {}
+            (Relayed::WantRowSets { .. }, NodeId::Sequencer(..))
+            | (Relayed::Suspect | Relayed::Preview { .. }, _) => {}
         }
     }
 }

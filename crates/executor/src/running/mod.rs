@@ -19,6 +19,7 @@ mod late_row_sets;
 mod messages;
 mod pace;
 mod pileup;
+mod previews;
 mod readers;
 mod recon_queries;
 mod replay;
@@ -134,6 +135,7 @@ pub struct Running {
     /// Waiting their turn or a cold row, with the sequencer that sent each and when it came.
     recon_queries: VecDeque<(NodeId, Time, ReconQuery)>,
     recon_compiling: recon::Compiling,
+    previews: previews::Previews,
 }
 
 impl Running {
@@ -204,6 +206,7 @@ impl Running {
             knows_released: false,
             recon_queries: VecDeque::new(),
             recon_compiling: Default::default(),
+            previews: Default::default(),
         };
         running.scheduler.state_mut().cache.at_once.store = Some(store);
         running.cross_into_era(context);
@@ -226,6 +229,8 @@ impl Running {
         self.run_recon_queries(context);
         if self.is_checked() {
             self.send_results(context);
+            self.give_previews(context);
+            self.take_proxy_loans(context);
         }
         self.ask_for_row_sets(context);
         self.ask_for_archived_slices(context);

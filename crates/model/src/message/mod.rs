@@ -3,6 +3,7 @@
 mod consensus;
 mod gates;
 mod health;
+pub mod preview;
 mod recon;
 mod sibling;
 mod watermark;
@@ -428,6 +429,21 @@ pub enum Relayed {
     Timers(u8, crate::timer::QueueNews),
     /// [`Relayed::Timers`] for each of some tenants. From format 18.
     TimersOf(u8, Vec<(crate::Tenant, crate::timer::QueueNews)>),
+    /// From a gateway: a run of [`preview::WantedPreview`]. From format 18, as are the next two.
+    WantPreview {
+        ticket: u64,
+        wanted: Bytes,
+    },
+    /// A part of the reply. The replica's dispatcher keeps the preview, and passes on the ticket, which comes with the last part.
+    Preview {
+        ticket: Option<u64>,
+        preview: preview::Preview,
+    },
+    /// From a dispatcher of `home` to a replica of their host.
+    ProxyLoans {
+        home: PartitionId,
+        loans: Vec<preview::ProxyLoan>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

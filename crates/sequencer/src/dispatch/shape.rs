@@ -37,6 +37,7 @@ impl Dispatcher {
                 subscribers: Default::default(),
                 admitted: (Epoch(0), context.now),
                 mirrored_at: None,
+                proxy: Default::default(),
             };
             self.partitions.insert(partition, fed);
         }

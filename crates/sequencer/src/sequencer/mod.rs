@@ -402,6 +402,7 @@ impl Sequencer {
         } else {
             dispatcher.feed(chain, assembler.done(), head, context);
         }
+        dispatcher.lend_by_proxy(chain, context);
         // A new watermark builds on the last one, which may be in any epoch up to the head.
         if head == Some(assembler.done()) {
             self.level_at = context.now;

@@ -14,11 +14,19 @@ use crate::{
 };
 
 impl Sequencer {
-    pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {
+    pub fn receive(&mut self, now: Time, from: NodeId, mut message: Message) {
         let context = &mut self.context;
         context.now = now;
         if let NodeId::Sequencer(lane, zone) = from {
             context.routes.hear(lane, zone, now);
+        }
+        if let (Message::Relay { body, .. }, NodeId::Replica(home, _)) = (&mut message, from)
+            && let Relayed::Preview { ticket, preview } = &mut **body
+        {
+            self.dispatcher.keep_preview(home, std::mem::take(preview), context);
+            if ticket.is_none() {
+                return;
+            }
         }
         match (message, from) {
             (Message::Consensus(LogId::Lane, message), _) => {
@@ -64,6 +72,9 @@ impl Sequencer {
                 let leader = self.lane.group.leader();
                 match *body {
                     Relayed::ReconQuery(query) => self.gateway.hear_recon_query(query, context),
+                    Relayed::Preview { ticket: Some(ticket), .. } => {
+                        self.gateway.previews.hear(replica, ticket, now)
+                    }
                     body => match body.into_timers() {
                         Some((queue, news))
                             if from == replica
