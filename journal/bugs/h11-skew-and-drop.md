@@ -30,15 +30,53 @@ so their copies are not live. The gateways admit the requests again, and hold ba
 
 **Cost.** One kind of message. During an outage, a crossing may go through admission and wait for a beat once more.
 
-## The drop, which is not fixed
+## The drop
 
-A claim that is ordered holds the drop's key until its buyer's rows come, and each later claim's copy depends on whether it could pay. At 10,000 claims a second, an epoch of 5 ms has a buyer from a given one
-of twelve partitions 99 times in 100. So such a claim is in the log before the pause can be noticed, and no rule of admission helps. Three other ways were looked at.
+**Cause.** A claim that is ordered holds the drop's key until its buyer's rows come, and each later claim's copy depends on whether it could pay. At 10,000 claims a second, an epoch of 5 ms has a buyer from a given one
+of twelve partitions 99 times in 100. So such a claim is in the log before the pause can be noticed.
 
 | Way | Result |
 |---|---|
 | A logged decision voids a claim that waits for a silent partition | Not built. Any one replica of the host may have got the loan and answered, so all three must first promise durably not to run the claim, and a replica on an old disk would still run it. A claim that was answered *saved* cannot be voided at all |
-| A claim gets its place only once its buyer's rows are locked and in the log | Not built. It would work, so the stall is not inherent. But each claim would pass through the log twice, and locks would span positions, which brings back deadlocks |
-| The application makes those two steps: it pays at the buyer's home, and then takes a copy and only deposits into the buyer | The simulator ran the second step beside a paused partition, and every request committed. [The guide](../../docs/modelling.md) describes it. It is a way round, and no fix |
+| A claim gets its place only once its buyer's rows are locked and in the log | Not built. Each claim would pass through the log twice, and locks would span positions, which brings back deadlocks |
+| The application makes two steps: it pays at the buyer's home, and then takes a copy and only deposits into the buyer | It works in the simulator, and [the guide](../../docs/modelling.md) describes it. It is a way round, and no fix |
+| The rows leave their home before the claim is ordered, without locks, and the log shows afterwards that they were still right | Built |
 
-`paused_buyers_stop_drop.py` and `known_issue_h11_a_drop_serves_other_buyers_beside_a_paused_partition` show the stall.
+**Fix.** From format 18, a gateway holds a claim until one replica of each lender has *previewed* its rows to its dispatcher. If the partition falls silent, the dispatcher reads the slices since each preview, which declare
+every write. Where only earlier loans to the same host have written a key, it sends the host a *proxy loan*, and the host adds its own returns. That is the loan that the home makes when it is back, so no outcome changes and nothing is logged.
+`model/message/preview.rs` has the steps.
+
+On real processes, the drop served 0% of its claims in the pause's last second before, and 90 to 95% after, where 92% name no paused partition. The script was clear in five runs of six.
+With links of 7 ms and 15,000 claims a second, the drop went on through 11 of 14 pauses of a buyers' partition.
+
+Two stories failed on the way, and the system was changed for each:
+
+- When the leader of the drop's lane paused, the p99 was 36 ms against a limit of 32. A second round of previews in each tick made it 34. A gateway's first claims now go without, since they come from callers who have waited elsewhere: 29.
+- With the longest epochs, a further tick made requests miss their timeouts. There are no previews if an epoch is over a third of the time for which they are kept, which is 300 ms by default.
+
+Two stories of `contention.rs` bound a healthy claim's wait by counting its hops, and now count the preview's four.
+
+**Tests.** In `crates/sim/tests/drops.rs`, `a_drop_serves_other_buyers_beside_a_paused_partition` and `drawn_drops_serve_all_other_buyers…` fail without proxy loans. `drawn_drops_get_no_proxy_loan_that_differs…` writes to the buyers' rows just before
+each outage, and the world compares all results and hashes with the serial run's. It fails if the dispatcher overlooks any one of these: local transactions, hosted ones, prefixes, deposits, repeated ids, earlier loans.
+Both drawn stories pass on seeds 0 to 43, in which hosts took proxy loans about 10,000 times. Seeds 0 to 399 of the ordinary sweep made 88. No test aims a move, a quiet spell or a damaged replica at a preview.
+
+### Cost
+
+On an idle machine of 32 cores, with 12 partitions and 4 lanes, in three runs of 6 s. The host was busy in the first. This build had only one round of previews in a tick.
+
+| | Before | After |
+|---|---|---|
+| 60,000 claims/s with bots beside 24,000 trades/s, none refused: the claims' median | 18.8, 11.5, 10.6 ms | 17.2, 15.3, 15.3 ms |
+| their p99 | 47, 19.2, 14.5 ms | 26.2, 19.2, 19.9 ms |
+| the trades' p99 | 40, 17.0, 12.6 ms | 18.8, 12.5, 13.0 ms |
+| claims a second that commit of 500,000 | 149,000, 173,000, 199,000 | 143,000, 199,000, 193,000 |
+
+On slow links a claim waits two more round trips. So does any transaction that borrows rows for one very busy tag. There are three more kinds of message. A sequencer keeps up to 4 MiB of previews, which no budget counts.
+
+### What remains
+
+- **A claim whose buyer has just been in another transaction with the stopped partition still stops the drop.** A healthy buyer's wallet waits for that partition, and is reported as stuck only after about 0.1 s, or longer on slow links.
+  `known_issue_h11_a_drop_passes_a_buyer_who_has_just_traded_with_a_paused_partition` shows it. The same goes for a buyer on the stopped partition whose rows were written after their preview.
+  Those are the likely causes of the four stalls above, which were not traced.
+- So does a claim without a preview: one with a prefix, over 16 keys or a row of over 1 KiB, one from a drop's first moment, or any while slots move. A repeat that closely follows its first copy gets no proxy loan either.
+- The previews are in the memory of the partition's lane, so they do not help if that whole lane stops.

@@ -21,9 +21,10 @@ all its checks, with any one of the three. The flag on a complete registrar does
 
 **No small fix is safe.** An empty registrar may have been the only one that two majorities share, and the model check finds a loss if it counts. Asking the voters more often would not help here, since they were out of reach.
 
-**What is left to do.**
+**`recover` vouched in vain.** It checked that most registrars ran, but not that they counted. So it gave its vouchers, waited for its whole timeout, and did not name the cause. It now changes nothing, and names
+the registrars that lack their record of the epoch log. That takes a gauge of its own, since a registrar that has only missed a dead lane does count here. A node of 0.2.0 has no such gauge, and passes.
+`recover_beside_empty_registrars.py` shows it, and then takes the way out.
 
-- The simulator could count an incomplete record as damage.
-- `recover` checks that most registrars run, but not that they count. By its code, it would give its vouchers here and not name the cause, which only the sequencers' notes do.
+**What is left to do.** The simulator could count an incomplete record as damage.
 
 **Test.** `known_issue_h24_a_registrar_that_serves_before_it_counts…` in `crates/sim/tests/replacing.rs` shows the wait and the way out. The seed still fails.

@@ -39,3 +39,11 @@ Gateways pace the first two kinds. A renewal of over 4 KiB is not sent again.
 **Tests.** `crates/sim/tests/drops.rs`, `drop_never_recovers.py` and `drop_with_large_inventories.py`.
 
 **Cost.** A home copies each renewal once more, and keeps up to 2 MiB of them. The effect on peak throughput was not measured.
+
+## On an idle machine
+
+These runs had 32 cores, and a build with the [previews of H11](h11-skew-and-drop.md#the-drop).
+
+- The 18 scripts of H25, H26, H27, H34, H36, H37, P13 and H10 were clear in three runs of three. They ran side by side, each on its own cores.
+- `drop_through_every_restart.py` has links of 7 ms and 15,000 claims a second, 30% of them from bots. It ran once with 12 partitions, of which each was paused in turn, and once with 32, of which four were.
+  No claim was refused later than 0.7 s after a pause, and none while all 45 or 105 nodes restarted in turn. More than 32 partitions were not tried there.

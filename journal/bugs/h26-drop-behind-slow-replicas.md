@@ -18,3 +18,5 @@ Mirroring any replica that is behind its siblings was considered, and not built.
 **Tests.** `a_drop_passes_a_slow_replica_in_each_pipeline` in `crates/sim/tests/drops.rs`, and `drop_behind_slow_replicas.py`.
 
 **Cost.** While a replica's disk is slow, its sequencer carries up to three copies of that partition's row sets. That is so even if the siblings' disks are as slow.
+
+On an idle machine, the script was [clear in three runs of three](h25-drop-collapse.md#on-an-idle-machine).

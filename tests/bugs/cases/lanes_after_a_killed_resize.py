@@ -17,7 +17,7 @@ for delay_s in 0.2, 0.6, 1.5:
         time.sleep(delay_s)
         shrink.kill()
     shrink.wait()
-    until(lambda: '"lanes":1' in c.run("config", "--json").stdout or time.sleep(1), 10)
+    until(lambda: "[0,0,0]" in c.run("config", "--json").stdout or time.sleep(1), 10)
     grown = c.run("resize", "--lanes", 3, seconds=90)
     if grown.returncode:
         conclude(True, f"after a kill at {delay_s} s: {grown.stdout.strip()[-200:]}")
