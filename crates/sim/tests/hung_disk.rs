@@ -52,8 +52,20 @@ fn nothing_piles_up_behind_a_hung_disk() {
 #[test]
 fn what_arrives_before_a_disk_counts_as_stalled_is_bounded_too() {
     const LOG_BYTES: usize = 8 << 20;
+    let held = most_held_behind_a_hung_disk(LOG_BYTES);
+    assert!((LOG_BYTES / 2..LOG_BYTES * 3 / 4).contains(&held), "it held {held} bytes");
+}
+
+#[test]
+fn a_follower_takes_no_more_than_a_small_share_ahead_of_its_disk() {
+    const LOG_BYTES: usize = 2 << 20;
+    let held = most_held_behind_a_hung_disk(LOG_BYTES);
+    assert!((LOG_BYTES..LOG_BYTES * 3 / 2).contains(&held), "it held {held} bytes");
+}
+
+fn most_held_behind_a_hung_disk(log_bytes: usize) -> usize {
     let mut scenario = Scenario::calm(1, Topology { lanes: 1, partitions: 1 });
-    scenario.settings.memory.log_bytes = LOG_BYTES;
+    scenario.settings.memory.log_bytes = log_bytes;
     let mut world = World::new(scenario);
     world.demand_serving();
     let leader = world.lane_leader(LANE).unwrap();
@@ -69,6 +81,6 @@ fn what_arrives_before_a_disk_counts_as_stalled_is_bounded_too() {
         world.run_for(10 * MS);
         held = held.max(world.sequencer_status(hung).unwrap().log_bytes as usize);
     }
-    assert!((LOG_BYTES / 2..LOG_BYTES * 3 / 4).contains(&held), "it held {held} bytes");
     world.settle();
+    held
 }

@@ -67,7 +67,7 @@ impl ConsensusTuning {
             max_stretched_timeout: base.election_timeout * 8,
             overload_lasts: base.report_interval * 5,
             max_disk_delay: base.report_interval * 10,
-            max_unsynced_bytes: (base.log_bytes / 2).max(4 << 20),
+            max_unsynced_bytes: (4 << 20).clamp(base.log_bytes / 2, base.log_bytes),
             min_tenure: base.report_interval * 20,
             probe_interval: base.round_trip * 5,
             fence_after: base.report_interval * 5,
