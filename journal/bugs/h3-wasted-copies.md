@@ -17,4 +17,6 @@ The stories now pass on 12 draws of 12, and on 24 of 24.
 epochs that the log may keep, or only once two reports had lapsed, which takes 3 s.
 For the second kind, holding back only the copies of small backlogs made `…copies_forward_what_remains_of_it` fail on every draw.
 
-**Still open.** If all three replicas of an idle partition die at once, that is noticed only after a second. And `…copies_forward_what_remains_of_it` fails on 1 draw of 12, which it does not play. That was not traced.
+**Still open.** If all three replicas of an idle partition die at once, that is noticed only after a second.
+
+`…copies_forward_what_remains_of_it` failed in its set-up on 1 draw of 12. The lane died before it had made a copy-forward of its own, so its deputy's copy was smaller, and the stand-in did have room. The set-up now waits for that copy, and the demands are the same.

@@ -445,6 +445,9 @@ fn a_stand_in_that_had_no_room_for_a_backlog_copies_forward_what_remains_of_it()
     pile_up(&mut world, lane(1)[0], &[1], 170);
     kill(&mut world, &dead, FOR_GOOD_US);
     world.run_for(2 * SECOND);
+    world.demand("the lane's own copy-forward has taken its deputy's room", |world| {
+        world.sequencer_status(lane(1)[0]).unwrap().ward_log_bytes > 2_500_000
+    });
     kill(&mut world, &lane(0)[..2], FOR_GOOD_US);
     world.run_for(SECOND);
     assert!(stand_in_lacks_room(&world));
