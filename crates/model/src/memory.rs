@@ -65,7 +65,7 @@ pub struct Memory {
     /// The slices and row sets that a replica keeps for a sibling that is behind, until they move to
     /// disk. As many again may be on their way there.
     pub archive_bytes: usize,
-    /// What those may take on the disk.
+    /// What those may take on a disk with room for twice as much.
     pub archive_disk_bytes: usize,
     /// The modules that a replica has loaded into its interpreter.
     pub module_bytes: usize,
@@ -114,7 +114,7 @@ impl Memory {
             load_bytes: part,
             changed_key_bytes: part,
             archive_bytes: part,
-            archive_disk_bytes: 32 * part,
+            archive_disk_bytes: 256 * part,
             module_bytes: 2 * part,
             machine_code_bytes: part,
             store_bytes: 4 * part,

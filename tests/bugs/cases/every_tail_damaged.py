@@ -10,16 +10,16 @@ from pathlib import Path
 from common import CONTROL, Cluster, conclude, noise, until, word
 from harness import tag_on
 
-cluster = Cluster(partitions=6, lanes=6, settings="checkpoint_interval_s = 600")
+cluster = Cluster(partitions=9, lanes=9, settings="checkpoint_interval_s = 600")
 time.sleep(3)
-key, value = f"{{{tag_on(3, 6)}}}/save", noise(20_000)
+key, value = f"{{{tag_on(6, 9)}}}/save", noise(20_000)
 body = {"mutations": [{"key": key, "put": value}], "timeout_ms": 10_000}
-assert until(lambda: word(cluster.send("POST", "/v1/update", body, "seq-3-0")) == "committed", 30)
+assert until(lambda: word(cluster.send("POST", "/v1/update", body, "seq-6-0")) == "committed", 30)
 cluster.kill(*cluster.names)
 cluster.forget_notes(*cluster.sequencers)
 for path in Path(cluster.dir).glob("seq-*/data/*.log"):
     log, part = path.read_bytes(), value[:30].encode()
-    if part in log and not (CONTROL and "seq-3" in str(path)):
+    if part in log and not (CONTROL and "seq-6" in str(path)):
         path.write_bytes(log.replace(part, bytes(30)))
 cluster.start(*cluster.names)
 

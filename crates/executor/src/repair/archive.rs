@@ -129,12 +129,15 @@ impl Archive {
         is_full
     }
 
-    /// Keeps the archive within its shares of memory and of the disk. On a full disk it keeps only what
-    /// need not be stored.
-    pub fn give_way(&mut self, is_disk_full: bool, context: &mut Context) {
+    /// Keeps the archive within its shares of memory and of the disk. Beyond an eighth of the latter, it leaves the store
+    /// as much room as it takes. On a full disk it keeps only what need not be stored.
+    pub fn give_way(&mut self, disk_room: u64, context: &mut Context) {
         let memory = &context.settings.memory;
-        let max_bytes =
-            if is_disk_full { memory.archive_bytes / 2 } else { memory.archive_disk_bytes };
+        let half_room = (disk_room as usize).saturating_add(self.bytes) / 2;
+        let max_bytes = match disk_room {
+            0 => memory.archive_bytes / 2,
+            _ => half_room.clamp(memory.archive_disk_bytes / 8, memory.archive_disk_bytes),
+        };
         while let Some(oldest) = self.sealed.front()
             && (self.bytes > max_bytes
                 || (self.is_storing && self.unstored_bytes > memory.archive_bytes))
@@ -200,7 +203,7 @@ impl Archive {
         }
         context.counters.add(Event::ArchiveStored, segments.len());
         // Both siblings archive alike, so both would run out of room for callers' writes at once.
-        let spare_bytes = context.settings.memory.archive_disk_bytes / 4;
+        let spare_bytes = context.settings.memory.archive_disk_bytes / 32;
         let discarded = std::mem::take(&mut self.discarded);
         self.is_storing = true;
         context.start(Work::Shelve(Shelving { segments, spare_bytes, discarded }));

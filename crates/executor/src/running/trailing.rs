@@ -42,7 +42,7 @@ impl Running {
         if self.archive.seal_if_full(context) {
             context.next_progress = context.now;
         }
-        self.archive.give_way(self.disk_room.bytes == 0, context);
+        self.archive.give_way(self.disk_room.bytes, context);
     }
 
     /// Drops the inputs that nobody needs. An epoch that is stuck here does not count. Its lenders
