@@ -1,7 +1,7 @@
 """A replica fetches state for ever, since each round lasts longer than its siblings' archives.
 
 The budget is the least. Writers send 60 MB a second, and store little. One replica is away for
-longer than archives wait, and returns on a disk whose syncs take 0.3 s. It can execute the load, but
+about twenty seconds, and returns on a disk whose syncs take 0.3 s. It can execute the load, but
 more than 256 MiB of inputs come during even the shortest round. With CONTROL=1 its disk is quick.
 It needs `cc`.
 """
