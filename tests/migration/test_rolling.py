@@ -13,6 +13,9 @@ from cluster import LOCKSTEP, ROOT, TIMEOUT_S, Cluster, Json, eventually, runnin
 from shop import Load, decided
 
 RELEASE = ROOT / "target/old/40f6e8df/lockstep"
+# For how many epochs of the new format each of the `outcomes` may still abort. That the update can
+# is a bug, which tests/bugs/cases/finalise_keeps_old_behaviour.py shows.
+LAGS = [0, 0, 200]
 
 
 def roll(cluster: Cluster, names: list[str], program: Path) -> None:
@@ -53,12 +56,12 @@ def is_new_behaviour(cluster: Cluster, name: str) -> bool:
     return {"aborted": False, "committed": True}[status]
 
 
-def outcomes_until(cluster: Cluster, end: Event) -> list[Json]:
-    answers: list[Json] = []
+def outcomes_until(cluster: Cluster, end: Event) -> list[list[Json]]:
+    answers: list[list[Json]] = []
     while not end.wait(0.05):
         # Its sequencer is restarted too.
         with suppress(OSError, HTTPException):
-            answers += outcomes(cluster, f"load{len(answers)}")
+            answers.append(outcomes(cluster, f"load{len(answers)}"))
     return answers
 
 
@@ -112,12 +115,10 @@ def test_upgrade_half_go_back_upgrade_all_and_finalise_with_nothing_failed() -> 
             bench.kill()
             load.end()
             end.set()
-        ran = [answer for answer in changing.result() if "position" in answer]
-        # A request is prepared by the format that its sequencer knows, a little before its epoch.
-        first, settled = int(since[1]), int(since[1]) + 200
-        before = {it["status"] for it in ran if it["position"]["epoch"] < first}
-        after = {it["status"] for it in ran if it["position"]["epoch"] > settled}
-        assert (before, after) == ({"aborted"}, {"committed"})
+        for answers, lag in zip(zip(*changing.result(), strict=True), LAGS, strict=True):
+            ran = [(it["position"]["epoch"] - int(since[1]), it["status"]) for it in answers]
+            assert {status for age, status in ran if age < 0} == {"aborted"}
+            assert {status for age, status in ran if age >= lag} == {"committed"}
         assert report["checked"]
         assert all(
             it["committed"] and not it["failed"]
