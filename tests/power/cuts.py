@@ -67,15 +67,23 @@ class Cluster:
             time.sleep(0.1)
 
     def change_lanes(self) -> subprocess.Popen[str]:
-        """Finishes the last change, and returns once the cluster has stopped for the next."""
+        """Finishes every other change, and returns once the cluster has stopped for the next."""
         command = [self.args.lockstep, "resize", "--yes", "--dir", self.dir]
-        subprocess.run([*command, f"--lanes={self.args.lanes}"], env=self.env)
+        if self.losses["stops"] % 2:
+            subprocess.run([*command, f"--lanes={self.args.lanes}"], env=self.env)
         self.args.lanes = self.rng.choice([n for n in (1, 2, 3) if n != self.args.lanes])
         command.append(f"--lanes={self.args.lanes}")
         resize = subprocess.Popen(
             command, env=self.env, stderr=subprocess.PIPE, text=True, process_group=self.up.pid
         )
-        self.losses["stops"] += any("transactions wait" in line for line in resize.stderr or ())
+        said = ""
+        for line in resize.stderr or ():
+            if "transactions wait" in line:
+                self.losses["stops"] += 1
+                return resize
+            said += line
+        if resize.wait():
+            sys.exit(f"FAILED: the lanes did not change\n{said}")
         return resize
 
     def kill(self) -> None:

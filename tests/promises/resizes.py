@@ -36,6 +36,7 @@ ROOT = Path(__file__).resolve().parents[2]
 PATIENCE_S = 90
 WALLETS = 300
 FAR_MS = 10**9
+MAX_POSTPONED_MS = 8000
 TIMER_ROWS = "{lockstep/timers/"
 OUTCOMES = ("committed", "aborted")
 # The benchmark checks its own answers. Its writes are taken from the feed.
@@ -194,7 +195,8 @@ class Cluster:
         if done.returncode:
             return None
         rows = [json.loads(line) for line in done.stdout.splitlines()]
-        return {"epoch": json.loads(done.stderr.splitlines()[-1])["epoch"], "rows": rows}
+        epoch = json.loads(done.stderr.splitlines()[-1])["epoch"]
+        return {"epoch": epoch, "rows": rows, "ended_ms": time.time() * 1000}
 
     def export_after_timers(self):
         def settled():
@@ -601,7 +603,7 @@ class Model:
         # A timer that met a dead partition has been postponed, which the feed does not show.
         failed = [row for row in export["rows"] if "partition_unavailable" in row["value"]]
         for key, due in timers_of({"rows": failed}).items():
-            if due > timers.get(key, due):
+            if timers.get(key, due) < due <= export["ended_ms"] + MAX_POSTPONED_MS:
                 timers[key] = due
         if odd := timers.items() ^ timers_of(export).items():
             yield f"the timers differ: {odd}"
@@ -748,6 +750,11 @@ def doctored(record):
 
         return edit(part, lambda export: any(text in row["key"] for row in export["rows"]), drop)
 
+    def postpone(export):
+        late = {"value": f"{export['ended_ms'] + 2 * FAR_MS:.0f} 1 partition_unavailable"}
+        rows = [row | late if "/call/alarm" in row["key"] else row for row in export["rows"]]
+        return [export | {"rows": rows}]
+
     def again(line):
         return [line, line | {"position": line["position"] | {"index": 2**40}}]
 
@@ -786,6 +793,7 @@ def doctored(record):
     for part in ("exports", "restores"):
         yield part, without(part, "/sum")
         yield part, without(part, "/call/alarm")
+        yield part, edit(part, timers_of, postpone)
     yield "restored ids", edit("restores", lambda r: any(map(is_found, r["attempts"])), forget)
 
 
