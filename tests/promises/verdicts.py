@@ -173,11 +173,12 @@ with contextlib.closing(run_all(parts(), logs)) as ended:
 table = tomllib.loads((HERE.parent / "bugs/bugs.toml").read_text())
 print("\n| Row | Verdict | Parts | Open bugs that break it |\n|---|---|---|---|")
 totals = defaultdict(list)
-listed = re.findall(r"^\| ([BGASFOCN]\d+) \|(?!.*judged elsewhere)", (HERE / "promises.md").read_text(), re.M)
+listed = dict(re.findall(r"^\| ([BGASFOCN]\d+) \|(.*)", (HERE / "promises.md").read_text(), re.M))
 # A finding must count even if it names no promise.
 unlisted = [row for row, result in results.items() if row not in listed and (result["BROKEN"] or result["in doubt"])]
-for row in listed + unlisted:
-    verdict = next((word for word in ("BROKEN", "in doubt", "held") if results[row][word]), "not checked")
+for row in [*listed, *unlisted]:
+    unjudged = "judged elsewhere" if "judged elsewhere" in listed.get(row, "") else "not checked"
+    verdict = next((word for word in ("BROKEN", "in doubt", "held") if results[row][word]), unjudged)
     names = list(dict.fromkeys(results[row][verdict]))
     known = [bug for bug, rows in table["rows"].items() if row in rows.split() and table["bug"][bug]["state"] == "open"]
     verdict = "held, but a bug is known" if known and verdict == "held" else verdict
