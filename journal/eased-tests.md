@@ -19,10 +19,10 @@ It only read the Rust tests. The commits `9724f53f`, `80b28dd2`, `b29fb813`, `b4
 | `26971881` | a simulated move's pages take at most half the sent log's share | **weaker** | The simulator chooses a page that fits, where the product has one size. So seeds do not show a move whose pages are large for its memory. Compare H54 |
 | `07c3f89d` | old seeds draw no batches | as strict | Batches were new, so this keeps the workload that found each bug. Fresh seeds draw them |
 | `3dac6ca2` | seeds need not reach `ran_in_streak` | as strict | The counter came with that commit, as did `streaks_meet_the_faults_of_random_seeds`, which demands it under random faults. That has only six seeds |
-| `62c088cd`, `03d8d0f1` | small transfers end early | no test changed | The product changed, and seed 208 and the stories stayed. The copy's hash is still asserted. The bound is a guess, and affects only the time to catch up |
+| `62c088cd`, `03d8d0f1` | small transfers end early | no test changed | The product changed, and seed 208 and the stories stayed. The copy's hash is still asserted. The bound is a guess, and does not help a large copy: see H70 |
 | `fcd7089e` | a dropped change of lanes may refuse | **weaker** | A request that was sent in the stop had to commit, and may now be refused, though only as `no_leader`. No test shows real clients waiting out a dropped change. The commit's change to `lanes.rs` adds load |
 | `4e0add92` | the backlog's story has slow replicas | as strict | The demands are the same, and both halves must still have refusals. It no longer has a sudden burst |
-| `cd661f53` | tests of lanes excuse refusals | strict again | `d0e2f7e7` restored both files byte for byte, and no trade may fail. `no_leader` is no excuse there, since the client must then get the trade through |
+| `cd661f53` | tests of lanes excuse refusals | strict again | `d0e2f7e7` restored both files byte for byte, and no trade may fail. `no_leader` is no excuse there, since the client must then get the trade through. That the product calls an overload so is P38 |
 | `eb8c3fc0` | `explaining.rs` declares its key | **weaker** | The old demand was wrong, since a discovered key may go unused. But the drill no longer checks the reads of a discovered call. From outside, 60 such calls just after deploys all had the right version, result and reads |
 | `c2330d99`, `dddf1ecb` | `damaged_log_tail.py` blanks the newest segment, and may recover twice | as strict | The first case is back, with one `recover`. The second `recover` is only for over one blank block. An older excuse, which passed if `recover` printed the word "damage", is deleted. It was clear |
 | `87388b1f` | the set-up of `remedies.rs` | **weaker** | Filling the log further is stricter. But every sequencer now reads first, so no story revokes a token after routine reads have used the room for remedies |
@@ -37,7 +37,7 @@ It only read the Rust tests. The commits `9724f53f`, `80b28dd2`, `b29fb813`, `b4
 
 | Test | Verdict | Why |
 |---|---|---|
-| `test_rolling.py` | stricter than before, but **it hid a bug** | It keeps every earlier demand, with the real 0.2.0 and TLS. But it dropped answers without a position, and did not judge the new format's first 200 epochs. Now only the update has that slack, since it does abort there: `finalise_keeps_old_behaviour.py` showed that in 3 runs of 3. The stricter test passed |
+| `test_rolling.py` | stricter than before, but **it hid P39** | It keeps every earlier demand, with the real 0.2.0 and TLS. But it dropped answers without a position, and did not judge the new format's first 200 epochs. Now only the update has that slack, since it does abort there: `finalise_keeps_old_behaviour.py` showed that in 3 runs of 3. The stricter test passed |
 | `tests/bugs/run` | as strict | It gained `cases/` and `name:word`, and its verdicts are the same. A misspelt word can run the default case unnoticed. All 23 in the table are read by their scripts |
 | `unfinished_bodies.py` (`ccfdd679`) | as strict | The bodies were always sent in turn, and all 100 are still unfinished when memory is read. It was clear |
 | `a_new_founding_takes_only_the_marks…` | stricter than in 0.2.0, **weaker** than in `5adc233b` | A mark from before the backup's first known branch passes, where it was refused. That refused sound marks too, so the old demand was wrong. A new case demands the refusal when the list is whole. Until `upgrade finalise` it is not whole, and a lost mark can pass |
