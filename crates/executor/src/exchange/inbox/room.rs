@@ -360,6 +360,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it holds")]
+    fn known_issue_t1_the_remnants_of_dropped_loans_stay_within_the_share() {
+        let mut host = Host::new(&[&[0], &[1], &[2], &[3]]);
+        for number in 0..4 {
+            host.attempt(number as usize);
+            (0..2).for_each(|_| drop(host.ask(&[0, 1, 2, 3])));
+            let value = vec![1; LOAN_BYTES / 2].into();
+            host.inbox.get(loan(number)).unwrap().write(&"a".into(), Some(&value));
+            host.finish(number as usize, 2);
+        }
+        assert!(host.inbox.bytes() < 2 * LOAN_BYTES, "it holds {} bytes", host.inbox.bytes());
+    }
+
+    #[test]
     fn a_shared_loan_that_is_dropped_between_its_users_keeps_what_the_first_wrote() {
         for restarts in [false, true] {
             let (mut host, alive) = (Host::new(&[&[0], &[1], &[0]]), [0, 1]);
