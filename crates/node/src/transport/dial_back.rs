@@ -30,7 +30,8 @@ impl Transport {
             if let Some(greeting) = connection.greeting.as_ref().filter(|_| opinion.is_ok()) {
                 self.membership.known.set_accepted_by(peer, greeting.incarnation());
             }
-            self.note_opinion(now, peer, opinion.err());
+            let rejection = opinion.err().filter(|_| !self.has_called_here(key));
+            self.note_opinion(now, peer, rejection);
         }
         if was_greeted {
             return;
@@ -58,6 +59,17 @@ impl Transport {
             self.close(now, key, io::Error::other("the probe has its answer").into());
         }
         self.probe(now, key);
+    }
+
+    /// Whether the process at the other end has also dialled this node, and so has found it at its name's address.
+    /// Its refusal is then out of date, though it may arrive last, since it comes by another connection.
+    fn has_called_here(&self, key: usize) -> bool {
+        let process = |it: &Connection| it.greeting.as_ref().map(|greeting| greeting.process);
+        self.connections.iter().any(|(_, it)| {
+            !it.dialled
+                && it.is_heard(&self.membership)
+                && process(it) == process(&self.connections[key])
+        })
     }
 
     /// Dials back, if this is a caller that waits for that.

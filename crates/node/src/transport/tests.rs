@@ -143,6 +143,22 @@ fn messages_wait_for_the_dial_and_the_reply_comes_back_on_the_same_connection() 
 }
 
 #[test]
+fn a_refusal_that_arrives_after_its_senders_own_call_does_not_count() {
+    let (cluster, [first, _, third]) = cluster();
+    let (mut a, mut b) = (End::new(&cluster, 0, first), End::new(&cluster, 2, third));
+    a.say(b.transport.me, note(1, 1));
+    b.say(a.transport.me, note(1, 1));
+    turn_until(&mut a, &mut b, |a, b| a.heard.len() == 1 && b.heard.len() == 1);
+
+    let key = b.transport.peers[&a.transport.me].accepted.unwrap();
+    b.transport.connections[key].push(&Item::NotAtYourAddress);
+    b.transport.connections[key].push(&Item::Message(note(2, 1)));
+    b.transport.to_write.push(key);
+    turn_until(&mut a, &mut b, |a, _| a.heard.len() == 2);
+    assert!(a.transport.membership.known.rejections().is_empty());
+}
+
+#[test]
 fn two_nodes_that_dial_at_once_lose_nothing_and_settle_on_one_connection() {
     let (cluster, [first, _, third]) = cluster();
     let (mut a, mut b) = (End::new(&cluster, 0, first), End::new(&cluster, 2, third));
