@@ -9,13 +9,18 @@ and stopped the old node while its lane needed it.
 
 **Fix.** The command waits until it reaches some peer port. After its checks, up to three running nodes store the claim through the API, and only then does the folder.
 They refuse it if another claim has come first. Only nodes at the addresses of the cluster file are told, since a remembered address can lead from a copy to its original.
-Checks that are over 20 s old are void. A repeated command counts as a restart only if the cluster knows that very claim, or cannot say.
+A repeated command counts as a restart only if the cluster knows that very claim, or cannot say.
 
 Announcing alone was the first try. It was safe, but a machine behind a firewall then shut the old one out at once, for nothing.
 
-**Tests.** `repeated_replace_skips_checks.py`, and `a_replacement_that_reaches_no_peer_cannot_later_shut_out_the_next` in `rivals.rs`.
+**Third try.** The command voided checks that were over 20 s old, but looked only once. An independent test of the fix, by a model, paused it between two announcements, and it later shut out a serving sequencer.
+So the receiver judges the age. Before its checks, the command gets a *lease* from each node, which names that process and a time on its clock. The node takes a claim only under a lease that still holds,
+and looks again on the core's thread. If nodes gave leases and none confirms the claim, the folder does not store it.
+
+**Tests.** `repeated_replace_skips_checks.py`, `paused_replace_shuts_out_server.py`, and `a_replacement_that_reaches_no_peer_cannot_later_shut_out_the_next` in `rivals.rs`.
 
 **Cost.** One more call, `Recovery.Announce`. A repeated `replace` waits up to 3 s longer for silent nodes before it starts its own.
 
 **What is left.** Nodes of 0.2.0 take no announcement, nor do those whose table of tokens is unconfirmed. They hear the claim from the new machine.
+If no other node answers, only the command checks the age. A claim that its witnesses have stored also takes effect late, if they and the new machine all stop before they have told anyone.
 An unheard claim that 0.2.0's `replace` left in a folder still takes effect if that folder is started with `lockstep node`. No receiver can tell it from a new one of 0.2.0.

@@ -270,11 +270,12 @@ pub async fn check_pin(client: &Client, file: &ClusterFile) -> anyhow::Result<()
 /// The nodes that answer, if they belong to one founding at most. Positions in different histories
 /// cannot be compared, so no command may draw conclusions from a mixture.
 pub async fn nodes_of_one_founding(client: &Client) -> anyhow::Result<Vec<NodeId>> {
-    let standings = standings(client).await?;
+    let (standings, with_sites) = tokio::join!(standings(client), client.standings(NODE_TIMEOUT));
+    let standings = standings?;
     if let Judgement::Mixed(mixed) = judge(&standings) {
         bail!("{}", describe(&mixed));
     }
-    one_site(&client.standings(NODE_TIMEOUT).await?)?;
+    one_site(&with_sites?)?;
     Ok(standings.into_keys().collect())
 }
 

@@ -5,6 +5,7 @@
 //!
 //! That holds only for the moment. So running nodes store the claim at once, before the folder does. Otherwise a machine
 //! that cannot reach its peers would keep a claim that nobody knows of, and could shut out a successor with it later.
+//! Each takes the claim only under a [`Lease`] that it gave before the checks.
 
 use std::{
     cmp::Ordering,
@@ -17,12 +18,11 @@ use lockstep_client::{
     Client, NodeReport,
     api::{Announcement, Node, NodeStatus, Standing},
 };
-use lockstep_membership::layout::Site;
 use lockstep_model::{NodeId, Topology, Zone, codec};
 use lockstep_node::{NodeError, NodeOptions, claim_name, claimed_address};
 use lockstep_platform::{
     ClusterFile, NodeEntry,
-    membership::{Claim, HIDDEN_ADDRESS, Replacement, is_join},
+    membership::{Claim, HIDDEN_ADDRESS, Lease, Replacement, is_join},
 };
 use tokio::net::TcpStream;
 
@@ -35,8 +35,8 @@ use crate::{
 
 /// How long a node has to answer before it counts as dead.
 const TIMEOUT: Duration = Duration::from_secs(3);
-/// A round of checks waits for silent nodes up to four times.
-const MAX_CHECK_AGE: Duration = Duration::from_secs(20);
+/// A new machine refuses sound callers until it has heard where they are. They call again sooner than this.
+const MAX_PASSING_REFUSAL: Duration = Duration::from_secs(5);
 /// So many nodes store a claim before the folder does, in case one of them dies before it has told the others.
 const WITNESSES: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -119,27 +119,30 @@ struct Permit {
     checked_at: Instant,
     /// Whether the node is only a registrar, and holds no rows.
     is_retired: bool,
-    /// The nodes that answer where the cluster file lists them. Any other address may lead from a copy to its original.
-    listed: Vec<String>,
+    /// The nodes that answer where the cluster file lists them, with their leases. Any other address may lead from a
+    /// copy to its original.
+    witnesses: Vec<Standing>,
 }
 
 impl Permit {
-    /// A node may be unable to take the claim, as one of release 0.2.0 is. It then hears from the new machine.
+    /// Nodes that give no lease, like those of release 0.2.0, hear from the new machine. If there are no others, only this
+    /// command can tell the age of its checks.
     async fn announce(&self, claim: &Replacement) -> anyhow::Result<()> {
-        ensure!(
-            self.checked_at.elapsed() < MAX_CHECK_AGE,
-            "the command was held up after its checks. Nothing was changed: run it again"
-        );
-        let announcement =
-            Announcement { claim: codec::encode(claim), site: codec::encode(&self.claim.site) };
-        let mut witnesses = 0;
-        for name in &self.listed {
-            let is_stored = self.client.announce(name, announcement.clone(), TIMEOUT).await;
-            witnesses += usize::from(is_stored.map_err(anyhow::Error::msg)?);
-            if witnesses == WITNESSES {
+        let mut stored = 0;
+        for Standing { node, lease, .. } in &self.witnesses {
+            let (claim, site) = (codec::encode(claim), codec::encode(&self.claim.site));
+            let announcement = Announcement { claim, site, lease: lease.clone() };
+            let is_stored = self.client.announce(node, announcement, TIMEOUT).await;
+            stored += usize::from(is_stored.map_err(anyhow::Error::msg)?);
+            if stored == WITNESSES {
                 break;
             }
         }
+        ensure!(
+            stored > 0 || self.witnesses.is_empty() && self.checked_at.elapsed() < Lease::LIFETIME,
+            "the command was held up after its checks, and no node has confirmed the replacement: \
+             run it again"
+        );
         Ok(())
     }
 }
@@ -214,12 +217,14 @@ async fn await_replaceable(
     accept_data_loss: bool,
 ) -> anyhow::Result<Permit> {
     let client = connect(file).await?;
-    check_pin(&client, file).await?;
     await_peer_ports(file, name).await;
-    let (mut explained, mut alone_since) = (None, None);
+    let (mut explained, mut alone_since, mut refused_since) = (None, None, None);
     loop {
-        let reports = all_reports(&client).await;
         let checked_at = Instant::now();
+        let (pinned, leases) = tokio::join!(check_pin(&client, file), client.standings(TIMEOUT));
+        pinned?;
+        let mut witnesses = leases?;
+        let reports = all_reports(&client).await;
         let is_retired = client.latest_cluster().nodes.iter().all(|it| it.name != name.to_string());
         let report = reports.iter().find(|report| report.node.name == name.to_string());
         let NodeReport { node, .. } =
@@ -236,15 +241,27 @@ async fn await_replaceable(
         let risk = risk(client.placement().topology(), name, status_of)
             .or_else(|| lone_sibling_risk(name, status_of, &mut alone_since));
         let Some(risk) = risk.filter(|_| !accept_data_loss && !is_retired) else {
-            let site = site_to_join(&client, file, name).await?;
-            let earlier = replacements_of(&client, node).await?;
+            let (standings, earlier) =
+                tokio::join!(client.standings(TIMEOUT), replacements_of(&client, node));
+            let (mut standings, earlier) = (standings?, earlier?);
+            standings.retain(|it| it.pin.parse().ok() == file.founding);
+            if let Err(refusal) = check_no_copies(&standings, name) {
+                let since = refused_since.get_or_insert_with(Instant::now);
+                ensure!(since.elapsed() < MAX_PASSING_REFUSAL, refusal);
+                tokio::time::sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            let site =
+                one_site(&standings)?.context("no node that answers has the cluster's data")?;
             let answers_at = |listed: &&NodeEntry| {
                 let is_it = |it: &NodeReport| it.node.address == listed.api && it.status.is_ok();
                 reports.iter().any(|it| it.node.name == listed.name.to_string() && is_it(it))
             };
             let listed = file.nodes.iter().filter(answers_at).map(|it| it.name.to_string());
+            let listed = Vec::from_iter(listed);
+            witnesses.retain(|it| !it.lease.is_empty() && listed.contains(&it.node));
             let claim = Claim { site, earlier, is_join: false };
-            return Ok(Permit { client, claim, checked_at, is_retired, listed: listed.collect() });
+            return Ok(Permit { client, claim, checked_at, is_retired, witnesses });
         };
         if explained.replace(risk.clone()).as_ref() != Some(&risk) {
             note(format_args!(
@@ -258,12 +275,9 @@ async fn await_replaceable(
     }
 }
 
-/// The site of the nodes that answer. Fails if they may be copies, since the new machine could then
-/// carry its claim to the original cluster.
-async fn site_to_join(client: &Client, file: &ClusterFile, name: NodeId) -> anyhow::Result<Site> {
-    let mut standings = client.standings(TIMEOUT).await?;
-    standings.retain(|it| it.pin.parse().ok() == file.founding);
-    for Standing { node, rejected_by, .. } in &standings {
+/// Fails if the nodes may be copies, since the new machine could then carry its claim to the original cluster.
+fn check_no_copies(standings: &[Standing], name: NodeId) -> anyhow::Result<()> {
+    for Standing { node, rejected_by, .. } in standings {
         if let Some(peer) = rejected_by.iter().find(|&peer| *peer != name.to_string()) {
             bail!(
                 "{peer} refuses {node}, so one of them may run on a copy of a folder. Nothing was \
@@ -271,7 +285,7 @@ async fn site_to_join(client: &Client, file: &ClusterFile, name: NodeId) -> anyh
             );
         }
     }
-    one_site(&standings)?.context("no node that answers has the cluster's data")
+    Ok(())
 }
 
 /// `None` unless that very node answered: another may have taken over its address.

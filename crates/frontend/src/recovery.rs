@@ -20,7 +20,7 @@ use lockstep_model::{
     codec::{self, FORMATS},
     store::RecoveryBound,
 };
-use lockstep_platform::membership::Replacement;
+use lockstep_platform::membership::{Lease, Replacement};
 use lockstep_sequencer::recovery::Voucher;
 use tonic::Status;
 
@@ -112,7 +112,9 @@ fn standing(frontend: &Frontend, offered: Option<&Charter>) -> Result<api::Stand
         }
     };
     let (cluster, node) = (frontend.cluster.id.clone(), frontend.me.to_string());
+    let takes_claims = !is_reticent && frontend.replacements.site().is_some();
     Ok(api::Standing {
+        lease: if takes_claims { codec::encode(&Lease::grant()) } else { Default::default() },
         cluster,
         node,
         ticket,
@@ -130,9 +132,11 @@ fn standing(frontend: &Frontend, offered: Option<&Charter>) -> Result<api::Stand
 }
 
 async fn announce(frontend: &Frontend, told: api::Announcement) -> Result<api::Standing, Status> {
-    let (Ok(claim), Ok(site)) =
-        (codec::decode::<Replacement>(&told.claim), codec::decode(&told.site))
-    else {
+    let (Ok(claim), Ok(site), Ok(lease)) = (
+        codec::decode::<Replacement>(&told.claim),
+        codec::decode(&told.site),
+        codec::decode::<Lease>(&told.lease),
+    ) else {
         return Err(Status::invalid_argument("use the program that the cluster runs"));
     };
     let (name, known) = (claim.node.name, &frontend.replacements);
@@ -146,7 +150,10 @@ async fn announce(frontend: &Frontend, told: api::Announcement) -> Result<api::S
             "another machine has just replaced {name}: see `lockstep status`"
         )));
     }
-    inbox.post(claim.clone());
+    if !lease.holds() {
+        return Err(Status::failed_precondition("the lease has expired: check again"));
+    }
+    inbox.post((claim.clone(), lease));
     let stored = async {
         while known.of(name).as_ref() != Some(&claim) {
             tokio::time::sleep(POLL_INTERVAL).await;

@@ -14,7 +14,8 @@ use std::{
     collections::BTreeMap,
     io,
     path::{Path, PathBuf},
-    sync::{Arc, RwLock},
+    sync::{Arc, LazyLock, RwLock},
+    time::{Duration, Instant},
 };
 
 use lockstep_membership::{
@@ -87,6 +88,32 @@ pub struct Claim {
     pub earlier: u32,
     /// Whether a resize is adding the node. Any folder at the same addresses may then take the claim up.
     pub is_join: bool,
+}
+
+/// A node's offer to take a claim from `lockstep replace`, which gets it before checking that the claim is safe.
+/// Only the process that gave it judges it, by its own clock. So no pause or delay elsewhere makes old checks count.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Lease {
+    process: u64,
+    /// Since the process's first lease.
+    until: Duration,
+}
+
+static LEASE_CLOCK: LazyLock<(u64, Instant)> = LazyLock::new(|| (crate::entropy(), Instant::now()));
+
+impl Lease {
+    /// Enough for a round of checks, each of which may wait for silent nodes.
+    pub const LIFETIME: Duration = Duration::from_secs(20);
+
+    pub fn grant() -> Lease {
+        let (process, start) = *LEASE_CLOCK;
+        Lease { process, until: start.elapsed() + Lease::LIFETIME }
+    }
+
+    pub fn holds(&self) -> bool {
+        let (process, start) = *LEASE_CLOCK;
+        self.process == process && start.elapsed() < self.until
+    }
 }
 
 /// The lot of a join follows from its addresses, so that whoever runs there can recognise the claim.
@@ -414,6 +441,14 @@ mod tests {
         let listed = NodeEntry { name, api: "a:1".into(), peer: "a:2".into() };
         membership.settle(Site::default(), &[listed]).unwrap();
         (name, fs::read(folder.join(FILE)).unwrap())
+    }
+
+    #[test]
+    fn a_lease_holds_only_in_its_own_process_and_time() {
+        let lease = Lease::grant();
+        assert!(lease.holds());
+        assert!(!Lease { process: !lease.process, ..lease }.holds());
+        assert!(!Lease { until: lease.until - Lease::LIFETIME, ..lease }.holds());
     }
 
     #[test]

@@ -47,7 +47,7 @@ use writers::Writers;
 use crate::NodeError;
 use lockstep_platform::{
     ClusterFile,
-    membership::{Membership, Replacement},
+    membership::{Lease, Membership, Replacement},
     reactor::{self, Inbox, Reactor},
     security::{Gossip, LiveIdentity},
 };
@@ -72,7 +72,7 @@ pub struct Transport {
     cluster: Arc<ClusterFile>,
     membership: Membership,
     /// From `lockstep replace`, by way of the API.
-    pub announced: Arc<Inbox<Replacement>>,
+    pub announced: Arc<Inbox<(Replacement, Lease)>>,
     registry: Registry,
     listener: TcpListener,
     connections: Slab<Connection>,
@@ -178,7 +178,9 @@ impl Transport {
         let deadline = deadline.min(gossip.map_or(NEVER, Gossip::deadline));
         let now = self.wait(reactor, deadline.min(self.chores_at).min(self.release_at))?;
         self.writers.note_load(now, || reactor.busy());
-        self.membership.fence.learn(self.announced.take());
+        // This thread may have been stalled since the API took them.
+        let timely = self.announced.take().into_iter().filter(|(_, lease)| lease.holds());
+        self.membership.fence.learn(timely.map(|(claim, _)| claim).collect());
         self.spread_news(now)?;
         let mut called = false;
         for event in reactor.events().iter().filter(|event| event.token() != reactor::WAKE) {
@@ -462,11 +464,11 @@ impl Transport {
         if peer.active == Some(key) {
             peer.active = peer.accepted;
             peer.back_off(now);
-            // Only another call can show that the peer has changed its mind.
-            if self.membership.known.is_rejected_by(name) {
-                self.call_on(name);
-            }
             self.call_on_unconfirmed();
+        }
+        // Only another call can show that the peer has changed its mind.
+        if self.membership.known.is_rejected_by(name) {
+            self.call_on(name);
         }
     }
 
