@@ -15,9 +15,12 @@ Trusting a sequencer's own configuration fails if the sequencer was paused, sinc
 
 **Second try.** An independent test of the fix, by a model, found that no join was accepted once all three sequencers of the first lane had been replaced.
 The applicant dialled the addresses in its cluster file, and the replicas that it did reach told it no news. Now `join` takes those three addresses from the node that it asks,
-and runs as if its file listed them. So an older file on the host makes no difference. `join_after_first_lane_replaced.py` shows it.
+and [lists them in its file](h67-added-node-empty.md), even in an older one that the host has. `join_after_first_lane_replaced.py` shows it.
 Having replicas tell an applicant the news was dropped: a claim sent to a remembered address does not count, which keeps copies of a cluster apart.
-In such a cluster, a node that is stopped before its join is accepted must be started with `join` again, and not with `node`.
+
+**Third try.** A sequencer could die after it had stored an acceptance, and before it had told anyone. If another machine then joined under the name, lots decided between the two when the sequencer returned.
+So a join's claim has a number above the configuration's version, which each acceptance raises. A `join` that is run later therefore wins. `untold_join_takes_partition.py` shows it.
+An added node's `replacements` starts at that number, and not at 1.
 
 **Where else.**
 
@@ -29,5 +32,5 @@ In such a cluster, a node that is stopped before its join is accepted must be st
 
 **Cost.** A join needs a working epoch log, as its resize does. A node that has missed a join hears the new node only after some other node has told it of the claim.
 
-**What is left.** A node of 0.2.0 still believes such a claim, and passes it on. A sequencer may also die after it has stored an acceptance and before it has told anyone.
-If no other sequencer heard that machine, and another machine then joins under the name, lots decide between the two when the sequencer returns. Neither has a test.
+**What is left.** A node of 0.2.0 still believes a stray claim with a higher number, and passes it on. An untold acceptance still wins if the machine that serves had run `join` before that acceptance, and was heard only after it.
+Neither has a test.

@@ -2,7 +2,7 @@
 //!
 //! The node claims its name, and a sequencer [accepts](lockstep_membership::joining) that while the resize waits. So every
 //! node learns its address, and no other machine's cluster file changes.
-//! Its own lists it, so that it knows its address even on an empty folder.
+//! Its own lists it and the first lane, so that it knows those addresses even on an empty folder.
 
 use std::time::Duration;
 
@@ -90,19 +90,14 @@ pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Ex
         claims.claim(&own, &options, node.clone(), &config)?;
     }
     crate::migrate::keep_cluster_file(&path, &home.dir)?;
-    ClusterFile::list(&path, &node, config.topology().partitions)?;
+    let moved = own.nodes.iter().filter_map(|listed| replacement_in_first_lane(listed, &nodes));
+    ClusterFile::list(&path, &Vec::from_iter(moved.chain([node])), config.topology().partitions)?;
     drop(lock);
-    let mut file = home.cluster_file()?;
-    for listed in &mut file.nodes {
-        if let Some(present) = replacement_in_first_lane(listed, &nodes) {
-            *listed = present;
-        }
-    }
-    home.serve(&file, &options)
+    home.serve(&home.cluster_file()?, &options)
 }
 
-/// Where a listed sequencer of the first lane is, if it has been replaced. The node must have that address as if from its
-/// file: nobody tells an applicant any news, and a claim sent to a [remembered address](lockstep_membership::dial_back) does not count.
+/// Where a listed sequencer of the first lane is, if it has been replaced. The node must have that address in its file: nobody tells
+/// an applicant or an empty folder any news, and a claim sent to a [remembered address](lockstep_membership::dial_back) does not count.
 fn replacement_in_first_lane(listed: &NodeEntry, nodes: &[Node]) -> Option<NodeEntry> {
     let name @ NodeId::Sequencer(LaneId(0), _) = listed.name else { return None };
     let has_moved = |it: &&Node| it.replacements > 0 && it.address != listed.api;
@@ -137,6 +132,8 @@ impl Claims {
         let earlier = counts.copied().max().unwrap_or(0);
         let held = claimed_address(file, options)?;
         if held.is_none_or(|it| it.node != node || it.incarnation.number < earlier) {
+            // A sequencer that is down may have accepted a claim that nobody else knows. That raised the version.
+            let earlier = earlier.max(config.version);
             let claim = Claim { site: self.site, earlier, is_join: true };
             claim_name(file, options, node, claim, |_| anyhow::Ok(()))?;
         }

@@ -247,16 +247,19 @@ impl ClusterFile {
         })
     }
 
-    /// Lists a node that a resize to `partitions` adds, in place of any that had its name or one of its addresses.
-    pub fn list(path: &Path, node: &NodeEntry, partitions: u16) -> Result<(), ClusterFileError> {
-        let name = node.name.to_string();
-        let fields = [("name", &*name), ("api", &node.api), ("peer", &node.peer)];
-        let is_taken = |item: &toml_edit::Item| fields.iter().any(|it| item.as_str() == Some(it.1));
+    /// For a resize to `partitions`: lists these nodes, in place of any that had their names or one of their addresses.
+    pub fn list(path: &Path, new: &[NodeEntry], partitions: u16) -> Result<(), ClusterFileError> {
         ClusterFile::edit(path, |document| {
             let listed = std::mem::take(&mut document["node"]);
             let mut nodes = listed.into_array_of_tables().unwrap_or_default();
-            nodes.retain(|other| !other.iter().any(|(_, item)| is_taken(item)));
-            nodes.push(fields.into_iter().collect());
+            for node in new {
+                let name = node.name.to_string();
+                let fields = [("name", &*name), ("api", &node.api), ("peer", &node.peer)];
+                let is_taken =
+                    |item: &toml_edit::Item| fields.iter().any(|it| item.as_str() == Some(it.1));
+                nodes.retain(|other| !other.iter().any(|(_, item)| is_taken(item)));
+                nodes.push(fields.into_iter().collect());
+            }
             document["node"] = nodes.into();
             document["resized_to"] = toml_edit::value(i64::from(partitions));
         })

@@ -1988,7 +1988,7 @@ type Node struct {
 	//	*Node_Partition
 	Group isNode_Group `protobuf_oneof:"group"`
 	Zone  uint32       `protobuf:"varint,5,opt,name=zone,proto3" json:"zone,omitempty"`
-	// How often this name has passed to a new machine.
+	// Grows whenever this name passes to a new machine.
 	Replacements uint32 `protobuf:"varint,6,opt,name=replacements,proto3" json:"replacements,omitempty"`
 }
 

@@ -1006,7 +1006,7 @@ export type Node = Message<"lockstep.v1.Node"> & {
   zone: number;
 
   /**
-   * How often this name has passed to a new machine.
+   * Grows whenever this name passes to a new machine.
    *
    * @generated from field: uint32 replacements = 6;
    */
