@@ -6,7 +6,7 @@
 
 **Cause.** A removed node's folder was deleted whole, and nothing kept the cluster file.
 
-**Fix.** A folder that holds `format-N` stays, and the command says so. Before `resize --dir` or `join` first edits the cluster file beside such data, it keeps a copy, which the guide's script puts back.
+**Fix.** A folder that holds `format-N` stays, [without its live files](h68-leftover-folders.md), and the command says so. Before `resize --dir` or `join` first edits the cluster file beside such data, it keeps a copy, which the guide's script puts back.
 
 **Where else.** `restore` refuses a folder that is not empty. A node that sets its data aside leaves `format-N` alone.
 

@@ -6,6 +6,7 @@
 //! Invariant: a folder is deleted only if the configuration did not need it at a moment since which no node can have run in it.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     path::{Path, PathBuf},
     time::Duration,
@@ -15,7 +16,7 @@ use anyhow::{Context, ensure};
 use lockstep_client::{Client, Credentials, Options};
 use lockstep_model::{Config, NodeId, Topology};
 use lockstep_node::{NodeError, NodeOptions, Protection, check_node};
-use lockstep_platform::{Certs, ClusterFile, NodeEntry};
+use lockstep_platform::{Certs, ClusterFile};
 use tokio::time::{Instant, sleep};
 
 use super::{Operator, POLL_INTERVAL, TURN_TIMEOUT, read_config};
@@ -33,8 +34,10 @@ impl Operator {
     /// Has `up` start the nodes of the joining partitions and lanes.
     pub(super) async fn add_nodes(&self, local: &LocalCluster) -> anyhow::Result<()> {
         let _lock = EditLock::take(&local.path())?;
-        let (before, config) = (local.load()?, self.confirm().await?);
+        let before = local.load()?;
+        let (stopped, config) = (local.lock_unlisted(&before).await?, self.confirm().await?);
         self.check_turn(&config)?;
+        self.erase_unneeded(local, stopped, &config)?;
         let file = listing(&before, config.joining_nodes(), config.topology().partitions)?;
         let added = Vec::from_iter(file.nodes.iter().filter(|it| before.node(it.name).is_none()));
         if !added.is_empty() {
@@ -53,45 +56,48 @@ impl Operator {
         let before = local.load()?;
         let shrunk = self.with_needed_nodes(&before, &self.confirm().await?);
         local.save(&before, &shrunk)?;
-        let mut stopped = Vec::new();
-        let mut deadline = Instant::now() + STOP_TIMEOUT;
-        for name in before.nodes.iter().map(|it| it.name).filter(|&it| shrunk.node(it).is_none()) {
-            if let Some(folder_lock) = local.lock_folder(&before, name, deadline).await {
-                stopped.push((name, folder_lock));
-                // `up` stops them in turn.
-                deadline = Instant::now() + STOP_TIMEOUT;
-            }
-        }
-        if shrunk.nodes == before.nodes {
+        let stopped = local.lock_unlisted(&shrunk).await?;
+        if stopped.is_empty() && shrunk.nodes == before.nodes {
             return Ok(());
         }
 
         // A resize without --dir takes no lock, and may have put these nodes to use again before they stopped.
-        let file = self.with_needed_nodes(&before, &self.confirm().await?);
-        stopped.retain(|&(name, _)| file.node(name).is_none());
-        local.save(&local.load()?, &file)?;
+        let config = self.confirm().await?;
+        local.save(&local.load()?, &self.with_needed_nodes(&before, &config))?;
+        self.erase_unneeded(local, stopped, &config)
+    }
+
+    /// `config` must have been confirmed after the folders were locked.
+    fn erase_unneeded(
+        &self,
+        local: &LocalCluster,
+        mut stopped: Vec<(NodeId, File)>,
+        config: &Config,
+    ) -> anyhow::Result<()> {
+        stopped.retain(|&(name, _)| !self.is_needed(name, config));
         for (name, _folder_lock) in stopped {
             let folder = local.options(name).folder;
-            match migrate::kept_in(&folder) {
-                Some(kept) => note(format_args!(
-                    "{} stays, since it holds {kept}: delete it once you no longer want to go back",
-                    folder.display()
-                )),
-                None => fs::remove_dir_all(folder)?,
-            }
+            migrate::erase_node(&folder)
+                .with_context(|| format!("cannot delete {}", folder.display()))?;
         }
         Ok(())
     }
 
-    /// The sequencers of a lane that this command is itself adding are not needed: it starts them anew.
+    /// The nodes that this command is itself adding are not needed: it starts them anew.
+    fn is_needed(&self, name: NodeId, config: &Config) -> bool {
+        config.topology().contains(name)
+            || config.registrars.contains(&name)
+            || (config.is_adding(name) && !self.has_turn(config))
+    }
+
     fn with_needed_nodes(&self, file: &ClusterFile, config: &Config) -> ClusterFile {
-        let is_needed = |it: &&NodeEntry| {
-            config.topology().contains(it.name)
-                || config.registrars.contains(&it.name)
-                || (config.is_adding(it.name) && !self.has_turn(config))
-        };
         ClusterFile {
-            nodes: file.nodes.iter().filter(is_needed).cloned().collect(),
+            nodes: file
+                .nodes
+                .iter()
+                .filter(|it| self.is_needed(it.name, config))
+                .cloned()
+                .collect(),
             resized_to: Some(config.topology().partitions),
             ..file.clone()
         }
@@ -155,9 +161,27 @@ impl LocalCluster {
         let new = wanted.nodes().filter(|&it| !has.contains(it));
         let file = listing(&before, new, wanted.partitions)?;
         let mut added = file.nodes.iter().filter(|it| before.node(it.name).is_none());
-        added
-            .try_for_each(|it| check_node(&file, &self.options(it.name)))
-            .context("cannot add a node")
+        added.try_for_each(|it| match check_node(&file, &self.options(it.name)) {
+            // A removed node has left this folder, which will be erased.
+            Err(NodeError::Membership(_)) => Ok(()),
+            checked => checked.context("cannot add a node"),
+        })
+    }
+
+    /// Locks the folders of the nodes that the file does not list. An interrupted command may have left some long ago.
+    async fn lock_unlisted(&self, file: &ClusterFile) -> anyhow::Result<Vec<(NodeId, File)>> {
+        let entries = fs::read_dir(&self.dir)?.flatten();
+        let names = entries.filter_map(|it| it.file_name().to_str()?.parse::<NodeId>().ok());
+        let mut stopped = Vec::new();
+        let mut deadline = Instant::now() + STOP_TIMEOUT;
+        for name in BTreeSet::from_iter(names.filter(|&it| file.node(it).is_none())) {
+            if let Some(folder_lock) = self.lock_folder(file, name, deadline).await {
+                stopped.push((name, folder_lock));
+                // `up` stops them in turn.
+                deadline = Instant::now() + STOP_TIMEOUT;
+            }
+        }
+        Ok(stopped)
     }
 
     /// Waits until `up` has stopped the node. `None` if it has no folder, or none that may be deleted.
