@@ -113,9 +113,12 @@ fn join_all<T>(threads: Vec<thread::ScopedJoinHandle<Result<T>>>) -> Result<Vec<
 
 fn build(path: &Path, batches: Receiver<Vec<Item>>, settings: &Settings) -> Result<StoreBuilder> {
     let mut builder = StoreBuilder::new(Arc::new(TableStore::open(path)?), settings)?;
+    // The new history has no horizon at first, so a receipt that had expired would count again.
+    let horizon = settings.receipt_horizon(settings.genesis.time);
     for item in batches.into_iter().flatten() {
         match item {
             Item::Row(key, value) => builder.row(&key, &value)?,
+            Item::Receipt(_, made_at) if made_at < horizon => {}
             Item::Receipt(record, made_at) => builder.receipt(record, made_at)?,
             Item::Record(record, until) => builder.record(&record, until),
         }

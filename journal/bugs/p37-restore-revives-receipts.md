@@ -1,0 +1,18 @@
+# P37. Expired receipts counted again after a restore
+
+**Found by** an independent test of the core, by a model.
+
+**How it showed.** Just after a restore, a new request under an id that had passed `receipt_retention_s` was refused as `id_reused`.
+
+**Cause.** A restore left out only the receipts that had expired by the time of the base. The new history begins with no horizon, and its first one passes no receipt for 20 s.
+
+**Fix.** A restore leaves out the receipts that are past the retention at the time with which the new cluster begins.
+
+**Where else.** A migration drops receipts by the old checkpoint's horizon, and a change of lanes carries the horizon in its era.
+
+**Test.** `restore_revives_receipts.py`.
+
+**Cost.** None.
+
+**What is left.** A backup records the horizon only with each base. So if the retention has been removed or lengthened, the receipts that expired since the base come back. No request runs twice because of it.
+`CASE=removed` shows it. The fix is to record the horizon in the change log.
