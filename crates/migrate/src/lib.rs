@@ -115,7 +115,7 @@ pub async fn migrate(job: &Job) -> anyhow::Result<Outcome> {
     let cluster = ClusterFile::load(&job.cluster_path)?;
     let mut host = match folders::survey(job, &cluster).context("nothing was changed")? {
         Survey::Migrated => return Ok(Outcome::NothingToDo),
-        Survey::Decided(host) => return switch::switch_all(job, host),
+        Survey::Decided(host) => return switch::switch_all(job, &cluster, host),
         Survey::Old(host) => host,
     };
     if host.is_in_doubt {
@@ -123,7 +123,7 @@ pub async fn migrate(job: &Job) -> anyhow::Result<Outcome> {
     }
     loop {
         let Err(error) = meet_and_prepare(job, &cluster, &mut host).await else {
-            return switch::switch_all(job, host);
+            return switch::switch_all(job, &cluster, host);
         };
         if let Some(left @ Trouble::Left(_)) = error.downcast_ref() {
             (job.report)(&format!("{left}: beginning again"));

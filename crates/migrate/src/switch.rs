@@ -87,7 +87,7 @@ fn is_fenced(folder: &Path) -> anyhow::Result<bool> {
 }
 
 /// Every node of the cluster must be ready.
-pub fn switch_all(job: &Job, mut host: Host) -> anyhow::Result<Outcome> {
+pub fn switch_all(job: &Job, cluster: &ClusterFile, mut host: Host) -> anyhow::Result<Outcome> {
     host.is_in_doubt = true;
     let ready = |folder| read_ready(folder).context("a folder is no longer ready to switch");
     let Ready { format, founding, .. } = ready(&host.nodes[0].folder)?;
@@ -109,6 +109,8 @@ pub fn switch_all(job: &Job, mut host: Host) -> anyhow::Result<Outcome> {
     }
     update_host_files(job, format, founding);
     for node in &host.nodes {
+        let listed = cluster.node(node.name).expect("it is listed");
+        old::keep_note(&cluster.id, &node.name.to_string(), &listed.peer, &kept_in(format));
         while move_next(&node.folder, format).context(unfinished)? {}
         node.remove_work()?;
         (job.report)(&format!("{} is switched", node.name));

@@ -18,7 +18,7 @@ use anyhow::Context;
 pub use folder::{
     Addresses, Identity, Membership, NODE_FILES, Replacement, founding_of, write_cluster_file,
 };
-pub use note::{NoteOwner, copy_note, note_path, was_listed_at};
+pub use note::{NoteOwner, copy_note, keep_note, note_path, was_listed_at};
 pub use records::Life;
 use serde::{Deserialize, Serialize};
 pub use store::{Drained, OldStore};

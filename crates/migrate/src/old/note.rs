@@ -56,7 +56,20 @@ pub fn copy_note(original: &NoteOwner, copy: &NoteOwner) -> Option<()> {
         writer.strip_suffix(original.peer).filter(|_| replacements == original.replacements)?;
 
     let head = postcard::to_stdvec(&(format!("{boot}{}", copy.peer), copy.replacements)).ok()?;
-    let path = note_path(copy.cluster, &copy.name);
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path).ok()?;
-    file.write_all(&[&head, promises, &digest(&[&head, promises])].concat()).ok()
+    let note = [&head, promises, &digest(&[&head, promises])].concat();
+    write_note(&note_path(copy.cluster, &copy.name), &note)
+}
+
+/// Keeps the note for going back, since the new version will overwrite it. That of a sequencer at another
+/// address is not kept: it is the original's, if this cluster is a copy.
+pub fn keep_note(cluster: &str, name: &str, peer: &str, extension: &str) -> Option<()> {
+    let path = note_path(cluster, name);
+    let kept = path.with_added_extension(extension);
+    _ = fs::remove_file(&kept);
+    was_listed_at(cluster, name, peer).filter(|&is_own| is_own)?;
+    write_note(&kept, &fs::read(path).ok()?)
+}
+
+fn write_note(path: &Path, note: &[u8]) -> Option<()> {
+    File::options().write(true).create_new(true).mode(0o600).open(path).ok()?.write_all(note).ok()
 }
