@@ -2,7 +2,7 @@
 
 A look-up shows that an id's receipt is gone. The backup is restored to a later epoch. A new request
 under that id is then refused as `id_reused`, which is final, though the old cluster would run it.
-CONTROL=1 restarts the cluster instead. CASE=removed takes the retention away before the backup ends.
+CONTROL=1 restarts the cluster instead. CASE=removed removes the retention before the backup ends.
 """
 
 import atexit

@@ -45,11 +45,11 @@ fn a_join_that_is_first_heard_after_the_resize_takes_no_name() {
 
     let mut successors = Vec::new();
     for (name, port) in [("rep-1-0", site.port + 26), ("seq-1-0", site.port + 28)] {
-        // What several tries of `join` leave on a machine that reaches no peer.
+        // What several tries of `join` leave on a machine that reaches no peer: a claim above the holder's.
         let (id, folder) = (name.parse().unwrap(), site.path("stray").join(name));
         let options = NodeOptions::new(id, folder, Protection::Loopback);
         let node = NodeEntry::at(id, "127.0.0.1", port.into()).unwrap();
-        let claim = Claim { earlier: 5, is_join: true, ..Claim::default() };
+        let claim = Claim { earlier: 1_000_000, is_join: true, ..Claim::default() };
         claim_name(&file, &options, node, claim, |_| Ok::<_, NodeError>(())).unwrap();
         if name.starts_with("seq") {
             eventually(|| await_lane(&file, &options, 1).is_ok());
