@@ -1,11 +1,17 @@
 # R31. One fast clock drops receipts early
 
-**Open.** Found by a check of the guides' [contradictions and unsafe defaults](../contradictions.md), by a model.
+**Found by** a check of the guides' [contradictions and unsafe defaults](../contradictions.md), by a model.
 
 **How it showed.** With `receipt_retention_s = 120`, and one sequencer's monotonic clock running ten times too fast, an order was paid again after 16 s.
 
 **Cause.** Log time advances by the epoch leader's clock alone. By reading, the retention of backups and change logs shrinks alike.
 
-**A fix,** which has not been tried, would advance it by what most members' clocks have gained. It must not run slow either, since deadlines count on it.
+**Fix.** The leader compares its monotonic clock with the wall clocks that the members report anyway, over windows of 5 s. If most of them gain under 98% as much in two windows running, log time advances at their rate.
+That covers all three retentions. Advancing log time by the agreed wall time was argued and dropped, since it would then stand still whenever the clocks are set back, and deadlines count on it.
 
-**Test.** `fast_clock_drops_receipts.py` shows it.
+**What remains.** The first 10 s of the fast clock pass uncorrected, which the 20 s by which a receipt outlives its retention cover. A clock that is under 2% fast is believed. So is a fast clock beside a member that has been down throughout:
+nothing can tell that from a slow clock on the other.
+
+**Tests.** `fast_clock_drops_receipts.py`, and the unit test of `clock_rate.rs`.
+
+**Cost.** If the delay of most members' messages grows for 10 s on end, log time runs that much slower meanwhile.

@@ -161,7 +161,12 @@ fn the_frames_of_0_2_0_mean_the_same() {
     for (frame, meaning) in lines {
         let item: Item = codec::decode(&payload(frame)).expect(meaning);
         // A field of a later format must be empty.
-        assert_eq!(Meaning::of(&item).replace(", branches: Branches([])", ""), meaning);
+        assert_eq!(
+            Meaning::of(&item)
+                .replace(", branches: Branches([])", "")
+                .replace(", revoked: Revoked([])", ""),
+            meaning
+        );
         assert_eq!(framed(&item), frame, "{meaning}");
     }
 }

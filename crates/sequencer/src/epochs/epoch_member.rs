@@ -334,7 +334,11 @@ impl EpochMember {
         // Log time advances by what has elapsed here, so leaders' clocks need not agree. It counts
         // whole milliseconds, and the remainder stays in `clock` for the next epoch.
         let elapsed = Duration::from_millis((now - leader_state.clock).as_millis() as u64);
-        let step = elapsed.min(tuning.max_time_step);
+        let step = self
+            .wall_clocks
+            .own_rate
+            .correct(leader_state.clock, elapsed)
+            .min(tuning.max_time_step);
         let Some(wall_ms) = self.wall_clocks.agreed_ms(last, step, context) else { return };
         let time = last.time + step;
         // Gateways take receipts for permanent until there is a horizon. So the first horizon passes no

@@ -9,6 +9,7 @@
 //! any sequencer can ask the leader to change (`config_changes`). The leader also drives the moves of slots (`conductor`).
 
 mod chain;
+mod clock_rate;
 mod conductor;
 mod config_changes;
 mod epoch_member;

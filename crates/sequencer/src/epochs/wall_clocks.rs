@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use lockstep_model::{NodeId, Time, log::EpochRecord};
 
-use super::MAX_STEP_MS;
+use super::{MAX_STEP_MS, clock_rate::ClockRate};
 use crate::context::Context;
 
 /// A reading counts for this many broadcasts, so that a few lost ones hold up no epoch.
@@ -30,6 +30,7 @@ pub struct WallClocks {
     /// For each member: its last reading in milliseconds, and when that arrived.
     readings: Vec<(NodeId, Option<(u64, Time)>)>,
     started: Time,
+    pub own_rate: ClockRate,
 }
 
 impl WallClocks {
@@ -37,10 +38,12 @@ impl WallClocks {
         WallClocks {
             readings: members.iter().map(|&member| (member, None)).collect(),
             started: now,
+            own_rate: ClockRate::new(members),
         }
     }
 
     pub fn hear(&mut self, from: NodeId, wall_ms: u64, now: Time) {
+        self.own_rate.hear(from, wall_ms, now);
         if let Some((_, reading)) = self.readings.iter_mut().find(|(member, _)| *member == from) {
             *reading = Some((wall_ms, now));
         }

@@ -1,0 +1,85 @@
+//! Notices that this machine's monotonic clock runs fast.
+//!
+//! Log time advances by the epoch leader's monotonic clock, and retentions count log time. So the leader compares
+//! its clock with the wall clocks that the other members report. If most members agree that less time passes, it goes by them.
+//!
+//! A clock that is set, a pause or a late message spoils one comparison, so a member's rate is the higher of its last two.
+//!
+//! Invariant: it never makes time pass faster than this machine's clock does.
+
+use std::time::Duration;
+
+use lockstep_model::{NodeId, Time};
+
+/// In parts of this, a rate is what another clock gains while this machine's gains one.
+const ONE: u64 = 10_000;
+/// A rate from here on may be due to the network alone.
+const NEARLY_ONE: u64 = 9_800;
+/// The least length of a comparison.
+const WINDOW: Duration = Duration::from_secs(5);
+
+pub struct ClockRate(Vec<(NodeId, Option<Comparison>)>);
+
+struct Comparison {
+    /// The reading with which the present one began, and when that came.
+    first: (u64, Time),
+    rates: [u64; 2],
+}
+
+impl ClockRate {
+    pub fn new(members: &[NodeId]) -> ClockRate {
+        ClockRate(members.iter().map(|&member| (member, None)).collect())
+    }
+
+    pub fn hear(&mut self, from: NodeId, wall_ms: u64, now: Time) {
+        let Some((_, comparison)) = self.0.iter_mut().find(|it| it.0 == from) else { return };
+        let Comparison { first, rates } =
+            comparison.get_or_insert(Comparison { first: (wall_ms, now), rates: [ONE; 2] });
+        if now - first.1 >= WINDOW {
+            let rate = match wall_ms.saturating_sub(first.0) {
+                0 => ONE,
+                gain_ms => gain_ms.saturating_mul(ONE) / (now - first.1).as_millis() as u64,
+            };
+            (*first, *rates) = ((wall_ms, now), [rates[1], rate.max(1)]);
+        }
+    }
+
+    /// The whole milliseconds that have truly passed while this machine's clock gained `elapsed`, from `since` on.
+    pub fn correct(&self, since: Time, elapsed: Duration) -> Duration {
+        let rate_of = |it: &Comparison| it.rates[0].max(it.rates[1]);
+        let rates = self.0.iter().filter_map(|it| it.1.as_ref().map(rate_of));
+        let mut slower = Vec::from_iter(rates.filter(|&rate| rate < NEARLY_ONE));
+        slower.sort_unstable();
+        let Some(rate) = slower.get(self.0.len() / 2) else { return elapsed };
+        let [from_ms, to_ms] = [since, since + elapsed].map(|it| it.micros / 1000 * rate / ONE);
+        Duration::from_millis(to_ms - from_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::Topology;
+
+    use super::*;
+
+    /// The seconds that are counted in 1,000 of this machine's, given the two other clocks by its milliseconds.
+    fn counted(others: [fn(u64) -> u64; 2]) -> u64 {
+        let members = Topology { partitions: 1, lanes: 1 }.epoch_members();
+        let (mut rate, mut counted) = (ClockRate::new(&members), Duration::ZERO);
+        for ms in (0..1_000_000).step_by(5) {
+            let now = Time { micros: 1000 * ms };
+            for (&member, clock_ms) in members.iter().zip([ms, others[0](ms), others[1](ms)]) {
+                rate.hear(member, clock_ms, now);
+            }
+            counted += rate.correct(now, Duration::from_millis(5));
+        }
+        counted.as_secs()
+    }
+
+    #[test]
+    fn a_fast_clock_is_corrected_but_not_by_one_slow_clock_nor_for_steps() {
+        assert_eq!(counted([|ms| ms / 10; 2]), 10 + 99);
+        assert_eq!(counted([|ms| ms / 10, |ms| ms]), 1000);
+        assert_eq!(counted([|ms| ms - ms / 100_000 * 3000; 2]), 1000);
+    }
+}
