@@ -501,6 +501,7 @@ fn followers_take_strides_only_while_no_node_is_failing() {
             assert_eq!((100..125).contains(&strides), takes_strides, "{strides} strides");
             let repairs = [Event::RowSetsWanted, Event::PartsPulled, Event::EpochsPulled];
             assert_eq!(repairs.map(|it| healthy.count(it)), [0; 3]);
+            assert_eq!(healthy.count(Event::SourceChanged), 0);
             market.world.kill(victim(&market), FOR_GOOD);
             let (failing, after) = (market.trade(300 * MS), market.trade(SECOND));
             println!("{strides} strides: {healthy}\n  while failing: {failing}");
