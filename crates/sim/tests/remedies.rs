@@ -143,6 +143,20 @@ fn a_revocation_beside_a_full_log_is_found_although_its_sequencer_told_nobody() 
     assert_eq!(is_read, [true, false]);
 }
 
+/// After a change to the catalog, each sequencer's next routine read is a remedy.
+#[test]
+fn the_reads_that_follow_a_change_leave_room_for_a_revocation() {
+    let mut world = beside_a_backlog(100);
+    assert_eq!(administer(&mut world, &Txn::write_tokens(1, "a table".into())), Ok(()));
+    for zone in Zone::ALL {
+        world.refresh_tokens(NodeId::Sequencer(LaneId(0), zone));
+    }
+    world.run_for(3 * SECOND);
+    for txn in [Txn::read_tokens(0), Txn::write_tokens(2, vec![7; 1000].into())] {
+        assert_eq!(administer(&mut world, &txn), Ok(()));
+    }
+}
+
 #[test]
 #[should_panic = "Unknown"]
 fn known_issue_h3_a_module_can_be_deployed_beside_a_backlog_that_fills_the_log() {
