@@ -65,7 +65,12 @@ fn a_bad_deploy_is_undone_by_listing_its_wallets_and_restoring_to_before_it() {
         minted["writes"],
         json!([{"key": "{bob}/coins", "before": "1000", "after": "1400"}])
     );
-    for (explained, version) in [(site.json(0, "explain honest"), 1), (minted, 2)] {
+    let discovered = site.json(0, &format!("explain {}", position(&bad[1])));
+    let mut reads = discovered["reads"].as_array().unwrap().clone();
+    reads.retain(|it| *it != json!({"key": "{di}/coins", "value": "1005"}));
+    assert_eq!(reads, [json!({"key": "{cy}/coins", "value": "1000"})]);
+    let honest = site.json(0, "explain honest");
+    for (explained, version) in [(honest, 1), (minted, 2), (discovered, 2)] {
         assert!(explained["module_version"] == version && explained["rerun"]["same"] == true);
     }
     let fixed = site.expect(9, "explain minted --module marketplace.wasm").out;
