@@ -12,6 +12,10 @@ its own share at the gates. A timer that sets another passes its tenant on. The 
 **Argued and dropped.** Sweeping the newest entries first fails beside a steady flood. Running timers as the token itself would let a backlog of timers slow that game server's trades.
 Cancelling a revoked token's timers would leave its auctions open for ever.
 
+**What it broke.** `explain` differed for an abort that names an entry's key, since it did not find the tenant there (`explain_differs_for_undeclared_timer.py`, from an independent test, by a model).
+And in seed 108, with a cache of 862 bytes, a queue was never reported: its two parts evicted each other, and those loads used up the timers' share of the disks.
+Charging them to another tenant did not help. A report now keeps how far it has got.
+
 **Elsewhere.** An import's timers, and those that were set before format 18, share one tenant. No application can add to those.
 
 **Tests.** `timer_flood.py`, and `one_tokens_timers_pass_the_backlog_of_anothers`.

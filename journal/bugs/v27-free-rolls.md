@@ -24,8 +24,11 @@ So a gateway that has seen a token's call want such a key *rehearses* that token
 | Check the declaration with some other seeds first | A caller can still leave out a rare bad prize |
 | Keep a roll until it is paid for | A caller would see it in an abort, and then choose what to spend it on |
 
+**Second try.** An independent test of this fix, by a model, padded its declaration to 4,096 keys, so that any other prize was `too_large`: 28 of 28 boxes won (`padded_call_chooses_rolls.py`).
+A call that has rolled and is too large now searches for its keys from nothing.
+
 **What remains.** The calls that are in the log before the gateway has the first result are not rehearsed, so a caller who also races their ids, or asks for `saved_only`, gets one burst of free tries at each start of each sequencer (`CASE=burst`).
-By reading, if a loser's second key depends on the value of its first, it needs a third run, which a winner with both declared does not.
+By reading, if a loser's second key depends on the value of its first, or the declaration is padded, it needs a third run, which a winner does not and a race can prevent.
 
 **Tests.** `free_rolls.py` with its cases, and `crates/model/tests/rolls.rs`.
 

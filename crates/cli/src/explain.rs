@@ -182,10 +182,11 @@ impl Recorded {
         let mut txn = Draft { id: None, accesses: Vec::new(), op: Op::ListModules }.seal(0)?;
         (txn.op, txn.read_write_set.allowance) = (self.entry.op()?, Allowance::FULL);
         txn.read_write_set.accesses = self.accesses.clone();
-        let mut entries = self.effect.writes.iter().filter_map(|it| timer::Entry::of_key(&it.key));
-        let mut given = self.accesses.iter().filter_map(|it| timer::Entry::of_key(&it.key));
-        let entry = entries.next().or_else(|| given.next());
-        txn.read_write_set.tenant = entry.map(|it| it.tenant).unwrap_or_default();
+        let abort = self.effect.outcome.as_ref().err().map(|it| it.message.as_bytes());
+        let written = self.effect.writes.iter().map(|it| &it.key[..]);
+        let mut texts =
+            abort.into_iter().chain(written).chain(self.accesses.iter().map(|it| &it.key[..]));
+        txn.read_write_set.tenant = texts.find_map(timer::tenant_named_in).unwrap_or_default();
         let (mut catalog, mut workspace) = (Catalog::default(), Workspace::default());
         if let Op::Call { module, discover, .. } = &mut txn.op {
             // The keys that it discovered are among the accesses.

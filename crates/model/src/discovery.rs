@@ -249,6 +249,10 @@ impl Tracing {
         Digest::of(&[&codec::encode(&certain)])
     }
 
+    pub fn take_declared_for_guesses(&mut self) {
+        self.prefixes.extend(prefixes_of(&std::mem::take(&mut self.declared)));
+    }
+
     /// How much of a trace can be declared within the limit on keys.
     pub fn room_for(&self, trace: &[Access], format: u32) -> usize {
         let mut room = Room::new(self, format);

@@ -127,6 +127,13 @@ pub fn tokens_entries_prefix(queue: u8) -> Blob {
     format!("{STEM}{queue}}}/by/").into()
 }
 
+/// The tenant in such a key, or in a message that quotes one.
+pub fn tenant_named_in(text: &[u8]) -> Option<Tenant> {
+    let text = String::from_utf8_lossy(text);
+    let rest = text.split_once(STEM)?.1.split_once('/')?.1.strip_prefix("by/")?;
+    rest.split_once('/')?.0.parse().ok().map(Tenant)
+}
+
 fn split(bytes: &[u8], separator: u8) -> Option<(&[u8], &[u8])> {
     let at = bytes.iter().position(|&byte| byte == separator)?;
     Some((&bytes[..at], &bytes[at + 1..]))
@@ -211,12 +218,12 @@ impl Setting {
 
 impl Entry {
     pub fn of_key(key: &[u8]) -> Option<Entry> {
-        let (mut rest, mut tenant) =
-            (split(key.strip_prefix(STEM.as_bytes())?, b'/')?.1, Tenant::TIMERS);
-        if let Some((number, after)) = rest.strip_prefix(b"by/").and_then(|it| split(it, b'/')) {
-            (rest, tenant) = (after, Tenant(str::from_utf8(number).ok()?.parse().ok()?));
-        }
-        let (time, name) = split(rest.strip_prefix(b"due/")?, b'/')?;
+        let queue = str::from_utf8(split(key.strip_prefix(STEM.as_bytes())?, b'}')?.0)
+            .ok()?
+            .parse()
+            .ok()?;
+        let tenant = tenant_named_in(key).unwrap_or(Tenant::TIMERS);
+        let (time, name) = split(key.strip_prefix(&entries_prefix(queue, tenant)[..])?, b'/')?;
         let entry = Entry { tenant, at_ms: parse_ms(time)?, timer: Timer::of_name(name)? };
         (tenant.is_of_timers() && *entry.key() == *key).then_some(entry)
     }

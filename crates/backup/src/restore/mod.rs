@@ -111,8 +111,10 @@ impl<'a> Replay<'a> {
             codec::decode(&stored.value).context("cannot decode the catalog")?;
         catalog.restore_code(|digest| self.code(digest))?;
         let mut changes = self.logs.module_changes.of(Slot(0))?;
+        let mut last = None;
         while let Some(change) = changes.pop()? {
             let (op, at) = (ModuleChange::decode(change.value)?.op()?, change.position);
+            ensure!(last.replace(at) < Some(at), "two changes to modules have the position {at}");
             let result = catalog.change(&op, at, &mut StateHash::default());
             let is_made = matches!(result, ExecResult::Decided(made, Ok(_)) if made == at);
             ensure!(is_made, "the change to a module at {at} does not follow from those before it");

@@ -26,10 +26,17 @@ static PREFIXES: LazyLock<Vec<Blob>> = LazyLock::new(|| {
 #[derive(Default)]
 pub struct TimerReads {
     next_report: Time,
-    /// Each queue with the first entries that have been read so far.
-    unreported: Vec<(u8, Vec<(Tenant, QueueNews)>)>,
+    unreported: Vec<Report>,
     /// By queue and tenant: who has asked for the entries after some key, up to some time.
     wanted: BTreeMap<(u8, Tenant), (NodeId, Option<Blob>, u64)>,
+}
+
+/// How far the reading of a queue has got. The cache may never hold all of that at once.
+#[derive(Default)]
+struct Report {
+    queue: u8,
+    firsts: Vec<(Tenant, QueueNews)>,
+    has_all_tokens: bool,
 }
 
 impl TimerReads {
@@ -62,17 +69,22 @@ impl Running {
             reads.next_report = now + context.settings.report_interval;
             if self.subscription.is_current(self.admitted(), now) {
                 for queue in 0..timer::QUEUES {
-                    if !reads.unreported.iter().any(|it| it.0 == queue) {
-                        reads.unreported.push((queue, Vec::new()));
+                    if !reads.unreported.iter().any(|it| it.queue == queue) {
+                        reads.unreported.push(Report {
+                            queue,
+                            has_all_tokens: config.format < 18,
+                            ..Report::default()
+                        });
                     }
                 }
             }
         }
-        reads.unreported.retain_mut(|&mut (queue, ref mut firsts)| {
-            if !is_own(queue) {
+        reads.unreported.retain_mut(|report| {
+            if !is_own(report.queue) {
                 return false;
             }
-            let is_cold = self.find_firsts(queue, config.format, firsts).is_none();
+            let is_cold = self.find_firsts(report).is_none();
+            let Report { queue, ref mut firsts, .. } = *report;
             if !is_cold && !firsts.is_empty() {
                 let to = self.subscription.dispatcher();
                 self.relay(
@@ -106,12 +118,8 @@ impl Running {
     }
 
     /// Goes on listing each tenant's first entry in a queue. `None` if it must wait for the disk.
-    fn find_firsts(
-        &mut self,
-        queue: u8,
-        format: u32,
-        firsts: &mut Vec<(Tenant, QueueNews)>,
-    ) -> Option<()> {
+    fn find_firsts(&mut self, report: &mut Report) -> Option<()> {
+        let Report { queue, ref mut firsts, ref mut has_all_tokens } = *report;
         let mut first = |prefix: &[u8], after: Option<&[u8]>| {
             let (rows, has_more) =
                 self.entries(KeyRange { after, ..KeyRange::first(prefix, 1) }, u64::MAX);
@@ -121,11 +129,12 @@ impl Running {
         };
         let prefix = timer::tokens_entries_prefix(queue);
         let past = |&(tenant, _): &(Tenant, _)| after_prefix(&timer::entries_prefix(queue, tenant));
-        while format >= 18
+        while !*has_all_tokens
             && let Some(news) = first(&prefix, firsts.last().map(past).as_deref())?
         {
             firsts.push(news);
         }
+        *has_all_tokens = true;
         firsts.extend(first(&PREFIXES[usize::from(queue)], None)?);
         Some(())
     }

@@ -67,6 +67,7 @@ pub struct Recon {
     pub has_found_keys: bool,
     /// Whether its runs are [rehearsals](super::rehearsals), since none has rolled yet.
     pub rehearses: bool,
+    pub has_rolled: bool,
     /// See [`Discovery::RollsAsAt`].
     pub horizon_of_rolls: Option<LogTime>,
     /// The hop that is under way.
@@ -228,7 +229,11 @@ impl Recon {
             let declared =
                 self.declared.take().expect("only guesses make a run stale for its size");
             let permitted = (!old.discovers).then(|| declared.clone());
-            let tracing = Tracing { declared, permitted, prefixes, too_large: None };
+            let mut tracing = Tracing { declared, permitted, prefixes, too_large: None };
+            if self.has_rolled {
+                // Or a caller could leave no room for the keys of the rolls that it dislikes.
+                tracing.take_declared_for_guesses();
+            }
             (self.search, self.depth) = (Some(Search::new(tracing)), None);
         }
         if let Some(search) = &self.search {
