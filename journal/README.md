@@ -212,7 +212,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 
 ## Bugs of 0.2.0
 
-[The independent tests](independent-tests.md) says what found them, and what all fixes together cost.
+[The independent tests](independent-tests.md) says what found them, and what all fixes together cost. See also [the contradictions](contradictions.md), [the eased tests](eased-tests.md), [the leads on storage](storage-leads.md) and [three reports of refusals](bugs/refusals-tried-again.md).
 
 - [L13. A resize deleted the folders of a live partition, or dropped a live lane from the cluster file](bugs/l13-resize-deletes-live-folders.md)
 - [L14. A forgotten `join` shut out a live lane or partition](bugs/l14-stray-join.md)
@@ -233,6 +233,8 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [L29. Commands did not sync the parents of the folders that they created](bugs/l29-new-folders-not-synced.md)
 - [L30. A quiet partition spoiled the backup of a lost history](bugs/l30-quiet-partition-spoils-kept-backup.md)
 - [L31. A drill took over the backup of a cluster of 0.2.0](bugs/l31-drill-takes-target-of-old-release.md)
+- [L32. `backup --to` on a moved cluster also let a drill's copy in](bugs/l32-invitation-lets-drill-in.md)
+- [L33. `status --wait` passed a replica that lacked its checkpoint or its change log](bugs/l33-wait-passes-refilled-replica.md)
 - [R9. The id that a command advised was another id](bugs/r9-advised-id-pays-twice.md)
 - [R10. Nobody checked which node answered](bugs/r10-who-answered.md)
 - [R11. A restore passed for a time that the backup never reached](bugs/r11-time-never-reached.md)
@@ -249,7 +251,14 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [R22. A request that was refused took effect](bugs/r22-refused-behind-a-proxy.md)
 - [R23. `delete --prefix` said that it had no effect](bugs/r23-partly-deleted-prefix.md)
 - [R24. The AssemblyScript kit built procedures that answered wrongly](bugs/r24-kit-mistakes-handles.md)
-- [R25. Until an upgrade is finalised, a change of lanes can cost a feed reader its cursor](bugs/r25-upgrade-refuses-sound-cursor.md)
+- [R25. Until an upgrade is finalised, a change of lanes could cost a feed reader its cursor](bugs/r25-upgrade-refuses-sound-cursor.md)
+- [R26. A restore to a time left out earlier writes, after all clocks had been ahead](bugs/r26-restore-after-clocks-ran-ahead.md)
+- [R27. A retention of receipts biased rolls](bugs/r27-retention-biased-rolls.md)
+- [R28. Rows under the imports' prefix vanished from exports and the feed](bugs/r28-rows-hidden-as-import-progress.md)
+- [R29. A late call, a fork or a change of tokens passed a roll-back](bugs/r29-calls-pass-a-roll-back.md)
+- [R30. A replica that repaired itself kept its changed code](bugs/r30-repair-kept-changed-code.md)
+- [R31. One fast clock drops receipts early](bugs/r31-fast-clock-drops-receipts.md)
+- [R32. The first replica's result is believed](bugs/r32-first-result-is-believed.md)
 - [V19. A revoked admin token moved the backup, and so all rows, to a target of its own](bugs/v19-revoked-token-moves-backup.md)
 - [V20. A restore took its settings from a base up to a day old](bugs/v20-stale-settings.md)
 - [V21. A line break in an S3 variable, or an odd answer from the target, killed every replica](bugs/v21-backup-kills-replicas.md)
@@ -262,6 +271,9 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [V28. A range beside many keys causes unpaid copying](bugs/v28-range-beside-keys.md)
 - [V29. `GetRecord` gave the number of another's token](bugs/v29-record-names-the-token.md)
 - [V30. An application's token fills the disks with receipts](bugs/v30-receipts-fill-disks.md)
+- [V32. A token can use up another's id if it guesses it](bugs/v32-guessed-id.md)
+- [V33. A restore to an earlier point revives a revoked token](bugs/v33-restore-revives-revoked-token.md)
+- [V34. A page reads all the deleted rows before it, unpaid](bugs/v34-page-behind-deleted-rows.md)
 - [H10. With the default lanes of `up`, one lane's pause froze every partition](bugs/h10-two-lanes-by-default.md)
 - [H11. One paused partition stops a drop, and fails a part of a skewed market](bugs/h11-skew-and-drop.md)
 - [H25. A drop with bots collapsed, and stayed so with every node back](bugs/h25-drop-collapse.md)
@@ -299,6 +311,20 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H55. A full partition that lends rows stays full after its rows are deleted](bugs/h55-full-lender-stays-full.md)
 - [H56. With a backup on, a partition at its floor cannot be emptied](bugs/h56-full-with-backup-stays-full.md)
 - [H57. A full target was never pruned](bugs/h57-full-target-is-never-pruned.md)
+- [H58. A replay stopped for ever behind a long transaction](bugs/h58-replay-behind-a-long-task.md)
+- [H59. A sequencer that was killed twice took its own log for outdated](bugs/h59-killed-twice-outdated.md)
+- [H60. An export behind a slow link failed](bugs/h60-export-on-a-slow-link.md)
+- [H61. After a pause, discovery found one key in each run](bugs/h61-discovery-crawled.md)
+- [H62. An outage put off a timer's first retry by minutes](bugs/h62-outage-lengthened-backoff.md)
+- [H63. An import that replaced large rows by small ones never finished](bugs/h63-import-over-large-rows.md)
+- [H64. An import over a slow uplink collapsed](bugs/h64-import-on-a-slow-link.md)
+- [H65. A replacement that loses its disk does not catch up by itself](bugs/h65-emptied-replacement-stays-out.md)
+- [H66. A stale refusal blocked every `replace`](bugs/h66-stale-refusal.md)
+- [H67. An added node on an empty folder reached nobody, once all founders had been replaced](bugs/h67-added-node-empty.md)
+- [H68. A removed node's folder stopped a later growth](bugs/h68-leftover-folders.md)
+- [H69. Going back from a migration stalled, if a sequencer's folder was empty](bugs/h69-going-back-with-empty-sequencer.md)
+- [H70. A replica fetched state for ever if each round outlasted the archive](bugs/h70-round-outlasts-archive.md)
+- [H71. A lane whose last entry is damaged on every holder stays down, and no node names the damage](bugs/h71-every-tail-damaged.md)
 - [P11. Times within the retention were refused, and a sound backup was called incomplete](bugs/p11-times-within-the-retention.md)
 - [P12. An outage ended recording under a reader that kept asking](bugs/p12-outage-ends-recording.md)
 - [P13. Neither program could resize a cluster of mixed builds](bugs/p13-resize-in-mixed-builds.md)
@@ -322,5 +348,19 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [P31. No backup started on an S3 server that refuses conditional writes with 400](bugs/p31-conditional-write-refused.md)
 - [P32. Root's `backup --to` locked the operator out of the folder](bugs/p32-root-locks-operator-out-of-backup.md)
 - [P33. `backup --stop` failed on a slow but sound target](bugs/p33-stop-fails-on-distant-bucket.md)
+- [P34. With a retention of receipts, a reused id can end *unknown*](bugs/p34-reused-id-unknown.md)
+- [P35. `explain` differed for an application's invalid key](bugs/p35-explain-differed.md)
+- [P36. `backup --to` refused a folder whose parent cannot be listed](bugs/p36-backup-under-closed-parent.md)
+- [P37. Expired receipts counted again after a restore](bugs/p37-restore-revives-receipts.md)
+- [P38. After a change of lanes, an overload is refused as `no_leader`](bugs/p38-overload-called-no-leader.md)
+- [P39. An update aborts by 0.2.0's rules after the epoch that `finalise` prints](bugs/p39-finalise-keeps-old-behaviour.md)
+- [T1. Bulk rows took too long to move in tiny pages](bugs/t1-bulk-rows-in-tiny-pages.md)
+- [T1. An empty replica had "another configuration at epoch 0"](bugs/t1-empty-store-in-a-new-era.md)
+- [T1. Pages and configurations passed the check's bound on memory](bugs/t1-pages-and-configurations-beyond-the-bound.md)
+- [T1. The remnants of dropped loans can pass the inbox's share](bugs/t1-remnants-beyond-the-inbox.md)
+- [T1. A node stopped with "run a newer build"](bugs/t1-replaced-machine-on-the-old-build.md)
+- [T1. A result went to a lane that had been removed](bugs/t1-result-for-a-removed-lane.md)
+- [T1. A follower with a slow disk passed its share for the log](bugs/t1-unsynced-entries-beyond-the-share.md)
+- [T2. Checks of the simulator that had been eased](bugs/t2-eased-simulator-checks.md)
 - [T2. A test of replacements failed on a stalled disk](bugs/t2-replacements-on-a-slow-disk.md)
 - [T2. The script of unfinished bodies lost its connections](bugs/t2-unfinished-bodies.md)

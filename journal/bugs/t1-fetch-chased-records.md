@@ -12,6 +12,6 @@ But idempotency records are stored by expiry, so each newer checkpoint has more 
 **Cost.** The donor may lose track of its changed keys meanwhile, and a further round must then compare the two stores again. A large store is unlikely to meet that, since its rows take longer than its records.
 
 **Still open.** Seeds shrink a transfer's chunks to as little as 64 bytes, and the load can then outrun the transfer itself. Such a replica goes on fetching, which is [the limit](h1-slow-replica.md) of any slow replica,
-and the seed fails with "waited in vain until every node serves". `known_issue_t1_a_fetch_in_tiny_chunks…` in `open_seeds.rs` shows it.
+and the seed fails with "waited in vain until every node serves". `known_issue_h70_a_fetch_in_tiny_chunks…` in `open_seeds.rs` shows it.
 On `dd03634`, seeds 816609 and 817953 fail so, with chunks of 67 and 98 bytes. The first passes without this fix, and was not traced further.
 So do seed 208 on `1c8c4b41` and seed 910143 on `19341da7`, with chunks of 205 and 77 bytes. Both keep receipts for ever, which may make this more frequent. That was not measured.
