@@ -105,37 +105,9 @@ pub fn refuse_old(dir: &Path, name: NodeId, flags: &str) -> anyhow::Result<()> {
 }
 
 /// The name of what a migration has kept in a node's folder, if that is still there.
-fn kept_in(folder: &Path) -> Option<String> {
+pub fn kept_in(folder: &Path) -> Option<String> {
     let names = fs::read_dir(folder).ok()?.flatten().flat_map(|it| it.file_name().into_string());
     names.filter(|name| name.starts_with("format-")).min()
-}
-
-/// Deletes a removed node's folder, except for what a migration has kept. The rest is then as good as an empty folder.
-pub fn erase_node(folder: &Path) -> io::Result<()> {
-    let Some(kept) = kept_in(folder) else { return fs::remove_dir_all(folder) };
-    if erase_all_but_kept(folder)? > 0 {
-        note(format_args!(
-            "{} stays, since it holds {kept}: delete it once you no longer want to go back",
-            folder.display()
-        ));
-    }
-    Ok(())
-}
-
-/// Counts what it deletes.
-fn erase_all_but_kept(dir: &Path) -> io::Result<usize> {
-    let erase = |entry: io::Result<fs::DirEntry>| {
-        let entry = entry?;
-        match &*entry.file_name().to_string_lossy() {
-            // A node refuses a folder that holds anything and has no identity.
-            "identity" | "lost+found" => Ok(0),
-            name if name.starts_with("format-") => Ok(0),
-            "data" => erase_all_but_kept(&entry.path()),
-            _ if entry.file_type()?.is_dir() => fs::remove_dir_all(entry.path()).map(|()| 1),
-            _ => fs::remove_file(entry.path()).map(|()| 1),
-        }
-    };
-    fs::read_dir(dir)?.map(erase).sum()
 }
 
 /// Before a resize first edits the cluster file, keeps a copy for going back, if `dir` has old data to go back to.

@@ -19,7 +19,7 @@ use lockstep_node::{NodeError, NodeOptions, Protection, check_node};
 use lockstep_platform::{Certs, ClusterFile};
 use tokio::time::{Instant, sleep};
 
-use super::{Operator, POLL_INTERVAL, TURN_TIMEOUT, read_config};
+use super::{Operator, POLL_INTERVAL, TURN_TIMEOUT, erase, read_config};
 use crate::{connect::Connection, edit_lock::EditLock, join::Claims, migrate, output::note, up};
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(15);
@@ -77,8 +77,10 @@ impl Operator {
         stopped.retain(|&(name, _)| !self.is_needed(name, config));
         for (name, _folder_lock) in stopped {
             let folder = local.options(name).folder;
-            migrate::erase_node(&folder)
-                .with_context(|| format!("cannot delete {}", folder.display()))?;
+            erase::erase(&folder).with_context(|| format!("cannot delete {}", folder.display()))?;
+            if config.is_adding(name) {
+                erase::ensure_no_store(&folder)?;
+            }
         }
         Ok(())
     }
@@ -192,7 +194,7 @@ impl LocalCluster {
         deadline: Instant,
     ) -> Option<File> {
         let options = self.options(name);
-        while options.folder.exists() {
+        while erase::was_used(&options.folder) {
             if !matches!(check_node(file, &options), Err(NodeError::Folder(_)))
                 && let Ok(lock) = up::lock(&options.folder)
             {

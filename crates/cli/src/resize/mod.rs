@@ -3,6 +3,7 @@
 //! The command holds no state of its own, so running it again resumes. While it runs it keeps raising a count in
 //! the configuration, by which a second command tells that it is not alone.
 
+mod erase;
 mod lanes;
 mod local;
 mod plan;
