@@ -80,3 +80,6 @@ On slow links a claim waits two more round trips. So does any transaction that b
   Those are the likely causes of the four stalls above, which were not traced.
 - So does a claim without a preview: one with a prefix, over 16 keys or a row of over 1 KiB, one from a drop's first moment, or any while slots move. A repeat that closely follows its first copy gets no proxy loan either.
 - The previews are in the memory of the partition's lane, so they do not help if that whole lane stops.
+
+**An independent test of previews,** by a model, killed two replicas of a partition and the sequencer of the third one's zone. No preview reached it, so each claim waited 300 ms (`previews_miss_the_last_replica.py`).
+A claim no longer waits for a partition that has missed a round without being down, until that answers again.

@@ -16,6 +16,7 @@ A phase before the rows now cancels the file's timers (`import_over_live_timers.
 
 **Third try.** An independent test of clients, by a model, lost 49 of 200 payments again. Cancelling a timer leaves its filed entry, which fired it as soon as its row was back. After cancelling, the import now deletes every entry
 whose timer is gone (`import_meets_old_entries.py`). From format 18, a firing whose entry has gone does nothing, since a sequencer may have read the entry just before.
+That sweep at first ignored the import's window, and failed over 2 Mbit/s (`import_of_timers_on_slow_link.py`).
 
 **Tests.** `no_timer_has_an_entry_until_the_last_phase`, and `import_runs_timers_too_soon.py`.
 

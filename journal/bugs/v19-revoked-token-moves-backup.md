@@ -42,3 +42,7 @@ Nodes of 0.2.0 know no such configuration, so the log decides only from format 1
 `token list`, hashes and change logs need a majority of the sequencers. After the first revocation, assemblers read each local transaction's tenant, which was not measured.
 
 **Tests.** `cut_off_node_serves_revoked_token.py`, crates/sim/tests/revoked.rs, and `a_node_that_is_out_of_touch_answers_nothing_alone_but_status_and_recovery`.
+
+**What an independent test of the log's revocations found,** by a model. A root token's number depends on the table, so a sequencer without its copy took a new root for the revoked one, and refused even `recover` (`new_root_called_revoked.py`).
+The log now names a revoked root by 29 bits of its hash. And a sequencer that woke from a pause took the old epochs in its sockets for a lease (`resumed_node_serves_revoked_token.py`). A lease now needs news that has gone on for a while.
+By reading, `GetStanding` still gives the charter in those two seconds.

@@ -16,7 +16,9 @@ Cancelling a revoked token's timers would leave its auctions open for ever.
 And in seed 108, with a cache of 862 bytes, a queue was never reported: its two parts evicted each other, and those loads used up the timers' share of the disks.
 Charging them to another tenant did not help. A report now keeps how far it has got.
 
-**Elsewhere.** An import's timers, and those that were set before format 18, share one tenant. No application can add to those.
+The same test found that calls which declare a timer's keys, as `lockstep try` prints them, aborted (`declared_timer_keys_abort.py`). Such a call now writes the keys that it has declared.
+
+**Elsewhere.** Those timers, an import's, and those from before format 18 share one tenant, and can still delay each other.
 
 **Tests.** `timer_flood.py`, and `one_tokens_timers_pass_the_backlog_of_anothers`.
 

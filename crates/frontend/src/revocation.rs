@@ -98,7 +98,12 @@ pub async fn check_lease(frontend: &Frontend, grant: &Grant, path: &str) -> Resu
         let (called, tuning) = (Instant::now(), frontend.gossip_tuning);
         loop {
             match keyring.touch.unbroken_since(tuning.lease()) {
-                Some(since) if since.elapsed() >= tuning.recent_touch() => break,
+                Some(_) if keyring.touch.lasted() >= tuning.interval => break,
+                Some(since)
+                    if !frontend.is_sequencer() && since.elapsed() >= tuning.recent_touch() =>
+                {
+                    break;
+                }
                 None if called.elapsed() >= tuning.interval => {
                     return Err(Denial::waiting(OUT_OF_TOUCH));
                 }

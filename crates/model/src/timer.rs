@@ -184,7 +184,11 @@ impl Timer {
 
     /// Replaces any earlier setting.
     pub fn set(&self, due_ms: u64, workspace: &mut Workspace) -> Result<(), Halt> {
-        self.put(due_ms.to_string().into(), workspace.surroundings.tenant_for_timers(), workspace)
+        // A caller that declares a timer's keys cannot know its own tenant.
+        let own = workspace.surroundings.tenant_for_timers();
+        let mut tenants = [own, Tenant::TIMERS].into_iter();
+        let declared = tenants.find(|&it| workspace.is_declared_written(&self.entry_key(it, 0)));
+        self.put(due_ms.to_string().into(), declared.unwrap_or(own), workspace)
     }
 
     pub(crate) fn put(

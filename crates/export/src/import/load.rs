@@ -36,7 +36,9 @@ use super::{
 const PATIENCE: Duration = Duration::from_secs(120);
 /// A large row cannot be sent in parts, so an update is given the time that it takes at this speed.
 const MIN_BYTES_PER_S: usize = 16 << 10;
-const ENTRIES_PER_PAGE: u32 = 1000;
+const ENTRIES_PER_PAGE: u32 = 200;
+/// About what it takes to read a page of entries, and to delete them.
+const PAGE_BYTES: usize = 64 << 10;
 const PAUSE: Duration = Duration::from_millis(50);
 
 /// One loading of a file, by as many processes as it takes.
@@ -120,7 +122,7 @@ impl Run {
                 let prefixes = (0..timer::QUEUES).flat_map(|it| {
                     [timer::entries_prefix(it, Tenant::TIMERS), timer::tokens_entries_prefix(it)]
                 });
-                try_join_all(prefixes.map(|it| drop_idle_entries(&self.client, it))).await?;
+                try_join_all(prefixes.map(|it| self.drop_idle_entries(it))).await?;
             }
         }
         let finished = self.plan.finished().value();
@@ -128,6 +130,15 @@ impl Run {
         let update = used.fold(Update::new(), Update::delete).put(self.plan_key(), finished);
         if !commits(&self.client, update.equals(self.plan_key(), self.plan.value())).await? {
             self.loaded(&streams[0]).await?;
+        }
+        Ok(())
+    }
+
+    /// An entry that has outlived its timer would run it as soon as its row is back.
+    async fn drop_idle_entries(&self, prefix: Blob) -> Result<()> {
+        let mut next = Some(Range::new(&*prefix, ENTRIES_PER_PAGE));
+        while let Some(range) = next {
+            next = self.window.send(PAGE_BYTES, drop_idle_page(&self.client, range)).await?;
         }
         Ok(())
     }
@@ -205,25 +216,20 @@ impl Run {
     }
 }
 
-/// Deletes the entries whose timers are gone, since those would run a timer as soon as its row is back.
-async fn drop_idle_entries(client: &Client, prefix: Blob) -> Result<()> {
-    let mut range = Range::new(&*prefix, ENTRIES_PER_PAGE);
-    loop {
-        let page = decide(client, Read::new().range(range.clone()).into()).await.committed()?.rows;
-        let Some(last) = page.last() else { return Ok(()) };
-        let entries =
-            page.iter().filter_map(|it| Some((&it.key, Entry::of_key(&it.key)?.timer.key())));
-        let mut entries = Vec::from_iter(entries);
-        let timers = entries.iter().fold(Read::new().key(&last.key), |read, it| read.key(&*it.1));
-        let live = decide(client, timers.into()).await.committed()?.rows;
-        entries.retain(|(_, timer)| live.binary_search_by(|it| it.key[..].cmp(timer)).is_err());
-        let update = entries
-            .iter()
-            .fold(Update::new(), |update, (entry, timer)| update.absent(&**timer).delete(entry));
-        if entries.is_empty() || commits(client, update).await? {
-            range = range.after(&last.key);
-        }
-    }
+/// Deletes those of a page of entries whose timers are gone. Gives the range that comes next.
+async fn drop_idle_page(client: &Client, range: Range) -> Result<Option<Range>> {
+    let page = decide(client, Read::new().range(range.clone()).into()).await.committed()?.rows;
+    let Some(last) = page.last() else { return Ok(None) };
+    let entries = page.iter().filter_map(|it| Some((&it.key, Entry::of_key(&it.key)?.timer.key())));
+    let mut entries = Vec::from_iter(entries);
+    let timers = entries.iter().fold(Read::new().key(&last.key), |read, it| read.key(&*it.1));
+    let live = decide(client, timers.into()).await.committed()?.rows;
+    entries.retain(|(_, timer)| live.binary_search_by(|it| it.key[..].cmp(timer)).is_err());
+    let update = entries
+        .iter()
+        .fold(Update::new(), |update, (entry, timer)| update.absent(&**timer).delete(entry));
+    let is_done = entries.is_empty() || commits(client, update).await?;
+    Ok(Some(if is_done { range.after(&last.key) } else { range }))
 }
 
 /// Release 0.2.0 kept its progress in receipts, which do not say what rows they were for.

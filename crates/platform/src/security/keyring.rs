@@ -23,7 +23,10 @@ use lockstep_membership::copy::{Claims, TableCopy};
 use lockstep_model::revoked::Revoked;
 
 use super::{
-    CertsError, Grant, Identity, Listed, SECRET, Seal, Table, secret, touch::Touch, write,
+    CertsError, Grant, Identity, Listed, SECRET, Seal, Table, secret,
+    table::{ROOT, mark_of_root},
+    touch::Touch,
+    write,
 };
 use crate::{reactor::Inbox, threads};
 
@@ -216,8 +219,13 @@ impl Held {
     fn put_in_force(&mut self, root_hash: &str) {
         let table = self.copy.table();
         let mut before = std::mem::take(&mut self.grants);
-        let in_force =
-            table.in_force(root_hash).filter(|it| !self.revoked_in_log.contains(it.tenant));
+        let in_force = table.in_force(root_hash).filter(|it| {
+            !self.revoked_in_log.contains(if it.name == ROOT {
+                mark_of_root(it.hash)
+            } else {
+                it.tenant
+            })
+        });
         for Listed { name, hash, rights, tenant, weight } in in_force {
             let grant = match before.remove(hash) {
                 Some(grant) if grant.tenant == tenant => grant,

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lockstep_membership::copy::Versioned;
-use lockstep_model::{Tenant, Weight, limits, revoked::Revoked, txn::validate_name};
+use lockstep_model::{Digest, Tenant, Weight, limits, revoked::Revoked, txn::validate_name};
 use lockstep_storage::sealed;
 use serde::{Deserialize, Serialize, de};
 
@@ -101,6 +101,7 @@ impl Table {
             .into_iter()
             .chain(given.filter(|it| !in_force.contains(it)))
             .chain(roots)
+            .chain(BTreeSet::from_iter(self.revoked_roots.iter().map(|it| mark_of_root(it))))
             .collect()
     }
 
@@ -146,6 +147,11 @@ impl Table {
         self.version += 1;
         Ok(self)
     }
+}
+
+/// Stands for a root token among the revoked numbers. Its own number depends on the table, which a node may lack.
+pub(super) fn mark_of_root(hash: &str) -> Tenant {
+    Tenant(3 << 30 | (Digest::of(&[hash.as_bytes()]).short() >> 35) as u32)
 }
 
 fn root_after(revoked_roots: usize) -> Tenant {

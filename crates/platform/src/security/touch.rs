@@ -18,6 +18,11 @@ impl Touch {
         *self.0.lock().unwrap() = Some(since.unwrap_or(now)..now);
     }
 
+    /// For how long news has kept coming since the last break.
+    pub fn lasted(&self) -> Duration {
+        self.0.lock().unwrap().as_ref().map_or(Duration::ZERO, |it| it.end - it.start)
+    }
+
     /// When the last break ended, unless the node has now been out of touch for `max_gap`.
     pub fn unbroken_since(&self, max_gap: Duration) -> Option<Instant> {
         self.0.lock().unwrap().as_ref().filter(|it| it.end.elapsed() < max_gap).map(|it| it.start)

@@ -3,7 +3,8 @@
 //! Log time advances by the epoch leader's monotonic clock, and retentions count log time. So the leader compares
 //! its clock with the wall clocks that the other members report. If most members agree that less time passes, it goes by them.
 //!
-//! A clock that is set, a pause or a late message spoils one comparison, so a member's rate is the higher of its last two.
+//! A pause or a late message spoils one comparison, so a member's rate is the higher of its last two. A clock that is set back
+//! begins anew.
 //!
 //! Invariant: it never makes time pass faster than this machine's clock does.
 
@@ -23,6 +24,7 @@ pub struct ClockRate(Vec<(NodeId, Option<Comparison>)>);
 struct Comparison {
     /// The reading with which the present one began, and when that came.
     first: (u64, Time),
+    last_ms: u64,
     rates: [u64; 2],
 }
 
@@ -33,8 +35,10 @@ impl ClockRate {
 
     pub fn hear(&mut self, from: NodeId, wall_ms: u64, now: Time) {
         let Some((_, comparison)) = self.0.iter_mut().find(|it| it.0 == from) else { return };
-        let Comparison { first, rates } =
-            comparison.get_or_insert(Comparison { first: (wall_ms, now), rates: [ONE; 2] });
+        comparison.take_if(|it| wall_ms < it.last_ms);
+        let new = Comparison { first: (wall_ms, now), last_ms: wall_ms, rates: [ONE; 2] };
+        let Comparison { first, last_ms, rates } = comparison.get_or_insert(new);
+        *last_ms = wall_ms;
         if now - first.1 >= WINDOW {
             let rate = match wall_ms.saturating_sub(first.0) {
                 0 => ONE,
@@ -80,6 +84,6 @@ mod tests {
     fn a_fast_clock_is_corrected_but_not_by_one_slow_clock_nor_for_steps() {
         assert_eq!(counted([|ms| ms / 10; 2]), 10 + 99);
         assert_eq!(counted([|ms| ms / 10, |ms| ms]), 1000);
-        assert_eq!(counted([|ms| ms - ms / 100_000 * 3000; 2]), 1000);
+        assert_eq!(counted([|ms| ms - ms / 1000 * 900; 2]), 1000);
     }
 }

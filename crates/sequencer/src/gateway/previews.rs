@@ -4,7 +4,7 @@
 //! is late. A claim goes on once its own lenders have answered or are known to be down. If neither happens
 //! in time, it goes on without.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use lockstep_model::{
@@ -27,6 +27,8 @@ pub struct Previews {
     quickest: BTreeMap<PartitionId, Zone>,
     /// When each partition last answered.
     heard: BTreeMap<PartitionId, Time>,
+    /// Those that have missed a round without being down, and have not answered since. No claim waits for them.
+    out_of_reach: BTreeSet<PartitionId>,
     rounds_so_far: u64,
     /// When claims began to come to this gateway, and when the last did.
     claims: Option<(Time, Time)>,
@@ -52,8 +54,9 @@ impl Previews {
     }
 
     pub fn hear(&mut self, from: NodeId, ticket: u64, now: Time) {
-        if let NodeId::Replica(home, zone) = from
-            && let Some(round) = self.rounds.iter_mut().find(|it| it.ticket == ticket)
+        let NodeId::Replica(home, zone) = from else { return };
+        self.out_of_reach.remove(&home);
+        if let Some(round) = self.rounds.iter_mut().find(|it| it.ticket == ticket)
             && round.wanted.remove(&home).is_some()
         {
             self.heard.insert(home, now);
@@ -164,6 +167,7 @@ impl Gateway {
             let is_late = waited > context.tuning.pull.row_sets.grace
                 || (waited > trip && round.wanted.keys().any(is_silent));
             if waited > context.tuning.contention.max_preview_wait {
+                self.previews.out_of_reach.extend(round.wanted.keys().filter(|it| is_silent(it)));
                 context.counters.add(Event::PreviewMissed, std::mem::take(&mut round.wanted).len());
             } else if is_late && !round.has_asked_all {
                 round.has_asked_all = true;
@@ -173,10 +177,12 @@ impl Gateway {
                 let partitions =
                     || self.requests[handle.slot as usize].submission.partitions.iter();
                 !self.requests.contains(handle)
-                    || !partitions().any(|it| round.wanted.contains_key(it))
+                    || !partitions().any(|it| {
+                        round.wanted.contains_key(it) && !self.previews.out_of_reach.contains(it)
+                    })
             }));
         }
-        self.previews.rounds.retain(|round| !round.held.is_empty());
+        self.previews.rounds.retain(|round| !round.wanted.is_empty());
         self.ready.splice(..0, released);
         let halfway = context.now + context.tuning.path.tick / 2;
         self.previews.extra_round = (!self.previews.is_empty()).then_some(halfway);
