@@ -115,8 +115,11 @@ pub async fn check_lease(frontend: &Frontend, grant: &Grant, path: &str) -> Resu
 }
 
 pub fn is_out_of_touch(frontend: &Frontend) -> bool {
-    let lease = frontend.gossip_tuning.lease();
-    lessee(frontend).is_some_and(|keyring| keyring.touch.unbroken_since(lease).is_none())
+    let tuning = frontend.gossip_tuning;
+    lessee(frontend).map(|keyring| &keyring.touch).is_some_and(|touch| {
+        touch.unbroken_since(tuning.lease()).is_none()
+            || (touch.has_had_break() && touch.lasted() < tuning.interval)
+    })
 }
 
 fn lessee(frontend: &Frontend) -> Option<&Arc<Keyring>> {

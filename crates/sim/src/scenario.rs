@@ -93,13 +93,17 @@ pub struct Weather {
 impl Scenario {
     /// A seed's scenario without ranges, timers and moves, for the seeds that showed a bug under that workload.
     pub fn as_found(seed: u64) -> Scenario {
-        let mut scenario = Scenario { moves_slots: false, ..Scenario::draw(seed) };
+        let mut scenario = Scenario { moves_slots: false, ..Scenario::draw_with(seed, false) };
         (scenario.kinds[Kind::Page], scenario.kinds[Kind::Alarm]) = (0, 0);
         scenario.batch_percent = 0;
         scenario
     }
 
     pub fn draw(seed: u64) -> Scenario {
+        Scenario::draw_with(seed, seed % 61 == 5)
+    }
+
+    fn draw_with(seed: u64, sends_to_leaders: bool) -> Scenario {
         let dice = &mut Dice::new(seed);
         let topology = Topology {
             lanes: dice.pick(&[1, 1, 1, 1, 2, 2, 2, 3, 3, 4]),
@@ -208,7 +212,7 @@ impl Scenario {
             request_gap_us: dice.spread(3 * MS, 40 * MS),
             batch_percent: id_dice.pick(&[0, 5, 30]),
             rush_percent: 0,
-            sends_to_leaders: seed % 61 == 5,
+            sends_to_leaders,
             drains_beside_dead_peer: seed % 61 == 7,
             overhear: |_| {},
         };

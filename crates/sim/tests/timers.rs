@@ -37,7 +37,10 @@ fn one_tokens_timers_pass_the_backlog_of_anothers() {
         World::new(Scenario { request_gap_us: 1000 * SECOND, ..Scenario::calm(3, TOPOLOGY) });
     world.demand_serving();
     let deploy = Op::Deploy { name: "shop".into(), version: 1, code: "code".into() };
-    commit(&mut world, Vec::new(), deploy);
+    // The workload's first request may have deployed it already.
+    let deploy = world.seal(Draft { id: None, accesses: Vec::new(), op: deploy });
+    world.submit(TOPOLOGY.sequencers().next().unwrap(), &deploy, Wait::Outcome, SECOND);
+    world.run_for(SECOND);
     let due_ms = world.true_wall_ms() + 15_000;
     let arm_as = |world: &mut World, tenant, alarm: &Blob, due_ms: u64| {
         let args = vec![alarm.clone(), (due_ms - world.true_wall_ms()).to_string().into()];
@@ -58,7 +61,7 @@ fn one_tokens_timers_pass_the_backlog_of_anothers() {
         panic!("it is a read")
     };
     let rings = rings[0].1.to_number().unwrap();
-    assert!(rings < 8000, "{rings} timers rang first");
+    assert!((100..8000).contains(&rings), "{rings} timers rang first");
     world.settle();
 }
 
