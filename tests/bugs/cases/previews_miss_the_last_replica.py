@@ -14,7 +14,7 @@ from common import CONTROL, Cluster, conclude, say, word
 from harness import tag_on
 
 c = Cluster(2, 2)
-DROP, idle = "{%s}/sold" % tag_on(0, 2), []
+DROP, idle = f"{{{tag_on(0, 2)}}}/sold", []
 
 
 async def pay(payee, answers):
