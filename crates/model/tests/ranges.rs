@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    AbortCode, Blob, Env, ExecResult, Halt, Outcome, Output, Position, Runtime, Surroundings,
-    Topology, Workspace,
+    AbortCode, Blob, Env, ExecResult, Halt, Outcome, Output, Position, Runtime, Seed, Surroundings,
+    Tenant, Topology, Workspace,
     catalog::{Catalog, Module},
     codec, evaluate, limits,
     range::KeyRange,
-    timer::Timer,
+    timer::{Entry, Timer},
     txn::{Access, Draft, Mutation, Op, Sealed, Txn},
 };
 use proptest::{collection::vec, prelude::*};
@@ -210,4 +210,24 @@ fn a_caller_who_may_not_read_gets_any_number_of_pages_under_its_prefix() {
         assert_eq!(old.unwrap_err().code, AbortCode::TooLarge);
         assert_eq!(new, Ok(Output::Value(format!("{{a}}/{:05}", pages - 1).into())));
     }
+}
+
+#[test]
+fn each_tokens_timers_get_a_tenant_of_their_own_unless_their_keys_were_declared() {
+    let timer = Timer::new(b"shop", b"close", b"lot").unwrap();
+    let tenant_of = |token, format, mut rows: Workspace| {
+        let seed = Seed::Secret { key: Default::default(), receipts_since: Default::default() };
+        rows.surroundings =
+            Surroundings::new(Env { format, seed, ..Env::default() }, None).of(token);
+        timer.set(5, &mut rows).unwrap();
+        rows.changes().find_map(|(key, _)| Entry::of_key(key)).unwrap().tenant
+    };
+    let [one, other] = [2, 3].map(|token| tenant_of(Tenant(token), 18, Workspace::recon()));
+    assert!(one != other && one != Tenant::TIMERS);
+    assert_eq!(tenant_of(one, 18, Workspace::recon()), one);
+    assert_eq!(tenant_of(Tenant(2), 17, Workspace::recon()), Tenant::TIMERS);
+    let keys =
+        [timer.key(), Entry { tenant: Tenant::TIMERS, at_ms: 0, timer: timer.clone() }.key()];
+    let declared = workspace(keys.map(Access::write).into(), &BTreeMap::new());
+    assert_eq!(tenant_of(Tenant(2), 18, declared), Tenant::TIMERS);
 }

@@ -19,7 +19,7 @@ DROP, idle = f"{{{tag_on(0, 2)}}}/sold", []
 
 async def pay(payee, answers):
     link = idle.pop() if idle else await c.connect("seq-0-1")
-    payer = "{b%d}/coins" % random.randrange(100_000)
+    payer = f"{{b{random.randrange(100_000)}}}/coins"
     mutations = [{"key": payee, "add": 1}, {"key": payer, "add": -1}]
     answer = await c.post(link, "/v1/update", {"mutations": mutations, "timeout_ms": 250})
     answers[word(answer)] += 1
@@ -29,7 +29,7 @@ async def pay(payee, answers):
 async def load():
     claims, trades, tasks, end = collections.Counter(), collections.Counter(), [], time.time() + 3
     while time.time() < end:
-        seller = "{s%d}/coins" % random.randrange(100_000)
+        seller = f"{{s{random.randrange(100_000)}}}/coins"
         tasks += [asyncio.ensure_future(pay(DROP, claims)) for _ in range(3)]
         tasks.append(asyncio.ensure_future(pay(seller, trades)))
         await asyncio.sleep(0.002)
