@@ -39,5 +39,9 @@ a zeroed sector, a cut or its removal. All 28 clusters came back with every row 
 If that holds for all three at once, or all have lost the same row, they keep their files and do not serve.
 `every_summary_damaged.py` shows that. A second copy of those parts would double what a checkpoint writes of its sent log and records, and was not built.
 
-**The manifest** was such a part too. Each store writes `MANIFEST.copy` before it, which only a salvage reads. A start renews a copy that differs, so one that 0.2.0 has left behind does not last.
+**The manifest** was such a part too. Each store writes a copy before it, which only a salvage reads. A start renews a copy that differs.
 That costs one more sync for each commit and each step of a merge. `every_row_survives_though_each_replica_has_lost_its_manifest` shows it.
+
+The first try named it `MANIFEST.copy`, and an independent test of the fix, by a model, broke that. A replica that went back to 0.2.0 kept the file while its store moved on. With the manifest then lost, a salvage believed the copy and removed every newer table.
+Distrusting a copy beside newer tables was dropped on paper, since every crash during a commit or a merge leaves such tables. The copy is named `MANIFEST.new`: 0.2.0 drafts each manifest under that name, so its first save ends the copy. That costs nothing.
+`stale_manifest_copy.py` and `a_release_that_keeps_no_copy_of_the_manifest_leaves_no_outdated_one_to_salvage` show it.

@@ -239,6 +239,25 @@ fn a_sound_store_that_this_build_cannot_open_is_not_taken_for_a_damaged_one() {
 }
 
 #[test]
+fn a_release_that_keeps_no_copy_of_the_manifest_leaves_no_outdated_one_to_salvage() {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::of(Memory::MIN_BUDGET_BYTES));
+    put(&TableStore::open(dir.path()).unwrap(), "a").unwrap();
+    let files = fs::read_dir(dir.path()).unwrap().map(|it| it.unwrap().path());
+    let earlier = Vec::from_iter(files.filter_map(|it| Some((fs::read(&it).ok()?, it))));
+    put(&TableStore::open(dir.path()).unwrap(), "b").unwrap();
+    // The second commit, as 0.2.0 saves it.
+    let [manifest, draft] = ["MANIFEST", "MANIFEST.new"].map(|it| dir.path().join(it));
+    let newest = fs::read(&manifest).unwrap();
+    earlier.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    fs::write(&draft, newest).unwrap();
+    fs::rename(draft, &manifest).unwrap();
+
+    fs::write(manifest, "").unwrap();
+    let store = TableStore::open_damaged(dir.path(), &memory).unwrap();
+    assert!(matches!(store.salvage(&|_, _| false), Err(Fault::Corrupt(_))));
+}
+
+#[test]
 fn tables_without_a_manifest_are_damaged() {
     let dir = tempfile::tempdir().unwrap();
     let store = TableStore::open(dir.path()).unwrap();

@@ -26,7 +26,8 @@ use crate::files::{self, disk_fault};
 
 /// It holds a CRC-32 of the rest, and a [`Manifest`].
 pub const NAME: &str = "MANIFEST";
-const COPY_NAME: &str = "MANIFEST.copy";
+/// Release 0.2.0 keeps no copy, but drafts each manifest under this name. So it cannot leave an outdated copy behind.
+const COPY_NAME: &str = "MANIFEST.new";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -45,10 +46,10 @@ pub fn save(dir: &Path, version: &Version) -> Result<(), Fault> {
 }
 
 fn write(path: &Path, stored: &[u8]) -> Result<(), Fault> {
-    files::replace(path, "new", files::USUAL_MODE, stored).map_err(disk_fault(path))
+    files::replace(path, "draft", files::USUAL_MODE, stored).map_err(disk_fault(path))
 }
 
-/// A crash can leave a copy that lists other tables, and an earlier release leaves none, or an old one.
+/// A crash can leave a copy that lists other tables, and an earlier release leaves none.
 fn renew_copy(dir: &Path) -> Result<(), Fault> {
     let (path, copy) = (dir.join(NAME), dir.join(COPY_NAME));
     let stored = fs::read(&path).map_err(table::read_fault(&path))?;
