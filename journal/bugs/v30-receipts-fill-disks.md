@@ -17,4 +17,9 @@ A default retention was weighed and not built: a late repeat would run again.
 **Test.** `receipts_fill_disks.py`.
 
 **Cost.** A shop with one token can use only three fifths of its free room for receipts. After a start, each checkpoint reads 16 MiB of receipts, and four times what it adds, until all are counted.
-Until two replicas have counted, a token can pass its quota by up to a quarter of all receipts.
+A replica whose receipts take more than three quarters as much as its remaining room reads them all before it runs. That was not timed on a large store.
+
+**Second try.** At first only checkpoints counted. An independent test of the fix, by a model, found that each rolling restart then let a token pass its quota again, until the disks were full.
+So a start counts all receipts if a token could reach its quota before checkpoints have. `restart_lifts_receipt_quota.py` shows it.
+
+**What remains.** A start takes a store for one without tokens, and leaves the count to checkpoints, if its first 16 MiB of receipts have no token's.

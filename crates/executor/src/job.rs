@@ -233,12 +233,15 @@ impl Job {
         let hash_key = &self.1;
         Ok(Done(match self.0 {
             Work::Restore(settings) => {
-                let (restored, log) =
+                let (mut restored, log) =
                     (checkpoint::restore(&**store, &settings)?, store.change_log());
                 if let Some(restored) = &restored {
                     log.truncate(restored.summary.recording.logged)?;
                 }
                 let room = Measurement::of(&**store)?;
+                if let Some(Restored { records, .. }) = &mut restored {
+                    records.receipts.count_if_near_quota(&**store, room.lasting_room)?;
+                }
                 Product::Restored(restored.map(Box::new), room, log.holdings(), store.clone())
             }
             Work::Load(groups, ticket) => {

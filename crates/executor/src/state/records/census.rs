@@ -2,6 +2,7 @@
 //!
 //! It is not stored. After a start, each checkpoint's job counts some more of the receipts, faster than they are added.
 //! That job is the store's only writer, so it can keep the count exact for the keys that it has passed.
+//! A replica whose tokens may be near their quotas counts all before it runs.
 
 use std::collections::BTreeMap;
 
@@ -32,6 +33,11 @@ impl Census {
 
     pub(super) fn bytes_of(&mut self, tenant: Tenant) -> &mut u64 {
         self.bytes.entry(tenant).or_default()
+    }
+
+    /// A cluster without tokens has no quotas.
+    pub(super) fn has_seen_a_token(&self) -> bool {
+        self.bytes.keys().any(|&tenant| tenant != Tenant::ANYONE)
     }
 
     /// The tenants, ascending, whose receipts have used their [`quota`] of what all else leaves of a disk with this room.

@@ -270,6 +270,18 @@ impl Receipts {
         ReceiptChanges { generation, purge_before }
     }
 
+    /// Takes the whole [`Census`] at a start, if a token could reach its quota before checkpoints have taken it.
+    pub fn count_if_near_quota(&mut self, store: &dyn View, room_bytes: u64) -> Result<(), Fault> {
+        // Fewer stay within a quota even if they grow by a third.
+        if self.totals.bytes > room_bytes / 4 * 3 {
+            self.totals.count_more(store, COUNTED_BYTES)?;
+            if self.totals.census.has_seen_a_token() {
+                self.totals.count_more(store, usize::MAX)?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn checkpointed(&mut self, totals: ReceiptTotals) {
         self.totals = totals;
     }
@@ -305,13 +317,8 @@ impl ReceiptChanges {
         totals: &mut ReceiptTotals,
         hash_key: &HashKey,
     ) -> Result<Vec<Change>, Fault> {
-        let (new, census) = (&self.generation, &mut totals.census);
-        if let Some(from) = census.next {
-            let max_bytes = COUNTED_BYTES + PURGE_FACTOR * new.bytes;
-            census.next = scan(store, (&from.stored(), layout::RECORDS), max_bytes, |_, it| {
-                *census.bytes_of(it.tenant) += stored_bytes(&it);
-            })?;
-        }
+        let new = &self.generation;
+        totals.count_more(store, COUNTED_BYTES + PURGE_FACTOR * new.bytes)?;
         // Numbers sort several times faster than writes. Of one key, the last write comes last.
         let number =
             |(write, at): (&Write, u32)| (write.key.0, u128::from_be_bytes(write.key.1.0), at);
@@ -361,6 +368,16 @@ impl ReceiptChanges {
 }
 
 impl ReceiptTotals {
+    fn count_more(&mut self, store: &dyn View, max_bytes: usize) -> Result<(), Fault> {
+        let census = &mut self.census;
+        if let Some(from) = census.next {
+            census.next = scan(store, (&from.stored(), layout::RECORDS), max_bytes, |_, it| {
+                *census.bytes_of(it.tenant) += stored_bytes(&it);
+            })?;
+        }
+        Ok(())
+    }
+
     pub fn add(&mut self, receipt: &Receipt) {
         self.count += 1;
         self.bytes += stored_bytes(receipt);
