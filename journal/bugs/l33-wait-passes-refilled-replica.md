@@ -9,10 +9,13 @@
 **Fix.** It waits until each replica's process has once been `restartable`, and while a change log has a gap that a sibling's lacks. Such a gap is `DEGRADED` too.
 Asking all replicas to be restartable at once was dropped on paper: a log is trimmed once two have stored a checkpoint, so among 600 replicas some third always trails.
 
+**Second try.** An independent test of the fix, by a model, found that a sibling without a gap may have trimmed those positions. The wait then failed until the gap was trimmed too, for up to a day.
+So a replica notes the gaps of which each sibling has said that it has nothing. If that holds for all its gaps it reports `change_log_gap_lasts`, and is not waited for. `wait_never_ends_beside_lasting_gap.py` shows it.
+
 **Elsewhere.** It already waited for registrars. `replace` checks the siblings' checkpoints, but not their change logs.
 
 **What remains.** While all three replicas have a gap, the wait cannot tell whether one of them lacks more than the others.
 
-**Tests.** `wait_passes_refilled_replica.py`, and two in `cli/src/status/tests.rs`.
+**Tests.** `wait_passes_refilled_replica.py`, and three in `cli/src/status/tests.rs`.
 
 **Cost.** The wait can take one more checkpoint, and as long as the copying of a change log.

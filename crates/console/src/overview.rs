@@ -249,9 +249,13 @@ pub(crate) fn list(items: impl Iterator<Item = impl ToString>) -> Option<String>
 fn refilling(siblings: &[&NodeReport]) -> Vec<String> {
     let has_gap = |it: &NodeStatus| counter(it, "change_log_has_gap") > 0;
     let lacking = siblings.iter().filter(|it| it.status.as_ref().is_ok_and(has_gap));
-    let lacking = Vec::from_iter(lacking.map(|it| it.node.name.clone()));
     // A gap that all have may be there for good.
-    if lacking.len() < siblings.len() { lacking } else { Vec::new() }
+    if lacking.clone().count() == siblings.len() {
+        return Vec::new();
+    }
+    let may_fill = |it: &NodeStatus| counter(it, "change_log_gap_lasts") == 0;
+    let refilling = lacking.filter(|it| it.status.as_ref().is_ok_and(may_fill));
+    refilling.map(|it| it.node.name.clone()).collect()
 }
 
 fn is_short_of_disk(status: &NodeStatus) -> bool {

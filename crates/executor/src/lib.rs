@@ -110,6 +110,8 @@ pub struct Status {
     pub pending_entry_bytes: u64,
     /// The first part of the change log that it lacks.
     pub change_gap: Option<std::ops::Range<lockstep_model::Position>>,
+    /// Whether neither sibling has any of what the change log lacks.
+    pub is_change_gap_lasting: bool,
     /// Unfinished tasks.
     pub task_bytes: u64,
     /// Whether it holds rows of slots that its partition does not own, as it does during a move.

@@ -415,6 +415,7 @@ impl Replica {
                 status.change_log_bytes = change_log.holdings.bytes;
                 status.pending_entry_bytes = recorder.pending_bytes();
                 status.change_gap = change_log.first_gap(recorder);
+                status.is_change_gap_lasting = change_log.has_only_lasting_gaps(recorder);
                 status.notes.extend(running.scheduler.move_tasks.unproven.keys().map(|id| {
                     format!(
                         "ALARM: the slots of move {id} lack their source's hash, and stay locked"

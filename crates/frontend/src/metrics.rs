@@ -41,6 +41,7 @@ const SIZES: &[(&str, &str)] = &[
     ("record_bytes", "Request ids remembered"),
     ("change_log_bytes", "What the change log takes on disk"),
     ("change_log_has_gap", "Whether the change log lacks a part, which only a sibling can supply"),
+    ("change_log_gap_lasts", "Whether neither sibling has any of what the change log lacks"),
     ("pending_entry_bytes", "Entries that are not in the change log yet"),
     ("backup_on", "1 while the configuration names a target for backups"),
     ("backup_failing", "1 if this replica cannot use that target"),

@@ -283,6 +283,7 @@ fn report(mut status: Status, tables: &TableStore, damage: &Damage) -> Report {
             ("archive_bytes", status.archive_bytes),
             ("change_log_bytes", status.change_log_bytes),
             ("change_log_has_gap", status.change_gap.is_some().into()),
+            ("change_log_gap_lasts", status.is_change_gap_lasting.into()),
             ("pending_entry_bytes", status.pending_entry_bytes),
             ("compiled_modules", status.compiled_modules),
             ("restartable", status.restartable.into()),

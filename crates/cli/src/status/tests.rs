@@ -230,6 +230,16 @@ fn a_change_log_is_waited_for_while_a_sibling_can_refill_it() {
 }
 
 #[test]
+fn a_gap_that_both_siblings_have_trimmed_is_not_waited_for() {
+    let mut fleet = Fleet::healthy();
+    (0..FLEET.lanes).for_each(|lane| fleet.node(&format!("seq-{lane}-0")).lane_leader = true);
+    for name in ["change_log_has_gap", "change_log_gap_lasts"] {
+        fleet.node("rep-5-0").counters.insert(name.into(), 1);
+    }
+    assert!(fleet.overview().is_whole());
+}
+
+#[test]
 fn each_replicas_process_is_waited_for_until_it_has_once_been_restartable() {
     let (mut fleet, mut stored) = (Fleet::healthy(), Stored::default());
     for (pid, restartable, is_awaited) in [(1, 0, true), (1, 1, false), (1, 0, false), (2, 0, true)]

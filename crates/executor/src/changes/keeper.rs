@@ -46,6 +46,8 @@ struct Filling {
     arrived: Vec<Block>,
     /// By sibling: before where it has trimmed its log.
     trimmed: [Position; 2],
+    /// By sibling: the gaps of which it had nothing when it was last asked.
+    lacked: [Vec<Range<Position>>; 2],
 }
 
 /// What the keeper must know of the replica.
@@ -68,6 +70,18 @@ impl Keeper {
 
     pub fn first_gap(&self, recorder: &Recorder) -> Option<Range<Position>> {
         self.holdings.first_gap(recorder.recording.first..recorder.recording.logged)
+    }
+
+    /// Whether there are gaps, and both siblings have said that they have nothing of any.
+    pub fn has_only_lasting_gaps(&self, recorder: &Recorder) -> bool {
+        let next =
+            |it: &Range<Position>| self.holdings.first_gap(it.end..recorder.recording.logged);
+        let mut gaps = std::iter::successors(self.first_gap(recorder), next).peekable();
+        gaps.peek().is_some()
+            && gaps.all(|gap| {
+                let covers = |it: &Range<Position>| it.start <= gap.start && gap.end <= it.end;
+                self.filling.lacked.iter().all(|lacked| lacked.iter().any(covers))
+            })
     }
 
     pub fn notes(&self, recorder: &Recorder) -> impl Iterator<Item = String> {
@@ -203,6 +217,9 @@ impl Keeper {
         context: &Context,
     ) {
         let filling = &mut self.filling;
+        let lacked = &mut filling.lacked[usize::from(from == context.siblings()[1])];
+        lacked.retain(|it| it.end <= asked.start || asked.end <= it.start);
+        lacked.extend(blocks.is_empty().then(|| asked.clone()));
         let is_awaited =
             from == context.siblings()[filling.sibling] && filling.asked == Some(asked.clone());
         if is_awaited {
