@@ -6,15 +6,20 @@
 
 **Cause.** A snapshot keeps its tables. They count against the room, and no merge can free them.
 
-**Fix.** A replica closes its snapshots once they hold up compaction and have taken three quarters of the room that it would otherwise have. A full partition has no such room, so it can still be exported and backed up.
+**Fix.** A replica closes its callers' snapshots once they hold up compaction and have taken three quarters of the room that it would otherwise have. A full partition has no such room, so it can still be exported and backed up.
 
-- A backup begins its base again.
-- A donor asks its recipient to end the round, and drops the session only when no room is left. No test shows this part.
+- A backup's base keeps its snapshot.
+- A donor asks its recipient to end the round, and keeps the session.
 - An export cannot begin again, since it has printed rows. So it keeps what a slow output has not taken in a temporary file, and is soon done with its snapshots (`export/spool.rs`).
 
-**Cost.** An export with a slow reader takes up to a quarter of what is free in `TMPDIR`. It fails if both of a partition's snapshots are closed. A base that takes longer than the overwrites need for that room is never finished.
+**Cost.** An export with a slow reader takes up to a quarter of what is free in `TMPDIR`. It fails if both of a partition's snapshots are closed.
+
+**Tried and undone.** At first a base's snapshot was closed too, and a donor with no room dropped its session. An independent test of the fix, by a model, showed that under steady overwrites such work never ends:
+a replica began 12 transfers in 120 s and did not serve, where 0.2.0 needs one and 12 s. A partition that stays on two replicas, or without a backup, is worse than writers who wait.
+
+**What remains.** While a base or a state transfer holds all the room, writes wait or get `overloaded`, as in 0.2.0.
 
 **Where else.** The same reading found that the bound on [a backlog's cold rows](../loads-at-once.md#a-backlog-that-fed-itself) had been seen only in a unit test. `backlog_of_cold_scans.py` tries it on real processes, with 270 MB of rows and a budget of 512 MB.
 The cache reached 80 MiB of its 64, and the process 171 MiB. It was not run on a build without the bound, nor with 10 GB.
 
-**Test.** `slow_export_takes_the_room.py`.
+**Tests.** `slow_export_takes_the_room.py`, `tight_donor_never_finishes.py` and `base_never_ends_on_tight_disks.py`.

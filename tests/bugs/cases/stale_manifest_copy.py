@@ -1,4 +1,4 @@
-"""A copy of the manifest that is older than the store is believed, and the newer tables are deleted.
+"""A copy of the manifest that is older than the store is believed, and newer tables are deleted.
 
 A cluster of 0.2.0 tries the new build and goes back, as the guide allows, which leaves
 MANIFEST.copy behind. Payments go on under 0.2.0. The manifests are then lost, and the operator

@@ -240,11 +240,6 @@ impl Donor {
         context.send(to, Sibling::Rows(rows));
     }
 
-    /// Ends the sessions that hold a snapshot. Their recipients keep what they have copied, and look for a donor again.
-    pub fn give_way(&mut self) {
-        self.sessions.retain(|_, session| !matches!(session.stage, Stage::Offered(_)));
-    }
-
     pub fn forget_abandoned(&mut self, context: &Context) {
         let (now, timeout) = (context.now, context.tuning.executor.donor_session_timeout);
         self.sessions.retain(|_, session| now - session.heard < timeout);

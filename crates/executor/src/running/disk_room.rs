@@ -5,7 +5,8 @@
 //! whose room a compaction frees. So the disk is *full* only once a measurement finds no room and
 //! no compaction that could make some. Until then room is *awaited*, and writers wait too.
 //!
-//! No compaction frees what a snapshot reads. Once snapshots have taken most of the room, they give way.
+//! No compaction frees what a snapshot reads. Once snapshots have taken most of the room, those of callers give way.
+//! A state transfer and a backup's base keep theirs, and writers wait: under a steady load they would otherwise never end.
 //!
 //! Deletions go on, and live on the store's [`Margin`]. Each leaves a record of its id, even if it deletes nothing. So those
 //! that would leave a receipt end when the margin is thin. The others are rationed once it is gone, and never end for
@@ -193,9 +194,6 @@ impl Running {
         self.donor.is_hurried = self.disk_room.is_pinned;
         if self.disk_room.is_pinned {
             self.snapshots.give_way();
-            if self.disk_room.bytes == 0 {
-                self.donor.give_way();
-            }
         }
         if context.now < context.replays_until
             && (self.impediment(context.now).is_none() || !self.scheduler.has_room())

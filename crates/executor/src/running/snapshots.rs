@@ -91,9 +91,9 @@ impl Snapshots {
         context.answer(id, Ok(Reply::Closed));
     }
 
-    /// Ends every lease, so that the disk gets back what they keep.
+    /// Ends every lease but the uploader's, so that the disk gets back what they keep.
     pub fn give_way(&mut self) {
-        if !std::mem::take(&mut self.leases).is_empty() {
+        if self.leases.extract_if(.., |_, (_, asker, _)| *asker != Asker::Uploader).count() > 0 {
             tracing::warn!("closing all snapshots, since writes need the room that they keep");
         }
     }
