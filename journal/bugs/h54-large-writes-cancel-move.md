@@ -12,3 +12,6 @@ until pages have taken the bursts. That also bounds a page, which holds all writ
 **Test.** `large_writes_cancel_move.py`.
 
 **Cost.** Each move can take 64 MiB more of its source's memory. While bursts pile up, requests for all of the move's slots wait, and can get `hot_key`.
+
+**What remains.** An independent test of the fix, by a model, had four such writers during a shrink. In 3 runs of 11, one source replica peaked at 634 to 762 MiB, with a budget of 512 (`move_bursts_pass_budget.py`).
+Three more runs sampled the replicas' counters, but peaked at 358 MiB or less, so the cause is not known. The suspects are the bursts' room, which is outside every share, and that a source which trails its siblings holds no request back.

@@ -10,7 +10,7 @@
 
 **Where else.** Simulated transfers that move under 100 bytes in a round trip are slower than their load, and still never end. A real reply has 4 MiB.
 
-**Test.** `round_outlasts_archive.py`. Its first form stored all that it sent, and there the slow replica did not catch up with the fix either: its replay fell behind the load. No replica was kept away for 30 minutes.
+**Test.** `round_outlasts_archive.py`. Its first form, `replay_slower_than_load.py`, stores all that it sends and has syncs of 0.6 s. There the slow replica did not catch up with the fix either: its replay fell behind the load. No replica was kept away for 30 minutes.
 
 **Cost.** Siblings can keep 16 GiB by default for a replica that is behind, where they kept 2.
 
