@@ -197,7 +197,7 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
     let keeps_retention = retention_s.is_none() && earlier.target == target;
     let retention_s = claim.await.with_context(|| format!("cannot back up to {target}"))?;
 
-    let plan = api::BackupPlan { target: target.into(), retention_s };
+    let plan = api::BackupPlan { target: target.into(), retention_s, inherited: false };
     // The running plan may have left its retention to the target, and then shows only the least.
     let sent = api::BackupPlan {
         retention_s: if keeps_retention { 0 } else { retention_s },

@@ -174,7 +174,8 @@ fn backup_plan(
 ) -> Option<BackupPlan> {
     let target = Some(wanted.target.clone()).filter(|it| !it.is_empty())?;
     let now = LogTime { millis: frontend.log_clock.millis() };
-    Some(BackupPlan::after(current.backup.as_ref(), target, wanted.retention_s, now))
+    let plan = BackupPlan::after(current.backup.as_ref(), target, wanted.retention_s, now);
+    Some(if wanted.inherited { plan.into_inherited() } else { plan })
 }
 
 async fn current(frontend: &Frontend) -> Result<Arc<Config>, Status> {
@@ -257,6 +258,7 @@ fn describe(config: &Config) -> api::Config {
         backup: (backup.as_ref()).map(|it| api::BackupPlan {
             target: it.target.clone(),
             retention_s: it.least_retention_s(),
+            inherited: it.is_inherited(),
         }),
     }
 }

@@ -28,14 +28,19 @@ impl BackupPlan {
         let same = running.filter(|it| it.target == target);
         let retention_s = match (retention_s, same) {
             (0, Some(same)) => same.retention_s,
-            (0, None) => {
-                let least_s =
-                    running.map_or(0, Self::least_retention_s).max(Self::DEFAULT_RETENTION_S);
-                (u32::MAX - least_s).max(Self::MAX_RETENTION_S)
-            }
+            (0, None) => Self::inherited(running.map_or(0, Self::least_retention_s)),
             (chosen, _) => chosen.min(Self::MAX_RETENTION_S),
         };
         BackupPlan { target, retention_s, since: same.map_or(now, |it| it.since) }
+    }
+
+    /// The same plan, with its retention as only the least.
+    pub fn into_inherited(self) -> Self {
+        BackupPlan { retention_s: Self::inherited(self.least_retention_s()), ..self }
+    }
+
+    fn inherited(least_s: u32) -> u32 {
+        (u32::MAX - least_s.max(Self::DEFAULT_RETENTION_S)).max(Self::MAX_RETENTION_S)
     }
 
     /// Whether the retention is another target's or the default, so that it must not shorten this target's.

@@ -39,7 +39,7 @@ fn site_with(answer: fn(&TcpStream) -> io::Result<()>) -> Site {
 
 async fn assert_only_the_backup_fails(site: Site, complaint: &str) {
     let up = site.up("up --dir shop --partitions 1 --lanes 1 --port PORT");
-    let backup = Some(api::BackupPlan { target: "s3://backups".into(), retention_s: 0 });
+    let backup = Some(api::BackupPlan { target: "s3://backups".into(), ..Default::default() });
     let change = api::ConfigChange { backup, ..Default::default() };
     connect(&site).await.change_config(change).await.unwrap();
     let goes_on = || {
