@@ -113,7 +113,8 @@ struct Wait {
     error: Option<anyhow::Error>,
     /// How long the survey took, unless it failed.
     took: Duration,
-    /// Set while the objects of this epoch, which are all there, are being read back.
+    /// Set while the objects of this epoch, which are all there, are being read back. An `error` then stands
+    /// until another object has been read.
     arrived: Option<Epoch>,
 }
 
@@ -213,9 +214,12 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
             trouble = watch(&client, epoch, &uploaded, &wait) => Err(trouble),
         }
     };
-    let status = || match wait.borrow().arrived {
-        Some(_) => "reading the backup back".into(),
-        None => format!("waiting for the backup: {} uploaded", DecimalBytes(uploaded.get())),
+    let status = || match &*wait.borrow() {
+        Wait { arrived: Some(_), error: Some(error), .. } => {
+            format!("waiting for the target: {error:#}")
+        }
+        Wait { arrived: Some(_), .. } => "reading the backup back".into(),
+        _ => format!("waiting for the backup: {} uploaded", DecimalBytes(uploaded.get())),
     };
     let epoch = match with_progress(status, flushed).await {
         Err(error) if error.is::<Unusable>() && earlier.target != target => {
@@ -285,7 +289,7 @@ async fn stop(connection: &Connection) -> Result<()> {
         tokio::select! {
             flushed = last_flush => flushed,
             () = patience => {
-                if let Some(epoch) = wait.borrow().arrived {
+                if let Some(epoch) = wait.borrow().reading() {
                     note("there was no time to read all of the backup back: `lockstep backup --check` does that");
                     return Ok(epoch);
                 }
@@ -352,8 +356,12 @@ async fn flush(
         };
         match survey.await.inspect(|_| news.took = began.elapsed()) {
             Ok((Arrival::Confirmed, mut inventory)) if is_own_history(client, epoch).await => {
-                wait.replace(Wait { arrived: Some(epoch), took: news.took, ..Wait::default() });
-                match inventory.sound_plan(epoch, &mut sound).await {
+                let Wait { arrived, error, .. } = wait.take();
+                news.arrived = Some(epoch);
+                let error = arrived.and(error);
+                wait.replace(Wait { error, partitions: BTreeSet::new(), ..news });
+                let on_sound = || wait.borrow_mut().error = None;
+                match inventory.sound_plan(epoch, &mut sound, on_sound).await {
                     Ok(Some(_)) => return Ok(epoch),
                     Ok(None) => news.error = Some(anyhow!("an object is damaged or missing")),
                     Err(error) => news.error = Some(error),
@@ -407,7 +415,7 @@ async fn watch(
         let gets_on = |it: &PartitionId| {
             bytes.get(it) != earlier_bytes.get(it) && !failures.contains_key(&it.0.into())
         };
-        if wait.borrow().arrived.is_some() || wait.borrow().partitions.iter().any(gets_on) {
+        if wait.borrow().reading().is_some() || wait.borrow().partitions.iter().any(gets_on) {
             moved_at = Instant::now();
         }
         uploaded.set(bytes.values().sum());
@@ -437,6 +445,11 @@ async fn watch(
 }
 
 impl Wait {
+    /// The epoch that is being read back, unless that is stuck.
+    fn reading(&self) -> Option<Epoch> {
+        self.arrived.filter(|_| self.error.is_none())
+    }
+
     fn into_error(self) -> anyhow::Error {
         self.error.unwrap_or_else(|| match self.partitions.first() {
             Some(partition) => anyhow!("it waits for partition {partition}. Is that down?"),

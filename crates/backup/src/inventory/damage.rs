@@ -27,22 +27,36 @@ pub type Sound = BTreeMap<String, usize>;
 
 impl Inventory {
     /// The plan for an epoch, if there is one and all its objects are sound. Any damage is made known in the target.
-    pub async fn sound_plan(&mut self, epoch: Epoch, sound: &mut Sound) -> Result<Option<Plan>> {
+    /// `on_sound` hears of each object that is added to `sound`.
+    pub async fn sound_plan(
+        &mut self,
+        epoch: Epoch,
+        sound: &mut Sound,
+        on_sound: impl Fn(),
+    ) -> Result<Option<Plan>> {
         let plan = match self.plan(epoch).await {
             Err(error) if error.is::<Unrestorable>() || error.is::<Flaw>() => return Ok(None),
             plan => plan?,
         };
-        match self.read_back(&plan, sound).await? {
+        match self.read_back(&plan, sound, on_sound).await? {
             Some(flaw) => self.suspect(&flaw).await.map(|()| None),
             None => Ok(Some(plan)),
         }
     }
 
     /// Reads the plan's pages and segments, but for those that are known to be sound. Gives the first flaw.
-    pub async fn read_back(&self, plan: &Plan, sound: &mut Sound) -> Result<Option<Flaw>> {
-        let segments = plan.pieces.iter().map(|it| (it.segment.path(), Some(&it.segment)));
+    pub async fn read_back(
+        &self,
+        plan: &Plan,
+        sound: &mut Sound,
+        on_sound: impl Fn(),
+    ) -> Result<Option<Flaw>> {
+        // New segments come last, so that another try begins with the object that could not be read.
+        let mut segments = Vec::from_iter(plan.pieces.iter().map(|it| &it.segment));
+        segments.sort_by_key(|it| it.range.end);
+        let segments = segments.into_iter().map(|it| (it.path(), Some(it)));
         let pages = plan.bases.iter().flat_map(|base| base.page_names()).map(|it| (it, None));
-        let unread = Vec::from_iter(segments.chain(pages).filter(|it| !sound.contains_key(&it.0)));
+        let unread = Vec::from_iter(pages.chain(segments).filter(|it| !sound.contains_key(&it.0)));
         let read = async |(name, segment): (String, Option<&SegmentName>)| {
             let bytes = match segment {
                 Some(segment) => self.read_segment(segment).await?,
@@ -56,6 +70,7 @@ impl Inventory {
                 Ok((name, bytes)) => sound.insert(name, bytes),
                 Err(flaw) => return Ok(Some(flaw)),
             };
+            on_sound();
         }
         Ok(None)
     }

@@ -265,7 +265,8 @@ impl Upload {
             progress.last_promise = if self.setup.partition == FIRST { *number } else { 0 };
         }
         self.report(|report| {
-            let failures = [Job::Bases, Job::Audit].map(|job| &report.failures[job as usize]);
+            let failures =
+                [Job::Bases, Job::Audit, Job::Scrub].map(|job| &report.failures[job as usize]);
             progress.failure = failures.into_iter().flatten().next().cloned().unwrap_or_default();
         });
         let copy = Reached::of(self.setup.partition, &progress).path();

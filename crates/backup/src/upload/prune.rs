@@ -61,7 +61,9 @@ impl Upload {
         let Some(horizon) = old.map(|base| base.epoch).filter(|&epoch| epoch > earlier) else {
             return Ok(false);
         };
-        let Some(plan) = inventory.sound_plan(horizon, sound).await? else { return Ok(false) };
+        let Some(plan) = inventory.sound_plan(horizon, sound, || ()).await? else {
+            return Ok(false);
+        };
         self.withdrawal.replace(Some((horizon, plan.bases.iter().map(|it| it.name).collect())));
         while self.withdrawal.borrow().is_some() && self.has_turn.get() {
             self.host.sleep(self.setup.tuning.interval / 4).await;

@@ -35,6 +35,8 @@ impl Upload {
     async fn scrub_once(&self, sound: &mut Sound) -> Result<bool> {
         let mut inventory = Inventory::load(self.objects.clone()).await?;
         let Some(last) = inventory.survey_end().await?.last_epoch() else { return Ok(false) };
-        Ok(inventory.sound_plan(last, sound).await?.is_some())
+        // A pass may take hours, and an error that has passed must not show for that long.
+        let on_sound = || _ = self.note(Job::Scrub, Ok(()));
+        Ok(inventory.sound_plan(last, sound, on_sound).await?.is_some())
     }
 }

@@ -146,7 +146,8 @@ impl Account {
 /// Fails as a restore by that plan would.
 fn read_back(plan: Result<Plan>, inventory: &Inventory) -> Result<Plan> {
     let plan = plan?;
-    block_on(inventory.read_back(&plan, &mut Sound::new()))?.map_or(Ok(plan), |it| Err(it.into()))
+    block_on(inventory.read_back(&plan, &mut Sound::new(), || ()))?
+        .map_or(Ok(plan), |it| Err(it.into()))
 }
 
 impl World {
