@@ -42,6 +42,11 @@ impl History {
         self.first_missed(other).into_iter().chain(other.first_missed(self)).min()
     }
 
+    /// If so, [`History::fork`] misses none. Before `upgrade finalise`, each lists only its newest branch.
+    pub fn shares_a_branch(&self, other: &History) -> bool {
+        self.branches.iter().any(|branch| other.branches.contains(branch))
+    }
+
     /// Where this history first went on without taking a branch of the other.
     fn first_missed(&self, other: &History) -> Option<Epoch> {
         let is_missed = |branch: &&log::Branch| {

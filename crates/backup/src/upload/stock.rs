@@ -102,6 +102,10 @@ impl Upload {
         }
         let fits = match self.fit(&progress)? {
             Fit::Forgotten => self.compare(&progress, stock).await?,
+            Fit::Behind if live_branch.is_some() => {
+                ensure!(self.unlisted_fork(&progress).await?.is_none(), Forked);
+                false
+            }
             fit => fit == Fit::Fits,
         };
         if fits {
@@ -263,7 +267,7 @@ impl Upload {
     }
 
     /// Of as much of the range's end as the replica has. If that is nothing, a gap will part the two logs.
-    async fn read_outline(
+    pub(super) async fn read_outline(
         &self,
         mut range: Range<Position>,
     ) -> Result<Option<(Range<Position>, Vec<(Position, Option<u64>)>)>> {
@@ -293,7 +297,7 @@ impl Upload {
 }
 
 /// What all of a partition's replicas record alike, and two histories hardly do.
-fn outline(entries: Vec<Entry>) -> impl Iterator<Item = (Position, Option<u64>)> {
+pub(super) fn outline(entries: Vec<Entry>) -> impl Iterator<Item = (Position, Option<u64>)> {
     let alike = entries.into_iter().filter(|entry| !matches!(entry.kind, Some(Kind::EpochEnd(_))));
     alike.map(|entry| (entry.position(), entry.wall_ms()))
 }
