@@ -119,6 +119,10 @@ pub struct Standing {
     pub recorded_since: Position,
     /// Its change log has no entry for a configuration from this epoch up to `admitted`.
     pub unconfigured_from: Epoch,
+    /// Every later epoch was ordered after this process started. Unknown until a dispatcher has had news.
+    pub started_by: Option<Epoch>,
+    /// The epoch leader's setting, if the configuration lists it.
+    pub receipt_retention_s: Option<Option<u64>>,
     pub is_serving: bool,
     /// Whether a dispatcher is feeding it, and so vouches for its history.
     pub is_in_touch: bool,

@@ -31,7 +31,7 @@ pub struct Subscription {
     /// The newest epoch, and when a dispatcher last named it.
     head: Option<(Epoch, Time)>,
     /// The first head that was news, and so was ordered after this replica started.
-    goal: Option<Epoch>,
+    pub goal: Option<Epoch>,
     received: Stamp,
     /// Whether a dispatcher that has got as far has found no fork since this replica started.
     is_checked: bool,

@@ -244,6 +244,7 @@ fn describe(config: &Config) -> api::Config {
         backup,
         branches: _,
         revoked: _,
+        receipt_retention_s: _,
     } = config;
     let lanes = placement.topology().all_partitions().map(|it| placement.dispatcher_of(it));
     api::Config {

@@ -13,8 +13,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    BackupPlan, LogTime, NodeId, PartitionId, Placement, Topology, Zone, codec::FORMAT_VERSION,
-    era::LaneChange, history::Branches, moves::Moves, revoked::Revoked, standby::Standby,
+    BackupPlan, LogTime, NodeId, PartitionId, Placement, Settings, Topology, Zone,
+    codec::FORMAT_VERSION,
+    era::LaneChange,
+    history::{Branches, LISTING_FORMAT},
+    moves::Moves,
+    revoked::Revoked,
+    standby::Standby,
 };
 
 const REGISTRARS_PER_ZONE: u16 = 3;
@@ -45,6 +50,9 @@ pub struct Config {
     pub branches: Branches,
     #[serde(skip)]
     pub revoked: Revoked,
+    /// The epoch leader's setting, while the configuration [lists it](Config::lists_receipt_retention).
+    #[serde(skip)]
+    pub receipt_retention_s: Option<u64>,
 }
 
 /// How a [`Config`] is encoded.
@@ -54,16 +62,18 @@ enum AnyConfig {
     /// From format 18.
     WithBranches(#[serde(with = "Config")] Config, Branches),
     WithRevoked(#[serde(with = "Config")] Config, Branches, Revoked),
+    WithReceiptRetention(#[serde(with = "Config")] Config, Branches, Revoked, u64),
 }
 
 impl Serialize for Config {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (config, branches, revoked) =
             (self.clone(), self.branches.clone(), self.revoked.clone());
-        match (branches.is_empty(), revoked.is_empty()) {
-            (true, true) => AnyConfig::First(config),
-            (false, true) => AnyConfig::WithBranches(config, branches),
-            (_, false) => AnyConfig::WithRevoked(config, branches, revoked),
+        match (branches.is_empty(), revoked.is_empty(), self.receipt_retention_s) {
+            (true, true, None) => AnyConfig::First(config),
+            (false, true, None) => AnyConfig::WithBranches(config, branches),
+            (_, false, None) => AnyConfig::WithRevoked(config, branches, revoked),
+            (.., Some(it)) => AnyConfig::WithReceiptRetention(config, branches, revoked, it),
         }
         .serialize(serializer)
     }
@@ -76,6 +86,9 @@ impl<'a> Deserialize<'a> for Config {
             AnyConfig::WithBranches(config, branches) => Config { branches, ..config },
             AnyConfig::WithRevoked(config, branches, revoked) => {
                 Config { branches, revoked, ..config }
+            }
+            AnyConfig::WithReceiptRetention(config, branches, revoked, seconds) => {
+                Config { branches, revoked, receipt_retention_s: Some(seconds), ..config }
             }
         })
     }
@@ -128,12 +141,23 @@ impl Config {
             backup: None,
             branches: Branches::default(),
             revoked: Revoked::default(),
+            receipt_retention_s: None,
         }
     }
 
     /// Whether replicas keep a change log.
     pub fn records(&self) -> bool {
         self.recording || self.backup.is_some()
+    }
+
+    /// A backup records the retention that is in force, and the replicas' own cluster files may have another.
+    pub fn lists_receipt_retention(&self) -> bool {
+        self.format >= LISTING_FORMAT && self.backup.is_some()
+    }
+
+    /// What an epoch leader with these settings lists.
+    pub fn receipt_retention_s_under(&self, settings: &Settings) -> Option<u64> {
+        settings.receipt_retention.filter(|_| self.lists_receipt_retention()).map(|it| it.as_secs())
     }
 
     /// The same settings under the next version, to be edited and proposed.
@@ -175,6 +199,7 @@ impl Config {
             backup: _,
             branches,
             revoked,
+            receipt_retention_s: _,
         } = next;
         if version.checked_sub(1) != Some(self.version) {
             Err(BadChange::Conflict(self.version))

@@ -205,7 +205,7 @@ fn run_core(
             }
         }
         deadline = core.poll(now, &mut effects)?;
-        core.config().inspect(|(admitted, config)| uploader.follow(*admitted, config));
+        core.config().inspect(|(_, config)| uploader.follow(config));
         if let Some(registrar) = &mut registrar {
             registrar.poll(now, &mut effects.messages, &mut deadline);
         }

@@ -151,7 +151,7 @@ impl Upload {
         let mut manifest = Manifest {
             head: self.page(lease, SnapshotPart::Head).await?.data,
             change_bytes: self.progress.borrow().change_bytes,
-            inheritance: Some(self.setup.inheritance),
+            inheritance: Some(self.inheritance()),
             ..Manifest::default()
         };
         let head: SnapshotHead = unpack(&manifest.head)?;

@@ -144,15 +144,17 @@ impl Upload {
         }))
     }
 
-    /// Gives the progress this process's settings, once it has reached the epochs that ran under those. Says up to
+    /// Gives the progress the present settings, once it has reached the epochs that ran under those. Says up to
     /// where the progress's settings hold.
     async fn follow_settings(&self, progress: &mut Progress) -> Result<Position> {
-        let since = self.setup.started_after.next().start();
+        let (present, standing) = (self.inheritance(), self.standing.get());
+        let since = standing.started_by.map(|it| it.next().max(standing.unconfigured_from));
+        let since = since.map_or(Position::MAX, Epoch::start);
         match progress.inheritance {
-            Some(same) if same == self.setup.inheritance => {}
+            Some(same) if same == present => {}
             Some(earlier) if Place::to_model(progress.through) < since => {
                 // Another process may have made the change, in any of these epochs.
-                let safer = Some(safer_of(earlier, self.setup.inheritance));
+                let safer = Some(safer_of(earlier, present));
                 if safer != progress.inheritance {
                     self.seal_silence(progress).await?;
                     progress.inheritance = safer;
@@ -163,7 +165,7 @@ impl Upload {
             // 0.2.0 took the wall time from the uploader's clock.
             None => (progress.wall_ms, progress.reached_ms) = (0, progress.log_time_ms),
         }
-        progress.inheritance = Some(self.setup.inheritance);
+        progress.inheritance = Some(present);
         Ok(Position::MAX)
     }
 

@@ -59,9 +59,8 @@ pub struct Setup {
     pub zone: Zone,
     pub plan: BackupPlan,
     pub tuning: BackupTuning,
-    /// This process's settings, and the last epoch that ran before it started.
+    /// This process's settings.
     pub inheritance: Inheritance,
-    pub started_after: Epoch,
     pub site: Site,
 }
 
@@ -137,6 +136,12 @@ pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc
 impl Upload {
     fn is_active(&self, standing: &Standing) -> bool {
         self.setup.partition.0 < standing.active_partitions
+    }
+
+    /// The settings that are in force.
+    fn inheritance(&self) -> Inheritance {
+        let (own, listed) = (self.setup.inheritance, self.standing.get().receipt_retention_s);
+        Inheritance { receipt_retention_s: listed.unwrap_or(own.receipt_retention_s), ..own }
     }
 
     fn report(&self, edit: impl FnOnce(&mut Report)) {

@@ -80,6 +80,10 @@ impl Running {
             branch: self.branch_for_readers(),
             recorded_since: recording.start,
             unconfigured_from: self.scheduler.recorder().unconfigured_from,
+            started_by: self.subscription.goal,
+            receipt_retention_s: config
+                .lists_receipt_retention()
+                .then_some(config.receipt_retention_s),
             hosts: recording.hosts,
             is_in_touch: self.subscription.lag(self.admitted(), now).is_some(),
             is_serving: self.impediment(now).is_none(),

@@ -23,7 +23,7 @@ use lockstep_backup::{
 };
 use lockstep_executor::query::{Answer, Query, Unanswered};
 use lockstep_frontend::{Command, Commands, Inquirer, Report};
-use lockstep_model::{BackupPlan, Config, Epoch, LogTime, NodeId, Time};
+use lockstep_model::{BackupPlan, Config, LogTime, NodeId, Time};
 use lockstep_platform::{ClusterFile, threads};
 use tokio::{
     runtime::{self, Handle},
@@ -55,8 +55,6 @@ pub struct Uploader {
     commands: Arc<Commands>,
     founding: u64,
     is_secure: bool,
-    /// The last epoch that the replica had run before this process started.
-    started_after: Option<Epoch>,
     site: Site,
     running: Option<Running>,
 }
@@ -83,7 +81,6 @@ impl Uploader {
             commands,
             founding,
             is_secure,
-            started_after: None,
             site: site
                 .map(|it| Site { moves: it.moves, files: it.files.into() })
                 .unwrap_or_default(),
@@ -91,8 +88,7 @@ impl Uploader {
         }
     }
 
-    pub fn follow(&mut self, admitted: Epoch, config: &Config) {
-        self.started_after.get_or_insert(admitted);
+    pub fn follow(&mut self, config: &Config) {
         if config.backup.as_ref() != self.running.as_ref().map(|it| &it.plan) {
             self.running = config.backup.clone().map(|plan| self.start(plan));
         }
@@ -107,14 +103,12 @@ impl Uploader {
             receipt_retention_s: settings.receipt_retention.map(|it| it.as_secs()),
             secure: self.is_secure,
         };
-        let started_after = self.started_after.unwrap_or_default();
         let setup = Setup {
             partition,
             zone,
             plan: plan.clone(),
             tuning,
             inheritance,
-            started_after,
             site: self.site.clone(),
         };
         let commands = self.commands.clone();

@@ -292,7 +292,9 @@ impl EpochMember {
             self.config_change = Some(ConfigChange { nonce, config });
         }
         if let Some((config, &newest)) = in_force.zip(last.branches.last())
-            && config.lacks_branch(newest, &context.settings.genesis)
+            && (config.lacks_branch(newest, &context.settings.genesis)
+                || config.receipt_retention_s
+                    != config.receipt_retention_s_under(&context.settings))
             && self.config_change.is_none()
             && !is_paused
         {
@@ -384,8 +386,9 @@ impl EpochMember {
             record.resume(last, context.boot);
         }
         if let Some(change) = &mut record.config_change {
-            Arc::make_mut(&mut change.config)
-                .list_branches(&record.branches, &context.settings.genesis);
+            let config = Arc::make_mut(&mut change.config);
+            config.list_branches(&record.branches, &context.settings.genesis);
+            config.receipt_retention_s = config.receipt_retention_s_under(&context.settings);
         }
         record.forget_branches(self.oldest_watermark);
         for ((lane, zone), nonce) in self.fences.drain(..) {

@@ -297,14 +297,13 @@ impl World {
         let uploads = &mut self.backups.uploads;
         let Some(plan) = plan else { return drop(uploads.running.remove(&node)) };
         if uploads.running.get(&node).is_none_or(|it| (it.life, &it.plan) != (life, &plan)) {
-            let (inheritance, started_after, site) = Default::default();
+            let (inheritance, site) = Default::default();
             let setup = Setup {
                 partition,
                 zone,
                 plan: plan.clone(),
                 tuning: uploads.tuning,
                 inheritance,
-                started_after,
                 site,
             };
             let (host, report) = (Rc::new(uploads.shared.clone()), Arc::<Mutex<_>>::default());
