@@ -60,12 +60,12 @@ impl Upload {
         let is_live =
             |it: Standing| it.is_serving && it.is_in_touch && it.branch == standing.branch;
         let live_branch = (is_live(earlier) && is_live(standing)).then_some(standing.branch);
-        let progress = match stored {
+        let mut progress = match stored {
             Ok(progress) => progress,
             Err(flaw @ Flaw::Foreign(..)) if !self.objects.is_owned().await? => bail!(flaw),
             Err(_) => self.first_progress(&standing).await?,
         };
-        let is_mine = self.follow(progress.clone(), live_branch, stock).await;
+        let is_mine = self.follow(&mut progress, live_branch, stock).await;
         let is_forked = is_mine.as_ref().is_err_and(|error| error.is::<Forked>());
         if is_forked && live_branch.is_some() && !stock.has_disputed {
             stock.has_disputed = self.dispute(&progress).await.is_ok();
@@ -74,9 +74,10 @@ impl Upload {
     }
 
     /// Takes the stored progress over, if it is of this history. Says whether this replica is to upload.
+    /// It leaves in `progress` the one that it has judged, which may be further.
     async fn follow(
         &self,
-        mut progress: Progress,
+        progress: &mut Progress,
         live_branch: Option<log::Branch>,
         stock: &mut Stock,
     ) -> Result<bool> {
@@ -86,30 +87,32 @@ impl Upload {
         let (writer, through) = (Zone(0).plus(progress.zone), Place::to_model(progress.through));
         let (seen, now) = (Seen { writer, through, lag }, self.host.now());
         let is_mine = stock.turn.is_mine(self.setup.zone, seen, now, &self.setup.tuning)
-            && self.follow_first(&mut progress, live_branch).await?;
+            && self.follow_first(progress, live_branch).await?;
         let failure = std::mem::take(&mut progress.failure);
         let is_siblings = writer != self.setup.zone && !failure.is_empty();
         self.report(|it| it.failures[Job::Sibling as usize] = is_siblings.then_some(failure));
 
-        let mut progress = self.furthest(progress);
+        *progress = self.furthest(progress.clone());
         if is_mine && !self.has_turn.get() {
             let copies = self.objects.list(names::REACHED, Reached::parse);
             let (copies, _) = try_join(copies, self.objects.is_owned()).await?;
-            let known = (self.setup.partition, &progress);
+            let known = (self.setup.partition, &*progress);
             let further = self.objects.progress_beyond(known, &copies).await?;
             // A base that came before the first progress would make that look lost.
-            progress = further.filter(|_| progress.branch.is_some()).unwrap_or(progress);
+            if let Some(further) = further.filter(|_| progress.branch.is_some()) {
+                *progress = further;
+            }
         }
-        let fits = match self.fit(&progress)? {
-            Fit::Forgotten => self.compare(&progress, stock).await?,
+        let fits = match self.fit(progress)? {
+            Fit::Forgotten => self.compare(progress, stock).await?,
             Fit::Behind if live_branch.is_some() => {
-                ensure!(self.unlisted_fork(&progress).await?.is_none(), Forked);
+                ensure!(self.unlisted_fork(progress).await?.is_none(), Forked);
                 false
             }
             fit => fit == Fit::Fits,
         };
         if fits {
-            self.publish(progress);
+            self.publish(progress.clone());
         }
         Ok(fits && is_mine)
     }
