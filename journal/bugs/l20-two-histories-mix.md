@@ -35,6 +35,21 @@ A copy with unchanged addresses that started first took the target, and a restor
 and to the target. And until the second starts, both are the same as a plain reboot, after which the backup has to go on. So the first must upload, and a restore that chooses by itself is wrong in one of the two runs.
 
 The second therefore stores a *dispute*. Both then report a failure, the shared history is not pruned, and a restore past it needs an epoch. The second goes on at a new target, and `--to` in the first ends the dispute.
-Letting the second upload beside the first was rejected, since a restore would still have to ask. A twin's segment that slips in while both start counts as [damage](l22-lost-object-goes-unnoticed.md). No test covers that race.
+Letting the second upload beside the first was rejected, since a restore would still have to ask. A twin's segment that slips in while both start counts as [damage](l22-lost-object-goes-unnoticed.md).
 
 `unmoved_copy_takes_target.py` shows it. The cost: after a roll-back, or a late drill at the same addresses, a restore needs `--at EPOCH`.
+
+## Twins that hide their fork
+
+An independent test of these fixes, by a model, found these.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Before `upgrade finalise`, the epoch that "both share" had the copy's rows | A progress then lists only the newest branch, and the copy had rebooted | If the two lists share no branch, the replica bisects the segments for the first that differs from its own log, by branch or by entries | `dispute_names_the_copys_epoch.py` |
+| Nothing was disputed if that copy was ahead | The original took itself for a replica that lags | A live replica makes the same search. Being behind is no proof by itself, since a sibling may have passed a new branch | the same, with `CASE=ahead` |
+| Nothing was disputed if the copy ended between its first `reached/` object and its progress | The fork was found in the one, and looked for in the other | The progress that was judged is the one that is disputed | `twin_dies_in_its_first_round.py` |
+
+The search lists the partition's segments. It cannot see a fork that is older than both the replica's change log and its newest branch.
+
+**Open.** A copy that ends after its first segments leaves those behind. The original goes on and `--to` exits 0, but a restore of the newest epoch fails with "mixes two histories" until the scrub has marked them, one in each pass.
+`twin_dies_in_its_first_round.py` with `CASE=segment` shows it. No fix has been tried. The plan should pass over a segment of another history where there is one of its own.

@@ -32,3 +32,10 @@ If an older backup there has recorded none, nothing is pruned, and status asks f
 
 A script that starts a stopped backup of 0.2.0 needs `--retention` once.
 After going back to 0.2.0 with an inherited retention, nothing is pruned until one is given.
+
+## A move that fails
+
+An independent test of these fixes, by a model, found that a `--to` which failed and went back cut an inherited 30 days to 7. It sent back the least retention that the configuration shows, which then counted as chosen.
+
+The API's plan has the field `inherited`, so a plan that is read and sent back stays the same. Sending 0 was rejected, since the earlier target would take the failed plan's retention. So was reading that target, which may be down.
+A sequencer of 0.2.0 ignores the field. `failed_move_shortens_retention.py` shows the bug.

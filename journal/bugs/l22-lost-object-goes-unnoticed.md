@@ -33,3 +33,12 @@ No design can know of damage before it reads the object, so status is as fresh a
 `backup_vouches_for_lost_page.py` with `CASE=damaged` shows it, and so does `a_backup_finds_damage_by_itself_and_makes_up_for_it` in the simulator.
 
 Each `--to` reads as much as a restore would. The scrub averages at most one read and 256 KB a second, or one reading of all a day if that is more. Pruning reads the segments between its bases too.
+
+## An object that cannot be read
+
+An independent test of these fixes, by a model, let a bucket answer 500 for one page. `--to` never ended, status was healthy, and `--stop` exited 0. The command took each new try for progress and forgot the last error,
+and the scrub's failure did not reach the siblings, so status took it for one replica's trouble.
+
+An error stands until another object has been read, in the command and in the scrub, and the progress carries the scrub's failure. `unreadable_page_hangs_backup.py` shows it. A passing error of the scrub makes status fail until the next try, ten seconds later.
+
+Such an object causes no early base. A suspicion would not do, since every inventory would then fail to read the suspect. So the backup reports the failure until the object can be read, or the next base is due.
