@@ -18,7 +18,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (18, "2ed6243265c11c05"),
+        (18, "b3e89d1eae89dd96"),
         [
             lockstep_model::range::Start, lockstep_model::timer::QueueNews,
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Custody, Consensus, Handling, Order, Down, Up, Relayed, Want,

@@ -164,7 +164,8 @@ fn the_frames_of_0_2_0_mean_the_same() {
         assert_eq!(
             Meaning::of(&item)
                 .replace(", branches: Branches([])", "")
-                .replace(", revoked: Revoked([])", ""),
+                .replace(", revoked: Revoked([])", "")
+                .replace(", receipt_retention_s: None", ""),
             meaning
         );
         assert_eq!(framed(&item), frame, "{meaning}");
