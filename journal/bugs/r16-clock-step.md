@@ -20,7 +20,8 @@ While most clocks are far behind the log, time goes on at nine tenths of the pac
 | Hold back a large gap after a reboot too | After a true outage, bids would pass on auctions that have ended |
 
 **What remains.** If most members *boot* with clocks that are ahead, that looks exactly like an outage of that length, and time follows. So it does after ten minutes of a wrong source.
-It then stays ahead for ten times the error. An operator's way to set it back would break "never goes back", and has not been tried.
+It then stays ahead for ten times the error. No design that keeps the other promises can avoid the leap. Take one cluster that was off for a year, and one that was off for a minute and boots with clocks a year ahead: every machine has the same disk and reads the same clocks in both.
+The first must serve by itself and run its overdue timers, so the second does too, and its time may then never go back.
 `known_issue_r16_…` in `crates/sim/tests/time_and_config.rs` is the expected failure.
 
 **Elsewhere.** Reconnaissance takes its time from the steady clock too. The backup's use of the uploader's clock is R11. Log time uses no wall clock.
