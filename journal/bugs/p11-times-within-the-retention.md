@@ -21,3 +21,5 @@ A segment's name has the time that its end had reached. `--check` and `--at` tak
 ## Cost
 
 None. A gap that 0.2.0 left has lost its time, so that span ends at its last transaction.
+
+**A further race** failed `a_backup_to_s3_goes_on…` once on a busy machine: `--check` called a shape missing. By reading, the pruning had deleted it between the listing and the read. A missing shape from before the first base is no longer a flaw. No test forces that race.

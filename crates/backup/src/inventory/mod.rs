@@ -172,13 +172,18 @@ impl Inventory {
         let unpromised = unpromised.map(|&it| Epoch(it)).filter(|&it| Some(it) > floor);
         let unpromised = BTreeSet::from_iter(unpromised);
         let mut epochs = &self.reshapings | &unpromised;
-        epochs.extend(self.objects.list(names::SHAPES, |name| name.parse().ok().map(Epoch)).await?);
+        let listed = self.objects.list(names::SHAPES, |name| name.parse().ok().map(Epoch)).await?;
+        epochs.extend(&listed);
         for (epoch, shape) in self.read_all(epochs, names::shape).await? {
             if self.shapes.at(epoch).is_none_or(|earlier| **earlier != shape) {
                 self.reshapings.insert(epoch);
             }
             self.shapes.0.insert(epoch, Arc::new(shape));
         }
+        // The pruning may have deleted these since they were listed.
+        let is_spare =
+            |name: &str| listed.iter().any(|&it| Some(it) < floor && names::shape(it) == name);
+        self.flaws.retain(|name, flaw| !matches!(flaw, Flaw::Missing(_)) || !is_spare(name));
         self.reshapings.extend(unpromised.iter().filter(|it| !self.shapes.0.contains_key(it)));
         Ok(())
     }
