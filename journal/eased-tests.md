@@ -23,12 +23,12 @@ It only read the Rust tests. The commits `9724f53f`, `80b28dd2`, `b29fb813`, `b4
 | `fcd7089e` | a dropped change of lanes may refuse | **weaker** | A request that was sent in the stop had to commit, and may now be refused, though only as `no_leader`. No test shows real clients waiting out a dropped change. The commit's change to `lanes.rs` adds load |
 | `4e0add92` | the backlog's story has slow replicas | as strict | The demands are the same, and both halves must still have refusals. It no longer has a sudden burst |
 | `cd661f53` | tests of lanes excuse refusals | strict again | `d0e2f7e7` restored both files byte for byte, and no trade may fail. `no_leader` is no excuse there, since the client must then get the trade through. That the product calls an overload so is P38 |
-| `eb8c3fc0` | `explaining.rs` declares its key | **weaker** | The old demand was wrong, since a discovered key may go unused. But the drill no longer checks the reads of a discovered call. From outside, 60 such calls just after deploys all had the right version, result and reads |
+| `eb8c3fc0` | `explaining.rs` declares its key | was weaker, and restored | The old demand was wrong, since a discovered key may go unused. But the drill no longer checks the reads of a discovered call. From outside, 60 such calls just after deploys all had the right version, result and reads. The drill explains a discovered call again, and passes |
 | `c2330d99`, `dddf1ecb` | `damaged_log_tail.py` blanks the newest segment, and may recover twice | as strict | The first case is back, with one `recover`. The second `recover` is only for over one blank block. An older excuse, which passed if `recover` printed the word "damage", is deleted. It was clear |
-| `87388b1f` | the set-up of `remedies.rs` | **weaker** | Filling the log further is stricter. But every sequencer now reads first, so no story revokes a token after routine reads have used the room for remedies |
+| `87388b1f` | the set-up of `remedies.rs` | was weaker, and restored | Filling the log further is stricter. But every sequencer now reads first, so no story revokes a token after routine reads have used the room for remedies. A story revokes a token after routine reads again, and passes |
 | `3c03a608` | the set-up of stuck loans | as strict | What failed was the story's check of its own set-up. That check and the demands are the same |
 | `ab5e2849` | the writers' test has no socket timeout | as strict for its subject | Every message must still come, in order. No test shows that a peer which reads slowly keeps its connection |
-| `e56289fb` | `SourceChanged` need not be 0 in strides | **weaker** | It was swapped for `EpochsPulled`, with no reason given. Other stories demand it, but without strides |
+| `e56289fb` | `SourceChanged` need not be 0 in strides | was weaker, and restored | It was swapped for `EpochsPulled`, with no reason given. Other stories demand it, but without strides. The demand is back, and passes |
 | `fb70ae33` | 100 to 125 strides | as strict | Half the strides became twice as long, which gives 112.5 for 150. The range is narrower |
 | `5e44f0ce` | the fuzzer drops a second change at one position | **weaker** | It says that a restore does so too, and none does. By reading, a crafted backup with valid checksums makes `restore` and `--check` panic in `History::push`. Not tried |
 | `994d0bd6` | H22's test is deleted | sound | Its mechanism went too: a founder calls only on two groups |
