@@ -158,8 +158,9 @@ class Node:
         metadata = (*self._naming(attempt), ("lockstep-history", history))
         try:
             return await call(request, timeout=timeout_s, metadata=metadata)
-        except grpc.aio.AioRpcError as error:
+        except BaseException as error:
             # The frames of its traceback hold the channel, for as long as anyone keeps the error.
+            # So do those of a cancellation, which a `TimeoutError` keeps as its cause.
             raise error.with_traceback(None) from None
         finally:
             del call
