@@ -116,7 +116,7 @@ impl Client {
                         replica,
                         stub,
                         opened,
-                        timeout: PageTimeout::at_least(SNAPSHOT_TIMEOUT),
+                        timeout: PageTimeout::growing_from(SNAPSHOT_TIMEOUT),
                     });
                 }
                 Err(status) => failures.push((replica, unless_refused(status)?)),

@@ -78,10 +78,11 @@ pub async fn run(
                 Err(error) => break anyhow::Error::from(error),
             };
             let is_last = page.cursor.is_empty();
+            let before = stream.progress();
             let merging = spawn_blocking(move || stream.page(&page.data, is_last).map(|()| stream));
             next = snapshot.slots(slots.clone(), page.cursor).await;
             stream = merging.await??;
-            if stream.output.merged == stream.output.written {
+            if stream.progress() > before {
                 failures = 0;
             }
             if stream.finished == source.slots.len() {
@@ -100,6 +101,11 @@ pub async fn run(
 }
 
 impl Stream {
+    /// Rows that are only read again do not count.
+    fn progress(&self) -> (usize, u64) {
+        (self.finished, self.output.written)
+    }
+
     fn page(&mut self, data: &[u8], is_last: bool) -> Result<()> {
         let (cut, rows) = (self.cut.clone(), unpack::<SlotPage>(data)?.rows);
         let source = &cut.sources[self.source];
