@@ -8,6 +8,9 @@
 
 **Fix.** A restore leaves out the receipts that are past the retention at the time with which the new cluster begins.
 
+**That fix let siblings differ,** as an independent test of it found, by a model. Each host took the retention from its own cluster file, so one replica could lack receipts, and run a request again.
+So the checksum of `restore.deed` covers the retention, and a host with another is refused. If one is set, all hosts must be restored by the same version. `restore_hosts_differ_in_retention.py` shows it.
+
 **Where else.** A migration drops receipts by the old checkpoint's horizon, and a change of lanes carries the horizon in its era.
 
 **Test.** `restore_revives_receipts.py`.

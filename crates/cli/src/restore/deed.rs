@@ -14,6 +14,7 @@ use lockstep_backup::{
 };
 use lockstep_membership::founding::{Charter, Founding};
 use lockstep_model::{Config, Digest, Epoch, Genesis, Parent, Topology, codec};
+use lockstep_platform::ClusterFile;
 use lockstep_storage::files;
 use serde::{Deserialize, Serialize};
 
@@ -51,19 +52,25 @@ impl Deed {
     }
 
     /// It holds the cluster's secret.
-    pub fn write(&self, cluster_path: &Path) -> Result<()> {
-        let (path, sealed) = (Deed::path(cluster_path), codec::encode(&(self, self.digest())));
+    pub fn write(&self, cluster_path: &Path, cluster: &ClusterFile) -> Result<()> {
+        let (path, sealed) =
+            (Deed::path(cluster_path), codec::encode(&(self, self.digest(cluster))));
         files::replace(&path, "tmp", 0o600, &sealed)
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    pub fn read(cluster_path: &Path, pin: Founding, backup: &Inventory) -> Result<Deed> {
+    pub fn read(
+        cluster_path: &Path,
+        cluster: &ClusterFile,
+        pin: Founding,
+        backup: &Inventory,
+    ) -> Result<Deed> {
         let path = Deed::path(cluster_path);
         let read = || {
             let sealed = codec::decode::<(Deed, Digest)>(&fs::read(&path)?).ok();
             let (deed, _) = sealed
-                .filter(|(deed, digest)| deed.digest() == *digest)
-                .context("it is damaged")?;
+                .filter(|(deed, digest)| deed.digest(cluster) == *digest)
+                .context("it is damaged, or the first host had another `receipt_retention_s` or version: copy its cluster file too")?;
             ensure!(deed.charter.founding() == pin, "it is of another restore");
             anyhow::Ok(deed)
         };
@@ -83,7 +90,11 @@ impl Deed {
         Ok(deed)
     }
 
-    fn digest(&self) -> Digest {
-        Digest::of(&[&codec::encode(self)])
+    /// It covers the retention, which decides what receipts the stores get.
+    fn digest(&self, cluster: &ClusterFile) -> Digest {
+        match cluster.settings.receipt_retention_s {
+            Some(retention) => Digest::of(&[&codec::encode(&(self, retention))]),
+            None => Digest::of(&[&codec::encode(self)]),
+        }
     }
 }

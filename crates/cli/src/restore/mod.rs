@@ -173,8 +173,10 @@ async fn prepare(args: &Args) -> Result<Job> {
     let mut deed = None;
     if let Some(cluster) = &given {
         others::check(cluster, &cluster_path, &args.nodes_in(cluster)).await?;
-        deed =
-            cluster.founding.map(|pin| Deed::read(&cluster_path, pin, &inventory)).transpose()?;
+        deed = cluster
+            .founding
+            .map(|pin| Deed::read(&cluster_path, cluster, pin, &inventory))
+            .transpose()?;
     } else {
         let dir = args.dir.display();
         let is_free = !cluster_path.exists() || refuse_unfinished(&args.dir).is_err();
@@ -314,7 +316,7 @@ impl Job {
         if !is_one_of_many {
             ClusterFile { founding: Some(founding), ..cluster.clone() }.save(cluster_path)?;
         } else if cluster.founding.is_none() {
-            deed.write(cluster_path)?;
+            deed.write(cluster_path, cluster)?;
             ClusterFile::pin(cluster_path, founding)?;
         }
         let wall_ms = charter.genesis.wall_ms;
