@@ -33,4 +33,7 @@ An added node's `replacements` starts at that number, and not at 1.
 **Cost.** A join needs a working epoch log, as its resize does. A node that has missed a join hears the new node only after some other node has told it of the claim.
 
 **What is left.** A node of 0.2.0 still believes a stray claim with a higher number, and passes it on. An untold acceptance still wins if the machine that serves had run `join` before that acceptance, and was heard only after it.
-Neither has a test.
+`stray_join_beside_old_release.py`, from an independent test by a model, shows the first: during a rolling upgrade, all three replicas of a partition can be shut out. The second has no test.
+
+Two fixes for the first were weighed, and neither was built. An applicant could tell no node of 0.2.0 of its claim, but the claim is in its hello, which it sends before it knows the peer's build. So that needs another handshake.
+`join` could refuse while builds are mixed, but 0.2.0's documents allow that, and it would not stop a stray from before the upgrade.
