@@ -8,6 +8,9 @@
 
 **Fix.** `migrate` keeps a copy of each note in shared memory, and the guide's script puts it back with the old folder. The old program does not run in between, so the two still match.
 
+**Second try.** An independent test of the fix, by a model, ran the script in a copy of the folder. It put the kept notes over those of the running original, since both have one cluster id.
+So a kept note's name has the device and inode of its folder. `going_back_in_copy_spoils_notes.py` shows it.
+
 **Where else.** A rehearsal on the original's machine sees the original's notes. Those name another address, and are not kept.
 
 **Test.** `going_back_with_empty_sequencer.py`.

@@ -110,7 +110,10 @@ pub fn switch_all(job: &Job, cluster: &ClusterFile, mut host: Host) -> anyhow::R
     update_host_files(job, format, founding);
     for node in &host.nodes {
         let listed = cluster.node(node.name).expect("it is listed");
-        old::keep_note(&cluster.id, &node.name.to_string(), &listed.peer, &kept_in(format));
+        // A copy of the folder has the same cluster id, and must not take this note for its own.
+        let place = fs::metadata(&node.folder).context(unfinished)?;
+        let extension = format!("{}-{}-{}", kept_in(format), place.dev(), place.ino());
+        old::keep_note(&cluster.id, &node.name.to_string(), &listed.peer, &extension);
         while move_next(&node.folder, format).context(unfinished)? {}
         node.remove_work()?;
         (job.report)(&format!("{} is switched", node.name));
