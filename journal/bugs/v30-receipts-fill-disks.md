@@ -22,4 +22,7 @@ A replica whose receipts take more than three quarters as much as its remaining 
 **Second try.** At first only checkpoints counted. An independent test of the fix, by a model, found that each rolling restart then let a token pass its quota again, until the disks were full.
 So a start counts all receipts if a token could reach its quota before checkpoints have. `restart_lifts_receipt_quota.py` shows it.
 
-**What remains.** A start takes a store for one without tokens, and leaves the count to checkpoints, if its first 16 MiB of receipts have no token's.
+**Third try.** The same test found that a token at its quota was told to delete rows, and that its deletions under chosen ids were refused. They pass the quota, as they pass a full disk. `receipt_quota_refuses_deletions.py` shows it.
+
+**What remains.** A token that may send updates can pass its quota with the receipts of deletions. A refusal for the quota has the message of a full disk, and status shows the quota only while requests meet it.
+A start takes a store for one without tokens, and leaves the count to checkpoints, if its first 16 MiB of receipts have no token's.

@@ -138,7 +138,8 @@ impl Admission {
             DiskState::HasRoom => None,
             DiskState::FullForReceiptsOf(tenants) => {
                 let is_over = tenants.contains(&submission.caller.tenant) && !submission.is_urgent;
-                (leaves_receipt && is_over).then_some(ThrottleReason::ReceiptQuota(partition))
+                (leaves_receipt && is_over && grows())
+                    .then_some(ThrottleReason::ReceiptQuota(partition))
             }
             DiskState::AwaitsRoom => {
                 (leaves_receipt || grows()).then_some(ThrottleReason::Compacting(partition))
