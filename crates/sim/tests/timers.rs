@@ -1,7 +1,7 @@
 //! Timers through particular faults. The simulator checks that none rings early or twice.
 
 use lockstep_model::{
-    Blob, NodeId, Output, PartitionId, Placement, Topology, Zone,
+    Blob, NodeId, Output, PartitionId, Placement, Tenant, Topology, Zone,
     timer::Timer,
     txn::{Access, Draft, Op},
 };
@@ -29,6 +29,46 @@ fn arm(world: &mut World, alarm: &Blob, due_ms: u64) {
 fn have_rung(world: &mut World, alarms: &[Blob]) -> bool {
     let accesses = alarms.iter().cloned().map(Access::read).collect();
     commit(world, accesses, Op::Read) == Output::Rows(Vec::new())
+}
+
+#[test]
+fn one_tokens_timers_pass_the_backlog_of_anothers() {
+    let mut scenario = Scenario { request_gap_us: 1000 * SECOND, ..Scenario::calm(3, TOPOLOGY) };
+    // So that the backlog lasts for seconds.
+    scenario.costs.transaction_ns = 150_000;
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    let deploy = Op::Deploy { name: "shop".into(), version: 1, code: "code".into() };
+    // The workload's first request may have deployed it already.
+    let deploy = world.seal(Draft { id: None, accesses: Vec::new(), op: deploy });
+    world.submit(TOPOLOGY.sequencers().next().unwrap(), &deploy, Wait::Outcome, SECOND);
+    world.run_for(SECOND);
+    let due_ms = world.true_wall_ms() + 15_000;
+    let arm_as = |world: &mut World, tenant, alarm: &Blob, due_ms: u64| {
+        let args = vec![alarm.clone(), (due_ms - world.true_wall_ms()).to_string().into()];
+        let op = Op::Call { module: "shop".into(), procedure: "arm".into(), args, discover: true };
+        let txn = world.seal(Draft { id: None, accesses: vec![Access::write(alarm.clone())], op });
+        let via = TOPOLOGY.sequencers().next().unwrap();
+        world.submit_as(Tenant(tenant), via, &txn, Wait::Outcome, 5 * SECOND);
+        world.run_for(MS);
+    };
+    let flood = Vec::from_iter((0..10_000).map(|it| Blob::from(format!("{{bell{it}}}!alarm/"))));
+    flood.iter().for_each(|alarm| arm_as(&mut world, 2, alarm, due_ms));
+    let others = Vec::from_iter((0..24).map(|it| Blob::from(format!("{{lot{it}}}!alarm/"))));
+    others.iter().for_each(|alarm| arm_as(&mut world, 3, alarm, due_ms + 100));
+    world.run_for((due_ms - world.true_wall_ms()) * MS);
+
+    // One timer in eight aborts at first.
+    world.demand("half of the other token's have rung", |world| {
+        let accesses = others.iter().cloned().map(Access::read).collect();
+        matches!(commit(world, accesses, Op::Read), Output::Rows(left) if left.len() <= 12)
+    });
+    let Output::Rows(rings) = commit(&mut world, vec![Access::read("{t0}!rings")], Op::Read) else {
+        panic!("it is a read")
+    };
+    let rings = rings[0].1.to_number().unwrap();
+    assert!((100..8000).contains(&rings), "{rings} timers rang first");
+    world.settle();
 }
 
 #[test]

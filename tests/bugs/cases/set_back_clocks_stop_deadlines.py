@@ -2,6 +2,7 @@
 
 Every monotonic clock is right. The sequencers' wall clocks are set back by 0.9 s once a second. A
 write is held for 40 s after its `sent_after_ms`, and still runs. CONTROL=1 sets no clock.
+CASE=drift takes fifty small steps a second, as if the wall clocks ran slow.
 """
 
 import os
@@ -12,6 +13,7 @@ from common import CONTROL, HERE, PORT, Cluster, conclude, scratch, word
 from hosts import ask
 
 HELD_S = 40
+STEPS = 50 if os.environ.get("CASE") == "drift" else 1
 folder = scratch()
 library, behind = f"{folder}/clock.so", f"{folder}/behind"
 subprocess.run(["cc", "-shared", "-fPIC", "-o", library, HERE + "/set_back_clock.c"], check=True)
@@ -21,9 +23,9 @@ cluster = Cluster()
 
 
 def log_time_after(seconds):
-    for _ in range(seconds):
-        os.truncate(behind, 0 if CONTROL else os.path.getsize(behind) + 900)
-        time.sleep(1)
+    for _ in range(seconds * STEPS):
+        os.truncate(behind, 0 if CONTROL else os.path.getsize(behind) + 900 // STEPS)
+        time.sleep(1 / STEPS)
     return ask(PORT, "/v1/read", {"keys": ["a"]})["_time"]
 
 

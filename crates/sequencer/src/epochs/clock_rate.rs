@@ -25,6 +25,8 @@ struct Comparison {
     /// The reading with which the present one began, and when that came.
     first: (u64, Time),
     last_ms: u64,
+    /// The intervals of the readings since, added up.
+    counted: Duration,
     rates: [u64; 2],
 }
 
@@ -33,17 +35,21 @@ impl ClockRate {
         ClockRate(members.iter().map(|&member| (member, None)).collect())
     }
 
-    pub fn hear(&mut self, from: NodeId, wall_ms: u64, now: Time) {
+    /// A member sends a reading in each `interval` of its own monotonic clock, which so overrules a slow wall clock.
+    pub fn hear(&mut self, from: NodeId, wall_ms: u64, interval: Duration, now: Time) {
         let Some((_, comparison)) = self.0.iter_mut().find(|it| it.0 == from) else { return };
         comparison.take_if(|it| wall_ms < it.last_ms);
-        let new = Comparison { first: (wall_ms, now), last_ms: wall_ms, rates: [ONE; 2] };
-        let Comparison { first, last_ms, rates } = comparison.get_or_insert(new);
-        *last_ms = wall_ms;
+        let new = Comparison {
+            first: (wall_ms, now),
+            last_ms: wall_ms,
+            counted: Duration::ZERO,
+            rates: [ONE; 2],
+        };
+        let Comparison { first, last_ms, counted, rates } = comparison.get_or_insert(new);
+        (*last_ms, *counted) = (wall_ms, *counted + interval);
         if now - first.1 >= WINDOW {
-            let rate = match wall_ms.saturating_sub(first.0) {
-                0 => ONE,
-                gain_ms => gain_ms.saturating_mul(ONE) / (now - first.1).as_millis() as u64,
-            };
+            let gain_ms = (wall_ms - first.0).max(std::mem::take(counted).as_millis() as u64);
+            let rate = gain_ms.saturating_mul(ONE) / (now - first.1).as_millis() as u64;
             (*first, *rates) = ((wall_ms, now), [rates[1], rate.max(1)]);
         }
     }
@@ -67,13 +73,13 @@ mod tests {
     use super::*;
 
     /// The seconds that are counted in 1,000 of this machine's, given the two other clocks by its milliseconds.
-    fn counted(others: [fn(u64) -> u64; 2]) -> u64 {
+    fn counted(others: [fn(u64) -> u64; 2], interval_us: u64) -> u64 {
         let members = Topology { partitions: 1, lanes: 1 }.epoch_members();
         let (mut rate, mut counted) = (ClockRate::new(&members), Duration::ZERO);
         for ms in (0..1_000_000).step_by(5) {
             let now = Time { micros: 1000 * ms };
             for (&member, clock_ms) in members.iter().zip([ms, others[0](ms), others[1](ms)]) {
-                rate.hear(member, clock_ms, now);
+                rate.hear(member, clock_ms, Duration::from_micros(interval_us), now);
             }
             counted += rate.correct(now, Duration::from_millis(5));
         }
@@ -82,8 +88,9 @@ mod tests {
 
     #[test]
     fn a_fast_clock_is_corrected_but_not_by_one_slow_clock_nor_for_steps() {
-        assert_eq!(counted([|ms| ms / 10; 2]), 10 + 99);
-        assert_eq!(counted([|ms| ms / 10, |ms| ms]), 1000);
-        assert_eq!(counted([|ms| ms - ms / 1000 * 900; 2]), 1000);
+        assert_eq!(counted([|ms| ms / 10; 2], 500), 10 + 99);
+        assert_eq!(counted([|ms| ms / 10; 2], 5000), 1000);
+        assert_eq!(counted([|ms| ms / 10, |ms| ms], 500), 1000);
+        assert_eq!(counted([|ms| ms - ms / 1000 * 900; 2], 500), 1000);
     }
 }

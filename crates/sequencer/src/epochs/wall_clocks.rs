@@ -43,7 +43,6 @@ impl WallClocks {
     }
 
     pub fn hear(&mut self, from: NodeId, wall_ms: u64, now: Time) {
-        self.own_rate.hear(from, wall_ms, now);
         if let Some((_, reading)) = self.readings.iter_mut().find(|(member, _)| *member == from) {
             *reading = Some((wall_ms, now));
         }

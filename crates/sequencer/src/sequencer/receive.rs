@@ -218,7 +218,10 @@ impl Sequencer {
             (Order::StatusBroadcast(broadcast), _) => {
                 self.chain.hear_of(from, broadcast.head, context);
                 if let Some(epoch_member) = &mut self.epoch_member {
-                    epoch_member.wall_clocks.hear(from, broadcast.wall_ms, context.now);
+                    let clocks = &mut epoch_member.wall_clocks;
+                    let interval = context.tuning.sequencer.status.heartbeat_interval;
+                    clocks.hear(from, broadcast.wall_ms, context.now);
+                    clocks.own_rate.hear(from, broadcast.wall_ms, interval, context.now);
                 }
                 context.routes.hear_standing(
                     from_lane,
