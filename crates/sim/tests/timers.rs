@@ -43,19 +43,25 @@ fn one_tokens_timers_pass_the_backlog_of_anothers() {
     let deploy = world.seal(Draft { id: None, accesses: Vec::new(), op: deploy });
     world.submit(TOPOLOGY.sequencers().next().unwrap(), &deploy, Wait::Outcome, SECOND);
     world.run_for(SECOND);
-    let due_ms = world.true_wall_ms() + 15_000;
+    let due_ms = world.true_wall_ms() + 25_000;
     let arm_as = |world: &mut World, tenant, alarm: &Blob, due_ms: u64| {
         let args = vec![alarm.clone(), (due_ms - world.true_wall_ms()).to_string().into()];
         let op = Op::Call { module: "shop".into(), procedure: "arm".into(), args, discover: true };
         let txn = world.seal(Draft { id: None, accesses: vec![Access::write(alarm.clone())], op });
         let via = TOPOLOGY.sequencers().next().unwrap();
         world.submit_as(Tenant(tenant), via, &txn, Wait::Outcome, 5 * SECOND);
-        world.run_for(MS);
+        world.run_for(2 * MS);
     };
-    let flood = Vec::from_iter((0..10_000).map(|it| Blob::from(format!("{{bell{it}}}!alarm/"))));
-    flood.iter().for_each(|alarm| arm_as(&mut world, 2, alarm, due_ms));
     let others = Vec::from_iter((0..24).map(|it| Blob::from(format!("{{lot{it}}}!alarm/"))));
     others.iter().for_each(|alarm| arm_as(&mut world, 3, alarm, due_ms + 100));
+    let flood = Vec::from_iter((0..10_000).map(|it| Blob::from(format!("{{bell{it}}}!alarm/"))));
+    flood.iter().for_each(|alarm| arm_as(&mut world, 2, alarm, due_ms));
+    world.run_for(2 * SECOND);
+    for alarms in flood.chunks(1000).chain([&others[..]]) {
+        let accesses = alarms.iter().cloned().map(Access::read).collect();
+        let is_set = matches!(commit(&mut world, accesses, Op::Read), Output::Rows(it) if it.len() == alarms.len());
+        assert!(is_set, "some timers were not set");
+    }
     world.run_for((due_ms - world.true_wall_ms()) * MS);
 
     // One timer in eight aborts at first.
@@ -67,6 +73,7 @@ fn one_tokens_timers_pass_the_backlog_of_anothers() {
         panic!("it is a read")
     };
     let rings = rings[0].1.to_number().unwrap();
+    println!("{rings} timers rang first");
     assert!((100..8000).contains(&rings), "{rings} timers rang first");
     world.settle();
 }
