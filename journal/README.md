@@ -354,6 +354,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [P37. Expired receipts counted again after a restore](bugs/p37-restore-revives-receipts.md)
 - [P38. After a change of lanes, an overload is refused as `no_leader`](bugs/p38-overload-called-no-leader.md)
 - [P39. An update aborts by 0.2.0's rules after the epoch that `finalise` prints](bugs/p39-finalise-keeps-old-behaviour.md)
+- [P40. A burst is refused as `partition_unavailable`](bugs/p40-burst-called-unavailable.md)
 - [T1. Bulk rows took too long to move in tiny pages](bugs/t1-bulk-rows-in-tiny-pages.md)
 - [T1. An empty replica had "another configuration at epoch 0"](bugs/t1-empty-store-in-a-new-era.md)
 - [T1. Pages and configurations passed the check's bound on memory](bugs/t1-pages-and-configurations-beyond-the-bound.md)

@@ -12,8 +12,17 @@ Each test was made by a model that had not written the code, on real processes.
 | the fixes to drops, the feed and history, with a record of 346,727 transactions | `1df262b6`, `4f9c021f` | three regressions from R17, of which R25 is open |
 | the fixes to backups | `1df262b6`, `4f9c021f` | L30, L31, H57, P31, P32, P33 |
 | the gaps that the fixes' authors had named | `e60de235` | what remains of L27, V19, H28 and H32; V30 |
+| the core, with 13 recorded fault runs and a verdict for every promise | `06c2e450` | R27, H61, H62, H68, P35, P37, P40 |
+| clients and connectors, with 71,000 recorded writes | `06c2e450` | a hole in L16; regressions from L27 and R13; R28, H63, H64 |
+| the operator's tools | `06c2e450` | L32, H66, H67, H68, P36; holes in L26, L28, V20 and V25 |
+| the fixes to rolls, timers and imports | `ee5f51d0` | two regressions from V26 and one from L16; a hole in V27 |
+| the further fixes to backups | `ee5f51d0` | holes in L20 (two, one open), L21, L22 and V20 |
+| the further fixes to storage | `ee5f51d0` | regressions from L25, L33, H47 and V30; holes in V30 and H54 (open) |
+| previews and proxy loans, with 465,000 decisions replayed | `ee5f51d0` | one regression, and no wrong loan |
+| the further fixes to revocation and clients | `ee5f51d0` | a regression from V19; holes in V19, H60 and P15 |
+| the further fixes to replacing and resizing | `31376045` | regressions from H68 (two, one of which erased live stores), H69, P37 and R31; a hole in L14 (open) |
 
-**Not tried by an independent test:** the fixes to these last finds, those to revocation, folders, the clients and migration, and those of R10, R16, R18 to R20, V20, V21, V23, V24, V29, H26, H33, H34, H38, H44, P12, P16, P20 to P22, and L13's races.
+**Only read, or not tried, by an independent test:** the fixes of L29 to L31, R14 to R16, R18, R19, R23, R29, V18, V23, V24, V29, H26, H34, H35, H38, H42, H44, H45, H48, H52, H58, H70, P12, P16, P17, P22, P27 and P30 to P33.
 
 ## Changed tests
 
@@ -22,15 +31,21 @@ The tests of the fixes also read each changed test, and found these weaker:
 | Test | What became of it |
 |---|---|
 | the simulator's ledger skipped its checks beside rotted rows, and took any error before the first claim | made strict again |
-| the ledger excuses a refusal for ever once an object has been lost, if `--check` fails too | as it was |
+| the ledger excuses a refusal for ever once an object has been lost, if `--check` fails too | it excuses only earlier claims |
 | `no_damaged_missing…` let damage to the label and the last promise pass | `--check` must notice both |
-| `released.rs` demands that a cursor of 0.2.0 from before a change of lanes is refused | part of R25 |
+| `released.rs` demands that a cursor of 0.2.0 from before a change of lanes is refused | R25's fix lets it pass, as 0.2.0 did |
 | `security.rs` expects a lone restarted sequencer to list no tokens | that is V18's fix |
-| `seeds.rs` counts four scripted runs towards its coverage | as it was |
+| `seeds.rs` counts four scripted runs towards its coverage | drawn seeds alone count |
 | `imports.rs` expects a repeat to load nothing | that is L17's fix |
+| the ledger pauses the load after any gap in a change log of under 16 KB, and drops too many claims after losing an object that nothing names | still weaker |
+| `unmoved_copy_takes_target.py` accepts a refusal | accepted: nothing can tell twins apart |
+| two limits in `contention.rs` grew by 12 ms | accepted as the cost of previews |
+| the simulator's bounds allow for one page and for configurations, and bulk rows' steps are off the moves' clock | accepted |
+| the audit counts a rehearsal as a stale run in its coverage | still weaker |
+| `round_outlasts_archive.py` was eased with its fix, and seed 2994 lost its workload | both are restored |
+| the story of two tokens' timers was eased, and then deleted | [restored](bugs/v26-timer-flood.md), and seen to fail if one token sets all |
 
-Nobody else has checked these later changes: `a_new_founding_takes_only_the_marks…` (R17), `the_largest_transaction_can_be_read…`, whose set-up waits out a retryable refusal, and
-`a_value_that_forges_addresses…`, whose set-up raced the thread that prepares segments.
+[Another entry](eased-tests.md) has the review of the earlier changes.
 
 ## What the fixes cost checkout
 

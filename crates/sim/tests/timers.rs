@@ -73,8 +73,7 @@ fn one_tokens_timers_pass_the_backlog_of_anothers() {
         panic!("it is a read")
     };
     let rings = rings[0].1.to_number().unwrap();
-    println!("{rings} timers rang first");
-    assert!((100..8000).contains(&rings), "{rings} timers rang first");
+    assert!((100..2500).contains(&rings), "{rings} timers rang first");
     world.settle();
 }
 

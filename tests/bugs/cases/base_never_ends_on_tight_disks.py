@@ -2,7 +2,7 @@
 
 Each replica has 80 MB of rows on a volume of 256 MiB. They are
 overwritten at 4 MB a second, and the bucket takes 7. With CONTROL=1 the volumes are larger.
-It needs `unshare`.
+With CASE=writes it also demands that no write fails. It needs `unshare`.
 """
 
 import atexit
@@ -54,7 +54,7 @@ while not has_base() and time.time() < began + 100:
     answers[save(random.randrange(PLAYERS))] += 1
 closed = sum(cluster.log(it).count("closing all snapshots") for it in cluster.replicas)
 conclude(
-    not has_base(),
+    not has_base() or (os.environ.get("CASE") == "writes" and set(answers) != {"committed"}),
     f"there is a base: {has_base()}, after {time.time() - began:.0f} s. "
     f"Snapshots were closed {closed} times, and writes got {dict(answers)}",
 )
