@@ -60,3 +60,16 @@ The tests of the fixes also read each changed test, and found these weaker:
 | | CPU-seconds a million | 138, 137, 134 | 147, 143, 155 |
 
 The run with failures also had the busiest host. The [recorded profile](../tools/pgo) does not fit the new build, which alone can cost a tenth. These runs cannot tell that from the fixes' own cost.
+
+`a272028f`, which also has previews, was compared in the same way.
+
+| Load | Figure | 0.2.0 | `a272028f` |
+|---|---|---|---|
+| 250,000 trades/s | p99, ms | 28.0, 33.2, 34.5 | 68.5, 134.1, 133.2 |
+| | failed | none | none, 0.49%, 0.34% |
+| | CPU-seconds a million | 26.8, 27.6, 27.7 | 27.7, 28.5, 27.5 |
+| the drop | trades' p99, ms | 12.6, 13.6, 15.7 | 13.9, 18.3, 16.9 |
+| | claims' p99, ms | 14.6, 16.0, 18.4 | 19.1, 23.8, 22.1 |
+| | CPU-seconds a million | 131, 137, 139 | 167, 165, 165 |
+
+Here the runs with failures had the quietest host, so the host does not explain them. Their cause is not traced.
