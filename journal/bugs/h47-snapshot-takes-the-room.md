@@ -23,3 +23,5 @@ a replica began 12 transfers in 120 s and did not serve, where 0.2.0 needs one a
 The cache reached 80 MiB of its 64, and the process 171 MiB. It was not run on a build without the bound, nor with 10 GB.
 
 **Tests.** `slow_export_takes_the_room.py`, `tight_donor_never_finishes.py` and `base_never_ends_on_tight_disks.py`.
+
+An independent test of the undoing, by a model, stopped a partition's writes for 29 s with a bucket that went silent during a base (`silent_bucket_stops_writes.py`). 0.2.0 stops them for 15 s. That is open.

@@ -11,6 +11,7 @@ That covers all three retentions. Advancing log time by the agreed wall time was
 
 **What it broke.** An independent test, by a model, set the wall clocks back every second. Log time slowed down, and a write ran 40 s after it was sent (`set_back_clocks_stop_deadlines.py`). A clock that goes back now voids its comparisons.
 Wall clocks that only ran slow did the same (`CASE=drift`). A member's gain is now at least the intervals of its broadcasts, which its monotonic clock times.
+A further test found that hot keys cause broadcasts out of turn, which hid a fast clock (`hot_keys_hide_fast_clock.py`). Only those that report no trouble count now. So by reading, wall clocks that run slower than their monotonic ones still slow log time while trouble lasts.
 
 **What remains.** The first 10 s of the fast clock pass uncorrected, which the 20 s by which a receipt outlives its retention cover. A clock that is under 2% fast is believed. So is a fast clock beside a member that has been down throughout:
 nothing can tell that from a slow clock on the other.

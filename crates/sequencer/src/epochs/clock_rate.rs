@@ -27,6 +27,7 @@ struct Comparison {
     last_ms: u64,
     /// The intervals of the readings since, added up.
     counted: Duration,
+    last_interval: Duration,
     rates: [u64; 2],
 }
 
@@ -36,6 +37,7 @@ impl ClockRate {
     }
 
     /// A member sends a reading in each `interval` of its own monotonic clock, which so overrules a slow wall clock.
+    /// `interval` is zero if this reading or the next may be out of turn.
     pub fn hear(&mut self, from: NodeId, wall_ms: u64, interval: Duration, now: Time) {
         let Some((_, comparison)) = self.0.iter_mut().find(|it| it.0 == from) else { return };
         comparison.take_if(|it| wall_ms < it.last_ms);
@@ -43,10 +45,13 @@ impl ClockRate {
             first: (wall_ms, now),
             last_ms: wall_ms,
             counted: Duration::ZERO,
+            last_interval: interval,
             rates: [ONE; 2],
         };
-        let Comparison { first, last_ms, counted, rates } = comparison.get_or_insert(new);
-        (*last_ms, *counted) = (wall_ms, *counted + interval);
+        let Comparison { first, last_ms, counted, last_interval, rates } =
+            comparison.get_or_insert(new);
+        (*last_ms, *counted) = (wall_ms, *counted + interval.min(*last_interval));
+        *last_interval = interval;
         if now - first.1 >= WINDOW {
             let gain_ms = (wall_ms - first.0).max(std::mem::take(counted).as_millis() as u64);
             let rate = gain_ms.saturating_mul(ONE) / (now - first.1).as_millis() as u64;

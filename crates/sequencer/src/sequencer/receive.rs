@@ -219,7 +219,9 @@ impl Sequencer {
                 self.chain.hear_of(from, broadcast.head, context);
                 if let Some(epoch_member) = &mut self.epoch_member {
                     let clocks = &mut epoch_member.wall_clocks;
-                    let interval = context.tuning.sequencer.status.heartbeat_interval;
+                    // Changes of health are broadcast out of turn.
+                    let interval = context.tuning.sequencer.status.heartbeat_interval
+                        * u32::from(broadcast.health_issues.is_empty());
                     clocks.hear(from, broadcast.wall_ms, context.now);
                     clocks.own_rate.hear(from, broadcast.wall_ms, interval, context.now);
                 }
