@@ -21,6 +21,7 @@ Each test was made by a model that had not written the code, on real processes.
 | previews and proxy loans, with 465,000 decisions replayed | `ee5f51d0` | one regression, and no wrong loan |
 | the further fixes to revocation and clients | `ee5f51d0` | a regression from V19; holes in V19, H60 and P15 |
 | the further fixes to replacing and resizing | `31376045` | regressions from H68 (two, one of which erased live stores), H69, P37 and R31; a hole in L14 (open) |
+| the fixes to those finds | `a272028f`, `d020ffe3` | a regression from R31, whose fix nobody else has tried; more of H47 (open) |
 
 **Only read, or not tried, by an independent test:** the fixes of L29 to L31, R14 to R16, R18, R19, R23, R29, V18, V23, V24, V29, H26, H34, H35, H38, H42, H44, H45, H48, H52, H58, H70, P12, P16, P17, P22, P27 and P30 to P33.
 
