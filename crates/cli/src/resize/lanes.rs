@@ -10,7 +10,10 @@ use lockstep_model::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::{BEAT_INTERVAL, MAX_OUTAGE, Operator, POLL_INTERVAL, STATUS_TIMEOUT, read_config};
+use super::{
+    BEAT_INTERVAL, MAX_OUTAGE, Operator, POLL_INTERVAL, STATUS_TIMEOUT, patience::Patience,
+    read_config,
+};
 use crate::output::note;
 
 impl Operator {
@@ -97,7 +100,7 @@ impl Operator {
         lanes: u16,
         timeout: Duration,
     ) -> anyhow::Result<Vec<NodeReport>> {
-        let began = Instant::now();
+        let (began, mut patience) = (Instant::now(), Patience::default());
         loop {
             let config = self.advance(LaneChange { lanes, stage: LaneStage::Preparing }).await?;
             let reports = self.client.statuses(STATUS_TIMEOUT).await;
@@ -106,11 +109,12 @@ impl Operator {
                 .filter_map(|it| it.counters.get("ready_lanes").copied())
                 .max()
                 .unwrap_or(0);
-            if ready >= lanes.into() && config.moves.active.is_empty() {
-                return check_sequencers(&reports, lanes).map(|()| reports);
+            let is_ready = ready >= lanes.into() && config.moves.active.is_empty();
+            if is_ready && patience.passes(check_sequencers(&reports, lanes))? {
+                return Ok(reports);
             }
             ensure!(
-                began.elapsed() < timeout,
+                is_ready || began.elapsed() < timeout,
                 "not all sequencers of lane {ready} have started, so the cluster stays at {} lanes. See their logs",
                 config.topology().lanes
             );
@@ -123,13 +127,9 @@ impl Operator {
 pub fn check_sequencers(reports: &[NodeReport], lanes: u16) -> anyhow::Result<()> {
     let stays =
         |it: &&NodeReport| matches!(it.node.group, Some(Group::Lane(lane)) if lane < lanes.into());
-    match reports.iter().filter(stays).find(|it| !is_serving(it)) {
-        Some(it) => bail!(
-            "{} does not serve: start or replace it before you change the lanes",
-            it.node.name
-        ),
-        None => Ok(()),
-    }
+    let Some(idle) = reports.iter().filter(stays).find(|it| !is_serving(it)) else { return Ok(()) };
+    let why = idle.status.as_ref().map_or_else(String::clone, |it| it.notes.join("; "));
+    bail!("{} does not serve ({why}), and a change of the lanes needs it", idle.node.name)
 }
 
 fn is_sequencer(report: &NodeReport) -> bool {

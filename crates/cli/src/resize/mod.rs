@@ -6,6 +6,7 @@
 mod erase;
 mod lanes;
 mod local;
+mod patience;
 mod plan;
 mod room;
 
@@ -17,7 +18,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use lockstep_client::{Client, Error, api::node::Group};
+use lockstep_client::{Client, Error, NodeReport, api::node::Group};
 use lockstep_model::{
     Config, Epoch, PartitionId, Topology,
     codec::{self, FORMATS},
@@ -28,7 +29,7 @@ use lockstep_model::{
 use lockstep_platform::ClusterFile;
 use tokio::time::{Instant, sleep};
 
-use self::{local::LocalCluster, room::Demand};
+use self::{local::LocalCluster, patience::Patience, room::Demand};
 use crate::{
     connect::Connection,
     exit::Exit,
@@ -195,6 +196,21 @@ fn may_pass(error: &Error) -> bool {
     }
 }
 
+fn check_nodes(reports: &[NodeReport], config: &Config, wanted: Topology) -> anyhow::Result<()> {
+    for partition in config.placement.topology().all_partitions() {
+        let own =
+            reports.iter().filter(|it| it.node.group == Some(Group::Partition(partition.0.into())));
+        ensure!(
+            own.filter(|it| it.status.is_ok()).count() >= 2,
+            "most replicas of partition {partition} cannot be reached"
+        );
+    }
+    if wanted.lanes != config.topology().lanes {
+        lanes::check_sequencers(reports, wanted.lanes)?;
+    }
+    Ok(())
+}
+
 fn show_spare_machines(before: &Config, after: &Config) {
     let removed = before.topology().nodes().filter(|&it| !after.topology().contains(it));
     let (registrars, spare): (Vec<_>, Vec<_>) =
@@ -232,18 +248,13 @@ impl Operator {
         let checked =
             ClusterFile::of_text(&text).and_then(|it| it.settings.check_memory(wanted.partitions));
         checked.map_err(anyhow::Error::msg)?;
-        let reports = self.client.statuses(STATUS_TIMEOUT).await;
-        for partition in config.placement.topology().all_partitions() {
-            let own = reports
-                .iter()
-                .filter(|it| it.node.group == Some(Group::Partition(partition.0.into())));
-            ensure!(
-                own.filter(|it| it.status.is_ok()).count() >= 2,
-                "most replicas of partition {partition} cannot be reached: start them, and try again"
-            );
-        }
-        if wanted.lanes != config.topology().lanes {
-            lanes::check_sequencers(&reports, wanted.lanes)?;
+        let mut patience = Patience::default();
+        loop {
+            let reports = self.client.statuses(STATUS_TIMEOUT).await;
+            if patience.passes(check_nodes(&reports, config, wanted))? {
+                break;
+            }
+            sleep(BEAT_INTERVAL / 5).await;
         }
         match &self.local {
             Some(local) => local.check(config.placement.topology(), wanted).await,

@@ -6,7 +6,7 @@ use std::{
     process::Command,
 };
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     feeds::{changes, position},
@@ -18,6 +18,11 @@ use crate::{
 fn lanes(site: &Site) -> Option<u64> {
     let status = site.command("status --json").output().unwrap().stdout;
     serde_json::from_slice::<serde_json::Value>(&status).ok()?["lanes"].as_u64()
+}
+
+fn join(site: &Site, zone: u16) -> String {
+    let port = site.port + 21 + 2 * zone;
+    format!("join seq-1-{zone} --host 127.0.0.1 --port {port} --dir host-{zone}")
 }
 
 fn kill(site: &Site, name: &str) {
@@ -104,11 +109,7 @@ fn sequencers_join_with_one_address_and_the_change_needs_no_operator_once_it_has
     let site = Site::new();
     let _up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
     site.expect(0, "put a 1");
-    let join = |zone: u16| {
-        let port = site.port + 21 + 2 * zone;
-        format!("join seq-1-{zone} --host 127.0.0.1 --port {port} --dir host-{zone}")
-    };
-    site.expect_error(&join(0), "is not joining");
+    site.expect_error(&join(&site, 0), "is not joining");
     site.expect_error("resize --lanes 2 --join-timeout 1", "stays at 1 lanes");
     kill(&site, "seq-0-2");
     site.expect_error("resize --lanes 2", "seq-0-2 does not serve");
@@ -120,7 +121,7 @@ fn sequencers_join_with_one_address_and_the_change_needs_no_operator_once_it_has
     let mut resize = site.watch(site.command("resize --lanes 2"));
     let mut notes = BufReader::new(resize.0.stderr.take().unwrap()).lines().map(Result::unwrap);
     assert!(notes.any(|line| line.starts_with("waiting for seq-1-0")));
-    let _joined = [0, 1, 2].map(|zone| site.spawn(&join(zone)));
+    let _joined = [0, 1, 2].map(|zone| site.spawn(&join(&site, zone)));
     assert!(notes.any(|line| line.starts_with("transactions wait")));
     resize.stop(Signal::KILL);
     eventually(|| lanes(&site) == Some(2));
@@ -164,4 +165,29 @@ fn a_sequencer_that_loses_its_folder_during_the_stop_holds_up_no_other() {
         nodes.push(site.spawn("node --dir shop --name seq-0-1"));
         (0..3 * count).for_each(|it| site.await_serving(&format!("seq-{}-{}", it / 3, it % 3)));
     }
+}
+
+#[test]
+fn a_resize_waits_for_nodes_that_are_away_for_a_moment() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --partitions 1 --lanes 1 --port PORT");
+    let [sequencer, replicas @ ..] = ["seq-0-1", "rep-0-0", "rep-0-1"].map(|it| site.pid(it));
+    let signal =
+        |pids: &[Pid], signal| pids.iter().for_each(|&it| kill_process(it, signal).unwrap());
+
+    signal(&replicas, Signal::STOP);
+    let mut resize = site.watch(site.command("resize --lanes 2"));
+    let mut notes = BufReader::new(resize.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(notes.any(|line| line.contains("most replicas of partition 0 cannot be reached")));
+    signal(&replicas, Signal::CONT);
+
+    assert!(notes.any(|line| line.starts_with("waiting for seq-1-0")));
+    signal(&[sequencer], Signal::STOP);
+    let _joined = [0, 1, 2].map(|zone| site.spawn(&join(&site, zone)));
+    assert!(notes.any(|line| line.contains("does not serve")));
+    signal(&[sequencer], Signal::CONT);
+
+    let rest = Vec::from_iter(notes);
+    assert!(resize.0.wait().unwrap().success(), "{rest:?}");
+    assert_eq!(lanes(&site), Some(2));
 }
