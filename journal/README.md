@@ -365,3 +365,4 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [T2. Checks of the simulator that had been eased](bugs/t2-eased-simulator-checks.md)
 - [T2. A test of replacements failed on a stalled disk](bugs/t2-replacements-on-a-slow-disk.md)
 - [T2. The script of unfinished bodies lost its connections](bugs/t2-unfinished-bodies.md)
+- [H72. A resize gave up on one look at a node](bugs/h72-resize-looks-once.md)
