@@ -99,7 +99,8 @@ func (f *Feed) Next(ctx context.Context) (*FeedPage, error) {
 		if f.route == nil || f.routes.open.Err() != nil {
 			return nil, failure(verdict(pb.Status_STATUS_REFUSED, "closed", "the client has been closed", false), nil)
 		}
-		attempt, cancel := context.WithTimeout(f.routes.named(ctx, f.route.node.Name), f.timeout)
+		call, checked := f.routes.marked(f.routes.named(ctx, f.route.node.Name))
+		attempt, cancel := context.WithTimeout(call, f.timeout)
 		asked := time.Now()
 		page, err := pb.NewFeedClient(f.route.conn).ReadFeed(attempt, f.request)
 		cancel()
@@ -107,6 +108,7 @@ func (f *Feed) Next(ctx context.Context) (*FeedPage, error) {
 			f.timeout = clamp(4*time.Since(asked), feedPageTimeout, feedPageTimeoutMax)
 		}
 		if err == nil {
+			f.routes.hearMark(page.History, checked)
 			f.request.Cursor = page.Cursor
 			return feedPage(page), nil
 		}

@@ -222,7 +222,7 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 // stamp names a copy's attempt, so that the sequencer takes it at most once. It also lets the sequencer
 // refuse the call if the cluster has lost what this client has seen, and gives the mark that it presents.
 func (rs *routes) stamp(ctx context.Context, r *route, request *pb.Request) (context.Context, string) {
-	ctx = rs.named(ctx, r.node.Name)
+	ctx, mark := rs.marked(rs.named(ctx, r.node.Name))
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if r.ticket != 0 {
@@ -230,6 +230,13 @@ func (rs *routes) stamp(ctx context.Context, r *route, request *pb.Request) (con
 		request.Attempt = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.ticket), r.attempts)
 		ctx = metadata.AppendToOutgoingContext(ctx, "lockstep-attempt", hex.EncodeToString(request.Attempt))
 	}
+	return ctx, mark
+}
+
+// marked has a call present the history mark, and gives that too.
+func (rs *routes) marked(ctx context.Context) (context.Context, string) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
 	return metadata.AppendToOutgoingContext(ctx, "lockstep-history", rs.history), rs.history
 }
 

@@ -72,12 +72,15 @@ export async function* pages(
     route ??= routes.pick(undefined, [], failed);
     if (!route && routes.historyChanged) throw failure(routes.historyChanged);
     const askedMs = performance.now();
-    const reading = route?.node.ask(pb.Feed.method.readFeed, request, { timeoutMs });
+    const checked = routes.mark;
+    const headers = { "lockstep-history": checked };
+    const reading = route?.node.ask(pb.Feed.method.readFeed, request, { timeoutMs, headers });
     const page = await reading?.catch(throwIfFinal);
     // A slow link must also carry the rest of a page that was given up.
     const neededMs = Math.min(4 * (performance.now() - askedMs), MAX_PAGE_TIMEOUT_MS);
     timeoutMs = Math.max(neededMs, page ? PAGE_TIMEOUT_MS : timeoutMs);
     if (page) {
+      routes.hearMark(page.history, checked);
       request.cursor = page.cursor;
       yield { transactions: page.transactions.map(transaction), cursor: page.cursor };
     } else {

@@ -55,6 +55,12 @@ function trusting(pem: string): SecureContext {
   return createSecureContext({ ca: [pem.replaceAll("\ufeff", "")] });
 }
 
+interface Asking {
+  timeoutMs: number;
+  inBackground?: boolean;
+  headers?: Headers;
+}
+
 /** A call that ended without its reply. */
 export class CallError extends Error {
   constructor(readonly ending: Ending) {
@@ -80,7 +86,7 @@ export class Node extends Connection {
   ask<Input extends DescMessage, Output extends DescMessage>(
     method: DescMethod & { input: Input; output: Output },
     request: MessageInitShape<Input>,
-    { timeoutMs, inBackground }: { timeoutMs: number; inBackground?: boolean },
+    { timeoutMs, inBackground, headers = {} }: Asking,
   ): Promise<MessageShape<Output>> {
     const encoded = toBinary<Input>(method.input, create<Input>(method.input, request));
     return new Promise((resolve, reject) => {
@@ -89,7 +95,7 @@ export class Node extends Connection {
         cancel();
       }, timeoutMs);
       if (inBackground) timer.unref();
-      const cancel = this.send<Output>(method, encoded, {}, resolve, (ending) => {
+      const cancel = this.send<Output>(method, encoded, headers, resolve, (ending) => {
         clearTimeout(timer);
         reject(new CallError(ending));
       });

@@ -246,10 +246,19 @@ export class Routes {
     }
   }
 
+  /** The greatest history mark that the client has been given. */
+  get mark(): string {
+    return this.#history;
+  }
+
+  hearMark(heard: string, checked: string): void {
+    this.#history = markToKeep(this.#history, heard, checked);
+  }
+
   #hear(route: Route, answer: pb.Answer, sent: Moment, checked: string): void {
     route.silentSinceMs = performance.now();
     route.quiet = false;
-    this.#history = markToKeep(this.#history, answer.history, checked);
+    this.hearMark(answer.history, checked);
     if (answer.reason?.code === "history_changed") this.historyChanged = answer;
     // Only a sequencer that has just had the request ordered is sure to know the present time.
     if (answer.position || isExpired(answer)) this.ids.hear(answer.logTimeMs, sent);

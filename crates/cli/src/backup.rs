@@ -171,7 +171,7 @@ pub fn describe_span(Span { epochs, wall_ms }: &Span) -> String {
 async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) -> Result<()> {
     let client = connection.open().await?;
     // A change of nothing shows that the token may, before the target is touched.
-    let api::ChangedConfig { config, epoch: since_epoch } =
+    let api::ChangedConfig { config, epoch: since_epoch, .. } =
         client.change_config(Default::default()).await?;
     let earlier = config.and_then(|config| config.backup).unwrap_or_default();
     let objects = Objects { target: open_target(target)?, founding: client.founding().await? };
@@ -314,7 +314,7 @@ async fn stop(connection: &Connection) -> Result<()> {
 /// Gives the epoch of the change, and the backup from then on. Without a plan, nothing else changes.
 async fn change(client: &Client, backup: Option<api::BackupPlan>) -> Result<(Epoch, Option<Run>)> {
     let change = api::ConfigChange { backup, ..Default::default() };
-    let api::ChangedConfig { epoch, config } = client.change_config(change).await?;
+    let api::ChangedConfig { epoch, config, .. } = client.change_config(change).await?;
     Ok((Epoch(epoch), config.and_then(Run::of)))
 }
 

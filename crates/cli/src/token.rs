@@ -87,7 +87,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
                 weight: weight.into(),
                 sent_after_ms: None,
             };
-            let api::NewToken { secret, version } = client.create_token(token).await?;
+            let api::NewToken { secret, version, .. } = client.create_token(token).await?;
             let behind = await_spread(&client, version).await;
             let shown = match connection.json {
                 true => {

@@ -37,14 +37,19 @@ impl Client {
         change: api::ConfigChange,
     ) -> Result<api::ChangedConfig, Error> {
         let (mut sequencer, attempt) = self.sequencer_for_change().await?;
-        within(CHANGE_TIMEOUT, sequencer.change(once(attempt, change))).await.map_err(|status| {
-            match status.code() {
+        let mut call = once(attempt, change);
+        let checked = self.nodes.mark.present(&mut call);
+        let changed =
+            within(CHANGE_TIMEOUT, sequencer.change(call)).await.map_err(|status| match status
+                .code()
+            {
                 Code::Aborted => Error::NotCommitted(
                     Answer::Refused(reason("conflict", status.message(), false)).into(),
                 ),
                 _ => failure(status),
-            }
-        })
+            })?;
+        self.nodes.mark.hear(changed.history.clone(), &checked);
+        Ok(changed)
     }
 
     /// Keeps recording on for half a minute, from the epoch that it gives at the latest. The role `backup` may too.

@@ -71,8 +71,11 @@ impl Feed {
             let (node, channel) = &sequencers[self.turn % sequencers.len()];
             let mut stub =
                 FeedClient::new(channel.clone()).max_decoding_message_size(api::MAX_MESSAGE_BYTES);
-            let status = match self.timeout.limit(stub.read_feed(self.request.clone())).await {
+            let mut call = tonic::Request::new(self.request.clone());
+            let checked = self.client.nodes.mark.present(&mut call);
+            let status = match self.timeout.limit(stub.read_feed(call)).await {
                 Ok(page) => {
+                    self.client.nodes.mark.hear(page.history.clone(), &checked);
                     self.request.cursor.clone_from(&page.cursor);
                     return Ok(page);
                 }

@@ -39,21 +39,33 @@ impl Desk {
 impl Client {
     pub async fn create_token(&self, token: api::Token) -> Result<api::NewToken, Error> {
         let mut desk = self.token_desk().await?;
-        within(CHANGE_TIMEOUT, desk.stub.create(desk.change(token))).await.map_err(failure)
+        let mut call = desk.change(token);
+        let checked = self.nodes.mark.present(&mut call);
+        let made = within(CHANGE_TIMEOUT, desk.stub.create(call)).await.map_err(failure)?;
+        self.nodes.mark.hear(made.history.clone(), &checked);
+        Ok(made)
     }
 
     /// Gives the tokens that are left.
     pub async fn revoke_token(&self, name: &str) -> Result<api::TokenList, Error> {
         let mut desk = self.token_desk().await?;
         let token = api::Token { name: name.into(), ..Default::default() };
-        within(CHANGE_TIMEOUT, desk.stub.revoke(desk.change(token))).await.map_err(failure)
+        let mut call = desk.change(token);
+        let checked = self.nodes.mark.present(&mut call);
+        let list = within(CHANGE_TIMEOUT, desk.stub.revoke(call)).await.map_err(failure)?;
+        self.nodes.mark.hear(list.history.clone(), &checked);
+        Ok(list)
     }
 
     /// Sets the token's relative share of a busy partition, from 1 to 255. Gives all the tokens.
     pub async fn set_token_weight(&self, name: &str, weight: u8) -> Result<api::TokenList, Error> {
         let mut desk = self.token_desk().await?;
         let token = api::Token { name: name.into(), weight: weight.into(), ..Default::default() };
-        within(CHANGE_TIMEOUT, desk.stub.set_weight(desk.change(token))).await.map_err(failure)
+        let mut call = desk.change(token);
+        let checked = self.nodes.mark.present(&mut call);
+        let list = within(CHANGE_TIMEOUT, desk.stub.set_weight(call)).await.map_err(failure)?;
+        self.nodes.mark.hear(list.history.clone(), &checked);
+        Ok(list)
     }
 
     /// The tokens in force at one of the sequencers.

@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Extension, Router,
     extract::{Request, State},
+    http::HeaderMap,
     response::Response,
     routing::post,
 };
@@ -33,9 +34,10 @@ async fn call(
     State(frontend): State<Arc<Frontend>>,
     Extension(client): Extension<Client>,
     grpc::Method(method): grpc::Method,
+    headers: HeaderMap,
     request: Request,
 ) -> Response {
-    let (frontend, client) = (&frontend, &client);
+    let (frontend, client, headers) = (&frontend, &client, &headers);
     match method.as_str() {
         "Get" => {
             let get = |encoded| async move {
@@ -64,7 +66,8 @@ async fn call(
                     Config { backup: backup_plan(frontend, current, wanted), ..next }
                 };
                 tokens::check_in_catalog(frontend, client).await?;
-                change(frontend, client.grant.tenant, if_version, edit).await
+                let changed = change(frontend, client.grant.tenant, if_version, edit).await?;
+                Ok(api::ChangedConfig { history: frontend.history.mark_for(headers), ..changed })
             };
             grpc::unary(request, change).await
         }
@@ -216,7 +219,7 @@ async fn propose(
         frontend.commands.post(None, Command::Configure(next, reply));
         match answer.await.unwrap_or(ConfigAnswer::Unknown) {
             ConfigAnswer::Changed(epoch) => {
-                return Ok(api::ChangedConfig { config, epoch: epoch.0 });
+                return Ok(api::ChangedConfig { config, epoch: epoch.0, ..Default::default() });
             }
             ConfigAnswer::Refused(BadChange::Conflict(_)) => {}
             ConfigAnswer::Refused(bad) => return Err(Status::invalid_argument(bad.to_string())),

@@ -14,6 +14,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use lockstep_api::{self as api, BAD_TOKEN, request::Operation};
+use tokio::time::Instant;
 use tonic::{Code, Status};
 
 use crate::{Frontend, convert, http::Reply, json, revocation};
@@ -144,8 +145,10 @@ fn authenticate(
     if let Some(grant) = keyring.find(token) {
         return Ok(grant);
     }
-    let is_newer = claimed_version(&frontend.cluster.id, token).is_some_and(|made| made > held);
-    match doubt.or(is_newer.then_some(UNHEARD)) {
+    let newer = claimed_version(&frontend.cluster.id, token).filter(|&made| made > held);
+    let may_arrive =
+        newer.is_some_and(|made| frontend.unheard.may_arrive(token, made, Instant::now()));
+    match doubt.or(may_arrive.then_some(UNHEARD)) {
         Some(why) if !keyring.has_seen_revoked(token) => Err(Denial::waiting(why)),
         _ => Err(Denial::unauthenticated(BAD_TOKEN)),
     }

@@ -111,6 +111,14 @@ impl History {
         Some(self.mark()).filter(|_| checked.is_none_or(|it| it == self.branchings()))
     }
 
+    /// The mark for the reply to a call that was not checked. Empty if it could replace one that is lost.
+    pub(crate) fn mark_for(&self, call: &HeaderMap) -> String {
+        let checked = self.branchings();
+        let holds = |mark| matches!(self.judge(mark), Verdict::Fits | Verdict::Forgotten);
+        let may_replace = presented(call).is_ok_and(|it| it.is_none_or(holds));
+        self.mark_since(Some(checked)).filter(|_| may_replace).unwrap_or_default()
+    }
+
     pub(crate) fn mark_at(&self, epoch: Epoch) -> Option<Mark> {
         self.read(|lineage, _| lineage.mark(epoch)).flatten()
     }

@@ -135,7 +135,7 @@ impl<'a> Desk<'a> {
         };
         let version = self.change(by, add).await?.version;
         tracing::info!("`{}` created the {role} token `{name}`", by.grant.name);
-        Ok(api::NewToken { secret, version })
+        Ok(api::NewToken { secret, version, ..Default::default() })
     }
 
     async fn set_weight(
@@ -180,7 +180,7 @@ impl<'a> Desk<'a> {
             sent_after_ms: None,
         };
         let tokens = table.in_force(self.keyring.root_hash()).map(token).collect();
-        api::TokenList { tokens, version: table.version }
+        api::TokenList { tokens, version: table.version, ..Default::default() }
     }
 
     async fn change(
@@ -241,7 +241,7 @@ impl<'a> Desk<'a> {
         deadline: Instant,
         unread_since: Option<std::time::Instant>,
     ) -> Result<Table, Denial> {
-        let claims = self.keyring.take_claims();
+        let (began, claims) = (Instant::now(), self.keyring.take_claims());
         let read = Txn::read_tokens(catalog_version(known.version));
         let table = match self.run(&read, deadline, unread_since).await {
             Answer::Decided(_, Ok(Output::Module(None))) => known,
@@ -255,6 +255,7 @@ impl<'a> Desk<'a> {
             answer => return Err(unavailable(answer)),
         };
         self.keyring.judge(claims, table.clone());
+        self.frontend.unheard.note_read(began, table.version);
         Ok(table)
     }
 
@@ -309,8 +310,10 @@ async fn grpc_call(
     State(frontend): State<Arc<Frontend>>,
     Extension(client): Extension<Client>,
     grpc::Method(method): grpc::Method,
+    headers: HeaderMap,
     request: Request,
 ) -> Response {
+    let mark = &|| frontend.history.mark_for(&headers);
     let (desk, client) = (&|sent_after_ms| Desk::dated(&frontend, sent_after_ms), &client);
     let token = |encoded: Bytes| match encoded.len() {
         ..=MAX_BYTES => wire::message::<api::Token>(encoded),
@@ -320,19 +323,21 @@ async fn grpc_call(
         "Create" => {
             let create = |encoded| async move {
                 let wanted = token(encoded)?;
-                Ok(desk(wanted.sent_after_ms)?.create(client, wanted).await?)
+                let made = desk(wanted.sent_after_ms)?.create(client, wanted).await?;
+                Ok(api::NewToken { history: mark(), ..made })
             };
             grpc::unary(request, create).await
         }
         "Revoke" => {
-            let nodes = &Replicas::new(&frontend, client, request.headers());
+            let nodes = &Replicas::new(&frontend, client, &headers);
             let revoke = |encoded| async move {
                 let api::Token { name, weight, sent_after_ms, .. } =
                     without_rights(token(encoded)?)?;
                 if weight != 0 {
                     return Err(Status::invalid_argument("Revoke takes no `weight`"));
                 }
-                Ok(desk(sent_after_ms)?.revoke(client, nodes, &name).await?)
+                let list = desk(sent_after_ms)?.revoke(client, nodes, &name).await?;
+                Ok(api::TokenList { history: mark(), ..list })
             };
             grpc::unary(request, revoke).await
         }
@@ -340,7 +345,8 @@ async fn grpc_call(
             let set_weight = |encoded| async move {
                 let api::Token { name, weight, sent_after_ms, .. } =
                     without_rights(token(encoded)?)?;
-                Ok(desk(sent_after_ms)?.set_weight(client, &name, weight).await?)
+                let list = desk(sent_after_ms)?.set_weight(client, &name, weight).await?;
+                Ok(api::TokenList { history: mark(), ..list })
             };
             grpc::unary(request, set_weight).await
         }
@@ -398,7 +404,7 @@ async fn http_create(
     let weight = weight.map(weight_of).transpose()?.unwrap_or_default().0.get().into();
     let wanted = api::Token { name, role, procedures, read, weight, sent_after_ms: None };
     let desk = Desk::dated(&frontend, date.sent_after_ms)?;
-    let api::NewToken { secret, version } = desk.create(&by, wanted).await?;
+    let api::NewToken { secret, version, .. } = desk.create(&by, wanted).await?;
     Ok(Json(serde_json::json!({"secret": secret, "version": version})))
 }
 

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import TypeVar
 
 import grpc
 from google.protobuf.message import Message
@@ -11,7 +12,9 @@ from ._answer import Error, failure, refusal, verdict
 from ._node import CLOSED, Node, Reply, addressee_of, is_cancelled
 from ._routes import Routes
 from .v1 import lockstep_pb2 as pb
-from .v1.tokens_pb2 import ListTokensRequest, Token, TokenList
+from .v1.tokens_pb2 import ListTokensRequest, NewToken, Token, TokenList
+
+Changed = TypeVar("Changed", NewToken, TokenList)
 
 RETRY_PAUSE_S = 0.05
 # With these a node says that a call had no effect, and would have none if it were repeated.
@@ -52,15 +55,18 @@ async def tokens(routes: Routes, timeout_s: float) -> TokenList:
 
 
 async def change_token(
-    routes: Routes, method: str, token: Token, reply: type[Reply], timeout_s: float
-) -> Reply:
+    routes: Routes, method: str, token: Token, reply: type[Changed], timeout_s: float
+) -> Changed:
     """A change has no id, so it is sent once, with a date against delays and an attempt."""
     node, status = await serving_sequencer(routes, timeout_s, routes.mark.text)
     dated = Token(sent_after_ms=status.log_time_ms)
     dated.MergeFrom(token)
     attempt = status.ticket.to_bytes(8) + (1).to_bytes(8) if status.ticket else b""
+    checked = routes.mark.text
     with explained():
-        return await node.call(f"Tokens/{method}", dated, reply, timeout_s, attempt)
+        changed = await node.call(f"Tokens/{method}", dated, reply, timeout_s, attempt, checked)
+    routes.mark.hear(changed.history, checked)
+    return changed
 
 
 async def serving_sequencer(

@@ -68,9 +68,9 @@ async def pages(routes: Routes, request: feed_pb.FeedRequest) -> AsyncIterator[F
         if route := route or routes.pick(None, (), failed):
             # A slow link must also carry the rest of a page that was given up.
             timeout_s = min(max(4 * took_s, PAGE_TIMEOUT_S), MAX_PAGE_TIMEOUT_S)
-            asked = monotonic()
+            asked, checked = monotonic(), routes.mark.text
             try:
-                page = await route.node.read_feed(request, timeout_s)
+                page = await route.node.read_feed(request, timeout_s, checked)
             except grpc.aio.AioRpcError as error:
                 if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
                     took_s = timeout_s
@@ -80,6 +80,7 @@ async def pages(routes: Routes, request: feed_pb.FeedRequest) -> AsyncIterator[F
                 if is_cancelled():
                     raise
             else:
+                routes.mark.hear(page.history, checked)
                 request.cursor, took_s = page.cursor, monotonic() - asked
                 yield FeedPage([transaction(it) for it in page.transactions], page.cursor)
                 continue

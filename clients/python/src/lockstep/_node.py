@@ -174,8 +174,12 @@ class Node:
         self._has_answered = True
         return status
 
-    async def read_feed(self, request: feed_pb.FeedRequest, timeout_s: float) -> feed_pb.FeedPage:
-        return await self.call("Feed/ReadFeed", request, feed_pb.FeedPage, timeout_s)
+    async def read_feed(
+        self, request: feed_pb.FeedRequest, timeout_s: float, history: str
+    ) -> feed_pb.FeedPage:
+        return await self.call(
+            "Feed/ReadFeed", request, feed_pb.FeedPage, timeout_s, history=history
+        )
 
     async def close(self) -> None:
         self.is_closed = True

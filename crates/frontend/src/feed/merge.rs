@@ -53,6 +53,8 @@ pub struct Page {
     pub transactions: Vec<Bytes>,
     #[prost(string, tag = "2")]
     pub cursor: String,
+    #[prost(string, tag = "3")]
+    pub history: String,
 }
 
 impl Page {
@@ -208,7 +210,11 @@ async fn round(
 
 fn page(frontend: &Frontend, transactions: Vec<Bytes>, next: Position) -> Result<Page, Status> {
     let mark = frontend.history.mark_at(last_epoch_before(next)).ok_or_else(out_of_touch)?;
-    Ok(Page { transactions, cursor: Cursor { next, mark: Some(mark) }.to_string() })
+    Ok(Page {
+        transactions,
+        cursor: Cursor { next, mark: Some(mark) }.to_string(),
+        ..Page::default()
+    })
 }
 
 pub(super) fn out_of_touch() -> Status {

@@ -59,7 +59,9 @@ async fn call(
     match method.as_str() {
         "ReadFeed" => {
             let read = |encoded| async move {
-                merge::read(frontend, client, headers, wire::message(encoded)?).await
+                let (page, room) =
+                    merge::read(frontend, client, headers, wire::message(encoded)?).await?;
+                Ok((merge::Page { history: frontend.history.mark_for(headers), ..page }, room))
             };
             grpc::page(client, request, read).await
         }

@@ -16,7 +16,7 @@ _sym_db = _symbol_database.Default()
 from lockstep.v1 import lockstep_pb2 as lockstep_dot_v1_dot_lockstep__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16lockstep/v1/feed.proto\x12\x0blockstep.v1\x1a\x1alockstep/v1/lockstep.proto\"F\n\x0b\x46\x65\x65\x64Request\x12\x0e\n\x06\x63ursor\x18\x01 \x01(\t\x12\'\n\x06\x66ilter\x18\x02 \x01(\x0b\x32\x17.lockstep.v1.FeedFilter\"Q\n\nFeedFilter\x12\x10\n\x08prefixes\x18\x01 \x03(\x0c\x12\x12\n\nprocedures\x18\x02 \x03(\t\x12\r\n\x05share\x18\x03 \x01(\r\x12\x0e\n\x06shares\x18\x04 \x01(\r\"N\n\x08\x46\x65\x65\x64Page\x12\x32\n\x0ctransactions\x18\x01 \x03(\x0b\x32\x1c.lockstep.v1.FeedTransaction\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t\"\xd7\x01\n\x0f\x46\x65\x65\x64Transaction\x12\'\n\x08position\x18\x01 \x01(\x0b\x32\x15.lockstep.v1.Position\x12\n\n\x02id\x18\x02 \x01(\x0c\x12\x0f\n\x07time_ms\x18\x03 \x01(\x04\x12\x11\n\tprocedure\x18\x04 \x01(\t\x12\x16\n\x0emodule_version\x18\x05 \x01(\r\x12\x0c\n\x04\x61rgs\x18\x06 \x03(\x0c\x12\x0e\n\x06result\x18\x07 \x01(\x0c\x12&\n\x06writes\x18\x08 \x03(\x0b\x32\x16.lockstep.v1.FeedWrite\x12\r\n\x05timer\x18\t \x01(\x08\"x\n\tFeedWrite\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x13\n\x06\x62\x65\x66ore\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x12\n\x05\x61\x66ter\x18\x03 \x01(\x0cH\x01\x88\x01\x01\x12\x14\n\x07\x64\x65posit\x18\x04 \x01(\tH\x02\x88\x01\x01\x42\t\n\x07_beforeB\x08\n\x06_afterB\n\n\x08_deposit\"\xb0\x01\n\x14PartitionFeedRequest\x12$\n\x05start\x18\x01 \x01(\x0b\x32\x15.lockstep.v1.Position\x12\"\n\x03\x65nd\x18\x02 \x01(\x0b\x32\x15.lockstep.v1.Position\x12\'\n\x06\x66ilter\x18\x03 \x01(\x0b\x32\x17.lockstep.v1.FeedFilter\x12\x11\n\tmax_bytes\x18\x04 \x01(\r\x12\x12\n\nmay_exceed\x18\x05 \x01(\x08\"\xfc\x01\n\x11PartitionFeedPage\x12\x32\n\x05items\x18\x01 \x03(\x0b\x32#.lockstep.v1.PartitionFeedPage.Item\x12\"\n\x03\x65nd\x18\x02 \x01(\x0b\x32\x15.lockstep.v1.Position\x12\x0f\n\x07history\x18\x03 \x01(\t\x12\x14\n\x0c\x62\x65gins_later\x18\x04 \x01(\x08\x12\r\n\x05hosts\x18\x05 \x01(\r\x12\x13\n\x0bknown_epoch\x18\x06 \x01(\x04\x1a\x44\n\x04Item\x12\'\n\x08position\x18\x01 \x01(\x0b\x32\x15.lockstep.v1.Position\x12\x13\n\x0btransaction\x18\x02 \x01(\x0c\"6\n\x11TransactionRecord\x12\x13\n\x0btransaction\x18\x01 \x01(\x0c\x12\x0c\n\x04\x63ode\x18\x02 \x01(\x0c\x32\xdb\x01\n\x04\x46\x65\x65\x64\x12;\n\x08ReadFeed\x12\x18.lockstep.v1.FeedRequest\x1a\x15.lockstep.v1.FeedPage\x12R\n\rReadPartition\x12!.lockstep.v1.PartitionFeedRequest\x1a\x1e.lockstep.v1.PartitionFeedPage\x12\x42\n\tGetRecord\x12\x15.lockstep.v1.Position\x1a\x1e.lockstep.v1.TransactionRecordb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16lockstep/v1/feed.proto\x12\x0blockstep.v1\x1a\x1alockstep/v1/lockstep.proto\"F\n\x0b\x46\x65\x65\x64Request\x12\x0e\n\x06\x63ursor\x18\x01 \x01(\t\x12\'\n\x06\x66ilter\x18\x02 \x01(\x0b\x32\x17.lockstep.v1.FeedFilter\"Q\n\nFeedFilter\x12\x10\n\x08prefixes\x18\x01 \x03(\x0c\x12\x12\n\nprocedures\x18\x02 \x03(\t\x12\r\n\x05share\x18\x03 \x01(\r\x12\x0e\n\x06shares\x18\x04 \x01(\r\"_\n\x08\x46\x65\x65\x64Page\x12\x32\n\x0ctransactions\x18\x01 \x03(\x0b\x32\x1c.lockstep.v1.FeedTransaction\x12\x0e\n\x06\x63ursor\x18\x02 \x01(\t\x12\x0f\n\x07history\x18\x03 \x01(\t\"\xd7\x01\n\x0f\x46\x65\x65\x64Transaction\x12\'\n\x08position\x18\x01 \x01(\x0b\x32\x15.lockstep.v1.Position\x12\n\n\x02id\x18\x02 \x01(\x0c\x12\x0f\n\x07time_ms\x18\x03 \x01(\x04\x12\x11\n\tprocedure\x18\x04 \x01(\t\x12\x16\n\x0emodule_version\x18\x05 \x01(\r\x12\x0c\n\x04\x61rgs\x18\x06 \x03(\x0c\x12\x0e\n\x06result\x18\x07 \x01(\x0c\x12&\n\x06writes\x18\x08 \x03(\x0b\x32\x16.lockstep.v1.FeedWrite\x12\r\n\x05timer\x18\t \x01(\x08\"x\n\tFeedWrite\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x13\n\x06\x62\x65\x66ore\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x12\n\x05\x61\x66ter\x18\x03 \x01(\x0cH\x01\x88\x01\x01\x12\x14\n\x07\x64\x65posit\x18\x04 \x01(\tH\x02\x88\x01\x01\x42\t\n\x07_beforeB\x08\n\x06_afterB\n\n\x08_deposit\"\xb0\x01\n\x14PartitionFeedRequest\x12$\n\x05start\x18\x01 \x01(\x0b\x32\x15.lockstep.v1.Position\x12\"\n\x03\x65nd\x18\x02 \x01(\x0b\x32\x15.lockstep.v1.Position\x12\'\n\x06\x66ilter\x18\x03 \x01(\x0b\x32\x17.lockstep.v1.FeedFilter\x12\x11\n\tmax_bytes\x18\x04 \x01(\r\x12\x12\n\nmay_exceed\x18\x05 \x01(\x08\"\xfc\x01\n\x11PartitionFeedPage\x12\x32\n\x05items\x18\x01 \x03(\x0b\x32#.lockstep.v1.PartitionFeedPage.Item\x12\"\n\x03\x65nd\x18\x02 \x01(\x0b\x32\x15.lockstep.v1.Position\x12\x0f\n\x07history\x18\x03 \x01(\t\x12\x14\n\x0c\x62\x65gins_later\x18\x04 \x01(\x08\x12\r\n\x05hosts\x18\x05 \x01(\r\x12\x13\n\x0bknown_epoch\x18\x06 \x01(\x04\x1a\x44\n\x04Item\x12\'\n\x08position\x18\x01 \x01(\x0b\x32\x15.lockstep.v1.Position\x12\x13\n\x0btransaction\x18\x02 \x01(\x0c\"6\n\x11TransactionRecord\x12\x13\n\x0btransaction\x18\x01 \x01(\x0c\x12\x0c\n\x04\x63ode\x18\x02 \x01(\x0c\x32\xdb\x01\n\x04\x46\x65\x65\x64\x12;\n\x08ReadFeed\x12\x18.lockstep.v1.FeedRequest\x1a\x15.lockstep.v1.FeedPage\x12R\n\rReadPartition\x12!.lockstep.v1.PartitionFeedRequest\x1a\x1e.lockstep.v1.PartitionFeedPage\x12\x42\n\tGetRecord\x12\x15.lockstep.v1.Position\x1a\x1e.lockstep.v1.TransactionRecordb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -28,19 +28,19 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_FEEDFILTER']._serialized_start=139
   _globals['_FEEDFILTER']._serialized_end=220
   _globals['_FEEDPAGE']._serialized_start=222
-  _globals['_FEEDPAGE']._serialized_end=300
-  _globals['_FEEDTRANSACTION']._serialized_start=303
-  _globals['_FEEDTRANSACTION']._serialized_end=518
-  _globals['_FEEDWRITE']._serialized_start=520
-  _globals['_FEEDWRITE']._serialized_end=640
-  _globals['_PARTITIONFEEDREQUEST']._serialized_start=643
-  _globals['_PARTITIONFEEDREQUEST']._serialized_end=819
-  _globals['_PARTITIONFEEDPAGE']._serialized_start=822
-  _globals['_PARTITIONFEEDPAGE']._serialized_end=1074
-  _globals['_PARTITIONFEEDPAGE_ITEM']._serialized_start=1006
-  _globals['_PARTITIONFEEDPAGE_ITEM']._serialized_end=1074
-  _globals['_TRANSACTIONRECORD']._serialized_start=1076
-  _globals['_TRANSACTIONRECORD']._serialized_end=1130
-  _globals['_FEED']._serialized_start=1133
-  _globals['_FEED']._serialized_end=1352
+  _globals['_FEEDPAGE']._serialized_end=317
+  _globals['_FEEDTRANSACTION']._serialized_start=320
+  _globals['_FEEDTRANSACTION']._serialized_end=535
+  _globals['_FEEDWRITE']._serialized_start=537
+  _globals['_FEEDWRITE']._serialized_end=657
+  _globals['_PARTITIONFEEDREQUEST']._serialized_start=660
+  _globals['_PARTITIONFEEDREQUEST']._serialized_end=836
+  _globals['_PARTITIONFEEDPAGE']._serialized_start=839
+  _globals['_PARTITIONFEEDPAGE']._serialized_end=1091
+  _globals['_PARTITIONFEEDPAGE_ITEM']._serialized_start=1023
+  _globals['_PARTITIONFEEDPAGE_ITEM']._serialized_end=1091
+  _globals['_TRANSACTIONRECORD']._serialized_start=1093
+  _globals['_TRANSACTIONRECORD']._serialized_end=1147
+  _globals['_FEED']._serialized_start=1150
+  _globals['_FEED']._serialized_end=1369
 # @@protoc_insertion_point(module_scope)

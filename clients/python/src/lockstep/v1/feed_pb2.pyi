@@ -28,12 +28,14 @@ class FeedFilter(_message.Message):
     def __init__(self, prefixes: _Optional[_Iterable[bytes]] = ..., procedures: _Optional[_Iterable[str]] = ..., share: _Optional[int] = ..., shares: _Optional[int] = ...) -> None: ...
 
 class FeedPage(_message.Message):
-    __slots__ = ("transactions", "cursor")
+    __slots__ = ("transactions", "cursor", "history")
     TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
     transactions: _containers.RepeatedCompositeFieldContainer[FeedTransaction]
     cursor: str
-    def __init__(self, transactions: _Optional[_Iterable[_Union[FeedTransaction, _Mapping]]] = ..., cursor: _Optional[str] = ...) -> None: ...
+    history: str
+    def __init__(self, transactions: _Optional[_Iterable[_Union[FeedTransaction, _Mapping]]] = ..., cursor: _Optional[str] = ..., history: _Optional[str] = ...) -> None: ...
 
 class FeedTransaction(_message.Message):
     __slots__ = ("position", "id", "time_ms", "procedure", "module_version", "args", "result", "writes", "timer")

@@ -15,7 +15,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18lockstep/v1/tokens.proto\x12\x0blockstep.v1\"\x83\x01\n\x05Token\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0c\n\x04role\x18\x02 \x01(\t\x12\x12\n\nprocedures\x18\x03 \x03(\t\x12\x0c\n\x04read\x18\x04 \x01(\x08\x12\x0e\n\x06weight\x18\x05 \x01(\r\x12\x1a\n\rsent_after_ms\x18\x06 \x01(\x04H\x00\x88\x01\x01\x42\x10\n\x0e_sent_after_ms\"+\n\x08NewToken\x12\x0e\n\x06secret\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x04\"\x13\n\x11ListTokensRequest\"@\n\tTokenList\x12\"\n\x06tokens\x18\x01 \x03(\x0b\x32\x12.lockstep.v1.Token\x12\x0f\n\x07version\x18\x02 \x01(\x04\x32\xec\x01\n\x06Tokens\x12\x33\n\x06\x43reate\x12\x12.lockstep.v1.Token\x1a\x15.lockstep.v1.NewToken\x12\x34\n\x06Revoke\x12\x12.lockstep.v1.Token\x1a\x16.lockstep.v1.TokenList\x12\x37\n\tSetWeight\x12\x12.lockstep.v1.Token\x1a\x16.lockstep.v1.TokenList\x12>\n\x04List\x12\x1e.lockstep.v1.ListTokensRequest\x1a\x16.lockstep.v1.TokenListb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18lockstep/v1/tokens.proto\x12\x0blockstep.v1\"\x83\x01\n\x05Token\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0c\n\x04role\x18\x02 \x01(\t\x12\x12\n\nprocedures\x18\x03 \x03(\t\x12\x0c\n\x04read\x18\x04 \x01(\x08\x12\x0e\n\x06weight\x18\x05 \x01(\r\x12\x1a\n\rsent_after_ms\x18\x06 \x01(\x04H\x00\x88\x01\x01\x42\x10\n\x0e_sent_after_ms\"<\n\x08NewToken\x12\x0e\n\x06secret\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x0f\n\x07history\x18\x03 \x01(\t\"\x13\n\x11ListTokensRequest\"Q\n\tTokenList\x12\"\n\x06tokens\x18\x01 \x03(\x0b\x32\x12.lockstep.v1.Token\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x0f\n\x07history\x18\x03 \x01(\t2\xec\x01\n\x06Tokens\x12\x33\n\x06\x43reate\x12\x12.lockstep.v1.Token\x1a\x15.lockstep.v1.NewToken\x12\x34\n\x06Revoke\x12\x12.lockstep.v1.Token\x1a\x16.lockstep.v1.TokenList\x12\x37\n\tSetWeight\x12\x12.lockstep.v1.Token\x1a\x16.lockstep.v1.TokenList\x12>\n\x04List\x12\x1e.lockstep.v1.ListTokensRequest\x1a\x16.lockstep.v1.TokenListb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -25,11 +25,11 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_TOKEN']._serialized_start=42
   _globals['_TOKEN']._serialized_end=173
   _globals['_NEWTOKEN']._serialized_start=175
-  _globals['_NEWTOKEN']._serialized_end=218
-  _globals['_LISTTOKENSREQUEST']._serialized_start=220
-  _globals['_LISTTOKENSREQUEST']._serialized_end=239
-  _globals['_TOKENLIST']._serialized_start=241
-  _globals['_TOKENLIST']._serialized_end=305
-  _globals['_TOKENS']._serialized_start=308
-  _globals['_TOKENS']._serialized_end=544
+  _globals['_NEWTOKEN']._serialized_end=235
+  _globals['_LISTTOKENSREQUEST']._serialized_start=237
+  _globals['_LISTTOKENSREQUEST']._serialized_end=256
+  _globals['_TOKENLIST']._serialized_start=258
+  _globals['_TOKENLIST']._serialized_end=339
+  _globals['_TOKENS']._serialized_start=342
+  _globals['_TOKENS']._serialized_end=578
 # @@protoc_insertion_point(module_scope)

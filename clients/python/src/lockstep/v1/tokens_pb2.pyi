@@ -23,21 +23,25 @@ class Token(_message.Message):
     def __init__(self, name: _Optional[str] = ..., role: _Optional[str] = ..., procedures: _Optional[_Iterable[str]] = ..., read: _Optional[bool] = ..., weight: _Optional[int] = ..., sent_after_ms: _Optional[int] = ...) -> None: ...
 
 class NewToken(_message.Message):
-    __slots__ = ("secret", "version")
+    __slots__ = ("secret", "version", "history")
     SECRET_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
     secret: str
     version: int
-    def __init__(self, secret: _Optional[str] = ..., version: _Optional[int] = ...) -> None: ...
+    history: str
+    def __init__(self, secret: _Optional[str] = ..., version: _Optional[int] = ..., history: _Optional[str] = ...) -> None: ...
 
 class ListTokensRequest(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class TokenList(_message.Message):
-    __slots__ = ("tokens", "version")
+    __slots__ = ("tokens", "version", "history")
     TOKENS_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
     tokens: _containers.RepeatedCompositeFieldContainer[Token]
     version: int
-    def __init__(self, tokens: _Optional[_Iterable[_Union[Token, _Mapping]]] = ..., version: _Optional[int] = ...) -> None: ...
+    history: str
+    def __init__(self, tokens: _Optional[_Iterable[_Union[Token, _Mapping]]] = ..., version: _Optional[int] = ..., history: _Optional[str] = ...) -> None: ...
