@@ -366,3 +366,5 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [T2. A test of replacements failed on a stalled disk](bugs/t2-replacements-on-a-slow-disk.md)
 - [T2. The script of unfinished bodies lost its connections](bugs/t2-unfinished-bodies.md)
 - [H72. A resize gave up on one look at a node](bugs/h72-resize-looks-once.md)
+- [H73. A token that was lost in a roll-back waited for ever](bugs/h73-lost-token-waits.md)
+- [R33. A client wrote on after the loss of what the feed had shown it](bugs/r33-feed-raises-no-mark.md)
