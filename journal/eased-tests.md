@@ -30,7 +30,7 @@ It only read the Rust tests. The commits `9724f53f`, `80b28dd2`, `b29fb813`, `b4
 | `ab5e2849` | the writers' test has no socket timeout | as strict for its subject | Every message must still come, in order. No test shows that a peer which reads slowly keeps its connection |
 | `e56289fb` | `SourceChanged` need not be 0 in strides | was weaker, and restored | It was swapped for `EpochsPulled`, with no reason given. Other stories demand it, but without strides. The demand is back, and passes |
 | `fb70ae33` | 100 to 125 strides | as strict | Half the strides became twice as long, which gives 112.5 for 150. The range is narrower |
-| `5e44f0ce` | the fuzzer drops a second change at one position | **weaker** | It says that a restore does so too, and none does. By reading, a crafted backup with valid checksums makes `restore` and `--check` panic in `History::push`. Not tried |
+| `5e44f0ce` | the fuzzer drops a second change at one position | was weaker | No restore did so, and a crafted backup could have reached the assertion in `History::push`. A restore now refuses such a pair, so the fuzzer's input is again what can arrive |
 | `994d0bd6` | H22's test is deleted | sound | Its mechanism went too: a founder calls only on two groups |
 
 ## Since 0.2.0

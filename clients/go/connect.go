@@ -3,7 +3,6 @@
 package lockstep
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -11,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
@@ -26,7 +26,7 @@ import (
 const (
 	describeTimeout = 5 * time.Second
 	maxMessageBytes = 32 << 20
-	// Some editors begin a file with it, and PEM files get concatenated.
+	// Some editors begin a file with it.
 	byteOrderMark = "\uFEFF"
 )
 
@@ -77,13 +77,16 @@ func (config Config) dialer(endpoints string) (dialer, error) {
 	}, nil
 }
 
+// PEM is ASCII. Other bytes are byte order marks, or the zeros of UTF-16.
+var notPEM = regexp.MustCompile(`[^\n -~]`)
+
 func readCA(path string) (credentials.TransportCredentials, error) {
 	pem, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("lockstep: cannot read the CA certificate: %w", err)
 	}
 	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(bytes.ReplaceAll(pem, []byte(byteOrderMark), nil)) {
+	if !roots.AppendCertsFromPEM(notPEM.ReplaceAll(pem, nil)) {
 		return nil, fmt.Errorf("lockstep: %s is not a certificate in PEM", path)
 	}
 	return credentials.NewTLS(&tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}), nil

@@ -50,9 +50,11 @@ export async function readAccess(options: ConnectOptions): Promise<Access> {
   };
 }
 
-/** Some editors begin a file with a byte order mark, and PEM files get concatenated. */
+/** PEM is ASCII. Other bytes are byte order marks, or the zeros of UTF-16. */
 function trusting(pem: string): SecureContext {
-  return createSecureContext({ ca: [pem.replaceAll("\ufeff", "")] });
+  // The file may hold only an intermediate CA.
+  const options = { ca: [pem.replace(/[^\n -~]/g, "")], allowPartialTrustChain: true };
+  return createSecureContext(options);
 }
 
 interface Asking {

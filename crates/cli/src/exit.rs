@@ -1,6 +1,6 @@
 //! Exit codes. A script must be able to tell "no" from "not now" from "nobody knows".
 
-use std::process::ExitCode;
+use std::{fmt, process::ExitCode};
 
 use lockstep_client::{Answer, Error};
 
@@ -34,6 +34,16 @@ pub enum Exit {
     OutputLost = 10,
 }
 
+/// The context of an error that came after a command's first effects. It says what to do.
+#[derive(Clone, Copy, Debug)]
+pub struct PartlyDone(pub &'static str);
+
+impl fmt::Display for PartlyDone {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.0)
+    }
+}
+
 impl Exit {
     pub fn of(answer: &Answer) -> Exit {
         match answer {
@@ -50,6 +60,7 @@ impl Exit {
         note(format_args!("error: {error:#}"));
         match error.downcast_ref() {
             Some(Error::Unreachable(_)) => Exit::Unreachable,
+            Some(Error::NotCommitted(_)) if error.is::<PartlyDone>() => Exit::Unknown,
             Some(Error::NotCommitted(answer)) => Exit::of(answer),
             Some(Error::Credentials(_)) | None => Exit::Error,
         }

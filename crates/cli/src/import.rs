@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 
 use crate::{
     connect::Connection,
-    exit::Exit,
+    exit::{Exit, PartlyDone},
     output::{note, say, with_progress},
 };
 
@@ -91,7 +91,7 @@ pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyh
         format!("loading: {} of {} rows", HumanCount(run.rows_done.load(Relaxed)), HumanCount(rows))
     };
     let loaded = with_progress(status, run.load()).await;
-    loaded.context("the import is incomplete, and running it again will finish it")?;
+    loaded.context(PartlyDone("the import is incomplete, and running it again will finish it"))?;
     let skipped = run.rows_skipped.load(Relaxed);
     if connection.json {
         say(json!({"rows": rows, "loaded_earlier": skipped}));

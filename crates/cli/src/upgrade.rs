@@ -9,7 +9,11 @@ use anyhow::{Context, bail, ensure};
 use lockstep_client::{NodeReport, api};
 use serde_json::json;
 
-use crate::{connect::Connection, exit::Exit, output::say};
+use crate::{
+    connect::Connection,
+    exit::{Exit, PartlyDone},
+    output::say,
+};
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -45,8 +49,9 @@ pub async fn run(Args { step: Step::Finalise(connection) }: Args) -> anyhow::Res
                 node.name
             );
         }
-        let unfinished =
-            "the upgrade is not finalised, though some nodes can no longer go back: run this again";
+        let unfinished = PartlyDone(
+            "the upgrade is not finalised, though some nodes can no longer go back: run this again",
+        );
         client.promise_format(format, &others.retired_registrars).await.context(unfinished)?;
         let change = api::ConfigChange { format: Some(format), ..Default::default() };
         since = Some(client.change_config(change).await.context(unfinished)?.epoch);

@@ -37,6 +37,10 @@ pub(crate) const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const MAX_BYTES: u64 = 1 << 20;
 /// Follows a note's name in that of a mark which voids the note.
 const VOID: &str = ".void-";
+/// Follows the usual name in that of a note whose user found the usual one taken.
+const USER: &str = ".user-";
+/// Builds that lack this format know no such notes.
+pub const MOVING_FORMAT: u32 = 18;
 
 pub struct RollbackGuard {
     path: PathBuf,
@@ -55,26 +59,37 @@ struct Note {
 }
 
 impl RollbackGuard {
-    /// `None` if no note can be kept here, and none that counts is left.
+    /// `None` if no note can be kept here, and none that counts is left. `may_move` must be false while a build can
+    /// run the node that would not void a note under this user's own name.
     pub fn open(
         dir: &Path,
         (cluster_id, founding): (&str, Founding),
         node: &NodeEntry,
         known: Replacements,
+        may_move: bool,
     ) -> Result<Option<RollbackGuard>, NodeError> {
-        let path = path_of(dir, cluster_id, node);
-        if let Ok(rollback_guard) = RollbackGuard::resume(&path, founding, node, &known) {
-            return Ok(Some(rollback_guard));
-        }
-        if fs::symlink_metadata(&path).is_ok_and(|found| found.is_file()) {
-            fs::remove_file(&path)
-                .or_else(|_| mark_void(&path))
-                .map_err(|cause| NodeError::RollbackGuard { path: path.clone(), cause })?;
-        }
-        let warn = |error: &io::Error| {
-            tracing::warn!("{}: {error}; a restart will need recovery peers", path.display())
+        let usual = path_of(dir, cluster_id, node);
+        let user = rustix::process::geteuid().as_raw();
+        let own = PathBuf::from(format!("{}{USER}{user}", usual.display()));
+        let resume = |path: &Path| RollbackGuard::resume(path, founding, node, &known);
+        let take = |path: &Path| match resume(path) {
+            Ok(rollback_guard) => Ok(Ok(rollback_guard)),
+            Err(_) => void(path).map(|()| resume(path)),
         };
-        Ok(RollbackGuard::resume(&path, founding, node, &known).inspect_err(warn).ok())
+        let mut taken = take(&usual)?;
+        if taken.is_err() && may_move {
+            taken = take(&own)?;
+        }
+        let moved = beside(&usual, USER).unwrap_or_default();
+        let is_left = |it: &&PathBuf| {
+            !it.to_string_lossy().contains(VOID)
+                && !taken.as_ref().is_ok_and(|kept| kept.path == **it)
+        };
+        moved.iter().filter(is_left).try_for_each(|it| void(it))?;
+        let warn = |error: &io::Error| {
+            tracing::warn!("{}: {error}; a restart will need recovery peers", usual.display())
+        };
+        Ok(taken.inspect_err(warn).ok())
     }
 
     /// At first, what the last process promised, as far as its note still counts.
@@ -94,7 +109,7 @@ impl RollbackGuard {
 
         let writer = format!("{}{founding} {}", fs::read_to_string(BOOT_ID)?, node.peer);
         let mut note = Note { writer, replacements: known.all(), promises: Promises::default() };
-        let marks = void_marks(path)?;
+        let marks = beside(path, VOID)?;
         if let Ok((old, checksum)) = codec::decode::<(Note, Digest)>(&stored)
             && marks.is_empty()
             && checksum == old.checksum()
@@ -133,19 +148,29 @@ fn path_of(dir: &Path, cluster_id: &str, node: &NodeEntry) -> PathBuf {
     dir.join(format!("lockstep-{}-{}", cluster_id.replace('/', "_"), node.name))
 }
 
+fn void(note: &Path) -> Result<(), NodeError> {
+    if !fs::symlink_metadata(note).is_ok_and(|found| found.is_file()) {
+        return Ok(());
+    }
+    fs::remove_file(note)
+        .or_else(|_| mark_void(note))
+        .map_err(|cause| NodeError::RollbackGuard { path: note.into(), cause })
+}
+
 /// Leaves a mark beside a note that cannot be removed, under a name that nobody can take first.
 fn mark_void(note: &Path) -> io::Result<()> {
     // A stranger's mark will not do, since the stranger could take it away.
     let is_own = |mark: &PathBuf| fs::symlink_metadata(mark).is_ok_and(|it| is_own_file(&it));
-    if void_marks(note)?.iter().any(is_own) {
+    if beside(note, VOID)?.iter().any(is_own) {
         return Ok(());
     }
     let mark = format!("{}{VOID}{:016x}", note.display(), lockstep_platform::entropy());
     File::options().write(true).create_new(true).mode(0o600).open(mark).map(drop)
 }
 
-fn void_marks(note: &Path) -> io::Result<Vec<PathBuf>> {
-    let start = format!("{}{VOID}", note.display());
+/// The files whose names begin with the note's and `suffix`.
+fn beside(note: &Path, suffix: &str) -> io::Result<Vec<PathBuf>> {
+    let start = format!("{}{suffix}", note.display());
     let mut marks = Vec::new();
     for entry in fs::read_dir(note.parent().expect("a note is in a directory"))? {
         marks.extend(Some(entry?.path()).filter(|it| it.to_string_lossy().starts_with(&start)));
@@ -206,7 +231,8 @@ mod tests {
     }
 
     fn reopen(dir: &Path, node: &NodeEntry, known: Replacements) -> Promises {
-        let mut rollback_guard = RollbackGuard::open(dir, shop(1), node, known).unwrap().unwrap();
+        let mut rollback_guard =
+            RollbackGuard::open(dir, shop(1), node, known, true).unwrap().unwrap();
         let promises = rollback_guard.promises();
         rollback_guard.keep(PROMISED).unwrap();
         promises
@@ -246,7 +272,7 @@ mod tests {
     fn a_note_of_another_founding_does_not_condemn_the_disk() {
         let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
         reopen(dir.path(), node, Replacements::default());
-        let other = RollbackGuard::open(dir.path(), shop(2), node, Replacements::default());
+        let other = RollbackGuard::open(dir.path(), shop(2), node, Replacements::default(), false);
         assert_eq!(other.unwrap().unwrap().promises(), Promises::default());
     }
 
@@ -254,7 +280,7 @@ mod tests {
     fn a_note_that_cannot_be_written_stops_the_node_as_a_failed_disk_does() {
         let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
         let mut rollback_guard =
-            RollbackGuard::open(dir.path(), shop(1), node, Replacements::default())
+            RollbackGuard::open(dir.path(), shop(1), node, Replacements::default(), false)
                 .unwrap()
                 .unwrap();
         rollback_guard.file = File::options().write(true).open("/dev/full").unwrap();
@@ -280,10 +306,25 @@ mod tests {
         let path = path_of(dir.path(), "shop", node);
         rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
         assert!(
-            RollbackGuard::open(dir.path(), shop(1), node, Replacements::default())
+            RollbackGuard::open(dir.path(), shop(1), node, Replacements::default(), false)
                 .unwrap()
                 .is_none()
         );
+    }
+
+    #[test]
+    fn a_note_moves_while_its_place_is_taken_and_is_void_once_another_has_been_kept() {
+        let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
+        let (usual, reopen) = (path_of(dir.path(), "shop", node), || {
+            reopen(dir.path(), node, Replacements::default())
+        });
+        fs::create_dir(&usual).unwrap();
+        assert_eq!([reopen(), reopen()], [Promises::default(), PROMISED]);
+        fs::remove_dir(&usual).unwrap();
+        assert_eq!(reopen(), Promises::default());
+        fs::remove_file(&usual).unwrap();
+        fs::create_dir(&usual).unwrap();
+        assert_eq!(reopen(), Promises::default());
     }
 
     #[test]
@@ -291,7 +332,7 @@ mod tests {
         let (dir, nodes) = (tempfile::tempdir().unwrap(), nodes());
         let mut membership = Membership::load(dir.path(), nodes[1].name).unwrap();
         let mut rollback_guard =
-            RollbackGuard::open(dir.path(), shop(1), &nodes[0], membership.known.clone())
+            RollbackGuard::open(dir.path(), shop(1), &nodes[0], membership.known.clone(), true)
                 .unwrap()
                 .unwrap();
         rollback_guard.keep(PROMISED).unwrap();

@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from codecs import BOM_UTF8
+import re
 from collections.abc import AsyncIterable
 from contextlib import suppress
 from pathlib import Path
@@ -53,8 +53,8 @@ class Access:
             return None
         with suppress(OSError):
             self._pem = self._ca.read_bytes() or self._pem
-        # Some editors begin a file with a byte order mark, and PEM files get concatenated.
-        return self._pem.replace(BOM_UTF8, b"")
+        # PEM is ASCII. Other bytes are byte order marks, or the zeros of UTF-16.
+        return re.sub(rb"[^\n -~]", b"", self._pem)
 
 
 class Node:

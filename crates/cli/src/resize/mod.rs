@@ -32,7 +32,7 @@ use tokio::time::{Instant, sleep};
 use self::{local::LocalCluster, patience::Patience, room::Demand};
 use crate::{
     connect::Connection,
-    exit::Exit,
+    exit::{Exit, PartlyDone},
     output::{note, say},
 };
 
@@ -141,13 +141,15 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     operator.take_turn(&before).await?;
     let default_s = if operator.local.is_some() { 60 } else { 600 };
     let join_timeout = Duration::from_secs(args.join_timeout.unwrap_or(default_s).into());
+    let unfinished = PartlyDone("the resize is unfinished");
     if let Some((goal, demand)) = plan {
-        operator.drive(Mover::new(goal, Pace::default(), &before), &demand, join_timeout).await?;
+        let mover = Mover::new(goal, Pace::default(), &before);
+        operator.drive(mover, &demand, join_timeout).await.context(unfinished)?;
     }
     if lanes != has.lanes {
-        operator.change_lanes(lanes, join_timeout).await?;
+        operator.change_lanes(lanes, join_timeout).await.context(unfinished)?;
     }
-    let after = operator.finish().await?;
+    let after = operator.finish().await.context(unfinished)?;
     ensure!(
         after.placement.topology() == Topology { partitions, lanes },
         "another resize has taken over, and has changed the cluster since"

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use lockstep_backup::{Full, Pending, Target, names};
 use lockstep_storage::files;
+use rustix::fs::{AtFlags, Gid, Uid, chownat};
 use tokio::runtime::Handle;
 
 use super::MAX_ANSWER_BYTES;
@@ -68,15 +69,44 @@ fn close_to_others(root: &Path) {
     }
 }
 
+fn create_dir(dir: &Path) -> io::Result<()> {
+    if let Some(parent) = dir.parent().filter(|_| !dir.is_dir()) {
+        create_dir(parent)?;
+        files::create_dir(dir)?;
+        give_to_folders_owner(dir);
+    }
+    Ok(())
+}
+
+/// A node may run as root for a while. What it makes meanwhile must not shut out the nodes' own user.
+fn give_to_folders_owner(path: &Path) {
+    let give = || -> io::Result<()> {
+        // By one descriptor, so that the folder's owner cannot swap it for a link to another.
+        let folder = fs::File::open(path.parent().expect("it is in the root"))?;
+        let (owner, name) = (folder.metadata()?, path.file_name().expect("it has a name"));
+        let (user, group) = (Uid::from_raw(owner.uid()), Gid::from_raw(owner.gid()));
+        Ok(chownat(&folder, name, Some(user), Some(group), AtFlags::SYMLINK_NOFOLLOW)?)
+    };
+    if rustix::process::geteuid().is_root() {
+        // Not every network file system has owners.
+        _ = give();
+    }
+}
+
 fn write(root: &Path, path: &Path, contents: &[u8]) -> io::Result<()> {
-    files::create_dir(path.parent().expect("it is in the root"))?;
+    create_dir(path.parent().expect("it is in the root"))?;
     close_to_others(root);
     let draft = draft_extension();
     let written = match (path == root.join(names::LABEL)).then(|| fs::metadata(path)) {
         Some(Ok(old)) => replace_label(path, &path.with_extension(&draft), &old, contents),
         _ => files::replace(path, &draft, files::USUAL_MODE, contents),
     };
-    written.inspect_err(|_| _ = fs::remove_file(path.with_extension(draft)))
+    written.inspect_err(|_| _ = fs::remove_file(path.with_extension(draft)))?;
+    // The label's owner says who started the backup.
+    if path.parent() != Some(root) {
+        give_to_folders_owner(path);
+    }
+    Ok(())
 }
 
 /// The label keeps its owner and mode, as far as this user can see to that, since [`close_to_others`] goes by it.
