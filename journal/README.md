@@ -368,3 +368,9 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H72. A resize gave up on one look at a node](bugs/h72-resize-looks-once.md)
 - [H73. A token that was lost in a roll-back waited for ever](bugs/h73-lost-token-waits.md)
 - [R33. A client wrote on after the loss of what the feed had shown it](bugs/r33-feed-raises-no-mark.md)
+- [H74. Joining as root stopped a backup to a folder](bugs/h74-roots-folders-stop-backup.md)
+- [H75. After running as root, a sequencer kept no note](bugs/h75-roots-note.md)
+- [P41. Clients refused a sound `ca.pem`](bugs/p41-clients-refuse-sound-ca.md)
+- [P42. After lanes were removed, the Rust client called a revoked token `unreachable`](bugs/p42-rust-hides-revocation.md)
+- [P43. During a rolling upgrade, the feed shows an import's progress rows](bugs/p43-feed-shows-import-progress.md)
+- [R34. An import exited 4, "no effect", after loading rows](bugs/r34-partly-done-exits-4.md)
