@@ -98,6 +98,8 @@ pub struct AdmissionTuning {
     pub undelivered_divisor: usize,
     /// How long a request is throttled before it is refused: long enough to sit out a failover.
     pub max_throttle_wait: Duration,
+    /// How long a partition must stay unavailable before a caller is told so. Until then it may only be busy.
+    pub outage_after: Duration,
     /// How long a request waits for a leader before it is refused.
     pub max_leader_wait: Duration,
 }
@@ -242,6 +244,7 @@ impl AdmissionTuning {
             catalog_bytes: base.limit(4 << 20, 1),
             undelivered_divisor: 64,
             max_throttle_wait: base.report_interval * 4,
+            outage_after: base.report_interval * 5 / 2,
             max_leader_wait: base.report_interval * 20,
         }
     }
@@ -307,6 +310,10 @@ pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
         (
             admission.max_throttle_wait > status.report_lifetime,
             "one late status broadcast must throttle requests without refusing them",
+        ),
+        (
+            admission.max_throttle_wait >= admission.outage_after + status.report_lifetime,
+            "a request that has waited since a lane died must be told of the outage",
         ),
         (
             admission.traffic_memory > status.report_lifetime,
