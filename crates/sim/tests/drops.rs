@@ -219,10 +219,9 @@ fn a_drop_serves_other_buyers_beside_a_paused_partition() {
     assert!(unserved < 1500, "the drop has stopped: {unserved} requests are unserved");
 }
 
-/// The buyer's own partition is healthy, and previews the wallet. But an earlier trade has lent it away.
+/// The buyer's own partition is healthy, but an earlier trade holds the wallet.
 #[test]
-#[should_panic = "the drop has stopped"]
-fn known_issue_h11_a_drop_passes_a_buyer_who_has_just_traded_with_a_paused_partition() {
+fn a_drop_passes_a_buyer_who_has_just_traded_with_a_paused_partition() {
     let mut sale = Sale::open(scenario(1, MS), 50);
     let [buyer, seller] = [PartitionId(2), BUYERS].map(|it| sale.world.tag_on(it, "trader"));
     pause_buyers(&mut sale);
@@ -230,6 +229,23 @@ fn known_issue_h11_a_drop_passes_a_buyer_who_has_just_traded_with_a_paused_parti
     sale.run(20 * MS);
     sale.trade(buyer, sale.drop.clone());
     sale.run(880 * MS);
+    let unserved = sale.open.len() + sale.uncommitted.len();
+    assert!(unserved < 1500, "the drop has stopped: {unserved} requests are unserved");
+}
+
+/// The claim's preview is outdated, and only the paused partition can work out the wallet.
+#[test]
+#[should_panic = "the drop has stopped"]
+fn known_issue_h11_a_drop_passes_a_paused_buyer_who_trades_and_claims_at_once() {
+    let mut sale = Sale::open(scenario(1, MS), 50);
+    let [buyer, seller] = ["buyer", "seller"].map(|it| sale.world.tag_on(BUYERS, it));
+    for _ in 0..50 {
+        sale.trade(buyer.clone(), seller.clone());
+        sale.trade(buyer.clone(), sale.drop.clone());
+        sale.run(MS);
+    }
+    pause_buyers(&mut sale);
+    sale.run(900 * MS);
     let unserved = sale.open.len() + sale.uncommitted.len();
     assert!(unserved < 1500, "the drop has stopped: {unserved} requests are unserved");
 }

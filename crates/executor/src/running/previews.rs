@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Allowance, Event, NodeId, PartitionId, Time,
+    Allowance, Epoch, Event, NodeId, PartitionId, Time,
     codec::{self, Raw},
     message::{
         Payer, Relayed,
@@ -20,7 +20,7 @@ use crate::{context::Context, state::LoadGroup};
 const MAX_VALUE_BYTES: usize = 1 << 10;
 /// So is what does not fit in this.
 const MAX_PREVIEW_BYTES: usize = 256 << 10;
-/// Of all the requests for previews that wait for the disk. No budget counts them.
+/// Of all the requests for previews that wait. No budget counts them.
 const MAX_WAITING_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
@@ -34,6 +34,8 @@ struct Wanted {
     by: NodeId,
     ticket: u64,
     came: Time,
+    /// The last epoch that had been admitted when it was first looked at. It waits for no task of a later one.
+    after: Option<Epoch>,
     /// A run of the [`WantedPreview`]s that have yet to be read.
     left: Bytes,
 }
@@ -41,7 +43,7 @@ struct Wanted {
 impl Previews {
     pub fn want(&mut self, by: NodeId, ticket: u64, left: Bytes, came: Time) {
         if self.wanted.iter().map(|it| it.left.len()).sum::<usize>() < MAX_WAITING_BYTES {
-            self.wanted.push_back(Wanted { by, ticket, came, left });
+            self.wanted.push_back(Wanted { by, ticket, came, after: None, left });
         }
     }
 
@@ -62,7 +64,8 @@ impl Running {
             if context.now - wanted.came > context.tuning.contention.max_preview_wait {
                 continue;
             }
-            let preview = self.preview(&mut wanted.left);
+            let after = *wanted.after.get_or_insert(self.admitted());
+            let preview = self.preview(&mut wanted.left, after);
             let ticket = wanted.left.is_empty().then_some(wanted.ticket);
             if ticket.is_some() || !preview.rows.is_empty() {
                 self.relay(
@@ -76,8 +79,8 @@ impl Running {
         }
     }
 
-    /// Leaves the cold keys in `wanted`.
-    fn preview(&mut self, wanted: &mut Bytes) -> Preview {
+    /// Leaves in `wanted` the cold keys, and those that wait for a task of an epoch up to `after`.
+    fn preview(&mut self, wanted: &mut Bytes, after: Epoch) -> Preview {
         let (all, scheduler) = (std::mem::take(wanted), &mut self.scheduler);
         // An epoch without a hash may be complete while its deposits wait. A move writes rows that no slice declares.
         let newest = scheduler.hash_history.newest();
@@ -85,9 +88,17 @@ impl Running {
         else {
             return Preview::default();
         };
-        let (mut rows, mut cold, as_of) =
+        let (mut rows, mut left, as_of) =
             (Vec::with_capacity(2 * all.len()), Vec::new(), scheduler.as_of());
-        for (tenant, what) in codec::each::<WantedPreview>(&all) {
+        for one @ (tenant, host, what) in codec::each::<WantedPreview>(&all) {
+            if let Lendable::Key(key) = what
+                && let Some(writer) = scheduler.last_writer_of(&key)
+                && writer.epoch <= after
+                && !writer.lends_to(host)
+            {
+                codec::append(&mut left, &one);
+                continue;
+            }
             let state = scheduler.state_mut();
             let value = match what {
                 _ if rows.len() > MAX_PREVIEW_BYTES => break,
@@ -103,11 +114,11 @@ impl Running {
                 Err(load) => {
                     let payer = Payer::of_loads(tenant, Allowance::MIN);
                     scheduler.request(LoadGroup::alone(load), payer, None);
-                    codec::append(&mut cold, &(tenant, what));
+                    codec::append(&mut left, &one);
                 }
             }
         }
-        *wanted = cold.into();
+        *wanted = left.into();
         Preview { complete, admitted: scheduler.admitted(), rows: rows.into() }
     }
 

@@ -14,7 +14,7 @@ use std::{collections::VecDeque, hash::BuildHasher};
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use lockstep_model::{Blob, blob};
+use lockstep_model::{Blob, blob, tag_of};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -308,6 +308,18 @@ impl Locks {
     /// The last task in a key's queue, if that asked for the lock exclusively.
     pub fn last_in_queue(&self, key: &[u8]) -> Option<TaskId> {
         self.queue_of((Kind::Key, key)).filter(|queue| !queue.ends_with_reader)?.last_writer
+    }
+
+    /// The last task to ask for a key or its tag exclusively, or the one that holds the tag implicitly.
+    pub fn last_writer_of(&self, key: &[u8]) -> Option<TaskId> {
+        let tag = (Kind::Tag, tag_of(key));
+        match self.usage(tag) {
+            Usage::Unused => None,
+            Usage::Implicit(holder) => Some(holder),
+            Usage::Queue => {
+                [(Kind::Key, key), tag].into_iter().find_map(|it| self.queue_of(it)?.last_writer)
+            }
+        }
     }
 
     /// A count that grows whenever a task that names a prefix joins the queue of this tag.

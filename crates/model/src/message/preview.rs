@@ -5,7 +5,8 @@
 //! the rows must have left their home before the claim is ordered.
 //!
 //! 1. The gateway holds a claim until one replica of each lender has *previewed* its keys: it has read
-//!    them, without locks (`sequencer/gateway/previews.rs`, `executor/running/previews.rs`).
+//!    them, without locks (`sequencer/gateway/previews.rs`, `executor/running/previews.rs`). It first lets a
+//!    trade that holds one of them finish, since that trade may be waiting for the silent partition.
 //! 2. The answer passes that replica's dispatcher, which keeps the rows for a moment.
 //! 3. If the partition falls silent, the dispatcher goes through the slices that followed each preview.
 //!    They declare every write, so they tell whether a loan is the preview, plus what earlier loans to the
@@ -18,7 +19,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Epoch, Tenant, codec::Raw, log::Stamp, slice::LoanId, txn::Request};
+use crate::{
+    Change, Epoch, PartitionId, Tenant, codec::Raw, log::Stamp, slice::LoanId, txn::Request,
+};
 
 /// What a loan can hold.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -27,8 +30,8 @@ pub enum Lendable<'a> {
     Record(Request),
 }
 
-/// One thing to preview, and who pays if that takes the disk.
-pub type WantedPreview<'a> = (Tenant, Lendable<'a>);
+/// One thing to preview, with who pays if that takes the disk, and the host that is to borrow it.
+pub type WantedPreview<'a> = (Tenant, PartitionId, Lendable<'a>);
 
 /// A key with its value, or a request that has no record.
 pub type Previewed<'a> = (Lendable<'a>, Option<Raw<'a>>);

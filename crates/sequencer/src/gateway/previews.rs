@@ -148,7 +148,7 @@ impl Gateway {
             let record =
                 request.map(|it| (placement.partition_of_slot(it.slot), Lendable::Record(it)));
             for (home, what) in keys.chain(record).filter(|&(home, _)| home != host) {
-                codec::append(wanted.entry(home).or_default(), &(tenant, what));
+                codec::append(wanted.entry(home).or_default(), &(tenant, host, what));
                 has_any = true;
             }
         }
