@@ -6,7 +6,7 @@
 //! A queue is meant to bridge a failover. Once a request has outwaited it, more waiting would only
 //! delay the same refusals. It then holds only a few, which find out when the reason has cleared.
 //!
-//! A key that is only backlogged needs no failover, and another token's slow request may be what holds
+//! A key or a partition that is only backlogged needs no failover, and another token's slow request may be what holds
 //! it. So light requests wait for it until their timeout, as long as they are [few](ThrottleQueue::is_sparse).
 //!
 //! Invariant: a request that has a live copy is never turned away.

@@ -66,8 +66,8 @@ pub enum Patience {
     Election,
     /// Until all the stuck locks have been reported.
     Spread,
-    /// Until its timeout while few wait, and otherwise as for a failover. The key is then not hot, and its
-    /// lock may be another token's.
+    /// Until its timeout while few wait, and otherwise as for a failover. So few are no overload, and what
+    /// they wait for may be another token's work.
     WhileFew,
     /// Until its timeout, and only a few are let in. They are all released at once, into what may be little room.
     FewOnly,
@@ -104,7 +104,7 @@ impl ThrottleReason {
             Reason::Unavailable(at) =>
                 (Failover, PartitionUnavailable(at), ThrottledUnavailable, "PLACE is down"),
             Reason::Behind(_) =>
-                (Failover, Overloaded, ThrottledBehind, "PLACE is catching up"),
+                (WhileFew, Overloaded, ThrottledBehind, "PLACE is catching up"),
             Reason::Stuck { partition, is_outage: true, .. } =>
                 (Failover, PartitionUnavailable(partition), ThrottledStuck, "WHAT is stuck behind another partition"),
             Reason::Stuck { is_outage: false, .. } =>
