@@ -73,4 +73,19 @@ The run with failures also had the busiest host. The [recorded profile](../tools
 | | claims' p99, ms | 14.6, 16.0, 18.4 | 19.1, 23.8, 22.1 |
 | | CPU-seconds a million | 131, 137, 139 | 167, 165, 165 |
 
-Here the runs with failures had the quietest host, so the host does not explain them. Their cause is not traced.
+Here the runs with failures had the quietest host, so waiting for the host's CPUs does not explain them.
+
+### The refusals at 250,000 trades a second
+
+They are `overloaded`, from the partitions' gates. In the seconds that have them, the eight cores are about 95% busy, so nothing stalls: that rate is about all that they can carry.
+Later runs of 12 or 18 s, alternately and on idle machines, did not show the difference again. `bbf2722a` has all of the fixes above.
+
+| Build | Figure | 0.2.0 | `bbf2722a` |
+|---|---|---|---|
+| usual | runs with refusals | 6 of 8 | 5 of 8 |
+| | CPU-seconds a million | 29.2 to 33.4 | 27.9 to 31.5 |
+| without the profile | runs with refusals | 3 of 4 | 4 of 4 |
+| | CPU-seconds a million | 29.1 to 34.6 | 29.9 to 31.0 |
+
+With either release, every run up to 29.4 CPU-seconds a million refused nothing, and every run above that refused some. One program's cost varies by a tenth or more from run to run.
+So these runs show no regression, and cannot rule out one of a few percent, which at this rate decides whether a run fails. Nor do they show what the profile gains. The scrubber and previews did no measurable work in this load.
