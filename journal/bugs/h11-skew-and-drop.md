@@ -73,12 +73,28 @@ On an idle machine of 32 cores, with 12 partitions and 4 lanes, in three runs of
 
 On slow links a claim waits two more round trips. So does any transaction that borrows rows for one very busy tag. There are three more kinds of message. A sequencer keeps up to 4 MiB of previews, which no budget counts.
 
+### Buyers who had just traded with the stopped partition
+
+**Cause.** Such a buyer's wallet is locked on a healthy partition, and is reported as stuck only after about 0.1 s. A claim that was ordered meanwhile waited for it, and held the drop.
+
+**Fix.** A replica previews a key only once the task that last asked to write it has finished, unless that is a loan to the drop's own host, or came after the request for the preview. So the claim stays at its gateway until the wallet is free or reported.
+
+**Test.** `a_drop_passes_a_buyer_who_has_just_traded_with_a_paused_partition`, which fails without it.
+
+In the simulator, 3,000 players made 1,000 trades and 3,000 claims a second, which is far denser than the script's market. Each cell is one run of 32 pauses.
+
+| Pauses that stopped the drop | Before | After |
+|---|---|---|
+| links of 0.2 ms | 7 | 3 |
+| links of 4 ms | 21 | 16 |
+
+**Cost.** The claims of one round that have buyers on that partition wait together: for the rest of a trade, or in an outage for up to 300 ms.
+
 ### What remains
 
-- **A claim whose buyer has just been in another transaction with the stopped partition still stops the drop.** A healthy buyer's wallet waits for that partition, and is reported as stuck only after about 0.1 s, or longer on slow links.
-  `known_issue_h11_a_drop_passes_a_buyer_who_has_just_traded_with_a_paused_partition` shows it. The same goes for a buyer on the stopped partition whose rows were written after their preview.
-  Those are the likely causes of the four stalls above, which were not traced.
-- So does a claim without a preview: one with a prefix, over 16 keys or a row of over 1 KiB, one from a drop's first moment, or any while slots move. A repeat that closely follows its first copy gets no proxy loan either.
+- **A buyer who trades and claims within a few hops of each other can still stop the drop.** If the trade is ordered between the claim's preview and the claim, only the stopped partition can work out the wallet.
+  `known_issue_h11_a_drop_passes_a_paused_buyer_who_trades_and_claims_at_once` shows it. That is the likely cause of the stalls in the table, which were not traced.
+- So can a claim without a preview: one with a prefix, over 16 keys or a row of over 1 KiB, one from a drop's first moment, or any while slots move. A repeat that closely follows its first copy gets no proxy loan either.
 - The previews are in the memory of the partition's lane, so they do not help if that whole lane stops.
 
 **An independent test of previews,** by a model, killed two replicas of a partition and the sequencer of the third one's zone. No preview reached it, so each claim waited 300 ms (`previews_miss_the_last_replica.py`).
