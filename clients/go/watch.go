@@ -73,6 +73,9 @@ func (rs *routes) poll(r *route) {
 	asked := time.Now()
 	report, who, err := rs.askOwn(ctx, r)
 	rs.meet(r, who)
+	if doubt := rs.checkWitnesses(ctx, r, report.GetMark()); doubt != nil {
+		report, err = nil, doubt
+	}
 	if report.GetServing() {
 		rs.time.hear(report.LogTimeMs, asked)
 	}

@@ -29,6 +29,7 @@ import * as pb from "./lockstep/v1/lockstep_pb.js";
 import { type Access, CallError, describe, Node } from "./node.js";
 import { Outbox } from "./outbox.js";
 import { firstKey, homePartition } from "./placement.js";
+import { branchOf, Witnesses } from "./witnesses.js";
 
 // A sequencer is quiet after twice the usual wait, within these bounds.
 export const QUIET_MIN_MS = 20;
@@ -66,6 +67,7 @@ export class Routes {
   #hasMetOwn = false;
   #shape: pb.Cluster;
   #all: Route[] = [];
+  readonly #witnesses = new Witnesses(() => this.#all.map((it) => it.info.name));
   /** How many replacements of machines have been followed. */
   #replacements = 0;
   /** A moving average of the time from sending a copy to its outcome. */
@@ -203,10 +205,12 @@ export class Routes {
     try {
       const asked = now();
       const status = await this.#status(route);
+      const dials = route.node.dials;
+      await this.#witnesses.check(route.node, route.info.name, status.mark);
       route.leader = status.laneLeader;
       route.behind = !status.serving;
       route.quiet = false;
-      route.knownAtDial = route.node.dials;
+      route.knownAtDial = dials;
       route.outbox.takeTicket(status.ticket);
       if (status.serving) this.ids.hear(status.logTimeMs, asked);
       const isResized = status.shapeVersion > this.#shape.shapeVersion;
@@ -215,6 +219,7 @@ export class Routes {
         this.#follow(await route.node.ask(pb.Lockstep.method.describe, {}, POLL));
       }
     } catch (error) {
+      this.#witnesses.note(route.info.name, "");
       route.leader = false;
       route.behind = true;
       const code = (error as Partial<CallError>).ending?.code ?? Code.UNAVAILABLE;
@@ -295,7 +300,6 @@ function cost(route: Route, home: number | undefined, last: Route | undefined): 
 
 /** The greater, unless it is of another branch, which may lack what has been seen since `checked`. */
 export function markToKeep(kept: string, heard: string, checked: string): string {
-  const epochDigits = 16;
-  const continues = kept === checked || kept.slice(epochDigits) === heard.slice(epochDigits);
+  const continues = kept === checked || branchOf(kept) === branchOf(heard);
   return continues && heard > kept ? heard : kept;
 }

@@ -18,6 +18,10 @@ pub const URGENT_HEADER: &str = "lockstep-urgent";
 /// The header in which a caller presents the greatest `history` of its answers. HTTP replies have it too.
 pub const HISTORY_HEADER: &str = "lockstep-history";
 
+/// On `GetStatus`, the marks in other sequencers' statuses, joined by commas. A sequencer that they outvote refuses the call.
+pub const WITNESSES_HEADER: &str = "lockstep-witnesses";
+pub const MAX_WITNESSES: usize = 8;
+
 /// The `attempt` of an `Execute` in hex, for the refusals that come before the request is read.
 pub const ATTEMPT_HEADER: &str = "lockstep-attempt";
 

@@ -145,9 +145,10 @@ impl Client {
     async fn first_with_config(&self) -> Result<(Signed, api::Config), Error> {
         let nodes = self.nodes.channels().into_iter();
         let sequencers = nodes.filter(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
-        let ask = async |(_, channel): (_, Signed)| {
+        let ask = async |(node, channel): (api::Node, Signed)| {
             let mut sequencer = ConfigurationClient::new(channel.clone());
             let config = within(GET_TIMEOUT, sequencer.get(api::GetConfigRequest {})).await?;
+            self.nodes.check_sequencer(&node.name, &channel).await?;
             Ok((channel, config))
         };
         let asked = select_ok(sequencers.map(|sequencer| Box::pin(ask(sequencer)))).await;

@@ -35,6 +35,7 @@ pub struct Feed {
     request: api::FeedRequest,
     /// Counts through the sequencers.
     turn: usize,
+    has_read: bool,
     next_call: Instant,
     timeout: PageTimeout,
 }
@@ -49,6 +50,7 @@ impl Client {
             client: self.clone(),
             request,
             turn,
+            has_read: false,
             next_call: Instant::now(),
             timeout: PageTimeout::at_least(PAGE_TIMEOUT),
         }
@@ -73,10 +75,20 @@ impl Feed {
                 FeedClient::new(channel.clone()).max_decoding_message_size(api::MAX_MESSAGE_BYTES);
             let mut call = tonic::Request::new(self.request.clone());
             let checked = self.client.nodes.mark.present(&mut call);
-            let status = match self.timeout.limit(stub.read_feed(call)).await {
+            let mut read = self.timeout.limit(stub.read_feed(call)).await;
+            // A later page needs no check: its cursor names the history of the one before.
+            let is_in_doubt = match &read {
+                Ok(_) => !self.has_read,
+                Err(status) => status.code() == Code::FailedPrecondition,
+            };
+            if is_in_doubt {
+                read = self.client.nodes.check_sequencer(&node.name, channel).await.and(read);
+            }
+            let status = match read {
                 Ok(page) => {
                     self.client.nodes.mark.hear(page.history.clone(), &checked);
                     self.request.cursor.clone_from(&page.cursor);
+                    self.has_read = true;
                     return Ok(page);
                 }
                 Err(status) => status,

@@ -7,6 +7,11 @@ use lockstep_api::HISTORY_HEADER;
 /// A mark begins with its epoch. The rest names its branch.
 const EPOCH_DIGITS: usize = 16;
 
+/// `None` for an empty mark.
+pub(crate) fn branch_of(mark: &str) -> Option<&str> {
+    mark.get(EPOCH_DIGITS..)
+}
+
 pub(crate) struct Mark(pub Mutex<String>);
 
 impl Mark {
@@ -27,9 +32,8 @@ impl Mark {
     /// nothing, if that sequencer's history may lack what the client has seen since.
     pub fn hear(&self, heard: String, checked: &str) -> bool {
         let mut kept = self.0.lock().unwrap();
-        let continues = heard.is_empty()
-            || *kept == checked
-            || kept.get(EPOCH_DIGITS..) == heard.get(EPOCH_DIGITS..);
+        let continues =
+            heard.is_empty() || *kept == checked || branch_of(&kept) == branch_of(&heard);
         if continues && heard > *kept {
             *kept = heard;
         }

@@ -18,7 +18,7 @@ use tonic::transport::Endpoint;
 
 use crate::{
     Client, Credentials, Error, NodeChannel, credentials::Signed, mark::Mark,
-    succession::Succession, tokens::refusal,
+    succession::Succession, tokens::refusal, witnesses::Witnesses,
 };
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -30,7 +30,7 @@ const CONNECTING_PATIENCE: Duration = Duration::from_millis(400);
 /// Nothing can listen here.
 const NOWHERE: &str = "127.0.0.1:0";
 
-type Stub = LockstepClient<Signed>;
+pub(crate) type Stub = LockstepClient<Signed>;
 
 pub(crate) struct Nodes {
     pub cluster: api::Cluster,
@@ -54,6 +54,7 @@ pub(crate) struct Nodes {
     trusted: Mutex<Option<String>>,
     pub succession: Mutex<Succession>,
     pub mark: Mark,
+    pub witnesses: Witnesses,
 }
 
 struct Place {
@@ -107,6 +108,7 @@ impl Nodes {
             served_at: Instant::now().into(),
             trusted,
             succession: Mutex::default(),
+            witnesses: Witnesses::default(),
         })
     }
 
@@ -129,6 +131,11 @@ impl Nodes {
             .filter(|it| is_sequencer(&it.node))
             .nth(place)
             .map(|it| (it.node.name.clone(), it.endpoint.clone()))
+    }
+
+    pub fn sequencer_names(&self) -> Vec<String> {
+        let places = self.places.read().unwrap();
+        places.iter().filter(|it| is_sequencer(&it.node)).map(|it| it.node.name.clone()).collect()
     }
 
     pub fn channels(&self) -> Vec<(api::Node, Signed)> {
@@ -163,6 +170,7 @@ impl Nodes {
         timeout: Duration,
     ) -> tonic::Result<api::NodeStatus> {
         let status = within(timeout, stub.get_status(api::StatusRequest::default())).await?;
+        self.check_sender(stub, &status).await?;
         if (status.replacements > self.replacements()
             || status.shape_version > self.shape_version()
             || self.is_restored(&status.founding))
@@ -184,11 +192,18 @@ impl Nodes {
     ) -> tonic::Result<api::NodeStatus> {
         let mut call = tonic::Request::new(api::StatusRequest::default());
         self.mark.present(&mut call);
-        within(timeout, stub.get_status(call)).await.map_err(|mut status| {
+        let status = within(timeout, stub.get_status(call)).await.map_err(|mut status| {
             // For `refusal`, since other calls mean something else by the same code.
             status.metadata_mut().insert(api::HISTORY_HEADER, 1.into());
             status
-        })
+        })?;
+        self.check_sender(stub, &status).await?;
+        Ok(status)
+    }
+
+    async fn check_sender(&self, stub: &mut Stub, status: &api::NodeStatus) -> tonic::Result<()> {
+        let Some(node) = status.node.as_ref().filter(|it| is_sequencer(it)) else { return Ok(()) };
+        self.check_witnesses(stub, &node.name, &status.mark).await
     }
 
     /// Asks one of the endpoints where the nodes are, unless a sequencer has served lately.

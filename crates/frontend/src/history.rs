@@ -199,6 +199,14 @@ fn presented(headers: &HeaderMap) -> Result<Option<Mark>, Denial> {
 }
 
 impl Frontend {
+    /// Empty unless this is a sequencer that knows the present time.
+    pub(crate) fn present_mark(&self) -> String {
+        self.log_clock
+            .present_millis(Instant::now())
+            .map(|_| self.history.mark())
+            .unwrap_or_default()
+    }
+
     /// Lets a call go on, unless it presents a mark that this sequencer's history does not have. If it presents
     /// one, gives the moment for [`History::mark_since`].
     pub(crate) async fn check_history(
@@ -246,7 +254,7 @@ impl Frontend {
         }
     }
 
-    async fn judge_mark_ahead(&self, mark: Mark) -> Verdict {
+    pub(crate) async fn judge_mark_ahead(&self, mark: Mark) -> Verdict {
         let called = Instant::now();
         if self.log_clock.present_millis(called).is_none() {
             return Verdict::Ahead;

@@ -71,6 +71,10 @@ impl Mark {
         Mark { epoch, lot, founding }
     }
 
+    pub fn shares_founding_with(&self, other: &Mark) -> bool {
+        self.founding == other.founding
+    }
+
     /// Another epoch on the same branch.
     pub fn moved_to(self, epoch: Epoch) -> Mark {
         Mark { epoch, ..self }

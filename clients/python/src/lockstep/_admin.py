@@ -10,7 +10,7 @@ from google.protobuf.message import Message
 
 from ._answer import Error, failure, refusal, verdict
 from ._node import CLOSED, Node, Reply, addressee_of, is_cancelled
-from ._routes import Routes
+from ._routes import Route, Routes
 from .v1 import lockstep_pb2 as pb
 from .v1.tokens_pb2 import ListTokensRequest, NewToken, Token, TokenList
 
@@ -74,14 +74,15 @@ async def serving_sequencer(
 ) -> tuple[Node, pb.NodeStatus]:
     """The first sequencer to say that it serves and has this history mark, and its status."""
 
-    async def until_serving(node: Node) -> tuple[Node, pb.NodeStatus]:
-        request = pb.StatusRequest()
+    async def until_serving(route: Route) -> tuple[Node, pb.NodeStatus]:
+        node, request = route.node, pb.StatusRequest()
         while not node.is_closed:
             try:
                 with explained(REFUSALS | {grpc.StatusCode.FAILED_PRECONDITION: "history_changed"}):
                     status = await node.call(
                         "Lockstep/GetStatus", request, pb.NodeStatus, timeout_s, history=history
                     )
+                    await routes.check_witnesses(route, status)
                 if status.serving:
                     return node, status
             except Error as error:
@@ -95,7 +96,7 @@ async def serving_sequencer(
         raise refusal("closed", "the client has been closed")
     message = "no sequencer that serves could be reached"
     unreachable = failure(verdict(pb.STATUS_REFUSED, "unreachable", message))
-    asked = [asyncio.create_task(until_serving(node)) for node in routes.sequencers()]
+    asked = [asyncio.create_task(until_serving(route)) for route in routes.sequencers()]
     try:
         done, _ = await asyncio.wait(asked, timeout=timeout_s, return_when="FIRST_COMPLETED")
     finally:

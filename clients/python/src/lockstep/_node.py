@@ -149,13 +149,15 @@ class Node:
         timeout_s: float,
         attempt: bytes = b"",
         history: str = "",
+        witnesses: str = "",
     ) -> Reply:
         if not self._channel:
             await self._locate(timeout_s)
         call = self._open_channel().unary_unary(
             f"/lockstep.v1.{method}", type(request).SerializeToString, reply.FromString
         )
-        metadata = (*self._naming(attempt), ("lockstep-history", history))
+        marks = ("lockstep-history", history), ("lockstep-witnesses", witnesses)
+        metadata = (*self._naming(attempt), *marks)
         try:
             return await call(request, timeout=timeout_s, metadata=metadata)
         except BaseException as error:

@@ -28,6 +28,7 @@ from ._node import Access, Node, addressee_of, describe, unavailable
 from ._outbox import Outbox
 from ._placement import first_key, home_lane, home_partition
 from ._throttle import CallClass, Throttles
+from ._witnesses import Witnesses
 from .v1 import lockstep_pb2 as pb
 
 # A sequencer is quiet after twice the usual wait, within these bounds.
@@ -75,6 +76,7 @@ class Routes:
         self._replacements = 0
         # A moving average of the time from sending a copy to its outcome.
         self._usual_wait_s = 0.0
+        self._witnesses = Witnesses()
         self.mark = Mark(cluster.history)
         # Once the mark's history is known to be lost, the answer to every further request.
         self.history_changed: pb.Answer | None = None
@@ -150,6 +152,7 @@ class Routes:
         try:
             asked = now()
             status = await self._status(route)
+            await self.check_witnesses(route, status)
             route.leader, route.behind = status.lane_leader, not status.serving
             route.quiet, route.is_known = False, True
             route.outbox.take_ticket(status.ticket)
@@ -160,6 +163,7 @@ class Routes:
             if is_new or status.replacements > self._replacements:
                 self._follow(await route.node.describe(STATUS_TIMEOUT_S))
         except grpc.aio.AioRpcError as error:
+            self._witnesses.note(route.info.name, "", self._all)
             route.leader, route.behind = False, True
             # A node that refuses the token is to tell the requests so.
             route.is_known |= error.code() == grpc.StatusCode.UNAUTHENTICATED
@@ -179,6 +183,10 @@ class Routes:
             return status
         raise unavailable("a node of another cluster answers at its address")
 
+    async def check_witnesses(self, route: Route, status: pb.NodeStatus) -> None:
+        self._witnesses.note(route.info.name, status.mark, self._all)
+        await self._witnesses.check(route.node, route.info.name, status.mark)
+
     def _meet(self, route: Route, met: Met) -> None:
         route.met = met
         self._has_met_own |= met is Met.OWN
@@ -191,8 +199,8 @@ class Routes:
     def quiet_after_s(self) -> float:
         return min(max(2 * self._usual_wait_s, QUIET_MIN_S), QUIET_MAX_S)
 
-    def sequencers(self) -> list[Node]:
-        return [route.node for route in self._all.values()]
+    def sequencers(self) -> list[Route]:
+        return list(self._all.values())
 
     def home_lane(self, request: pb.Request) -> int | None:
         return home_lane(request, self._partitions, self._lanes, self._owners)
