@@ -4,20 +4,33 @@
 //! node learns its address, and no other machine's cluster file changes.
 //! Its own lists it and the first lane, so that it knows those addresses even on an empty folder.
 
-use std::time::Duration;
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, ensure};
 use lockstep_client::{Client, api::Node};
 use lockstep_membership::{founding::Founding, layout::Site};
 use lockstep_model::{Config, LaneId, NodeId, codec};
 use lockstep_node::{NodeOptions, await_lane, claim_name, claimed_address};
-use lockstep_platform::{ClusterFile, NodeEntry, membership::Claim};
+use lockstep_platform::{
+    ClusterFile, NodeEntry,
+    membership::{Claim, Replacement, is_join},
+};
 
 use crate::{
-    edit_lock::EditLock, exit::Exit, node::Home, resize::read_config, shape::DEFAULT_PORT,
+    edit_lock::EditLock,
+    exit::Exit,
+    node::Home,
+    resize::{read_any_config, read_config},
+    shape::DEFAULT_PORT,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(3);
+const INVITATION_INTERVAL: Duration = Duration::from_secs(1);
+/// The `join` of 0.2.0 numbers its claims by its tries. Those that it has left behind must not outrank this one's.
+const FIRST_NUMBER: u32 = 1000;
 
 /// Start a replica or a sequencer that `lockstep resize` is adding
 #[derive(clap::Args)]
@@ -96,6 +109,44 @@ pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Ex
     home.serve(&home.cluster_file()?, &options)
 }
 
+/// Renews the node's [invitation](lockstep_node::Invitation) in the background, for as long as it needs one.
+pub fn keep_invited(file: &ClusterFile, options: &NodeOptions) -> anyhow::Result<()> {
+    // The node itself reports a folder that cannot be read.
+    let claim = claimed_address(file, options).ok().flatten();
+    let Some(claim) = claim.filter(is_join) else { return Ok(()) };
+    let (file, invitation) = (file.clone(), options.invitation.clone());
+    thread::Builder::new().name("invitation".into()).spawn(move || {
+        loop {
+            thread::sleep(INVITATION_INTERVAL);
+            if invitation.is_needless() {
+                return;
+            }
+            if let Ok(Some(asked_at)) = crate::block_on(ask_for_invitation(&file, &claim)) {
+                invitation.renew(asked_at);
+            }
+        }
+    })?;
+    Ok(())
+}
+
+/// Gives the time of its question, if a resize is adding the node or the cluster has the claim already.
+async fn ask_for_invitation(
+    file: &ClusterFile,
+    claim: &Replacement,
+) -> anyhow::Result<Option<Instant>> {
+    let mut others = file.clone();
+    others
+        .nodes
+        .retain(|it| it.name != claim.node.name && file.founding_topology().contains(it.name));
+    let client = crate::replace::connect(&others).await?;
+    let is_claim =
+        |it: &Node| it.address == claim.node.api && it.replacements == claim.incarnation.number;
+    let asked_at = Instant::now();
+    let is_invited = client.cluster().nodes.iter().any(is_claim)
+        || read_any_config(&client).await?.0.is_adding(claim.node.name);
+    Ok(is_invited.then_some(asked_at))
+}
+
 /// Where a listed sequencer of the first lane is, if it has been replaced. The node must have that address in its file: nobody tells
 /// an applicant or an empty folder any news, and a claim sent to a [remembered address](lockstep_membership::dial_back) does not count.
 fn replacement_in_first_lane(listed: &NodeEntry, nodes: &[Node]) -> Option<NodeEntry> {
@@ -133,7 +184,7 @@ impl Claims {
         let held = claimed_address(file, options)?;
         if held.is_none_or(|it| it.node != node || it.incarnation.number < earlier) {
             // A sequencer that is down may have accepted a claim that nobody else knows. That raised the version.
-            let earlier = earlier.max(config.version);
+            let earlier = earlier.max(FIRST_NUMBER.saturating_add(config.version));
             let claim = Claim { site: self.site, earlier, is_join: true };
             claim_name(file, options, node, claim, |_| anyhow::Ok(()))?;
         }

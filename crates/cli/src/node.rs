@@ -146,6 +146,7 @@ impl Home {
             NodeId::Sequencer(..) => lockstep_platform::threads::prefer_short_slices(),
             NodeId::Replica(..) => memory::use_huge_pages(),
         }
+        crate::join::keep_invited(file, options)?;
         match run_node(file, &self.cluster_path(), options)? {
             Some(again) => Err(self.restart(&again)).context("cannot restart"),
             None => Ok(Exit::Done),

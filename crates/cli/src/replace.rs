@@ -147,7 +147,7 @@ impl Permit {
     }
 }
 
-async fn connect(file: &ClusterFile) -> anyhow::Result<Client> {
+pub async fn connect(file: &ClusterFile) -> anyhow::Result<Client> {
     let endpoints: Vec<&str> = file.nodes.iter().map(|node| node.api.as_str()).collect();
     let client = Client::connect(&endpoints.join(",")).await?;
     ensure!(client.cluster().id == file.id, "another cluster runs at this file's addresses");

@@ -17,6 +17,7 @@ mod eras;
 mod format_watch;
 mod founders_note;
 mod founding;
+mod invitation;
 mod jobs;
 mod listen;
 mod log_writer;
@@ -31,6 +32,7 @@ mod wall_clock;
 
 pub use backup::{Patient, open_target};
 pub use founding::has_never_joined;
+pub use invitation::Invitation;
 pub use listen::Listen;
 pub use node::{
     NodeError, NodeOptions, Protection, await_lane, check_node, claim_name, claimed_address,

@@ -17,6 +17,7 @@ use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
 
 use crate::{
+    Invitation,
     backup::Uploader,
     eras,
     founders_note::Seniority,
@@ -49,6 +50,7 @@ pub struct NodeOptions {
     /// Whether the cluster has just said that the node's group has no data: it is [joining](lockstep_model::standby),
     /// or has retired.
     pub is_joining: bool,
+    pub invitation: Invitation,
     pub protection: Protection,
     /// `None` listens on the addresses that others dial.
     pub listen: Option<Listen>,
@@ -63,6 +65,7 @@ impl NodeOptions {
             trust_disk: false,
             adopt_log: false,
             is_joining: false,
+            invitation: Invitation::default(),
             protection,
             listen: None,
         }
@@ -185,6 +188,7 @@ pub fn run_node(
     frontend.announced = Some(transport.announced.clone());
     frontend.stamp = Some(folder.stamp());
     transport.keep_promises_of(folder.stamp());
+    transport.set_invitation(options.invitation.clone());
     crate::format_watch::start(folder.stamp(), commands.clone());
     if let (Some(tls), Protection::Secure(certs)) = (tls, &options.protection) {
         if let Some(warning) = tls.expiry.warning(SystemTime::now()) {

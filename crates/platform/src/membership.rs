@@ -249,12 +249,23 @@ pub struct Membership {
     stored_layout: Option<Layout>,
     /// Where this process runs, once it has taken in its cluster file.
     here: Option<NodeEntry>,
+    /// See [`Stored::is_applying_again`].
+    is_applying_again: bool,
+    /// Whether that has changed since the file was written.
+    needs_storing: bool,
+    /// Whether the folder was empty when this process began, and no peer's news has been heard since.
+    is_blank: bool,
+    /// The claim to this node's name in the first news that such a folder has heard.
+    forgotten: Option<Incarnation>,
     process: u64,
     path: PathBuf,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Stored {
+    /// Whether a folder that was not new has made a join's claim, which no peer is known to have.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_applying_again: bool,
     #[serde(flatten)]
     record: Record<NodeEntry>,
     layout: Option<Layout>,
@@ -277,9 +288,10 @@ impl Membership {
             Ok((toml::from_str(&text).map_err(io::Error::other)?, is_whole))
         };
         // The folder may not be locked yet, so it is `settle` that mends the file.
-        let (Stored { record, layout }, is_whole) = sealed::inspect_doubled(&path)
-            .and_then(|found| found.map_or(Ok((Stored::default(), true)), parse))
-            .map_err(|cause| MembershipError::Unreadable { path: path.clone(), cause })?;
+        let (Stored { is_applying_again, record, layout }, is_whole) =
+            sealed::inspect_doubled(&path)
+                .and_then(|found| found.map_or(Ok((Stored::default(), true)), parse))
+                .map_err(|cause| MembershipError::Unreadable { path: path.clone(), cause })?;
         let mut membership = Membership {
             fence: Fence::restore(me, record),
             known: Replacements::default(),
@@ -287,6 +299,10 @@ impl Membership {
             place: None,
             stored_layout: layout.clone().filter(|_| is_whole),
             here: None,
+            is_applying_again,
+            needs_storing: false,
+            is_blank: layout.is_none(),
+            forgotten: None,
             process: crate::entropy(),
             path,
         };
@@ -318,13 +334,31 @@ impl Membership {
         if self.layout() == self.stored_layout.as_ref() { Ok(()) } else { self.store() }
     }
 
-    /// For an empty folder that is about to join a cluster which has moved, and has been told of this claim to its name.
-    /// A move hides which claims were joins, so the folder takes up any that is for its addresses.
+    /// For an empty folder that is about to join a cluster, and has been told of this claim to its name. If that is for
+    /// the folder's addresses, the machine that made it has lost its disk. It then goes on as a founder would.
     pub fn take_up(&mut self, claim: Replacement) {
         if self.place.is_none() && Some(&claim.node) == self.here.as_ref() {
             self.fence.learn(vec![claim]);
             self.fence.resume(|_| true);
         }
+    }
+
+    /// Takes in all that a peer knows of replacements. [`Membership::store_news`] must follow.
+    pub fn hear(&mut self, news: Vec<Replacement>) {
+        let own = news.iter().find(|it| it.node.name == self.fence.name()).map(|it| it.incarnation);
+        if self.is_applying_again && own == Some(self.fence.mine()) {
+            (self.is_applying_again, self.needs_storing) = (false, true);
+        }
+        // A node of 0.2.0 gives a charter without the claim.
+        if std::mem::take(&mut self.is_blank) {
+            self.forgotten = own;
+        }
+        self.fence.learn(news);
+    }
+
+    /// Whether this node's claim is a join's that no sequencer may have accepted.
+    pub fn is_applying(&self, has_charter: bool) -> bool {
+        (!has_charter || self.is_applying_again) && self.fence.own_claim().is_some_and(is_join)
     }
 
     /// Makes this folder the holder of its name, at new addresses. [`Membership::store_news`] must follow.
@@ -340,6 +374,7 @@ impl Membership {
         }
         let lot = if is_join { lot_of_join(&node) } else { crate::entropy() as u32 };
         self.fence.claim(node.clone(), earlier, lot);
+        self.is_applying_again = is_join && self.place.is_some();
         let layout = self.layout().cloned();
         let mut layout = layout.unwrap_or_else(|| Layout::new(site, &self.fence, file));
         layout.stay(&self.fence, file);
@@ -391,10 +426,14 @@ impl Membership {
     }
 
     fn store(&mut self) -> Result<(), MembershipError> {
-        let stored = Stored { record: self.fence.record(), layout: self.layout().cloned() };
+        let stored = Stored {
+            is_applying_again: self.is_applying_again,
+            record: self.fence.record(),
+            layout: self.layout().cloned(),
+        };
         sealed::write_doubled(&self.path, &toml::to_string(&stored).expect("it is plain TOML"))
             .map_err(disk_fault(&self.path))?;
-        self.stored_layout = stored.layout;
+        (self.stored_layout, self.needs_storing) = (stored.layout, false);
         Ok(())
     }
 
@@ -405,9 +444,13 @@ impl Membership {
         let own_lot = self.fence.mine().lot;
         let has_resumed = self.fence.resume(|claim| {
             Some(&claim.node) == self.here.as_ref()
-                && (is_join(claim) || claim.incarnation.lot == own_lot)
+                && (is_join(claim)
+                    || claim.incarnation.lot == own_lot
+                    || Some(claim.incarnation) == self.forgotten)
         });
-        let Some(Duty { then, .. }) = self.fence.take_duty() else { return Ok(None) };
+        let Some(Duty { then, .. }) = self.fence.take_duty() else {
+            return if self.needs_storing { self.store().map(|()| None) } else { Ok(None) };
+        };
         self.publish();
         self.store()?;
         match then {

@@ -173,7 +173,7 @@ pub async fn read_config(client: &Client) -> anyhow::Result<(Config, Epoch)> {
     }
 }
 
-async fn read_any_config(client: &Client) -> anyhow::Result<(Config, Epoch)> {
+pub async fn read_any_config(client: &Client) -> anyhow::Result<(Config, Epoch)> {
     let deadline = Instant::now() + MAX_OUTAGE;
     let encoded = loop {
         match client.encoded_config().await {

@@ -206,7 +206,11 @@ impl Connection {
 
     fn say_hello(&mut self, to: NodeId, me: &Hello, membership: &Membership) {
         let outbox = &mut self.link.lock().outbox;
-        outbox.push(&me.addressed_to(to, membership.greeting(to), self.is_probe));
+        let mut hello = me.addressed_to(to, membership.greeting(to), self.is_probe);
+        if membership.is_applying(me.has_charter) && !me.invitation.holds() {
+            hello.exclude_credulous_builds();
+        }
+        outbox.push(&hello);
         outbox.close_frame();
     }
 
@@ -401,7 +405,7 @@ impl Connection {
             }
             Item::Replacements(news) if is_heard => {
                 self.opinion = Some(Ok(()));
-                membership.fence.learn(news);
+                membership.hear(news);
                 return self.is_heard(membership);
             }
             // It may be the only node that this one can find, and can say where to ask about its claim.

@@ -15,7 +15,11 @@ use serde::{Deserialize, Serialize};
 
 use lockstep_platform::{ClusterFile, membership::Greeting};
 
+use crate::Invitation;
+
 pub const MAX_BYTES: usize = 1024;
+/// Builds that speak this format take a join's claim only for an [application](lockstep_membership::joining).
+const APPLICATIONS_FORMAT: u32 = 18;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
@@ -41,6 +45,8 @@ pub struct Hello {
     /// A node no longer speaks the formats before the one that its folder has promised.
     #[serde(skip)]
     pub stamp: Option<Arc<FormatStamp>>,
+    #[serde(skip)]
+    pub invitation: Invitation,
 }
 
 impl Hello {
@@ -60,7 +66,13 @@ impl Hello {
             greeting: None,
             is_probe: false,
             stamp: None,
+            invitation: Invitation::default(),
         }
+    }
+
+    /// Makes a node of 0.2.0 refuse this hello before it has read the claim.
+    pub fn exclude_credulous_builds(&mut self) {
+        self.formats.1 = self.formats.1.max(APPLICATIONS_FORMAT);
     }
 
     pub fn addressed_to(&self, to: NodeId, greeting: Option<Greeting>, is_probe: bool) -> Hello {
@@ -112,6 +124,7 @@ fn a_later_build_is_accepted_as_long_as_it_speaks_one_of_this_builds_formats() {
         greeting: None,
         is_probe: false,
         stamp: None,
+        invitation: Invitation::default(),
         to,
         founding: None,
         has_charter: false,

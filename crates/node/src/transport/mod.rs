@@ -475,6 +475,7 @@ impl Transport {
     /// Dials the peers that messages are waiting for, and gives up on silent connections.
     fn do_chores(&mut self, now: Time) {
         self.chores_at = NEVER;
+        self.end_invitation_if_accepted();
         self.accept(now);
         let overdue = |connection: &Connection| connection.deadline().is_some_and(|at| at <= now);
         let keys = self.connections.iter().filter(|(_, connection)| overdue(connection));
