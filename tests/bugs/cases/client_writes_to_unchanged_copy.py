@@ -2,6 +2,7 @@
 
 An original sequencer is down, and its address leads to the copy's. The other originals serve.
 Clients that have connected through a replica have no history mark, and commit writes in the copy.
+They must commit all their writes in the original, and so must the program.
 CONTROL=1 leaves the address unused. It needs root, for the namespaces that are the other machine.
 """
 
@@ -63,8 +64,15 @@ atexit.register(lambda: (channel.close(), copy.wait()))
 channel.send(f"127.0.0.1:{cluster.ports['seq-0-0']}".encode())
 assert channel.recv(5), "the copy did not start"
 
+
+def stored(key, node):
+    answer = cluster.send("POST", "/v1/read", {"keys": [key]}, node=node)
+    assert answer["status"] == "committed", answer
+    return sum(int(row["value"]) for row in answer.get("rows", []))
+
+
 # Clients prefer a leader, so each sequencer has a turn.
-lost = dict.fromkeys(COMMANDS, 0)
+lost, failed = dict.fromkeys([*COMMANDS, "program"], 0), set()
 for dead in cluster.sequencers:
     assert not cluster.command("status", "--wait", "60").returncode
     cluster.kill(dead)
@@ -78,14 +86,22 @@ for dead in cluster.sequencers:
     for language, client in clients.items():
         key = f"{language}-{dead}"
         client.post(*[{"op": "update", "mutations": [["add", key, 1]]}] * 20)
-        confirmed = [brief(it) for it in client.answers()].count("committed")
+        answers = [brief(it) for it in client.answers()]
         client.close()
-        stored = cluster.send("POST", "/v1/read", {"keys": [key]}, node=live)
-        assert stored["status"] == "committed", stored
-        lost[language] += confirmed - sum(int(row["value"]) for row in stored.get("rows", []))
+        failed |= {f"{language}: {it}" for it in answers if it != "committed"}
+        lost[language] += answers.count("committed") - stored(key, live)
+    through_replica = ["--endpoint", f"127.0.0.1:{cluster.ports['rep-0-0']}"]
+    for turn in range(10):
+        key = f"program-{dead}-{turn}"
+        done = subprocess.run([BINARY, "put", key, "1", *through_replica], capture_output=True)
+        failed |= {f"program: {done.stderr}"} if done.returncode else set()
+        lost["program"] += (not done.returncode) - stored(key, live)
     if max(lost.values()) > 0:
         break
     if not CONTROL:
         server.shutdown(socket.SHUT_RDWR)
     cluster.start(dead)
-conclude(max(lost.values()) > 0, f"confirmed writes that the original lacks: {lost}")
+conclude(
+    max(lost.values()) > 0 or failed,
+    f"confirmed writes that the original lacks: {lost}; failures: {sorted(failed)}",
+)

@@ -1,8 +1,11 @@
 """`stray_join_takes_partition.py` during a rolling upgrade, while the replicas still run 0.2.0.
 
 They believe the stray claims, and pass them on. CONTROL=1 upgrades them too.
+With CASE=sequencers no node has been upgraded, and only the machines that join run the new build.
+With CASE=old_stray the forgotten machines run 0.2.0, and with CASE=old_joins all that join do.
 """
 
+import os
 import secrets
 import signal
 import time
@@ -13,10 +16,11 @@ from firewall import Firewall
 from hosts import Hosts, ask, group
 from ledger import Ledger
 
-hosts.BINARY = old("40f6e8df")
+CASE, RELEASE = os.environ.get("CASE", ""), old("40f6e8df")
+hosts.BINARY = RELEASE
 c = Hosts(1, 1)
 hosts.BINARY = c.program = BINARY
-for name in list(c.processes)[: 6 if CONTROL else 3]:
+for name in list(c.processes)[: 6 if CONTROL else 0 if CASE == "sequencers" else 3]:
     c.kill(name, how=signal.SIGTERM)
     c.start(name)
     assert c.ready(name)
@@ -29,6 +33,8 @@ resize = c.begin("resize", "--partitions", 2)
 assert until(lambda: "waiting for" in resize.said(), 30)
 for name in names:
     stray = name + "-stray"
+    c.programs[stray] = RELEASE if CASE.startswith("old") else BINARY
+    c.programs[name] = RELEASE if CASE == "old_joins" else BINARY
     c.new_machine(stray)
     open(c.homes[stray] + "/cluster.toml", "w").write(wall.file)
     for port in (c.free.pop(0), c.ports[stray]):
