@@ -57,17 +57,25 @@ pub fn local_addresses(dialled: &NodeEntry, listen: Option<Listen>) -> NodeEntry
 }
 
 /// Waits until the names in `local` resolve. A new machine often starts before it is in the DNS.
-pub fn await_names(local: &NodeEntry) {
+/// Returns false as soon as `has_other_address` says that they are not needed.
+pub fn await_names(
+    local: &NodeEntry,
+    has_other_address: impl Fn() -> Result<bool, NodeError>,
+) -> Result<bool, NodeError> {
     for attempt in 0_u64.. {
         let failure = |address| Some((address, address::resolve(address).err()?));
         let Some((address, error)) = failure(&local.api).or_else(|| failure(&local.peer)) else {
-            return;
+            break;
         };
         if attempt.is_multiple_of(LOOK_UPS_PER_WARNING) {
             tracing::warn!("{} waits for its address {address} to resolve: {error}", local.name);
+            if has_other_address()? {
+                return Ok(false);
+            }
         }
         thread::sleep(LOOK_UP_INTERVAL);
     }
+    Ok(true)
 }
 
 /// For clients, and for peers.

@@ -19,7 +19,7 @@ use lockstep_storage::{Folder, FolderError, Identity};
 use crate::{
     Invitation,
     backup::Uploader,
-    eras,
+    eras, forgotten_claim,
     founders_note::Seniority,
     founding,
     listen::{Listen, await_names, listen, local_addresses},
@@ -157,14 +157,32 @@ pub fn run_node(
     cluster_path: &Path,
     options: &NodeOptions,
 ) -> Result<Option<NodeOptions>, NodeError> {
+    match run_at_known_address(cluster, cluster_path, options) {
+        Err(
+            NodeError::UnknownNode(_)
+            | NodeError::Listen { .. }
+            | NodeError::PortBusy { .. }
+            | NodeError::Membership(MembershipError::Replaced { .. }),
+        ) if forgotten_claim::recall(cluster, options)? => Ok(Some(options.clone())),
+        result => result,
+    }
+}
+
+fn run_at_known_address(
+    cluster: &ClusterFile,
+    cluster_path: &Path,
+    options: &NodeOptions,
+) -> Result<Option<NodeOptions>, NodeError> {
     let (name, started) = (options.name, Instant::now());
     let local = check_folder(cluster, options)?;
-    await_names(&local);
+    if !await_names(&local, || forgotten_claim::recall(cluster, options))? {
+        return Ok(Some(options.clone()));
+    }
     let [api, peers] = listen(&local)?;
     let tls = protect(options, [&api, &peers])?;
     let claimed = claimed_address(cluster, options)?.map(|claim| claim.node);
     claimed.iter().try_for_each(|claimed| check_host(options, claimed))?;
-    let folder = Folder::open(&options.folder, &identity(cluster, name))?;
+    let folder = open_folder(cluster, options)?;
 
     tracing::info!("{name} of cluster {} serves clients at {}", cluster.id, api.local_addr()?);
     let mut record = founding::Record::open(&options.folder, &folder.data_dir())?;
@@ -341,7 +359,7 @@ pub fn claim_name<E: From<NodeError>>(
 
 /// Makes the folder that of a sequencer whose lane a resize is adding with this era.
 pub fn await_lane(cluster: &ClusterFile, options: &NodeOptions, era: u32) -> Result<(), NodeError> {
-    let folder = Folder::open(&options.folder, &identity(cluster, options.name))?;
+    let folder = open_folder(cluster, options)?;
     eras::await_lane(&folder, cluster.founding, era)
 }
 
@@ -354,7 +372,7 @@ fn open_to_claim(
     let ports = listen(&local_addresses(node, options.listen))?;
     protect(options, ports.each_ref())?;
     check_host(options, node)?;
-    let folder = Folder::open(&options.folder, &identity(cluster, options.name))?;
+    let folder = open_folder(cluster, options)?;
     Ok((folder, Membership::load(&options.folder, options.name)?))
 }
 
@@ -393,6 +411,13 @@ fn check_folder(cluster: &ClusterFile, options: &NodeOptions) -> Result<NodeEntr
     let membership = membership(cluster, options)?;
     let node = membership.known.find(name, cluster).ok_or(NodeError::UnknownNode(name))?;
     Ok(local_addresses(&node, options.listen))
+}
+
+pub(crate) fn open_folder(
+    cluster: &ClusterFile,
+    options: &NodeOptions,
+) -> Result<Folder, FolderError> {
+    Folder::open(&options.folder, &identity(cluster, options.name))
 }
 
 fn identity(cluster: &ClusterFile, name: NodeId) -> Identity {

@@ -336,11 +336,29 @@ impl Membership {
 
     /// For an empty folder that is about to join a cluster, and has been told of this claim to its name. If that is for
     /// the folder's addresses, the machine that made it has lost its disk. It then goes on as a founder would.
-    pub fn take_up(&mut self, claim: Replacement) {
-        if self.place.is_none() && Some(&claim.node) == self.here.as_ref() {
-            self.fence.learn(vec![claim]);
-            self.fence.resume(|_| true);
+    /// Otherwise this fails, and the folder stays empty.
+    pub fn take_up(&mut self, claim: Replacement) -> Result<(), MembershipError> {
+        if self.place.is_some() {
+            return Ok(());
         }
+        if Some(&claim.node) != self.here.as_ref() {
+            return Err(replaced_by(&claim.node));
+        }
+        self.fence.learn(vec![claim]);
+        self.fence.resume(|_| true);
+        Ok(())
+    }
+
+    /// Gives an empty folder the claim that its machine has made, whatever address its cluster file has for it.
+    pub fn settle_with(
+        &mut self,
+        claim: Replacement,
+        site: Site,
+        file: &[NodeEntry],
+    ) -> Result<(), MembershipError> {
+        self.here = Some(claim.node.clone());
+        self.take_up(claim)?;
+        self.settle(site, file)
     }
 
     /// Takes in all that a peer knows of replacements. [`Membership::store_news`] must follow.

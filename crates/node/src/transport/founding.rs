@@ -11,6 +11,7 @@ use lockstep_membership::{
     layout::Site,
 };
 use lockstep_model::{LaneId, NodeId, Time, Zone, era::MAX_LANES};
+use lockstep_platform::membership::Replacement;
 
 use super::{
     Item, Transport,
@@ -26,16 +27,20 @@ impl Transport {
         self.greet_anew(now);
     }
 
-    /// Stores where the folder runs. A folder that has not run yet joins `site`.
-    pub fn settle(&mut self, site: Site) -> Result<(), NodeError> {
+    /// The latest claim to this node's name that has come with a charter of that site.
+    pub fn offered_claim(&self, site: Site) -> Option<Replacement> {
         let is_of_site = |it: &&Connection| {
             let is_here = it.greeting.as_ref().is_some_and(|peer| peer.site.is_same(&site));
-            site.moves > 0 && is_here && it.offered.is_some()
+            is_here && it.offered.is_some()
         };
         let peers = self.connections.iter().map(|(_, it)| it).filter(is_of_site);
-        let claims = peers.filter_map(|it| it.offered_claim.clone());
-        if let Some(latest) = claims.max_by_key(|it| it.incarnation) {
-            self.membership.take_up(latest);
+        peers.filter_map(|it| it.offered_claim.clone()).max_by_key(|it| it.incarnation)
+    }
+
+    /// Stores where the folder runs. A folder that has not run yet joins `site`.
+    pub fn settle(&mut self, site: Site) -> Result<(), NodeError> {
+        if let Some(latest) = self.offered_claim(site) {
+            self.membership.take_up(latest)?;
         }
         Ok(self.membership.settle(site, &self.cluster.nodes)?)
     }
