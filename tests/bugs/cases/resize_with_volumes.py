@@ -2,7 +2,7 @@
 
 One node's folder is a mount point, one's is a link, and the third's `data` is a mount point.
 Every volume must stay in use, and a store on the third is deleted only by the operator.
-CONTROL=1 has plain folders.
+With CASE=neighbour the link leads to a folder beside it. CONTROL=1 has plain folders.
 """
 
 import os
@@ -31,7 +31,8 @@ def resize(lanes, refusal=""):
 
 
 c, mounts, problems = Up("--partitions", 1, "--lanes", 1), [], []
-disks = [Path(c.dir, "seq-1-0"), Path(c.top, "disk"), Path(c.dir, "seq-1-2", "data")]
+linked = Path(c.dir if os.environ.get("CASE") == "neighbour" else c.top, "disk")
+disks = [Path(c.dir, "seq-1-0"), linked, Path(c.dir, "seq-1-2", "data")]
 if not CONTROL:
     mount(disks[0])
     disks[1].mkdir()

@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::ensure;
+use lockstep_model::NodeId;
 use lockstep_storage::{Folder, files};
 
 use crate::{migrate::kept_in, output::note};
@@ -75,7 +76,12 @@ pub fn ensure_no_store(folder: &Path) -> anyhow::Result<()> {
 fn holds_another_node(folder: &Path) -> io::Result<bool> {
     let place = fs::canonicalize(folder)?;
     let neighbours = files::list(folder.parent().expect("it is in the cluster's folder"))?;
-    let others = neighbours.into_iter().filter(|it| it != folder);
+    // The folder may itself be a link to one beside it.
+    let is_node = |it: &Path| {
+        it.file_name().is_some_and(|name| name.to_string_lossy().parse::<NodeId>().is_ok())
+    };
+    let is_own = |it: &Path| !is_node(it) && fs::canonicalize(it).is_ok_and(|it| it == place);
+    let others = neighbours.into_iter().filter(|it| it != folder && !is_own(it));
     let mut places = others.flat_map(|it| [it.join(DATA), it]).flat_map(fs::canonicalize);
     Ok(places.any(|it| it.starts_with(&place)))
 }
