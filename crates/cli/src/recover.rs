@@ -17,7 +17,9 @@ use lockstep_model::{
     codec::{self, FORMATS},
     store::RecoveryBound,
 };
-use lockstep_sequencer::recovery::{Attendance, Evidence, Judgement, Plan, Voucher, judge};
+use lockstep_sequencer::recovery::{
+    Attendance, Evidence, Judgement, Plan, Voucher, judge, lost_entries,
+};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -76,6 +78,15 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let (evidence, judgement) = steady_judgement(&client).await?;
     let plan = match judgement {
         Judgement::NothingWaits => {
+            if let Some(lost) = lost_entries(client.topology(), &evidence).first() {
+                bail!(
+                    "cannot recover, because the end of the log is damaged, or the disk is an old copy, \
+                     on most of {}: {}.\nNothing was changed. See \"A damaged last entry\" in \
+                     docs/runbook.md",
+                    names(&lost.suspects),
+                    lost.reason
+                );
+            }
             return conclude(
                 false,
                 "Nothing is waiting for `recover`, and nothing was changed: the epoch log has its \
@@ -83,7 +94,8 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             );
         }
         Judgement::OldDisk(proofs) => bail!(
-            "refusing to recover, because a disk is provably an old copy:\n{}\n\
+            "refusing to recover, because a disk is provably an old copy, or the end of its log is \
+             damaged:\n{}\n\
              Nothing was changed. Bring back the up-to-date disk, or the missing members. If you \
              know which disk is old, stop its node and run this again. See \"Lost majority\" in \
              docs/runbook.md",

@@ -32,5 +32,8 @@ def reads():
 serves = until(reads, 20)
 notes = [cluster.notes(name) for name in cluster.sequencers]
 said = str(notes) + "".join(map(cluster.log, cluster.sequencers))
-is_named = "corrupt" in said or "damage" in said
-conclude(not (serves or is_named), f"it serves: {serves}; damage is named: {is_named}. {notes}")
+recovery = cluster.command("recover")
+verdict = recovery.stdout + recovery.stderr
+is_named = "damage" in said and all(it in verdict for it in ["damaged", "seq-6-0", "lane 6"])
+assert not serves or not recovery.returncode, verdict
+conclude(not (serves or is_named), f"it serves: {serves}; damage is named: {is_named}. {verdict}")

@@ -55,6 +55,7 @@ impl Sequencer {
             notes: impediments
                 .into_iter()
                 .flatten()
+                .chain(self.missing_entry_note())
                 .chain(self.stand_ins.iter().map(StandIn::note))
                 .chain(self.gateway.throttle_queue.notes())
                 .chain(self.clock_note(now))
@@ -63,6 +64,20 @@ impl Sequencer {
                 .collect(),
             counters: self.context.counters.clone(),
         }
+    }
+
+    /// Damage to the end of a lane's log passes for a torn write, so only the epochs show that an entry is missing.
+    fn missing_entry_note(&self) -> Option<String> {
+        let (group, lane) = (&self.lane.group, self.context.lane);
+        let (log, cut) = (group.evidence(), self.chain.head().cuts.get(lane.index())?.entry);
+        let is_stuck = log.intact && !log.voter && group.leader().is_none();
+        (is_stuck && log.last < (cut.term, cut.index)).then(|| {
+            format!(
+                "its log lacks entry {} of lane {lane}, which is committed. If the lane's other members \
+                 lack it too, see \"A damaged last entry\" in docs/runbook.md",
+                cut.index
+            )
+        })
     }
 
     /// One wrong clock does no harm, but an operator should set it right before another goes wrong.
