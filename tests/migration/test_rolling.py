@@ -13,9 +13,6 @@ from cluster import LOCKSTEP, ROOT, TIMEOUT_S, Cluster, Json, eventually, runnin
 from shop import Load, decided
 
 RELEASE = ROOT / "target/old/40f6e8df/lockstep"
-# For how many epochs of the new format each of the `outcomes` may still abort. That the update can
-# is a bug, which tests/bugs/cases/finalise_keeps_old_behaviour.py shows.
-LAGS = [0, 0, 200]
 
 
 def roll(cluster: Cluster, names: list[str], program: Path) -> None:
@@ -115,10 +112,10 @@ def test_upgrade_half_go_back_upgrade_all_and_finalise_with_nothing_failed() -> 
             bench.kill()
             load.end()
             end.set()
-        for answers, lag in zip(zip(*changing.result(), strict=True), LAGS, strict=True):
+        for answers in zip(*changing.result(), strict=True):
             ran = [(it["position"]["epoch"] - int(since[1]), it["status"]) for it in answers]
             assert {status for age, status in ran if age < 0} == {"aborted"}
-            assert {status for age, status in ran if age >= lag} == {"committed"}
+            assert {status for age, status in ran if age >= 0} == {"committed"}
         assert report["checked"]
         assert all(
             it["committed"] and not it["failed"]

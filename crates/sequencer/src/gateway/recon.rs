@@ -210,6 +210,9 @@ impl Recon {
     pub fn resubmit(&mut self, old: &Submission, context: &Context) -> Submission {
         (self.hop, self.ran_out) = (None, None);
         let (mut txn, mut accesses) = (old.txn(), std::mem::take(&mut self.found));
+        if self.depth.is_some() && txn.widen_ranges() {
+            self.search = Search::of(txn.clone());
+        }
         accesses.extend_from_slice(&txn.read_write_set.accesses);
         Access::normalize(&mut accesses);
         let needs_search = std::mem::take(&mut self.needs_search)
