@@ -36,6 +36,7 @@ const SIZES: &[(&str, &str)] = &[
     ("disk_size_bytes", "The size of the file system of the node's folder"),
     ("log_bytes", "The lane's log that is not trimmed yet"),
     ("pending_requests", "Requests that await their answer"),
+    ("after_lane_change", "1 while clients may still be sending the backlog of a change of lanes"),
     ("throttled_requests", "Requests held back by admission, which are refused if that lasts"),
     ("cache_bytes", "Rows held in memory"),
     ("record_bytes", "Request ids remembered"),

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use lockstep_client::{NodeReport, api::node::Group};
+use lockstep_client::{
+    NodeReport,
+    api::{NodeStatus, node::Group},
+};
 use lockstep_model::{
     Config,
     era::{LaneChange, LaneStage},
@@ -64,6 +67,7 @@ impl Operator {
             let is_due = |it: &&NodeReport| is_sequencer(it) || serving.contains(&it.node.name);
             let Some(late) = reports.iter().filter(is_due).find(|it| !is_serving(it)) else {
                 note(format_args!("they serve again after {:.1?}", stopped_at.elapsed()));
+                self.await_end_of_backlog().await;
                 return Ok(());
             };
             ensure!(
@@ -71,6 +75,24 @@ impl Operator {
                 "the cluster has {lanes} lanes, but {} does not serve. See `lockstep status`, and then run this again",
                 late.node.name
             );
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Until then, sequencers take an overload for the backlog of the stop.
+    async fn await_end_of_backlog(&self) {
+        let has_backlog =
+            |it: &NodeStatus| it.serving && it.counters.get("after_lane_change") == Some(&1);
+        let began = Instant::now();
+        while began.elapsed() < MAX_OUTAGE
+            && self
+                .client
+                .statuses(STATUS_TIMEOUT)
+                .await
+                .iter()
+                .flat_map(|it| &it.status)
+                .any(has_backlog)
+        {
             sleep(POLL_INTERVAL).await;
         }
     }

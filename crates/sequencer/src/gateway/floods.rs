@@ -172,7 +172,7 @@ impl Gateway {
         &'a self,
         context: &'a Context,
     ) -> impl Iterator<Item = (&'a Flood, FloodRoom)> + Clone {
-        let sheds = !self.draining && !context.is_after_stop;
+        let sheds = !self.draining && !context.aftermath.lasts();
         let lines = self.full_lines.iter().filter(move |it| sheds && it.excess >= MIN_EXCESS);
         lines.map(|line| {
             let in_line = line.room(self, context).0.div_ceil(line.work_per_request);

@@ -24,6 +24,7 @@ use lockstep_model::{
 
 use crate::{
     Boot, Effects,
+    aftermath::Aftermath,
     assemble::{Assembled, Assembler, Done},
     catch_up::CatchUp,
     context::Context,
@@ -77,8 +78,6 @@ pub struct Sequencer {
     level_at: Time,
     /// Until then, its latency may still show a flood that it has refused.
     overloaded_until: Time,
-    /// By then, the backlog of the last change of the lanes has had time to run.
-    backlog_until: LogTime,
     catch_up: CatchUp,
     /// Once it is draining: when it leaves the epoch log at the latest.
     leave_at: Option<Time>,
@@ -99,8 +98,6 @@ impl Sequencer {
         let wards = topology.wards_of(context.lane).zip(LogId::WARDS).zip(boot.ward_logs);
         let deputies = wards.map(|((ward, log), stored)| Deputy::new(ward, log, stored)).collect();
         // Replicas have `max_pause` to restart, and the backlog as long again.
-        let (genesis, ordering) = (&context.settings.genesis, &context.tuning.sequencer.ordering);
-        let backlog_until = genesis.era.as_ref().map(|_| genesis.time + 2 * ordering.max_pause);
         Sequencer {
             gateway: Gateway::new(&context),
             gates: Gates::default(),
@@ -128,7 +125,6 @@ impl Sequencer {
             log_shares,
             level_at: now,
             overloaded_until: Time::default(),
-            backlog_until: backlog_until.unwrap_or_default(),
             catch_up: CatchUp::default(),
             leave_at: None,
             context,
@@ -352,11 +348,20 @@ impl Sequencer {
                 self.gateway.follow_placement(context);
             }
             if config.is_paused() {
-                self.backlog_until =
-                    chain.head().time + context.tuning.sequencer.ordering.max_pause;
+                context.aftermath = Aftermath::until(
+                    chain.head().time + context.tuning.sequencer.ordering.max_pause,
+                );
             }
         }
-        context.is_after_stop = chain.head().time < self.backlog_until;
+        if context.aftermath.lasts() {
+            let is_whole = chain.is_in_touch(context.now)
+                && lane.group.leader().is_some()
+                && context.down.is_empty();
+            if !is_whole || self.gateway.throttled() > 0 {
+                context.aftermath.disturb();
+            }
+            context.aftermath.advance(context.now, chain.head().time);
+        }
         lane.poll(chain, context);
         self.config_changes.poll(chain, context);
         for deputy in &mut self.deputies {

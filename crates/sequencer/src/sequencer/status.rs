@@ -46,6 +46,7 @@ impl Sequencer {
             ward_log_first: self.deputies.iter().map(Deputy::first_index).collect(),
             pending: self.gateway.pending() as u64,
             throttled: self.gateway.throttled() as u64,
+            is_after_stop: self.context.aftermath.lasts(),
             busiest_keys: self.gateway.busiest.keys(now),
             contended_sets: self.gateway.contention.sets().to_vec(),
             slow: self.speed.is_slow(now),
