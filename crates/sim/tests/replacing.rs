@@ -502,7 +502,15 @@ fn registrars_that_have_all_lost_their_disks_in_turn_count_again() {
 
 /// Each group keeps two disks of three, but half of the registrars are empty. Seed 41409 found this.
 #[test]
-fn known_issue_h24_a_registrar_that_serves_before_it_counts_can_leave_a_restart_waiting() {
+fn a_restart_beside_a_dead_sequencer_needs_no_operator_if_half_of_the_registrars_are_empty() {
+    let (mut world, [_, second, _]) = restarted_beside_empty_registrars(&[(0, 2), (1, 2)]);
+    let question = ask_for_owner(&mut world, second);
+    assert_eq!(owner(&mut world, question).as_deref(), Some("alice"));
+    world.settle();
+}
+
+/// Gives the two sequencers that run, and one more registrar, which serves before it counts.
+fn restarted_beside_empty_registrars(emptied: &[(u16, u8)]) -> (World, [NodeId; 3]) {
     let (mut world, [first, second, dead]) = running();
     give_sword(&mut world, first, "alice");
     // The new machine hears from only one sequencer, which is enough to catch up.
@@ -512,10 +520,17 @@ fn known_issue_h24_a_registrar_that_serves_before_it_counts_can_leave_a_restart_
 
     world.kill(dead, 3600 * SECOND);
     [first, second].into_iter().for_each(|node| world.kill(node, MS));
-    for node in TOPOLOGY.replicas().filter(|it| it.zone() == Zone(2)) {
-        world.restore(node, Backup::default(), MS);
+    for &(partition, zone) in emptied {
+        world.restore(NodeId::Replica(PartitionId(partition), Zone(zone)), Backup::default(), MS);
     }
     world.run_for(25 * SECOND);
+    (world, [first, second, early])
+}
+
+#[test]
+fn a_restart_beside_a_dead_sequencer_waits_for_an_operator_if_most_registrars_are_empty() {
+    let (mut world, [first, second, early]) =
+        restarted_beside_empty_registrars(&[(0, 1), (0, 2), (1, 2)]);
     let status = world.sequencer_status(first).unwrap();
     let names_it = |note: &String| note.contains("registrars") && note.contains("rep-1-1");
     assert!(!status.epoch_voter && status.notes.iter().any(names_it), "{:?}", status.notes);

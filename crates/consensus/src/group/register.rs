@@ -49,8 +49,12 @@ impl Group {
                 if !roster.is_behind(&self.log().vote.roster, self.member_index) {
                     self.unaware_registrars.retain(|&it| it != from);
                 }
-                if is_complete && self.status == Status::Recovering {
-                    let outcome = self.recovery_round.receive_registered(registrar, (boot, round));
+                if self.status == Status::Recovering {
+                    let outcome = self.recovery_round.receive_registered(
+                        registrar,
+                        (boot, round),
+                        is_complete,
+                    );
                     self.act_on(outcome, env);
                 }
             }
