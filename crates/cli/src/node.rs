@@ -189,8 +189,8 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
          `lockstep recover` first. If a majority has lost its disks, add --accept-data-loss"
     );
     home.refuse_unready(name)?;
-    home.serve(
-        &home.cluster_file()?,
-        &NodeOptions { trust_disk, adopt_log, is_joining, ..home.options(name) },
-    )
+    let file = home.cluster_file()?;
+    let options = NodeOptions { trust_disk, adopt_log, is_joining, ..home.options(name) };
+    crate::replace::refuse_unheard_claim(&file, &options)?;
+    home.serve(&file, &options)
 }
