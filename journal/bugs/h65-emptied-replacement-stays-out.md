@@ -1,11 +1,21 @@
-# H65. A replacement that loses its disk does not catch up by itself
+# H65. A replacement that lost its disk did not catch up by itself
 
-**Open.** Found by a check of the guides' [contradictions and unsafe defaults](../contradictions.md), by a model.
+**Found by** a check of the guides' [contradictions and unsafe defaults](../contradictions.md), by a model.
 
-**How it showed.** A replica that had come in by `replace` was started on an empty folder. It exited, saying that the machine at its own address had replaced it. Running `replace` again is the way out.
+**How it showed.** A replica that had come in by `replace` was started on an empty folder. It exited, saying that the machine at its own address had replaced it.
 
-**Cause.** A node's claim to its name is only in its folder, so an empty one counts as the name's first machine.
+**Cause.** A node's claim to its name was only in its folder, so an empty one counted as the name's first machine. So was its address, since `replace` edits no cluster file.
 
-**A fix,** which has not been tried, would let an empty folder make a new claim if the newest names its own addresses. That changes the fencing of old machines and copies.
+**Fix.** An empty folder takes up the latest claim if that is for its own addresses, as an added node's did. It makes no new claim, and fences nobody: it is then a founder on an empty disk, which the protocol already survives.
+The claim comes with the charter, or from a node of 0.2.0 in the first news.
 
-**Test.** `emptied_replacement_stays_out.py` shows it.
+If the node cannot listen at the listed address, or is told of a claim for another, it asks its peers for the claim (`node/forgotten_claim.rs`). It takes that up only if a random word, sent to the claim's address, arrives at its own socket.
+So the old machine stays shut out, even on an empty folder and with `--listen`.
+
+Having `replace` edit the cluster file was dropped. The file may be read-only, shared, or lost with the disk.
+
+**What it does not cover.** A folder from before the replacement still stops, as the old machine must. Peers of 0.2.0 do not tell an empty folder its address, so beside those the file must have it.
+
+**Test.** `emptied_replacement_stays_out.py`, in four cases, for a replica and a sequencer.
+
+**Cost.** An empty folder with a pinned file reports a busy port or an unknown name up to 2 s later.

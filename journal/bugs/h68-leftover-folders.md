@@ -19,6 +19,8 @@ Of a folder that holds `format-N`, only that and the identity stay.
 Nothing says whose a volume at `data` is, so nothing on it is deleted. A link to a store is removed, with a note, unless a migration's way back needs it. If a store remains, adding that node again fails and says what to do.
 Erasing a volume only once was rejected: after a killed command, the first time too can come when the volume has another owner.
 
+**Third try.** A folder that was a link to one beside it was never erased, since its own target passed for another node. The next growth was then refused. `resize_with_volumes.py` shows it with `CASE=neighbour`.
+
 **Where else.** Partitions go through the same code.
 
 **Tests.** `growth_after_killed_shrink.py` and `kept_folder_blocks_growth.py`. For the second try: `resize_erases_through_old_link.py`, `resize_erases_prepared_folder.py` and `resize_with_volumes.py`.

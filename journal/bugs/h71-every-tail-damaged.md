@@ -1,6 +1,4 @@
-# H71. A lane whose last entry is damaged on every holder stays down, and no node names the damage
-
-**Open.**
+# H71. A lane whose last entry is damaged on every holder stayed down, and no node named the damage
 
 **Found by** a reading of [this journal](../one-sync.md#what-it-costs), by a model.
 
@@ -9,6 +7,13 @@ With six lanes some holder did name it in each of four runs. With nine none did.
 
 **Cause.** A lane's entries are stored with one sync, so damage to the last passes for a torn write.
 
-**Tries.** None. No copy of the entry is left, so a fix could only name the cause, and let an operator give the entry up.
+The members' notes advised `recover`, which said that nothing was waiting, and exited with 0.
+
+**Fix.** The epochs show what the logs cannot. A member that has no leader, and whose log ends before its lane's cut, notes the entry that it lacks. `recover` fails if all three do, and names them, the entry and the epoch.
+Where the epoch log waits too, it no longer calls damage an old copy and nothing else. The runbook has the way out.
+
+The lane still stays down, as the guarantees say. No copy of the entry is left, and replicas may have run it, so giving it up could part them. The way out is the backup.
+
+**Cost.** None.
 
 **Test.** `every_tail_damaged.py`.

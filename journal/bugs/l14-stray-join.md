@@ -32,8 +32,18 @@ An added node's `replacements` starts at that number, and not at 1.
 
 **Cost.** A join needs a working epoch log, as its resize does. A node that has missed a join hears the new node only after some other node has told it of the claim.
 
-**What is left.** A node of 0.2.0 still believes a stray claim with a higher number, and passes it on. An untold acceptance still wins if the machine that serves had run `join` before that acceptance, and was heard only after it.
-`stray_join_beside_old_release.py`, from an independent test by a model, shows the first: during a rolling upgrade, all three replicas of a partition can be shut out. The second has no test.
+**Fourth try: beside 0.2.0.** Its nodes believe a stray claim with a higher number, and pass it on. An independent test, by a model, shut out a whole partition that way (`stray_join_beside_old_release.py`).
 
-Two fixes for the first were weighed, and neither was built. An applicant could tell no node of 0.2.0 of its claim, but the claim is in its hello, which it sends before it knows the peer's build. So that needs another handshake.
-`join` could refuse while builds are mixed, but 0.2.0's documents allow that, and it would not stop a stray from before the upgrade.
+- An applicant's hello says that it speaks only format 18. A node of 0.2.0 refuses that before it looks at the claim, so no new handshake was needed.
+- A join must still work where every sequencer runs 0.2.0. So the applicant asks the API each second whether a resize is adding its name, and speaks format 17 for 5 s after each yes (`node/invitation.rs`). `CASE=sequencers` shows it.
+- A join's number now starts above 1,000. That of 0.2.0's counts its tries, so one that it left behind no longer outranks the machine that serves (`CASE=old_stray`).
+
+Where all sequencers run 0.2.0, a join takes a second longer. With tokens, one that is stopped before its acceptance must be restarted with `join`, which has a token.
+
+**What is left.** If 0.2.0 made both claims, runs the stray machine, and runs the node that first hears it, the stray still wins (`CASE=old_joins`). No new code has run up to the moment at which that node stores the claim.
+From then on it drops every message of the real replicas, by its own code, and sends theirs to the stray. So if it is their sequencer, they are shut out whatever they do. Upgraded nodes follow its news.
+They get the very same item when a first machine has died during the resize, and a second has rightly joined while they were down. Doubting it would shut that machine out for good.
+Having the serving machine outbid the claim fails in the same case, when the first machine returns. `lockstep replace` on the real folders takes the names back.
+
+A stray of 0.2.0 also outranks a machine that was accepted before the stray's `join` ran. An invitation is judged by the sender, so a node of 0.2.0 that is paused with an invited hello unread still believes it late.
+And an untold acceptance wins if the machine that serves had run `join` before that acceptance, and was heard only after it. These three have no test.

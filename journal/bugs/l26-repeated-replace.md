@@ -23,4 +23,8 @@ and looks again on the core's thread. If nodes gave leases and none confirms the
 
 **What is left.** Nodes of 0.2.0 take no announcement, nor do those whose table of tokens is unconfirmed. They hear the claim from the new machine.
 If no other node answers, only the command checks the age. A claim that its witnesses have stored also takes effect late, if they and the new machine all stop before they have told anyone.
-An unheard claim that 0.2.0's `replace` left in a folder still takes effect if that folder is started with `lockstep node`. No receiver can tell it from a new one of 0.2.0.
+Neither has a test.
+
+**A claim that 0.2.0's `replace` left unheard** took effect when its folder was started with `lockstep node`. No receiver can tell it from a new one of 0.2.0. So if the folder has never joined, `node` now asks the cluster as a repeated `replace` does,
+and refuses a claim that is not in force (`old_unheard_replace.py`). It still takes effect if the cluster cannot be asked, as without a token, or if the folder was brought along from the old machine (`CASE=moved_folder`).
+Such a folder looks like that of every sound replacement, and asking would delay each of their restarts by seconds beside a silent node.

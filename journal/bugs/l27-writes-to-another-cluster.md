@@ -25,14 +25,25 @@ The feed, and Python's calls for statuses, hashes and tokens, name their node to
 A sequencer of another founding still gives its status while it waits for peers at the caller's addresses. Without that, `status` lost the note that explains the wait, which a test of founding caught.
 
 **A copy whose cluster file is unchanged** has the original's site, and a client gets there only if it resolves the original's own address to the copy. With all the originals down, that is a restart on other machines: same folders, same file, same names. No design can refuse the one and serve the other.
-With some originals up, the history mark refuses a client that has one from after the copy was made. A client that has none, because it connected through a replica or has been idle since before then, is not protected. Marks in every status would cover it, but would end idle clients at every restore. That was not tried.
+With some originals up, the history mark refuses a client that has one from after the copy was made. A client that had none, because it connected through a replica or had been idle, committed there.
+
+## Witnesses
+
+A copy has booted, so it is on a branch of its own. Each sequencer's status now has its mark. If a client finds several branches, it shows each sequencer the others' marks, and `frontend/witnesses.rs` refuses if they outvote it.
+A tie refuses both. The client goes on with the rest, and follows no description from the one that is outvoted.
+
+Taking those marks for the client's own was argued and dropped. It would end idle clients at every restore, and the copy would win whenever it answered first.
+
+Some cases stay out of reach. A client that hears no original in its first second cannot tell the copy from the restart above. Sequencers of 0.2.0 give no mark, and nor does one that does not know the time, so a copy that has just begun to serve is judged only at the next poll.
+A client whose first `Describe` came from the copy has the copy's mark, so the original refuses it as `history_changed`.
 
 ## Tests
 
-`client_writes_to_other_cluster.py` in both cases, `client_takes_stranger_for_successor.py`, `client_loses_restored_cluster.py` in both cases, `replica_at_sequencers_address.py` and the test of `identity.rs`. `client_meets_successor.py` checks the rule for a cluster that is founded anew.
+`client_writes_to_other_cluster.py` in both cases, `client_takes_stranger_for_successor.py`, `client_loses_restored_cluster.py` in both cases, `replica_at_sequencers_address.py`, `client_writes_to_unchanged_copy.py` and the test of `identity.rs`. `client_meets_successor.py` checks the rule for a cluster that is founded anew.
 
 ## Cost
 
 A new connection waits one round trip for its status, or up to a second at a sequencer whose core is stalled.
 The header is about 60 bytes longer. A cluster that is rebuilt, or restored at partly other addresses, ends even the clients that have written nothing, and does not count them in `history_changed_total`.
+A new client waits for two thirds of the sequencers, or a second if more are silent. While their last marks differ in their branch, each poll takes a second call.
 A client that first reached a node of 0.2.0 knows only the id.

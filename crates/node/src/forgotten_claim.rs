@@ -31,8 +31,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Says whether the folder has taken up a claim, with which its node must start again.
 pub fn recall(cluster: &ClusterFile, options: &NodeOptions) -> Result<bool, NodeError> {
     let NodeOptions { name, folder, .. } = options;
+    let data = folder.join("data");
     let is_empty = || {
-        has_never_joined(folder, &folder.join("data"))
+        (!data.exists() || has_never_joined(folder, &data))
             && Membership::load(folder, *name).is_ok_and(|it| it.known.site().is_none())
     };
     let Some(pin) = cluster.founding.filter(|_| is_empty()) else { return Ok(false) };

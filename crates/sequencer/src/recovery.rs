@@ -135,12 +135,14 @@ pub fn judge(topology: Topology, evidence: &Evidence) -> Judgement {
 }
 
 /// The lanes that no voucher can bring back, since an epoch covers an entry that none of their members has.
+/// An empty log says nothing, since its volume may only have failed to mount.
 pub fn lost_entries(topology: Topology, evidence: &Evidence) -> Vec<Proof> {
     let committed = evidence.sequencers.values().map(|said| &said.committed);
     let Some(record) = committed.max_by_key(|record| record.epoch) else { return Vec::new() };
     let check = |lane: LaneId| {
         let cut = record.cuts.get(lane.index())?.entry;
-        let lacks = |log: LogEvidence| log.intact && !log.voter && log.last < (cut.term, cut.index);
+        let lacks =
+            |log: LogEvidence| log.last.1 > 0 && !log.voter && log.last < (cut.term, cut.index);
         let suspects = Zone::ALL.map(|zone| NodeId::Sequencer(lane, zone)).to_vec();
         let is_lost =
             suspects.iter().all(|it| evidence.sequencers.get(it).is_some_and(|it| lacks(it.lane)));

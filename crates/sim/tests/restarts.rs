@@ -91,6 +91,33 @@ fn recover_counts_a_sequencer_that_was_killed_before_it_had_stored_its_last_star
     world.settle();
 }
 
+/// The machine's note has a term, too, that the disk has never stored.
+#[test]
+#[should_panic = "NoMajority"]
+fn known_issue_h59_recover_counts_a_sequencer_whose_disk_hung_through_an_election_and_a_start() {
+    for seed in 0..8 {
+        let mut world = running(Scenario::calm(seed, ONE));
+        let mut members = Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(0), zone));
+        members.sort_by_key(|&it| world.sequencer_status(it).unwrap().epoch_leader);
+        let [sound, restarted, dead] = members;
+        world.hang_disk(restarted, 10 * SECOND);
+        world.kill(dead, 3600 * SECOND);
+        world.run_for(800 * MS);
+        world.kill(sound, 3 * SECOND);
+        for hang_us in [SECOND, 0].repeat(4) {
+            world.kill(restarted, MS);
+            world.hang_disk(restarted, hang_us);
+            world.run_for(100 * MS);
+        }
+        world.kill(restarted, MS);
+        [sound, restarted].into_iter().for_each(|node| world.reboot(node));
+        world.run_for(5 * SECOND);
+
+        let judgement = world.recover(&[]);
+        assert!(matches!(judgement, Judgement::Recoverable(_)), "seed {seed}: {judgement:?}");
+    }
+}
+
 /// The replica's checkpoint holds a transaction that waits for a loan.
 #[test]
 fn a_result_that_is_replayed_after_its_lane_was_removed_goes_nowhere() {

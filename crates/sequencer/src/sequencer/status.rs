@@ -71,7 +71,7 @@ impl Sequencer {
     fn missing_entry_note(&self) -> Option<String> {
         let (group, lane) = (&self.lane.group, self.context.lane);
         let (log, cut) = (group.evidence(), self.chain.head().cuts.get(lane.index())?.entry);
-        let is_stuck = log.intact && !log.voter && group.leader().is_none();
+        let is_stuck = log.last.1 > 0 && !log.voter && group.leader().is_none();
         (is_stuck && log.last < (cut.term, cut.index)).then(|| {
             format!(
                 "its log lacks entry {} of lane {lane}, which is committed. If the lane's other members \
