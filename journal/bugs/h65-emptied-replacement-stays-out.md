@@ -17,5 +17,6 @@ Having `replace` edit the cluster file was dropped. The file may be read-only, s
 **What it does not cover.** A folder from before the replacement still stops, as the old machine must. Peers of 0.2.0 do not tell an empty folder its address, so beside those the file must have it.
 
 **Test.** `emptied_replacement_stays_out.py`, in four cases, for a replica and a sequencer.
+A test in `resizing.rs` had demanded the bug: that an empty folder at the successor's own address stops. It now demands that of the former machine's folder, and that the empty one catches up.
 
 **Cost.** An empty folder with a pinned file reports a busy port or an unknown name up to 2 s later.

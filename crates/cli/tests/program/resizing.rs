@@ -109,19 +109,26 @@ fn an_added_replica_catches_up_from_an_old_folder_and_from_an_empty_one_unless_i
     kill();
     fs::remove_dir_all(&folder).unwrap();
     fs::rename(&old, &folder).unwrap();
-    for _ in ["old", "empty"] {
+    for kind in ["old", "empty"] {
         let restarted = site.spawn("node --dir shop --name rep-1-0");
         site.await_serving("rep-1-0");
         site.expect(0, "verify --timeout 120");
         restarted.stop(Signal::KILL);
-        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(&folder, site.path(kind)).unwrap();
     }
 
     let successor =
         site.spawn("replace rep-1-0 --host 127.0.0.1 --cluster shop/cluster.toml --dir E");
     site.await_serving("rep-1-0");
     successor.stop(Signal::KILL);
+    fs::rename(site.path("empty"), &folder).unwrap();
     site.expect_error("node --dir shop --name rep-1-0", "has been replaced");
+
+    // An empty folder at the successor's address is the successor without its disk.
+    fs::remove_dir_all(&folder).unwrap();
+    let _emptied = site.spawn("node --dir shop --name rep-1-0");
+    site.await_serving("rep-1-0");
+    site.expect(0, "verify --timeout 120");
 }
 
 #[test]
