@@ -101,8 +101,9 @@ impl Genesis {
     /// more, but they hold only two changes to the configuration.
     pub fn bridge(&self, admitted: Epoch, config: &Config) -> Option<Slices> {
         let era @ &Era { after, time, wall_ms, receipts_since, .. } = self.era.as_ref()?;
-        let closed = Config { branches: era.closed.branches.clone(), ..config.closed() };
-        if *config != *era.closed && !(config.is_paused() && closed == *era.closed) {
+        // The epoch leader may add to any version, the closing one too, so only the numbers are compared.
+        let is_of_pause = matches!(era.closed.version.checked_sub(config.version), Some(0 | 1));
+        if !(config.is_paused() && config.era == era.closed.era && is_of_pause) {
             return None;
         }
         let changes = [(after, era.closed.clone()), (self.epoch, era.first_config().into())];
@@ -155,4 +156,27 @@ impl Config {
             return Ok(());
         }))
     }
+}
+
+#[test]
+fn only_the_last_pause_has_a_bridge_whatever_its_closing_version_adds() {
+    let running = Config::first(Topology { partitions: 1, lanes: 1 });
+    let lane_change = Some(LaneChange { lanes: 2, stage: LaneStage::Paused });
+    let dropped = Config { lane_change, ..running.next() };
+    let paused = dropped.next().next();
+    let closed = Config { receipt_retention_s: Some(60), ..paused.closed() };
+    let (after, time, wall_ms, receipts_since, branch) = Default::default();
+    let era = Era {
+        after,
+        time,
+        wall_ms,
+        receipts_since,
+        branch,
+        closed: closed.clone().into(),
+        lanes: 2,
+    };
+    let genesis = Genesis::default().in_era(Some(&era));
+    let crosses = |config| genesis.bridge(after, &config).is_some();
+    assert_eq!([paused, closed].map(crosses), [true; 2]);
+    assert_eq!([running, dropped, era.first_config()].map(crosses), [false; 3]);
 }
