@@ -33,7 +33,7 @@ serves = until(reads, 20)
 notes = [cluster.notes(name) for name in cluster.sequencers]
 said = str(notes) + "".join(map(cluster.log, cluster.sequencers))
 recovery = cluster.command("recover")
-verdict = recovery.stdout + recovery.stderr
+verdict = (recovery.stdout + recovery.stderr).decode()
 is_named = "damage" in said and all(it in verdict for it in ["damaged", "seq-6-0", "lane 6"])
 assert not serves or not recovery.returncode, verdict
 conclude(not (serves or is_named), f"it serves: {serves}; damage is named: {is_named}. {verdict}")
