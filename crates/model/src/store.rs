@@ -94,6 +94,8 @@ pub fn writes_of(changes: &[Change]) -> impl Iterator<Item = Write<'_>> {
 /// The first bytes at which the *families* of a store's keys begin. Each family is merged apart from the others, so
 /// keys whose values differ in size, or in how long they last, belong in different ones.
 pub const FAMILY_STARTS: [u8; 5] = [0, 0x40, 0x80, 0x81, 0x82];
+/// From this family on, what a store holds depends on the moment of its checkpoint, so no sibling has the same.
+pub const FIRST_UNSHARED_FAMILY: usize = 3;
 
 /// Where a replica keeps its checkpoint.
 ///

@@ -172,6 +172,60 @@ fn any_one_flipped_bit_of_a_table_is_found_and_costs_no_row() {
     }
 }
 
+/// A store with one table of many blocks in a family that no sibling shares. Gives its rows, the table and its copy.
+fn store_with_copy(dir: &Path, family: u8) -> (Rows, [std::path::PathBuf; 2]) {
+    let rows = Rows::from_iter((0..40).map(|it| (vec![family, it].into(), vec![it; 3000].into())));
+    let mut writes = rows.iter().map(|(key, value)| (&key[..], Some(&value[..])));
+    TableStore::open(dir).unwrap().commit(&mut writes).unwrap();
+    (rows, ["000001.sst", "000001.copy.sst"].map(|it| dir.join(it)))
+}
+
+fn blot(path: &Path, at: u64) {
+    let file = fs::File::options().write(true).open(path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[0xaa; 20], at).unwrap();
+}
+
+fn assert_salvages_whole(dir: &Path, rows: &Rows) {
+    let store = TableStore::open_damaged(dir, &Memory::of(Memory::MIN_BUDGET_BYTES)).unwrap();
+    let salvage = store.salvage(&|_, _| false).unwrap();
+    assert!(salvage.has_found_damage());
+    assert_eq!(salvage.holes(), []);
+    assert!(read(&*salvage, &[], &[0xff], usize::MAX).unwrap() == *rows);
+}
+
+#[test]
+fn what_no_sibling_has_survives_the_loss_of_its_table_and_damage_to_both_files() {
+    let mishaps: [fn(&Path, &Path); 4] = [
+        |table, _| blot(table, 100),
+        |table, _| fs::write(table, "").unwrap(),
+        |table, _| fs::remove_file(table).unwrap(),
+        |table, copy| _ = (blot(table, 50_000), blot(copy, 100)),
+    ];
+    for (family, mishap) in [0x81, 0x86].into_iter().flat_map(|it| mishaps.map(|how| (it, how))) {
+        let dir = tempfile::tempdir().unwrap();
+        let (rows, [table, copy]) = store_with_copy(dir.path(), family);
+        mishap(&table, &copy);
+        assert_salvages_whole(dir.path(), &rows);
+    }
+}
+
+#[test]
+fn a_copy_that_is_damaged_or_missing_is_written_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let (rows, [table, copy]) = store_with_copy(dir.path(), 0x86);
+    blot(&copy, 100);
+    let store = TableStore::open(dir.path()).unwrap();
+    store.check().unwrap();
+    assert!(fs::read(&copy).unwrap() == fs::read(&table).unwrap());
+
+    fs::remove_file(&copy).unwrap();
+    let mut pauses = (0..6000).map(|_| thread::sleep(std::time::Duration::from_millis(10)));
+    assert!(pauses.any(|()| copy.exists()));
+    drop(store);
+    fs::remove_file(table).unwrap();
+    assert_salvages_whole(dir.path(), &rows);
+}
+
 #[test]
 fn a_table_that_has_lost_a_whole_entry_is_damaged_though_its_block_looks_right() {
     let dir = tempfile::tempdir().unwrap();

@@ -19,6 +19,7 @@ use lockstep_model::{
 use serde::{Deserialize, Serialize};
 
 use super::{
+    copies,
     table::{self, Directory, Table, TableId},
     version::{Layer, Merge, Version},
 };
@@ -112,7 +113,10 @@ pub fn is_lost(dir: &Path) -> bool {
 /// `version` is what the manifest lists, and no table is being written.
 pub fn remove_unlisted(dir: &Path, version: &Version) -> Result<(), Fault> {
     let mut unlisted = table_files(dir)?;
-    version.tables().for_each(|table| _ = unlisted.remove(&table.path()));
+    for path in version.tables().map(|table| table.path()) {
+        unlisted.remove(&copies::path_of(&path));
+        unlisted.remove(&path);
+    }
     // The last process may have ended before the manifest's name was durable.
     files::sync_dir(dir).map_err(disk_fault(dir))?;
     unlisted.iter().try_for_each(|path| fs::remove_file(path).map_err(disk_fault(path)))

@@ -6,7 +6,7 @@
 //! - [block], [filter], [table] and [writer] are the files, and the checks that make a read certain.
 //! - [run], [merged] and [version] read many tables as one map.
 //! - [tree] holds the current version, [policy] chooses what to merge, and [compaction] merges it.
-//! - [scrub] looks for damage, and [salvage] reads what damage has left.
+//! - [scrub] looks for damage, and [salvage] reads what damage has left, with the help of [copies].
 //!
 //! `journal/own-tables.md` compares it with RocksDB.
 //!
@@ -15,6 +15,7 @@
 
 mod block;
 mod compaction;
+mod copies;
 mod filter;
 mod manifest;
 mod merged;
@@ -325,6 +326,7 @@ impl TableStore {
             }
         }
         let (run, mut sampled_bytes) = (writer.finish()?, 0);
+        copies::make(&self.tree.directory, family, &run);
         for key in &sample {
             sampled_bytes += self.get(key)?.map_or(0, |old| block::entry_bytes((key, Some(&old))));
         }

@@ -11,9 +11,9 @@ use std::{
     io,
     ops::Range,
     os::unix::fs::{FileExt, OpenOptionsExt},
+    path::Path,
     sync::{
         Arc,
-        atomic::Ordering::Relaxed,
         mpsc::{self, RecvTimeoutError},
     },
     thread::{self, JoinHandle},
@@ -24,14 +24,13 @@ use lockstep_model::store::Fault;
 
 use super::{
     block::{self, LENGTH_BYTES},
-    compaction,
+    compaction, copies,
     filter::{self, LINE_BYTES},
     manifest,
-    table::{self, Source, Table},
+    table::{self, Table},
     tree::Tree,
-    writer::Draft,
 };
-use crate::files::{self, PIECE_BYTES, disk_fault};
+use crate::files::{self, disk_fault};
 
 const READ_BYTES: usize = 256 << 10;
 /// After each read. That gives 4 MiB a second, or 10 GB in 40 minutes.
@@ -61,6 +60,9 @@ impl Scrub {
                 *busy_since() = Some(Instant::now());
                 if !goes_on || looked.elapsed() >= NAMES_INTERVAL {
                     _ = report(restore_deleted_files(&tree));
+                    if goes_on {
+ copies::make_missing(&tree);
+}
                     looked = Instant::now();
                 }
                 goes_on
@@ -96,19 +98,25 @@ pub fn check_tables(tree: &Tree, mut goes_on: impl FnMut() -> bool) -> Result<()
         if is_gone(&table) {
             restore_deleted_files(tree)?;
         }
-        check(&table, || {
-            is_stopped = !goes_on();
+        let mut goes_on = || {
+            is_stopped = is_stopped || !goes_on();
             !is_stopped && is_current(&table)
-        })?;
+        };
+        check(&table, &table.path(), &mut goes_on)?;
+        let copy = copies::path_of(&table.path());
+        if copy.exists() && check(&table, &copy, goes_on).is_err() {
+            tracing::error!("{} is damaged, and will be written again", copy.display());
+            _ = std::fs::remove_file(&copy);
+            copies::make_missing(tree);
+        }
     }
     Ok(())
 }
 
-/// Checks the file that has the table's name, for as long as `goes_on` says so before each read.
-pub fn check(table: &Table, mut goes_on: impl FnMut() -> bool) -> Result<(), Fault> {
-    let (path, seed, lines) = (table.path(), table.id.seed, table.outline.filter_lines);
-    let fault = table::read_fault(&path);
-    let mut file = Uncached::open(table).map_err(&fault)?;
+/// Checks that a file is the table, for as long as `goes_on` says so before each read.
+pub fn check(table: &Table, path: &Path, mut goes_on: impl FnMut() -> bool) -> Result<(), Fault> {
+    let (seed, lines, fault) = (table.id.seed, table.outline.filter_lines, table::read_fault(path));
+    let mut file = Uncached::open(path).map_err(&fault)?;
     let (mut offset, mut allowed) = (0, 0);
     while offset < table.bytes() {
         while allowed <= offset {
@@ -139,17 +147,8 @@ pub fn check(table: &Table, mut goes_on: impl FnMut() -> bool) -> Result<(), Fau
 pub fn restore_deleted_files(tree: &Tree) -> Result<(), Fault> {
     let (directory, dir) = (&tree.directory, &tree.directory.path);
     for table in tree.current().tables().filter(|it| is_gone(it)) {
-        // It has a table's name, so that the next start removes it.
-        let path = directory.path_of(directory.next_number.fetch_add(1, Relaxed));
-        let (mut draft, mut piece) = (Draft::create(path.clone())?, Vec::new());
-        for offset in (0..table.bytes()).step_by(PIECE_BYTES) {
-            let length = PIECE_BYTES.min((table.bytes() - offset) as usize);
-            table.read(Source::Disk, offset, length, &mut piece)?;
-            draft.append(&piece).map_err(disk_fault(&path))?;
-        }
-        (draft.complete(&[]).and_then(|_| std::fs::rename(&path, table.path())))
-            .and_then(|()| files::sync_dir(dir))
-            .map_err(disk_fault(&path))?;
+        copies::write(directory, table, &table.path())?;
+        files::sync_dir(dir).map_err(disk_fault(dir))?;
         tree.note_restored(&table.path());
     }
     if manifest::is_lost(dir) {
@@ -172,10 +171,10 @@ struct Uncached {
 }
 
 impl Uncached {
-    fn open(table: &Table) -> io::Result<Uncached> {
-        let file = match File::options().read(true).custom_flags(libc::O_DIRECT).open(table.path())
+    fn open(path: &Path) -> io::Result<Uncached> {
+        let file = match File::options().read(true).custom_flags(libc::O_DIRECT).open(path)
         {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => File::open(table.path()),
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => File::open(path),
             file => file,
         };
         Ok(Uncached { file: file?, buffer: Vec::new(), held: 0..0 })

@@ -11,6 +11,7 @@ use std::{io, path::Path};
 
 use lockstep_model::limits;
 
+use super::copies;
 use crate::{files, volume::Volume};
 
 /// A merge may rewrite all of a small store before it frees any. Of a large one it holds a table of each input.
@@ -31,9 +32,16 @@ const MERGE_BYTES: u64 = 6 * LAST_BYTES;
 const FLOOR_DIVISOR: u64 = 32;
 pub const MIN_FLOOR_BYTES: u64 = 4 << 20;
 
+/// A [copy](super::copies) is left out unless this many would fit.
+const COPY_DIVISOR: u64 = 16;
+
+pub fn max_copy_bytes(free_bytes: u64) -> u64 {
+    free_bytes.saturating_sub(MERGE_BYTES) / COPY_DIVISOR
+}
+
 pub struct Space {
     pub disk_bytes: u64,
-    /// What is free, and what the store's folder holds. A compaction under way does not change this.
+    /// What is free, and what the store's folder holds beside copies. A compaction under way hardly changes this.
     pub usable_bytes: u64,
     pub free_bytes: u64,
 }
@@ -42,7 +50,8 @@ impl Space {
     pub fn of(dir: &Path) -> io::Result<Space> {
         let disk = Volume::of(dir)?.unwrap_or(Volume { size_bytes: 0, free_bytes: u64::MAX });
         // A file may be deleted meanwhile.
-        let held = files::list(dir)?.into_iter().filter_map(|file| file.metadata().ok());
+        let held = files::list(dir)?.into_iter().filter(|file| !copies::is_copy(file));
+        let held = held.filter_map(|file| file.metadata().ok());
         Ok(Space {
             disk_bytes: disk.size_bytes,
             free_bytes: disk.free_bytes,

@@ -17,7 +17,7 @@ use std::{
 use lockstep_model::store::Fault;
 
 use super::{
-    manifest,
+    copies, manifest,
     policy::{Backlog, Policy},
     run::{self, Run},
     space::Space,
@@ -147,7 +147,10 @@ impl Tree {
         let unread = Vec::from_iter(state.retired.extract_if(.., |it| Arc::strong_count(it) == 1));
         state.leaving_bytes = run::bytes_of(&unread);
         drop(state);
-        let mut paths = unread.into_iter().map(|table| table.path());
+        let mut paths = unread.into_iter().flat_map(|table| {
+            let copy = Some(copies::path_of(&table.path())).filter(|it| it.exists());
+            copy.into_iter().chain([table.path()])
+        });
         let removed = paths.try_for_each(|path| {
             pace::remove_gradually(&path, || self.has_time()).map_err(disk_fault(&path))
         });
