@@ -14,8 +14,8 @@
 //! The summary describes the catalog's modules, but does not hold their code. Each build is a row
 //! under its digest, which is written once and deleted when no roll-back can restore it.
 //!
-//! Invariants: rows, records, builds, slots' sums, pending entries and summary are stored in one atomic commit. Checkpoints are
-//! stored one at a time, in the order in which they were taken, and each one's watermark includes
+//! Invariants: rows, records, builds, slots' sums, pending entries and summary are stored in one atomic commit, or the store
+//! is marked as a mixture until all are. Checkpoints are stored one at a time, in the order in which they were taken, and each one's watermark includes
 //! the watermark of the one before.
 
 use std::sync::Arc;
@@ -28,7 +28,7 @@ use lockstep_model::{
     log::Stamp,
     message::{Watermark, fingerprint},
     slice::LoanId,
-    store::{Fault, StateStore, View, writes_of},
+    store::{Clearing, Fault, StateStore, View, Write, writes_of},
 };
 use serde::{Deserialize, Serialize};
 
@@ -274,15 +274,37 @@ impl Checkpoint {
             tracing::error!("the change log cannot be synced: {fault}");
         }
         let mut unrested_bytes = 0;
-        store.commit(&mut writes.inspect(|(key, value)| {
+        let mut writes = writes.inspect(|(key, value)| {
             on_key(key);
             unrested_bytes += key.len() + value.map_or(0, <[u8]>::len);
             if unrested_bytes >= BYTES_BETWEEN_RESTS {
                 unrested_bytes = 0;
                 store.rest();
             }
-        }))?;
-        Ok((summary.watermark(), label, summary.records.receipts))
+        });
+        let plan = || {
+            let others = writes_of(&receipts).chain(writes_of(&records));
+            let rows = Vec::from_iter(write_buffer.sorted(write_buffer.check(|| {})?));
+            Ok(plan_clearing(&rows, others.chain([(layout::FRAGMENTS, Some(&rest[..]))])))
+        };
+        store.commit_or_clear(&mut writes, &plan)?;
+        Ok((summary.watermark(), label.clone(), summary.records.receipts))
+    }
+}
+
+/// The deletions among `rows` that may be stored ahead of all else. Loads go on meanwhile, and must miss only rows that
+/// the cache knows to be deleted. So a tag is left out if its rows move into or out of its pack.
+fn plan_clearing<'a>(rows: &[Write<'a>], others: impl Iterator<Item = Write<'a>>) -> Clearing<'a> {
+    let changes_form = |tag: &[Write]| {
+        layout::pack_key(tag[0].0) == Some(tag[0].0) && tag.iter().any(|it| it.1.is_some())
+    };
+    let tags = rows.chunk_by(|a, b| layout::pack_key(a.0) == layout::pack_key(b.0));
+    let deletions = tags.filter(|tag| !changes_form(tag)).flatten().filter(|it| it.1.is_none());
+    let bytes = |(key, value): Write| (8 + key.len() + value.map_or(0, <[u8]>::len)) as u64;
+    Clearing {
+        deleted: deletions.map(|it| it.0).collect(),
+        mark: (layout::SUMMARY, Some(TRANSFER_IN_PROGRESS)),
+        commit_bytes: rows.iter().copied().chain(others).map(bytes).sum(),
     }
 }
 
@@ -333,7 +355,7 @@ pub mod tests {
     use lockstep_model::{
         Epoch, Position,
         change_log::{ChangeLog, MemoryChangeLog},
-        store::{Direction, Visit, Write},
+        store::{Direction, Visit},
         txn::Op,
     };
 
@@ -386,6 +408,21 @@ pub mod tests {
         fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
             self
         }
+    }
+
+    #[test]
+    fn no_row_is_cleared_that_only_moves_into_or_out_of_its_pack() {
+        let mut buffer = WriteBuffer::new();
+        let slot = lockstep_model::Slot(0);
+        buffer.push_pack(slot, b"packing", b"pack");
+        buffer.push(slot, b"packing", b"moved", None, false);
+        buffer.push_pack(slot, b"loosing", b"");
+        buffer.push(slot, b"loosing", b"moved", Some(b"value"), false);
+        buffer.push(slot, b"staying", b"new", Some(b"value"), false);
+        buffer.push(slot, b"staying", b"old", None, true);
+        let rows = Vec::from_iter(buffer.sorted(buffer.check(|| {}).unwrap()));
+        let deleted = plan_clearing(&rows, [].into_iter()).deleted;
+        assert_eq!(Vec::from_iter(deleted.into_iter().flat_map(layout::user_key)), [b"old"; 2]);
     }
 
     #[test]

@@ -93,8 +93,8 @@ pub(crate) enum Work {
         offer: bool,
         lists_keys: bool,
     },
-    /// The store's room, between two checkpoints.
-    Measure,
+    /// The store's room, between two checkpoints or during a slow one.
+    Measure { may_clear: bool },
     /// For a state transfer: commit some rows, and then compute the digests of the next range, if
     /// any.
     Patch {
@@ -195,6 +195,7 @@ pub(crate) struct Measurement {
     /// Whether snapshots have taken most of the room.
     pub is_pinned: bool,
     pub is_compacting: bool,
+    pub wants_clearing: bool,
 }
 
 impl Measurement {
@@ -211,6 +212,7 @@ impl Measurement {
             overdraft,
             is_pinned,
             is_compacting: is_compacting || is_pinned,
+            wants_clearing: false,
         })
     }
 }
@@ -290,7 +292,10 @@ impl Job {
                     measurement: Measurement::of(&**store)?,
                 }
             }
-            Work::Measure => Product::Measured(Measurement::of(&**store)?),
+            Work::Measure { may_clear } => {
+                let wants_clearing = store.tend_clearing(may_clear);
+                Product::Measured(Measurement { wants_clearing, ..Measurement::of(&**store)? })
+            }
             Work::Patch { stream, writes, weighs, digest_scan } => {
                 let weighed = if weighs { &writes[..] } else { &[] };
                 let replaced = repair::weight_replaced(weighed, &**store, hash_key)?;

@@ -501,7 +501,7 @@ impl Replica {
         let context = &mut self.context;
         let (watermark, durable) = match &self.phase {
             Phase::Running(running) if !running.is_checked() => return,
-            Phase::Running(running) => (&running.watermark, true),
+            Phase::Running(running) => (&running.watermark, !running.is_clearing()),
             Phase::Transferring(transfer) => (transfer.watermark(), false),
             Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } | Phase::Mending(_) => {
                 return;

@@ -113,6 +113,22 @@ pub trait StateStore: View {
     /// The keys are strictly ascending. A store that has nothing within their range need never write them again.
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault>;
 
+    /// The same. If it has to wait for room that a [`Clearing`] would make, it asks to do that first.
+    fn commit_or_clear(
+        &self,
+        writes: &mut dyn Iterator<Item = Write>,
+        plan: PlanClearing,
+    ) -> Result<(), Fault> {
+        _ = plan;
+        self.commit(writes)
+    }
+
+    /// Says whether the commit under way asks for a [`Clearing`], and permits it if told to.
+    fn tend_clearing(&self, is_permitted: bool) -> bool {
+        _ = is_permitted;
+        false
+    }
+
     /// One commit that deletes everything, and writes this entry. No other commit may be under way.
     fn reset(&self, key: &[u8], value: &[u8]) -> Result<(), Fault> {
         let mut writes = BTreeMap::from([(Blob::from(key), Some(value))]);
@@ -178,6 +194,18 @@ pub trait StateStore: View {
         Ok(Arc::new(Bytes::from(parts.concat())))
     }
 }
+
+/// Deletions that may be stored ahead of the rest of their commit, to make room for it.
+pub struct Clearing<'a> {
+    /// Ascending.
+    pub deleted: Vec<&'a [u8]>,
+    /// It is stored with them, to show that the store is a mixture. Its key follows theirs, and the commit replaces it.
+    pub mark: Write<'a>,
+    /// About what the whole commit takes.
+    pub commit_bytes: u64,
+}
+
+pub type PlanClearing<'a> = &'a dyn Fn() -> Result<Clearing<'a>, Fault>;
 
 /// What is left of the space beyond a store's [room](StateStore::room). Deletions need some, and so do the records of their ids.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -16,7 +16,8 @@
 //! get only a part of what is left, so that they cannot keep deletions from being stored: loans wait, and entries are dropped.
 //!
 //! A burst can make a checkpoint that does not fit at all. Deletions cannot be stored behind it, so the replica
-//! then begins again from its store, and replays both before it takes the next.
+//! then begins again from its store, and replays both before it takes the next. If that would fit once the deleted rows
+//! are gone, they are [cleared](super::clearing) first.
 
 use std::time::Duration;
 
@@ -50,6 +51,7 @@ pub(super) struct DiskRoom {
     lasting_bytes: u64,
     is_full: bool,
     is_pinned: bool,
+    pub wants_clearing: bool,
     margin: Margin,
     /// How far one checkpoint may pass the room.
     overdraft: u64,
@@ -64,7 +66,7 @@ pub(super) struct DiskRoom {
 
 impl DiskRoom {
     pub fn new(measurement: Measurement, now: Time) -> DiskRoom {
-        let Measurement { room, lasting_room, margin, overdraft, is_pinned, is_compacting } =
+        let Measurement { room, lasting_room, margin, overdraft, is_pinned, is_compacting, wants_clearing } =
             measurement;
         let is_full = room == 0 && !is_compacting;
         let interval =
@@ -77,6 +79,7 @@ impl DiskRoom {
             margin,
             overdraft,
             is_pinned,
+            wants_clearing,
             carried_bytes: 0,
             next_measurement,
             is_measuring: false,
@@ -188,9 +191,11 @@ impl Running {
             && self.disk_room.margin == Margin::Gone
             && self.checkpoint_age(context.now) >= HOPELESS_CHECKPOINT
             && may_be_smaller
+            && !(self.is_clearing() && self.watermark.includes(&self.released))
         {
             return Err(Fault::NoRoom);
         }
+        self.ask_for_leave(context);
         self.donor.is_hurried = self.disk_room.is_pinned;
         if self.disk_room.is_pinned {
             self.snapshots.give_way();
@@ -222,7 +227,7 @@ impl Running {
             Some(due) if context.now >= due => {
                 (self.disk_room.next_measurement, self.disk_room.is_measuring) = (None, true);
                 self.disk_room.is_partial = self.checkpointing;
-                context.start(Work::Measure);
+                context.start(Work::Measure { may_clear: self.is_clearing() });
             }
             Some(due) => context.wake_by(due),
             None => {}

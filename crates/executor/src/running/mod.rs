@@ -7,10 +7,12 @@
 //!
 //! This file is the turn. `jobs` starts its loads and checkpoints, and `messages` takes in what arrives
 //! between turns. `health` judges what the replica is fit for, and `disk_room` what its disk can take.
+//! `clearing` is for a checkpoint that it cannot.
 //! `trailing` is for when it or a sibling is too far behind for the dispatchers and lenders. `replay`
 //! paces a replay, `readers` and `snapshots` serve backups, `wishes` paces moves, and `timers` reports
 //! what is due.
 
+mod clearing;
 mod disk_room;
 mod health;
 mod held_results;
@@ -96,6 +98,7 @@ pub struct Running {
     /// That of the stored checkpoint.
     pub watermark: Watermark,
     disk_room: DiskRoom,
+    leave: clearing::Leave,
     has_starved_ready: bool,
     pileup: Pileup,
     held_results: HeldResults,
@@ -179,6 +182,7 @@ impl Running {
             seeding: Vec::new(),
             watermark,
             disk_room: DiskRoom::new(measurement, now),
+            leave: Default::default(),
             has_starved_ready: false,
             held_results: HeldResults::default(),
             pileup: Pileup::default(),

@@ -76,6 +76,14 @@ pub enum Sibling {
         blocks: Vec<crate::change_log::Block>,
         first: crate::Position,
     },
+    /// The sender wants to do without its stored checkpoint until the next is stored. Since format 18.
+    WantLeave {
+        request: u64,
+    },
+    /// The reply of a sibling that can restart from its own, and will keep that. Since format 18.
+    Leave {
+        request: u64,
+    },
 }
 
 /// The reply to [`Sibling::WantRows`], for its range up to `until`.

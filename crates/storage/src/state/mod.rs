@@ -6,6 +6,7 @@
 //! - [block], [filter], [table] and [writer] are the files, and the checks that make a read certain.
 //! - [run], [merged] and [version] read many tables as one map.
 //! - [tree] holds the current version, [policy] chooses what to merge, and [compaction] merges it.
+//! - [space] says what fits on the disk, and [clearing] helps a commit that does not.
 //! - [scrub] looks for damage, and [salvage] reads what damage has left, with the help of [copies].
 //!
 //! `journal/own-tables.md` compares it with RocksDB.
@@ -14,6 +15,7 @@
 //! filter has flipped, on the disk or in memory.
 
 mod block;
+mod clearing;
 mod compaction;
 mod copies;
 mod filter;
@@ -44,11 +46,12 @@ use std::{
 };
 
 use bytes::Bytes;
+use clearing::{Clearer, Permission};
 use lockstep_model::{
     Blob, Memory,
     change_log::ChangeLog,
     store::{
-        Direction, FAMILY_STARTS, Fault, IsSound, Margin, Salvage, Scratch, StateStore, View,
+        Direction, FAMILY_STARTS, Fault, IsSound, Margin, PlanClearing, Salvage, Scratch, StateStore, View,
         Visit, Write,
     },
 };
@@ -83,6 +86,7 @@ pub struct TableStore {
     scrub: Mutex<Option<Scrub>>,
     /// While the store is damaged: the tables that no manifest lists yet.
     salvaged: Mutex<Option<Run>>,
+    permission: Mutex<Permission>,
     read_limit: ReadLimit,
     checkpoint_pace: Mutex<Pace>,
     checkpoint_has_time: AtomicBool,
@@ -157,6 +161,7 @@ impl TableStore {
             scrub: Mutex::default(),
             salvaged: Mutex::default(),
             compaction: Mutex::default(),
+            permission: Mutex::default(),
             read_limit: ReadLimit::new(),
             checkpoint_pace: Mutex::new(Pace::start()),
             checkpoint_has_time: false.into(),
@@ -264,7 +269,7 @@ impl TableStore {
         }
     }
 
-    fn wait_for_room(&self, fits: impl Fn(&Space) -> bool) -> Result<(), Fault> {
+    fn wait_for_room(&self, clearer: &mut Clearer, fits: impl Fn(&Space) -> bool) -> Result<(), Fault> {
         let (dir, mut has_waited) = (&self.tree.directory.path, false);
         while self.tree.is_patient.load(Relaxed) {
             let space = self.space()?;
@@ -276,6 +281,7 @@ impl TableStore {
                     dir.display()
                 );
             }
+            clearer.try_to_clear(&space)?;
             self.fit_to(&space);
             thread::sleep(10 * WAIT_INTERVAL);
         }
@@ -291,14 +297,44 @@ impl TableStore {
         Ok(self.get(key)?.is_none_or(|old| old.len() < value.len()))
     }
 
+    fn commit_with(&self, writes: &mut dyn Iterator<Item = Write>, clearer: &mut Clearer) -> Result<(), Fault> {
+        // Anyone can delete absent keys, even on a full partition, and a merge would free nothing for those.
+        let is_sparing = self.space()?.is_near_floor();
+        let writes = writes
+            .filter(|&(key, value)| !is_sparing || value.is_some() || self.get(key) != Ok(None));
+        let (mut writes, mut runs) = (writes.peekable(), Vec::new());
+        if writes.peek().is_none() {
+            return Ok(());
+        }
+        let was_damaged = self.salvaged().take().is_some();
+        if !was_damaged {
+            self.wait_for_compaction(|| self.space())?;
+        }
+        while let Some(family) = writes.peek().map(|(key, _)| family_of(key)) {
+            let within = std::iter::from_fn(|| writes.next_if(|(key, _)| family_of(key) == family));
+            runs.push((family, self.write(family, within, clearer).map_err(|it| self.tree.excuse(it))?));
+        }
+        self.tree.change(|version| {
+            let mut runs = runs.into_iter();
+            runs.try_for_each(|(family, (run, growth))| version.families[family].add(run, growth))
+        })?;
+        if was_damaged {
+            manifest::remove_unlisted(&self.tree.directory.path, &self.tree.current())?;
+            self.start_threads();
+        }
+        // Only now, so that the newest rows are stored before the replica stops to mend the others.
+        self.tree.damage.get().cloned().map_or(Ok(()), Err)
+    }
+
     /// Writes a commit's tables for one family, and estimates their [growth](version::Layer::growth).
     fn write<'a>(
         &self,
         family: usize,
         writes: impl Iterator<Item = Write<'a>>,
+        clearer: &mut Clearer,
     ) -> Result<(Run, i64), Fault> {
         // A little may go below the floor, or a full disk would stop the checkpoints that let the logs be trimmed.
-        self.wait_for_room(|space| space.free_bytes >= 2 * LAST_BYTES)?;
+        self.wait_for_room(clearer, |space| space.free_bytes >= 2 * LAST_BYTES)?;
         let mut fitting_bytes = LAST_BYTES / 2;
         let is_short = self.tree.is_short.load(Relaxed);
         let max_sampled = if is_short { MAX_SAMPLED_KEYS_WHEN_SHORT } else { MAX_SAMPLED_KEYS };
@@ -312,11 +348,12 @@ impl TableStore {
             if fitting_bytes == 0 {
                 let adds = self.adds_for_good((key, value))?;
                 let room = if adds { Space::above_floor } else { Space::beside_merge };
-                self.wait_for_room(|space| room(space) > 0)?;
+                self.wait_for_room(clearer, |space| room(space) > 0)?;
                 // Other commits and a merge write too.
                 fitting_bytes = (self.space()?.above_floor() / 8).max(LAST_BYTES / 2);
             }
             writer.add((key, value))?;
+            clearer.written_bytes += block::entry_bytes((key, value)) as u64;
             deletion_bytes += value.map_or(block::entry_bytes((key, None)), |_| 0);
             count += 1;
             if count <= max_sampled {
@@ -365,32 +402,23 @@ impl StateStore for TableStore {
     }
 
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
-        // Anyone can delete absent keys, even on a full partition, and a merge would free nothing for those.
-        let is_sparing = self.space()?.is_near_floor();
-        let writes = writes
-            .filter(|&(key, value)| !is_sparing || value.is_some() || self.get(key) != Ok(None));
-        let (mut writes, mut runs) = (writes.peekable(), Vec::new());
-        if writes.peek().is_none() {
-            return Ok(());
+        self.commit_with(writes, &mut Clearer::new(self, None))
+    }
+
+    fn commit_or_clear(
+        &self,
+        writes: &mut dyn Iterator<Item = Write>,
+        plan: PlanClearing,
+    ) -> Result<(), Fault> {
+        self.commit_with(writes, &mut Clearer::new(self, Some(&|| plan())))
+    }
+
+    fn tend_clearing(&self, is_permitted: bool) -> bool {
+        let mut permission = self.permission();
+        if is_permitted && *permission == Permission::Wanted {
+            *permission = Permission::Given;
         }
-        let was_damaged = self.salvaged().take().is_some();
-        if !was_damaged {
-            self.wait_for_compaction(|| self.space())?;
-        }
-        while let Some(family) = writes.peek().map(|(key, _)| family_of(key)) {
-            let within = std::iter::from_fn(|| writes.next_if(|(key, _)| family_of(key) == family));
-            runs.push((family, self.write(family, within).map_err(|it| self.tree.excuse(it))?));
-        }
-        self.tree.change(|version| {
-            let mut runs = runs.into_iter();
-            runs.try_for_each(|(family, (run, growth))| version.families[family].add(run, growth))
-        })?;
-        if was_damaged {
-            manifest::remove_unlisted(&self.tree.directory.path, &self.tree.current())?;
-            self.start_threads();
-        }
-        // Only now, so that the newest rows are stored before the replica stops to mend the others.
-        self.tree.damage.get().cloned().map_or(Ok(()), Err)
+        *permission != Permission::Unwanted
     }
 
     fn check(&self) -> Result<(), Fault> {
@@ -416,7 +444,7 @@ impl StateStore for TableStore {
     }
 
     fn reset(&self, key: &[u8], value: &[u8]) -> Result<(), Fault> {
-        let (run, _) = self.write(family_of(key), [(key, Some(value))].into_iter())?;
+        let (run, _) = self.write(family_of(key), [(key, Some(value))].into_iter(), &mut Clearer::new(self, None))?;
         let growth = run::bytes_of(&run) as i64;
         // A merge under way would bring its rows back.
         self.stop_compaction();
