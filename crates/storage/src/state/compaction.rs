@@ -20,6 +20,7 @@ use super::{
     run::Keys,
     tree::{Task, Tree},
     version::{Family, MIN_LASTING_BYTES, Merge},
+    weeding,
     writer::RunWriter,
 };
 use crate::{files::disk_fault, pace::Pace, volume::Volume};
@@ -28,7 +29,7 @@ use crate::{files::disk_fault, pace::Pace, volume::Volume};
 /// With more, it would delay trades.
 pub const NICENESS: i32 = 10;
 /// With the longest rests, a merge still goes at about 100 MB/s.
-const BYTES_BETWEEN_RESTS: usize = 1 << 20;
+pub const BYTES_BETWEEN_RESTS: usize = 1 << 20;
 /// How often to look whether the readers of a retired table have finished.
 const RETIRED_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -56,7 +57,16 @@ fn work_or_wait(tree: &Tree) -> Result<(), Fault> {
     let mut state = tree.state();
     state.policy.free_bytes = free_bytes;
     tree.is_behind.store(state.backlog(&tree.current()) > Backlog::Usual, Relaxed);
+    // It goes ahead of merges while they have time, since one of those can take minutes.
     let task = state.next_task(&tree.current());
+    if (task.is_none() || tree.has_time())
+        && state.spared_tables(&tree.current()).is_empty()
+        && let Some(keys) = { tree.weedy().pop_front() }
+    {
+        let room_bytes = state.policy.room_bytes.min(free_bytes / 2);
+        drop(state);
+        return weeding::weed(tree, keys, room_bytes);
+    }
     let Some(task) = task else {
         match state.retired_bytes() {
             _ if tree.is_stopping.load(Relaxed) => {}

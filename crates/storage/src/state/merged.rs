@@ -8,6 +8,7 @@ use lockstep_model::{
 };
 
 use super::{
+    block,
     run::{Cursor, Keys},
     table::Table,
 };
@@ -20,6 +21,8 @@ pub struct Merged<'a> {
     heads: Vec<Head>,
     direction: Direction,
     passed_key: Vec<u8>,
+    /// Of the entries that it has passed unseen.
+    pub hidden_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -37,7 +40,7 @@ impl<'a> Merged<'a> {
     ) -> Result<Merged<'a>, Fault> {
         let cursors = runs.filter_map(|(run, keys)| Cursor::new(run, keys, direction).transpose());
         let cursors = cursors.collect::<Result<Vec<_>, _>>()?;
-        let mut merged = Merged { cursors, heads: Vec::new(), direction, passed_key: Vec::new() };
+        let mut merged = Merged { cursors, heads: Vec::new(), direction, passed_key: Vec::new(), hidden_bytes: 0 };
         (0..merged.cursors.len()).for_each(|cursor| merged.insert(cursor));
         Ok(merged)
     }
@@ -61,7 +64,10 @@ impl<'a> Merged<'a> {
             let cursor = &self.cursors[next.cursor];
             match self.directed(blob::compare(&self.passed_key, cursor.key())) {
                 Ordering::Less => return Ok(()),
-                Ordering::Equal if next.cursor > head.cursor => head = next,
+                Ordering::Equal if next.cursor > head.cursor => {
+                    self.hidden_bytes += block::entry_bytes(cursor.entry()) as u64;
+                    head = next;
+                }
                 _ => return Err(cursor.table().damaged("the order of its keys")),
             }
             self.heads.pop();

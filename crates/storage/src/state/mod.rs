@@ -5,7 +5,7 @@
 //!
 //! - [block], [filter], [table] and [writer] are the files, and the checks that make a read certain.
 //! - [run], [merged] and [version] read many tables as one map.
-//! - [tree] holds the current version, [policy] chooses what to merge, and [compaction] merges it.
+//! - [tree] holds the current version, [policy] chooses what to merge, and [compaction] merges it. [weeding] spares scans the deleted rows.
 //! - [space] says what fits on the disk, and [clearing] helps a commit that does not.
 //! - [scrub] looks for damage, and [salvage] reads what damage has left, with the help of [copies].
 //!
@@ -32,6 +32,7 @@ mod table;
 mod tests;
 mod tree;
 mod version;
+mod weeding;
 mod writer;
 
 use std::{
@@ -302,6 +303,8 @@ impl TableStore {
         let is_sparing = self.space()?.is_near_floor();
         let writes = writes
             .filter(|&(key, value)| !is_sparing || value.is_some() || self.get(key) != Ok(None));
+        let mut deletions = weeding::Stretches::default();
+        let writes = writes.inspect(|&write| deletions.note(write));
         let (mut writes, mut runs) = (writes.peekable(), Vec::new());
         if writes.peek().is_none() {
             return Ok(());
@@ -318,6 +321,7 @@ impl TableStore {
             let mut runs = runs.into_iter();
             runs.try_for_each(|(family, (run, growth))| version.families[family].add(run, growth))
         })?;
+        deletions.name_all(&self.tree);
         if was_damaged {
             manifest::remove_unlisted(&self.tree.directory.path, &self.tree.current())?;
             self.start_threads();
@@ -392,7 +396,9 @@ impl View for TableStore {
         to: &[u8],
         visit: &mut Visit,
     ) -> Result<(), Fault> {
-        self.tree.current().scan_in(direction, from, to, visit)
+        let weedy = self.tree.current().scan_noting_weeds(direction, from, to, visit)?;
+ weedy.into_iter().for_each(|keys| weeding::name(&self.tree, keys));
+ Ok(())
     }
 }
 

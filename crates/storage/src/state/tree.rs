@@ -4,8 +4,9 @@
 //! which manifest a start would find, so nothing more is changed or removed.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     io,
+    ops::Range,
     path::Path,
     sync::{
         Arc, Condvar, Mutex, MutexGuard, OnceLock, RwLock, Weak,
@@ -14,7 +15,7 @@ use std::{
     time::Instant,
 };
 
-use lockstep_model::store::Fault;
+use lockstep_model::{Blob, store::Fault};
 
 use super::{
     copies, manifest,
@@ -44,6 +45,7 @@ pub struct Tree {
     pub restored_files: AtomicU64,
     /// Since when it has been at the disk, unless it rests.
     pub scrub_busy_since: Mutex<Option<Instant>>,
+    weedy: Mutex<VecDeque<Range<Blob>>>,
 }
 
 pub struct State {
@@ -58,7 +60,7 @@ pub struct State {
 
 /// What compaction should do next.
 pub enum Task {
-    Begin { family: usize, layers: std::ops::Range<usize> },
+    Begin { family: usize, layers: Range<usize> },
     Continue { family: usize, layer: usize },
 }
 
@@ -81,6 +83,7 @@ impl Tree {
             damage,
             restored_files,
             scrub_busy_since: Mutex::default(),
+            weedy: Mutex::default(),
         }
     }
 
@@ -103,6 +106,11 @@ impl Tree {
 
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no thread has panicked")
+    }
+
+    /// The ranges that await [weeding](super::weeding).
+    pub fn weedy(&self) -> MutexGuard<'_, VecDeque<Range<Blob>>> {
+        self.weedy.lock().expect("no thread has panicked")
     }
 
     /// Whether compaction may rest.

@@ -14,10 +14,11 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    filter,
+    block, filter,
     merged::Merged,
     run::{self, Keys, Run},
     table::{Source, Table},
+    weeding,
 };
 
 /// A table that joins an older layer, or passes through a merge unchanged, may last for good. So it must be this large.
@@ -160,6 +161,11 @@ impl Family {
         self.layers.iter().flat_map(|layer| &layer.merge).try_for_each(Merge::check)?;
         Ok(self.layers.iter().rev().flat_map(Layer::runs))
     }
+
+    pub fn entries<'a>(&'a self, direction: Direction, from: &'a [u8], to: &'a [u8]) -> Result<Merged<'a>, Fault> {
+        let runs = self.runs()?.map(|(run, start)| (run, Keys { from: from.max(start), to: Some(to) }));
+        Merged::new(runs, direction)
+    }
 }
 
 impl Version {
@@ -195,6 +201,49 @@ impl Version {
         }
         Ok(None)
     }
+
+    /// Scans, and gives the range that it has passed if that is worth [weeding].
+    pub fn scan_noting_weeds(
+        &self,
+        direction: Direction,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut Visit,
+    ) -> Result<Option<Range<Blob>>, Fault> {
+        let (mut families, mut goes_on, mut weedy) = (family_of(from)..=family_of(to), true, None);
+        while let Some(family) = match direction {
+            _ if !goes_on => None,
+            Direction::Ascending => families.next(),
+            Direction::Descending => families.next_back(),
+        } {
+            let mut entries = self.families[family].entries(direction, from, to)?;
+            let (mut rows, mut deletions, mut deletion_bytes) = (0_u64, 0, 0);
+            while let Some(entry @ (key, value)) = entries.entry() {
+                if let Some(value) = value {
+                    (rows, goes_on) = (rows + 1, visit(key, value));
+                    if !goes_on {
+                        break;
+                    }
+                } else {
+                    deletions += 1;
+                    deletion_bytes += block::entry_bytes(entry) as u64;
+                }
+                entries.advance()?;
+            }
+            if family == weeding::FAMILY
+                && deletions > rows
+                && deletion_bytes + entries.hidden_bytes >= weeding::MIN_WASTED_BYTES
+            {
+                let reached = entries.entry().map(|(key, _)| key);
+                weedy = Some(match direction {
+                    Direction::Ascending => from.into()..reached.unwrap_or(to).into(),
+                    Direction::Descending => reached.unwrap_or(from).into()..to.into(),
+                });
+            }
+            entries.finish()?;
+        }
+        Ok(weedy)
+    }
 }
 
 impl View for Version {
@@ -209,24 +258,6 @@ impl View for Version {
         to: &[u8],
         visit: &mut Visit,
     ) -> Result<(), Fault> {
-        let (mut families, mut goes_on) = (family_of(from)..=family_of(to), true);
-        while let Some(family) = match direction {
-            _ if !goes_on => None,
-            Direction::Ascending => families.next(),
-            Direction::Descending => families.next_back(),
-        } {
-            let runs = self.families[family].runs()?;
-            let runs = runs.map(|(run, start)| (run, Keys { from: from.max(start), to: Some(to) }));
-            let mut entries = Merged::new(runs, direction)?;
-            while let Some((key, value)) = entries.entry() {
-                goes_on = value.is_none_or(|value| visit(key, value));
-                if !goes_on {
-                    break;
-                }
-                entries.advance()?;
-            }
-            entries.finish()?;
-        }
-        Ok(())
+        self.scan_noting_weeds(direction, from, to, visit).map(drop)
     }
 }
