@@ -172,7 +172,7 @@ pub(crate) enum Product {
         digest_scan: Option<DigestScan>,
     },
     StoreChecked,
-    Donated(NodeId, Rows),
+    Donated { to: NodeId, rows: Rows, are_later: bool },
     Surveyed(Result<Arc<Survey>, Fault>),
     Attempted(Progress),
     Lent(NodeId, Rows),
@@ -311,17 +311,19 @@ impl Job {
                 store.reset(layout::SUMMARY, checkpoint::TRANSFER_IN_PROGRESS)?;
                 Product::Patched { stream: 0, replaced: StateHash::default(), digest_scan: None }
             }
-            Work::Donate(donation) => Product::Donated(donation.to, donation.run(hash_key)?),
+            Work::Donate(donation) => {
+                let (to, are_later) = (donation.to, donation.view.is_none());
+                Product::Donated { to, rows: donation.run(store, hash_key)?, are_later }
+            }
             Work::CheckStore => store.check().map(|()| Product::StoreChecked)?,
             Work::Survey => Product::Surveyed(Survey::of(&**store, hash_key).map(Arc::new)),
             Work::Mend(attempt) => Product::Attempted(attempt.run(&**store, hash_key)?),
             Work::Lend { to, view, request, range, chunk_bytes } => {
-                let view = view.unwrap_or_else(|| store.clone().snapshot());
                 let (rows, kept, is_outdated, has_many_changes) = Default::default();
                 let (until, selection) = (range.end.clone(), Selection::AllBut(Vec::new()));
                 let reply = Rows { request, until, rows, kept, is_outdated, has_many_changes };
                 let donation = Donation { to, view, range, selection, chunk_bytes, reply };
-                Product::Lent(to, donation.run(hash_key)?)
+                Product::Lent(to, donation.run(store, hash_key)?)
             }
             Work::Shelve(shelving) => Product::Shelved(shelving.run(&**store)),
             Work::Retrieve(retrieval) => Product::Retrieved(retrieval.run()),

@@ -12,7 +12,7 @@ use std::{ops::Range, sync::Arc};
 use lockstep_model::{
     Blob, Change, Digest, HashKey, HashMap, NodeId, StateHash,
     message::Rows,
-    store::{Fault, View},
+    store::{Fault, StateStore, View},
 };
 
 use super::changed_keys::ChangedKeys;
@@ -45,7 +45,8 @@ pub struct Digests {
 
 pub struct Donation {
     pub to: NodeId,
-    pub view: Arc<dyn View>,
+    /// Without one, it reads the store as it is.
+    pub view: Option<Arc<dyn View>>,
     pub range: Range<Blob>,
     pub selection: Selection,
     pub chunk_bytes: usize,
@@ -134,9 +135,9 @@ impl DigestScan {
 }
 
 impl Donation {
-    pub fn run(self, hash_key: &HashKey) -> Result<Rows, Fault> {
+    pub fn run(self, store: &Arc<dyn StateStore>, hash_key: &HashKey) -> Result<Rows, Fault> {
         let Donation { view, range, selection, chunk_bytes, mut reply, .. } = self;
-        let mut sent = 0;
+        let (view, mut sent) = (view.unwrap_or_else(|| store.clone().snapshot()), 0);
         match selection {
             Selection::AllBut(have) => {
                 let places: HashMap<Digest, usize> = have.iter().copied().zip(0..).collect();

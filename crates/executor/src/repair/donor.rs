@@ -11,6 +11,9 @@
 //! The recipient may later move on to a newer checkpoint, which begins another *round*. For that,
 //! the donor remembers which keys it writes. If they pass their share of memory it forgets them all,
 //! and the recipient has to compare the two stores again.
+//!
+//! A snapshot keeps compaction from freeing room. When writers need that, the donor gives it up, and serves the rest of
+//! the round from its store as it is. Such a round cannot be the last, and the next refreshes whatever was written during it.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -27,6 +30,9 @@ use super::{
     state_transfer::{STREAMS, ticket_for},
 };
 use crate::{context::Context, job::Work};
+
+/// Some round must keep its snapshot to the end. Those that only refresh get shorter, so after this many it is a short one.
+const MAX_REFRESHES_GIVEN_UP: u32 = 8;
 
 #[derive(Default)]
 pub struct Donor {
@@ -49,6 +55,8 @@ struct Session {
     previous: Option<(u64, u32)>,
     /// The keys written since the last offer, unless those are too many.
     written: Option<ChangedKeys>,
+    /// How many rounds that only refreshed have given up their snapshots.
+    refreshes_given_up: u32,
 }
 
 enum Stage {
@@ -61,7 +69,10 @@ enum Stage {
 struct Offered {
     summary: Bytes,
     watermark: Watermark,
-    view: Arc<dyn View>,
+    /// Until it is given up.
+    view: Option<Arc<dyn View>>,
+    /// Whether the round has asked for more than the changed keys.
+    has_copied: bool,
     ticket: u64,
     /// The keys written between the round before and this one, if they are known.
     changed: Option<ChangedKeys>,
@@ -104,7 +115,7 @@ impl Donor {
             }
             let (stage, served) = (if is_checked { Stage::Asked } else { Stage::Unchecked }, false);
             self.sessions
-                .insert(from, Session { id, heard, stage, served, previous: None, written: None });
+                .insert(from, Session { id, heard, stage, served, previous: None, written: None, refreshes_given_up: 0 });
         }
     }
 
@@ -116,7 +127,8 @@ impl Donor {
 
     pub fn want_newer(&mut self, from: NodeId, ticket: u64, round: u32, context: &mut Context) {
         let Some(session) = self.sessions.get_mut(&from) else { return };
-        if session.round() == round && session.offered(ticket).is_some() {
+        if session.round() == round && let Some(offered) = session.offered(ticket) {
+            session.refreshes_given_up += u32::from(offered.view.is_none() && !offered.has_copied);
             (session.stage, session.previous) = (Stage::Asked, Some((ticket, round)));
         }
         if session.previous == Some((ticket, round)) {
@@ -168,7 +180,8 @@ impl Donor {
                 session.stage = Stage::Offered(Offered {
                     summary: summary.clone(),
                     watermark: watermark.clone(),
-                    view: view.clone(),
+                    view: Some(view.clone()),
+ has_copied: false,
                     ticket: ticket_for(&summary),
                     changed: session.written.replace(ChangedKeys::default()),
                 });
@@ -190,6 +203,7 @@ impl Donor {
         let Some(Offered { view, watermark, changed, .. }) = session.offered(ticket) else {
             return;
         };
+        let copies = have.is_some();
         let selection = have.map(Selection::AllBut).or(changed.clone().map(Selection::Changed));
         if let Some(selection) = selection
             && self.scans.len() < 2 * STREAMS
@@ -217,6 +231,22 @@ impl Donor {
             }));
         }
         (session.heard, session.served) = (context.now, true);
+        if let Stage::Offered(offered) = &mut session.stage {
+            offered.has_copied |= copies;
+        }
+    }
+
+    /// Gives up the snapshots that a later round can make up for. One that has lost track of its keys might do so each time.
+    pub fn give_way(&mut self) {
+        for session in self.sessions.values_mut() {
+            if let Stage::Offered(offered) = &mut session.stage
+                && session.written.is_some()
+                && (session.previous.is_none() || offered.changed.is_some())
+                && session.refreshes_given_up < MAX_REFRESHES_GIVEN_UP
+            {
+                offered.view = None;
+            }
+        }
     }
 
     pub fn remind(
@@ -235,9 +265,9 @@ impl Donor {
         }
     }
 
-    pub fn scanned(&mut self, to: NodeId, rows: Rows, context: &mut Context) {
+    pub fn scanned(&mut self, to: NodeId, rows: Rows, are_later: bool, context: &mut Context) {
         self.scans.retain(|&scan| scan != (to, rows.request));
-        context.send(to, Sibling::Rows(rows));
+        context.send(to, if are_later { Sibling::LaterRows(rows) } else { Sibling::Rows(rows) });
     }
 
     pub fn forget_abandoned(&mut self, context: &Context) {

@@ -93,6 +93,8 @@ struct Round {
     watermark: Watermark,
     expected: StateHash,
     is_outdated: bool,
+    /// Whether the donor has sent rows of later checkpoints. Only the next round can then add up.
+    has_later_rows: bool,
     /// Not if the donor has just lost track of its keys. It might do so each time, and the copy
     /// would then never get to its end.
     may_end_early: bool,
@@ -212,7 +214,7 @@ impl Round {
     fn new(number: u32, summary: Bytes, label: Label, began: Time) -> Round {
         let Label { watermark, stored_hash: expected, .. } = label;
         let (ticket, is_outdated, may_end_early) = (ticket_for(&summary), false, true);
-        Round { number, began, ticket, summary, watermark, expected, is_outdated, may_end_early }
+        Round { number, began, ticket, summary, watermark, expected, is_outdated, has_later_rows: false, may_end_early }
     }
 }
 
@@ -230,7 +232,7 @@ impl StateTransfer {
     pub fn is_hopeless(&self, context: &Context) -> bool {
         match self.stage {
             Stage::Failed => true,
-            Stage::AwaitingNewer(..) if self.is_all_copied() => false,
+            Stage::AwaitingNewer(..) if self.is_whole() => false,
             _ => self.is_donor_silent(context),
         }
     }
@@ -288,7 +290,8 @@ impl StateTransfer {
     pub fn receive(&mut self, message: Sibling, context: &mut Context) {
         let is_awaiting = matches!(self.stage, Stage::AwaitingNewer(..));
         match message {
-            Sibling::Rows(rows) => self.receive_rows(rows, context),
+            Sibling::Rows(rows) => self.receive_rows(rows, false, context),
+            Sibling::LaterRows(rows) => self.receive_rows(rows, true, context),
             Sibling::NotPending { request, attempt } => {
                 for stream in &mut self.streams {
                     if let Step::Asking(Request { number, pull, sent_in, .. }) = &mut stream.step
@@ -369,7 +372,7 @@ impl StateTransfer {
         }
     }
 
-    fn receive_rows(&mut self, reply: Rows, context: &mut Context) {
+    fn receive_rows(&mut self, reply: Rows, are_later: bool, context: &mut Context) {
         let Rows { request, until, rows: mut writes, kept, is_outdated, has_many_changes } = reply;
         let asked = |it: &Stream| matches!(&it.step, Step::Asking(it) if it.number == request);
         let Some(index) = self.streams.iter().position(asked) else { return };
@@ -380,6 +383,7 @@ impl StateTransfer {
             unreachable!("just matched")
         };
         (self.heard, self.round.is_outdated) = (context.now, self.round.is_outdated | is_outdated);
+        self.round.has_later_rows |= are_later;
         context.counters.add(Event::TransferredRows, writes.len());
         let mut bytes = 0;
         for (key, value) in writes.iter().filter_map(|(key, value)| Some((key, value.as_ref()?))) {
@@ -501,7 +505,8 @@ impl StateTransfer {
         self.stage = Stage::AwaitingNewer(Pull::AT_ONCE, context.now);
         let Round { number, is_outdated, .. } = self.round;
         tracing::info!(number, is_outdated, "a round of the state transfer has ended");
-        if !self.is_all_copied() {
+        if !self.is_whole() {
+            self.whole_rounds = self.whole_rounds.saturating_add(self.is_all_copied().into());
             return;
         }
         let StateTransfer { donor, hash, round: Round { expected, began, .. }, .. } = *self;
@@ -537,6 +542,10 @@ impl StateTransfer {
         context.start(Work::Patch { stream: 0, writes, weighs: false, digest_scan: None });
     }
 
+    fn is_whole(&self) -> bool {
+ self.is_all_copied() && !self.round.has_later_rows
+}
+
     fn is_all_copied(&self) -> bool {
         self.streams.iter().all(|stream| stream.copied >= stream.end)
     }
@@ -545,7 +554,7 @@ impl StateTransfer {
         let (now, tuning) = (context.now, &context.tuning.pull);
         // With another donor both stores must be compared from their start, so a long transfer is worth a longer wait.
         let patience = match self.stage {
-            Stage::AwaitingNewer(..) if self.is_all_copied() => Duration::ZERO,
+            Stage::AwaitingNewer(..) if self.is_whole() => Duration::ZERO,
             _ => ((self.heard - self.began) / 4).min(tuning.donor_search_lifetime),
         };
         let is_late = |asked: Time| now > asked.max(self.heard) + tuning.donor_timeout + patience;

@@ -6,7 +6,7 @@
 //! no compaction that could make some. Until then room is *awaited*, and writers wait too.
 //!
 //! No compaction frees what a snapshot reads. Once snapshots have taken most of the room, those of callers give way.
-//! A state transfer and a backup's base keep theirs, and writers wait: under a steady load they would otherwise never end.
+//! So do a donor's. A backup's base keeps its own, and writers wait: under a steady load it would otherwise never end.
 //!
 //! Deletions go on, and live on the store's [`Margin`]. Each leaves a record of its id, even if it deletes nothing. So those
 //! that would leave a receipt end when the margin is thin. The others are rationed once it is gone, and never end for
@@ -199,6 +199,9 @@ impl Running {
         self.donor.is_hurried = self.disk_room.is_pinned;
         if self.disk_room.is_pinned {
             self.snapshots.give_way();
+            if self.scheduler.config().format >= 18 {
+ self.donor.give_way();
+}
         }
         if context.now < context.replays_until
             && (self.impediment(context.now).is_none() || !self.scheduler.has_room())

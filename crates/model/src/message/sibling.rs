@@ -84,6 +84,8 @@ pub enum Sibling {
     Leave {
         request: u64,
     },
+    /// Like [`Sibling::Rows`], but some may be of later checkpoints than the ticket's. Since format 18.
+    LaterRows(Rows),
 }
 
 /// The reply to [`Sibling::WantRows`], for its range up to `until`.
