@@ -94,7 +94,9 @@ pub(crate) enum Work {
         lists_keys: bool,
     },
     /// The store's room, between two checkpoints or during a slow one.
-    Measure { may_clear: bool },
+    Measure {
+        may_clear: bool,
+    },
     /// For a state transfer: commit some rows, and then compute the digests of the next range, if
     /// any.
     Patch {
@@ -172,7 +174,11 @@ pub(crate) enum Product {
         digest_scan: Option<DigestScan>,
     },
     StoreChecked,
-    Donated { to: NodeId, rows: Rows, are_later: bool },
+    Donated {
+        to: NodeId,
+        rows: Rows,
+        are_later: bool,
+    },
     Surveyed(Result<Arc<Survey>, Fault>),
     Attempted(Progress),
     Lent(NodeId, Rows),

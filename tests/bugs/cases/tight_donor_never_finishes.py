@@ -2,7 +2,8 @@
 
 Each replica has 100 MB of rows on a volume of 256 MiB. They are overwritten at 6.5 MB a second,
 and siblings' links carry 10. One replica has been away from the start. 0.2.0 holds writers back,
-and it serves within 15 s. CONTROL=1 has larger volumes. It needs root.
+and it serves within 15 s. CONTROL=1 has larger volumes. With CASE=writes no write may be
+refused meanwhile, or take over 3 s. It needs root.
 """
 
 import itertools
@@ -37,7 +38,9 @@ def write():
     while True:
         time.sleep(max(0, due - time.time()))
         due = max(due + 0.1 * WRITERS / MB_PER_SECOND, time.time() - 0.1)
-        answers[save(random.randrange(PLAYERS))] += 1
+        sent = time.time()
+        answer = save(random.randrange(PLAYERS))
+        answers[answer if time.time() - sent < 3 else f"{answer}, late"] += 1
 
 
 cluster.kill(NEW)
@@ -47,11 +50,12 @@ for _ in range(WRITERS):
     threading.Thread(target=write, daemon=True).start()
 time.sleep(20)
 began = time.time()
+answers.clear()
 cluster.start(NEW)
 serves = cluster.ready(NEW, seconds=120)
 transfers = cluster.log(NEW).count("fetching a sibling's state")
 conclude(
-    not serves,
+    not serves or (os.environ.get("CASE") == "writes" and set(answers) != {"committed"}),
     f"it serves: {serves}, after {time.time() - began:.0f} s and {transfers} transfers. "
     f"Writes got {dict(answers)}",
 )

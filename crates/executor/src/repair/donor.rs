@@ -114,8 +114,18 @@ impl Donor {
                 context.start(Work::CheckStore);
             }
             let (stage, served) = (if is_checked { Stage::Asked } else { Stage::Unchecked }, false);
-            self.sessions
-                .insert(from, Session { id, heard, stage, served, previous: None, written: None, refreshes_given_up: 0 });
+            self.sessions.insert(
+                from,
+                Session {
+                    id,
+                    heard,
+                    stage,
+                    served,
+                    previous: None,
+                    written: None,
+                    refreshes_given_up: 0,
+                },
+            );
         }
     }
 
@@ -127,7 +137,9 @@ impl Donor {
 
     pub fn want_newer(&mut self, from: NodeId, ticket: u64, round: u32, context: &mut Context) {
         let Some(session) = self.sessions.get_mut(&from) else { return };
-        if session.round() == round && let Some(offered) = session.offered(ticket) {
+        if session.round() == round
+            && let Some(offered) = session.offered(ticket)
+        {
             session.refreshes_given_up += u32::from(offered.view.is_none() && !offered.has_copied);
             (session.stage, session.previous) = (Stage::Asked, Some((ticket, round)));
         }
@@ -181,7 +193,7 @@ impl Donor {
                     summary: summary.clone(),
                     watermark: watermark.clone(),
                     view: Some(view.clone()),
- has_copied: false,
+                    has_copied: false,
                     ticket: ticket_for(&summary),
                     changed: session.written.replace(ChangedKeys::default()),
                 });

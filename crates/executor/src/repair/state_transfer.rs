@@ -214,7 +214,17 @@ impl Round {
     fn new(number: u32, summary: Bytes, label: Label, began: Time) -> Round {
         let Label { watermark, stored_hash: expected, .. } = label;
         let (ticket, is_outdated, may_end_early) = (ticket_for(&summary), false, true);
-        Round { number, began, ticket, summary, watermark, expected, is_outdated, has_later_rows: false, may_end_early }
+        Round {
+            number,
+            began,
+            ticket,
+            summary,
+            watermark,
+            expected,
+            is_outdated,
+            has_later_rows: false,
+            may_end_early,
+        }
     }
 }
 
@@ -543,8 +553,8 @@ impl StateTransfer {
     }
 
     fn is_whole(&self) -> bool {
- self.is_all_copied() && !self.round.has_later_rows
-}
+        self.is_all_copied() && !self.round.has_later_rows
+    }
 
     fn is_all_copied(&self) -> bool {
         self.streams.iter().all(|stream| stream.copied >= stream.end)

@@ -20,8 +20,14 @@ const REQUEST_LIFETIME: Duration = Duration::from_secs(2);
 pub(super) enum Leave {
     #[default]
     Unwanted,
-    Asked { request: u64, given_by: Option<NodeId>, until: Time },
-    Withdrawn { until: Time },
+    Asked {
+        request: u64,
+        given_by: Option<NodeId>,
+        until: Time,
+    },
+    Withdrawn {
+        until: Time,
+    },
     Held,
 }
 
@@ -67,7 +73,8 @@ impl Running {
             }
             _ => {
                 let request = context.random.u64(..);
-                let until = context.now + REQUEST_LIFETIME.mul_f64(0.5 + context.random.f64() / 2.0);
+                let until =
+                    context.now + REQUEST_LIFETIME.mul_f64(0.5 + context.random.f64() / 2.0);
                 self.leave = Leave::Asked { request, given_by: None, until };
                 for sibling in context.siblings() {
                     context.send(sibling, Sibling::WantLeave { request });
@@ -77,7 +84,10 @@ impl Running {
     }
 
     pub(super) fn give_leave(&mut self, to: NodeId, request: u64, context: &mut Context) {
-        if self.is_restartable() && !self.audit.is_mute(context.now) && self.leave.yield_to_sibling() {
+        if self.is_restartable()
+            && !self.audit.is_mute(context.now)
+            && self.leave.yield_to_sibling()
+        {
             context.send(to, Sibling::Leave { request });
         }
     }
@@ -95,7 +105,8 @@ fn no_two_replicas_have_leave_however_messages_are_delayed_and_repeated() {
             leaves[at] = Leave::Asked { request, given_by: None, until: Time::default() };
             sent.extend([1, 2].map(|step| (at, (at + step) % 3, request, false)));
         }
-        let (from, to, request, is_answer) = sent[rng.usize(sent.len().saturating_sub(12)..sent.len())];
+        let (from, to, request, is_answer) =
+            sent[rng.usize(sent.len().saturating_sub(12)..sent.len())];
         if is_answer {
             leaves[to].receive(NodeId::Replica(PartitionId(0), Zone::ALL[from]), request);
         } else if leaves[to].yield_to_sibling() {

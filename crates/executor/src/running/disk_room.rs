@@ -66,8 +66,15 @@ pub(super) struct DiskRoom {
 
 impl DiskRoom {
     pub fn new(measurement: Measurement, now: Time) -> DiskRoom {
-        let Measurement { room, lasting_room, margin, overdraft, is_pinned, is_compacting, wants_clearing } =
-            measurement;
+        let Measurement {
+            room,
+            lasting_room,
+            margin,
+            overdraft,
+            is_pinned,
+            is_compacting,
+            wants_clearing,
+        } = measurement;
         let is_full = room == 0 && !is_compacting;
         let interval =
             is_compacting.then_some(COMPACTING_INTERVAL).or(is_full.then_some(FULL_INTERVAL));
@@ -200,8 +207,8 @@ impl Running {
         if self.disk_room.is_pinned {
             self.snapshots.give_way();
             if self.scheduler.config().format >= 18 {
- self.donor.give_way();
-}
+                self.donor.give_way();
+            }
         }
         if context.now < context.replays_until
             && (self.impediment(context.now).is_none() || !self.scheduler.has_room())

@@ -85,7 +85,9 @@ impl Running {
                 self.inspection.pass(context.now, context.tuning.executor.min_inspection_rest);
             }
             Product::StoreChecked => self.donor.store_checked(context.now),
-            Product::Donated { to, rows, are_later } => self.donor.scanned(to, rows, are_later, context),
+            Product::Donated { to, rows, are_later } => {
+                self.donor.scanned(to, rows, are_later, context)
+            }
             Product::Shelved(places) => self.archive.stored(places, context),
             Product::Retrieved(replies) => self.archive.retrieved(replies, context),
             Product::ChangesWritten(written) => {

@@ -89,7 +89,9 @@ impl Running {
                 let gone = self.released.intersection(&dropped);
                 self.donor.want_rows(asker, (start..to, have), &gone, context);
             }
-            Message::Sibling(Sibling::WantLeave { request }) => self.give_leave(from, request, context),
+            Message::Sibling(Sibling::WantLeave { request }) => {
+                self.give_leave(from, request, context)
+            }
             Message::Sibling(Sibling::Leave { request }) => self.leave.receive(from, request),
             Message::Sibling(Sibling::WantSlices { after }) => {
                 self.archive.ask(from, Query::SlicesAfter(after));

@@ -40,7 +40,13 @@ impl<'a> Merged<'a> {
     ) -> Result<Merged<'a>, Fault> {
         let cursors = runs.filter_map(|(run, keys)| Cursor::new(run, keys, direction).transpose());
         let cursors = cursors.collect::<Result<Vec<_>, _>>()?;
-        let mut merged = Merged { cursors, heads: Vec::new(), direction, passed_key: Vec::new(), hidden_bytes: 0 };
+        let mut merged = Merged {
+            cursors,
+            heads: Vec::new(),
+            direction,
+            passed_key: Vec::new(),
+            hidden_bytes: 0,
+        };
         (0..merged.cursors.len()).for_each(|cursor| merged.insert(cursor));
         Ok(merged)
     }

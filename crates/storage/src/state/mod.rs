@@ -52,8 +52,8 @@ use lockstep_model::{
     Blob, Memory,
     change_log::ChangeLog,
     store::{
-        Direction, FAMILY_STARTS, Fault, IsSound, Margin, PlanClearing, Salvage, Scratch, StateStore, View,
-        Visit, Write,
+        Direction, FAMILY_STARTS, Fault, IsSound, Margin, PlanClearing, Salvage, Scratch,
+        StateStore, View, Visit, Write,
     },
 };
 use policy::{Backlog, Policy};
@@ -270,7 +270,11 @@ impl TableStore {
         }
     }
 
-    fn wait_for_room(&self, clearer: &mut Clearer, fits: impl Fn(&Space) -> bool) -> Result<(), Fault> {
+    fn wait_for_room(
+        &self,
+        clearer: &mut Clearer,
+        fits: impl Fn(&Space) -> bool,
+    ) -> Result<(), Fault> {
         let (dir, mut has_waited) = (&self.tree.directory.path, false);
         while self.tree.is_patient.load(Relaxed) {
             let space = self.space()?;
@@ -298,7 +302,11 @@ impl TableStore {
         Ok(self.get(key)?.is_none_or(|old| old.len() < value.len()))
     }
 
-    fn commit_with(&self, writes: &mut dyn Iterator<Item = Write>, clearer: &mut Clearer) -> Result<(), Fault> {
+    fn commit_with(
+        &self,
+        writes: &mut dyn Iterator<Item = Write>,
+        clearer: &mut Clearer,
+    ) -> Result<(), Fault> {
         // Anyone can delete absent keys, even on a full partition, and a merge would free nothing for those.
         let is_sparing = self.space()?.is_near_floor();
         let writes = writes
@@ -315,7 +323,10 @@ impl TableStore {
         }
         while let Some(family) = writes.peek().map(|(key, _)| family_of(key)) {
             let within = std::iter::from_fn(|| writes.next_if(|(key, _)| family_of(key) == family));
-            runs.push((family, self.write(family, within, clearer).map_err(|it| self.tree.excuse(it))?));
+            runs.push((
+                family,
+                self.write(family, within, clearer).map_err(|it| self.tree.excuse(it))?,
+            ));
         }
         self.tree.change(|version| {
             let mut runs = runs.into_iter();
@@ -397,8 +408,8 @@ impl View for TableStore {
         visit: &mut Visit,
     ) -> Result<(), Fault> {
         let weedy = self.tree.current().scan_noting_weeds(direction, from, to, visit)?;
- weedy.into_iter().for_each(|keys| weeding::name(&self.tree, keys));
- Ok(())
+        weedy.into_iter().for_each(|keys| weeding::name(&self.tree, keys));
+        Ok(())
     }
 }
 
@@ -450,7 +461,11 @@ impl StateStore for TableStore {
     }
 
     fn reset(&self, key: &[u8], value: &[u8]) -> Result<(), Fault> {
-        let (run, _) = self.write(family_of(key), [(key, Some(value))].into_iter(), &mut Clearer::new(self, None))?;
+        let (run, _) = self.write(
+            family_of(key),
+            [(key, Some(value))].into_iter(),
+            &mut Clearer::new(self, None),
+        )?;
         let growth = run::bytes_of(&run) as i64;
         // A merge under way would bring its rows back.
         self.stop_compaction();

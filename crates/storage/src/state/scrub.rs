@@ -61,8 +61,8 @@ impl Scrub {
                 if !goes_on || looked.elapsed() >= NAMES_INTERVAL {
                     _ = report(restore_deleted_files(&tree));
                     if goes_on {
- copies::make_missing(&tree);
-}
+                        copies::make_missing(&tree);
+                    }
                     looked = Instant::now();
                 }
                 goes_on
@@ -172,8 +172,7 @@ struct Uncached {
 
 impl Uncached {
     fn open(path: &Path) -> io::Result<Uncached> {
-        let file = match File::options().read(true).custom_flags(libc::O_DIRECT).open(path)
-        {
+        let file = match File::options().read(true).custom_flags(libc::O_DIRECT).open(path) {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => File::open(path),
             file => file,
         };

@@ -70,6 +70,63 @@ fn scan(
 
 #[test]
 fn it_reads_like_a_map_at_every_step_of_every_merge_and_after_restarts() {
+    assert_reads_like_a_map(|_, _| {});
+}
+
+#[test]
+fn it_does_so_too_while_ranges_are_weeded() {
+    let (mut rng, mut weedings) = (Rng::with_seed(1), 0);
+    assert_reads_like_a_map(|store, rows| {
+        let mut bounds = [0; 2].map(|_| rng.choice(rows.keys()).cloned().unwrap_or_default());
+        bounds.sort();
+        let ([start, end], before) = (bounds, store.tree.current().bytes());
+        weeding::weed(&store.tree, start..end, u64::MAX).unwrap();
+        weedings += usize::from(store.tree.current().bytes() < before);
+    });
+    assert!(weedings > 50, "{weedings}");
+}
+
+/// It has 100,000 rows in one layer. Then the first quarter is deleted, in commits of this many.
+fn queue_with_deletions(dir: &TempDir, per_commit: u32) -> TableStore {
+    let (store, key) = (open(dir), |it: u32| Blob::from(&it.to_be_bytes()[..]));
+    commit(&store, (0..100_000).map(|it| (key(it), Some("x".into()))));
+    for first in (0..25_000).step_by(per_commit as usize) {
+        commit(&store, (first..first + per_commit).map(|it| (key(it), None)));
+    }
+    compact(&store);
+    store
+}
+
+fn assert_is_weeded(store: &TableStore) {
+    let first_entry = || {
+        let version = store.tree.current();
+        let entries = version.families[0].entries(Direction::Ascending, &[], &[1]).unwrap();
+        entries.entry().unwrap().0.to_vec()
+    };
+    assert_eq!(first_entry(), [0; 4]);
+    store.start_compaction();
+    assert!(eventually(|| first_entry() == 25_000_u32.to_be_bytes()));
+    assert_eq!(scan(store, Direction::Ascending, (&[], &[1]), usize::MAX).unwrap().len(), 75_000);
+}
+
+fn eventually(condition: impl Fn() -> bool) -> bool {
+    (0..6000).map(|_| thread::sleep(WAIT_INTERVAL)).any(|()| condition())
+}
+
+#[test]
+fn no_scan_steps_over_a_long_stretch_that_one_commit_has_deleted() {
+    assert_is_weeded(&queue_with_deletions(&tempfile::tempdir().unwrap(), 25_000));
+}
+
+#[test]
+fn deletions_that_have_added_up_go_once_a_scan_has_met_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = queue_with_deletions(&dir, 5000);
+    scan(&store, Direction::Ascending, (&[], &[1]), 1).unwrap();
+    assert_is_weeded(&store);
+}
+
+fn assert_reads_like_a_map(mut meddle: impl FnMut(&TableStore, &Rows)) {
     let (mut resumed, mut concurrent, mut deepest) = (0, 0, 0);
     for seed in 0..8 {
         let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(seed));
@@ -102,6 +159,7 @@ fn it_reads_like_a_map_at_every_step_of_every_merge_and_after_restarts() {
             let table_bytes = rng.choice([5000, 30_000, 400_000, 3_000_000]).unwrap();
             (0..rng.u8(..4)).for_each(|_| _ = compact_a_little(&store, table_bytes));
 
+            meddle(&store, &rows);
             let version = store.tree.current();
             let merges = version.families[0].layers.iter().flat_map(|it| &it.merge).count();
             concurrent += usize::from(merges > 1);

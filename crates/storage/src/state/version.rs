@@ -162,8 +162,14 @@ impl Family {
         Ok(self.layers.iter().rev().flat_map(Layer::runs))
     }
 
-    pub fn entries<'a>(&'a self, direction: Direction, from: &'a [u8], to: &'a [u8]) -> Result<Merged<'a>, Fault> {
-        let runs = self.runs()?.map(|(run, start)| (run, Keys { from: from.max(start), to: Some(to) }));
+    pub fn entries<'a>(
+        &'a self,
+        direction: Direction,
+        from: &'a [u8],
+        to: &'a [u8],
+    ) -> Result<Merged<'a>, Fault> {
+        let runs =
+            self.runs()?.map(|(run, start)| (run, Keys { from: from.max(start), to: Some(to) }));
         Merged::new(runs, direction)
     }
 }

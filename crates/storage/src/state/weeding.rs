@@ -22,10 +22,11 @@ use lockstep_model::{
 };
 
 use super::{
-    block, filter,
+    block,
     compaction::BYTES_BETWEEN_RESTS,
+    filter,
     merged::Merged,
-    run::{self, Cursor, Keys, Run},
+    run::{self, Keys, Run},
     table::Table,
     tree::Tree,
     version::Family,
@@ -115,7 +116,10 @@ pub fn weed(tree: &Tree, keys: Range<Blob>, room_bytes: u64) -> Result<(), Fault
     let mut weeded = BTreeMap::<u64, Weeded>::new();
     for table in &tables {
         if tree.is_stopping.load(Relaxed) {
-            weeded.values().flat_map(|it| &it.rest).for_each(|it| _ = std::fs::remove_file(it.path()));
+            weeded
+                .values()
+                .flat_map(|it| &it.rest)
+                .for_each(|it| _ = std::fs::remove_file(it.path()));
             return Ok(());
         }
         weeded.insert(table.id.number, bed.rewrite(table, tree)?);
@@ -172,7 +176,12 @@ impl Bed {
         let end = entries.entry().map_or(keys.end.clone(), |(key, _)| key.into());
         let hash_sum = hash_sum.wrapping_add(filter::hash_of(&end));
         let wasted_bytes = deletion_bytes + entries.hidden_bytes;
-        entries.finish().map(|()| Bed { keys: keys.start.clone()..end, live, wasted_bytes, hash_sum })
+        entries.finish().map(|()| Bed {
+            keys: keys.start.clone()..end,
+            live,
+            wasted_bytes,
+            hash_sum,
+        })
     }
 
     fn is_weed(&self, key: &[u8]) -> bool {
@@ -181,7 +190,8 @@ impl Bed {
     }
 
     fn has_weeds_in(&self, table: &Arc<Table>) -> Result<bool, Fault> {
-        let mut entries = entries_of(table, Keys { from: &self.keys.start, to: Some(&self.keys.end) })?;
+        let mut entries =
+            entries_of(table, Keys { from: &self.keys.start, to: Some(&self.keys.end) })?;
         while entries.entry().is_some_and(|(key, _)| !self.is_weed(key)) {
             entries.advance()?;
         }
@@ -218,4 +228,8 @@ impl Bed {
             false => Err(Fault::Corrupt("a key has changed while its range was weeded".into())),
         }
     }
+}
+
+fn entries_of<'a>(table: &'a Arc<Table>, keys: Keys<'a>) -> Result<Merged<'a>, Fault> {
+    Merged::new([(std::slice::from_ref(table), keys)].into_iter(), Direction::Ascending)
 }
