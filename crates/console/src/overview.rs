@@ -249,11 +249,11 @@ pub(crate) fn list(items: impl Iterator<Item = impl ToString>) -> Option<String>
 fn refilling(siblings: &[&NodeReport]) -> Vec<String> {
     let has_gap = |it: &NodeStatus| counter(it, "change_log_has_gap") > 0;
     let lacking = siblings.iter().filter(|it| it.status.as_ref().is_ok_and(has_gap));
-    // A gap that all have may be there for good.
-    if lacking.clone().count() == siblings.len() {
-        return Vec::new();
-    }
-    let may_fill = |it: &NodeStatus| counter(it, "change_log_gap_lasts") == 0;
+    // Release 0.2.0 does not say whether its gap lasts. One that all have may.
+    let all_lack = lacking.clone().count() == siblings.len();
+    let may_fill = |it: &NodeStatus| {
+        it.counters.get("change_log_gap_lasts").map_or(!all_lack, |&lasts| lasts == 0)
+    };
     let refilling = lacking.filter(|it| it.status.as_ref().is_ok_and(may_fill));
     refilling.map(|it| it.node.name.clone()).collect()
 }

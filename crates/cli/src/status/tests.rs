@@ -230,6 +230,22 @@ fn a_change_log_is_waited_for_while_a_sibling_can_refill_it() {
 }
 
 #[test]
+fn gaps_on_all_three_replicas_are_waited_for_until_none_can_be_filled() {
+    let mut fleet = Fleet::healthy();
+    (0..FLEET.lanes).for_each(|lane| fleet.node(&format!("seq-{lane}-0")).lane_leader = true);
+    let names = ["rep-5-0", "rep-5-1", "rep-5-2"];
+    for name in names {
+        fleet.node(name).counters.insert("change_log_has_gap".into(), 1);
+        fleet.node(name).counters.insert("change_log_gap_lasts".into(), 0);
+    }
+    for name in names {
+        assert!(!fleet.overview().is_whole());
+        fleet.node(name).counters.insert("change_log_gap_lasts".into(), 1);
+    }
+    assert!(fleet.overview().is_whole());
+}
+
+#[test]
 fn a_gap_that_both_siblings_have_trimmed_is_not_waited_for() {
     let mut fleet = Fleet::healthy();
     (0..FLEET.lanes).for_each(|lane| fleet.node(&format!("seq-{lane}-0")).lane_leader = true);
