@@ -67,7 +67,15 @@ It came with [V22](v22-deletions-fill-full-disks.md) and [H30](h30-disk-full-out
 
 **Cost.** The checkpoint after such a wait is larger.
 
+## The third fix
+
+**A script that showed nothing.** `outrun_compaction.py` and `compaction_pauses_writers.py` failed their set-up, which demands that replicas run out of room. Since merges give room back table by table,
+their one caller no longer outruns compaction: the disks peaked at 1.2 times the data. `many_outrun_compaction.py` has the same data, disks and timeouts, eight callers and twice the trades, and allows no refusal at all.
+All three replicas run out of room there, and the longest wait was 0.2 s.
+
+**Short pauses refused a crowd.** With 50 callers, 280 of 9,880 trades got `overloaded`, though no pause passed 0.4 s: all but 32 were turned away at once.
+Now all may wait as long as they would for a failover, and the last 32 until their timeout. `CASE=crowd` shows it. The burst after a pause can be that much larger.
+
 ## What remains
 
-Writers are still paused, and not slowed evenly. If they outrun compaction for longer than their timeout, they get `overloaded`, as in any other overload.
-`compaction_pauses_writers.py` got no refusal in one run with this fix, but gave no verdict, since only one replica ran short of room.
+Writes that outrun compaction for good must be refused in the end. A disk takes only so many bytes a second and memory holds only so many requests, so that is overload like any other.

@@ -2,7 +2,7 @@
 
 It is disk_outgrows_sizing.py with eight callers who never wait: 128 MB of items on volumes of 2.5
 times that change hands six times. No trade may be refused within its timeout of 3 s, or with
-CASE=impatient of 1 s. It needs `unshare`.
+CASE=impatient of 1 s. CASE=crowd has 50 callers. It needs `unshare`.
 """
 
 import os
@@ -16,7 +16,8 @@ from concurrent.futures import ThreadPoolExecutor
 from common import conclude, say, word
 from volumes import Volumes
 
-CALLERS, ITEMS, AT_ONCE, PLAYERS, TURNOVERS = 8, 16_000, 20, 2000, 6
+ITEMS, PLAYERS, TURNOVERS = 16_000, 2000, 6
+CALLERS, AT_ONCE = (50, 10) if os.environ.get("CASE") == "crowd" else (8, 20)
 TIMEOUT_MS = 1000 if os.environ.get("CASE") == "impatient" else 3000
 cluster = Volumes(305, settings="checkpoint_interval_s = 1")
 owners, answers, waits, lacked_room, stop = {}, Counter(), [], set(), threading.Event()

@@ -52,15 +52,18 @@ impl ThrottleQueue {
     }
 
     pub fn turns_away(&self, queue: Queue) -> bool {
-        let takes_few = self.outwaited.contains_key(&queue)
-            || queue.throttle_reason.patience() == Patience::FewOnly;
-        takes_few && self.queues.get(&queue).map(VecDeque::len) >= Some(FEW_WAITERS)
+        self.outwaited.contains_key(&queue)
+            && self.queues.get(&queue).map(VecDeque::len) >= Some(FEW_WAITERS)
+    }
+
+    pub fn has_few(&self, queue: Queue) -> bool {
+        self.queues[&queue].len() <= FEW_WAITERS
     }
 
     /// Whether its requests are light, are few, and their tenant has few in other queues.
     pub fn is_sparse(&self, queue: Queue) -> bool {
         !queue.payer.heavy
-            && self.queues[&queue].len() <= FEW_WAITERS
+            && self.has_few(queue)
             && self.waiters[&queue.payer] <= MAX_SPARSE_WAITERS
     }
 

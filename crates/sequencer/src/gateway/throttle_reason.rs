@@ -69,8 +69,8 @@ pub enum Patience {
     /// Until its timeout while few wait, and otherwise as for a failover. So few are no overload, and what
     /// they wait for may be another token's work.
     WhileFew,
-    /// Until its timeout, and only a few are let in. They are all released at once, into what may be little room.
-    FewOnly,
+    /// As for a failover, and the last few until their timeout. More would be a burst, into what may be little room.
+    LastFew,
 }
 
 /// One row of the table.
@@ -122,9 +122,9 @@ impl ThrottleReason {
             Reason::DiskFull(at) =>
                 (None, Refusal::DiskFull(at), ThrottledDiskFull, "the disks of PLACE are full"),
             Reason::ReceiptQuota(at) =>
-                (None, Refusal::DiskFull(at), ThrottledDiskFull, "CALLER has used its quota of the disks of PLACE for receipts"),
+                (None, Refusal::ReceiptQuota(at), ThrottledDiskFull, "CALLER has used its quota of the disks of PLACE for receipts"),
             Reason::Compacting(_) =>
-                (FewOnly, Overloaded, ThrottledDiskFull, "the disks of PLACE have no room until a compaction ends"),
+                (LastFew, Overloaded, ThrottledDiskFull, "the disks of PLACE have no room until a compaction ends"),
             Reason::GateFull(gate @ GateId::Sequencer, _) =>
                 (None, over_share(gate), SequencerGateFull, "CALLER sends more WHAT than its share of PLACE"),
             Reason::GateFull(GateId::Partition(_), Flow { hot: Some(_), .. }) =>

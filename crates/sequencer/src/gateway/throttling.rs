@@ -83,7 +83,7 @@ impl Gateway {
     fn may_wait_until_timeout(&self, reason: ThrottleReason, queue: Queue) -> bool {
         let may_wait = match reason.patience() {
             Patience::WhileFew => self.throttle_queue.is_sparse(queue),
-            Patience::FewOnly => true,
+            Patience::LastFew => self.throttle_queue.has_few(queue),
             _ => false,
         };
         may_wait && !self.draining
