@@ -243,7 +243,7 @@ impl Checkpoint {
         }
         let builds: Vec<_> =
             builds.into_iter().map(|(it, code)| (layout::build_key(it), code)).collect();
-        let mut rest = codec::encode(&summary);
+        let mut rest = Bytes::from(codec::encode_sized(&summary));
         let label = codec::encode(&Label {
             watermark: summary.watermark(),
             stored_hash: summary.stored_hash(),

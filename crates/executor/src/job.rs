@@ -9,7 +9,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, Digest, HashKey, NodeId, Position, Settings, StateHash,
+    Blob, Change, Digest, HashKey, NodeId, Position, Settings, StateHash, catalog,
     change_log::{Block, Holdings},
     message::{Message, Rows, SeedPart, Watermark},
     store::{Fault, Margin, StateStore, View, writes_of},
@@ -247,8 +247,15 @@ impl Job {
                     log.truncate(restored.summary.recording.logged)?;
                 }
                 let room = Measurement::of(&**store)?;
-                if let Some(Restored { records, .. }) = &mut restored {
-                    records.receipts.count_if_near_quota(&**store, room.lasting_room)?;
+                if let Some(Restored { records, summary, .. }) = &mut restored {
+                    let tokens = summary
+                        .catalog
+                        .find(catalog::TOKENS.as_bytes(), summary.admitted.epoch.next().start());
+                    records.receipts.count_if_near_quota(
+                        &**store,
+                        room.lasting_room,
+                        tokens.is_some(),
+                    )?;
                 }
                 Product::Restored(restored.map(Box::new), room, log.holdings(), store.clone())
             }

@@ -1,9 +1,11 @@
 """A shrink under large transactions takes a source replica past its memory budget.
 
 Four writers each overwrite 8 MB of a tag of their own, on replicas with 512 MB. With CONTROL=1 the
-load runs for 30 s without a shrink.
+load runs for 30 s without a shrink. With CASE=trailing one source is paused for 3 s in every 5.
 """
 
+import os
+import signal
 import threading
 import time
 
@@ -25,12 +27,21 @@ def overwrite(tag):
         write(tag, 0)
 
 
+def stutter(process):
+    while not stop.wait(2):
+        process.send_signal(signal.SIGSTOP)
+        stop.wait(3)
+        process.send_signal(signal.SIGCONT)
+
+
 for tag in tags:
     for batch in range(3):
         assert any(write(tag, batch) == "committed" or stop.wait(1) for _ in range(20))
 for tag in tags:
     threading.Thread(target=overwrite, args=[tag], daemon=True).start()
 time.sleep(5)
+if os.environ.get("CASE") == "trailing":
+    threading.Thread(target=stutter, args=[cluster.processes["rep-1-2"]], daemon=True).start()
 code = time.sleep(30) if CONTROL else cluster.run("resize", "--yes", "--partitions", "1")[0]
 stop.set()
 peaks = [cluster.memory_mib(name, "VmHWM") for name in cluster.replicas]

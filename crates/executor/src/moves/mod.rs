@@ -139,6 +139,11 @@ impl Part {
         self.notes.as_ref()?.unstored.wanted_checkpoint(max_bytes)
     }
 
+    /// Whether a task has been admitted that will take some of the notes.
+    pub fn owes_page(&self) -> bool {
+        self.notes.is_some() && self.finished < self.admitted
+    }
+
     pub fn noted_bytes(&self) -> usize {
         self.notes.as_ref().map_or(0, Notes::bytes)
     }
@@ -192,9 +197,8 @@ impl Moving {
 
     /// The tasks for a slice that moves the horizon of receipts. To be called before [`Moving::admit`].
     pub fn fences(&self, config: &Config) -> Vec<MoveTask> {
-        let owes_page = |part: &Part| part.notes.is_some() && part.finished < part.admitted;
         let copying = config.moves.active.iter().filter(|it| it.phase == Phase::Copying);
-        let fenced = copying.filter(|it| self.parts.get(&it.id).is_some_and(owes_page));
+        let fenced = copying.filter(|it| self.parts.get(&it.id).is_some_and(Part::owes_page));
         fenced.map(|of| MoveTask { of: of.clone(), action: Action::Fence }).collect()
     }
 

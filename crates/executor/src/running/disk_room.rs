@@ -145,11 +145,11 @@ impl Running {
         self.disk_room.carried_bytes = self.carried_bytes();
     }
 
-    pub(super) fn disk_state(&self) -> DiskState {
+    pub(super) fn disk_state(&mut self) -> DiskState {
         let takes_receipts =
             self.disk_room.margin == Margin::Ample && self.scheduler.config().format >= 18;
         let census = &self.scheduler.state().records.receipts.totals().census;
-        let over_quota = census.over_quota(self.disk_room.lasting_bytes);
+        let over_quota = self.overdrafts.review(census, self.disk_room.lasting_bytes);
         match self.disk_room_left() {
             0 if self.disk_room.is_full && takes_receipts => DiskState::FullOfRows,
             0 if self.disk_room.is_full => DiskState::Full,
@@ -202,6 +202,7 @@ impl Running {
         {
             return Err(Fault::NoRoom);
         }
+        self.squeeze_writes(context)?;
         self.ask_for_leave(context);
         self.donor.is_hurried = self.disk_room.is_pinned;
         if self.disk_room.is_pinned {
@@ -225,6 +226,20 @@ impl Running {
         };
         self.scheduler.state_mut().records.lacks_disk =
             self.disk_room.is_full && self.disk_room.margin != Margin::Ample;
+        Ok(())
+    }
+
+    /// A slow disk need store only each row's last write, so the others must not keep the replica from running.
+    fn squeeze_writes(&mut self, context: &Context) -> Result<(), Fault> {
+        let max_bytes = context.tuning.executor.write_buffer_overrun_factor
+            * context.settings.memory.checkpoint_bytes;
+        if self.checkpointing
+            && self.scheduler.state().cache.write_buffer_bytes() > max_bytes
+            && (self.checkpoint_age(context.now) >= SLOW_CHECKPOINT
+                || self.impediment(context.now).is_some())
+        {
+            self.scheduler.state_mut().cache.squeeze_write_buffer()?;
+        }
         Ok(())
     }
 

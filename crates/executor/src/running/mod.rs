@@ -67,6 +67,7 @@ use crate::{
     recon,
     repair::{Archive, Audit, Donor, Inspection, Scrub},
     schedule::{Scheduler, Turn},
+    state::Overdrafts,
     subscription::Subscription,
 };
 
@@ -99,6 +100,7 @@ pub struct Running {
     pub watermark: Watermark,
     disk_room: DiskRoom,
     leave: clearing::Leave,
+    pub overdrafts: Overdrafts,
     has_starved_ready: bool,
     pileup: Pileup,
     held_results: HeldResults,
@@ -183,6 +185,7 @@ impl Running {
             watermark,
             disk_room: DiskRoom::new(measurement, now),
             leave: Default::default(),
+            overdrafts: Overdrafts::default(),
             has_starved_ready: false,
             held_results: HeldResults::default(),
             pileup: Pileup::default(),

@@ -10,8 +10,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_model::{
-    Counters, Epoch, Event, PartitionId, Settings, Slot, SlotSet, StateHash, message::Watermark,
-    moves::MoveId, slice::Slice,
+    Counters, Epoch, Event, PartitionId, Settings, Slot, SlotSet, StateHash, limits,
+    message::Watermark, moves::MoveId, slice::Slice,
 };
 
 use super::{
@@ -270,6 +270,18 @@ impl Scheduler {
             Wait::Turn => true,
         });
         self.ready.extend(woken.map(|(id, _)| id));
+    }
+
+    /// Whether later slices must wait until pages have taken the notes. A source that trails its siblings holds no request
+    /// back, and would note all of its backlog while a page waits for the disk. Nothing waits here for another partition.
+    #[inline]
+    pub fn awaits_own_pages(&self) -> bool {
+        let owing = self.moving().parts.values().filter(|it| it.owes_page());
+        let needs_others =
+            |(_, wait): &(_, Wait)| matches!(wait, Wait::Task(..) | Wait::SentLogRoom(_));
+        owing.map(|it| it.unsent_bytes()).sum::<usize>()
+            > self.memory.checkpoint_bytes + 2 * limits::TXN_BYTES
+            && (self.is_loading() || !self.move_tasks.waiting.iter().any(needs_others))
     }
 
     pub fn slots_read(&mut self, id: TaskId, found: Found) {

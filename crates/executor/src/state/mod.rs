@@ -42,8 +42,8 @@ use lockstep_model::{
     txn::Access,
 };
 pub use records::{
-    AsOf, Kept, RecordLoad, RecordShares, RecordTotals, Records, hash_of_chunk, read_whole,
-    receipts, slot_of_record,
+    AsOf, Kept, Overdrafts, RecordLoad, RecordShares, RecordTotals, Records, hash_of_chunk,
+    read_whole, receipts, slot_of_record,
 };
 pub use row_hashes::RowHashes;
 pub use slot_sums::SlotSums;

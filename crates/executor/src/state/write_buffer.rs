@@ -28,6 +28,8 @@ pub struct WriteBuffer {
     bytes: usize,
     /// The sum of the fingerprints of the keys that are deleted, which have no checksum.
     deleted: Wrapping<u64>,
+    /// Whether a [squeeze](WriteBuffer::squeeze) has found too little to drop.
+    is_dense: bool,
 }
 
 /// Stands for a write, and sorts by its key as far as it holds that, and then newest first. From the top: the
@@ -78,7 +80,13 @@ impl Rank {
 
 impl WriteBuffer {
     pub fn new() -> WriteBuffer {
-        WriteBuffer { full: Vec::new(), open: Vec::new(), bytes: 0, deleted: Wrapping(0) }
+        WriteBuffer {
+            full: Vec::new(),
+            open: Vec::new(),
+            bytes: 0,
+            deleted: Wrapping(0),
+            is_dense: false,
+        }
     }
 
     pub fn take(&mut self) -> WriteBuffer {
@@ -212,6 +220,29 @@ impl WriteBuffer {
         })
     }
 
+    /// Keeps only each key's last write, if that frees half. Gives the bytes that it has freed.
+    pub fn squeeze(&mut self) -> Result<usize, Fault> {
+        if self.is_dense {
+            return Ok(0);
+        }
+        let mut kept = WriteBuffer::new();
+        for (key, value) in self.sorted(self.check(|| {})?) {
+            let value = value.map(|it| checksum::check(key, it)).transpose()?;
+            let (&head, rest) = key.split_first_chunk().expect("it was written with one");
+            kept.append(head, &[], rest, value);
+            if kept.bytes > self.bytes / 2 {
+                break;
+            }
+        }
+        self.is_dense = kept.bytes >= self.bytes / 2;
+        if self.is_dense {
+            return Ok(0);
+        }
+        // The new checksums must not cover for a bit that has flipped meanwhile.
+        self.check(|| {})?;
+        Ok(std::mem::replace(self, kept).bytes - self.bytes)
+    }
+
     /// Adds each key's last write to `kept`, in order. The ranks leave out `skipped` bytes, in which the keys agree.
     fn keep_newest(
         &self,
@@ -282,6 +313,25 @@ mod tests {
                 .sorted(buffer.check(|| {}).unwrap())
                 .eq(expected.iter().map(|it| (&it.0[..], it.1.as_deref())))
         );
+    }
+
+    #[test]
+    fn a_squeeze_frees_what_has_been_overwritten_and_changes_nothing_that_is_stored() {
+        let (mut rng, mut buffers) =
+            (fastrand::Rng::with_seed(1), [0; 2].map(|_| WriteBuffer::new()));
+        for number in 1..=20_000 {
+            let (key, value) =
+                ([rng.u8(..40)], rng.bool().then(|| vec![rng.u8(..); rng.usize(..3000)]));
+            buffers
+                .iter_mut()
+                .for_each(|it| it.push(Slot(3), b"tag", &key, value.as_deref(), true));
+            if number % 1000 == 0 {
+                assert!(buffers[0].squeeze().unwrap() > buffers[0].bytes());
+            }
+        }
+        assert_eq!(buffers[0].squeeze(), Ok(0));
+        let [squeezed, whole] = buffers.each_ref().map(|it| it.sorted(it.check(|| {}).unwrap()));
+        assert!(squeezed.eq(whole));
     }
 
     #[test]

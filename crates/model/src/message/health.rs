@@ -118,7 +118,14 @@ pub enum DiskState {
     /// It is full, but can still take the receipts of deletions. Since format 18.
     FullOfRows,
     /// It has room, but these tenants have used their quota of it for receipts. Since format 18.
-    FullForReceiptsOf(Vec<Tenant>),
+    FullForReceiptsOf(Vec<(Tenant, ReceiptUse)>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReceiptUse {
+    /// Only its deletions may leave more.
+    AtQuota,
+    Overdrawn,
 }
 
 impl DiskState {
@@ -127,7 +134,9 @@ impl DiskState {
         let mut disks = Vec::from_iter(disks);
         disks.sort_unstable_by_key(|disk| match disk {
             DiskState::HasRoom => (0, 0),
-            DiskState::FullForReceiptsOf(tenants) => (0, tenants.len()),
+            DiskState::FullForReceiptsOf(tenants) => {
+                (0, tenants.iter().map(|&(_, it)| 1 + it as usize).sum())
+            }
             DiskState::AwaitsRoom => (1, 0),
             DiskState::FullOfRows => (2, 0),
             DiskState::Full => (3, 0),

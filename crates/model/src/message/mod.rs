@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 pub use consensus::{Consensus, Custody, RaftKind, RaftMessage, RecoveryResponse, Registry};
 pub use gates::{Ask, Class, Flow, GateId, Grant, Hot, Pace};
-pub use health::{Claim, DiskState, HealthIssue, Payer, StuckLocks};
+pub use health::{Claim, DiskState, HealthIssue, Payer, ReceiptUse, StuckLocks};
 pub use recon::{ReconQuery, Trip};
 use serde::{Deserialize, Serialize};
 pub use sibling::{Rows, Sibling};

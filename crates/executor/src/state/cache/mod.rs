@@ -409,6 +409,11 @@ impl Cache {
         }
     }
 
+    pub fn squeeze_write_buffer(&mut self) -> Result<(), lockstep_model::store::Fault> {
+        self.replaced_bytes = self.replaced_bytes.saturating_sub(self.write_buffer.squeeze()?);
+        Ok(())
+    }
+
     /// Takes the writes since the last checkpoint, for the next.
     pub fn take_write_buffer(&mut self) -> (WriteBuffer, CheckpointNumber) {
         self.close_pack();

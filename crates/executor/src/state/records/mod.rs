@@ -20,6 +20,7 @@ pub mod receipts;
 #[cfg(test)]
 mod tests;
 
+pub use census::Overdrafts;
 use lockstep_model::{
     Blob, Change, Digest, ExecResult, IdKind, LogTime, Settings, Slot, SlotSet, StateHash, Tenant,
     Window, Zone, codec,

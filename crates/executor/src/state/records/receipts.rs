@@ -271,11 +271,17 @@ impl Receipts {
     }
 
     /// Takes the whole [`Census`] at a start, if a token could reach its quota before checkpoints have taken it.
-    pub fn count_if_near_quota(&mut self, store: &dyn View, room_bytes: u64) -> Result<(), Fault> {
+    pub fn count_if_near_quota(
+        &mut self,
+        store: &dyn View,
+        room_bytes: u64,
+        has_token_table: bool,
+    ) -> Result<(), Fault> {
         // Fewer stay within a quota even if they grow by a third.
         if self.totals.bytes > room_bytes / 4 * 3 {
             self.totals.count_more(store, COUNTED_BYTES)?;
-            if self.totals.census.has_seen_a_token() {
+            // A cluster without tokens has no quotas. The root token is in no table.
+            if has_token_table || self.totals.census.has_seen_a_token() {
                 self.totals.count_more(store, usize::MAX)?;
             }
         }

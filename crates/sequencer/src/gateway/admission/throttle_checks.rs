@@ -2,7 +2,7 @@
 
 use lockstep_model::{
     LaneId, PartitionId, Tenant,
-    message::{DepositRoom, DiskState, HealthIssue, Payer},
+    message::{DepositRoom, DiskState, HealthIssue, Payer, ReceiptUse},
     quota,
 };
 
@@ -137,8 +137,10 @@ impl Admission {
         match disk {
             DiskState::HasRoom => None,
             DiskState::FullForReceiptsOf(tenants) => {
-                let is_over = tenants.contains(&submission.caller.tenant) && !submission.is_urgent;
-                (leaves_receipt && is_over && grows())
+                let is_over = tenants.iter().any(|&(tenant, it)| {
+                    tenant == submission.caller.tenant && (it == ReceiptUse::Overdrawn || grows())
+                });
+                (leaves_receipt && is_over && !submission.is_urgent)
                     .then_some(ThrottleReason::ReceiptQuota(partition))
             }
             DiskState::AwaitsRoom => {
