@@ -13,5 +13,9 @@ until pages have taken the bursts. That also bounds a page, which holds all writ
 
 **Cost.** Each move can take 64 MiB more of its source's memory. While bursts pile up, requests for all of the move's slots wait, and can get `hot_key`.
 
-**What remains.** An independent test of the fix, by a model, had four such writers during a shrink. In 3 runs of 11, one source replica peaked at 634 to 762 MiB, with a budget of 512 (`move_bursts_pass_budget.py`).
-Three more runs sampled the replicas' counters, but peaked at 358 MiB or less, so the cause is not known. The suspects are the bursts' room, which is outside every share, and that a source which trails its siblings holds no request back.
+**A source passed its budget.** An independent test of the fix, by a model, had four such writers during a shrink. In 3 runs of 11, one source replica peaked at 634 to 762 MiB, with a budget of 512 (`move_bursts_pass_budget.py`).
+A source that trails its siblings holds no request back. While one page waited for its disk, it ran its whole backlog and noted all of it, and each checkpoint encoded those notes once more.
+Pausing one source for 3 s in every 5 (`CASE=trailing`) took it to 670 MiB.
+
+A source now admits no slices while admitted pages owe more than 16 MiB and a checkpoint's share, and wait only for its own disk (`Scheduler::awaits_own_pages`). The same replica peaked at 290 and 298 MiB.
+That replica's other transactions wait for those reads too. It does not wait for a page that needs another partition.

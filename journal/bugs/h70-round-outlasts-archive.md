@@ -14,4 +14,11 @@
 
 **Cost.** Siblings can keep 16 GiB by default for a replica that is behind, where they kept 2.
 
-**What remains.** The limit is eight times as far, and is still a limit. A replica that replays or fetches more slowly than the load writes never catches up. Only slowing the callers could change that.
+**A replay slower than its load.** In `replay_slower_than_load.py` the load overwrites four rows. The write buffer kept every version, so the replica could run only 16 MiB of it for each checkpoint of several seconds.
+A replica that waits for a slow checkpoint now keeps only each key's last write, if that frees half of the buffer (`WriteBuffer::squeeze`). It sorts on the executor's thread, which had nothing to run. The script is clear.
+
+**What remains, and why no design avoids it.** Let callers store `w` bytes a second of new, random values, and let the replica's link or disk take `r < w`. To serve, it must hold all that has been committed.
+Those values cannot be compressed or computed, so after `t` seconds it lacks at least `(w - r) t` bytes, whatever is sent and in whatever order. Only refusing callers could end that, and then one slow machine would set the pace of two sound ones,
+against the promise that a slow replica is not waited for. The same holds for a processor that runs the load more slowly than it comes, as long as each replica executes it.
+
+That proof does not cover one case: a round of a transfer that lasts longer than the inputs need to fill an archive, which is up to four times the memory budget.

@@ -35,9 +35,16 @@ a zeroed sector, a cut or its removal. All 28 clusters came back with every row 
 
 **Cost.** The scrub reads 4 MiB a second, with 30 s between passes. A state transfer begins only after its donor has read its store once. A damaged replica does not serve while it reads its store twice. None of these was measured on a large store.
 
-**What remains.** One of the three must be able to make its own checkpoint whole. It cannot if more than one bit of a block is wrong in a part that only it has: its newest summary, pending entries of its change log, or a chunk of dated ids' records, which siblings cut differently.
-If that holds for all three at once, or all have lost the same row, they keep their files and do not serve.
-`every_summary_damaged.py` shows that. A second copy of those parts would double what a checkpoint writes of its sent log and records, and was not built.
+**What only one replica has.** No sibling can mend a summary, unfinished work, pending entries of the change log or a chunk of dated ids' records, since each replica takes its checkpoints at moments of its own.
+With such damage on all three, the partition stopped for good (`every_summary_damaged.py`). So each table of those two families has a second file, from which a salvage takes intact blocks (`storage/state/copies.rs`).
+The scrub checks the copies, and writes those that are damaged or missing. Release 0.2.0 removes them at its start, as tables that no manifest lists.
+Parity was weighed, but does nothing for a lost file. Going back to the checkpoint before was too, but merges and trimmed logs soon end that one.
+
+It costs two more syncs for each checkpoint, and doubles what is written and kept of records, modules and the sent log. That was not measured. A table gets no copy while it takes over a 16th of the free space.
+`what_no_sibling_has_survives_…` and `a_copy_that_is_damaged_or_missing_…` in `storage/tests/state.rs` show it.
+
+**What remains.** One of the three must be able to make its own checkpoint whole. By reading, none can if each has lost a row that was written between its checkpoint and each sibling's, since no sibling then has that value.
+The log could compute it again, but a replica does not run on a store with holes.
 
 **The manifest** was such a part too. Each store writes a copy before it, which only a salvage reads. A start renews a copy that differs.
 That costs one more sync for each commit and each step of a merge. `every_row_survives_though_each_replica_has_lost_its_manifest` shows it.

@@ -24,5 +24,9 @@ So a start counts all receipts if a token could reach its quota before checkpoin
 
 **Third try.** The same test found that a token at its quota was told to delete rows, and that its deletions under chosen ids were refused. They pass the quota, as they pass a full disk. `receipt_quota_refuses_deletions.py` shows it.
 
-**What remains.** A token that may send updates can pass its quota with the receipts of deletions. A refusal for the quota has the message of a full disk, and status shows the quota only while requests meet it.
-A start takes a store for one without tokens, and leaves the count to checkpoints, if its first 16 MiB of receipts have no token's.
+**Fourth try.** Deletions could then pass the quota without end, and the refusal read as if the disks were full. Past its quota, a token's receipts may now grow by a 16th of the remaining room, or by 1 MiB.
+A second, fixed quota was dropped on paper: once rows have filled a disk, every token is beyond it, and could not empty the partition under chosen ids.
+The refusal and the replica's status name the quota. A start counts all receipts if the catalog has a table of tokens, whatever the first 16 MiB hold.
+`deletions_pass_receipt_quota.py` and a test in `census.rs` show it.
+
+**What remains.** That growth is counted in memory. So a restart of two replicas lets the token take a 17th of what is then left.
