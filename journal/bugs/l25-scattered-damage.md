@@ -43,8 +43,8 @@ Parity was weighed, but does nothing for a lost file. Going back to the checkpoi
 It costs two more syncs for each checkpoint, and doubles what is written and kept of records, modules and the sent log. That was not measured. A table gets no copy while it takes over a 16th of the free space.
 `what_no_sibling_has_survives_…` and `a_copy_that_is_damaged_or_missing_…` in `storage/tests/state.rs` show it.
 
-**What remains.** One of the three must be able to make its own checkpoint whole. By reading, none can if each has lost a row that was written between its checkpoint and each sibling's, since no sibling then has that value.
-The log could compute it again, but a replica does not run on a store with holes.
+**What remains.** One of the three must be able to make its own checkpoint whole. None can if each has lost a row that was written between its checkpoint and each sibling's, since no sibling then has that value.
+The log could compute it again, but a replica does not run on a store with holes. `every_newest_row_damaged.py` shows that. A second file of every checkpoint's rows would double their writing, and was not built.
 
 **The manifest** was such a part too. Each store writes a copy before it, which only a salvage reads. A start renews a copy that differs.
 That costs one more sync for each commit and each step of a merge. `every_row_survives_though_each_replica_has_lost_its_manifest` shows it.
