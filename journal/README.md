@@ -374,3 +374,4 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [P42. After lanes were removed, the Rust client called a revoked token `unreachable`](bugs/p42-rust-hides-revocation.md)
 - [P43. During a rolling upgrade, the feed shows an import's progress rows](bugs/p43-feed-shows-import-progress.md)
 - [R34. An import exited 4, "no effect", after loading rows](bugs/r34-partly-done-exits-4.md)
+- [H76. A change of lanes stranded every replica](bugs/h76-retention-strands-lane-change.md)
