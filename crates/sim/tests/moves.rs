@@ -382,6 +382,27 @@ fn the_move_of_a_log_that_grows_faster_than_it_is_copied_is_cancelled() {
     assert!(!move_a_growing_log(3000));
 }
 
+#[test]
+#[should_panic = "it has not moved"]
+fn known_issue_t1_a_slot_moves_though_one_write_to_it_takes_all_of_a_small_share_for_notes() {
+    let mut scenario = scenario(2);
+    scenario.settings.memory.checkpoint_bytes = 256 << 10;
+    let mut shop = Shop::open(scenario);
+    let key = shop.world.tag_on(PartitionId(0), "map");
+    let slots = [Slot::of_key(key.as_bytes())].into_iter().collect();
+    shop.world.move_slots(GATEWAY, slots, PartitionId(1));
+    shop.run_for(SECOND, |shop| {
+        if (shop.world.now() / MS).is_multiple_of(10) {
+            let mutations =
+                vec![Mutation::Put(key.clone().into(), vec![shop.random.u8(..); 40_000].into())];
+            let op = Op::Update { checks: Vec::new(), mutations };
+            let txn = shop.world.seal(Draft { id: None, accesses: Vec::new(), op });
+            shop.world.submit(GATEWAY, &txn, Wait::Outcome, 20 * SECOND);
+        }
+    });
+    assert_eq!(shop.world.config().placement.partition_of(key.as_bytes()).0, 1, "it has not moved");
+}
+
 /// Its siblings have asked for the steps, and it gets those before the watermarks that made room for them.
 #[test]
 fn a_source_replica_that_catches_up_keeps_its_pages_within_the_sent_logs_share() {
