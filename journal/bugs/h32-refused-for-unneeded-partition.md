@@ -21,3 +21,20 @@ They do that only once every copy has been refused, and never for an id that the
 
 **Cost.** A discovering call that does need the dead partition takes a run or two before it is refused.
 A client's call takes one refusal, of about half a second, for each dead partition that its ids fall on: eight at most.
+
+## A guess beside a key that the call needs
+
+**Found by** an independent test of the core, by a model.
+
+**How it showed.** A call was still refused for a guess if it needed anything else on that partition: another key beside a stuck one, a read beside full disks, or a deposit on a dead partition.
+
+**Cause.** The search guessed on a partition again as soon as one access there was certain.
+
+**Fix.** Guesses also end before one that would itself hold the call up at that moment: a stuck key, a write to full disks, or any key of a partition that is down.
+Never guessing there again was rejected, since a moment's outage would then cost a wide call a run for each key.
+
+**Tests.** `a_stuck_guess_gets_no_call_refused…`, which fails without the fix, and `guess_beside_needed_key.py`.
+
+**Cost.** While disks are full, a searching call takes a run for each key that it deletes there.
+
+**Not changed.** A guess on a key that is only backlogged begins no search.

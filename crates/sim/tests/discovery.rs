@@ -15,7 +15,11 @@ const TAGS: u64 = 7;
 
 /// The background load has deployed the module, and makes no call that discovers.
 fn running() -> World {
-    let mut scenario = Scenario::calm(1, Topology { lanes: 1, partitions: 2 });
+    running_on(2)
+}
+
+fn running_on(partitions: u16) -> World {
+    let mut scenario = Scenario::calm(1, Topology { lanes: 1, partitions });
     scenario.kinds = enum_map::EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
     let mut world = World::new(scenario);
     world.demand_serving();
@@ -428,4 +432,33 @@ fn a_dead_partition_gets_a_call_refused_only_if_the_call_touches_it() {
     }
     let answer = ask(&mut world, discover("total", [live + "/absent", dead]));
     assert_eq!(answer, Answer::Refused(Refusal::PartitionUnavailable(PartitionId(1))));
+}
+
+#[test]
+fn a_stuck_guess_gets_no_call_refused_that_needs_another_key_of_its_partition() {
+    let mut world = running_on(3);
+    let keys = [(0, "price"), (0, "guess"), (1, "far"), (2, "summary")];
+    let [price, guess, far, summary] = keys.map(|(on, it)| world.tag_on(PartitionId(on), it));
+    let written = ask(&mut world, put([(summary.clone(), "7".into())]));
+    assert!(matches!(written, Answer::Decided(_, Ok(_))));
+    for zone in Zone::ALL {
+        world.pause(NodeId::Replica(PartitionId(1), zone), 100 * SECOND);
+    }
+    send(&mut world, put([guess.clone(), far].map(|key| (key, "1".into()))));
+    world.run_for(3 * SECOND);
+    let mut total = |summary, declared: &String| {
+        let op = discover("total", [summary, guess.clone()]);
+        let txn =
+            world.seal(Draft { id: None, accesses: vec![Access::read(declared.clone())], op });
+        let sent = world.submit_once(VIA, &txn, 10 * SECOND);
+        world.demand("it is answered", |world| world.answer(sent).is_some());
+        world.answer(sent).unwrap().clone()
+    };
+    // After many calls that declare enough, the next gets no query, and so guesses.
+    for declared in [&summary; 100].into_iter().chain([&price; 5]) {
+        let answer = total(summary.clone(), declared);
+        assert!(matches!(answer, Answer::Decided(_, Ok(_))), "{answer:?}");
+    }
+    let refusal = Answer::Refused(Refusal::PartitionUnavailable(PartitionId(0)));
+    assert_eq!(total(summary + "/absent", &price), refusal);
 }

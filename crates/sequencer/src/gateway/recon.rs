@@ -37,7 +37,7 @@ use lockstep_model::{
     txn::{Access, Op},
 };
 
-use super::{Submission, exec_results::LEVELS_PER_RAISE, search::Search};
+use super::{Submission, exec_results::LEVELS_PER_RAISE, health::Health, search::Search};
 use crate::context::Context;
 
 #[derive(Default)]
@@ -164,7 +164,7 @@ impl Recon {
     }
 
     /// Notes a stale run, and returns whether to try again.
-    pub fn went_stale(&mut self, wanted: Wanted, context: &Context) -> bool {
+    pub fn went_stale(&mut self, wanted: Wanted, health: &Health, context: &Context) -> bool {
         // Each run that is too large halves the guesses, so there are few of those in a row.
         if !wanted.is_too_large {
             self.is_optimistic &= self.depth.is_none();
@@ -172,7 +172,7 @@ impl Recon {
             self.depth = self.depth.max(Some(wanted.depth));
         }
         match &mut self.search {
-            Some(search) => search.learn(wanted, &self.avoided, context),
+            Some(search) => search.learn(wanted, &self.avoided, health, context),
             None => (self.found, self.needs_search) = (wanted.accesses, wanted.is_too_large),
         }
         self.stale_runs < context.tuning.sequencer.gateway.max_stale_runs

@@ -122,7 +122,9 @@ impl Gateway {
         let request = &mut self.requests[slot];
         request.forget_copy(context.now);
         let recon = request.recon.as_mut().expect("only reconnaissance goes stale");
-        if wanted.is_some_and(|it| !recon.went_stale(it, context)) && request.live_copies == 0 {
+        if wanted.is_some_and(|it| !recon.went_stale(it, &self.admission.health, context))
+            && request.live_copies == 0
+        {
             return self.finish(slot, Answer::Refused(Refusal::Stale), context);
         }
         let has_had_query = recon.has_had_query;

@@ -4,7 +4,7 @@
 //! Declaring only what is certain would take a run for each key. So a run also declares the guesses
 //! that follow in the trace: half as many after a run that was too large, and twice as many after
 //! one that was not. Guesses end before the first on a partition that is to be avoided, unless the call
-//! is certain to need that.
+//! is certain to need that. They always end before one that would itself hold the call up.
 
 use lockstep_model::{
     Blob, PartitionId, Wanted,
@@ -13,6 +13,7 @@ use lockstep_model::{
     txn::{Access, Txn},
 };
 
+use super::health::Health;
 use crate::context::Context;
 
 pub struct Search {
@@ -43,6 +44,7 @@ impl Search {
         &mut self,
         Wanted { accesses, depth, is_too_large }: Wanted,
         avoided: &[PartitionId],
+        health: &Health,
         context: &Context,
     ) {
         self.tracing.too_large = None;
@@ -56,7 +58,8 @@ impl Search {
             let certain = self.trace.iter().take(self.fitted + 1).chain(&self.tracing.declared);
             let mut avoided = avoided.to_vec();
             avoided.retain(|&it| !certain.clone().any(|access| partition_of(access) == it));
-            let is_wanted = |it: &&Access| !avoided.contains(&partition_of(it));
+            let is_wanted =
+                |it: &&Access| !avoided.contains(&partition_of(it)) && !health.may_hold_up(it);
             self.length = room.min(self.fitted + 1 + guesses.take_while(is_wanted).count());
             if room == self.fitted && room < self.trace.len() {
                 self.give_up();
