@@ -4,6 +4,8 @@
 //! proposes. The nonce in that epoch tells whose change it was. A repeat is harmless, however late it
 //! comes, since each version begins only once.
 //!
+//! The link to the leader may be cut. So each repeat also goes to the next member of the epoch log, which passes it on.
+//!
 //! Invariant: every change that is accepted gets exactly one answer.
 
 use std::time::Duration;
@@ -34,6 +36,7 @@ pub struct ConfigChanges {
 
 struct Pending {
     change: ConfigChange,
+    sent: usize,
     next_send: Time,
     deadline: Time,
 }
@@ -48,6 +51,7 @@ impl ConfigChanges {
             }
             _ => self.pending.push(Pending {
                 change: ConfigChange { nonce, config: config.into() },
+                sent: 0,
                 next_send: context.now,
                 deadline: context.now + CONFIG_CHANGE_TIMEOUT,
             }),
@@ -80,9 +84,12 @@ impl Pending {
         if context.is_due(self.next_send) {
             self.next_send = context.now + context.tuning.sequencer.status.heartbeat_interval;
             context.wake_by(self.next_send);
-            if let Some(leader) = chain.leader() {
-                context.send(leader, Order::Configure(self.change.clone()));
+            let members = context.topology.epoch_members();
+            let via = (self.sent > 0).then(|| members[self.sent % members.len()]);
+            for to in chain.leader().into_iter().chain(via) {
+                context.send(to, Order::Configure(self.change.clone()));
             }
+            self.sent += 1;
         }
         context.is_due(self.deadline).then_some(ConfigAnswer::Unknown)
     }

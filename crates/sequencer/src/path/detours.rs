@@ -55,6 +55,17 @@ impl Detours {
         members.into_iter().find_map(|member| self.around(member, context))
     }
 
+    /// The leader, or if this sequencer cannot reach it, a member of the epoch log that can.
+    pub fn to_epoch_leader(&self, leader: NodeId, context: &Context) -> NodeId {
+        if leader == context.me || self.reaches(context.me, leader, context) {
+            return leader;
+        }
+        let links = |&via: &NodeId| {
+            self.reaches(context.me, via, context) && self.reaches(via, leader, context)
+        };
+        context.topology.epoch_members().into_iter().find(links).unwrap_or(leader)
+    }
+
     /// If `to` is not heard here, its link to `from` is taken to work both ways or neither.
     fn reaches(&self, from: NodeId, to: NodeId, context: &Context) -> bool {
         let hears =

@@ -42,7 +42,8 @@ impl Sequencer {
             }
             (Message::Up(Up::Wishes(wishes)), NodeId::Replica(partition, zone)) => {
                 if let Some(leader) = self.chain.leader() {
-                    context.send(leader, Order::Wishes((partition, zone), wishes));
+                    let to = context.detours.to_epoch_leader(leader, context);
+                    context.send(to, Order::Wishes((partition, zone), wishes));
                 }
             }
             (Message::Up(message), NodeId::Replica(partition, zone)) => {
@@ -158,6 +159,14 @@ impl Sequencer {
                 epoch_member.hear_fence((from_lane, from.zone()), nonce)
             }
             (Order::Cut { .. } | Order::SyncedEntry { .. }, None) => {}
+            // A deposed leader follows only one of a later term, so nothing goes in a circle.
+            (message @ (Order::Configure(_) | Order::Wishes(..)), Some(epoch_member))
+                if !epoch_member.group.is_leader() =>
+            {
+                if let Some(leader) = epoch_member.group.leader().filter(|&it| it != context.me) {
+                    context.send(leader, message);
+                }
+            }
             (Order::Configure(change), Some(epoch_member)) => {
                 epoch_member.hear_config_change(change)
             }
