@@ -1,4 +1,4 @@
-"""One cut link, between the epoch leader and another sequencer, makes changes of the configuration fail.
+"""One cut link, between the epoch leader and a sequencer, fails changes of the configuration.
 
 That sequencer still serves, and its writes commit. But a reader cannot begin the feed there, and
 `backup --to` ends unknown whenever that sequencer is the first to answer, whatever its `--endpoint`.

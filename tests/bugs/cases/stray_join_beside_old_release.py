@@ -37,7 +37,7 @@ for name in names:
     c.programs[name] = RELEASE if CASE == "old_joins" else BINARY
     c.new_machine(stray)
     open(c.homes[stray] + "/cluster.toml", "w").write(wall.file)
-    for port in (c.free.pop(0), c.ports[stray]):
+    for port in (c.free.pop(0), c.ports[stray]) * (10 if CASE == "old_stray" else 1):
         c.spawn(
             stray, "join", name, "--endpoint", c.endpoint(), "--host", "127.0.0.1", "--port", port
         )
