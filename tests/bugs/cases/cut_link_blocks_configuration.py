@@ -1,7 +1,7 @@
 """One cut link, between the epoch leader and a sequencer, fails changes of the configuration.
 
 That sequencer still serves, and its writes commit. But a reader cannot begin the feed there, and
-`backup --to` ends unknown whenever that sequencer is the first to answer, whatever its `--endpoint`.
+`backup --to` ends unknown whenever that sequencer answers first, whatever its `--endpoint`.
 CONTROL=1 cuts that sequencer from one that does not lead.
 """
 
