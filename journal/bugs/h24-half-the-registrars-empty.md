@@ -1,6 +1,6 @@
 # H24. With half of the registrars emptied, a restart waits for an operator
 
-**Fixed for half, and open for most.** It stops service, and loses nothing.
+**Open.** It stops service, and loses nothing.
 
 **How it showed.** Seed 41409 on `b028f8cd` never served again. It has one lane and two partitions, so all six replicas are registrars, and a start beside a missing peer needs four.
 
@@ -25,10 +25,10 @@ all its checks, with any one of the three. The flag on a complete registrar does
 the registrars that lack their record of the epoch log. That takes a gauge of its own, since a registrar that has only missed a dead lane does count here. A node of 0.2.0 has no such gauge, and passes.
 `recover_beside_empty_registrars.py` shows it, and then takes the way out.
 
-**Half is enough.** A start is stored by a majority, which is four of six, and any three meet that. So three complete records reveal every earlier start, and the fourth registrar need only store the new one.
-Its record keeps that when it becomes complete. Nothing changes for three or nine registrars, and 0.2.0's four complete records meet the new sets too. The model check has three registrars,
-so a unit test in `recovery.rs` tries every pair of sets for six. The story, and `recover_beside_empty_registrars.py` with `CASE=half`, now resume. Their checks of the wait and of the way out use four empty registrars.
+**Three of six was tried, and undone.** Any three registrars meet every four. So a start went ahead with three complete records, if a fourth registrar stored it too. The story then needed no operator.
+But two sets of four share two registrars, and so survive one old disk, while three and four share only one. An independent test, by a model, gave one registrar an old disk and one an empty one.
+`recover --accept-data-loss` then lost 20 payments where it had refused before (`old_and_empty_registrar.py`). The guarantees allow that, but a wait is the lesser harm.
 
-**What is left.** Most registrars can be empty while every partition has two sound disks. They may then be the very majority that stored a start, so no rule for counting them helps. The simulator could count an incomplete record as damage.
+**What is left to do.** The simulator could count an incomplete record as damage.
 
-**Test.** `known_issue_h24_…` in `crates/sim/tests/replacing.rs` shows the wait and the way out.
+**Test.** `known_issue_h24_a_registrar_that_serves_before_it_counts…` in `crates/sim/tests/replacing.rs` shows the wait and the way out. The seed still fails.

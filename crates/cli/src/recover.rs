@@ -164,8 +164,8 @@ async fn require_registrars(client: &Client, plan: &Plan) -> anyhow::Result<()> 
     );
     emptied.retain(|it| !absent.contains(it));
     ensure!(
-        !is_bare || (absent.len() + emptied.len()) * 2 <= registrars.len(),
-        "refusing to recover, because at least half of the registrars must run with their records.\n  \
+        !is_bare || (absent.len() + emptied.len()) * 2 < registrars.len(),
+        "refusing to recover, because most of the registrars must run with their records.\n  \
          without their records: {}\n  not running:           {}\n\
          Nothing was changed. Start those that have their disks, or see \"Waiting for registrars\" in \
          docs/runbook.md",

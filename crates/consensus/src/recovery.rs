@@ -213,8 +213,6 @@ pub struct RecoveryRound {
     responses: Vec<Option<RecoveryResponse>>,
     /// Which registrars have stored this round's roster in a complete record.
     registered: Vec<bool>,
-    /// Which have stored it in a record that is not complete. Only an even number of registrars has a use for those.
-    tie_breakers: Vec<bool>,
     /// The peers' boot numbers in the last complete round.
     previous_boots: Vec<u64>,
     /// How often the member has raised its enrolment for this recovery.
@@ -234,7 +232,6 @@ impl RecoveryRound {
             fence: None,
             responses,
             registered: vec![false; registrars],
-            tie_breakers: vec![false; if registrars.is_multiple_of(2) { registrars } else { 0 }],
             previous_boots,
             raises: 0,
             vouched: None,
@@ -320,17 +317,9 @@ impl RecoveryRound {
             .then(|| self.registrars_to_ask(status))
     }
 
-    /// Takes the reply of a registrar, while the member is recovering.
-    pub fn receive_registered(
-        &mut self,
-        registrar: usize,
-        nonce: (u64, u64),
-        is_complete: bool,
-    ) -> Outcome {
-        let replies = if is_complete { &mut self.registered } else { &mut self.tie_breakers };
-        if let Some(has_stored) = replies.get_mut(registrar) {
-            *has_stored |= nonce == (self.boot, self.round);
-        }
+    /// Takes the reply of a registrar whose record is complete, while the member is recovering.
+    pub fn receive_registered(&mut self, registrar: usize, nonce: (u64, u64)) -> Outcome {
+        self.registered[registrar] |= nonce == (self.boot, self.round);
         if self.recalled.is_some() && self.is_registered() {
             self.resume()
         } else {
@@ -420,12 +409,8 @@ impl RecoveryRound {
         self.intact_responses() > self.responses.len() / 2
     }
 
-    /// A majority must have stored the start, and those with complete records must meet every other majority.
     fn is_registered(&self) -> bool {
-        let complete = self.registered.iter().filter(|&&has_stored| has_stored).count();
-        let has_another =
-            self.tie_breakers.iter().zip(&self.registered).any(|it| it == (&true, &false));
-        2 * complete + usize::from(has_another) > self.registered.len()
+        self.registered.iter().filter(|&&has_stored| has_stored).count() > self.registered.len() / 2
     }
 
     fn resume(&mut self) -> Outcome {
@@ -455,7 +440,6 @@ impl RecoveryRound {
         (self.round, self.fence) = (self.round + 1, fence);
         self.responses.fill(None);
         self.registered.fill(false);
-        self.tie_breakers.fill(false);
     }
 
     /// The bound that the voters give, if enough have responded to intersect every majority.
@@ -473,25 +457,5 @@ fn bound_of(responses: &[RecoveryResponse]) -> RecoveryBound {
     RecoveryBound {
         term: responses.iter().map(|response| response.term).max().unwrap_or(0),
         floor: responses.iter().map(|response| response.last).max().unwrap_or(EMPTY),
-    }
-}
-
-#[test]
-fn the_complete_records_that_end_a_round_meet_the_registrars_of_every_earlier_one() {
-    for count in [3, 6] {
-        let mut enough = Vec::new();
-        for (complete, other) in
-            (0..1_u32 << (2 * count)).map(|it| (it >> count, it % (1 << count)))
-        {
-            let mut round = RecoveryRound::new(1, 2, count);
-            for (set, is_complete) in [(other, false), (complete, true)] {
-                for registrar in (0..count).filter(|it| set >> it & 1 == 1) {
-                    round.receive_registered(registrar, (1, 0), is_complete);
-                }
-            }
-            enough.extend(round.is_registered().then_some((complete, complete | other)));
-        }
-        assert!(enough.iter().all(|(read, _)| enough.iter().all(|(_, stored)| read & stored != 0)));
-        assert_eq!(enough.contains(&(0b111, 0b1111)), count == 6);
     }
 }

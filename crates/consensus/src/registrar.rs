@@ -34,10 +34,7 @@
 //! told it their rosters. That majority knows every start that the registrar has forgotten, because
 //! a member turns to the registrars only once a majority of its group has stored the start.
 //!
-//! Of six registrars, three already meet every majority. So three complete records are enough, if a fourth registrar
-//! stores the start too.
-//!
-//! Registrars never talk to each other, and they all recover even if they have all lost
+//! Registrars therefore never talk to each other, and they all recover even if they have all lost
 //! their files. A registrar asks the voters at every start, which also mends a file that was restored
 //! from a backup.
 //!

@@ -1,8 +1,7 @@
-"""After a power cut, one sequencer stays away, and most of the registrars have lost their records.
+"""After a power cut, one sequencer stays away, and half of the registrars have lost their records.
 
-The sequencers cannot resume before half of them count. So `recover` must change nothing, and
-name those that do not. CONTROL=1 leaves four of the six their records. CASE=half leaves three,
-with which `recover` must succeed.
+The sequencers cannot resume before most registrars count. So `recover` must change nothing, and
+name those that do not. CONTROL=1 leaves four of the six their records.
 """
 
 import os
@@ -10,11 +9,10 @@ import os
 from common import CONTROL, conclude, say, until
 from hosts import Hosts
 
-IS_HALF = os.environ.get("CASE") == "half"
 c = Hosts(2, 1)
 assert until(lambda: c.write() == "committed", 20)
 back = [name for name in c.processes if name != "seq-0-2"]
-emptied = ["rep-0-2", "rep-1-2", "rep-1-1", "rep-0-1"][: 2 if CONTROL else 3 if IS_HALF else 4]
+emptied = ["rep-0-2", "rep-1-2", "rep-1-1"][: 2 if CONTROL else 3]
 c.kill(*list(c.processes))
 c.forget_notes("")
 for name in emptied:
@@ -24,9 +22,6 @@ assert until(lambda: all("counters" in c.status(name) for name in back), 20)
 done = c.run("recover", "--accept-data-loss", "--timeout", 15)
 say(done.stdout)
 is_told = "Nothing was changed" in done.stdout and all(name in done.stdout for name in emptied)
-if done.returncode and IS_HALF:
-    conclude(True, "`recover` failed, although half of the registrars have their records")
-assert done.returncode or len(emptied) < 4, "it resumed with most registrars empty"
 if done.returncode and not is_told:
     conclude(True, "`recover` vouched in vain, and did not name the registrars that do not count")
 if done.returncode:
@@ -34,4 +29,4 @@ if done.returncode:
     c.spawn(emptied[0], "node", "--name", emptied[0], "--trust-disk", "--accept-data-loss")
     assert until(lambda: not c.run("recover", "--accept-data-loss").returncode, 30)
 assert until(lambda: c.write() == "committed", 20)
-conclude(False, "`recover` vouched only once enough registrars counted, and the cluster serves")
+conclude(False, "`recover` vouched only once most registrars counted, and the cluster serves")

@@ -49,12 +49,8 @@ impl Group {
                 if !roster.is_behind(&self.log().vote.roster, self.member_index) {
                     self.unaware_registrars.retain(|&it| it != from);
                 }
-                if self.status == Status::Recovering {
-                    let outcome = self.recovery_round.receive_registered(
-                        registrar,
-                        (boot, round),
-                        is_complete,
-                    );
+                if is_complete && self.status == Status::Recovering {
+                    let outcome = self.recovery_round.receive_registered(registrar, (boot, round));
                     self.act_on(outcome, env);
                 }
             }

@@ -75,7 +75,7 @@ impl Search {
         if self.without == Some(Without::RegistrarMajority) {
             round.registered.fill(true);
         }
-        let outcome = round.receive_registered(registrar, (round.boot, round.round), true);
+        let outcome = round.receive_registered(registrar, (round.boot, round.round));
         self.act_on(state, id, outcome);
     }
 }
