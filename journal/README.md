@@ -376,3 +376,4 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [R34. An import exited 4, "no effect", after loading rows](bugs/r34-partly-done-exits-4.md)
 - [H76. A change of lanes stranded every replica](bugs/h76-retention-strands-lane-change.md)
 - [T1. One write could cancel a move, with a tiny share for notes](bugs/t1-write-beyond-the-notes.md)
+- [H78. One cut link made changes of the configuration fail](bugs/h78-cut-link-blocks-configuration.md)
