@@ -38,7 +38,7 @@ The tests of the fixes also read each changed test, and found these weaker:
 | `security.rs` expects a lone restarted sequencer to list no tokens | that is V18's fix |
 | `seeds.rs` counts four scripted runs towards its coverage | drawn seeds alone count |
 | `imports.rs` expects a repeat to load nothing | that is L17's fix |
-| the ledger pauses the load after any gap in a change log of under 16 KB, and drops too many claims after losing an object that nothing names | still weaker |
+| the ledger pauses the load after any gap in a change log of under 16 KB, and drops too many claims after losing an object that nothing names | it drops only a check's claims that rest on that object. The pause is [still needed](backup-promises.md#the-test), for logs under 4 KB |
 | `unmoved_copy_takes_target.py` accepts a refusal | accepted: nothing can tell twins apart |
 | two limits in `contention.rs` grew by 12 ms | accepted as the cost of previews |
 | the simulator's bounds allow for one page and for configurations, and bulk rows' steps are off the moves' clock | accepted |

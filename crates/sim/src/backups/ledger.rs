@@ -4,7 +4,7 @@
 //! 1. Every claimed epoch and time restores, until its retention has passed.
 //! 2. A restore to the end never ends before a claim.
 //! 3. Either may fail only if the target has lost or damaged an object since the claim, and then a check must fail too.
-//!    Nobody can miss an object that no other tells of yet, so only the word of `--to` outlasts the loss of such a one.
+//!    Nobody can miss an object that no other tells of yet. Its loss takes back only what a check has claimed by it.
 //! 4. Once the faults have ended, the claims reach the present.
 
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use anyhow::Result;
 use futures::executor::block_on;
 use lockstep_backup::{
     inventory::{Arrival, Inventory, Plan, Sound, Unrestorable},
-    names::{self, Gap, Reached, SegmentName},
+    names::{self, BaseName, Gap, Reached, SegmentName},
     restore::{Checked, Means, check},
 };
 use lockstep_model::{Epoch, LogTime, NodeId, Zone};
@@ -27,7 +27,7 @@ use crate::{Seen, world::World};
 const PLANNED_CLAIMS: u64 = 24;
 const REPLAYED_CLAIMS: u64 = 2;
 /// A log under this size can lose entries before any reader gets them. A cluster file allows none under 1 MB.
-const TINY_LOG_BYTES: u64 = 16 << 10;
+const TINY_LOG_BYTES: u64 = 4 << 10;
 
 #[derive(Default)]
 pub struct Ledger {
@@ -40,7 +40,7 @@ struct Account {
     claims: Vec<Claim>,
     /// The last epoch that has been claimed.
     end: Option<Epoch>,
-    /// The last that `--to` has claimed.
+    /// The last that `--to` or status has claimed. No loss takes that back.
     confirmed: Option<Epoch>,
     /// How many objects have been lost, by now and when the end was last vouched for.
     losses: u32,
@@ -79,9 +79,11 @@ impl Ledger {
     pub fn note_loss(&mut self, target: &'static str, name: &str, stored: &Stored) {
         let account = self.of(target);
         account.losses += 1;
-        if leaves_no_trace(name, stored) {
-            account.claims.retain(|claim| Some(claim.epoch) <= account.confirmed);
-            account.end = account.confirmed;
+        if let Some((from, from_ms)) = untraced_from(name, stored) {
+            let from = from.max(account.confirmed.map_or(from, Epoch::next));
+            account.claims.retain(|it| it.epoch < from && it.wall_ms.is_none_or(|it| it < from_ms));
+            let has_earlier = account.confirmed.is_some() || !account.claims.is_empty();
+            account.end = account.end.min(has_earlier.then(|| from.back(1)));
         }
         self.await_audit(target, stored);
     }
@@ -111,21 +113,27 @@ fn last_promise(stored: &Stored) -> u64 {
     stored.keys().filter_map(|it| it.strip_prefix("promises/")?.parse().ok()).fold(0, u64::max)
 }
 
-/// Whether a target without this object is just as it was before the object arrived.
-fn leaves_no_trace(name: &str, stored: &Stored) -> bool {
+/// The first epoch and time that may rest on the object, if a target without it is just as it was before it arrived.
+fn untraced_from(name: &str, stored: &Stored) -> Option<(Epoch, u64)> {
     let progress = |partition| read::<Progress>(stored, &names::progress(partition));
+    let end_of = |it: Progress| (Place::to_model(it.through).epoch, it.wall_ms);
     match Vec::from_iter(name.split('/'))[..] {
-        [names::BASES, ..] => {
+        [names::BASES, partition, file] => {
+            let base = BaseName::parse(names::partition(partition)?, file)?;
             let promise: Promise = read(stored, &names::promise(last_promise(stored)));
-            !promise.names.iter().any(|it| it == name)
+            promise.names.iter().all(|it| it != name).then_some((base.epoch, base.wall_ms))
         }
-        [names::REACHED, file] => Reached::parse(file).is_some_and(|it| {
-            it.extent() > Reached::of(it.0.partition, &progress(it.0.partition)).extent()
-        }),
-        ["changes", partition, _, file] => names::partition(partition)
-            .and_then(|partition| SegmentName::parse(partition, file))
-            .is_some_and(|it| it.range.end > Place::to_model(progress(it.partition).sealed)),
-        _ => false,
+        [names::REACHED, file] => {
+            let copy = Reached::parse(file)?;
+            let known = progress(copy.0.partition);
+            (copy.extent() > Reached::of(copy.0.partition, &known).extent()).then(|| end_of(known))
+        }
+        ["changes", partition, _, file] => {
+            let segment = SegmentName::parse(names::partition(partition)?, file)?;
+            let known = progress(segment.partition);
+            (segment.range.end > Place::to_model(known.sealed)).then(|| end_of(known))
+        }
+        _ => None,
     }
 }
 
@@ -133,6 +141,11 @@ impl Account {
     /// A restore to the end has been vouched for.
     fn reach(&mut self, epoch: Epoch) {
         (self.end, self.mended_losses) = (self.end.max(Some(epoch)), self.losses);
+    }
+
+    fn reach_by_status(&mut self, epoch: Epoch) {
+        self.reach(epoch);
+        self.confirmed = self.confirmed.max(Some(epoch));
     }
 
     fn add(&mut self, epoch: Epoch, wall_ms: Option<u64>) {
@@ -216,14 +229,14 @@ impl World {
             && read_back(block_on(inventory.plan(changed)), &inventory).is_ok()
         {
             account.add(changed, None);
-            account.confirmed = Some(changed);
+            account.confirmed = account.confirmed.max(Some(changed));
         }
         match (account.unaware, by_status) {
             (Unaware::UntilPromise(number), _) if promise >= number => {
                 account.unaware = Unaware::UpTo(head)
             }
-            (Unaware::UpTo(last), Some(epoch)) if epoch > last => account.reach(epoch),
-            (Unaware::OfNothing, Some(epoch)) => account.reach(epoch),
+            (Unaware::UpTo(last), Some(epoch)) if epoch > last => account.reach_by_status(epoch),
+            (Unaware::OfNothing, Some(epoch)) => account.reach_by_status(epoch),
             _ => {}
         }
         for span in checked.map(|checked| checked.spans).unwrap_or_default() {
