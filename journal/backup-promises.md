@@ -29,13 +29,15 @@ The simulator asked the backup what to expect. It keeps a ledger of claims inste
 - Before `upgrade finalise`, a damaged segment stopped the comparison of histories, and so the upload, for good (81000678).
 - A shape that was lost before a promise named it showed only to a restore. The progress names it meanwhile (81000953).
 - `--at` a time failed on a damaged segment that no restore needs, and that `--check` therefore passes (82000650).
+- A span's first time was taken back by a base that arrived later, of a partition that had had work but no transaction since (92000577). Such a time now restores the span's first epoch.
 
 Some seeds have a change log of 1 to 3 KB, which is trimmed between two rounds of the upload, so one gap follows another. An upload that has been overtaken so reads eight times as often for a while.
 That mended five of eight such seeds. In the others the log is smaller than what is pending between two appends, so entries go before any reader can have them. A cluster file allows no log under 1 MB.
-So the ledger pauses the load if a log under 16 KB has got a gap after the faults have ended, and demands that the backup then catches up.
+So the ledger pauses the load if a log under 4 KB has got a gap after the faults have ended, and demands that the backup then catches up.
+With no pause at all, seeds 92000998 and 92002218 fail so: both have a log under 2 KB and 1,000 requests a second. To pass them, a log would have to exceed its configured size.
 
 A lost or damaged object excuses only the claims that were made before it. Status is believed again two promises later. If no other object told of the lost one yet, the target is as it was before that arrived,
-so no check can miss it. Only the claims of `--to` are kept then. The ledger has no roll-backs of the whole cluster: `two_histories_mix.py` and its neighbours have those.
+so no check can miss it. That takes back only what a check has claimed from that object's first epoch on. The claims of `--to` and of status all stand. The ledger has no roll-backs of the whole cluster: `two_histories_mix.py` and its neighbours have those.
 
 ## What it costs
 

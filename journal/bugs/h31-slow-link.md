@@ -20,3 +20,14 @@
 If the uploader dies while the backup is behind a slow link, the takeover waits for up to two segments' time. A restore from an address where nothing listens fails after 30 s.
 
 **Tests.** `slow_link_never_catches_up.py` and `restore_has_no_patience.py`, in every `CASE`. `bad_targets::a_restore_waits_out_errors_but_not_a_refusal`, and the tests of upload/turn.rs.
+
+## Three bases at once
+
+A base's pages slowed its taker's changes, so a sibling took the turn, found no base, and began its own. Three bases then shared the link, and `--to` waited for the first of them.
+
+The taker now stores a notice every second, and a sibling begins no base while that is fresh: for 10 s, and three of its own slowest rounds (`upload/basing.rs`).
+Ending a base with its taker's turn was rejected, since behind a slow link no turn lasts long enough.
+
+**Cost.** One write a second during a base. If the taker dies, the next base begins about 10 s later.
+
+**Test.** `slow_bucket_gets_three_bases.py`.

@@ -28,4 +28,8 @@ The cache reached 80 MiB of its 64, and the process 171 MiB. It was not run on a
 
 **Tests.** `slow_export_takes_the_room.py`, `tight_donor_never_finishes.py` and `base_never_ends_on_tight_disks.py`.
 
-An independent test of the undoing, by a model, stopped a partition's writes for 29 s with a bucket that went silent during a base (`silent_bucket_stops_writes.py`). 0.2.0 stops them for 15 s. That is open.
+An independent test of the undoing, by a model, stopped a partition's writes for 29 s with a bucket that went silent during a base (`silent_bucket_stops_writes.py`). 0.2.0 stops them for 15 s.
+The uploader held itself back for want of room, so the sequencers kept their logs for it until those were full.
+
+A base now gives way if writes need its room and the target has taken no page for 5 s. If those pages then arrive after all, the next base waits twice as long as they took, so a slow target still gets one.
+A snapshot is also closed before the last pages have arrived, and before a failed base is deleted. And [only one replica takes a base](h31-slow-link.md#three-bases-at-once), so its siblings keep their room.

@@ -51,5 +51,22 @@ An independent test of these fixes, by a model, found these.
 
 The search lists the partition's segments. It cannot see a fork that is older than both the replica's change log and its newest branch.
 
-**Open.** A copy that ends after its first segments leaves those behind. The original goes on and `--to` exits 0, but a restore of the newest epoch fails with "mixes two histories" until the scrub has marked them, one in each pass.
-`twin_dies_in_its_first_round.py` with `CASE=segment` shows it. No fix has been tried. The plan should pass over a segment of another history where there is one of its own.
+## A twin that dies before its first progress
+
+A copy that ended after its first segments left those behind. The original went on, and status and `--to` called the backup healthy, but a restore failed with "mixes two histories".
+
+**Cause.** A plan took any segment whose name covered the next position.
+
+**Fix.** Each segment begins where a progress had sealed the log, so the names give a chain from the progress backwards (`inventory/strays.rs`). A segment off that chain counts only where the chain has nothing, and is first read for its branch.
+Reading every segment was rejected, since each audit would download the backup. Marking the twin's segments when a replica takes the turn was rejected, since one can arrive later.
+
+**Where else.** These were found by reading, among all that a twin can store before its first progress, and have no test of their own.
+
+- A shape, after a resize in the drill. A stored shape names its branch, and is passed over if a progress contradicts that.
+- A promise. It could vouch for the twin's segment, so it now ends with partition 0's progress. And its epoch kept the original from auditing until it had got as far, so it names its branch too.
+
+**Test.** `twin_dies_in_its_first_round.py` with `CASE=segment`.
+
+**Cost.** An audit or a survey reads a segment that is newer than the progress which it found: usually none, or one for each partition.
+
+`--to` also says so when it ends a dispute.

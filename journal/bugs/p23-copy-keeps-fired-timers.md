@@ -11,6 +11,7 @@ An export has the timers' rows, so that an import can run them. The feed leaves 
 The guide's steps leave out the export's rows under `{lockstep/timers/`. The programs are unchanged.
 An export without timers would lose them in an import. A feed with them would give its readers rows and transactions that 0.2.0 promised to leave out.
 0.2.0 promises three things that cannot all hold: an export has the timers' rows, the feed never shows them, and the export plus the feed equals the rows. A timer that fires after the export breaks one.
+Whatever the design: the first export must have the timer's row, a later one must not, and the feed between them must not mention it. So the first export with the feed applied differs from the later one.
 Of the three, amending the last breaks no program.
 
 ## Elsewhere

@@ -17,5 +17,6 @@ So the checksum of `restore.deed` covers the retention, and a host with another 
 
 **Cost.** None.
 
-**What is left.** A backup records the horizon only with each base. So if the retention has been removed or lengthened, the receipts that expired since the base come back. No request runs twice because of it.
-`CASE=removed` shows it. The fix is to record the horizon in the change log.
+**If the retention had been removed or lengthened,** the receipts that had expired since the base still came back, because a backup had the horizon only with each base. From format 18, each epoch's end in the change log has it.
+The first host of a restore puts it in the deed. `CASE=removed` shows it. It costs a few bytes in each epoch of a cluster that has had a retention. Epochs of format 17 still have only their base's horizon.
+The first try took epochs to end in order, and so gave some a later horizon. The simulator's restores check that none does (seed 91000706).

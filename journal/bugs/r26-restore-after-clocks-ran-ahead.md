@@ -11,15 +11,30 @@ Suspected from reading the code, and confirmed by a model. A step of all clocks 
 
 A past time is refused while the backup's end lies over 10 s in the future of the restoring machine. The error names the epoch that the cluster's time gives.
 
-## What remains
+## The second fix
 
-Once the true time has passed the backup's end, the step looks like an outage, and `--at` goes by the cluster's time in silence. The uploader's own clock cannot mark the stretch, since one wrong machine would then
-make sound times unrestorable. The epochs would have to carry the majority's reading beside their own time.
+Once the true time had passed the backup's end, the step looked like an outage, and `--at` went by the cluster's time in silence.
+
+Every replica now compares the cluster's time with its own clock twice a second, and stores a *lead* while that is over 2 s behind. A restore to a time is refused if two replicas of one partition have a lead that covers it,
+so one wrong machine refuses nothing. The error names the exact epoch by the cluster's time, and an estimate by the clocks.
+
+A lead shows only once the clocks are right again. So each progress lists the *leaps* of the cluster's time over log time, and a lead reaches back to the last leap that is large enough to explain it.
+
+An independent test of the core, by a model, found the mirror image. The cluster ignores a step forward for minutes, so `--at` then kept a deletion that came after the time. A lead of the clocks counts too, once it is over 4 s
+and the cluster's time has gone on for 2 s at that distance. A replica that has been cut off, or replays, shows no such thing.
+
+| Not chosen | Why |
+|---|---|
+| restoring the estimated epoch | a time from the feed or from `explain` is the cluster's, and would then keep the very transaction that was to be undone |
+| the sequencers' agreed reading in each epoch | it needs format 18, and sees nothing if only the sequencers' clocks are wrong |
+
+**What no record shows.** Clocks that were never set right while the backup ran, and for how long slow clocks had been wrong before their step. And if an outage longer than the lead came between the step and its correction, the lead is taken to begin with that outage.
 
 ## Tests
 
-`restore_after_clocks_ran_ahead.py`. With `CASE=later` it shows what remains.
+`restore_after_clocks_ran_ahead.py`, and the same with `CASE=later`. `restore_after_clocks_set_right.py`, which restores the epoch that the refusal names.
 
 ## Cost
 
-A machine whose clock is behind needs `--at EPOCH` to restore from a running backup.
+A machine whose clock is behind needs `--at EPOCH` to restore from a running backup. So do the times since the last outage, if most clocks have been set back by less than that outage: nothing tells that from a correction.
+A replica that sees a lead makes one write and one deletion every 10 s.

@@ -4,12 +4,14 @@
 //! label                                      whose backup it is
 //! FOUNDING-LOT.label                         a proposal for that, which is stored first
 //! progress/P                                 how far partition P's upload has got
+//! progress/P.basing                          a notice that one of its replicas is taking a base
 //! reached/P-FROM-FROM-TO-TO-WALL             a copy of that, which a late write cannot set back
 //! changes/P/GROUP/FROM-FROM-TO-TO-WALL       a segment, between two positions
 //! bases/P/EPOCH-TIME-WALL-LOT                a base's manifest
 //! pages/P/EPOCH-TIME-WALL-LOT/NUMBER         its pages
 //! shapes/EPOCH                               the slot map from that epoch on
 //! gaps/P-FROM-TO-TIME                        epochs whose changes no replica could supply
+//! leads/P-ZONE-SINCE-CLOCK-WALL-CLOCK-WALL   has no contents: the cluster's time and a replica's clock disagreed
 //! promises/NUMBER                            what the target is known to have held
 //! suspect_NAME                               has no contents: that object, with `_` for `/`, was found damaged
 //! dispute_EPOCH                              has no contents: a twin of the cluster has another history from there
@@ -17,9 +19,9 @@
 //!
 //! Names say enough to plan a restore without reading a segment. They can never change.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use lockstep_model::{Epoch, LogTime, PartitionId, Position};
+use lockstep_model::{Epoch, LogTime, PartitionId, Position, Zone};
 use lockstep_portable::{Place, Progress};
 use serde::{Deserialize, Serialize};
 
@@ -32,9 +34,11 @@ pub const SHAPES: &str = "shapes";
 pub const BASES: &str = "bases";
 pub const PAGES: &str = "pages";
 pub const GAPS: &str = "gaps";
+pub const LEADS: &str = "leads";
 pub const PROMISES: &str = "promises";
 /// All that tells of the data is in these.
-pub const FOLDERS: [&str; 8] = [PROGRESS, REACHED, "changes", BASES, PAGES, SHAPES, GAPS, PROMISES];
+pub const FOLDERS: [&str; 9] =
+    [PROGRESS, REACHED, "changes", BASES, PAGES, SHAPES, GAPS, LEADS, PROMISES];
 /// About an hour and a half under load.
 const EPOCHS_PER_GROUP: u64 = 1_000_000;
 
@@ -69,6 +73,24 @@ pub struct Gap {
     pub to: Epoch,
     /// When it begins.
     pub time: LogTime,
+}
+
+/// A stretch in which a replica has found the cluster's time ahead of its own clock, or behind it.
+#[derive(Clone, Copy, Debug)]
+pub struct Lead {
+    pub partition: PartitionId,
+    pub zone: Zone,
+    /// The last time at which the two may have agreed.
+    pub since_ms: u64,
+    pub first: Reading,
+    pub last: Reading,
+}
+
+/// The replica's clock and the cluster's time, at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reading {
+    pub clock_ms: u64,
+    pub wall_ms: u64,
 }
 
 /// `None` for a file that is no object of ours.
@@ -109,6 +131,10 @@ pub fn disputed(name: &str) -> Option<Epoch> {
 
 pub fn progress(partition: PartitionId) -> String {
     format!("{PROGRESS}/{partition}")
+}
+
+pub fn base_notice(partition: PartitionId) -> String {
+    format!("{}.basing", progress(partition))
 }
 
 pub fn shape(epoch: Epoch) -> String {
@@ -190,6 +216,46 @@ impl BaseName {
     pub fn parse(partition: PartitionId, name: &str) -> Option<BaseName> {
         let [epoch, millis, wall_ms, lot] = numbers(name)?;
         Some(BaseName { epoch: Epoch(epoch), partition, time: LogTime { millis }, wall_ms, lot })
+    }
+}
+
+impl Reading {
+    /// Of the cluster's time.
+    pub fn lead_ms(&self) -> i64 {
+        self.wall_ms.wrapping_sub(self.clock_ms) as i64
+    }
+}
+
+impl Lead {
+    /// After its last reading.
+    pub const LASTS_MS: u64 = 20_000;
+
+    /// Those that stand for one epoch by the cluster's time, and for another by the clock.
+    pub fn times(&self) -> RangeInclusive<u64> {
+        self.since_ms..=self.last.wall_ms.max(self.last.clock_ms).saturating_add(Lead::LASTS_MS)
+    }
+
+    /// About the cluster's time when the clock showed this.
+    pub fn wall_ms_at(&self, clock_ms: u64) -> u64 {
+        let Lead { first, last, .. } = self;
+        let [part, whole] = [clock_ms, last.clock_ms].map(|it| it.saturating_sub(first.clock_ms));
+        let share = part.min(whole) as f64 / whole.max(1) as f64;
+        let lead_ms = first.lead_ms() as f64 * (1.0 - share) + last.lead_ms() as f64 * share;
+        clock_ms.saturating_add_signed(lead_ms as i64)
+    }
+
+    pub fn path(&self) -> String {
+        let Lead { partition, zone: Zone(zone), since_ms, first, last } = self;
+        let [first, last] = [first, last].map(|it| format!("{}-{}", it.clock_ms, it.wall_ms));
+        format!("{LEADS}/{partition}-{zone}-{since_ms}-{first}-{last}")
+    }
+
+    pub fn parse(name: &str) -> Option<Lead> {
+        let [partition, zone, since_ms, readings @ ..] = numbers::<7>(name)?;
+        let [first, last] =
+            [0, 2].map(|at| Reading { clock_ms: readings[at], wall_ms: readings[at + 1] });
+        let (partition, zone) = (partition.try_into().ok()?, zone.try_into().ok()?);
+        Some(Lead { partition: PartitionId(partition), zone: Zone(zone), since_ms, first, last })
     }
 }
 

@@ -12,7 +12,7 @@ use anyhow::{Result, bail, ensure};
 
 use crate::{
     Full, Target,
-    inventory::FIRST,
+    inventory::{Dispute, FIRST},
     names,
     objects::{Flaw, Label, Objects, open, or_flaw},
 };
@@ -85,10 +85,11 @@ impl Objects {
         Ok(())
     }
 
-    /// For an operator who has declared that the target's history is the original's.
-    pub async fn settle_disputes(&self) -> Result<()> {
-        self.delete(self.list(names::TOP, names::disputed).await?.into_iter().map(names::dispute))
-            .await
+    /// For an operator who has declared that the target's history is the original's. Gives the earliest.
+    pub async fn settle_disputes(&self) -> Result<Option<Dispute>> {
+        let epochs = self.list(names::TOP, names::disputed).await?;
+        self.delete(epochs.iter().copied().map(names::dispute)).await?;
+        Ok(epochs.into_iter().min().map(Dispute))
     }
 
     /// For a target that is this founding's. A label that invites nobody only replaces one that is lost.

@@ -230,7 +230,12 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
             flushed.context("the backup has not caught up. `lockstep status` shows its lag")?
         }
     };
-    objects.settle_disputes().await?;
+    if let Some(dispute) = objects.settle_disputes().await? {
+        note(format_args!(
+            "the target was disputed: {dispute}. That is this cluster's, which counts as the \
+             original from now on. The other needs a new target"
+        ));
+    }
     if connection.json {
         say(json!({"target": plan.target, "retention_s": plan.retention_s, "epoch": epoch}));
     } else {

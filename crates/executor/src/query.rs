@@ -124,6 +124,8 @@ pub struct Standing {
     /// The epoch leader's setting, if the configuration lists it.
     pub receipt_retention_s: Option<Option<u64>>,
     pub is_serving: bool,
+    /// Whether writes need the room that snapshots keep.
+    pub is_pinned: bool,
     /// Whether a dispatcher is feeding it, and so vouches for its history.
     pub is_in_touch: bool,
     pub hosts: crate::changes::Hosts,

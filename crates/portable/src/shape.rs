@@ -2,7 +2,19 @@
 
 use lockstep_model::{Config, PartitionId, Slot};
 
-use crate::Shape;
+use crate::{Branch, Shape, StoredShape};
+
+impl StoredShape {
+    pub fn of(shape: &Shape, branch: Option<Branch>) -> StoredShape {
+        let Shape { slot_owners, partitions, lanes } = shape.clone();
+        StoredShape { slot_owners, partitions, lanes, branch }
+    }
+
+    pub fn into_shape(self) -> Shape {
+        let StoredShape { slot_owners, partitions, lanes, .. } = self;
+        Shape { slot_owners, partitions, lanes }
+    }
+}
 
 impl Shape {
     pub fn of(config: &Config) -> Shape {

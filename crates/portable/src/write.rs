@@ -199,9 +199,17 @@ pub fn config(out: &mut Vec<u8>, epoch: Epoch, config: &Config) {
     });
 }
 
-pub fn epoch_end(out: &mut Vec<u8>, epoch: Epoch, rows_hash: Option<StateHash>) {
+pub fn epoch_end(
+    out: &mut Vec<u8>,
+    epoch: Epoch,
+    rows_hash: Option<StateHash>,
+    receipts_since: LogTime,
+) {
     entry(out, Position { epoch, index: EPOCH_END_INDEX }, 6, |out| {
         out.optional(1, rows_hash.map(hash_bytes).as_deref());
+        if receipts_since.millis > 0 {
+            out.number(2, receipts_since.millis);
+        }
     });
 }
 

@@ -6,10 +6,13 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use lockstep_executor::query::Section;
-use lockstep_model::{Epoch, HashKey, PartitionId, Slot, StateHash};
-use lockstep_portable::{Manifest, Shape, SnapshotHead, hash_from, unpack};
+use lockstep_model::{
+    Digest, Epoch, HashKey, PartitionId, Slot, StateHash, catalog::Catalog, codec,
+};
+use lockstep_portable::{Manifest, Shape, SnapshotHead, decompress, hash_from, unpack};
 
 use super::{FIRST, Inventory};
 use crate::{
@@ -124,6 +127,21 @@ impl Base {
         }
         slot_hashes.retain(|&slot, _| shape.owner(slot) == Some(name.partition));
         Ok(Base { name, manifest, head, shape: shape.into(), hash_key, slot_hashes })
+    }
+
+    /// Without its code.
+    pub(crate) fn catalog(&self) -> Result<Catalog> {
+        let stored = self.head.catalog.as_ref().context("the base has no catalog")?;
+        let (format, newest) = (stored.format, codec::FORMAT_VERSION);
+        ensure!(format <= newest, "the backup has format {format}: use the release that wrote it");
+        codec::decode(&stored.value).context("cannot decode the catalog")
+    }
+
+    pub(crate) async fn code(&self, objects: &Objects, digest: Digest) -> Result<Bytes> {
+        let number = self.head.builds.iter().position(|it| it[..] == digest.0);
+        let number = number.with_context(|| format!("the base lacks the build {digest}"))? as u32;
+        let page = objects.get_bytes(&self.name.page(self.build_pages().start + number));
+        Ok(decompress(&page.await?)?)
     }
 
     /// Its pages may also have rows of a slot that is being moved, which do not count.

@@ -87,7 +87,7 @@ impl Inventory {
         epochs: Range<Epoch>,
     ) -> Result<(Vec<Piece>, Vec<Hole>)> {
         let (mut at, end) = (epochs.start.start(), epochs.end.start());
-        let mut segments = self.objects.segments(partition, at).await?;
+        let mut segments = self.segments(partition, at).await?.into_iter();
         // By start and end. Segments come by their ends, so a later one may yet hold `at`.
         let mut unused = BTreeMap::<_, SegmentName>::new();
         let (mut pieces, mut holes, mut damaged) = (Vec::new(), Vec::new(), Vec::new());
@@ -97,7 +97,7 @@ impl Inventory {
                 let range = at..segment.range.end.min(end);
                 at = at.max(range.end);
                 pieces.extend((!range.is_empty()).then_some(Piece { segment, range }));
-            } else if let Some(segment) = segments.next().await? {
+            } else if let Some(segment) = segments.next() {
                 match self.flaw_of_segment(&segment).await? {
                     Some(flaw) => damaged.push((segment.range, flaw)),
                     None => _ = unused.insert((segment.range.start, segment.range.end), segment),

@@ -6,17 +6,20 @@
 //!
 //! The inventory holds what the target lists together with what its last promise names. So an object that has been
 //! lost is still asked for, and shows as a [`Flaw`]. So does one whose `damage` anybody has found.
+//! It passes over the `strays` of another history.
 
 mod bases;
 mod damage;
 mod holes;
 mod plan;
+mod strays;
 mod survey;
 mod times;
+mod tokens;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 
 use anyhow::Result;
@@ -25,12 +28,13 @@ pub use damage::Sound;
 use futures::{StreamExt, TryStreamExt, future::try_join, stream};
 pub(crate) use holes::{Cause, Piece, Shapes};
 use lockstep_model::{BackupPlan, Epoch, PartitionId, Position};
-use lockstep_portable::{Place, Progress, Promise};
+use lockstep_portable::{Place, Progress, Promise, StoredShape};
 pub use plan::Plan;
 pub(crate) use plan::entries;
 use prost::Message;
 pub use survey::{Arrival, Survey};
 pub use times::Span;
+pub use tokens::LastTokens;
 
 use crate::{
     names::{self, BaseName, Gap, Reached},
@@ -61,6 +65,8 @@ pub struct Inventory {
     /// The objects that must be read before they are relied on.
     pub(crate) suspects: BTreeSet<String>,
     opened: BTreeMap<BaseName, Option<Arc<Base>>>,
+    /// By name: whether a segment that has been read is of another history.
+    judged: Mutex<BTreeMap<String, bool>>,
 }
 
 /// The first epoch that may be a copy's, and not the original's.
@@ -104,6 +110,7 @@ impl Inventory {
             flaws: BTreeMap::new(),
             suspects: top.iter().filter_map(|name| names::suspect(name)).collect(),
             opened: BTreeMap::new(),
+            judged: Mutex::default(),
         };
         inventory.read_progress().await?;
         if let Some((number, promise)) = promise {
@@ -161,12 +168,9 @@ impl Inventory {
 
     async fn read_shapes(&mut self) -> Result<()> {
         // The progress may be older than the last segment.
-        let mut end = self.through(FIRST);
-        let mut segments = self.objects.segments(FIRST, end).await?;
-        while let Some(segment) = segments.next().await? {
-            end = segment.range.end;
-        }
-        self.unshaped_from = end.epoch;
+        let through = self.through(FIRST);
+        let last = self.segments(FIRST, through).await?.pop();
+        self.unshaped_from = last.map_or(through, |it| it.range.end).epoch;
         let floor = self.bases.first().map(|base| base.epoch);
         let unpromised = self.progress.get(&FIRST).into_iter().flat_map(|it| &it.shape_epochs);
         let unpromised = unpromised.map(|&it| Epoch(it)).filter(|&it| Some(it) > floor);
@@ -174,7 +178,11 @@ impl Inventory {
         let mut epochs = &self.reshapings | &unpromised;
         let listed = self.objects.list(names::SHAPES, |name| name.parse().ok().map(Epoch)).await?;
         epochs.extend(&listed);
-        for (epoch, shape) in self.read_all(epochs, names::shape).await? {
+        for (epoch, stored) in self.read_all::<_, StoredShape>(epochs, names::shape).await? {
+            if self.is_contradicted(stored.branch, Position { epoch, index: 1 }) {
+                continue;
+            }
+            let shape = stored.into_shape();
             if self.shapes.at(epoch).is_none_or(|earlier| **earlier != shape) {
                 self.reshapings.insert(epoch);
             }

@@ -7,12 +7,12 @@ use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use lockstep_model::{Epoch, LogTime, PartitionId};
-use lockstep_portable::{Place, Segment};
+use lockstep_portable::{Entry, Place, Segment};
 
-use super::{Inventory, Plan, Unrestorable, entries, holes::NEVER};
+use super::{Inventory, Piece, Plan, Unrestorable, entries, holes::NEVER};
 use crate::{
-    names::{BaseName, SegmentName},
-    objects::{Segments, or_flaw},
+    names::{self, BaseName, Lead, SegmentName},
+    objects::{Flaw, or_flaw},
 };
 
 /// Each of these epochs and times can be restored.
@@ -39,9 +39,14 @@ impl Inventory {
             Err(lack) => lack,
             plan => return plan,
         };
-        // The time may lie between a span's last transaction and its end.
+        // The time may lie between a span's last transaction and its end, or in a silence before its start.
         for since in [latest, Epoch(0)] {
             let spans = self.survey(since).await?.spans;
+            if let Some(next) = spans.iter().find(|span| *span.start() > latest)
+                && let Some(plan) = self.plan_if_silent(*next.start(), wall_ms).await?
+            {
+                return Ok(plan);
+            }
             if let Some(epochs) = spans.into_iter().rfind(|span| *span.end() < latest) {
                 let last = *epochs.end();
                 let is_within = wall_ms <= *self.with_times(epochs).await?.wall_ms.end();
@@ -51,11 +56,38 @@ impl Inventory {
         Err(lack)
     }
 
+    /// The plan for an epoch, if it is known that no transaction up to that has a later time.
+    async fn plan_if_silent(&mut self, epoch: Epoch, wall_ms: u64) -> Result<Option<Plan>> {
+        let early = self.bases.iter().filter(|base| base.wall_ms <= wall_ms).copied().collect();
+        let all = std::mem::replace(&mut self.bases, early);
+        let plan = self.plan(epoch).await;
+        self.bases = all;
+        let plan = match plan {
+            Err(error) if error.is::<Unrestorable>() || error.is::<Flaw>() => return Ok(None),
+            plan => plan?,
+        };
+        for Piece { segment, range } in plan.pieces.iter().filter(|it| it.segment.wall_ms > wall_ms)
+        {
+            let Ok(Segment { blocks, .. }) = or_flaw(self.objects.get(&segment.path()).await)?
+            else {
+                return Ok(None);
+            };
+            let is_later =
+                |it: &Entry| range.contains(&it.position()) && it.wall_ms() > Some(wall_ms);
+            for block in blocks {
+                if entries(&block)?.iter().any(is_later) {
+                    return Ok(None);
+                }
+            }
+        }
+        Ok(Some(plan))
+    }
+
     /// An epoch with a later time, before which the partition has no transaction with one.
     async fn first_after(&self, partition: PartitionId, wall_ms: u64) -> Result<Epoch> {
-        let mut segments = self.segments_since(partition, |base| base.wall_ms <= wall_ms).await?;
+        let segments = self.segments_since(partition, |base| base.wall_ms <= wall_ms).await?;
         let (mut first, mut reached) = (NEVER, None);
-        while let Some(name) = segments.next().await? {
+        for name in segments {
             if name.wall_ms <= wall_ms {
                 reached = Some(name.range.end);
             } else if name.range.start.epoch < first {
@@ -96,8 +128,7 @@ impl Inventory {
         let bases = self.bases.iter().filter(|base| base.epoch <= epoch);
         let mut wall_ms = bases.map(|base| base.wall_ms).max().unwrap_or(0);
         for &partition in self.progress.keys() {
-            let mut segments = self.segments_since(partition, |base| base.epoch <= epoch).await?;
-            while let Some(name) = segments.next().await? {
+            for name in self.segments_since(partition, |base| base.epoch <= epoch).await? {
                 if name.range.end.epoch <= epoch {
                     wall_ms = wall_ms.max(name.wall_ms);
                 } else if name.range.start.epoch <= epoch {
@@ -109,6 +140,22 @@ impl Inventory {
             }
         }
         Ok(wall_ms)
+    }
+
+    /// One that covers this time, if two replicas of a partition have recorded such. One wrong clock proves nothing.
+    pub async fn lead_at(&self, wall_ms: u64) -> Result<Option<Lead>> {
+        let mut leads = self.objects.list(names::LEADS, Lead::parse).await?;
+        leads.retain(|lead| lead.times().contains(&wall_ms));
+        let is_seconded = |lead: &&Lead| {
+            leads.iter().any(|other| other.partition == lead.partition && other.zone != lead.zone)
+        };
+        let distance = |lead: &&Lead| {
+            lead.first
+                .clock_ms
+                .saturating_sub(wall_ms)
+                .max(wall_ms.saturating_sub(lead.last.clock_ms))
+        };
+        Ok(leads.iter().filter(is_seconded).min_by_key(distance).copied())
     }
 
     /// The latest time that any partition's upload has reached.
@@ -134,9 +181,9 @@ impl Inventory {
         &self,
         partition: PartitionId,
         is_early: impl Fn(&BaseName) -> bool,
-    ) -> Result<Segments<'_>> {
+    ) -> Result<Vec<SegmentName>> {
         let base = self.bases.iter().rfind(|base| base.partition == partition && is_early(base));
-        self.objects.segments(partition, base.map(|it| it.epoch.start()).unwrap_or_default()).await
+        self.segments(partition, base.map(|it| it.epoch.start()).unwrap_or_default()).await
     }
 
     /// Ascending: epochs, each with a time that it has reached. Those of its transactions and changes to modules are exact.

@@ -26,6 +26,7 @@ pub struct Logs {
     /// All in slot 0.
     pub module_changes: Sorter,
     pub wall_ms: u64,
+    pub receipts_since_ms: u64,
     ends: BTreeMap<PartitionId, Ends>,
 }
 
@@ -83,7 +84,7 @@ impl Logs {
             |eighths| Sorter::new(means.memory_bytes / means.threads / 8 * eighths, &means.folder);
         let [changes, receipts, records, module_changes] = [5, 1, 1, 1].map(sorter);
         let (changes, ends) = (Changes::new(changes), BTreeMap::new());
-        Logs { changes, receipts, records, module_changes, wall_ms: 0, ends }
+        Logs { changes, receipts, records, module_changes, wall_ms: 0, receipts_since_ms: 0, ends }
     }
 
     fn absorb(&mut self, other: Logs) {
@@ -92,6 +93,7 @@ impl Logs {
         self.records.absorb(other.records);
         self.module_changes.absorb(other.module_changes);
         self.wall_ms = self.wall_ms.max(other.wall_ms);
+        self.receipts_since_ms = self.receipts_since_ms.max(other.receipts_since_ms);
         other.ends.into_iter().for_each(|(partition, ends)| self.note(partition, ends));
     }
 
@@ -130,6 +132,7 @@ impl Logs {
                 crate::names::shape(epoch)
             ),
             Some(Kind::EpochEnd(end)) => {
+                self.receipts_since_ms = self.receipts_since_ms.max(end.receipts_since_ms);
                 let hash = end.rows_hash.as_deref().map(hash_from).transpose()?;
                 self.note(partition, Ends { last: epoch, hashed: hash.map(|hash| (epoch, hash)) });
             }

@@ -18,15 +18,15 @@ use std::{
     sync::{Arc, atomic::AtomicU64},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 pub use check::{Checked, check};
 use futures::executor::block_on;
 use lockstep_model::{
     Digest, Epoch, ExecResult, LogTime, PartitionId, Settings, Slot, StateHash, catalog::Catalog,
-    codec, txn::IdempotencyRecord,
+    txn::IdempotencyRecord,
 };
-use lockstep_portable::{ModuleChange, decompress};
+use lockstep_portable::ModuleChange;
 use logs::Logs;
 use prost::Message;
 
@@ -101,14 +101,15 @@ impl<'a> Replay<'a> {
         self.plan.bases.iter().map(|base| base.name.wall_ms).fold(self.logs.wall_ms, u64::max)
     }
 
+    /// Receipts that were made before this had expired by the epoch.
+    pub fn receipts_since(&self) -> LogTime {
+        let of_bases = self.plan.bases.iter().map(|base| base.head.receipts_since_ms);
+        LogTime { millis: of_bases.fold(self.logs.receipts_since_ms, u64::max) }
+    }
+
     /// The modules and the tokens. [`Replay::code`] has the builds that it counts as stored.
     pub fn catalog(&self) -> Result<Catalog> {
-        let stored =
-            self.plan.catalog_base().head.catalog.as_ref().context("the base has no catalog")?;
-        let (format, newest) = (stored.format, codec::FORMAT_VERSION);
-        ensure!(format <= newest, "the backup has format {format}: use the release that wrote it");
-        let mut catalog: Catalog =
-            codec::decode(&stored.value).context("cannot decode the catalog")?;
+        let mut catalog = self.plan.catalog_base().catalog()?;
         catalog.restore_code(|digest| self.code(digest))?;
         let mut changes = self.logs.module_changes.of(Slot(0))?;
         let mut last = None;
@@ -124,11 +125,7 @@ impl<'a> Replay<'a> {
     }
 
     pub fn code(&self, digest: Digest) -> Result<Bytes> {
-        let base = self.plan.catalog_base();
-        let number = base.head.builds.iter().position(|it| it[..] == digest.0);
-        let number = number.with_context(|| format!("the base lacks the build {digest}"))? as u32;
-        let page = self.plan.objects.get_bytes(&base.name.page(base.build_pages().start + number));
-        Ok(decompress(&block_on(page)?)?)
+        block_on(self.plan.catalog_base().code(&self.plan.objects, digest))
     }
 
     /// To be called once every wanted slot has been [read](Replay::read).

@@ -10,11 +10,12 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use lockstep_executor::query::Standing;
 use lockstep_model::{Epoch, PartitionId, Time};
-use lockstep_portable::{Label, Promise, WantedBase};
+use lockstep_portable::{Branch, Label, Promise, WantedBase};
 
 use super::{Job, MENDING_NOTE, Upload, twins::Forked};
 use crate::{
     Full,
+    history::History,
     inventory::{Cause, FIRST, Inventory, Survey},
     names::{self, BaseName, Gap},
 };
@@ -62,7 +63,9 @@ impl Upload {
         let standing = self.standing.get();
         let mut inventory = Inventory::load(self.objects.clone()).await?;
         let mut promise = inventory.promise.clone().unwrap_or_default();
-        if standing.admitted.0 < promise.admitted_epoch {
+        let admitted = Epoch(promise.admitted_epoch);
+        let writers = History::on([Branch::to_model(promise.branch)], admitted.start());
+        if standing.admitted < admitted && writers.fork(&self.history.borrow()).is_none() {
             return Ok(());
         }
         let withdrawal = self.withdrawal.borrow().clone().filter(|it| it.0.0 > promise.horizon);
@@ -126,10 +129,13 @@ impl Upload {
         promise.wanted = wanted.collect();
         (promise.retention_s, promise.admitted_epoch) =
             (inventory.retention_s_under(&self.setup.plan).unwrap_or(0), standing.admitted.0);
+        promise.branch = Branch::of(standing.branch);
 
         let (Some(first), Some(last)) = (survey.spans.first(), survey.last_epoch()) else {
             return promise.stuck_since_ms = Some(self.setup.plan.since.millis);
         };
+        // A segment beyond the progress may yet turn out to be a twin's.
+        let last = last.min(inventory.through(FIRST).epoch.back(1));
         let time = inventory.log_time_by(last);
         // Each partition reports its own lag, unless it is down or has never uploaded.
         let uploaded = promise.progress[0].reached();

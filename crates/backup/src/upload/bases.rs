@@ -1,4 +1,8 @@
 //! Uploads bases. A new one spares a restore the changes before it, and lets those be deleted in time.
+//!
+//! A base keeps a snapshot while it has pages to read. If writes need that room and the target takes no page, it gives way.
+
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
@@ -11,7 +15,7 @@ use lockstep_executor::query::{
     Lease, Query, Reply, Section, SnapshotPage, SnapshotPart, Unanswered,
 };
 use lockstep_model::{Digest, Epoch, LogTime, Slot, log};
-use lockstep_portable::{Label, Manifest, Place, SnapshotHead, unpack};
+use lockstep_portable::{Branch, Label, Manifest, Place, SnapshotHead, StoredShape, unpack};
 
 use super::{Job, Upload};
 use crate::{
@@ -23,6 +27,10 @@ use crate::{
 };
 
 const PAGES_AT_ONCE: usize = 4;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the target has taken no page for {} s, and writes need the room of the base's snapshot", .0.as_secs())]
+struct GaveWay(Duration);
 
 /// The partition's newest base.
 #[derive(Clone, Copy)]
@@ -69,13 +77,16 @@ impl Upload {
     }
 
     async fn renew_base(&self, newest: &mut Option<Newest>) -> Result<()> {
+        if self.is_due(*newest) && self.is_sibling_basing().await? {
+            return Ok(());
+        }
         // A sibling may have taken one, or the target may have lost it.
         if self.is_due(*newest) || (self.has_turn.get() && self.wanted_after().is_some()) {
             *newest = self.look().await?;
         }
         if self.is_due(*newest) {
             self.objects.get::<Label>(names::LABEL).await?;
-            self.take_base().await?;
+            self.with_notice(self.take_base()).await?;
         }
         Ok(())
     }
@@ -123,9 +134,10 @@ impl Upload {
         else {
             unreachable!("the core answers in kind")
         };
-        let copied = self.copy(lease).await;
+        let copied = self.copy(lease, branch).await;
         _ = self.host.ask(Query::CloseSnapshot(lease)).await;
-        let (name, manifest) = copied?;
+        let (pages, manifest) = copied?;
+        let (name, manifest) = (pages.name, pages.finish(manifest).await?);
         self.await_changes(name, branch).await?;
         // A write that fails may yet succeed, so from here on the pages must stay.
         while self.note(Job::Bases, self.objects.put(&name.manifest(), &manifest).await).is_none() {
@@ -147,7 +159,12 @@ impl Upload {
         Ok(())
     }
 
-    async fn copy(&self, lease: Lease) -> Result<(BaseName, Manifest)> {
+    /// Some pages may still be on their way, even if it could not read all.
+    async fn copy(
+        &self,
+        lease: Lease,
+        branch: log::Branch,
+    ) -> Result<(Pages<'_>, Result<Manifest>)> {
         let mut manifest = Manifest {
             head: self.page(lease, SnapshotPart::Head).await?.data,
             change_bytes: self.progress.borrow().change_bytes,
@@ -164,13 +181,8 @@ impl Upload {
         };
         let mut pages =
             Pages { upload: self, name, count: 0, bytes: 0, sending: FuturesUnordered::new() };
-        let copied = pages.copy(lease, &head, &mut manifest).await;
-        if copied.is_err() {
-            pages.sending.count().await;
-            // If this fails too, the pages go with the retention.
-            _ = self.objects.delete_pages(name).await;
-        }
-        copied.map(|()| (name, manifest))
+        let copied = pages.copy(lease, branch, &head, &mut manifest).await;
+        Ok((pages, copied.map(|()| manifest)))
     }
 
     async fn page(&self, lease: Lease, part: SnapshotPart) -> Result<SnapshotPage> {
@@ -185,6 +197,7 @@ impl Pages<'_> {
     async fn copy(
         &mut self,
         lease: Lease,
+        branch: log::Branch,
         head: &SnapshotHead,
         manifest: &mut Manifest,
     ) -> Result<()> {
@@ -207,20 +220,47 @@ impl Pages<'_> {
             }
             // The shape may have changed in a gap.
             let shape = head.config.iter().flat_map(|config| &config.shape);
+            let shape = shape.map(|it| StoredShape::of(it, Branch::of(branch)));
             let path = names::shape(self.name.epoch);
-            self.sending.extend(shape.map(|shape| self.upload.objects.put(&path, shape)));
+            self.sending.extend(shape.map(|shape| self.upload.objects.put(&path, &shape)));
         }
         manifest.bytes = self.bytes;
-        (&mut self.sending).try_collect().await
+        Ok(())
+    }
+
+    async fn finish(mut self, copied: Result<Manifest>) -> Result<Manifest> {
+        let (upload, began) = (self.upload, self.upload.host.now());
+        let sent: Result<()> = (&mut self.sending).try_collect().await;
+        // A target that is only slow must get a base in the end.
+        if let (Ok(()), Err(error)) = (&sent, &copied)
+            && let Some(&GaveWay(waited)) = error.downcast_ref()
+        {
+            upload.slowest_page.set(waited + (upload.host.now() - began));
+        }
+        let manifest = copied.and_then(|manifest| sent.map(|()| manifest));
+        if manifest.is_err() {
+            self.sending.count().await;
+            // If this fails too, the pages go with the retention.
+            _ = upload.objects.delete_pages(self.name).await;
+        }
+        manifest
     }
 
     async fn send(&mut self, lease: Lease, data: Bytes) -> Result<()> {
+        let upload @ Upload { host, setup, slowest_page, .. } = self.upload;
+        let (began, patience) = (host.now(), setup.tuning.min_turn / 2 + 2 * slowest_page.get());
         while self.sending.len() >= PAGES_AT_ONCE {
-            let renewal = self.upload.host.sleep(self.upload.setup.tuning.min_turn);
-            match select(self.sending.try_next(), renewal).await {
+            match select(self.sending.try_next(), host.sleep(setup.tuning.interval)).await {
                 Either::Left((sent, _)) => _ = sent?,
-                // Only a read keeps the snapshot open.
-                Either::Right(_) => _ = self.upload.page(lease, SnapshotPart::Head).await?,
+                Either::Right(_) => {
+                    let waited = host.now() - began;
+                    ensure!(
+                        waited < patience || !upload.present().await?.is_pinned,
+                        GaveWay(waited)
+                    );
+                    // Only a read keeps the snapshot open.
+                    upload.page(lease, SnapshotPart::Head).await?;
+                }
             }
         }
         let bytes = data.len() as u64;

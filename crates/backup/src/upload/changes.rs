@@ -10,9 +10,11 @@ use bytes::Bytes;
 use futures::future::join;
 use lockstep_executor::query::{Query, Reply, Unanswered};
 use lockstep_model::{Epoch, LogTime, Position, Time};
-use lockstep_portable::{Branch, Place, Progress, Segment, SegmentBlock, Shape, blocks};
+use lockstep_portable::{
+    Branch, Place, Progress, Segment, SegmentBlock, Shape, StoredShape, blocks,
+};
 
-use super::{Inheritance, Job, Upload, stock::Stock};
+use super::{Inheritance, Job, Upload, leads::note_leap, stock::Stock};
 use crate::{
     history::History,
     inventory::FIRST,
@@ -51,7 +53,11 @@ impl Upload {
         loop {
             let began = self.host.now();
             let period = self.note(Job::Changes, self.round(&mut memory).await);
-            let rest = period.unwrap_or(interval / 2).saturating_sub(self.host.now() - began);
+            let took = self.host.now() - began;
+            if period.is_some() {
+                self.slowest_round.update(|slowest| took.max(slowest * 15 / 16));
+            }
+            let rest = period.unwrap_or(interval / 2).saturating_sub(took);
             self.host.sleep(rest).await;
         }
     }
@@ -95,7 +101,8 @@ impl Upload {
                 progress.shrunk_epoch = epoch.0;
             }
             if known.as_deref() != Some(&shape) {
-                self.objects.put(&names::shape(epoch), &shape).await?;
+                let branch = self.history.borrow().branches.at(epoch).and_then(Branch::of);
+                self.objects.put(&names::shape(epoch), &StoredShape::of(&shape, branch)).await?;
                 progress.shape_epochs.extend((self.setup.partition == FIRST).then_some(epoch.0));
                 known = Some(shape.into());
             }
@@ -114,6 +121,7 @@ impl Upload {
             progress.wall_ms = progress.wall_ms.max(standing.wall_ms);
             progress.reached_ms = standing.time.millis;
         }
+        note_leap(&before, &mut progress);
         self.note_history(&mut progress);
         if draft.bytes > 0 {
             let began = self.host.now();

@@ -5,17 +5,21 @@
 //! it is does five things side by side:
 //!
 //! - `changes` uploads the change log, once a second, after taking `stock`. `gaps` declares what it cannot get.
-//! - `bases` uploads a snapshot whenever a restore needs one, or the last has become too old.
+//! - `bases` uploads a snapshot whenever a restore needs one, or the last has become too old. `basing` keeps siblings from that meanwhile.
 //! - `audit` finds what can be restored, and stores that as a promise. Partition 0 does that for all.
 //! - `scrub` looks for damage, and `prune` deletes what is past the retention. Partition 0 does both for all too.
+//!
+//! Every replica also records the `leads` of the cluster's time over its own clock.
 //!
 //! It is one future, which meets the world only through a [`Host`] and a [`Target`](crate::Target). It needs nothing
 //! that the target does not have, so it may be dropped at any point.
 
 mod audit;
 mod bases;
+mod basing;
 mod changes;
 mod gaps;
+mod leads;
 mod prune;
 mod scrub;
 mod stock;
@@ -31,8 +35,8 @@ use std::{
 };
 
 use anyhow::Result;
-use futures::future::{BoxFuture, join5};
-use lockstep_executor::query::{Answer, Query, Standing, Unanswered};
+use futures::future::{BoxFuture, join, join5};
+use lockstep_executor::query::{Answer, Query, Reply, Standing, Unanswered};
 use lockstep_model::{BackupPlan, Epoch, LogTime, PartitionId, Time, Zone, tuning::BackupTuning};
 pub use lockstep_portable::{Inheritance, Site};
 use lockstep_portable::{Place, Progress, Promise};
@@ -50,6 +54,8 @@ pub trait Host {
     fn ask(&self, query: Query) -> BoxFuture<'static, Answer>;
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn now(&self) -> Time;
+    /// The machine's own clock, since 1970.
+    fn wall_ms(&self) -> u64;
     fn random(&self) -> u32;
 }
 
@@ -99,6 +105,10 @@ struct Upload {
     /// The furthest that was read or written.
     progress: RefCell<Progress>,
     has_turn: Cell<bool>,
+    /// Of the last few rounds of changes that have ended well.
+    slowest_round: Cell<Duration>,
+    /// The longest that a page has taken to arrive after its base had given way.
+    slowest_page: Cell<Duration>,
     /// Whether the audit comes with this partition's turn.
     audits: Cell<bool>,
     /// The number of the last promise that is known, and what the last audit has found.
@@ -119,6 +129,8 @@ pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc
         history,
         progress,
         has_turn,
+        slowest_page: Cell::default(),
+        slowest_round: Cell::default(),
         audits,
         promise,
         withdrawal,
@@ -128,12 +140,20 @@ pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc
         upload.upload_bases(),
         upload.audit(),
         upload.scrub(),
-        upload.prune(),
+        join(upload.prune(), upload.record_leads()),
     )
     .await;
 }
 
 impl Upload {
+    /// `standing` is that of the round's start.
+    async fn present(&self) -> Result<Standing> {
+        match self.host.ask(Query::Standing).await? {
+            Reply::Standing(standing) => Ok(standing),
+            _ => unreachable!("the core answers in kind"),
+        }
+    }
+
     fn is_active(&self, standing: &Standing) -> bool {
         self.setup.partition.0 < standing.active_partitions
     }

@@ -18,7 +18,7 @@ use lockstep_portable::Place;
 use super::{Job, Upload};
 use crate::{
     inventory::{FIRST, Inventory, Sound},
-    names::{self, Gap, Reached, SegmentName},
+    names::{self, Gap, Lead, Reached, SegmentName},
 };
 
 const SEGMENTS_AT_A_TIME: usize = 1000;
@@ -108,6 +108,11 @@ impl Upload {
                 objects.delete([names::suspicion(suspect)]).await?;
             }
         }
+        let oldest_ms = bases.iter().map(|base| base.wall_ms).min().unwrap_or(0);
+        let leads = objects.list(names::LEADS, Lead::parse).await?;
+        objects
+            .delete(leads.iter().filter(|it| *it.times().end() < oldest_ms).map(Lead::path))
+            .await?;
         let shapes = inventory.shapes.0.range(Epoch(0)..=floor).rev().skip(1);
         objects.delete(shapes.map(|(&epoch, _)| names::shape(epoch))).await?;
         objects.delete(inventory.gaps.iter().filter(|gap| gap.to < floor).map(Gap::path)).await

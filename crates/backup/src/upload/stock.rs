@@ -118,9 +118,7 @@ impl Upload {
     }
 
     async fn ask_standing(&self) -> Result<Standing> {
-        let Reply::Standing(standing) = self.host.ask(Query::Standing).await? else {
-            unreachable!("the core answers in kind")
-        };
+        let standing = self.present().await?;
         let Reply::Branches { branches, admitted, .. } = self.host.ask(Query::Branches).await?
         else {
             unreachable!("the core answers in kind")

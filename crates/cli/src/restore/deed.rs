@@ -1,4 +1,4 @@
-//! What the first host of a restore decides for all: the new founding's charter, and the bases to start from.
+//! What the first host of a restore decides for all: the new founding's charter, the bases to start from, and the tokens.
 //!
 //! Siblings on different hosts then build equal stores, even while the backup goes on growing.
 
@@ -8,12 +8,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use lockstep_backup::{
     inventory::{Inventory, Plan},
     names::BaseName,
 };
 use lockstep_membership::founding::{Charter, Founding};
-use lockstep_model::{Config, Digest, Epoch, Genesis, Parent, Topology, codec};
+use lockstep_model::{Config, Digest, Epoch, Genesis, LogTime, Parent, Topology, codec};
 use lockstep_platform::ClusterFile;
 use lockstep_storage::files;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,17 @@ pub struct Deed {
     pub charter: Charter,
     /// Oldest first.
     pub bases: Vec<BaseName>,
+    /// In the file they follow the digest, since a deed of 0.2.0 has none.
+    #[serde(skip)]
+    pub omissions: Omissions,
+}
+
+/// What the backup has, and the stores must not.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct Omissions {
+    /// The table that replaces the epoch's, if tokens have been revoked since.
+    pub tokens: Option<Bytes>,
+    pub receipts_before: LogTime,
 }
 
 impl Deed {
@@ -38,7 +50,11 @@ impl Deed {
         let genesis =
             Genesis { epoch: plan.epoch, time: plan.time().await?, parent, config, ..empty };
         let bases = plan.bases.iter().rev().map(|base| base.name).collect();
-        Ok(Deed { charter: Charter { genesis, founders: Vec::new() }, bases })
+        Ok(Deed {
+            charter: Charter { genesis, founders: Vec::new() },
+            bases,
+            omissions: Omissions::default(),
+        })
     }
 
     /// `wall_ms` is known only once the logs have been read.
@@ -53,8 +69,10 @@ impl Deed {
 
     /// It holds the cluster's secret.
     pub fn write(&self, cluster_path: &Path, cluster: &ClusterFile) -> Result<()> {
-        let (path, sealed) =
-            (Deed::path(cluster_path), codec::encode(&(self, self.digest(cluster))));
+        let (path, sealed) = (
+            Deed::path(cluster_path),
+            codec::encode(&(self, self.digest(cluster), &self.omissions)),
+        );
         files::replace(&path, "tmp", 0o600, &sealed)
             .with_context(|| format!("cannot write {}", path.display()))
     }
@@ -67,8 +85,11 @@ impl Deed {
     ) -> Result<Deed> {
         let path = Deed::path(cluster_path);
         let read = || {
-            let sealed = codec::decode::<(Deed, Digest)>(&fs::read(&path)?).ok();
+            let rest = &mut &fs::read(&path)?[..];
+            let sealed = codec::take::<(Deed, Digest)>(rest).ok();
+            let omissions = codec::decode(rest).unwrap_or_default();
             let (deed, _) = sealed
+                .map(|(deed, digest)| (Deed { omissions, ..deed }, digest))
                 .filter(|(deed, digest)| deed.digest(cluster) == *digest)
                 .context("it is damaged, or the first host had another `receipt_retention_s` or version: copy its cluster file too")?;
             ensure!(deed.charter.founding() == pin, "it is of another restore");
@@ -92,9 +113,13 @@ impl Deed {
 
     /// It covers the retention, which decides what receipts the stores get.
     fn digest(&self, cluster: &ClusterFile) -> Digest {
-        match cluster.settings.receipt_retention_s {
+        let digest = match cluster.settings.receipt_retention_s {
             Some(retention) => Digest::of(&[&codec::encode(&(self, retention))]),
             None => Digest::of(&[&codec::encode(self)]),
+        };
+        if self.omissions == Omissions::default() {
+            return digest;
         }
+        Digest::of(&[&digest.0, &codec::encode(&self.omissions)])
     }
 }

@@ -12,17 +12,14 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use lockstep_membership::founding::Charter;
-use lockstep_model::{
-    NodeId, PartitionId, Position,
-    catalog::{Catalog, TOKENS},
-};
+use lockstep_model::{NodeId, PartitionId, catalog::Catalog};
 use lockstep_platform::{
     Certs, ClusterFile,
-    security::{Identity, Keyring, Table, Versioned},
+    security::{Identity, Keyring},
 };
 use lockstep_storage::files;
 
-use super::partition_of;
+use super::{partition_of, tokens};
 
 const MARK: &str = "restoring";
 const DATA: &str = "data";
@@ -99,8 +96,7 @@ impl Folders {
     }
 
     pub fn give_tokens(&self, certs: &Certs, catalog: &Catalog) -> Result<()> {
-        let Some(entry) = catalog.read(TOKENS.as_bytes(), 0, Position::MAX) else { return Ok(()) };
-        let table = Table::decode(&entry.code).context("cannot read the table of tokens")?;
+        let Some(table) = tokens::table_in(catalog)? else { return Ok(()) };
         for &name in &self.names {
             Keyring::store(&self.of(name), &Identity::load_without_root(certs, name)?, &table)?;
         }

@@ -9,10 +9,11 @@ mod deed;
 mod folders;
 mod others;
 mod stores;
+mod tokens;
 
 use std::{path::PathBuf, sync::atomic::Ordering::Relaxed, thread, time::SystemTime};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use chrono::DateTime;
 use deed::Deed;
 use folders::Folders;
@@ -89,6 +90,7 @@ enum When {
 
 /// All that the blocking part needs.
 struct Job {
+    inventory: Inventory,
     plan: Plan,
     /// Unset if the backup has them only as of its bases.
     settings: Option<Inheritance>,
@@ -204,14 +206,7 @@ async fn prepare(args: &Args) -> Result<Job> {
         note(dispute);
     }
     if let (Some(When::WallMs(wall_ms)), None) = (args.at, &deed) {
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        ensure!(
-            wall_ms > now_ms || inventory.last_wall_ms() <= now_ms + MAX_CLOCK_ERROR_MS,
-            "the cluster's time had reached {}, which is ahead of this machine's clock. So transactions \
-             may bear later times than they ran at. By the cluster's time, you have asked for `--at {}`",
-            rfc3339(inventory.last_wall_ms()),
-            plan.epoch
-        );
+        check_time(&mut inventory, wall_ms, plan.epoch).await?;
     }
     let settings = plan.settings().await?;
     let inherited = settings.unwrap_or(plan.base_settings());
@@ -230,6 +225,7 @@ async fn prepare(args: &Args) -> Result<Job> {
     ensure!(!names.is_empty(), "{} has no node on that --host", cluster_path.display());
     let (folders, means) = (Folders::claim(&args.dir, names)?, means(args.dir.clone()));
     Ok(Job {
+        inventory,
         plan,
         settings,
         deed,
@@ -239,6 +235,26 @@ async fn prepare(args: &Args) -> Result<Job> {
         folders,
         means,
     })
+}
+
+/// It fails if a clock showed this time in another epoch than the cluster did.
+async fn check_time(inventory: &mut Inventory, wall_ms: u64, epoch: Epoch) -> Result<()> {
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let (lead, last_ms) = (inventory.lead_at(wall_ms).await?, inventory.last_wall_ms());
+    let by_clocks = match lead {
+        Some(lead) => match inventory.at_time(lead.wall_ms_at(wall_ms)).await {
+            Ok(plan) => format!(", and by the replicas' clocks for about `--at {}`", plan.epoch),
+            Err(error) => format!(". By the replicas' clocks, {error}"),
+        },
+        None if wall_ms > now_ms || last_ms <= now_ms + MAX_CLOCK_ERROR_MS => return Ok(()),
+        None => String::new(),
+    };
+    bail!(
+        "the cluster's time, which had reached {}, differed from its replicas' clocks then, or is ahead of this \
+         machine's clock. So transactions may bear other times than they ran at. By the cluster's time, you \
+         have asked for `--at {epoch}`{by_clocks}",
+        rfc3339(last_ms)
+    )
 }
 
 async fn choose(inventory: &mut Inventory, at: Option<When>) -> Result<Plan> {
@@ -276,6 +292,7 @@ fn local_cluster(shape: &Shape, plan: &Plan, inherited: Inheritance) -> Result<C
 impl Job {
     fn run(self) -> Result<Restored> {
         let Job {
+            mut inventory,
             ref plan,
             settings,
             mut deed,
@@ -292,8 +309,9 @@ impl Job {
             Replay::begin(plan, deed.charter.genesis.time, is_wanted, &cluster.settings(), means)?;
         if cluster.founding.is_none() {
             deed.complete(replay.wall_ms(), cluster.topology());
+            deed.omissions.receipts_before = replay.receipts_since();
         }
-        let (charter, catalog) = (&deed.charter, replay.catalog()?);
+        let (charter, mut catalog) = (&deed.charter, replay.catalog()?);
         let (founding, certs) = (charter.founding(), Certs::beside(cluster_path));
         let has_tokens = || catalog.read(TOKENS.as_bytes(), 0, Position::MAX).is_some();
         let is_secure =
@@ -304,9 +322,19 @@ impl Job {
             cluster_path.display()
         );
 
+        if cluster.founding.is_none() && (is_secure || has_tokens()) {
+            deed.omissions.tokens = tokens::without_revoked(&catalog, plan.epoch, &mut inventory)?;
+        }
+        if let Some(table) = &deed.omissions.tokens {
+            tokens::replace(&mut catalog, plan.epoch, table.clone())?;
+        }
+
         let stores = folders.found(cluster, charter)?;
         let settings = cluster.settings().founded_on(charter.genesis.clone());
-        let rows = stores::fill(&stores, &mut replay, &catalog, &placement, &settings)?;
+        // The new history has no horizon at first, so a receipt that had expired would count again.
+        let horizon =
+            settings.receipt_horizon(charter.genesis.time).max(deed.omissions.receipts_before);
+        let rows = stores::fill(&stores, &mut replay, &catalog, &placement, &settings, horizon)?;
         let proof = replay.prove()?;
 
         if is_secure && !is_one_of_many {

@@ -46,13 +46,14 @@ struct Queue {
     bytes: usize,
 }
 
-/// Gives the number of rows.
+/// Leaves out the receipts that were made before `horizon`. Gives the number of rows.
 pub fn fill(
     stores: &BTreeMap<PartitionId, Vec<PathBuf>>,
     replay: &mut Replay,
     catalog: &Catalog,
     placement: &Placement,
     settings: &Settings,
+    horizon: LogTime,
 ) -> Result<u64> {
     let mut rows = 0;
     for group in Vec::from_iter(stores).chunks(STORES_AT_ONCE) {
@@ -63,7 +64,7 @@ pub fn fill(
                 let (sender, batches) = sync_channel(QUEUED_BATCHES);
                 router.queues.insert(partition, Queue { sender, batch: Vec::new(), bytes: 0 });
                 builders.push(threads.spawn(move || {
-                    build(&paths[0], batches, settings).with_context(failed(&paths[0]))
+                    build(&paths[0], batches, settings, horizon).with_context(failed(&paths[0]))
                 }));
             }
             let is_in_group =
@@ -111,10 +112,13 @@ fn join_all<T>(threads: Vec<thread::ScopedJoinHandle<Result<T>>>) -> Result<Vec<
     threads.into_iter().map(|thread| thread.join().expect("a panic aborts")).collect()
 }
 
-fn build(path: &Path, batches: Receiver<Vec<Item>>, settings: &Settings) -> Result<StoreBuilder> {
+fn build(
+    path: &Path,
+    batches: Receiver<Vec<Item>>,
+    settings: &Settings,
+    horizon: LogTime,
+) -> Result<StoreBuilder> {
     let mut builder = StoreBuilder::new(Arc::new(TableStore::open(path)?), settings)?;
-    // The new history has no horizon at first, so a receipt that had expired would count again.
-    let horizon = settings.receipt_horizon(settings.genesis.time);
     for item in batches.into_iter().flatten() {
         match item {
             Item::Row(key, value) => builder.row(&key, &value)?,

@@ -1,12 +1,16 @@
 //! Writes an entry for each transaction that decides its request, and holds it until it is in the log.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use lockstep_model::{
     Amount, Blob, Change, Config, Epoch, ExecResult, LogTime, Position, Row, StateHash, Workspace,
     catalog::Catalog,
     prefetch::prefetch,
+    slice::Slice,
     txn::{IdempotencyRecord, Op, Txn},
 };
 use lockstep_portable::write::{self, Ran};
@@ -42,6 +46,9 @@ pub struct Recorder {
     records_catalog: bool,
     /// No configuration has been recorded in this epoch, or since.
     pub unconfigured_from: Epoch,
+    /// The last move of the receipts' horizon in an epoch that has completed, and the later ones. No checkpoint has them.
+    horizon: (Epoch, LogTime),
+    later_horizons: VecDeque<(Epoch, LogTime)>,
     pending: BTreeMap<Epoch, Runs>,
     /// Of those that no checkpoint has taken.
     unstored_bytes: usize,
@@ -189,8 +196,21 @@ impl Recorder {
         }
     }
 
+    pub fn admit(&mut self, slice: &Slice, format: u32) {
+        self.recording.wall_ms = slice.wall_ms;
+        let known = self.later_horizons.back().unwrap_or(&self.horizon).1;
+        if slice.receipts_since > known && format >= 18 {
+            self.later_horizons.push_back((slice.epoch, slice.receipts_since));
+        }
+    }
+
     pub fn completed(&mut self, epoch: Epoch, rows_hash: Option<StateHash>) {
-        self.add(epoch, |out, _| write::epoch_end(out, epoch, rows_hash));
+        while let Some(horizon) = self.later_horizons.pop_front_if(|it| it.0 <= epoch) {
+            self.horizon = horizon;
+        }
+        // Epochs may come out of order.
+        let horizon = if self.horizon.0 <= epoch { self.horizon.1 } else { LogTime::default() };
+        self.add(epoch, |out, _| write::epoch_end(out, epoch, rows_hash, horizon));
     }
 
     #[inline]

@@ -50,7 +50,7 @@ pub(super) struct DiskRoom {
     /// What it could take after all compactions.
     lasting_bytes: u64,
     is_full: bool,
-    is_pinned: bool,
+    pub is_pinned: bool,
     pub wants_clearing: bool,
     margin: Margin,
     /// How far one checkpoint may pass the room.

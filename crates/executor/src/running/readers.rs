@@ -87,6 +87,7 @@ impl Running {
             hosts: recording.hosts,
             is_in_touch: self.subscription.lag(self.admitted(), now).is_some(),
             is_serving: self.impediment(now).is_none(),
+            is_pinned: self.disk_room.is_pinned,
             active_partitions: config.placement.topology().partitions,
             unremoved_partitions: unremoved.count() as u16,
         }

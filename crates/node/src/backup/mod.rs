@@ -12,7 +12,7 @@ use std::{
     panic::AssertUnwindSafe,
     rc::Rc,
     sync::{Arc, Mutex, PoisonError},
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use futures::{FutureExt, future::BoxFuture};
@@ -188,6 +188,10 @@ impl Host for Machine {
 
     fn now(&self) -> Time {
         Time::default() + self.started.elapsed()
+    }
+
+    fn wall_ms(&self) -> u64 {
+        UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
     }
 
     fn random(&self) -> u32 {

@@ -137,6 +137,22 @@ impl Table {
         Ok(self)
     }
 
+    /// The next version, which lacks what a later table has revoked, with the names of that. `None` if that is nothing.
+    pub fn without_revoked_by(mut self, later: &Table) -> Option<(Table, Vec<String>)> {
+        let is_revoked = |name: &String, entry: &mut Entry| {
+            later.tokens.get(name).is_none_or(|it| it.hash != entry.hash)
+        };
+        let mut names = Vec::from_iter(self.tokens.extract_if(.., is_revoked).map(|it| it.0));
+        for root in &later.revoked_roots {
+            if !self.revoked_roots.contains(root) {
+                self.revoked_roots.push(root.clone());
+                names.push(ROOT.into());
+            }
+        }
+        self.version += 1;
+        (!names.is_empty()).then_some((self, names))
+    }
+
     pub fn without(mut self, name: &str, root_hash: &str) -> Result<Table, String> {
         if !self.in_force(root_hash).any(|token| token.name == name) {
             return Err(unknown(name));

@@ -53,6 +53,9 @@ impl World {
                 "time goes back after epoch {epoch}"
             );
         }
+        if let Some(record) = self.log_history.record_at(epoch) {
+            assert!(replay.receipts_since() <= record.receipts_since, "receipts expire early");
+        }
         let receipts_since_ms = self.log_history.head().receipts_since.millis;
         let head = SnapshotHead {
             epoch: epoch.0,

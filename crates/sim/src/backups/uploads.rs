@@ -78,6 +78,8 @@ struct Running {
 #[derive(Default)]
 pub struct Shared {
     now: Micros,
+    /// Of the machine whose upload is being polled.
+    wall_ms: u64,
     lots: u32,
     pub stored: Stored,
     /// The objects that are on their way, or were lost.
@@ -339,7 +341,7 @@ impl World {
     }
 
     fn poll_upload(&mut self, node: NodeId) {
-        let (machine, now) = (self.machine(node), self.now);
+        let (machine, now, wall_ms) = (self.machine(node), self.now, self.wall_ms(node));
         let (life, is_up, paused_us) =
             (machine.life, machine.process.is_some(), machine.paused_until.saturating_sub(now));
         let Uploads { shared, running, .. } = &mut self.backups.uploads;
@@ -352,6 +354,7 @@ impl World {
             return self.after(paused_us.min(100 * MS), Event::Upload(node, None));
         }
         shared.lock().now = now;
+        shared.lock().wall_ms = wall_ms;
         assert!(upload.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending());
         let begun = std::mem::take(&mut shared.lock().begun);
         begun.into_iter().for_each(|step| self.begin_step(node, step));
@@ -422,6 +425,10 @@ impl Host for Handle {
 
     fn now(&self) -> Time {
         Time { micros: self.lock().now }
+    }
+
+    fn wall_ms(&self) -> u64 {
+        self.lock().wall_ms
     }
 
     fn random(&self) -> u32 {
