@@ -88,6 +88,8 @@ In the simulator, 3,000 players made 1,000 trades and 3,000 claims a second, whi
 | links of 0.2 ms | 7 | 3 |
 | links of 4 ms | 21 | 16 |
 
+On real processes, with four cores of a very busy machine where the script asks for six, the drop stopped in 4 runs of 6 before, and in 3 of 10 after. Those stalls were not traced.
+
 **Cost.** The claims of one round that have buyers on that partition wait together: for the rest of a trade, or in an outage for up to 300 ms.
 
 ### What remains

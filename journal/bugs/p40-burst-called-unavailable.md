@@ -14,6 +14,7 @@
 | A replica that had to store a large write first said that it was busy only if a queued task had lately finished | It says so for the first 3 s of that checkpoint. Up to 32 light requests of a token wait for a partition that is behind until their timeout, as they do for a backlogged key | `a_few_requests_wait_for_a_partition…` |
 
 Each test fails without its fix. The third cause fits the failure of `the_largest_transaction…`, which was not reproduced.
+`burst_called_unavailable.py` was clear in four runs of four with the fixes. Beside three of those, 0.2.0 showed the bug twice.
 
 **Cost.** A caller whose timeout ends in the first 250 ms of a real outage hears `overloaded`. Hung disks on all three replicas can take 3 s to count as an outage.
 A busy replica's pipeline takes row sets from its siblings more often.
