@@ -42,6 +42,7 @@ type FeedFilter struct {
 type Feed struct {
 	routes  *routes
 	route   *route
+	failed  *route
 	request *pb.FeedRequest
 	// Four times what the last page took. A slow link must also carry the rest of a page that was given up.
 	timeout time.Duration
@@ -92,9 +93,9 @@ func (c *Client) Feed(cursor string, filter FeedFilter) *Feed {
 // failures until ctx ends, and then returns the error of ctx. It is refused as changes_gone or
 // history_changed if the feed cannot go on from the cursor. After any error, the feed stays where it was.
 func (f *Feed) Next(ctx context.Context) (*FeedPage, error) {
-	for failed := (*route)(nil); ; failed, f.route = f.route, nil {
+	for {
 		if f.route == nil {
-			f.route = f.routes.forFeed(failed)
+			f.route = f.routes.forFeed(f.failed)
 		}
 		if f.route == nil || f.routes.open.Err() != nil {
 			return nil, failure(verdict(pb.Status_STATUS_REFUSED, "closed", "the client has been closed", false), nil)
@@ -118,6 +119,8 @@ func (f *Feed) Next(ctx context.Context) (*FeedPage, error) {
 		if refusal := f.routes.refusalOfHistory(); refusal != nil && f.routes.isLost() {
 			return nil, failure(refusal, nil)
 		}
+		// A caller whose contexts are short must leave a hung sequencer too.
+		f.failed, f.route = f.route, nil
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()

@@ -18,6 +18,10 @@ A phase before the rows now cancels the file's timers (`import_over_live_timers.
 whose timer is gone (`import_meets_old_entries.py`). From format 18, a firing whose entry has gone does nothing, since a sequencer may have read the entry just before.
 That sweep at first ignored the import's window, and failed over 2 Mbit/s (`import_of_timers_on_slow_link.py`).
 
-**Tests.** `no_timer_has_an_entry_until_the_last_phase`, and `import_runs_timers_too_soon.py`.
+**Fourth try.** An independent test of the connectors, by a model, had the game set some of the file's timers during the import. Those entries ran the imported timers early, and 24 of 102 payments were lost. Keeping entries away
+cannot be made safe, so the timers' own rows now hold them back. They are loaded after all other rows, due in the year 9999, and then each gets its value unless something has set or cancelled it meanwhile. The sweep of idle entries is gone.
+`import_runs_rearmed_timers.py` judged only timers that the import had written by then. It now demands a payment in every wallet.
 
-**Cost.** A file with timers is read four times. The timers of an interrupted import wait until it is finished.
+**Tests.** `no_timer_is_due_until_the_last_phase…`, and `import_runs_timers_too_soon.py`.
+
+**Cost.** A file with timers is read five times. The timers of an interrupted import wait until it is finished.

@@ -73,6 +73,8 @@ impl Feed {
             let (node, channel) = &sequencers[self.turn % sequencers.len()];
             let mut stub =
                 FeedClient::new(channel.clone()).max_decoding_message_size(api::MAX_MESSAGE_BYTES);
+            // Beforehand, so that a caller who cancels leaves a hung sequencer too.
+            self.turn += 1;
             let mut call = tonic::Request::new(self.request.clone());
             let checked = self.client.nodes.mark.present(&mut call);
             let mut read = self.timeout.limit(stub.read_feed(call)).await;
@@ -86,6 +88,7 @@ impl Feed {
             }
             let status = match read {
                 Ok(page) => {
+                    self.turn -= 1;
                     self.client.nodes.mark.hear(page.history.clone(), &checked);
                     self.request.cursor.clone_from(&page.cursor);
                     self.has_read = true;
@@ -102,7 +105,6 @@ impl Feed {
                 }
                 _ => reasons.push(format!("{}: {reason}", node.name)),
             }
-            self.turn += 1;
         }
         self.next_call = Instant::now() + RETRY_PAUSE;
         Err(FeedError::Unavailable(reasons.join("; ")))

@@ -286,10 +286,6 @@ pub(crate) fn handle(
     let now_ms = workspace.surroundings.wall_ms();
     let tenant = workspace.surroundings.tenant_for_timers();
     let entry = timer.entry_key(tenant, parse_ms(&args[1]).expect(MADE_HERE));
-    // An import holds a timer back by deleting its entries, which a sequencer may have read already.
-    if workspace.surroundings.format() >= 18 && workspace.is_known_absent(&entry) {
-        return Ok(Blob::default());
-    }
     workspace.set_reserved(&entry, None)?;
     match (workspace.get(&timer.key())?.map(|value| Setting::of_value(value)), &args[2..]) {
         (None, _) => {}

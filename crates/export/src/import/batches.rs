@@ -7,22 +7,27 @@ use anyhow::{Context, Result, anyhow, ensure};
 use lockstep_client::Update;
 use lockstep_model::{
     Blob, Tenant, deposit, limits, split_deposits,
-    timer::{Entry, Setting, Timer},
+    timer::{Entry, Timer},
 };
 use tokio::sync::mpsc::Sender;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Checked, progress::Plan};
 
 const BATCH_STEPS: usize = 1000;
 const BATCH_BYTES: usize = 128 << 10;
 
-/// A timer runs only once it has an entry in its queue, so the entries come when all else is there. The cluster may
-/// have the same timers already, with entries, so those are cancelled first, and their entries deleted.
+/// A held timer is due in the year 9999, so no entry in its queue can run it.
+pub const HELD_UNTIL_MS: u64 = 253_370_764_800_000;
+
+/// Timers come when all else is there. The cluster may have the same ones already, so those are cancelled first.
+/// One timer may set or cancel another, so all are held before any is released.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Phase {
-    NoTimers,
+    Cancel,
     Rows,
-    TimerEntries,
+    Hold,
+    Release,
 }
 
 #[derive(Default)]
@@ -65,8 +70,10 @@ pub fn cut(file: &Checked, plan: Plan, phase: Phase, streams: &[Sender<Batch>]) 
 
 impl Step {
     fn new(key: &[u8], value: &[u8], phase: Phase) -> Option<Step> {
-        let loads_row = phase == Entry::of_key(key).map_or(Phase::Rows, |_| Phase::TimerEntries);
-        (loads_row || Timer::of_key(key).is_some()).then(|| Step {
+        let is_timer = Timer::of_key(key).is_some();
+        let is_of_queue = is_timer || Entry::of_key(key).is_some();
+        let loads_row = phase == if is_of_queue { Phase::Release } else { Phase::Rows };
+        (loads_row || is_timer && phase != Phase::Rows).then(|| Step {
             key: key.into(),
             value: value.into(),
             phase,
@@ -78,21 +85,29 @@ impl Step {
         self.key.len() + self.value.len()
     }
 
-    pub fn add_to(&self, mut update: Update) -> Update {
+    /// The key of the timer that it releases.
+    pub fn released_key(&self) -> Option<&[u8]> {
+        (self.phase == Phase::Release && Timer::of_key(&self.key).is_some()).then_some(&self.key)
+    }
+
+    /// `found` is what [`Step::released_key`] holds now.
+    pub fn add_to(&self, update: Update, found: Option<&[u8]>) -> Update {
         let (key, value) = (&*self.key, &*self.value);
-        if self.loads_row {
-            update = match as_one_deposit(value) {
-                Some((text, amount)) => update.put(key, text).deposit(key, amount),
-                None => update.put(key, value),
-            };
-        }
-        let Some(timer) = Timer::of_key(key) else { return update };
-        // The put of a timer writes this entry too.
-        let entry = Entry { tenant: Tenant::TIMERS, at_ms: 0, timer }.key();
+        let load = |update: Update| match as_one_deposit(value) {
+            Some((text, amount)) => update.put(key, text).deposit(key, amount),
+            None => update.put(key, value),
+        };
+        let Some(timer) = Timer::of_key(key) else { return load(update) };
+        // Of two rows with one key, only the later finds its own hold.
+        let held = format!("{HELD_UNTIL_MS} 0 held by import {:x}", xxh3_64(value));
         match self.phase {
-            Phase::NoTimers => update.delete(key),
-            Phase::Rows => update.delete(&*entry),
-            Phase::TimerEntries => update.put(&*entry, Setting::of_value(value).due_ms.to_string()),
+            Phase::Cancel => update.delete(key),
+            // The put of a timer writes this entry too.
+            Phase::Hold => update
+                .put(key, held)
+                .delete(&*Entry { tenant: Tenant::TIMERS, at_ms: 0, timer }.key()),
+            _ if found == Some(held.as_bytes()) => load(update.equals(key, held)),
+            _ => update,
         }
     }
 }
@@ -114,18 +129,29 @@ fn as_one_deposit(value: &[u8]) -> Option<(&[u8], i64)> {
 }
 
 #[test]
-fn no_timer_has_an_entry_until_the_last_phase() {
+fn no_timer_is_due_until_the_last_phase_which_leaves_one_that_has_changed() {
     let timer = Timer::new(b"bonus", b"pay", b"ann").unwrap();
     let [first, filed] =
         [0, 17].map(|at_ms| Entry { tenant: Tenant::TIMERS, at_ms, timer: timer.clone() }.key());
     let (key, new) = (timer.key(), Update::new);
-    for (phase, rows, expected) in [
-        (Phase::NoTimers, 0, new().delete(&*key)),
-        (Phase::Rows, 2, new().put(&*key, "17").delete(&*first).put("ann", "17")),
-        (Phase::TimerEntries, 1, new().put(&*first, "17").put(&*filed, "17")),
+    let held = &*format!("{HELD_UNTIL_MS} 0 held by import {:x}", xxh3_64(b"17"));
+    assert_eq!(lockstep_model::timer::Setting::of_value(held.as_bytes()).due_ms, HELD_UNTIL_MS);
+    for (phase, found, rows, expected) in [
+        (Phase::Cancel, None, 0, new().delete(&*key)),
+        (Phase::Rows, None, 1, new().put("ann", "17")),
+        (Phase::Hold, None, 0, new().put(&*key, held).delete(&*first)),
+        (
+            Phase::Release,
+            Some(held),
+            2,
+            new().equals(&*key, held).put(&*key, "17").put(&*filed, "17"),
+        ),
+        (Phase::Release, Some("18"), 2, new().put(&*filed, "17")),
+        (Phase::Release, None, 2, new().put(&*filed, "17")),
     ] {
         let steps = [&*key, &*filed, b"ann"].map(|key| Step::new(key, b"17", phase));
-        let update = steps.iter().flatten().fold(new(), |update, step| step.add_to(update));
+        let found = found.map(str::as_bytes);
+        let update = steps.iter().flatten().fold(new(), |update, step| step.add_to(update, found));
         assert_eq!(steps.iter().flatten().filter(|it| it.loads_row).count(), rows);
         assert_eq!(format!("{update:?}"), format!("{expected:?}"));
     }

@@ -4,6 +4,7 @@
 //! transaction that writes its rows. So a step that is sent again changes nothing, and later writes to its rows stand.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -27,7 +28,7 @@ use tokio::{
 
 use super::{
     Checked,
-    batches::{self, Batch, Phase, Step},
+    batches::{self, Batch, HELD_UNTIL_MS, Phase, Step},
     progress::Plan,
     window::Window,
 };
@@ -114,16 +115,16 @@ impl Run {
         }
         let stream = |counter_key| Stream { counter_key, passed: 0, loaded: 0 };
         let mut streams = Vec::from_iter(self.plan.counter_keys().into_iter().map(stream));
-        for phase in [Phase::NoTimers, Phase::Rows, Phase::TimerEntries] {
+        for phase in [Phase::Cancel, Phase::Rows, Phase::Hold, Phase::Release] {
             if phase == Phase::Rows || self.file.has_timers {
                 self.load_phase(phase, &mut streams).await?;
             }
-            if phase == Phase::NoTimers && self.file.has_timers {
-                let prefixes = (0..timer::QUEUES).flat_map(|it| {
-                    [timer::entries_prefix(it, Tenant::TIMERS), timer::tokens_entries_prefix(it)]
-                });
-                try_join_all(prefixes.map(|it| self.drop_idle_entries(it))).await?;
-            }
+        }
+        if self.file.has_timers {
+            let prefixes = (0..timer::QUEUES).flat_map(|it| {
+                [timer::entries_prefix(it, Tenant::TIMERS), timer::tokens_entries_prefix(it)]
+            });
+            try_join_all(prefixes.map(|it| self.drop_held_entries(it))).await?;
         }
         let finished = self.plan.finished().value();
         let used = streams.iter().filter(|it| it.passed > 0).map(|it| &it.counter_key);
@@ -134,11 +135,11 @@ impl Run {
         Ok(())
     }
 
-    /// An entry that has outlived its timer would run it as soon as its row is back.
-    async fn drop_idle_entries(&self, prefix: Blob) -> Result<()> {
+    /// An older entry that came up while its timer was held has moved to that far date.
+    async fn drop_held_entries(&self, prefix: Blob) -> Result<()> {
         let mut next = Some(Range::new(&*prefix, ENTRIES_PER_PAGE));
         while let Some(range) = next {
-            next = self.window.send(PAGE_BYTES, drop_idle_page(&self.client, range)).await?;
+            next = self.window.send(PAGE_BYTES, drop_held_page(&self.client, range)).await?;
         }
         Ok(())
     }
@@ -162,7 +163,7 @@ impl Run {
                 if steps.is_empty() {
                     let allowed = &rest[..rest.len().min(max_steps)];
                     steps = batches::first_bytes(allowed, self.window.request_bytes());
-                    let answer = self.send_next(stream, steps).await;
+                    let answer = self.send_next(stream, steps).await?;
                     // An update reads the values that it replaces, whose sizes only the cluster knows.
                     if is_abort(&answer, AbortCode::TooLarge) && steps.len() > 1 {
                         max_steps = steps.len() / 2;
@@ -170,7 +171,12 @@ impl Run {
                     } else if !has_committed(answer)? {
                         stream.loaded = self.loaded(stream).await?;
                         let has_advanced = stream.loaded > stream.passed;
-                        ensure!(has_advanced, "its progress has been erased: add --restart");
+                        let has_timer_changed = stream.loaded == stream.passed
+                            && steps.iter().any(|it| it.released_key().is_some());
+                        ensure!(
+                            has_advanced || has_timer_changed,
+                            "its progress has been erased: add --restart"
+                        );
                         continue;
                     }
                 }
@@ -185,8 +191,18 @@ impl Run {
     }
 
     /// Sends these steps as one update, whose checks fail unless they are the stream's next.
-    async fn send_next(&self, stream: &Stream, steps: &[Step]) -> Answer {
-        let update = steps.iter().fold(Update::new(), |update, step| step.add_to(update));
+    async fn send_next(&self, stream: &Stream, steps: &[Step]) -> Result<Answer> {
+        let bytes: usize = steps.iter().map(Step::bytes).sum();
+        let (released, mut timers) =
+            (Vec::from_iter(steps.iter().filter_map(Step::released_key)), Vec::new());
+        if !released.is_empty() {
+            let read = released.into_iter().fold(Read::new(), Read::key);
+            timers = self.send_paced(read.into(), bytes).await.committed()?.rows;
+        }
+        let found = BTreeMap::from_iter(timers.iter().map(|it| (&it.key[..], &it.value[..])));
+        let update = steps.iter().fold(Update::new(), |update, step| {
+            step.add_to(update, step.released_key().and_then(|key| found.get(key).copied()))
+        });
         let counter = &stream.counter_key;
         let update = match stream.passed {
             // The counter is absent again once the run is over.
@@ -194,9 +210,12 @@ impl Run {
             passed => update.equals(counter, passed.to_string()),
         };
         let update = update.put(counter, (stream.passed + steps.len() as u64).to_string());
-        let bytes: usize = steps.iter().map(Step::bytes).sum();
+        Ok(self.send_paced(update.into(), bytes).await)
+    }
+
+    async fn send_paced(&self, request: Request, bytes: usize) -> Answer {
         let sending = Duration::from_secs((bytes / MIN_BYTES_PER_S) as u64);
-        let request = Request::from(update).timeout(Options::default().timeout + sending);
+        let request = request.timeout(Options::default().timeout + sending);
         repeat(|| self.window.send(bytes, self.client.execute(request.clone()))).await
     }
 
@@ -216,20 +235,17 @@ impl Run {
     }
 }
 
-/// Deletes those of a page of entries whose timers are gone. Gives the range that comes next.
-async fn drop_idle_page(client: &Client, range: Range) -> Result<Option<Range>> {
+/// Gives the range that comes next.
+async fn drop_held_page(client: &Client, range: Range) -> Result<Option<Range>> {
     let page = decide(client, Read::new().range(range.clone()).into()).await.committed()?.rows;
-    let Some(last) = page.last() else { return Ok(None) };
-    let entries = page.iter().filter_map(|it| Some((&it.key, Entry::of_key(&it.key)?.timer.key())));
-    let mut entries = Vec::from_iter(entries);
-    let timers = entries.iter().fold(Read::new().key(&last.key), |read, it| read.key(&*it.1));
-    let live = decide(client, timers.into()).await.committed()?.rows;
-    entries.retain(|(_, timer)| live.binary_search_by(|it| it.key[..].cmp(timer)).is_err());
-    let update = entries
-        .iter()
-        .fold(Update::new(), |update, (entry, timer)| update.absent(&**timer).delete(entry));
-    let is_done = entries.is_empty() || commits(client, update).await?;
-    Ok(Some(if is_done { range.after(&last.key) } else { range }))
+    let keys = page.iter().map(|it| &it.key);
+    let held = Vec::from_iter(
+        keys.filter(|key| Entry::of_key(key).is_some_and(|it| it.at_ms == HELD_UNTIL_MS)),
+    );
+    if !held.is_empty() {
+        commits(client, held.into_iter().fold(Update::new(), Update::delete)).await?;
+    }
+    Ok(page.last().map(|last| range.after(&last.key)))
 }
 
 /// Release 0.2.0 kept its progress in receipts, which do not say what rows they were for.
