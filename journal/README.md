@@ -377,3 +377,4 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H76. A change of lanes stranded every replica](bugs/h76-retention-strands-lane-change.md)
 - [T1. One write could cancel a move, with a tiny share for notes](bugs/t1-write-beyond-the-notes.md)
 - [H78. One cut link made changes of the configuration fail](bugs/h78-cut-link-blocks-configuration.md)
+- [H77. A feed reader with short timeouts stayed at a hung sequencer](bugs/h77-reader-stays-at-hung-sequencer.md)
