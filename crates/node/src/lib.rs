@@ -32,7 +32,7 @@ mod transport;
 mod wall_clock;
 
 pub use backup::{Patient, open_target};
-pub use founding::has_never_joined;
+pub use founding::{has_never_joined, has_never_run};
 pub use invitation::Invitation;
 pub use listen::Listen;
 pub use node::{

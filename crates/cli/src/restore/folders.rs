@@ -2,6 +2,9 @@
 //!
 //! They are filled in place, since each may be a volume of its own. A *mark* beside them lists them until all are
 //! done. No node starts while it is there, and the next restore empties the folders that it lists.
+//!
+//! Invariant: a folder that a node has run on, or that was migrated, is never changed. The operator may have put one
+//! back since the mark was written.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,6 +23,7 @@ use lockstep_platform::{
 use lockstep_storage::files;
 
 use super::{partition_of, tokens};
+use crate::migrate::kept_in;
 
 const MARK: &str = "restoring";
 const DATA: &str = "data";
@@ -36,7 +40,8 @@ pub struct Folders {
 pub fn refuse_unfinished(dir: &Path) -> Result<()> {
     ensure!(
         !dir.join(MARK).exists(),
-        "the restore into {} has not finished: run it again",
+        "the restore into {} has not finished: run it again. To give it up, delete any node \
+         folders that it has made, and then the file `{MARK}`",
         dir.display()
     );
     Ok(())
@@ -49,9 +54,9 @@ impl Folders {
             files::create_dir(dir)?;
             let _lock = crate::up::lock(dir)?;
             let unfinished = fs::read_to_string(dir.join(MARK)).unwrap_or_default();
-            for name in unfinished.lines().filter(|name| name.parse::<NodeId>().is_ok()) {
-                empty(&dir.join(name))?;
-            }
+            let listed = || unfinished.lines().filter(|name| name.parse::<NodeId>().is_ok());
+            listed().try_for_each(|name| refuse_used(&dir.join(name)))?;
+            listed().try_for_each(|name| empty(&dir.join(name)))?;
             for name in &names {
                 let is_empty = contents(&dir.join(name.to_string()))?.is_empty();
                 ensure!(
@@ -87,6 +92,7 @@ impl Folders {
         let (mut stores, all) =
             (BTreeMap::<_, Vec<_>>::new(), cluster.topology().nodes().zip(&charter.founders));
         for (name, &ticket) in all.filter(|(name, _)| self.names.contains(name)) {
+            refuse_used(&self.of(name))?;
             let data = lockstep_node::make_founder(cluster, name, &self.of(name), charter, ticket)?;
             partition_of(name)
                 .into_iter()
@@ -129,8 +135,23 @@ fn contents(folder: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(all)
 }
 
-fn empty(folder: &Path) -> io::Result<()> {
-    for path in contents(folder)? {
+fn refuse_used(folder: &Path) -> Result<()> {
+    let data = folder.join(DATA);
+    let is_migrated = kept_in(folder).or_else(|| kept_in(&data)).is_some();
+    let has_no_data = !data.exists() && !data.is_symlink();
+    ensure!(
+        !is_migrated && (has_no_data || lockstep_node::has_never_run(folder, &data)),
+        "{} holds a cluster's own data, and not that of an unfinished restore. To run that \
+         cluster, delete the file `{MARK}` beside it. To restore, use another --dir",
+        folder.display()
+    );
+    Ok(())
+}
+
+fn empty(folder: &Path) -> Result<()> {
+    refuse_used(folder)?;
+    // The store goes first, since the other files show that it has never run.
+    for path in contents(folder)?.into_iter().rev() {
         if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
     }
     // A mount point or a link stays.
