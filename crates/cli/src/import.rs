@@ -26,9 +26,9 @@ use crate::{
 #[derive(clap::Args)]
 #[command(after_help = "\
 Every line is checked before anything is loaded. Each row replaces any with its key, and other rows
-stay. It is not one transaction. If it is interrupted, run it again: it goes on where it stopped, and
-leaves alone the rows that it has loaded. Once it has finished, running it again changes nothing.
-In a secure cluster, it needs an admin's token.
+stay. It is not one transaction. If it is interrupted, run it again without --restart: it goes on where
+it stopped, and leaves alone the rows that it has loaded. Once it has finished, running it again
+changes nothing. In a secure cluster, it needs an admin's token.
 
 Examples:
   lockstep import rows.jsonl
@@ -91,7 +91,11 @@ pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyh
         format!("loading: {} of {} rows", HumanCount(run.rows_done.load(Relaxed)), HumanCount(rows))
     };
     let loaded = with_progress(status, run.load()).await;
-    loaded.context(PartlyDone("the import is incomplete, and running it again will finish it"))?;
+    loaded.context(PartlyDone(if restart {
+        "the import is incomplete, and running it again without --restart will finish it"
+    } else {
+        "the import is incomplete, and running it again will finish it"
+    }))?;
     let skipped = run.rows_skipped.load(Relaxed);
     if connection.json {
         say(json!({"rows": rows, "loaded_earlier": skipped}));

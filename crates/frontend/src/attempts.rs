@@ -22,8 +22,9 @@ use crate::{guard::Denial, wire};
 /// About 400 kB for a token. A client that counts upwards adds one run for each ticket that it uses.
 const MAX_RUNS: usize = 8192;
 const TICKET_LIFETIME: Duration = Duration::from_secs(60);
-const REPEATED: &str = "this attempt may have arrived before, here or at another sequencer: send it \
-                        again under its id, with a new ticket";
+const REPEATED: &str = "this attempt may have arrived before, here or at another sequencer. Send a \
+                        request again under its id, with a new ticket. For a change of tokens, list \
+                        them to see whether it was made";
 
 pub struct Attempts {
     first_ticket: u64,
