@@ -28,6 +28,8 @@ const (
 	maxCopies  = 3
 	backOffMin = 5 * time.Millisecond
 	backOffMax = 500 * time.Millisecond
+	// A copy may take this long to cross a slow link, where another would only hold it up.
+	transitPerByte = 8 * time.Microsecond
 
 	timeoutDefault = 10 * time.Second
 	timeoutMax     = 5 * time.Minute
@@ -65,6 +67,8 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 	answerBy := time.Now().Add(timeout - clamp(timeout/10, 0, grace))
 	var known knowledge
 	var last *route
+	var arrivedBy time.Time
+	transit := time.Duration(proto.Size(request)) * transitPerByte
 	avoided := map[uint32]bool{}
 	out, replies := map[*route]bool{}, make(chan reply, maxCopies)
 	review, backOff := time.After(0), backOffMin
@@ -83,13 +87,15 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 			if refusal := rs.refusalOfHistory(); refusal != nil {
 				known.learn(refusal)
 			}
-			if len(out) < maxCopies && mayRetry() {
+			isEarly := len(out) > 0 && time.Now().Before(arrivedBy)
+			if len(out) < maxCopies && mayRetry() && !isEarly {
 				// Until a copy has been sent, the id can take a newer date.
 				if last == nil && request.IdIsRandom {
 					rs.topology.Load().drawID(request, rs.time.get(), avoided)
 				}
 				if r := rs.pick(rs.topology.Load().homeLane(request), out, last); r != nil {
 					out[r], last = true, r
+					arrivedBy = time.Now().Add(clamp(time.Until(answerBy)/2, 0, transit))
 					go send(ctx, rs, r, copyFor(request, answerBy), replies)
 				}
 			}

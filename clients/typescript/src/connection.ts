@@ -55,6 +55,7 @@ export class Connection {
   /** Tells one connection to the address from the next. */
   dials = 0;
   readonly #origin: string;
+  readonly #authority: string;
   readonly #place: { host: string; port: number };
   readonly #tls: (() => tls.SecureContext) | undefined;
   readonly #calls = new Set<Cancel>();
@@ -68,6 +69,7 @@ export class Connection {
       /^(?:\w+:\/\/)?([\w.-]+|\[[\da-f:.]+\]):(\d+)\/?$/i.exec(address.trim()) ?? [];
     if (!host || Number(port) > 0xffff) throw new Error("it is not HOST:PORT");
     this.#origin = new URL(`${secureContext ? "https" : "http"}://${host}:${port}`).origin;
+    this.#authority = `${host}:${port}`;
     this.#place = { host: host.replace(/[[\]]/g, ""), port: Number(port) };
     this.#tls = secureContext;
   }
@@ -108,6 +110,8 @@ export class Connection {
       const split = splitter(received);
       stream = link.session.request({
         ":method": "POST",
+        // Node's own lacks the brackets of an IPv6 address.
+        ":authority": this.#authority,
         "content-type": "application/grpc",
         te: "trailers",
         ...headers,

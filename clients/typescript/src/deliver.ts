@@ -17,6 +17,8 @@ import { QUIET_MIN_MS, type Route, type Routes } from "./routes.js";
 import { Throttles } from "./throttle.js";
 
 const MAX_COPIES = 3;
+// A copy may take this long to cross a slow link, where another would only hold it up.
+const TRANSIT_MS_PER_BYTE = 0.008;
 const TIMEOUT_MAX_MS = 300_000;
 const BACK_OFF_MIN_MS = 5;
 const BACK_OFF_MAX_MS = 500;
@@ -91,16 +93,20 @@ async function pursue(routes: Routes, delivery: Delivery, avoided: number[]): Pr
   const mayRetry = () => !known.isFinal && routes.isOpen && leftMs() > 0;
   let last: Route | undefined;
   let stalled = false;
+  let arrivedByMs = 0;
   let backOffMs = BACK_OFF_MIN_MS;
   let wake = () => {};
   let timer: NodeJS.Timeout | undefined;
 
   function sendCopy(): void {
+    if (out.size > 0 && performance.now() < arrivedByMs) return;
     // Until a copy has been sent, the id can take a newer date.
     if (!last && request.idIsRandom) routes.drawId(request, avoided);
     const route = routes.pick(partition, [...out.keys()], last);
     if (!route) return;
     last = route;
+    const transitMs = delivery.operation.length * TRANSIT_MS_PER_BYTE;
+    arrivedByMs = performance.now() + Math.min(transitMs, leftMs() / 2);
     const cancel = routes.send(route, copyOf(delivery, leftMs()), (answer) => {
       out.delete(route);
       known.learn(answer);

@@ -16,6 +16,8 @@ from ._routes import QUIET_MIN_S, Route, Routes
 from .v1 import lockstep_pb2 as pb
 
 MAX_COPIES = 3
+# A copy may take this long to cross a slow link, where another would only hold it up.
+TRANSIT_S_PER_BYTE = 8e-6
 TIMEOUT_MAX_S = 300
 BACK_OFF_MIN_S = 0.005
 BACK_OFF_MAX_S = 0.5
@@ -65,6 +67,7 @@ async def pursue(
     out: dict[asyncio.Future[pb.Answer], Route] = {}
     heard: dict[pb.Status, pb.Answer] = {}
     last, final, stalled, back_off_s = None, False, False, BACK_OFF_MIN_S
+    transit_s, arrived_by = request.ByteSize() * TRANSIT_S_PER_BYTE, 0.0
 
     def may_retry() -> bool:
         return not final and routes.open and monotonic() < deadline
@@ -73,12 +76,14 @@ async def pursue(
         while may_retry() or (out and monotonic() < deadline + GRACE_S):
             if routes.history_changed:
                 heard[pb.STATUS_REFUSED], final = routes.history_changed, True
-            may_send = may_retry() and len(out) < MAX_COPIES and not (out and stalled)
+            is_early = stalled or monotonic() < arrived_by
+            may_send = may_retry() and len(out) < MAX_COPIES and not (out and is_early)
             # Until a copy has been sent, the id can take a newer date.
             if not last and request.id_is_random:
                 routes.draw_id(request, avoided)
             if may_send and (route := routes.pick(routes.home_lane(request), out.values(), last)):
                 out[routes.send(route, copy_of(request, deadline))] = last = route
+                arrived_by = monotonic() + min(transit_s, (deadline - monotonic()) / 2)
             if out:
                 wait_s = min(routes.quiet_after_s, deadline + GRACE_S - monotonic())
                 due = monotonic() + wait_s
