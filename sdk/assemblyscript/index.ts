@@ -41,7 +41,7 @@ export class Bytes {
     return abi.find(this, character.charCodeAt(0), start);
   }
 
-  /** The bytes from `start` up to `end`, or as many of them as there are. */
+  /** The bytes from `start` up to `end`, or as many of them as there are. A negative place is past the end. */
   @inline slice(start: i32, end: i32 = i32.MAX_VALUE): Bytes {
     return abi.slice(this, start, end);
   }
@@ -313,4 +313,15 @@ export function checkedMul(a: i64, b: i64): i64 {
   const product = a * b;
   if (a == -1 ? b == i64.MIN_VALUE : a != 0 && product / a != b) abi.overflow();
   return product;
+}
+
+export namespace decimal {
+  /** What the build makes of `decimal` with a `u64`. */
+  export function unsigned(number: u64): Bytes {
+    if (<i64>number >= 0) return abi.print_number(number);
+    const digits = new Buffer();
+    digits.append(abi.print_number(number / 10));
+    digits.append(abi.print_number(number % 10));
+    return digits.take();
+  }
 }

@@ -1,6 +1,7 @@
 // @ts-check
-// Runs inside the compiler. It makes `== null` work on `Bytes`, checks the templates of `text`
-// and the types of procedures and keys, keeps functions' names for traps, and adds
+// Runs inside the compiler. It makes `== null` work on `Bytes`, checks the templates of `text`, the
+// arguments of `slice` and `decimal`, and the types of procedures and keys,
+// keeps functions' names for traps, and adds
 // to the compiler's errors what to write instead.
 
 import { createRequire } from "node:module";
@@ -16,6 +17,7 @@ const asc = await import(new URL("dist/assemblyscript.js", pathToFileURL(compile
 
 /** @type {[RegExp, string][]} */
 const ADVICE = [
+  [/^User-defined: .*\.slice\(/s, "does not count from the end. For -1, write bytes.length - 1."],
   [/^Ambiguous operator .*Bytes\./, 'Compare with text("...").'],
   [/^Type '\S*String' .* '\S*Bytes/, 'Write text("...").'],
   [/^Type '[iu]\d+' .* '\S*Bytes/, "Write decimal(number)."],
@@ -37,9 +39,17 @@ export default class {
   afterParse(parser) {
     const all = parser.sources.filter((it) => !it.isLibrary).map((it) => [...descendants(it)]);
     const exported = exportedNamesOfText(all);
+    parser.sources.find((it) => it.internalPath === "~lib/number")?.statements.forEach(markU64);
     for (const nodes of all) {
-      const names = namesOfText(nodes, exported);
+      const names = importedNames(nodes, exported);
+      const decimals = importedNames(
+        nodes.filter(importsKit).flatMap(withParts),
+        new Set(["decimal"]),
+      );
       for (const node of nodes) {
+        if (node instanceof asc.CallExpression) refuseNegativePlaces(node);
+        if (node instanceof asc.CallExpression && isOneOf(decimals, node.expression))
+          tellSign(node);
         if (node instanceof asc.BinaryExpression) compareAddresses(node);
         if (node instanceof asc.CallExpression && isOneOf(names, node.expression)) {
           const problem = problemWith(node.args[0], node.args.length - 1);
@@ -96,7 +106,7 @@ function exportedNamesOfText(files) {
   for (let known = 0; known < exported.size;) {
     known = exported.size;
     for (const nodes of files) {
-      const names = [...exported, ...namesOfText(nodes, exported)];
+      const names = [...exported, ...importedNames(nodes, exported)];
       for (const node of nodes) {
         if (node instanceof asc.ExportMember && names.includes(node.localName.text))
           exported.add(node.exportedName.text);
@@ -107,11 +117,11 @@ function exportedNamesOfText(files) {
 }
 
 /**
- * What one file's imports call `text`.
+ * What one file's imports call the `exported` names.
  * @param {Node[]} nodes
  * @param {Set<string>} exported
  */
-function namesOfText(nodes, exported) {
+function importedNames(nodes, exported) {
   return nodes.flatMap((node) => {
     const namespace = node instanceof asc.ImportStatement && node.namespaceName?.text;
     if (namespace) return [...exported].map((name) => `${namespace}.${name}`);
@@ -191,4 +201,83 @@ function problemWith(template, parts) {
   const places = template.value.split("%").length - 1;
   if (places === parts || (parts === 0 && !template.value.includes("{%}"))) return false;
   return `The template needs one argument for each \`%\`, so ${places} and not ${parts}. For a percent sign, pass text("%").`;
+}
+
+/** @param {Node} node */
+function importsKit(node) {
+  return node instanceof asc.ImportStatement && node.path.value === "lockstep";
+}
+
+/** @param {Node} node */
+function withParts(node) {
+  return [node, ...descendants(node)];
+}
+
+/**
+ * @param {string} name
+ * @param {import("assemblyscript").Expression} argument
+ */
+function builtin(name, argument) {
+  const { range } = argument;
+  const callee = asc.Node.createIdentifierExpression(name, range);
+  return asc.Node.createCallExpression(callee, null, [argument], range);
+}
+
+/**
+ * The compiler takes a `u64` for an `i64` without a word. `isSigned` would evaluate the number
+ * a second time, and `isDefined` does not.
+ * @param {import("assemblyscript").CallExpression} call
+ */
+function tellSign(call) {
+  const { Node } = asc;
+  const { expression, args, range } = call;
+  const [number] = args;
+  if (!number || args.length > 1) return;
+  const name = Node.createIdentifierExpression("unsigned", range);
+  const unsigned = Node.createPropertyAccessExpression(expression, name, range);
+  const choice = Node.createTernaryExpression(
+    hasMethod(number, "isU64"),
+    Node.createCallExpression(unsigned, null, args, range),
+    Node.createCallExpression(expression, null, args, range),
+    range,
+  );
+  Object.setPrototypeOf(Object.assign(call, choice), Object.getPrototypeOf(choice));
+}
+
+/**
+ * Gives `u64` a method by which `tellSign` knows it.
+ * @param {Node} node
+ */
+function markU64(node) {
+  if (!(node instanceof asc.ClassDeclaration) || node.name.text !== "U64") return;
+  const method = node.members.find((it) => it.name.text === "toString");
+  const name = asc.Node.createIdentifierExpression("isU64", node.range);
+  if (method) node.members.push(Object.assign(Object.create(method), { name }));
+}
+
+/**
+ * A constant for the compiler to work out, since types are not known yet.
+ * @param {import("assemblyscript").Expression} value
+ * @param {string} method
+ */
+function hasMethod(value, method) {
+  const name = asc.Node.createIdentifierExpression(method, value.range);
+  return builtin("isDefined", asc.Node.createPropertyAccessExpression(value, name, value.range));
+}
+
+/**
+ * A string's `slice(0, -1)` counts from the end, but the host takes a negative place for a large one.
+ * @param {import("assemblyscript").CallExpression} call
+ */
+function refuseNegativePlaces({ expression: method, args, range }) {
+  const { Node, Token } = asc;
+  if (!(method instanceof asc.PropertyAccessExpression) || method.property.text !== "slice") return;
+  const isBytes = hasMethod(method.expression, "isName");
+  // It prints the source of the call.
+  const error = builtin("ERROR", Node.createNullExpression(range));
+  for (const [at, place] of args.entries()) {
+    if (!(place instanceof asc.UnaryPrefixExpression) || place.operator !== Token.Minus) continue;
+    const refused = Node.createCommaExpression([error, place], range);
+    args[at] = Node.createTernaryExpression(isBytes, refused, place, range);
+  }
 }

@@ -2,7 +2,8 @@
 
 `Set<Bytes>` misses an item that is listed twice; `import * as` skips the check of templates;
 `random.between` traps on a wide span; and a procedure that returns `true` or 1 answers with its
-first argument. A failed build counts as a fix. It needs `npm ci` in examples/marketplace.
+first argument; `slice(0, -1)` keeps the last byte; and `decimal` prints a large `u64` as negative.
+A failed build counts as a fix. It needs `npm ci` in examples/marketplace.
 CONTROL=1 writes each in a way that works.
 """
 
@@ -34,6 +35,16 @@ CASES = {
         "Bytes { return decimal(i64(random.between(0, i64.MAX_VALUE) >= 0)); }",
         "Bytes { return decimal(i64(random.between(1, i64.MAX_VALUE) >= 0)); }",
         "1",
+    ),
+    "slice": (
+        "Bytes { return args[0].slice(0, -1); }",
+        "Bytes { return text(args[0].toString().slice(0, -1)); }",
+        "ax",
+    ),
+    "unsigned": (
+        "Bytes { let n: u64 = 1; decimal(n--); return decimal(n - 1); }",
+        "Bytes { return text(u64.MAX_VALUE.toString()); }",
+        "18446744073709551615",
     ),
     "number": ("i32 { return 1; }", "Bytes { return decimal(1); }", "1"),
 }
