@@ -378,3 +378,8 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [T1. One write could cancel a move, with a tiny share for notes](bugs/t1-write-beyond-the-notes.md)
 - [H78. One cut link made changes of the configuration fail](bugs/h78-cut-link-blocks-configuration.md)
 - [H77. A feed reader with short timeouts stayed at a hung sequencer](bugs/h77-reader-stays-at-hung-sequencer.md)
+- [H79: the TypeScript client could not reach a cluster on IPv6](bugs/h79-typescript-on-ipv6.md)
+- [H80: hedges of a large write choked a slow link](bugs/h80-hedges-choke-slow-link.md)
+- [L34: a repeated restore deleted node folders that had been put back](bugs/l34-repeated-restore-deletes-folders.md)
+- [L35: an incomplete `import --restart` advised a repeat that overwrote later writes](bugs/l35-import-restart-advice.md)
+- [R35: the AssemblyScript kit sliced at negative places and printed a large `u64` wrongly](bugs/r35-kit-slice-and-decimal.md)
