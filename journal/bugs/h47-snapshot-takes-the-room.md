@@ -33,3 +33,5 @@ The uploader held itself back for want of room, so the sequencers kept their log
 
 A base now gives way if writes need its room and the target has taken no page for 5 s. If those pages then arrive after all, the next base waits twice as long as they took, so a slow target still gets one.
 A snapshot is also closed before the last pages have arrived, and before a failed base is deleted. And [only one replica takes a base](h31-slow-link.md#three-bases-at-once), so its siblings keep their room.
+
+A base whose target is slow but steady still keeps its snapshot, and writes can be refused meanwhile: see `base_never_ends_on_tight_disks.py` with `CASE=slower`. A fix needs bases that are taken a few slots at a time, and has not been tried.

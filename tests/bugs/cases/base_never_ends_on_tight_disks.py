@@ -2,7 +2,8 @@
 
 Each replica has 80 MB of rows on a volume of 256 MiB. They are
 overwritten at 4 MB a second, and the bucket takes 7. With CONTROL=1 the volumes are larger.
-With CASE=writes it also demands that no write fails. It needs `unshare`.
+With CASE=writes it also demands that no write fails. So does CASE=slower, where the bucket takes
+2 MB a second. It needs `unshare`.
 """
 
 import atexit
@@ -18,6 +19,7 @@ from common import BINARY, CONTROL, PORT, conclude, noise, until, word
 from volumes import Volumes
 
 PLAYERS, MB_PER_SECOND = 800, 4
+CASE = os.environ.get("CASE")
 
 
 class Slow(Bucket):
@@ -27,7 +29,7 @@ class Slow(Bucket):
         answer = perform()
         if method == "PUT":
             with self.link:
-                time.sleep(len(self.objects.get(key, b"")) / 7e6)
+                time.sleep(len(self.objects.get(key, b"")) / (2e6 if CASE == "slower" else 7e6))
         return answer
 
 
@@ -54,7 +56,7 @@ while not has_base() and time.time() < began + 100:
     answers[save(random.randrange(PLAYERS))] += 1
 closed = sum(cluster.log(it).count("closing all snapshots") for it in cluster.replicas)
 conclude(
-    not has_base() or (os.environ.get("CASE") == "writes" and set(answers) != {"committed"}),
+    not has_base() or (CASE in ("writes", "slower") and set(answers) != {"committed"}),
     f"there is a base: {has_base()}, after {time.time() - began:.0f} s. "
     f"Snapshots were closed {closed} times, and writes got {dict(answers)}",
 )
