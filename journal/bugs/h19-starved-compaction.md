@@ -73,6 +73,8 @@ It came with [V22](v22-deletions-fill-full-disks.md) and [H30](h30-disk-full-out
 their one caller no longer outruns compaction: the disks peaked at 1.2 times the data. `many_outrun_compaction.py` has the same data, disks and timeouts, eight callers and twice the trades, and allows no refusal at all.
 All three replicas run out of room there, and the longest wait was 0.2 s.
 
+`one_small_disk.py` and `large_writes_small_disk.py` failed their set-up alike. `CASE=alone` and `CASE=large` replace them. The first needed a smaller volume, of 2.25 times the data, to run out of room.
+
 **Short pauses refused a crowd.** With 50 callers, 280 of 9,880 trades got `overloaded`, though no pause passed 0.4 s: all but 32 were turned away at once.
 Now all may wait as long as they would for a failover, and the last 32 until their timeout. `CASE=crowd` shows it. The burst after a pause can be that much larger.
 

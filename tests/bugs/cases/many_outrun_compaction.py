@@ -2,7 +2,8 @@
 
 It is disk_outgrows_sizing.py with eight callers who never wait: 128 MB of items on volumes of 2.5
 times that change hands six times. No trade may be refused within its timeout of 3 s, or with
-CASE=impatient of 1 s. CASE=crowd has 50 callers. It needs `unshare`.
+CASE=impatient of 1 s. CASE=crowd has 50 callers. With CASE=alone only one volume is small, and its
+replica must neither stop nor stay behind. With CASE=large each trade has 8 MB. It needs `unshare`.
 """
 
 import os
@@ -13,13 +14,16 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from common import conclude, say, word
+from common import conclude, say, until, word
 from volumes import Volumes
 
 ITEMS, PLAYERS, TURNOVERS = 16_000, 2000, 6
-CALLERS, AT_ONCE = (50, 10) if os.environ.get("CASE") == "crowd" else (8, 20)
+CALLERS, AT_ONCE = {"crowd": (50, 10), "large": (4, 1000)}.get(os.environ.get("CASE"), (8, 20))
 TIMEOUT_MS = 1000 if os.environ.get("CASE") == "impatient" else 3000
-cluster = Volumes(305, settings="checkpoint_interval_s = 1")
+IS_ALONE = os.environ.get("CASE") == "alone"
+cluster = Volumes(275 if IS_ALONE else 305, settings="checkpoint_interval_s = 1")
+for name in cluster.replicas[1:] * IS_ALONE:
+    cluster.grow(name, 1220)
 owners, answers, waits, lacked_room, stop = {}, Counter(), [], set(), threading.Event()
 
 
@@ -60,6 +64,11 @@ with ThreadPoolExecutor(CALLERS) as callers:
     list(callers.map(call, range(CALLERS)))
 stop.set()
 say(f"{sorted(lacked_room)} ran out of room, and the longest wait was {max(waits):.1f} s")
-has_failed = set(answers) != {"committed"} or bool(cluster.exited())
-assert has_failed or len(lacked_room) > 1, "compaction kept up, so nothing has been shown"
-conclude(has_failed, f"trades got {dict(answers)}. Stopped: {sorted(cluster.exited())}")
+is_verified = until(lambda: cluster.command("verify", timeout=120).returncode == 0, 120)
+has_failed = not is_verified or set(answers) != {"committed"} or bool(cluster.exited())
+was_outrun = cluster.replicas[0] in lacked_room if IS_ALONE else len(lacked_room) > 1
+assert has_failed or was_outrun, "compaction kept up, so nothing has been shown"
+conclude(
+    has_failed,
+    f"trades got {dict(answers)}. Stopped: {sorted(cluster.exited())}. Verified: {is_verified}",
+)

@@ -3,7 +3,8 @@
 Each replica has 100 MB of rows on a volume of 256 MiB. They are overwritten at 6.5 MB a second,
 and siblings' links carry 10. One replica has been away from the start. 0.2.0 holds writers back,
 and it serves within 15 s. CONTROL=1 has larger volumes. With CASE=writes no write may be
-refused meanwhile, or take over 3 s. It needs root.
+refused meanwhile, or take over 3 s. With CASE=outrun the volumes are large, and the links carry
+only 2.5 MB a second, so the replica fetches more slowly than the load writes. It needs root.
 """
 
 import itertools
@@ -16,15 +17,16 @@ from collections import Counter
 
 import slow_link
 
+IS_OUTRUN = os.environ.get("CASE") == "outrun"
 if "INSIDE" not in os.environ:
     slow_link.enter_namespace()
-    slow_link.limit([int(sys.argv[2]) + 7, int(sys.argv[2]) + 9], 80_000)
+    slow_link.limit([int(sys.argv[2]) + 7, int(sys.argv[2]) + 9], 20_000 if IS_OUTRUN else 80_000)
 
 from common import CONTROL, conclude, noise, until, word
 from volumes import Volumes
 
 PLAYERS, WRITERS, MB_PER_SECOND, NEW = 1000, 2, 6.5, "rep-0-2"
-cluster = Volumes(2048 if CONTROL else 256, settings="memory_mb = 512")
+cluster = Volumes(2048 if CONTROL or IS_OUTRUN else 256, settings="memory_mb = 512")
 value, numbers, answers = noise(10_000), itertools.count(), Counter()
 
 
