@@ -18,6 +18,7 @@ use super::{
     merged::Merged,
     policy::Backlog,
     run::Keys,
+    splicing,
     tree::{Task, Tree},
     version::{Family, MIN_LASTING_BYTES, Merge},
     weeding,
@@ -68,6 +69,19 @@ fn work_or_wait(tree: &Tree) -> Result<(), Fault> {
         return weeding::weed(tree, keys, room_bytes);
     }
     let Some(task) = task else {
+        let version = tree.current();
+        let small = version.families.iter().enumerate().find_map(|(number, it)| {
+            let table_bytes = state.policy.table_bytes(it);
+            Some((number, splicing::small_neighbours(it, table_bytes)?))
+                .filter(|_| table_bytes < state.policy.room_bytes)
+        });
+        let small =
+            small.filter(|_| state.failure.is_none() && state.spared_tables(&version).is_empty());
+        drop(version);
+        if let Some((family, tables)) = small {
+            drop(state);
+            return splicing::splice(tree, family, &tables);
+        }
         match state.retired_bytes() {
             _ if tree.is_stopping.load(Relaxed) => {}
             0 => drop(tree.changed.wait(state)),

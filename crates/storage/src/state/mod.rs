@@ -5,7 +5,8 @@
 //!
 //! - [block], [filter], [table] and [writer] are the files, and the checks that make a read certain.
 //! - [run], [merged] and [version] read many tables as one map.
-//! - [tree] holds the current version, [policy] chooses what to merge, and [compaction] merges it. [weeding] spares scans the deleted rows.
+//! - [tree] holds the current version, [policy] chooses what to merge, and [compaction] merges it. [weeding] spares scans the deleted rows,
+//!   and [splicing] keeps the files few.
 //! - [space] says what fits on the disk, and [clearing] helps a commit that does not.
 //! - [scrub] looks for damage, and [salvage] reads what damage has left, with the help of [copies].
 //!
@@ -27,6 +28,7 @@ mod run;
 mod salvage;
 mod scrub;
 pub(crate) mod space;
+mod splicing;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -126,6 +126,33 @@ fn deletions_that_have_added_up_go_once_a_scan_has_met_them() {
     assert_is_weeded(&store);
 }
 
+/// One commit that is large enough to join an old layer.
+fn append(store: &TableStore, number: u16) {
+    commit(store, [(number.to_be_bytes()[..].into(), Some(vec![7; 256 << 10].into()))]);
+}
+
+#[test]
+fn a_store_that_is_only_appended_to_keeps_few_files() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(&dir);
+    store.start_compaction();
+    (0..100).for_each(|it| append(&store, it));
+    assert!(eventually(|| files::list(dir.path()).unwrap().len() < 50));
+    assert_eq!(scan(&store, Direction::Ascending, (&[], &[1]), usize::MAX).unwrap().len(), 100);
+}
+
+#[test]
+fn tables_are_not_spliced_around_one_that_a_commit_has_put_between_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(&dir);
+    (0..50).for_each(|it| append(&store, 2 * it));
+    let small = splicing::small_neighbours(&store.tree.current().families[0], 16 << 20).unwrap();
+    append(&store, 7);
+    splicing::splice(&store.tree, 0, &small).unwrap();
+    assert_eq!(scan(&store, Direction::Ascending, (&[], &[1]), usize::MAX).unwrap().len(), 51);
+    assert!(folder_bytes(&dir) < 14 << 20);
+}
+
 fn assert_reads_like_a_map(mut meddle: impl FnMut(&TableStore, &Rows)) {
     let (mut resumed, mut concurrent, mut deepest) = (0, 0, 0);
     for seed in 0..8 {
