@@ -1,4 +1,4 @@
-"""A tag that is only appended to keeps one more file open for each checkpoint, until all replicas stop.
+"""A tag that is only appended to keeps one more file open for each checkpoint.
 
 To take two minutes and not hours, replicas may open 128 files, and a checkpoint comes every second.
 CONTROL=1 writes the same rows under random keys of the tag.

@@ -17,15 +17,16 @@ from collections import Counter
 
 import slow_link
 
-IS_OUTRUN = os.environ.get("CASE") == "outrun"
 if "INSIDE" not in os.environ:
     slow_link.enter_namespace()
-    slow_link.limit([int(sys.argv[2]) + 7, int(sys.argv[2]) + 9], 20_000 if IS_OUTRUN else 80_000)
+    rate = 20_000 if os.environ.get("CASE") == "outrun" else 80_000
+    slow_link.limit([int(sys.argv[2]) + 7, int(sys.argv[2]) + 9], rate)
 
 from common import CONTROL, conclude, noise, until, word
 from volumes import Volumes
 
 PLAYERS, WRITERS, MB_PER_SECOND, NEW = 1000, 2, 6.5, "rep-0-2"
+IS_OUTRUN = os.environ.get("CASE") == "outrun"
 cluster = Volumes(2048 if CONTROL or IS_OUTRUN else 256, settings="memory_mb = 512")
 value, numbers, answers = noise(10_000), itertools.count(), Counter()
 
