@@ -22,6 +22,7 @@ a replica began 12 transfers in 120 s and did not serve, where 0.2.0 needs one a
 **A donor gives way, and keeps its session.** From format 18 on it drops only the snapshot, and serves the rest of the round from its store as it is (`Sibling::LaterRows`). The next round refreshes every key that was written meanwhile, so no work is lost.
 Only a round that has kept its snapshot can be the last. So that one does, a donor gives way in at most eight rounds that only refresh, and not once it has lost track of its keys. Writers can wait for such a round.
 In `tight_donor_never_finishes.py` with `CASE=writes`, 318 writes committed in the transfer's 12 s before, and both writers stood still for over 3 s. Now 1,370 do, none of them late, and the transfer takes 21 s.
+Simulated disks never make a donor give way. With that forced, the stories of retention had 63 such rounds and no wrong hash. One, whose fetch barely outruns its load, passed its limit of 60 s.
 
 **Where else.** The same reading found that the bound on [a backlog's cold rows](../loads-at-once.md#a-backlog-that-fed-itself) had been seen only in a unit test. `backlog_of_cold_scans.py` tries it on real processes, with 270 MB of rows and a budget of 512 MB.
 The cache reached 80 MiB of its 64, and the process 171 MiB. It was not run on a build without the bound, nor with 10 GB.

@@ -21,4 +21,4 @@ A replica that waits for a slow checkpoint now keeps only each key's last write,
 Those values cannot be compressed or computed, so after `t` seconds it lacks at least `(w - r) t` bytes, whatever is sent and in whatever order. Only refusing callers could end that, and then one slow machine would set the pace of two sound ones,
 against the promise that a slow replica is not waited for. The same holds for a processor that runs the load more slowly than it comes, as long as each replica executes it.
 
-That proof does not cover one case: a round of a transfer that lasts longer than the inputs need to fill an archive, which is up to four times the memory budget.
+`tight_donor_never_finishes.py` with `CASE=outrun` shows a link that is too slow. That proof does not cover one case: a round of a transfer that lasts longer than the inputs need to fill an archive, which is up to four times the memory budget.

@@ -30,9 +30,12 @@ So a replica gives up such a checkpoint after 10 s if there are later writes, re
 
 **Deleting older rows** freed nothing if the burst alone exceeded the free space, since a checkpoint is atomic (`burst_outlasts_deletions.py`). The old rows cannot go while the stored checkpoint needs them, so a replica must do without that one for a moment.
 A commit that waits now works out whether it would fit once its own deletions are merged. If so, it stores those first, under the mark of an unfinished state transfer (`storage/state/clearing.rs`).
-It needs the leave of both siblings, so two sound checkpoints remain (`executor/running/clearing.rs`). If it is killed in between, it fetches a sibling's state, once one can store a checkpoint.
+It needs the leave of both siblings, so two sound checkpoints remain (`executor/running/clearing.rs`). If it is killed in between, it fetches a sibling's state.
 That takes two new messages, from format 18 on. It is not done with a sibling down, which would leave one copy, nor while slots move. `CASE=two` is the expected failure.
 A reserve file was weighed and not built: a burst can pass any reserve.
+
+An independent test of that fix, by a model, killed a replica in between. It never served again, since a donor offered only a new checkpoint, and neither sibling could store one (`killed_while_clearing.py`).
+A donor whose checkpoint waits on a full disk now offers its stored one. A transfer may take a quarter of the floor, since its donor may be at that.
 
 **A disk filled to the last byte** by another program failed a write, which stopped the node. A replica whose disk is at its floor replays instead, and its next checkpoint waits for room.
 `brimful_disk.py` shows it. A disk that refuses writes while it claims to have room still stops the node. So can the node's files outside the store, which were not changed.

@@ -110,6 +110,7 @@ pub(crate) enum Work {
     Empty,
     /// Before an offer.
     CheckStore,
+    OpenStored,
     Donate(Donation),
     /// Reads what is left of a damaged store.
     Survey,
@@ -174,6 +175,8 @@ pub(crate) enum Product {
         digest_scan: Option<DigestScan>,
     },
     StoreChecked,
+    /// The stored checkpoint's label, or nothing if there is none, and a snapshot.
+    StoredOpened(Bytes, Arc<dyn View>),
     Donated {
         to: NodeId,
         rows: Rows,
@@ -329,6 +332,11 @@ impl Job {
                 Product::Donated { to, rows: donation.run(store, hash_key)?, are_later }
             }
             Work::CheckStore => store.check().map(|()| Product::StoreChecked)?,
+            Work::OpenStored => {
+                let view = store.clone().snapshot();
+                let label = view.get(layout::SUMMARY)?.unwrap_or_default();
+                Product::StoredOpened(Bytes::copy_from_slice(&label), view)
+            }
             Work::Survey => Product::Surveyed(Survey::of(&**store, hash_key).map(Arc::new)),
             Work::Mend(attempt) => Product::Attempted(attempt.run(&**store, hash_key)?),
             Work::Lend { to, view, request, range, chunk_bytes } => {

@@ -29,7 +29,7 @@ use super::{
     changed_keys::ChangedKeys,
     state_transfer::{STREAMS, ticket_for},
 };
-use crate::{context::Context, job::Work};
+use crate::{checkpoint::Label, context::Context, job::Work};
 
 /// Some round must keep its snapshot to the end. Those that only refresh get shorter, so after this many it is a short one.
 const MAX_REFRESHES_GIVEN_UP: u32 = 8;
@@ -40,6 +40,7 @@ pub struct Donor {
     /// The requests that jobs are working on.
     scans: Vec<(NodeId, u64)>,
     is_checking: bool,
+    is_opening_stored: bool,
     /// Whether rounds should end soon, since their snapshots take the disk's room.
     pub is_hurried: bool,
     /// When the store was last found to be sound.
@@ -84,6 +85,10 @@ impl Session {
             Stage::Offered(offered) if offered.ticket == ticket => Some(offered),
             _ => None,
         }
+    }
+
+    fn awaits_checkpoint(&self) -> bool {
+        matches!(self.stage, Stage::Asked | Stage::Checkpointing)
     }
 
     fn round(&self) -> u32 {
@@ -200,6 +205,31 @@ impl Donor {
                 context.send(node, session.offer().expect("just offered"));
                 context.counters.count(Event::Donated);
             }
+        }
+    }
+
+    /// For a donor whose next checkpoint does not fit on its disk. The stored one must do.
+    pub fn open_stored(&mut self, context: &mut Context) {
+        if !self.is_opening_stored && self.sessions.values().any(Session::awaits_checkpoint) {
+            self.is_opening_stored = true;
+            context.start(Work::OpenStored);
+        }
+    }
+
+    pub fn offer_stored(&mut self, label: Bytes, view: Arc<dyn View>, context: &mut Context) {
+        self.is_opening_stored = false;
+        let Ok(Label { watermark, .. }) = Label::decode(&label) else {
+            return self.sessions.retain(|_, it| !it.awaits_checkpoint());
+        };
+        for session in self.sessions.values_mut().filter(|it| it.awaits_checkpoint()) {
+            // The checkpoint under way may not list its keys.
+            (session.stage, session.written) = (Stage::Checkpointing, None);
+        }
+        let nodes = self.sessions.iter().filter(|it| it.1.awaits_checkpoint()).map(|it| *it.0);
+        let nodes = Vec::from_iter(nodes);
+        self.offer((label, view), &watermark, context);
+        for node in nodes {
+            self.sessions.entry(node).and_modify(|it| it.written = None);
         }
     }
 

@@ -204,6 +204,13 @@ impl Running {
         }
         self.squeeze_writes(context)?;
         self.ask_for_leave(context);
+        if self.is_disk_full()
+            && self.disk_room.margin == Margin::Gone
+            && self.checkpoint_age(context.now) >= SLOW_CHECKPOINT
+            && self.is_restartable()
+        {
+            self.donor.open_stored(context);
+        }
         self.donor.is_hurried = self.disk_room.is_pinned;
         if self.disk_room.is_pinned {
             self.snapshots.give_way();

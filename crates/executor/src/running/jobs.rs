@@ -84,6 +84,7 @@ impl Running {
             Product::Inspected => {
                 self.inspection.pass(context.now, context.tuning.executor.min_inspection_rest);
             }
+            Product::StoredOpened(label, view) => self.donor.offer_stored(label, view, context),
             Product::StoreChecked => self.donor.store_checked(context.now),
             Product::Donated { to, rows, are_later } => {
                 self.donor.scanned(to, rows, are_later, context)

@@ -25,6 +25,7 @@ pub struct Clearer<'a> {
     planned: Option<(Clearing<'a>, u64)>,
     /// By the commit, so far.
     pub written_bytes: u64,
+    pub is_for_checkpoint: bool,
 }
 
 impl TableStore {
@@ -35,7 +36,7 @@ impl TableStore {
 
 impl<'a> Clearer<'a> {
     pub fn new(store: &'a TableStore, plan: Option<PlanClearing<'a>>) -> Clearer<'a> {
-        Clearer { store, plan, planned: None, written_bytes: 0 }
+        Clearer { store, is_for_checkpoint: plan.is_some(), plan, planned: None, written_bytes: 0 }
     }
 
     /// Asks for permission if the commit would then fit, and clears once it has that.

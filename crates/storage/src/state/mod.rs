@@ -364,7 +364,11 @@ impl TableStore {
             fitting_bytes = fitting_bytes.saturating_sub(block::entry_bytes((key, value)) as u64);
             if fitting_bytes == 0 {
                 let adds = self.adds_for_good((key, value))?;
-                let room = if adds { Space::above_floor } else { Space::beside_merge };
+                let room = match adds {
+                    true if clearer.is_for_checkpoint => Space::above_floor,
+                    true => Space::for_transfer,
+                    false => Space::beside_merge,
+                };
                 self.wait_for_room(clearer, |space| room(space) > 0)?;
                 // Other commits and a merge write too.
                 fitting_bytes = (self.space()?.above_floor() / 8).max(LAST_BYTES / 2);

@@ -103,8 +103,16 @@ impl Space {
 
     /// How much a commit can add before it must wait.
     pub fn above_floor(&self) -> u64 {
-        let floor = (self.usable_bytes / FLOOR_DIVISOR).clamp(MIN_FLOOR_BYTES, MAX_MARGIN_BYTES);
-        self.free_bytes.saturating_sub(floor)
+        self.free_bytes.saturating_sub(self.floor())
+    }
+
+    /// The same for a state transfer, whose donor may be at its floor.
+    pub fn for_transfer(&self) -> u64 {
+        self.free_bytes.saturating_sub(self.floor() / 4 * 3)
+    }
+
+    fn floor(&self) -> u64 {
+        (self.usable_bytes / FLOOR_DIVISOR).clamp(MIN_FLOOR_BYTES, MAX_MARGIN_BYTES)
     }
 
     fn margin(&self) -> u64 {
