@@ -418,3 +418,15 @@ fn a_scan_from_either_end_stays_within_its_bounds_and_stops_when_told() {
         }
     }
 }
+
+#[test]
+fn a_store_that_is_only_appended_to_keeps_few_files() {
+    let (dir, value) = (tempfile::tempdir().unwrap(), vec![7; 256 << 10]);
+    let store = TableStore::open(dir.path()).unwrap();
+    for number in 0..100 {
+        store.commit(&mut [(&[0, number][..], Some(&value[..]))].into_iter()).unwrap();
+    }
+    let mut pauses = (0..6000).map(|_| thread::sleep(std::time::Duration::from_millis(10)));
+    assert!(pauses.any(|()| tables(dir.path()).len() < 50));
+    assert_eq!(read(&store, &[], &[1], usize::MAX).unwrap().len(), 100);
+}

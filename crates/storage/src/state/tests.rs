@@ -104,13 +104,10 @@ fn assert_is_weeded(store: &TableStore) {
         entries.entry().unwrap().0.to_vec()
     };
     assert_eq!(first_entry(), [0; 4]);
-    store.start_compaction();
-    assert!(eventually(|| first_entry() == 25_000_u32.to_be_bytes()));
+    let named = std::mem::take(&mut *store.tree.weedy());
+    named.into_iter().for_each(|keys| weeding::weed(&store.tree, keys, u64::MAX).unwrap());
+    assert_eq!(first_entry(), 25_000_u32.to_be_bytes());
     assert_eq!(scan(store, Direction::Ascending, (&[], &[1]), usize::MAX).unwrap().len(), 75_000);
-}
-
-fn eventually(condition: impl Fn() -> bool) -> bool {
-    (0..6000).map(|_| thread::sleep(WAIT_INTERVAL)).any(|()| condition())
 }
 
 #[test]
@@ -129,16 +126,6 @@ fn deletions_that_have_added_up_go_once_a_scan_has_met_them() {
 /// One commit that is large enough to join an old layer.
 fn append(store: &TableStore, number: u16) {
     commit(store, [(number.to_be_bytes()[..].into(), Some(vec![7; 256 << 10].into()))]);
-}
-
-#[test]
-fn a_store_that_is_only_appended_to_keeps_few_files() {
-    let dir = tempfile::tempdir().unwrap();
-    let store = open(&dir);
-    store.start_compaction();
-    (0..100).for_each(|it| append(&store, it));
-    assert!(eventually(|| files::list(dir.path()).unwrap().len() < 50));
-    assert_eq!(scan(&store, Direction::Ascending, (&[], &[1]), usize::MAX).unwrap().len(), 100);
 }
 
 #[test]
