@@ -12,11 +12,12 @@ Asking all replicas to be restartable at once was dropped on paper: a log is tri
 **Second try.** An independent test of the fix, by a model, found that a sibling without a gap may have trimmed those positions. The wait then failed until the gap was trimmed too, for up to a day.
 So a replica notes the gaps of which each sibling has said that it has nothing. If that holds for all its gaps it reports `change_log_gap_lasts`, and is not waited for. `wait_never_ends_beside_lasting_gap.py` shows it.
 
-**Elsewhere.** It already waited for registrars. `replace` checked the siblings' checkpoints, but not their change logs. It now waits while every serving sibling has a gap that the old disk might fill.
-That can take `--accept-data-loss` where it did not. `a_node_is_not_replaced_while_only_its_change_log_…` shows it.
+**Elsewhere.** It already waited for registrars. `replace` checks the siblings' checkpoints, but not their change logs.
+Making it wait while both siblings have a gap was tried, and undone. An independent test, by a model, showed that it then waited without end beside a gap that the lost replica had too, since siblings forget that when they restart.
+To leave a partition on two replicas is worse than a gap, which is reported.
 
 **Third try.** While all three replicas had a gap, none was waited for, though one might lack more than the others. Each now counts until it reports that its gaps last.
-A replica of 0.2.0 reports no such thing, and is judged as before. `gaps_on_all_three_replicas_…` shows it. Neither this nor the change to `replace` was tried on real processes.
+A replica of 0.2.0 reports no such thing, and is judged as before. `gaps_on_all_three_replicas_…` shows it. It was not tried on real processes.
 
 **Tests.** `wait_passes_refilled_replica.py`, and three in `cli/src/status/tests.rs`.
 

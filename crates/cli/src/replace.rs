@@ -326,17 +326,8 @@ fn risk<'a>(
             // What a sibling holds only in memory is no copy.
             let is_copy =
                 |it: &NodeStatus| it.serving && it.counters.get("restartable") == Some(&1);
-            // A gap lasts if this node, too, has said that it cannot fill it.
-            let has_changes = |it: &NodeStatus| {
-                let is_set = |name| it.counters.get(name) == Some(&1);
-                it.serving && (!is_set("change_log_has_gap") || is_set("change_log_gap_lasts"))
-            };
             if count(&siblings, |status| status.serving) == 0 {
                 Some(format!("no other replica of partition {partition} is serving"))
-            } else if count(&siblings, has_changes) == 0 {
-                Some(format!(
-                    "the change log of every other serving replica of partition {partition} has a gap"
-                ))
             } else {
                 (count(&siblings, is_copy) == 0).then(|| {
                     format!(
@@ -425,19 +416,6 @@ mod tests {
         assert!(is_risky(100, 50, true));
         assert!(is_risky(200, 99, true));
         assert!(!is_risky(300, 100, true));
-    }
-
-    #[test]
-    fn a_node_is_not_replaced_while_only_its_change_log_may_fill_its_siblings_gaps() {
-        for lasts in [0, 1] {
-            let counters =
-                [("restartable", 1), ("change_log_has_gap", 1), ("change_log_gap_lasts", lasts)];
-            let counters = counters.map(|(name, value)| (name.into(), value)).into();
-            let status = NodeStatus { serving: true, counters, ..NodeStatus::default() };
-            let (topology, name) =
-                (Topology { lanes: 1, partitions: 1 }, "rep-0-0".parse().unwrap());
-            assert_eq!(risk(topology, name, |_| Some(&status)).is_some(), lasts == 0);
-        }
     }
 
     #[test]
