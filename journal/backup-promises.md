@@ -39,7 +39,7 @@ With no pause at all, seeds 92000998 and 92002218 fail so: both have a log under
 A lost or damaged object excuses only the claims that were made before it. Status is believed again two promises later. If no other object told of the lost one yet, the target is as it was before that arrived,
 so no check can miss it. That takes back only what a check has claimed from that object's first epoch on. The claims of `--to` and of status all stand. The ledger has no roll-backs of the whole cluster: `two_histories_mix.py` and its neighbours have those.
 
-After the last change, the first 1,390 seeds with a backup in `93000000..93008400` passed. In earlier runs, seeds 493 and 92002437 timed out waiting for the simulator's own readers. Both divide the limits by 4,096,
+After the last change, the first 1,598 seeds with a backup in `93000000..93008400` passed. In earlier runs, seeds 493 and 92002437 timed out waiting for the simulator's own readers. Both divide the limits by 4,096,
 and in 493 the reader of the change log was half as fast as the load. That is open.
 
 ## What it costs

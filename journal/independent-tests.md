@@ -22,8 +22,21 @@ Each test was made by a model that had not written the code, on real processes.
 | the further fixes to revocation and clients | `ee5f51d0` | a regression from V19; holes in V19, H60 and P15 |
 | the further fixes to replacing and resizing | `31376045` | regressions from H68 (two, one of which erased live stores), H69, P37 and R31; a hole in L14 (open) |
 | the fixes to those finds | `a272028f`, `d020ffe3` | a regression from R31, whose fix nobody else has tried; more of H47 (open) |
+| the core, with 300,000 recorded requests, and a replica 30 minutes behind at 300 trades a second. It left 71 of 142 promises unchecked | `bbf2722a` | H78, V35; holes in R31 (two) and H32; a regression from R16 |
+| clients and connectors, with 59,000 recorded requests | `bbf2722a` | a hole in L16; R33, R34, H73, H77, H79, H80, P41 to P43; leads to L35 and R35 |
+| the operator's tools, with a ledger of 19,900 writes | `bbf2722a` | L34, H74, H75, and H76, a regression from P37 |
+| the fixes to copies, replacements and registrars | `4220745e` | regressions from H24 (undone), H65 and H75; two holes in H71 |
+| the fixes to damage, full disks and transfers | before `b6424648` | regressions from V22 and L33 (undone) |
 
 **Only read, or not tried, by an independent test:** the fixes of L29 to L31, R14 to R16, R18, R19, R23, R29, V18, V23, V24, V29, H26, H34, H35, H38, H42, H44, H45, H48, H52, H58, H70, P12, P16, P17, P22, P27 and P30 to P33.
+
+**Leads that nobody has reproduced:**
+- An export tries three times for a spare snapshot, without a pause, and then goes on without one.
+- `weeding::replace` credits all growth to the newest layer, which may delay freeing a full disk.
+- A ticket may go stale on a saturated link.
+- After a power cut and a lost host in the pause of a change of lanes, `recover` once failed, and worked when repeated.
+
+**A fork beside an open Python client** crashed none of 200 children. With a channel of the program's own opened before the import it crashed 1 of 100, and with `GRPC_ENABLE_FORK_SUPPORT=1` 6 of 100. The clients' guide rules out both.
 
 ## Changed tests
 
@@ -45,6 +58,9 @@ The tests of the fixes also read each changed test, and found these weaker:
 | the audit counts a rehearsal as a stale run in its coverage | still weaker |
 | `round_outlasts_archive.py` was eased with its fix, and seed 2994 lost its workload | both are restored |
 | the story of two tokens' timers was eased, and then deleted | [restored](bugs/v26-timer-flood.md), and seen to fail if one token sets all |
+| `many_outrun_compaction.py` replaces two scripts whose one caller no longer outran compaction | as strict. Its cases `alone` and `large` replace two more, and were only read |
+| `scout_burst.py` opens its connections first | stricter: the burst must be answered |
+| `an_added_replica_catches_up…` demanded H65 itself | as strict |
 
 [Another entry](eased-tests.md) has the review of the earlier changes.
 
