@@ -9,3 +9,6 @@
 **Not taken:** having root delete its note as it stops. That fails after a kill.
 
 **Tests.** `handover_from_root.py:note`, which shows without the fix, and `a_note_moves_while_its_place_is_taken…`.
+
+**A regression,** found by an independent test of the fix, by a model. Any file whose name began like another user's note was voided. If the name left no room for a mark, the node lost its own note (`long_name_beside_note.py`).
+Only names that a user's id can give count now.

@@ -70,7 +70,7 @@ impl RollbackGuard {
     ) -> Result<Option<RollbackGuard>, NodeError> {
         let usual = path_of(dir, cluster_id, node);
         let user = rustix::process::geteuid().as_raw();
-        let own = PathBuf::from(format!("{}{USER}{user}", usual.display()));
+        let path_for = |user: u32| PathBuf::from(format!("{}{USER}{user}", usual.display()));
         let resume = |path: &Path| RollbackGuard::resume(path, founding, node, &known);
         let take = |path: &Path| match resume(path) {
             Ok(rollback_guard) => Ok(Ok(rollback_guard)),
@@ -78,11 +78,12 @@ impl RollbackGuard {
         };
         let mut taken = take(&usual)?;
         if taken.is_err() && may_move {
-            taken = take(&own)?;
+            taken = take(&path_for(user))?;
         }
         let moved = beside(&usual, USER).unwrap_or_default();
         let is_left = |it: &&PathBuf| {
-            !it.to_string_lossy().contains(VOID)
+            let named = it.to_string_lossy().rsplit(USER).next().and_then(|it| it.parse().ok());
+            named.is_some_and(|user| path_for(user) == **it)
                 && !taken.as_ref().is_ok_and(|kept| kept.path == **it)
         };
         moved.iter().filter(is_left).try_for_each(|it| void(it))?;
