@@ -10,7 +10,8 @@
 The claim comes with the charter, or from a node of 0.2.0 in the first news.
 
 If the node cannot listen at the listed address, or is told of a claim for another, it asks its peers for the claim (`node/forgotten_claim.rs`). It takes that up only if a random word, sent to the claim's address, arrives at its own socket.
-So the old machine stays shut out, even on an empty folder and with `--listen`.
+So an old machine at another address stops, even on an empty folder. If its successor has taken over its very address, an emptied old machine with `--listen` takes up the claim and keeps running, as an independent test, by a model, showed.
+Its peers dial back and refuse it, as they do any copy. Checking the address there too was dropped, since many forwarded ports cannot be reached from behind.
 
 Having `replace` edit the cluster file was dropped. The file may be read-only, shared, or lost with the disk.
 

@@ -9,10 +9,13 @@ With six lanes some holder did name it in each of four runs. With nine none did.
 
 The members' notes advised `recover`, which said that nothing was waiting, and exited with 0.
 
-**Fix.** The epochs show what the logs cannot. A member that has no leader, and whose log ends before its lane's cut, notes the entry that it lacks. `recover` fails if all three do, and names them, the entry and the epoch.
+**Fix.** The epochs show what the logs cannot. A member that has no leader, and whose log ends before its lane's cut, notes the entry that it lacks. `recover` fails if two do and no other that answers has it, and names them, the entry and the epoch.
 Where the epoch log waits too, it no longer calls damage an old copy and nothing else. The runbook has the way out.
 
 The lane still stays down, as the guarantees say. No copy of the entry is left, and replicas may have run it, so giving it up could part them. The way out is the backup.
+
+**Second try.** An independent test of the fix, by a model, found that it sent the operator to the backup while late deputies still had the entry (`recover_forgets_deputies.py`), and said nothing beside a dead or emptied member (`damaged_tail_variants.py`).
+Members still cannot take the entry from a deputy. The lane's partitions serve meanwhile.
 
 **Cost.** None.
 

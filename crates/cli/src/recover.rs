@@ -80,9 +80,10 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         Judgement::NothingWaits => {
             if let Some(lost) = lost_entries(client.topology(), &evidence).first() {
                 bail!(
-                    "cannot recover, because the end of the log is damaged, or the disk is an old copy, \
-                     on most of {}: {}.\nNothing was changed. See \"A damaged last entry\" in \
-                     docs/runbook.md",
+                    "cannot recover a lane, because the end of the log is damaged, or the disk is an old \
+                     copy, on some of {}: {}.\nNothing was changed. Start every sequencer that is down, \
+                     since another member or a deputy may have the entry. Then see \"A damaged last \
+                     entry\" in docs/runbook.md",
                     names(&lost.suspects),
                     lost.reason
                 );

@@ -134,18 +134,20 @@ pub fn judge(topology: Topology, evidence: &Evidence) -> Judgement {
     })
 }
 
-/// The lanes that no voucher can bring back, since an epoch covers an entry that none of their members has.
+/// The lanes that no voucher can bring back, since an epoch covers an entry that most of their members lack,
+/// and none that answers has.
 /// An empty log says nothing, since its volume may only have failed to mount.
 pub fn lost_entries(topology: Topology, evidence: &Evidence) -> Vec<Proof> {
     let committed = evidence.sequencers.values().map(|said| &said.committed);
     let Some(record) = committed.max_by_key(|record| record.epoch) else { return Vec::new() };
     let check = |lane: LaneId| {
         let cut = record.cuts.get(lane.index())?.entry;
-        let lacks =
-            |log: LogEvidence| log.last.1 > 0 && !log.voter && log.last < (cut.term, cut.index);
-        let suspects = Zone::ALL.map(|zone| NodeId::Sequencer(lane, zone)).to_vec();
-        let is_lost =
-            suspects.iter().all(|it| evidence.sequencers.get(it).is_some_and(|it| lacks(it.lane)));
+        let members = Zone::ALL.map(|zone| NodeId::Sequencer(lane, zone)).into_iter();
+        let mut logs = members.filter_map(|it| Some((it, evidence.sequencers.get(&it)?.lane)));
+        let suspects =
+            Vec::from_iter(logs.clone().filter(|(_, log)| log.last.1 > 0).map(|it| it.0));
+        let is_lost = suspects.len() >= 2
+            && logs.all(|(_, log)| !log.voter && log.last < (cut.term, cut.index));
         let reason = format!(
             "epoch {} covers entry {} of lane {lane}, and all these logs end before it",
             record.epoch, cut.index
