@@ -16,14 +16,8 @@ and the seed fails with "waited in vain until every node serves". `known_issue_h
 On `dd03634`, seeds 816609 and 817953 fail so, with chunks of 67 and 98 bytes. The first passes without this fix, and was not traced further.
 So do seed 208 on `1c8c4b41` and seed 910143 on `19341da7`, with chunks of 205 and 77 bytes. Both keep receipts for ever, which may make this more frequent. That was not measured.
 
-## A whole copy was given up
+## Keeping a whole copy: tried, and undone
 
-**How it showed.** In seed 249 of `bd512e3e`, a replica had a whole state that could still be replayed after 12 s. It asked for a newer one, and was still fetching that 16 s later.
-
-**Cause.** A further round is meant to be short. But the donor had lost track of its changed keys, so the round compared both stores from their start.
-
-**Fix.** Such an offer is declined if the replica has a whole state that is not outdated. It restores that, as it does when its donor falls silent.
-
-**Test.** That seed, which `hundreds_of_seeds…` plays. No story shows it in every draw.
-
-**Cost.** The replica then replays all that was written during its copy.
+In seed 249 of `bd512e3e`, a replica had a whole state after 12 s, asked for a newer one, and was still fetching that 16 s later. Its donor had lost track of its changed keys, so the round compared both stores again.
+Declining such a round mended that seed. But an independent test, by a model, showed a replica on a slow link replaying the archive for over a minute, where it had served after 10 s (`kept_copy_replays_slowly.py`).
+That is the likelier case, so the change was undone. The seed's case is part of H70.

@@ -121,7 +121,7 @@ pub fn refuse_unheard_claim(file: &ClusterFile, options: &NodeOptions) -> anyhow
         ensure!(
             crate::block_on(is_in_force(file, &claim)).unwrap_or(true),
             "`lockstep replace {}` has run on this folder, but the cluster has that node on another \
-             machine. To move it here, run that command again",
+             machine: this one never took its place, or has been replaced. To move it here, run that command again",
             options.name
         );
     }

@@ -44,6 +44,8 @@ def story():
     os.mkdir(SHOP)
     if not CONTROL:
         bucket.fast.clear()
+        # A shell's background job ignores SIGINT, and so would its children.
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
         restore = subprocess.Popen([BINARY, *RESTORE], env=ENV)
         assert bucket.asked.wait(30)
         restore.send_signal(signal.SIGINT)

@@ -7,7 +7,7 @@ use std::{
 };
 
 use lockstep_client::{Client, Update};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::{
@@ -113,9 +113,13 @@ async fn an_export_needs_its_right_gives_only_rows_and_fails_unless_it_is_whole(
     assert_eq!([&config["recording"], &config["recording_until_ms"]], [&json!(true), &json!(null)]);
 
     let (export, rest, _) = begin_export(site);
+    // It fetches ahead of its reader, and could have all the rows before the replicas are dead.
+    let signal = |signal| kill_process(Pid::from_child(&export.0), signal).unwrap();
+    signal(Signal::STOP);
     let replicas = shop.names().into_iter().filter(|name| name.starts_with("rep"));
     replicas.for_each(|name| site.signal(&name, Signal::KILL));
     eventually(|| site.node("rep-1-2")["serving"] != true);
+    signal(Signal::CONT);
     read_to_string(rest).unwrap();
     let (code, complaints) = export.end();
     assert!(code == Some(1) && complaints.contains("the export is incomplete"), "{complaints}");

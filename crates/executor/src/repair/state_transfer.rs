@@ -316,10 +316,6 @@ impl StateTransfer {
             Sibling::Newer { ticket, round, summary, knows_changes }
                 if is_awaiting && (ticket, round) == (self.round.ticket, self.round.number) =>
             {
-                // To compare both stores again may take as long as the copy did, and would give up a usable state.
-                if !knows_changes && self.is_whole() && !self.round.is_outdated {
-                    return self.finish(context);
-                }
                 let Ok(label) = Label::decode(&summary) else { return };
                 let round = Round::new(round + 1, summary, label, context.now);
                 self.round = Round { may_end_early: knows_changes, ..round };
