@@ -154,7 +154,7 @@ impl Running {
                 context.counters.count(Event::SnapshotGivenUp);
                 self.snapshots.refuse(Unanswered::Unsettled, context);
             }
-            None if self.impediment(now).is_some() => {
+            None if self.staleness(now).is_some() => {
                 self.snapshots.refuse(Unanswered::NotServing, context)
             }
             None if !context.sibling_reports.has_one_serving(now, &context.tuning.executor) => {

@@ -1,0 +1,9 @@
+# H81. A backlogged partition gave hardly any snapshot
+
+**Found by** the simulator, in `a_backlog_of_deposits_drains_when_it_fills_the_task_queues`, once other changes had shifted its draws. In 30 s, one partition refused 97 of 98 requests for a snapshot.
+
+**Cause.** A snapshot needed two serving replicas at one moment, and a replica with a backlog does not count as serving. Under a load that fills the task queues, all three have one most of the time.
+
+**Fix.** A replica whose only impediment is its backlog may pause for a snapshot. A sibling must still be serving.
+
+**Test.** That story, unchanged, fails without the fix. Nobody else has tested the fix, and a partition on which no replica ever serves still gives no snapshot.
