@@ -384,3 +384,4 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [L35: an incomplete `import --restart` advised a repeat that overwrote later writes](bugs/l35-import-restart-advice.md)
 - [R35: the AssemblyScript kit sliced at negative places and printed a large `u64` wrongly](bugs/r35-kit-slice-and-decimal.md)
 - [V35. A tag that was only appended to used up the open files](bugs/v35-appended-tag-uses-up-files.md)
+- [H81. A backlogged partition gave hardly any snapshot](bugs/h81-backlog-gives-no-snapshot.md)
