@@ -31,13 +31,18 @@ impl Gossip {
         Gossip { keyring, rules, tuning, seen: None }
     }
 
+    /// See [`gossip::Gossip::ask_for_leases`].
+    pub fn ask_for_leases(&mut self) {
+        self.rules.ask_for_leases();
+    }
+
     pub fn deadline(&self) -> Time {
         self.rules.deadline()
     }
 
-    pub fn hear(&mut self, from: NodeId, message: Tokens) {
+    pub fn hear(&mut self, from: NodeId, message: Tokens, now: Time) {
         let heard = self.keyring.update(|copy| {
-            if self.rules.is_renewal(from, &message, copy.stamp()) {
+            if self.rules.renew(&message, copy.stamp(), now) {
                 self.keyring.touch.note(self.tuning.lease());
             }
             self.rules.hear(from, message, copy)
@@ -74,7 +79,7 @@ impl Gossip {
         };
         messages.extend(self.rules.speak(now, held));
         messages.retain(|message| {
-            !matches!(message, (NodeId::Replica(..), Tokens::Checked(_)))
+            !matches!(message, (NodeId::Replica(..), Tokens::Checked(_) | Tokens::Lease { .. }))
                 || self.keyring.touch.unbroken_since(self.tuning.recent_touch()).is_some()
         });
         messages.into_iter().map(|(to, it)| (to, Message::Tokens(it)))
