@@ -24,15 +24,6 @@ It then stays ahead for ten times the error. No design that keeps the other prom
 The first must serve by itself and run its overdue timers, so the second does too, and its time may then never go back.
 `known_issue_r16_…` in `crates/sim/tests/time_and_config.rs` is the expected failure.
 
-That argument has three gaps.
-
-- *It needs the machines to be down together.* Those that rebooted one by one also moved the time, though the cluster never stopped. That is fixed: a member that has just booted, and hears most clocks far behind its own, treats the difference as a step (`time_ignores_clocks_that_are_ahead_when_their_machines_reboot_one_by_one`).
-- *Clocks that stay ahead* read the same as clocks that were behind and have been set right. Any design follows those after some wait, so it follows these too.
-- *The way back.* Time may not go back, and a timer may not run before its time. So each second that time gives back makes every pending timer a second later, counted from when it was set. Standing still would end the error soonest, and stop all timers meanwhile, as in 0.2.0. The pace is a choice between the two.
-
-**One clock behind, beside a dead member.** An independent test of the core, by a model, found that time then stayed late by the length of every outage (`slow_clock_after_outage.py`). The silent member voted for the log's stale time.
-A clock that is far behind the log is plainly wrong, so it and the silent member now both abstain. A wrong clock that lies between the log's time and the true one still wins there: it reads like a right clock beside one that is ahead.
-
 **Elsewhere.** Reconnaissance takes its time from the steady clock too. The backup's use of the uploader's clock is R11. Log time uses no wall clock.
 
 **Tests.** The unit tests of `steady_clock.rs`, `time_ignores_a_step_forward_of_all_clocks…` and `clock_step_stops_time.py`. Two tests asserted that time stands still beside clocks

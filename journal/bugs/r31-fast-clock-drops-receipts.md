@@ -6,18 +6,16 @@
 
 **Cause.** Log time advances by the epoch leader's clock alone. By reading, the retention of backups and change logs shrinks alike.
 
-**First fix.** The leader compares its monotonic clock with the wall clocks that the members report anyway, over windows of 5 s. If most of them gain under 98% as much in two windows running, log time advances at their rate.
+**Fix.** The leader compares its monotonic clock with the wall clocks that the members report anyway, over windows of 5 s. If most of them gain under 98% as much in two windows running, log time advances at their rate.
 That covers all three retentions. Advancing log time by the agreed wall time was argued and dropped, since it would then stand still whenever the clocks are set back, and deadlines count on it.
 
 **What it broke.** An independent test, by a model, set the wall clocks back every second. Log time slowed down, and a write ran 40 s after it was sent (`set_back_clocks_stop_deadlines.py`). A clock that goes back now voids its comparisons.
 Wall clocks that only ran slow did the same (`CASE=drift`). A member's gain is now at least the intervals of its broadcasts, which its monotonic clock times.
 A further test found that hot keys cause broadcasts out of turn, which hid a fast clock (`hot_keys_hide_fast_clock.py`). Only those that report no trouble count now. So by reading, wall clocks that run slower than their monotonic ones still slow log time while trouble lasts.
 
-That fix also believed a fast clock for 10 s, one under 2% fast, and any beside a dead member. There `now()` ran ahead too, as an independent test of the core found, by a model (`fast_clock_beside_dead_sequencer.py`).
+**What remains.** The first 10 s of the fast clock pass uncorrected, which the 20 s by which a receipt outlives its retention cover. A clock that is under 2% fast is believed. So is a fast clock beside a member that has been down throughout:
+nothing can tell that from a slow clock on the other.
 
-**Second fix, from format 18,** which replaces the first. Members report their monotonic clocks, so no wall clock matters. What a clock gains is its member's credit, up to a second, and a step of log time needs a majority's credit (`epochs/clock_rate.rs`).
-Beside a dead member, nothing can tell a fast clock from a slow one on the other machine. The slower then counts, since the promise is that log time never runs fast.
+**Tests.** `fast_clock_drops_receipts.py`, and the unit test of `clock_rate.rs`.
 
-**Tests.** The scripts above, `fast_clock_drops_receipts.py`, and the unit tests of `clock_rate.rs`, which have their case of rare steps again.
-
-**Cost.** One more message beside each status broadcast. Beside a dead member, a slow monotonic clock slows log time even if its machine does not lead.
+**Cost.** If the delay of most members' messages grows for 10 s on end, log time runs that much slower meanwhile.

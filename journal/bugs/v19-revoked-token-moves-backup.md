@@ -45,12 +45,4 @@ Nodes of 0.2.0 know no such configuration, so the log decides only from format 1
 
 **What an independent test of the log's revocations found,** by a model. A root token's number depends on the table, so a sequencer without its copy took a new root for the revoked one, and refused even `recover` (`new_root_called_revoked.py`).
 The log now names a revoked root by 29 bits of its hash. And a sequencer that woke from a pause took the old epochs in its sockets for a lease (`resumed_node_serves_revoked_token.py`). A lease now needs news that has gone on for a while.
-So does the charter after a break, which has no test.
-
-## A node behind a slow link
-
-**How it showed.** A node's links grew slower, up to 8 s. News still came steadily, so a sequencer listed the tokens for a revoked token, and a replica gave it a hash (`slow_link_serves_revoked_token.py`).
-
-**Fix, from format 18.** Only a round trip renews a lease. A sequencer needs an echo of its own clock, under 0.8 s old, that leads back to the epoch leader (`epochs/echoes.rs`). A replica's question must be answered within 250 ms.
-
-**Cost.** A node whose round trips take longer answers nothing alone but status and recovery.
+So does the charter after a break, which has no test. By reading, a link that delays every epoch by over 3.6 s still keeps a lease alive.

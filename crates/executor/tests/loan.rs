@@ -458,8 +458,7 @@ impl Cluster {
                     unreachable!("only sequencers send that")
                 }
             },
-            Message::ExecResults { exec_results, .. }
-            | Message::ExecResultsOf { exec_results, .. } => {
+            Message::ExecResults { exec_results, .. } => {
                 let results = codec::each(exec_results).map(show_result);
                 self.transcript.extend(results.map(|it| format!("{} -> client: {it}", name(from))));
                 return;

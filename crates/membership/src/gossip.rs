@@ -18,7 +18,7 @@
 //! A node that starts may have slept through a revocation. So its copy is *unconfirmed*, and it
 //! runs no transaction, until some other sequencer has replied to it.
 //!
-//! A sequencer's [`Tokens::Lease`] renews a replica's *lease* on its copy, if it comes soon after the question. So a replica whose question goes
+//! A sequencer's [`Tokens::Checked`] also renews a replica's *lease* on its copy. So a replica whose question goes
 //! without one soon asks the next sequencer.
 //!
 //! # The invariants
@@ -50,7 +50,6 @@ pub struct Gossip {
     /// When a replica asks again, unless a sequencer has borne out its copy by then.
     retry_at: Option<Time>,
     is_replica: bool,
-    wants_leases: bool,
     /// At most three for each message of this turn.
     replies: Vec<(NodeId, Tokens)>,
 }
@@ -82,7 +81,6 @@ impl Gossip {
             ask_at,
             retry_at: None,
             is_replica: awaits_check,
-            wants_leases: false,
             replies,
         }
     }
@@ -97,19 +95,11 @@ impl Gossip {
         self.is_confirmed
     }
 
-    /// Call it once the node's folder has promised format 18. Older sequencers could not read the question.
-    pub fn ask_for_leases(&mut self) {
-        if self.is_replica && !std::mem::replace(&mut self.wants_leases, true) {
-            self.ask_at = Time::default();
-        }
-    }
-
-    /// Returns whether the message renews this node's lease on the copy `held`.
-    pub fn renew(&mut self, message: &Tokens, held: TableStamp, now: Time) -> bool {
-        let renews = matches!(*message, Tokens::Lease { held: theirs, asked_at }
-            if theirs == held && asked_at <= now && now - asked_at < self.tuning.interval / 4);
-        self.retry_at.take_if(|_| renews);
-        renews
+    /// Whether the message renews this node's lease on the copy `held`.
+    pub fn is_renewal(&self, from: NodeId, message: &Tokens, held: TableStamp) -> bool {
+        self.is_replica
+            && matches!(from, NodeId::Sequencer(..))
+            && *message == Tokens::Checked(held)
     }
 
     /// A table that cannot be read is an error, and confirms nothing.
@@ -124,6 +114,9 @@ impl Gossip {
             self.replicas.push(from);
         }
         let held = copy.stamp();
+        if self.is_renewal(from, &message, held) {
+            self.retry_at = None;
+        }
         match message {
             Tokens::Have(theirs) => {
                 copy.note_claim(from, theirs);
@@ -145,10 +138,6 @@ impl Gossip {
             }
             Tokens::Overruled { stamp, table } => copy.overrule(stamp, Table::decode(&table)?),
             Tokens::Checked(stamp) => copy.note_checked(stamp),
-            Tokens::WantLease(asked_at) if copy.is_checked() => {
-                self.replies.push((from, Tokens::Lease { held, asked_at }))
-            }
-            Tokens::WantLease(_) | Tokens::Lease { .. } => {}
         }
         self.awaits_check &= !copy.is_checked();
         Ok(())
@@ -166,10 +155,7 @@ impl Gossip {
             let GossipTuning { interval, unconfirmed_interval } = self.tuning;
             let is_sure = self.is_confirmed && !self.awaits_check;
             self.ask_at = now + if is_sure { interval } else { unconfirmed_interval };
-            if self.wants_leases {
-                self.replies.push((self.sequencers[0], Tokens::WantLease(now)));
-                self.retry_at = Some(now + interval / 4);
-            }
+            self.retry_at = self.is_replica.then(|| now + interval / 4);
         }
         std::mem::take(&mut self.replies)
     }

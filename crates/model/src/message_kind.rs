@@ -68,9 +68,7 @@ impl Message {
             | Message::Order(Order::Ping { .. } | Order::Pong { .. }) => Kind::Timing,
             Message::Order(Order::WantParts(_) | Order::WantEpochs { .. })
             | Message::Down(Down::Gone(_) | Down::Forked) => Kind::CatchUp,
-            Message::Order(
-                Order::StatusBroadcast(_) | Order::Clock(_) | Order::Reclaims(_) | Order::Subscribe,
-            )
+            Message::Order(Order::StatusBroadcast(_) | Order::Reclaims(_) | Order::Subscribe)
             | Message::Down(Down::Watermarks(_) | Down::Mirror | Down::RoundTrip(_))
             | Message::Down(Down::WallTime(..))
             | Message::Order(Order::Checkpoint { .. })
@@ -81,7 +79,7 @@ impl Message {
             Message::Up(Up::Pull { .. } | Up::Busy | Up::Wishes(_)) => Kind::Pull,
             Message::Sibling(_) => Kind::Sibling,
             Message::RowSets(_) => Kind::RowSets,
-            Message::ExecResults { .. } | Message::ExecResultsOf { .. } => Kind::ExecResults,
+            Message::ExecResults { .. } => Kind::ExecResults,
             Message::Relay { .. } => Kind::Relay,
         }
     }

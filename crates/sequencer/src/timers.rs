@@ -115,10 +115,6 @@ impl Timers {
         };
         let soon_ms =
             wall_ms + (SOON_INTERVALS * context.settings.report_interval).as_millis() as u64;
-        let is_far_off = matches!(news, QueueNews::First { at_ms } if at_ms > soon_ms);
-        if is_far_off && !self.queues.contains_key(&(number, tenant)) {
-            return;
-        }
         let queue = self.queues.entry((number, tenant)).or_insert_with(new);
         match news {
             QueueNews::First { at_ms } => {

@@ -47,8 +47,8 @@ struct Market {
     keeps_routes: bool,
     has_ids: bool,
     stragglers: Option<Stragglers>,
-    /// Its followers are slow for 5 ms in every 50.
-    late_lane: Option<(LaneId, Slowness)>,
+    /// Its followers have slow links for 5 ms in every 50.
+    late_lane: Option<LaneId>,
 }
 
 /// Writes that enter at followers, whose batches may cross their lane's handover. Only one can do
@@ -152,11 +152,13 @@ impl Market {
             if self.stragglers.is_some() && self.random.u64(..STRAGGLER_GAP_US) < STEP_US {
                 self.send_straggler();
             }
-            if let Some((lane, slowness)) =
-                self.late_lane.filter(|_| self.world.now() % (50 * MS) < STEP_US)
-            {
+            if let Some(lane) = self.late_lane.filter(|_| self.world.now() % (50 * MS) < STEP_US) {
                 for zone in [1, 2].map(|steps| self.leader(lane.0).zone().plus(steps)) {
-                    self.world.slow_down(NodeId::Sequencer(lane, zone), slowness, 5 * MS);
+                    self.world.slow_down(
+                        NodeId::Sequencer(lane, zone),
+                        Slowness::Links(4 * MS),
+                        5 * MS,
+                    );
                 }
             }
             self.world.run_for(STEP_US);
@@ -415,22 +417,10 @@ fn a_trade_across_lanes_makes_nine_hops() {
 /// In one tick of ten, a lane's commit takes 4 to 8 ms longer, and misses its epoch.
 #[test]
 fn a_lane_that_is_late_now_and_then_does_not_wait_for_the_next_tick() {
-    be_late_now_and_then(scenario(), Slowness::Disk(8 * MS));
-}
-
-/// Slow links at both followers also delay two of the three replicas, and from format 18 an answer waits for one of those.
-#[test]
-fn nor_does_one_whose_links_are_slow_while_the_first_result_counts() {
-    let mut scenario = scenario();
-    scenario.settings.genesis.format = 17;
-    be_late_now_and_then(scenario, Slowness::Links(4 * MS));
-}
-
-fn be_late_now_and_then(scenario: Scenario, slowness: Slowness) {
     let mut market =
-        Market { trades_per_ms: 4, ..Market::open(Scenario { link_us: 100, ..scenario }) };
+        Market { trades_per_ms: 4, ..Market::open(Scenario { link_us: 100, ..scenario() }) };
     let healthy = market.trade(SECOND);
-    market.late_lane = Some((LaneId(1), slowness));
+    market.late_lane = Some(LaneId(1));
     let late = market.trade(3 * SECOND);
     assert!(late.percentile_us(99) <= healthy.percentile_us(99) + 3 * MS, "{late}\n{healthy}");
 }
@@ -506,9 +496,9 @@ fn followers_take_strides_only_while_no_node_is_failing() {
             }
             market.trade(SECOND);
             let healthy = market.trade(SECOND);
-            // Three followers end a stride in every eighth of 200 ticks.
+            // Three followers end a stride in every eighth of 200 ticks, and three in every sixteenth.
             let strides = healthy.count(Event::StrideEnded);
-            assert_eq!((67..83).contains(&strides), takes_strides, "{strides} strides");
+            assert_eq!((100..125).contains(&strides), takes_strides, "{strides} strides");
             let repairs = [Event::RowSetsWanted, Event::PartsPulled, Event::EpochsPulled];
             assert_eq!(repairs.map(|it| healthy.count(it)), [0; 3]);
             assert_eq!(healthy.count(Event::SourceChanged), 0);
@@ -526,7 +516,7 @@ fn followers_take_strides_only_while_no_node_is_failing() {
 }
 
 #[test]
-fn the_third_pipeline_covers_for_a_replica_that_stalls_and_strides_go_on() {
+fn the_second_pipeline_covers_for_a_replica_that_stalls_and_strides_go_on() {
     let mut market = Market { trades_per_ms: 4, ..Market::open(scenario()) };
     TOPOLOGY.sequencers().for_each(|node| market.world.reserve(node, FOR_GOOD));
     market.trade(SECOND);

@@ -41,9 +41,7 @@ use lockstep_model::{
     Epoch, Event, NodeId, PartitionId, Time, Zone,
     change_log::Holdings,
     codec::Raw,
-    message::{
-        Leg, Message, ReconQuery, Relayed, RowSetRun, RowSets, Up, Watermark, takes_short_cut,
-    },
+    message::{Leg, Message, ReconQuery, Relayed, RowSetRun, RowSets, Up, Watermark},
     moves::Wishes,
     slice::LoanId,
     store::{Fault, StateStore},
@@ -424,18 +422,11 @@ impl Running {
                 self.mirrors.send(RowSets::of(leg, runs), dispatcher, context);
             }
         }
-        for (origin, run) in exec_results {
-            let has_short_cut = takes_short_cut(origin, dispatcher, &run);
-            let (zone, exec_results) = (context.me.zone(), run.into());
-            if self.scheduler.config().format < 18 {
-                context.send(dispatcher, Message::ExecResults { origin, pace, exec_results });
-                continue;
-            }
-            let message = Message::ExecResultsOf { zone, origin, pace, exec_results };
-            if has_short_cut {
-                context.send(origin, message.clone());
-            }
-            context.send(dispatcher, message);
+        for (origin, exec_results) in exec_results {
+            context.send(
+                dispatcher,
+                Message::ExecResults { origin, pace, exec_results: exec_results.into() },
+            );
         }
     }
 

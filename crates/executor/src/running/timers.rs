@@ -2,10 +2,7 @@
 //!
 //! It reads whatever the cache holds now. That is safe, because firing checks a timer again in the order.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::LazyLock,
-};
+use std::{collections::BTreeMap, sync::LazyLock};
 
 use lockstep_model::{
     Allowance, Blob, NodeId, Row, Tenant, Time,
@@ -20,9 +17,6 @@ use crate::{context::Context, state::LoadGroup};
 /// Its rows are the most entries in one reply.
 const ALLOWANCE: Allowance = Allowance::at_level(3);
 
-/// In report intervals: the longest time between two listings of all of a queue's tenants.
-const MAX_LISTING_INTERVALS: u32 = 50;
-
 static PREFIXES: LazyLock<Vec<Blob>> = LazyLock::new(|| {
     (0..timer::QUEUES).map(|it| timer::entries_prefix(it, Tenant::TIMERS)).collect()
 });
@@ -32,28 +26,17 @@ static PREFIXES: LazyLock<Vec<Blob>> = LazyLock::new(|| {
 #[derive(Default)]
 pub struct TimerReads {
     next_report: Time,
-    /// Those of this partition, by number.
-    queues: BTreeMap<u8, Queue>,
-    unreported: Vec<u8>,
+    unreported: Vec<Report>,
     /// By queue and tenant: who has asked for the entries after some key, up to some time.
     wanted: BTreeMap<(u8, Tenant), (NodeId, Option<Blob>, u64)>,
 }
 
-/// What is known of a queue, and how far its reading has got. The cache may never hold all of that at once.
-///
-/// A report reads only the entries of tenants that have been written. Since a move or a repair can bring rows without
-/// a write, all tenants are listed now and then: often while the queue is new here, and later seldom.
+/// How far the reading of a queue has got. The cache may never hold all of that at once.
 #[derive(Default)]
-struct Queue {
-    owned_since: Time,
-    next_listing: Time,
-    firsts_ms: BTreeMap<Tenant, u64>,
-    /// During a listing: the last tenant so far.
-    listing: Option<Option<Tenant>>,
-    /// Since the present report began.
-    changed: BTreeSet<Tenant>,
-    /// For the present report.
-    unread: BTreeSet<Tenant>,
+struct Report {
+    queue: u8,
+    firsts: Vec<(Tenant, QueueNews)>,
+    has_all_tokens: bool,
 }
 
 impl TimerReads {
@@ -70,7 +53,7 @@ impl TimerReads {
 impl Running {
     #[inline]
     pub(super) fn report_timers(&mut self, context: &mut Context) {
-        let TimerReads { next_report, unreported, wanted, .. } = &self.timer_reads;
+        let TimerReads { next_report, unreported, wanted } = &self.timer_reads;
         if context.now >= *next_report || !unreported.is_empty() || !wanted.is_empty() {
             self.read_timers(context);
         }
@@ -84,38 +67,32 @@ impl Running {
             |queue: u8| config.placement.partition_of(&PREFIXES[usize::from(queue)]) == partition;
         if now >= reads.next_report {
             reads.next_report = now + context.settings.report_interval;
-            let is_current = self.subscription.is_current(self.admitted(), now);
-            reads.queues.retain(|&number, _| is_own(number));
-            let hashes = &mut self.scheduler.state_mut().cache.hashes;
-            for (number, tenant) in std::mem::take(&mut hashes.changed_timers) {
-                reads.queues.entry(number).and_modify(|it| _ = it.changed.insert(tenant));
-            }
-            for number in (0..timer::QUEUES).filter(|&it| is_current && is_own(it)) {
-                if reads.unreported.contains(&number) {
-                    continue;
-                }
-                reads.unreported.push(number);
-                let new = || Queue { owned_since: now, ..Queue::default() };
-                let queue = reads.queues.entry(number).or_insert_with(new);
-                queue.unread = std::mem::take(&mut queue.changed);
-                queue.unread.insert(Tenant::TIMERS);
-                if config.format >= 18 && now >= queue.next_listing {
-                    let longest = context.settings.report_interval * MAX_LISTING_INTERVALS;
-                    queue.next_listing = now + longest.min(now - queue.owned_since);
-                    (queue.listing, queue.firsts_ms) = (Some(None), BTreeMap::new());
+            if self.subscription.is_current(self.admitted(), now) {
+                for queue in 0..timer::QUEUES {
+                    if !reads.unreported.iter().any(|it| it.queue == queue) {
+                        reads.unreported.push(Report {
+                            queue,
+                            has_all_tokens: config.format < 18,
+                            ..Report::default()
+                        });
+                    }
                 }
             }
         }
-        reads.unreported.retain(|&number| {
-            let Some(queue) = reads.queues.get_mut(&number).filter(|_| is_own(number)) else {
+        reads.unreported.retain_mut(|report| {
+            if !is_own(report.queue) {
                 return false;
-            };
-            let is_cold = self.find_firsts(number, queue).is_none();
-            if !is_cold && !queue.firsts_ms.is_empty() {
+            }
+            let is_cold = self.find_firsts(report).is_none();
+            let Report { queue, ref mut firsts, .. } = *report;
+            if !is_cold && !firsts.is_empty() {
                 let to = self.subscription.dispatcher();
-                let news =
-                    queue.firsts_ms.iter().map(|(&it, &at_ms)| (it, QueueNews::First { at_ms }));
-                self.relay(to, to.zone(), Relayed::of_timers(number, news.collect()), context);
+                self.relay(
+                    to,
+                    to.zone(),
+                    Relayed::of_timers(queue, std::mem::take(firsts)),
+                    context,
+                );
             }
             is_cold
         });
@@ -141,25 +118,24 @@ impl Running {
     }
 
     /// Goes on listing each tenant's first entry in a queue. `None` if it must wait for the disk.
-    fn find_firsts(&mut self, number: u8, queue: &mut Queue) -> Option<()> {
+    fn find_firsts(&mut self, report: &mut Report) -> Option<()> {
+        let Report { queue, ref mut firsts, ref mut has_all_tokens } = *report;
         let mut first = |prefix: &[u8], after: Option<&[u8]>| {
             let (rows, has_more) =
                 self.entries(KeyRange { after, ..KeyRange::first(prefix, 1) }, u64::MAX);
             let entry = rows.first().and_then(|it| Entry::of_key(&it.0));
-            (entry.is_some() || !has_more).then(|| entry.map(|it| (it.tenant, it.at_ms)))
+            let news = entry.map(|it| (it.tenant, QueueNews::First { at_ms: it.at_ms }));
+            (news.is_some() || !has_more).then_some(news)
         };
-        while let Some(last) = queue.listing {
-            let after = last.map(|tenant| after_prefix(&timer::entries_prefix(number, tenant)));
-            let found = first(&timer::tokens_entries_prefix(number), after.as_deref())?;
-            queue.listing = found.map(|(tenant, _)| Some(tenant));
-            queue.firsts_ms.extend(found);
+        let prefix = timer::tokens_entries_prefix(queue);
+        let past = |&(tenant, _): &(Tenant, _)| after_prefix(&timer::entries_prefix(queue, tenant));
+        while !*has_all_tokens
+            && let Some(news) = first(&prefix, firsts.last().map(past).as_deref())?
+        {
+            firsts.push(news);
         }
-        while let Some(&tenant) = queue.unread.first() {
-            let found = first(&timer::entries_prefix(number, tenant), None)?;
-            queue.unread.remove(&tenant);
-            queue.firsts_ms.remove(&tenant);
-            queue.firsts_ms.extend(found);
-        }
+        *has_all_tokens = true;
+        firsts.extend(first(&PREFIXES[usize::from(queue)], None)?);
         Some(())
     }
 

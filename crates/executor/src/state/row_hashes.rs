@@ -3,9 +3,7 @@
 //! Rows are hashed in [batches](HashBatch). Nothing can be read here without finishing the batch, so no caller
 //! sees a hash that lacks a write.
 
-use std::collections::BTreeSet;
-
-use lockstep_model::{HashBatch, HashKey, Slot, StateHash, Tenant, timer};
+use lockstep_model::{HashBatch, HashKey, Slot, StateHash};
 
 use super::{RowWrite, SlotSums, Watch};
 
@@ -13,8 +11,6 @@ pub struct RowHashes {
     batch: HashBatch<Term>,
     sums: Sums,
     pub watch: Watch<RowWrite>,
-    /// The queues of timers and the tenants whose entries have been written, since this was last taken.
-    pub changed_timers: BTreeSet<(u8, Tenant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -35,7 +31,6 @@ impl RowHashes {
             batch: HashBatch::new(key),
             sums: Sums { of_slots, change: StateHash(0) },
             watch: Watch::NOTHING,
-            changed_timers: BTreeSet::new(),
         }
     }
 
@@ -44,9 +39,6 @@ impl RowHashes {
         if self.watch.covers(slot) {
             let [old, new] = [old, new].map(|value| value.map(Into::into));
             self.watch.seen.push(RowWrite { slot, key: key.into(), old, new });
-        }
-        if timer::is_reserved(key) {
-            self.changed_timers.extend(timer::place_of_entry(key));
         }
         if let Some(old) = old {
             self.push((key, old), Term::Removed(slot));

@@ -56,14 +56,6 @@ pub enum Message {
     Relay { from: NodeId, to: NodeId, via: Zone, body: Box<Relayed> },
     /// Between the drivers of a secure cluster. No core sees it.
     Tokens(Tokens),
-    /// [`Message::ExecResults`] of the replica in `zone`. From format 18.
-    ExecResultsOf {
-        zone: Zone,
-        origin: NodeId,
-        pace: (PartitionId, Pace),
-        #[serde(with = "codec::shared")]
-        exec_results: Bytes,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,15 +84,6 @@ pub enum Leg {
     Returns,
 }
 
-/// Whether a replica also sends these results straight to their origin, which saves a hop. It reaches only the
-/// sequencers of the lane that feeds it, and cannot tell whether that link works.
-pub fn takes_short_cut(origin: NodeId, dispatcher: NodeId, exec_results: &[u8]) -> bool {
-    let (NodeId::Sequencer(lane, _), NodeId::Sequencer(feeding, _)) = (origin, dispatcher) else {
-        return false;
-    };
-    lane == feeding && origin != dispatcher && exec_results.len() <= 1024
-}
-
 /// An encoded [`ExecResult`](crate::ExecResult), and which transaction of the origin's it is for.
 #[derive(Serialize, Deserialize)]
 pub struct Addressed<'a> {
@@ -125,10 +108,6 @@ pub enum Tokens {
     Overruled { stamp: TableStamp, table: Bytes },
     /// Follows a reply, if the sender's copy has been checked against the catalog since it started.
     Checked(TableStamp),
-    /// From a replica that has promised format 18, with its time.
-    WantLease(crate::Time),
-    /// The reply of a sequencer whose copy has been checked, and which is in touch.
-    Lease { held: TableStamp, asked_at: crate::Time },
 }
 
 /// Tells copies of the table of tokens apart, even if they claim the same version.
@@ -248,7 +227,7 @@ pub enum Order {
     BeginStride {
         after: Epoch,
     },
-    /// To the epoch leader: one of the sender's replicas is late, so a sibling should answer.
+    /// From a lane's leader to the epoch leader: one of its replicas is late, so a sibling should answer.
     Hurry,
     /// From the epoch leader to a lane's follower: take each epoch as it comes, until a stride begins.
     EndStride,
@@ -257,23 +236,6 @@ pub enum Order {
     /// From a lane's leader to the origin of a [paced](Handling::Paced) batch: the batch will never be
     /// appended, so its requests can be admitted again, or refused. From format 18.
     HandedBack(BatchId),
-    /// Goes with each regular status broadcast. From format 18.
-    Clock(Clock),
-}
-
-/// A sequencer's monotonic clock, which bounds the pace of log time and shows how old news can be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Clock {
-    /// The sender's boot, and its time.
-    pub reading: (u64, crate::Time),
-    /// The receiver's last reading that has reached the sender.
-    pub echo: (u64, crate::Time),
-    /// The sender's head, and how long ago no newer epoch had been announced.
-    pub current: Option<(Epoch, Duration)>,
-}
-
-impl Clock {
-    pub const FORMAT: u32 = 18;
 }
 
 /// Names the contended sets whose keys take turns to travel, by the host of the busiest of them.

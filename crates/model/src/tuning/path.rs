@@ -29,7 +29,7 @@ pub struct PathTuning {
     pub quiet_after: Duration,
     /// Followers take several epochs at a time once no sequencer has been disturbed for this long.
     pub calm_after: Duration,
-    /// The third pipeline then assembles once in this time.
+    /// The second pipeline then assembles once in this time, and the third half as often.
     pub stride: Duration,
 
     /// A sequencer or replica that owes something, and has said nothing for this long, is routed

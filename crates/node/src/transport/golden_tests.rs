@@ -113,8 +113,7 @@ impl Meaning {
                     }
                 }
             }
-            Message::ExecResults { exec_results, .. }
-            | Message::ExecResultsOf { exec_results, .. } => {
+            Message::ExecResults { exec_results, .. } => {
                 for it in codec::each::<Addressed>(exec_results) {
                     self.add((it.boot, it.batch, it.ordinal, it.cost, it.times));
                     self.decode::<ExecResult>(it.exec_result.0);

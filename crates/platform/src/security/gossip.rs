@@ -31,18 +31,13 @@ impl Gossip {
         Gossip { keyring, rules, tuning, seen: None }
     }
 
-    /// See [`gossip::Gossip::ask_for_leases`].
-    pub fn ask_for_leases(&mut self) {
-        self.rules.ask_for_leases();
-    }
-
     pub fn deadline(&self) -> Time {
         self.rules.deadline()
     }
 
-    pub fn hear(&mut self, from: NodeId, message: Tokens, now: Time) {
+    pub fn hear(&mut self, from: NodeId, message: Tokens) {
         let heard = self.keyring.update(|copy| {
-            if self.rules.renew(&message, copy.stamp(), now) {
+            if self.rules.is_renewal(from, &message, copy.stamp()) {
                 self.keyring.touch.note(self.tuning.lease());
             }
             self.rules.hear(from, message, copy)
@@ -79,7 +74,7 @@ impl Gossip {
         };
         messages.extend(self.rules.speak(now, held));
         messages.retain(|message| {
-            !matches!(message, (NodeId::Replica(..), Tokens::Checked(_) | Tokens::Lease { .. }))
+            !matches!(message, (NodeId::Replica(..), Tokens::Checked(_)))
                 || self.keyring.touch.unbroken_since(self.tuning.recent_touch()).is_some()
         });
         messages.into_iter().map(|(to, it)| (to, Message::Tokens(it)))

@@ -46,7 +46,7 @@ impl Dispatcher {
                 envelope.take_if(|subscriber| subscriber.has_lapsed(context));
                 let Some(subscriber) = envelope else { continue };
                 subscriber.feed(&fed.slice_buffer, chain, assembled, head, context);
-                if matches!(context.routes.calm_rank(), Some(0 | 1))
+                if context.routes.calm_rank() == Some(0)
                     && subscriber.is_late(context)
                     && let Some(epoch_leader) = chain.leader()
                     && context.strides.ask_to_hurry(context.now, &context.tuning.path)

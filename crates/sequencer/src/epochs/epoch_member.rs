@@ -25,12 +25,12 @@ use lockstep_model::{
     ConfigChange, Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Time, Zone,
     era::LaneStage,
     log::{Cut, EpochRecord, SealedRecord},
-    message::{Clock, Order},
+    message::Order,
     moves::Wishes,
     store::{EntryId, LogId, StoredLog},
 };
 
-use super::{Chain, clock_rate::ClockRate, conductor::Conductor, wall_clocks::WallClocks};
+use super::{Chain, conductor::Conductor, wall_clocks::WallClocks};
 use crate::{
     context::Context,
     path::{Announcement, Pacer, Urgency},
@@ -53,7 +53,6 @@ pub struct EpochMember {
     /// For the next record.
     config_change: Option<ConfigChange>,
     pub wall_clocks: WallClocks,
-    pub clock_rate: ClockRate,
     leader_state: Option<LeaderState>,
     /// The truncation point that the log has been trimmed to.
     trimmed: Epoch,
@@ -85,7 +84,6 @@ impl EpochMember {
         let (members, lanes) = (context.topology.epoch_members(), context.topology.lanes.into());
         members.contains(&context.me).then(|| EpochMember {
             config_change: None,
-            clock_rate: ClockRate::new(&members, context.settings.report_interval),
             wall_clocks: WallClocks::new(&members, context.now),
             group: Group::new(LogId::Epochs, members, 0, stored, context),
             committed: vec![Cut::default(); lanes],
@@ -231,18 +229,10 @@ impl EpochMember {
         let records: Vec<_> = entries.map(|(_, entry)| SealedRecord::of(entry)).collect();
         // Only an entry of the present term can be counted, and a term's first holds no record.
         let Some(Some(last)) = records.last() else { return };
-        // From format 18, an answer needs the second pipeline too.
-        let second =
-            |lane| context.routes.second(lane, context.now, &context.tuning.sequencer.status);
-        let seconds =
-            context.topology.all_lanes().filter(|_| context.format >= 18).filter_map(second);
-        let learners: Vec<_> = last
-            .lane_leaders()
-            .chain(seconds)
-            .filter(|_| last.epoch > chain.head().epoch)
-            .collect();
+        let leaders: Vec<_> =
+            last.lane_leaders().filter(|_| last.epoch > chain.head().epoch).collect();
         let records: Vec<_> = records.into_iter().flatten().collect();
-        for to in learners {
+        for to in leaders {
             let records = records.clone();
             context.send(to, Order::SyncedEpochs { term: synced.term, leader, records });
         }
@@ -346,12 +336,12 @@ impl EpochMember {
         // Log time advances by what has elapsed here, so leaders' clocks need not agree. It counts
         // whole milliseconds, and the remainder stays in `clock` for the next epoch.
         let elapsed = Duration::from_millis((now - leader_state.clock).as_millis() as u64);
-        let mut step = elapsed.min(tuning.max_time_step);
-        if context.format >= Clock::FORMAT {
-            step = step.min(self.clock_rate.max_step());
-        }
+        let step = self
+            .wall_clocks
+            .own_rate
+            .correct(leader_state.clock, elapsed)
+            .min(tuning.max_time_step);
         let Some(wall_ms) = self.wall_clocks.agreed_ms(last, step, context) else { return };
-        self.clock_rate.note_step(step);
         let time = last.time + step;
         // Gateways take receipts for permanent until there is a horizon. So the first horizon passes no
         // receipt, and stands until the copies that were sent before it have expired.

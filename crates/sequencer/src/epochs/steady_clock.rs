@@ -6,9 +6,6 @@
 //! only when the clock is set. A much later boot time is trusted only once it has lasted for minutes, and
 //! until then the time goes on from the earlier one.
 //!
-//! A machine that has just booted trusts no time yet. If most members' clocks are far behind its own, it treats
-//! the difference as such a step. So machines that reboot one by one with wrong clocks do not move the time.
-//!
 //! Invariant: the result is never later than the wall clock, so a wrong uptime can only hold it back.
 
 /// A smaller step is followed at once.
@@ -24,8 +21,6 @@ pub struct SteadyClock {
     pub wall_ms: u64,
     uptime_ms: i64,
     window: Option<Window>,
-    /// Whether `boot_ms` rests only on the first readings after a boot.
-    is_new: bool,
 }
 
 /// The earliest and the latest boot time that have been read since some uptime.
@@ -46,28 +41,19 @@ impl SteadyClock {
         // The two clocks may have drifted apart while the process was paused.
         let drift_ms = self.window.as_ref().map_or(0, |_| (uptime_ms - self.uptime_ms) / 4);
 
-        self.is_new |= self.boot_ms.is_none();
         let mut boot_ms = self.boot_ms.unwrap_or(read_ms);
         let window = self.window.get_or_insert_with(fresh);
         window.earliest_ms = window.earliest_ms.min(read_ms);
         window.latest_ms = window.latest_ms.max(read_ms);
         if uptime_ms - window.since_ms >= WINDOW_MS {
             boot_ms = boot_ms.clamp(window.earliest_ms, window.latest_ms);
-            (*window, self.is_new) = (fresh(), false);
+            *window = fresh();
         }
         if read_ms <= boot_ms.max(logged_ms - uptime_ms) + MAX_STEP_MS as i64 + drift_ms {
             boot_ms = boot_ms.max(read_ms);
         }
         (self.boot_ms, self.uptime_ms) = (Some(boot_ms), uptime_ms);
         (boot_ms + uptime_ms).clamp(0, wall_ms) as u64
-    }
-
-    /// Takes in a time that most members' clocks have not passed.
-    pub(crate) fn hear_bound(&mut self, bound_ms: u64) {
-        let theirs_ms = bound_ms.min(1 << 60) as i64 - self.uptime_ms;
-        if self.is_new && self.boot_ms > Some(theirs_ms + MAX_STEP_MS as i64) {
-            self.boot_ms = Some(theirs_ms);
-        }
     }
 }
 

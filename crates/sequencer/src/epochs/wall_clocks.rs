@@ -6,8 +6,7 @@
 //! of the members, so one machine's clock can neither advance the time nor hold it back.
 //!
 //! A silent member counts as agreeing with the log, whose time it takes to go on at the usual pace. So
-//! when one machine is down and another's clock is wrong, the wrong one is still outvoted. But the log's time misses outages.
-//! So a silent member and a clock that is far behind the log, which shows it to be wrong, leave the vote to the rest.
+//! when one machine is down and another's clock is wrong, the wrong one is still outvoted.
 //!
 //! If most clocks are a little behind the log, the time waits for them. If they are far behind, it goes on at
 //! nine tenths of the usual pace until they catch up, so that timers still come due.
@@ -18,7 +17,7 @@ use std::time::Duration;
 
 use lockstep_model::{NodeId, Time, log::EpochRecord};
 
-use super::MAX_STEP_MS;
+use super::{MAX_STEP_MS, clock_rate::ClockRate};
 use crate::context::Context;
 
 /// A reading counts for this many broadcasts, so that a few lost ones hold up no epoch.
@@ -31,6 +30,7 @@ pub struct WallClocks {
     /// For each member: its last reading in milliseconds, and when that arrived.
     readings: Vec<(NodeId, Option<(u64, Time)>)>,
     started: Time,
+    pub own_rate: ClockRate,
 }
 
 impl WallClocks {
@@ -38,6 +38,7 @@ impl WallClocks {
         WallClocks {
             readings: members.iter().map(|&member| (member, None)).collect(),
             started: now,
+            own_rate: ClockRate::new(members),
         }
     }
 
@@ -45,15 +46,6 @@ impl WallClocks {
         if let Some((_, reading)) = self.readings.iter_mut().find(|(member, _)| *member == from) {
             *reading = Some((wall_ms, now));
         }
-    }
-
-    /// The earliest time that most members' clocks have not passed, going by their fresh readings.
-    pub fn bound_ms(&self, context: &Context) -> Option<u64> {
-        let max_age = MAX_AGEING_BROADCASTS * context.tuning.sequencer.status.heartbeat_interval;
-        let heard = self.readings.iter().filter_map(|&(_, reading)| reading);
-        let mut times = Vec::from_iter(heard.filter(|it| context.now - it.1 <= max_age));
-        times.sort_unstable();
-        Some(times.get(self.readings.len() / 2)?.0)
     }
 
     /// The time for the epoch that comes `step` of log time after `last`. `None` until enough members
@@ -80,16 +72,10 @@ impl WallClocks {
         {
             return None;
         }
-        let earliest_ms = last.wall_ms.saturating_sub(MAX_STEP_MS);
-        for _silent in times.len()..members {
-            match times.iter().position(|&ms| ms < earliest_ms) {
-                Some(wrong) => _ = times.swap_remove(wrong),
-                None => times.push(paced_ms),
-            }
-        }
+        times.resize(members, paced_ms);
         times.sort_unstable();
-        let agreed_ms = times[(times.len() - 1) / 2];
-        if agreed_ms >= earliest_ms {
+        let agreed_ms = times[(members - 1) / 2];
+        if agreed_ms >= last.wall_ms.saturating_sub(MAX_STEP_MS) {
             return Some(agreed_ms.max(last.wall_ms));
         }
         let [before_ms, after_ms] = [last.time, last.time + step].map(|it| it.millis * 9 / 10);
@@ -128,12 +114,6 @@ mod tests {
             let beside_silence = agreed(NOON - 5, [Some(wrong), Some(NOON), None], 0);
             assert_eq!(beside_silence, Some(NOON));
         }
-    }
-
-    #[test]
-    fn an_outage_is_made_up_for_beside_a_silent_member_and_a_clock_that_is_far_behind() {
-        assert_eq!(agreed(NOON - HOUR, [Some(0), Some(NOON), None], 0), Some(NOON));
-        assert_eq!(agreed(NOON, [Some(0), Some(0), None], 0), Some(NOON + 4));
     }
 
     #[test]

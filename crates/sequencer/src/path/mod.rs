@@ -10,7 +10,7 @@
 //! | 2 | each member of the lane, once it has synced | the epoch leader | its durable entry |
 //! | 2 | each member of a deputy, once it has synced | the epoch leader | the last entry that it holds |
 //! | 3 | the epoch leader, once the lanes have reported | the epoch log's members | the epoch |
-//! | 4 | each of those, once it has synced | each lane's first two members | its durable epoch |
+//! | 4 | each of those, once it has synced | the lanes' leaders | its durable epoch |
 //! | 5 | each sequencer | its replicas | slices |
 //! | 6 | each replica | its sequencer | loans, and the results of local transactions |
 //! | 7 | each sequencer | the other lanes | loans |
@@ -18,13 +18,13 @@
 //! | 9 | each host | its sequencer | results, and returns |
 //!
 //! Returns ride in the frames of the next tick. Clients send a request to the leader of the lane
-//! that feeds its host, and each replica sends its result straight there.
+//! that feeds its host, so the result needs no further hop.
 //!
 //! - `tick` keeps the lanes in step, and decides when an epoch is cut.
 //! - `frames` holds messages back so that they share frames.
 //! - `syncs` holds writes back so that they share syncs.
 //! - `routes` sorts the sequencers into three *pipelines*, each with one member of every lane.
-//! - `strides` lets the third pipeline take several epochs at a time.
+//! - `strides` lets the followers' pipelines take several epochs at a time.
 //! - `detours` takes row sets and results round a cut between two sequencers.
 //! - `speed` finds the slow machines, which then neither lead nor share a pipeline with the leaders.
 //!

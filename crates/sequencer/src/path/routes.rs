@@ -4,7 +4,7 @@
 //! would triple the frames, so a sequencer subscribes to one, its *source* in that lane. The members
 //! of each lane are ranked: the leader first, and a slow or silent member last. A sequencer chooses
 //! the source that has its own rank. So the leaders form one pipeline, the slowest members another,
-//! and the first two pipelines to finish a request give the answer.
+//! and the first pipeline to finish a request gives the answer.
 //!
 //! The ranks come from the status broadcasts, and nobody has to agree on them. A subscription is a
 //! lease that is renewed with each broadcast, so the old source still sends for a moment after the
@@ -77,11 +77,6 @@ impl Routes {
     /// The leader of `lane`, or while it has none that is in touch, its next best member.
     pub fn first(&self, lane: LaneId, now: Time, tuning: &StatusTuning) -> Zone {
         self.routes[lane.index()].ranked(now, tuning).first().copied().unwrap_or(self.zone)
-    }
-
-    /// The member of `lane` in the second pipeline.
-    pub fn second(&self, lane: LaneId, now: Time, tuning: &StatusTuning) -> Option<NodeId> {
-        Some(NodeId::Sequencer(lane, *self.routes[lane.index()].ranked(now, tuning).get(1)?))
     }
 
     /// Whether some member of `lane` is in touch and assembles the newest epochs.

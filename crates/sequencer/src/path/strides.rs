@@ -1,13 +1,14 @@
-//! Lets the third pipeline take several epochs at a time.
+//! Lets the followers' pipelines take several epochs at a time.
 //!
 //! Under a light load, waking for an epoch costs far more than running its few transactions. All three
-//! pipelines run each epoch, but an answer needs only two. So a member of the third hears
+//! pipelines run each epoch, but callers are nearly always answered by the leaders'. So a follower hears
 //! of epochs, passes on parts and assembles only once in each *stride*, and its replicas sleep in between.
-//! The epoch leader tells the whole pipeline when its next stride begins. No Raft log is ever held back.
+//! The epoch leader tells a whole pipeline when its next stride begins. The two pipelines take turns, and the
+//! third's strides are twice as long as the second's. No Raft log is ever held back.
 //!
 //! A stride's row sets keep to a timetable, so that each hop takes one frame for each peer.
 //!
-//! Any other sequencer whose replica is late *hurries* the third pipeline, which then takes each epoch as it comes, and
+//! A leader whose replica is late *hurries* the second pipeline, which then takes each epoch as it comes, and
 //! answers in that replica's place. That ends as soon as the leader stops asking. Among hundreds of replicas
 //! one is often late, so it must cost no more than that.
 //!
@@ -22,14 +23,14 @@ use lockstep_model::{Epoch, NodeId, Time, Topology, message::Leg, tuning::PathTu
 /// follower from its Raft logs for much of a tick.
 const MAX_LIGHT_TXNS_PER_PARTITION: u64 = 128;
 const MAX_LIGHT_TXNS_PER_LANE: u64 = 2560;
-/// The rank of the pipeline that takes strides, and covers for another's late replica.
-pub const HURRIED_RANK: u32 = 2;
+/// The rank of the pipeline that covers for a leader's late replica.
+pub const HURRIED_RANK: u32 = 1;
 
 #[derive(Default)]
 pub struct Strides {
     disturbed_at: Time,
     interrupted_at: Time,
-    /// When this sequencer last asked for a hurry.
+    /// For a lane's leader: when it last asked for a hurry.
     asked_at: Time,
     /// For the epoch leader.
     hurried_until: Time,
@@ -43,8 +44,8 @@ pub struct Strides {
     released: Epoch,
     /// While a stride is under way: when it ends even if no other begins.
     ends_by: Option<Time>,
-    /// For the epoch leader: when the stride began, and when the next is due.
-    begun: Option<(Time, Time)>,
+    /// For the epoch leader, by rank: when that pipeline's stride began, and when the next is due.
+    begun: [Option<(Time, Time)>; 3],
 }
 
 /// How the epoch leader tells a follower of an epoch.
@@ -69,7 +70,7 @@ impl Strides {
         self.interrupted_at = now;
     }
 
-    /// For a sequencer whose replica is late. Returns whether to tell the epoch leader.
+    /// For a leader whose replica is late. Returns whether to tell the epoch leader.
     pub fn ask_to_hurry(&mut self, now: Time, tuning: &PathTuning) -> bool {
         let is_due = now - self.asked_at >= tuning.budget_period / 2;
         if is_due {
@@ -81,7 +82,7 @@ impl Strides {
     /// For the epoch leader. Returns whether the hurried pipeline must be told to end a stride.
     pub fn hear_hurry(&mut self, now: Time, tuning: &PathTuning) -> bool {
         self.hurried_until = now + tuning.quiet_after;
-        self.begun.take().is_some()
+        self.begun[HURRIED_RANK as usize].take().is_some()
     }
 
     pub fn note_assembled(&mut self, txns: u64, topology: Topology, now: Time) {
@@ -129,7 +130,7 @@ impl Strides {
 
     /// Whether this sequencer holds anything back, as a follower or as the epoch leader.
     pub fn are_under_way(&self) -> bool {
-        self.ends_by.is_some() || self.begun.is_some()
+        self.ends_by.is_some() || self.begun != [None; 3]
     }
 
     /// For the epoch leader, while all are calm. `previous` is when it last announced an epoch.
@@ -143,17 +144,18 @@ impl Strides {
         if now - previous > tuning.quiet_after {
             self.steady_since = now;
         }
-        match self.begun {
-            _ if rank != HURRIED_RANK => Announcement::AtOnce,
+        let begun = &mut self.begun[rank as usize];
+        match *begun {
             Some((began, next)) if began < now && now < next => {
                 Announcement::WaitsUntil(next + tuning.quiet_after)
             }
-            _ if now < self.hurried_until => Announcement::AtOnce,
-            _ if now - self.steady_since < tuning.stride => Announcement::AtOnce,
+            _ if rank == HURRIED_RANK && now < self.hurried_until => Announcement::AtOnce,
+            _ if rank == 0 || now - self.steady_since < tuning.stride => Announcement::AtOnce,
             _ => {
-                let (shift, length_us) = (tuning.stride / 2, tuning.stride.as_micros() as u64);
+                let (shift, length_us) =
+                    (tuning.stride * rank / 2, (tuning.stride * rank).as_micros() as u64);
                 let left_us = length_us - (now + shift).micros % length_us;
-                self.begun = Some((now, Time { micros: now.micros + left_us }));
+                *begun = Some((now, Time { micros: now.micros + left_us }));
                 Announcement::BeginsStride
             }
         }
@@ -171,7 +173,7 @@ impl Strides {
     /// Returns whether a stride has ended, so that the messages held for it must leave.
     pub fn follow(&mut self, rank: Option<u32>, now: Time, tuning: &PathTuning) -> bool {
         let rank = rank.filter(|_| self.is_calm(now, tuning));
-        let ends_all = rank.is_none() && self.begun.take().is_some();
+        let ends_all = rank.is_none() && mem::take(&mut self.begun) != [None; 3];
         let (follows, has_begun) = (rank > Some(0), mem::take(&mut self.has_begun));
         if follows && !has_begun && self.ends_by.is_some_and(|ends_by| now < ends_by) {
             return false;
@@ -207,47 +209,45 @@ mod tests {
     }
 
     #[test]
-    fn the_third_pipeline_takes_strides_while_epochs_come_steadily() {
+    fn the_two_followers_end_their_strides_in_turn_while_epochs_come_steadily() {
         let (calm, each) = (Strides::default, Vec::from_iter(1..=10));
         assert_eq!(released(&mut calm(), 0, 5000), each);
-        assert_eq!(released(&mut calm(), 1, 5000), each);
-        assert_eq!(released(&mut calm(), 2, 5000), [1, 2, 2, 2, 2, 6, 6, 6, 6, 10]);
+        assert_eq!(released(&mut calm(), 1, 5000), [1, 2, 2, 2, 2, 6, 6, 6, 6, 10]);
+        assert_eq!(released(&mut calm(), 2, 5000), [1, 1, 1, 4, 4, 4, 4, 4, 4, 4]);
         assert_eq!(released(&mut calm(), 2, 11_000), each);
     }
 
     #[test]
     fn a_stride_ends_early_on_a_heavy_epoch_or_when_epochs_stop() {
-        for (txns, now_us, ends) in [(10, 50_001, false), (1000, 50_001, true), (10, 110_000, true)]
+        for (txns, now_us, ends) in [(10, 50_001, false), (1000, 50_001, true), (10, 80_000, true)]
         {
             let mut strides = Strides::default();
             released(&mut strides, 2, 5000);
             strides.note_assembled(txns, Topology { partitions: 1, lanes: 1 }, at(now_us));
             let has_ended = strides.follow(Some(2), at(now_us), &four_ticks());
-            assert_eq!((strides.holds(Epoch(11)), has_ended), (!ends, ends));
+            assert_eq!((strides.holds(Epoch(9)), has_ended), (!ends, ends));
         }
     }
 
     #[test]
-    fn a_hurry_lapses_by_itself() {
+    fn a_hurry_spares_the_third_pipeline_and_lapses_by_itself() {
         let (mut leader, tuning) = (Strides::default(), four_ticks());
         let announce = |leader: &mut Strides, now_us| {
             [1, 2].map(|rank| leader.announce(rank, at(now_us - 5000), at(now_us), &tuning))
         };
         announce(&mut leader, 25_000);
         assert_eq!([26_000, 27_000].map(|it| leader.hear_hurry(at(it), &tuning)), [true, false]);
-        assert_eq!(announce(&mut leader, 35_000), [Announcement::AtOnce, Announcement::AtOnce]);
-        assert_eq!(
-            announce(&mut leader, 40_000),
-            [Announcement::AtOnce, Announcement::BeginsStride]
-        );
+        let waits = || Announcement::WaitsUntil(at(70_000));
+        assert_eq!(announce(&mut leader, 35_000), [Announcement::AtOnce, waits()]);
+        assert_eq!(announce(&mut leader, 40_000), [Announcement::BeginsStride, waits()]);
     }
 
     #[test]
     fn the_epoch_leader_lets_go_of_its_announcements_once_any_sequencer_is_disturbed() {
         let (mut leader, tuning) = (Strides::default(), four_ticks());
         leader.announce(2, at(0), at(5000), &tuning);
-        let waits = Announcement::WaitsUntil(at(20_000));
-        assert_eq!(leader.announce(2, at(5000), at(9000), &tuning), waits);
+        let waits = Announcement::WaitsUntil(at(30_000));
+        assert_eq!(leader.announce(2, at(5000), at(10_000), &tuning), waits);
         assert!(!leader.follow(Some(0), at(10_000), &tuning));
         assert!(leader.follow(None, at(10_001), &tuning));
     }

@@ -8,8 +8,7 @@
 use lockstep_model::{
     NodeId, codec,
     message::{
-        Clock, DepositRoom, HealthIssue, Order, Reclaims, RoomForDeposits, Standing,
-        StatusBroadcast,
+        DepositRoom, HealthIssue, Order, Reclaims, RoomForDeposits, Standing, StatusBroadcast,
     },
 };
 
@@ -87,19 +86,10 @@ impl Sequencer {
             long_senders: self.gates.long_senders(),
             light_requests: std::mem::take(&mut self.gateway.light_requests),
         };
+        for node in self.context.topology.sequencers() {
+            self.context.send(node, Order::StatusBroadcast(broadcast.clone()));
+        }
         let context = &mut self.context;
-        if self.epoch_member.as_ref().is_some_and(|it| it.group.is_leader())
-            && self.chain.is_in_touch(context.now)
-        {
-            self.echoes.current_at = Some(context.now);
-        }
-        for node in context.topology.sequencers() {
-            context.send(node, Order::StatusBroadcast(broadcast.clone()));
-            if regular && context.format >= Clock::FORMAT {
-                let clock = self.echoes.clock_for(node, broadcast.head, context);
-                context.send(node, Order::Clock(clock));
-            }
-        }
         for lane in context.topology.all_lanes() {
             if lane != context.lane {
                 context

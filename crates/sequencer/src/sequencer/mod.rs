@@ -30,7 +30,7 @@ use crate::{
     context::Context,
     deputy::Deputy,
     dispatch::{Dispatcher, Router},
-    epochs::{Chain, ConfigChanges, Echoes, EpochMember, SteadyClock},
+    epochs::{Chain, ConfigChanges, EpochMember, SteadyClock},
     gateway::{Flood, FloodRoom, Gates, Gateway, Leader, Outlook, Submission, SubmissionId},
     lane::Lane,
     path::{Speed, Syncs},
@@ -57,7 +57,6 @@ pub struct Sequencer {
     syncs: Syncs,
     timers: Timers,
     pub steady_clock: SteadyClock,
-    echoes: Echoes,
     /// Epochs whose slices are on their way. Looking for contention in them waits for the next poll,
     /// so that it does not delay those.
     unobserved: Vec<(LogTime, Vec<Batch>)>,
@@ -115,7 +114,6 @@ impl Sequencer {
             syncs: Syncs::default(),
             timers: Timers::default(),
             steady_clock: SteadyClock::default(),
-            echoes: Echoes::default(),
             unobserved: Vec::new(),
             unanswered: 0,
             next_broadcast: now,
@@ -304,11 +302,6 @@ impl Sequencer {
     /// Whether epochs are arriving as they are cut, so that [`Sequencer::log_time`] is the present.
     pub fn is_in_touch(&self, now: Time) -> bool {
         self.chain.is_in_touch(now)
-    }
-
-    /// Whether the epochs that arrive are also known to be recent.
-    pub fn is_current(&self, now: Time) -> bool {
-        self.is_in_touch(now) && self.echoes.is_current(now, &self.context)
     }
 
     /// What this sequencer knows, for [`recovery::judge`](crate::recovery::judge).

@@ -62,22 +62,12 @@ impl Sequencer {
                 self.router.receive(from, row_sets, &self.dispatcher, context)
             }
             (Message::ExecResults { origin, pace, exec_results }, _) if origin == context.me => {
-                self.gateway.hear_exec_results(pace, None, &exec_results, context);
+                self.gateway.hear_exec_results(pace, &exec_results, context);
             }
-            (Message::ExecResultsOf { zone, origin, pace, exec_results }, _)
-                if origin == context.me =>
-            {
-                self.gateway.hear_exec_results(pace, Some(zone), &exec_results, context);
-            }
-            (
-                message @ (Message::ExecResults { origin, .. }
-                | Message::ExecResultsOf { origin, .. }),
-                _,
-            ) => {
-                // A checkpoint from an earlier era can hold transactions of a lane that is gone.
-                if context.topology.contains(origin) {
-                    Router::pass_on_exec_results(context.next_hop(from, origin), message, context)
-                }
+            // A checkpoint from an earlier era can hold transactions of a lane that is gone.
+            (Message::ExecResults { origin, .. }, _) if !context.topology.contains(origin) => {}
+            (message @ Message::ExecResults { origin, .. }, _) => {
+                Router::pass_on_exec_results(context.next_hop(from, origin), message, context)
             }
             (Message::Relay { from: replica, to, via, body }, _) if to == context.me => {
                 let leader = self.lane.group.leader();
@@ -234,17 +224,15 @@ impl Sequencer {
                     }
                 }
             }
-            (Order::Clock(clock), epoch_member) => {
-                epoch_member.iter_mut().for_each(|it| it.clock_rate.hear(from, clock.reading.1));
-                self.echoes.hear(from, clock, self.chain.head().epoch, context);
-            }
             (Order::StatusBroadcast(broadcast), _) => {
                 self.chain.hear_of(from, broadcast.head, context);
                 if let Some(epoch_member) = &mut self.epoch_member {
-                    epoch_member.wall_clocks.hear(from, broadcast.wall_ms, context.now);
-                    if let Some(bound_ms) = epoch_member.wall_clocks.bound_ms(context) {
-                        self.steady_clock.hear_bound(bound_ms);
-                    }
+                    let clocks = &mut epoch_member.wall_clocks;
+                    // Changes of health are broadcast out of turn.
+                    let interval = context.tuning.sequencer.status.heartbeat_interval
+                        * u32::from(broadcast.health_issues.is_empty());
+                    clocks.hear(from, broadcast.wall_ms, context.now);
+                    clocks.own_rate.hear(from, broadcast.wall_ms, interval, context.now);
                 }
                 context.routes.hear_standing(
                     from_lane,
