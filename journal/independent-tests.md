@@ -27,6 +27,8 @@ Each test was made by a model that had not written the code, on real processes.
 | the operator's tools, with a ledger of 19,900 writes | `bbf2722a` | L34, H74, H75, and H76, a regression from P37 |
 | the fixes to copies, replacements and registrars | `4220745e` | regressions from H24 (undone), H65 and H75; two holes in H71 |
 | the fixes to damage, full disks and transfers | before `b6424648` | regressions from V22 and L33 (undone) |
+| the fixes to busy partitions, transfers, cut links and clients | `f16f86ba` | a regression in catching up (undone) |
+| the fixes to backups and imports | `f16f86ba` | a regression from R26 (open); a hole in H74 |
 
 **Only read, or not tried, by an independent test:** the fixes of L29 to L31, R14 to R16, R18, R19, R23, R29, V18, V23, V24, V29, H26, H34, H35, H38, H42, H44, H45, H48, H52, H58, H70, P12, P16, P17, P22, P27 and P30 to P33.
 
@@ -61,6 +63,7 @@ The tests of the fixes also read each changed test, and found these weaker:
 | `many_outrun_compaction.py` replaces two scripts whose one caller no longer outran compaction | as strict. Its cases `alone` and `large` replace two more, and were only read |
 | `scout_burst.py` opens its connections first | stricter: the burst must be answered |
 | `an_added_replica_catches_up…` demanded H65 itself | as strict |
+| `an_export_needs_its_right…` pauses the export while it kills the replicas, after the export once finished first | its demands are the same. Nobody else has checked it |
 
 [Another entry](eased-tests.md) has the review of the earlier changes.
 

@@ -9,3 +9,5 @@
 **Elsewhere.** The node's own folder is handed over by the guide's `chown`. Its note is [H75](h75-roots-note.md).
 
 **Test.** `handover_from_root.py`, which shows without the fix.
+
+**Second try.** An independent test of the fix, by a model, used the guide's folder that the nodes may write only through its group. Root's folders now get that right from their parent too (`handover_in_operators_folder.py`).

@@ -11,3 +11,5 @@
 **Left to try.** From format 18, the result could say whether the receipt outlives every copy. That leaves only a receipt's last ten seconds.
 
 **Test.** `known_issue_p34_a_reused_id_is_refused_under_a_retention_too` shows it.
+
+**A further try** is in `b1862796`, which was undone for [other reasons](r31-fast-clock-drops-receipts.md).

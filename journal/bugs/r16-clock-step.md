@@ -30,3 +30,5 @@ The first must serve by itself and run its overdue timers, so the second does to
 that are an hour behind, which is half of this bug. They now assert its pace.
 
 **Cost.** A true step forward, as when a virtual machine with all the members is resumed, is followed 5 to 10 minutes late. Timers are late by then, and never early.
+
+**A further try** is in `b1862796`, which was undone for [other reasons](r31-fast-clock-drops-receipts.md).

@@ -38,3 +38,6 @@ and the cluster's time has gone on for 2 s at that distance. A replica that has 
 
 A machine whose clock is behind needs `--at EPOCH` to restore from a running backup. So do the times since the last outage, if most clocks have been set back by less than that outage: nothing tells that from a correction.
 A replica that sees a lead makes one write and one deletion every 10 s.
+
+**Open.** An independent test of the fix, by a model, found that it refuses too much. Five seconds of wrong clocks, which the cluster ignores, bar every time between the true one and theirs (`clock_glitch_bars_times.py`).
+`Lead::times` spans all of that, and `lead_at` lets leads second each other that were not at one moment.

@@ -9,3 +9,6 @@
 **A fix,** which has not been tried, would wait for two equal results, and two equal loans, while two replicas serve. The second fastest replica would then set the latency.
 
 **Test.** `changed_code_is_believed.py` shows it.
+
+**A try that was undone.** `b1862796` answered once two replicas agreed, or after 50 to 300 ms without a second. The script was then clear. But the p99 of the late lane's story rose by 6 ms, against a limit of 3,
+and a wrong loan still reached two hosts while other nodes were down (the case `lent`).

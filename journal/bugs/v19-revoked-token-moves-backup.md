@@ -46,3 +46,6 @@ Nodes of 0.2.0 know no such configuration, so the log decides only from format 1
 **What an independent test of the log's revocations found,** by a model. A root token's number depends on the table, so a sequencer without its copy took a new root for the revoked one, and refused even `recover` (`new_root_called_revoked.py`).
 The log now names a revoked root by 29 bits of its hash. And a sequencer that woke from a pause took the old epochs in its sockets for a lease (`resumed_node_serves_revoked_token.py`). A lease now needs news that has gone on for a while.
 So does the charter after a break, which has no test. By reading, a link that delays every epoch by over 3.6 s still keeps a lease alive.
+
+**Open.** `slow_link_serves_revoked_token.py` shows the slow link.
+`b1862796` has a fix, which was undone with [R32's](r32-first-result-is-believed.md): without that part, `a_replica_that_waits_for_room_answers_reads…` still failed, and was not traced.

@@ -23,3 +23,5 @@ The same test found that calls which declare a timer's keys, as `lockstep try` p
 **Tests.** `timer_flood.py`, and `each_tokens_timers_get_a_tenant_of_their_own…`. The story `one_tokens_timers_pass_the_backlog_of_anothers` was changed after it had failed. Its 10,000 timers ran too soon to make a backlog, so its replicas are now slower, and it waits for half of the other token's timers, since some abort at first by design. 740 ring before those, and 7,690 if one token sets all.
 
 **Cost.** Every 100 ms a replica looks up one key for each token that has timers in each of its queues. A token can use two shares: one for its calls and one for their timers.
+
+**A further try** is in `b1862796`, which was undone for [other reasons](r31-fast-clock-drops-receipts.md).

@@ -30,6 +30,9 @@ A call that has rolled and is too large now searches for its keys from nothing.
 **What remains.** The calls that are in the log before the gateway has the first result are not rehearsed, so a caller who also races their ids, or asks for `saved_only`, gets one burst of free tries at each start of each sequencer (`CASE=burst`).
 By reading, if a loser's second key depends on the value of its first, or the declaration is padded, it needs a third run, which a winner does not and a race can prevent.
 
+Three more designs for the burst were argued, and none was built. A probation for new callers fails, since a caller can pass it honestly. Replicas cannot note the first loser for the calls behind it, since those share no lock, and so run in no fixed order.
+Rehearsing every call that rolls would end the race, but not the burst of `saved_only` calls. That needs the gateway to know which procedures can roll, and it has no catalog.
+
 **Tests.** `free_rolls.py` with its cases, and `crates/model/tests/rolls.rs`.
 
 **Cost.** Nothing for a caller that declares every prize. One that does not, with or without `discover`, gets two runs for each call that rolls. A declaration no longer confines what a call touches after a roll.

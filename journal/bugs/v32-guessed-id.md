@@ -9,6 +9,8 @@
 **Designs dropped on paper.** With ids for each token, a retry under a new token would pay twice. A second record for another token's *different* request avoids that, unless the retry differs at all, which 0.2.0 promises to refuse. It also leaves a look-up with two answers.
 The cluster sees the same in both stories: a second token, the same id, another request.
 
+So no design can run both requests and keep the promises that an id takes effect once "through whichever token", and that another request under it is refused, unless it is told which tokens belong together.
+
 **Left to try.** The operator could name each token's space of ids, and give a replacement the same. That is a new feature, and 0.2.0's tokens would still share one.
 
 **Test.** `known_issue_v32_no_token_can_use_up_anothers_id` shows the refusal.

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use lockstep_backup::{Full, Pending, Target, names};
 use lockstep_storage::files;
-use rustix::fs::{AtFlags, Gid, Uid, chownat};
+use rustix::fs::{AtFlags, Gid, Mode, OFlags, Uid, chownat, openat};
 use tokio::runtime::Handle;
 
 use super::MAX_ANSWER_BYTES;
@@ -85,7 +85,17 @@ fn give_to_folders_owner(path: &Path) {
         let folder = fs::File::open(path.parent().expect("it is in the root"))?;
         let (owner, name) = (folder.metadata()?, path.file_name().expect("it has a name"));
         let (user, group) = (Uid::from_raw(owner.uid()), Gid::from_raw(owner.gid()));
-        Ok(chownat(&folder, name, Some(user), Some(group), AtFlags::SYMLINK_NOFOLLOW)?)
+        chownat(&folder, name, Some(user), Some(group), AtFlags::SYMLINK_NOFOLLOW)?;
+        // The nodes may write only through the group. For a file, this ends here.
+        let made = fs::File::from(openat(
+            &folder,
+            name,
+            OFlags::DIRECTORY | OFlags::NOFOLLOW,
+            Mode::empty(),
+        )?);
+        made.set_permissions(fs::Permissions::from_mode(
+            made.metadata()?.mode() | (owner.mode() & Mode::RWXG.bits()),
+        ))
     };
     if rustix::process::geteuid().is_root() {
         // Not every network file system has owners.
