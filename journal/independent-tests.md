@@ -35,6 +35,7 @@ Each test was made by a model that had not written the code, on real processes.
 **Leads that nobody has reproduced:**
 - An export tries three times for a spare snapshot, without a pause, and then goes on without one.
 - `weeding::replace` credits all growth to the newest layer, which may delay freeing a full disk.
+- A test of a twin that resizes during its drill ran out of time, with no output.
 - A ticket may go stale on a saturated link.
 - After a power cut and a lost host in the pause of a change of lanes, `recover` once failed, and worked when repeated.
 

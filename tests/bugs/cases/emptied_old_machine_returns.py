@@ -1,4 +1,4 @@
-"""A machine that `replace` has shut out comes back on an empty folder, and takes its successor's claim.
+"""A replaced machine comes back on an empty folder, and takes its successor's claim.
 
 The successor has the same address, as with a DNS name or a floating IP that has moved. The old
 machine listens on its own interface (`--listen`), so nobody can dial it, but it dials the others.

@@ -1,6 +1,6 @@
 """As handover_from_root.py, in a folder that is the operator's and the nodes' group's.
 
-docs/backup.md gives `install -d -o OPERATOR -g lockstep -m 770 FOLDER`. The backup is started before
+docs/backup.md gives `install -d -o OPERATOR -g lockstep -m 770 FOLDER`. The backup starts before
 new nodes have been handed over. The folders that those make get the operator as their owner, and
 no write for the group. So the backup fails for good.
 It must run as root. CONTROL=1 joins as the nodes' user.
