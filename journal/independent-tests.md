@@ -109,3 +109,18 @@ Later runs of 12 or 18 s, alternately and on idle machines, did not show the dif
 
 With either release, every run up to 29.4 CPU-seconds a million refused nothing, and every run above that refused some. One program's cost varies by a tenth or more from run to run.
 So these runs show no regression, and cannot rule out one of a few percent, which at this rate decides whether a run fails. Nor do they show what the profile gains. The scrubber and previews did no measurable work in this load.
+
+### `515a5b1f`
+
+It ran alternately with 0.2.0, for 12 s each. Its profile is still stale.
+
+| Load | Figure | 0.2.0 | `515a5b1f` |
+|---|---|---|---|
+| 200,000 trades/s | p99, ms | 28.0, 20.7, 27.1 | 37.0, 154.2, 24.8 |
+| | failed | none | none, 0.84%, none |
+| | CPU-seconds a million | 32.1, 29.8, 28.8 | 32.1, 35.6, 29.7 |
+| the drop, with 1.2 million players | trades' p99, ms | 26.4, 12.9, 13.6 | 13.7, 21.1, 12.6 |
+| | claims' p99, ms | 31.2, 14.9, 15.7 | 18.9, 27.6, 17.3 |
+| | CPU-seconds a million | 162, 145, 139 | 172, 176, 157 |
+
+The host was busy in the first run of 0.2.0 and the second of `515a5b1f`.

@@ -12,4 +12,4 @@
 
 **Test.** `known_issue_p34_a_reused_id_is_refused_under_a_retention_too` shows it.
 
-**A further try** is in `b1862796`, which was undone for [other reasons](r31-fast-clock-drops-receipts.md).
+**A further try** is in `32ed15ce`, which was undone for [other reasons](r31-fast-clock-drops-receipts.md).

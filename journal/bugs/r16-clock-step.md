@@ -31,4 +31,4 @@ that are an hour behind, which is half of this bug. They now assert its pace.
 
 **Cost.** A true step forward, as when a virtual machine with all the members is resumed, is followed 5 to 10 minutes late. Timers are late by then, and never early.
 
-**A further try** is in `b1862796`, which was undone for [other reasons](r31-fast-clock-drops-receipts.md).
+**A further try** is in `32ed15ce`, which was undone for [other reasons](r31-fast-clock-drops-receipts.md).

@@ -21,4 +21,5 @@ nothing can tell that from a slow clock on the other.
 **Cost.** If the delay of most members' messages grows for 10 s on end, log time runs that much slower meanwhile.
 
 **Open.** An independent test of the core, by a model, showed two cases beside a dead sequencer: `fast_clock_beside_dead_sequencer.py` and `slow_clock_after_outage.py`.
-`b1862796` has a fix, which was undone with [R32's](r32-first-result-is-believed.md): without that part, `a_replica_that_waits_for_room_answers_reads…` still failed, and was not traced.
+`32ed15ce` has a fix, which was undone with [R32's](r32-first-result-is-believed.md): without that part, `a_replica_that_waits_for_room_answers_reads…` still failed, and was not traced.
+In that story the read ended *unknown* on 4 seeds of 7, so the bug may be older than the fix.

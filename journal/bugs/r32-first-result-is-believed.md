@@ -10,5 +10,5 @@
 
 **Test.** `changed_code_is_believed.py` shows it.
 
-**A try that was undone.** `b1862796` answered once two replicas agreed, or after 50 to 300 ms without a second. The script was then clear. But the p99 of the late lane's story rose by 6 ms, against a limit of 3,
+**A try that was undone.** `32ed15ce` answered once two replicas agreed, or after 50 to 300 ms without a second. The script was then clear. But the p99 of the late lane's story rose by 6 ms, against a limit of 3,
 and a wrong loan still reached two hosts while other nodes were down (the case `lent`).

@@ -24,4 +24,4 @@ The same test found that calls which declare a timer's keys, as `lockstep try` p
 
 **Cost.** Every 100 ms a replica looks up one key for each token that has timers in each of its queues. A token can use two shares: one for its calls and one for their timers.
 
-**A further try** is in `b1862796`, which was undone for [other reasons](r31-fast-clock-drops-receipts.md).
+**A further try** is in `32ed15ce`, which was undone for [other reasons](r31-fast-clock-drops-receipts.md).
