@@ -1,0 +1,43 @@
+"""A plain HTTP caller commits writes in a drill's copy, whose cluster file is unchanged.
+
+An original sequencer is down, and its address leads to the copy's. The other originals serve, and
+lack those writes. CONTROL=1 leaves the address unused. It needs root, for the copy's namespaces.
+"""
+
+import atexit
+import os
+import socket
+import subprocess
+import sys
+
+from common import BINARY, CONTROL, HERE, Cluster, conclude, scratch, until, word
+
+cluster, folder = Cluster(), scratch()
+cluster.kill(*cluster.names)
+subprocess.run(["cp", "-a", f"{cluster.dir}/.", folder], check=True)
+cluster.start(*cluster.names)
+channel, theirs = socket.socketpair()
+copy = subprocess.Popen(
+    ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    + [sys.executable, f"{HERE}/client_writes_to_unchanged_copy.py", BINARY],
+    cwd=folder,
+    env={**os.environ, "COPY": " ".join([str(theirs.fileno()), *cluster.names])},
+    pass_fds=[theirs.fileno()],
+)
+theirs.close()
+atexit.register(lambda: (channel.close(), copy.wait()))
+dead, live, _ = cluster.sequencers
+channel.send(f"127.0.0.1:{cluster.ports[dead]}".encode())
+assert channel.recv(5), "the copy did not start"
+assert not cluster.command("status", "--wait", "60").returncode
+
+cluster.kill(dead)
+if not CONTROL:
+    server = socket.create_server(("127.0.0.1", cluster.ports[dead]))
+    socket.send_fds(channel, [b"."], [server.fileno()])
+assert until(lambda: cluster.pay("bob", live) == "committed", 20), "the original does not serve"
+confirmed = [cluster.pay("ann", dead) for _ in range(20)].count("committed")
+answer = cluster.send("POST", "/v1/read", {"keys": ["{ann}/coins"]}, node=live)
+assert word(answer) == "committed", answer
+stored = sum(int(row["value"]) for row in answer.get("rows", []))
+conclude(stored < confirmed, f"{confirmed} writes were confirmed, and the original has {stored}")
