@@ -64,7 +64,7 @@ The tests of the fixes also read each changed test, and found these weaker:
 | `many_outrun_compaction.py` replaces two scripts whose one caller no longer outran compaction | as strict. Its cases `alone` and `large` replace two more, and were only read |
 | `scout_burst.py` opens its connections first | stricter: the burst must be answered |
 | `an_added_replica_catches_up…` demanded H65 itself | as strict |
-| `an_export_needs_its_right…` pauses the export while it kills the replicas, after the export once finished first | its demands are the same. Nobody else has checked it |
+| `an_export_needs_its_right…` pauses the export while it kills the replicas, after the export once finished first | as strict |
 
 [Another entry](eased-tests.md) has the review of the earlier changes.
 

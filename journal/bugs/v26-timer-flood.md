@@ -25,3 +25,5 @@ The same test found that calls which declare a timer's keys, as `lockstep try` p
 **Cost.** Every 100 ms a replica looks up one key for each token that has timers in each of its queues. A token can use two shares: one for its calls and one for their timers.
 
 **A further try** is in `32ed15ce`, which was undone for [other reasons](r31-fast-clock-drops-receipts.md).
+
+`declared_timer_flood.py` showed the delay behind hand-declared timers once, on a busy machine and without its control.
