@@ -24,6 +24,9 @@ It then stays ahead for ten times the error. No design that keeps the other prom
 The first must serve by itself and run its overdue timers, so the second does too, and its time may then never go back.
 `known_issue_r16_…` in `crates/sim/tests/time_and_config.rs` is the expected failure.
 
+The same holds for clocks that all step ahead and stay there. They read the same as clocks that were behind and have been set right. A design that ever follows the second follows the first, and one that never does leaves time wrong for good.
+The argument does not cover machines that reboot one by one while the cluster runs, since the others can tell that no outage took place. That case can be fixed, and is open.
+
 **Elsewhere.** Reconnaissance takes its time from the steady clock too. The backup's use of the uploader's clock is R11. Log time uses no wall clock.
 
 **Tests.** The unit tests of `steady_clock.rs`, `time_ignores_a_step_forward_of_all_clocks…` and `clock_step_stops_time.py`. Two tests asserted that time stands still beside clocks

@@ -21,5 +21,10 @@ nothing can tell that from a slow clock on the other.
 **Cost.** If the delay of most members' messages grows for 10 s on end, log time runs that much slower meanwhile.
 
 **Open.** An independent test of the core, by a model, showed two cases beside a dead sequencer: `fast_clock_beside_dead_sequencer.py` and `slow_clock_after_outage.py`.
-`32ed15ce` has a fix, which was undone with [R32's](r32-first-result-is-believed.md): without that part, `a_replica_that_waits_for_room_answers_reads…` still failed, and was not traced.
-In that story the read ended *unknown* on 4 seeds of 7, so the bug may be older than the fix.
+`32ed15ce` has a fix, which was undone with [R32's](r32-first-result-is-believed.md). Members report their monotonic clocks, and a step of log time needs a majority's. A clock that is far behind the log abstains, together with a silent member.
+
+**That fix was tried again by itself.** Both scripts were then clear, in one run each. But its new message shifts the simulator's draws, which uncovered [H82](h82-hung-measurement.md) and [H83](h83-records-in-one-stream.md).
+H83's seed still failed after one try at it, so the fix was left out.
+
+By reading, `32ed15ce` also has a flaw. It takes a right reading that was over 5 s on its way for a clock that is behind. Beside a dead member, one clock that is ahead would then move the time for good.
+A reading must be compared with the epoch that its own broadcast names as its head.

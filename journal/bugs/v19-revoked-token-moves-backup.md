@@ -48,4 +48,4 @@ The log now names a revoked root by 29 bits of its hash. And a sequencer that wo
 So does the charter after a break, which has no test. By reading, a link that delays every epoch by over 3.6 s still keeps a lease alive.
 
 **Open.** `slow_link_serves_revoked_token.py` shows the slow link.
-`32ed15ce` has a fix, which was undone with [R32's](r32-first-result-is-believed.md): without that part, `a_replica_that_waits_for_room_answers_reads…` still failed, and was not traced.
+`32ed15ce` has a fix, which was undone with [R32's](r32-first-result-is-believed.md).

@@ -243,7 +243,18 @@ fn a_compaction_that_frees_nothing_leaves_the_disks_full_until_they_are_grown() 
 /// A commit that waits for a compaction is played by a checkpoint that hangs.
 #[test]
 fn a_replica_that_waits_for_room_answers_reads_while_its_siblings_are_down() {
-    let mut world = with_small_disks(&[1]);
+    read_from_a_replica_that_waits_for_room(1);
+}
+
+/// On about half of the seeds, the job that hangs is a measurement.
+#[test]
+#[should_panic(expected = "the read waits for the compaction")]
+fn known_issue_h82_it_answers_them_while_a_measurement_hangs_too() {
+    (1..=30).for_each(read_from_a_replica_that_waits_for_room);
+}
+
+fn read_from_a_replica_that_waits_for_room(seed: u64) {
+    let mut world = with_small_disks_in(Scenario::calm(seed, TWO), &[1]);
     world.resize_disk(replica(1), Some(0));
     world.limit_overdraft(replica(1), 2 * ROW_BYTES);
     world.crash(replica(1), MS);
