@@ -385,3 +385,5 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [R35: the AssemblyScript kit sliced at negative places and printed a large `u64` wrongly](bugs/r35-kit-slice-and-decimal.md)
 - [V35. A tag that was only appended to used up the open files](bugs/v35-appended-tag-uses-up-files.md)
 - [H81. A backlogged partition gave hardly any snapshot](bugs/h81-backlog-gives-no-snapshot.md)
+- [H82. A hung measurement of the disk kept the last replica from answering reads](bugs/h82-hung-measurement.md)
+- [H83. A state transfer copied all new records in one stream](bugs/h83-records-in-one-stream.md)
