@@ -45,6 +45,7 @@ It costs two more syncs for each checkpoint, and doubles what is written and kep
 
 **What remains.** One of the three must be able to make its own checkpoint whole. None can if each has lost a row that was written between its checkpoint and each sibling's, since no sibling then has that value.
 The log could compute it again, but a replica does not run on a store with holes. `every_newest_row_damaged.py` shows that. A second file of every checkpoint's rows would double their writing, and was not built.
+Nor was parity at the end of each table. It would mend one bad sector in a table, but not a lost file.
 
 **The manifest** was such a part too. Each store writes a copy before it, which only a salvage reads. A start renews a copy that differs.
 That costs one more sync for each commit and each step of a merge. `every_row_survives_though_each_replica_has_lost_its_manifest` shows it.

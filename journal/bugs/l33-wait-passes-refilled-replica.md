@@ -15,6 +15,7 @@ So a replica notes the gaps of which each sibling has said that it has nothing. 
 **Elsewhere.** It already waited for registrars. `replace` checks the siblings' checkpoints, but not their change logs.
 Making it wait while both siblings have a gap was tried, and undone. An independent test, by a model, showed that it then waited without end beside a gap that the lost replica had too, since siblings forget that when they restart.
 To leave a partition on two replicas is worse than a gap, which is reported.
+A design that has not been tested: each replica keeps its lasting gaps in a small file, and `replace` waits only for other gaps. A flag of its own would skip that wait, and leave the checks of rows on.
 
 **Third try.** While all three replicas had a gap, none was waited for, though one might lack more than the others. Each now counts until it reports that its gaps last.
 A replica of 0.2.0 reports no such thing, and is judged as before. `gaps_on_all_three_replicas_…` shows it. It was not tried on real processes.

@@ -30,3 +30,4 @@ The refusal and the replica's status name the quota. A start counts all receipts
 `deletions_pass_receipt_quota.py` and a test in `census.rs` show it.
 
 **What remains.** That growth is counted in memory. So a restart of two replicas lets the token take a 17th of what is then left.
+Each replica could keep the count at which a token passed its quota in a small file beside its store. That has not been tested.
