@@ -33,6 +33,10 @@ By reading, if a loser's second key depends on the value of its first, or the de
 Three more designs for the burst were argued, and none was built. A probation for new callers fails, since a caller can pass it honestly. Replicas cannot note the first loser for the calls behind it, since those share no lock, and so run in no fixed order.
 Rehearsing every call that rolls would end the race, but not the burst of `saved_only` calls. That needs the gateway to know which procedures can roll, and it has no catalog.
 
+Two of these remainders were tried once each on `677da5fd`. Bursts of `saved_only` calls showed no gain: 79 best prizes in 600 boxes.
+A padded call whose id was raced after a tuned delay won 4 of the 7 boxes that it paid for, in 600 tries. That is too few to be sure, but it would need no fresh sequencer.
+If it holds, every rehearsed call should search for its keys from nothing, so that its declaration cannot decide how many runs it takes.
+
 **Tests.** `free_rolls.py` with its cases, and `crates/model/tests/rolls.rs`.
 
 **Cost.** Nothing for a caller that declares every prize. One that does not, with or without `discover`, gets two runs for each call that rolls. A declaration no longer confines what a call touches after a roll.
