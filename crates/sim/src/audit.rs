@@ -240,7 +240,8 @@ impl Audit {
 
 fn count(run: &Run, tally: &mut Tally) {
     match &run.exec_result {
-        ExecResult::Stale(_) | ExecResult::Rolled { .. } => tally.saw(Seen::RunStale),
+        ExecResult::Stale(_) => tally.saw(Seen::RunStale),
+        ExecResult::Rolled { .. } => tally.saw(Seen::Rehearsed),
         ExecResult::OverAllowance => tally.saw(Seen::OverAllowance),
         ExecResult::Expired => tally.saw(Seen::CopyExpired),
         ExecResult::IdReused { .. } => tally.saw(Seen::IdReused),

@@ -77,6 +77,7 @@ pub enum Seen {
     RecordEvicted,
     CopyExpired,
     RunStale,
+    Rehearsed,
     OverAllowance,
     OutOfFuel,
     TooLarge,
