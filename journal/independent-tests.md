@@ -58,7 +58,7 @@ The tests of the fixes also read each changed test, and found these weaker:
 | `unmoved_copy_takes_target.py` accepts a refusal | accepted: nothing can tell twins apart |
 | two limits in `contention.rs` grew by 12 ms | accepted as the cost of previews |
 | the simulator's bounds allow for one page and for configurations, and bulk rows' steps are off the moves' clock | accepted |
-| the audit counts a rehearsal as a stale run in its coverage | still weaker |
+| the audit counts a rehearsal as a stale run in its coverage | restored: the seeds must now reach each of the two |
 | `round_outlasts_archive.py` was eased with its fix, and seed 2994 lost its workload | both are restored |
 | the story of two tokens' timers was eased, and then deleted | [restored](bugs/v26-timer-flood.md), and seen to fail if one token sets all |
 | `many_outrun_compaction.py` replaces two scripts whose one caller no longer outran compaction | as strict. Its cases `alone` and `large` replace two more, and were only read |
