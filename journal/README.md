@@ -387,3 +387,5 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H81. A backlogged partition gave hardly any snapshot](bugs/h81-backlog-gives-no-snapshot.md)
 - [H82. A hung measurement of the disk kept the last replica from answering reads](bugs/h82-hung-measurement.md)
 - [H83. A state transfer copied all new records in one stream](bugs/h83-records-in-one-stream.md)
+- [T1. The last run of fresh seeds](bugs/t1-fresh-seeds.md)
+- [T1. A move's target loaded one row for ever](bugs/t1-page-is-never-applied.md)
