@@ -37,6 +37,17 @@ Taking those marks for the client's own was argued and dropped. It would end idl
 Some cases stay out of reach. A client that hears no original in its first second cannot tell the copy from the restart above. Sequencers of 0.2.0 give no mark, and nor does one that does not know the time, so a copy that has just begun to serve is judged only at the next poll.
 A client whose first `Describe` came from the copy has the copy's mark, so the original refuses it as `history_changed`.
 
+## No node can protect a plain HTTP caller
+
+Stop a cluster, copy all its folders and its file, and start the copies where the same addresses lead to one another. Compare two cases:
+
+1. The originals are destroyed. This is a restart on other machines, and it must serve.
+2. The originals run again, out of the copies' reach, and one of a caller's addresses leads to a copy.
+
+The copies have the same disks and get the same bytes in both, if the request has no history mark. So they commit it in both, whatever their design. No original is on its path, and the caller runs none of Lockstep's code.
+The originals could poll their own API addresses and warn a copy. But a write can come before the poll, and only the caller's route may lead there. So the evidence must come from the caller, as the mark does.
+`http_writes_to_unchanged_copy.py` shows the second case.
+
 ## Tests
 
 `client_writes_to_other_cluster.py` in both cases, `client_takes_stranger_for_successor.py`, `client_loses_restored_cluster.py` in both cases, `replica_at_sequencers_address.py`, `client_writes_to_unchanged_copy.py` and the test of `identity.rs`. `client_meets_successor.py` checks the rule for a cluster that is founded anew.
