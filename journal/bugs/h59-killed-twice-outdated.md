@@ -23,3 +23,6 @@ Ignoring the term is not safe: a real copy from before a vote would lose its mar
 But it must still keep a bound that the member has just been given, and a note that is handed to a peer. That changes what the note promises, and was not built.
 
 **Cost.** None.
+
+**A try that is not in this release.** The note held the synced term, or the term in which the member had last taken a bound, if that was later.
+The expected failure then passed, with the rest of `restarts.rs`. The simulator's seeds and the tests of consensus were not run in time.

@@ -21,3 +21,6 @@ Having `replace` edit the cluster file was dropped. The file may be read-only, s
 A test in `resizing.rs` had demanded the bug: that an empty folder at the successor's own address stops. It now demands that of the former machine's folder, and that the empty one catches up.
 
 **Cost.** An empty folder with a pinned file reports a busy port or an unknown name up to 2 s later.
+
+**A try that is not in this release.** A node that was refused before any peer had heard it dialled its own address, and stopped if another process answered with its claim.
+`emptied_old_machine_returns.py` then passed once. The other tests of replacements were not run in time.

@@ -20,3 +20,6 @@ Members still cannot take the entry from a deputy. The lane's partitions serve m
 **Cost.** None.
 
 **Test.** `every_tail_damaged.py`.
+
+**A try that is not in this release.** A member that had had no leader for 2 s asked the deputies for its entries, and appended them if their hashes led from its log's end to the cut. `lane_ignores_deputys_entry.py` then passed once.
+But a story with two lanes and a checkpoint every 5 s still stayed down. Its truncation point had moved on, so the deputy had probably dropped the entries. The members would then have to begin their logs at that point.

@@ -28,3 +28,6 @@ Neither has a test.
 **A claim that 0.2.0's `replace` left unheard** took effect when its folder was started with `lockstep node`. No receiver can tell it from a new one of 0.2.0. So if the folder has never joined, `node` now asks the cluster as a repeated `replace` does,
 and refuses a claim that is not in force (`old_unheard_replace.py`). It still takes effect if the cluster cannot be asked, as without a token, or if the folder was brought along from the old machine (`CASE=moved_folder`).
 Such a folder looks like that of every sound replacement, and asking would delay each of their restarts by seconds beside a silent node.
+
+**A try that is not in this release.** A folder recorded that a peer had taken it for its claim's holder. Until then, any process but the `replace` that had made the checks greeted as if it had only remembered its peer's address, so no peer took its claim.
+`CASE=moved_folder` then passed once. The other tests of replacements were not run in time.
