@@ -28,7 +28,10 @@ Each test was made by a model that had not written the code, on real processes.
 | the fixes to copies, replacements and registrars | `4220745e` | regressions from H24 (undone), H65 and H75; two holes in H71 |
 | the fixes to damage, full disks and transfers | before `b6424648` | regressions from V22 and L33 (undone) |
 | the fixes to busy partitions, transfers, cut links and clients | `f16f86ba` | a regression in catching up (undone) |
-| the fixes to backups and imports | `f16f86ba` | a regression from R26 (open); a hole in H74 |
+| the fixes to backups and imports | `f16f86ba` | a regression from R26; a hole in H74 |
+| the core, in four short recorded runs. Of 142 promises, 29 held, 66 held in the part that was tried, and 47 were not checked | `677da5fd` | no bug of the product. The self-test of `tests/promises/resizes.py` once missed a falsified look-up, which is unexplained |
+| the operator's tools, with only five minutes of load, and the fix of H74 | `677da5fd` | nothing |
+| of the clients and connectors, only the fix of R35 | `677da5fd` | only leads |
 
 **Only read, or not tried, by an independent test:** the fixes of L29 to L31, R14 to R16, R18, R19, R23, R29, V18, V23, V24, V29, H26, H34, H35, H38, H42, H44, H45, H48, H52, H58, H70, P12, P16, P17, P22, P27 and P30 to P33.
 
@@ -36,8 +39,12 @@ Each test was made by a model that had not written the code, on real processes.
 - An export tries three times for a spare snapshot, without a pause, and then goes on without one.
 - `weeding::replace` credits all growth to the newest layer, which may delay freeing a full disk.
 - A test of a twin that resizes during its drill ran out of time, with no output.
+- A restored copy that keeps its original's secret may show a caller the original's rolls in advance.
+- A sequencer that is replaced as root, and handed to another user before `upgrade finalise`, may keep no note until it restarts (H75).
 - A ticket may go stale on a saturated link.
 - After a power cut and a lost host in the pause of a change of lanes, `recover` once failed, and worked when repeated.
+
+**Seen, and not traced:** two tests each measured one wait beside a SIGTERM of over the promised 2 s, at 2,116 and 2,026 ms. One of 14 exports failed beside dead partitions and changes of lanes.
 
 **A fork beside an open Python client** crashed none of 200 children. With a channel of the program's own opened before the import it crashed 1 of 100, and with `GRPC_ENABLE_FORK_SUPPORT=1` 6 of 100. The clients' guide rules out both.
 

@@ -11,3 +11,5 @@
 **Left to try.** By reading, the last round was optional: the one before was whole and could still be replayed. If the donor has lost track by then, the recipient could finish with what it has.
 
 **Test.** None: it has been seen only with that try's draws.
+
+It is listed as a cause of [H70](../../docs/known-issues.md#h70), a fetch that is slower than the load. H70's expected failure shows that symptom. No test isolates this cause.
