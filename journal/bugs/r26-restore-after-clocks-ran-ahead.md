@@ -39,11 +39,9 @@ and the cluster's time has gone on for 2 s at that distance. A replica that has 
 A machine whose clock is behind needs `--at EPOCH` to restore from a running backup. So do the times since the last outage, if most clocks have been set back by less than that outage: nothing tells that from a correction.
 A replica that sees a lead makes one write and one deletion every 10 s.
 
-## A regression
+**Open.** An independent test of the fix, by a model, found that it refuses too much. Five seconds of wrong clocks, which the cluster ignores, bar every time between the true one and theirs (`clock_glitch_bars_times.py`).
+`Lead::times` spans all of that, and `lead_at` lets leads second each other that were not at one moment.
 
-An independent test of the second fix, by a model, found that it refused too much. Five seconds of wrong clocks, which the cluster ignores, barred every time between the true one and theirs.
-
-A replica now deletes a lead when its clock steps back by the amount that the lead began with. When it starts, and agrees with the cluster, it also deletes its leads whose clock lies in the future. And two leads second each other only if they overlap in the cluster's time.
-`clock_glitch_bars_times.py` showed the regression in each of its four cases, and is clear now. The cost is one listing for each start of a replica.
-
-Clocks that were behind, and were set right while their replicas were down, leave their leads. A cluster whose time was ahead, and that stood still until the clocks had caught up, leaves the same readings.
+**A try that was undone.** A replica deleted a lead when its clock stepped back by the amount that the lead began with, and two leads had to overlap to second each other. The script was then clear.
+But an independent test of backups, by a model, set all clocks back for 62 s, and a restore to a time within them exited 0 without a row that was deleted 4.5 s later. The cluster's time had run at nine tenths of its pace, so the lead was true.
+A refusal is the lesser bug. Narrowing such a lead to the cluster's own times, in place of deleting it, is untried.

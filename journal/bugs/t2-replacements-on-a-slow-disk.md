@@ -8,3 +8,5 @@ The median trade took 1.2 s, nearly all of it in the two logs' commits.
 **Cause.** Not traced, and it is not known whether 0.2.0 does the same. With a preloaded `fdatasync` of 150 to 600 ms, the test did not finish within 100 s with either build, so that try showed nothing.
 
 **Not fixed.** The test is unchanged. `make test` runs the Rust tests after its other parts, since side by side they took the load to several times the number of cores.
+
+**Another failure, not traced.** `backups::only_a_backup_token_may_read_and_whatever_cannot_be_read_is_named` failed once, at `secure_shop.rs:54`, in `make test` on `c4a45df9`.

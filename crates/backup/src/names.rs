@@ -235,13 +235,6 @@ impl Lead {
         self.since_ms..=self.last.wall_ms.max(self.last.clock_ms).saturating_add(Lead::LASTS_MS)
     }
 
-    /// Whether two replicas of one partition saw these at once.
-    pub fn seconds(&self, other: &Lead) -> bool {
-        let from_ms = self.first.wall_ms.max(other.first.wall_ms);
-        let to_ms = self.last.wall_ms.min(other.last.wall_ms).saturating_add(Lead::LASTS_MS);
-        self.partition == other.partition && self.zone != other.zone && from_ms <= to_ms
-    }
-
     /// About the cluster's time when the clock showed this.
     pub fn wall_ms_at(&self, clock_ms: u64) -> u64 {
         let Lead { first, last, .. } = self;

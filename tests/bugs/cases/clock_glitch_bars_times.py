@@ -4,8 +4,7 @@ The clocks jump a year ahead for five seconds, which the cluster's time ignores.
 later, a row is written and then deleted. A restore to the time between is refused, as every time of
 the next year will be. With CASE=back the clocks jump back, after the deletion, and every earlier
 time is refused. CASE=apart does that to one replica, and later to another, so that most clocks are
-always right. CASE=reboot sets the clocks right while the replicas are down. It needs `cc`.
-CONTROL=1 leaves the clocks alone.
+always right. It needs `cc`. CONTROL=1 leaves the clocks alone.
 """
 
 import datetime
@@ -43,18 +42,10 @@ def glitch(names, by_s):
 def story():
     source = f"{SRC}/tests/promises/clock/shift.c"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{DIR}/shift.so", source], check=True)
-    cluster = Shifted()
+    Shifted()
     run("backup", "--to", f"{DIR}/backup")
     if not CASE:
         glitch(SHIFTS, YEAR_S)
-        time.sleep(22)
-    if CASE == "reboot":
-        replicas = [name for name in SHIFTS if name.startswith("rep-")]
-        for name in replicas:
-            SHIFTS[name][:] = struct.pack("q", 0 if CONTROL else YEAR_S)
-        time.sleep(6)
-        cluster.kill(*replicas)
-        cluster.start(*replicas)
         time.sleep(22)
     run("put", "{ann}/sword", 1)
     time.sleep(1)

@@ -142,11 +142,13 @@ impl Inventory {
         Ok(wall_ms)
     }
 
-    /// One that covers this time, if two replicas of a partition have seen such at once. One wrong clock proves nothing.
+    /// One that covers this time, if two replicas of a partition have recorded such. One wrong clock proves nothing.
     pub async fn lead_at(&self, wall_ms: u64) -> Result<Option<Lead>> {
         let mut leads = self.objects.list(names::LEADS, Lead::parse).await?;
         leads.retain(|lead| lead.times().contains(&wall_ms));
-        let is_seconded = |lead: &&Lead| leads.iter().any(|other| other.seconds(lead));
+        let is_seconded = |lead: &&Lead| {
+            leads.iter().any(|other| other.partition == lead.partition && other.zone != lead.zone)
+        };
         let distance = |lead: &&Lead| {
             lead.first
                 .clock_ms

@@ -6,15 +6,12 @@
 //!
 //! The cluster's lead shows only once the clocks have been set right. It is taken to have begun with the last *leap* that is large
 //! enough to explain it: a step of the cluster's time beyond what log time has gained.
-//!
-//! A clock that undoes its step was itself at fault, and its lead is withdrawn.
 
-use anyhow::Result;
 use lockstep_executor::query::Standing;
 use lockstep_portable::{Leap, Progress};
 
 use super::{Job, Upload};
-use crate::names::{self, Lead, Reading};
+use crate::names::{Lead, Reading};
 
 /// Clocks that keep good time differ by less.
 const MIN_LEAD_MS: u64 = 2000;
@@ -47,25 +44,9 @@ impl Upload {
         let (partition, zone, tuning) = (self.setup.partition, self.setup.zone, &self.setup.tuning);
         let (mut seen, mut stored) = (None::<Lead>, None::<Lead>);
         let mut lag = Lag::default();
-        let (mut undone, mut has_reviewed) = (Vec::new(), false);
-        let mut before = (self.host.now(), self.host.wall_ms());
         loop {
-            let standing = self.present().await;
-            let (now, clock_ms) = (self.host.now(), self.host.wall_ms());
-            let paced_ms = before.1 + (now - before.0).as_millis() as u64;
-            before = (now, clock_ms);
-            let step_ms = clock_ms.wrapping_sub(paced_ms) as i64;
-            if let Some(lead) = seen.take_if(|it| undoes(step_ms, it.first)) {
-                undone.push(lead.first);
-                (stored, lag, has_reviewed) = (None, Lag::default(), false);
-            }
-            let agrees =
-                standing.as_ref().is_ok_and(|it| it.wall_ms.abs_diff(clock_ms) <= MIN_LEAD_MS);
-            if !has_reviewed && agrees && self.may_write() {
-                has_reviewed = self.withdraw_leads(&undone, clock_ms).await.is_ok();
-            }
-            if let Ok(standing) = standing
-                && let last = (Reading { clock_ms, wall_ms: standing.wall_ms })
+            if let Ok(standing) = self.present().await
+                && let last = (Reading { clock_ms: self.host.wall_ms(), wall_ms: standing.wall_ms })
                 && let Some(since_ms) =
                     lag.since_ms(last, standing.is_serving).or(self.ahead_since_ms(last, &standing))
             {
@@ -95,16 +76,6 @@ impl Upload {
         }
     }
 
-    /// Those that began with these readings, and those of a clock that has since gone back, perhaps in a reboot.
-    async fn withdraw_leads(&self, undone: &[Reading], clock_ms: u64) -> Result<()> {
-        let mut leads = self.objects.list(names::LEADS, Lead::parse).await?;
-        leads.retain(|it| {
-            (it.partition, it.zone) == (self.setup.partition, self.setup.zone)
-                && (undone.contains(&it.first) || it.first.clock_ms > clock_ms + MIN_LEAD_MS)
-        });
-        self.objects.delete(leads.iter().map(Lead::path)).await
-    }
-
     fn ahead_since_ms(&self, now: Reading, standing: &Standing) -> Option<u64> {
         let (before, lead_ms) = (self.progress.borrow(), now.wall_ms.checked_sub(now.clock_ms)?);
         if lead_ms <= MIN_LEAD_MS || before.through.is_none() {
@@ -123,11 +94,6 @@ impl Upload {
         self.report(|report| fails = report.failures[Job::Changes as usize].is_some());
         !fails && self.setup.site.is_same(self.progress.borrow().site.as_ref())
     }
-}
-
-/// Whether a step of the clock takes back the whole lead that began with this reading.
-fn undoes(step_ms: i64, first: Reading) -> bool {
-    step_ms.unsigned_abs() > MIN_LEAD_MS && step_ms.abs_diff(first.lead_ms()) <= MIN_LEAD_MS
 }
 
 pub(super) fn note_leap(before: &Progress, progress: &mut Progress) {
