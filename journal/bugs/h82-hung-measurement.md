@@ -6,6 +6,8 @@
 
 **Cause.** Such a replica goes on in memory once its checkpoint is a second old. But no checkpoint starts during a measurement of the disk. If that job was the one that hung, there was no checkpoint to grow old.
 
-**Open.** A fix was written: `heed_disk` in `running/disk_room.rs` counts the age of a measurement like that of a checkpoint. The one seed that it was tried on then passed. It came too late for a full run of the tests.
+**Fix.** `heed_disk` in `running/disk_room.rs` counts the age of a measurement like that of a checkpoint.
 
-**Test.** `known_issue_h82_…` in `crates/sim/tests/full_disks.rs` is the expected failure. The story beside it fails too if its draws make the measurement hang.
+**Test.** `it_answers_them_while_a_measurement_hangs_too` in `crates/sim/tests/full_disks.rs`, which was the expected failure. It plays 30 seeds.
+
+**Cost.** Such a replica begins to hold unstored rows in memory, within the same bound as during a slow checkpoint.

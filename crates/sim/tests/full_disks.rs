@@ -248,8 +248,7 @@ fn a_replica_that_waits_for_room_answers_reads_while_its_siblings_are_down() {
 
 /// On about half of the seeds, the job that hangs is a measurement.
 #[test]
-#[should_panic(expected = "the read waits for the compaction")]
-fn known_issue_h82_it_answers_them_while_a_measurement_hangs_too() {
+fn it_answers_them_while_a_measurement_hangs_too() {
     (1..=30).for_each(read_from_a_replica_that_waits_for_room);
 }
 

@@ -59,7 +59,7 @@ pub(super) struct DiskRoom {
     pub carried_bytes: u64,
     next_measurement: Option<Time>,
     /// No checkpoint starts meanwhile, since the measurement could miss it.
-    pub is_measuring: bool,
+    pub measuring_since: Option<Time>,
     /// Whether that measurement began during a checkpoint. It can then show only that there is no room.
     is_partial: bool,
 }
@@ -89,14 +89,14 @@ impl DiskRoom {
             wants_clearing,
             carried_bytes: 0,
             next_measurement,
-            is_measuring: false,
+            measuring_since: None,
             is_partial: false,
         }
     }
 
     pub fn checkpointed(&mut self, measurement: Measurement, now: Time) {
-        let DiskRoom { is_measuring, is_partial, .. } = *self;
-        *self = DiskRoom { is_measuring, is_partial, ..DiskRoom::new(measurement, now) };
+        let DiskRoom { measuring_since, is_partial, .. } = *self;
+        *self = DiskRoom { measuring_since, is_partial, ..DiskRoom::new(measurement, now) };
     }
 
     pub fn measured(&mut self, mut measurement: Measurement, now: Time) {
@@ -223,7 +223,10 @@ impl Running {
         {
             context.replays_until = context.now;
         }
-        let is_needed = self.checkpoint_age(context.now) >= SLOW_CHECKPOINT
+        // A slow measurement keeps the checkpoint from even starting.
+        let measuring =
+            self.disk_room.measuring_since.map_or(Duration::ZERO, |it| context.now - it);
+        let is_needed = self.checkpoint_age(context.now).max(measuring) >= SLOW_CHECKPOINT
             && !context.sibling_reports.has_one_serving(context.now, &context.tuning.executor);
         let storable_bytes = self.disk_room.bytes.saturating_add(self.disk_room.overdraft);
         self.scheduler.storable_bytes = if is_needed || context.now < context.replays_until {
@@ -254,10 +257,11 @@ impl Running {
         let next = self.disk_room.next_measurement;
         let slow_from = Some(self.last_checkpoint.0 + SLOW_CHECKPOINT);
         match (if self.checkpointing { next.max(slow_from) } else { next })
-            .filter(|_| !self.disk_room.is_measuring)
+            .filter(|_| self.disk_room.measuring_since.is_none())
         {
             Some(due) if context.now >= due => {
-                (self.disk_room.next_measurement, self.disk_room.is_measuring) = (None, true);
+                (self.disk_room.next_measurement, self.disk_room.measuring_since) =
+                    (None, Some(context.now));
                 self.disk_room.is_partial = self.checkpointing;
                 context.start(Work::Measure { may_clear: self.is_clearing() });
             }

@@ -136,7 +136,7 @@ impl Running {
         let is_settled = self.is_settled();
         let is_settling = self.snapshots.is_pausing() && !is_settled && self.scheduler.has_room();
         if self.checkpointing
-            || self.disk_room.is_measuring
+            || self.disk_room.measuring_since.is_some()
             || is_settling
             || context.now < context.replays_until
         {
