@@ -12,14 +12,16 @@ Asking all replicas to be restartable at once was dropped on paper: a log is tri
 **Second try.** An independent test of the fix, by a model, found that a sibling without a gap may have trimmed those positions. The wait then failed until the gap was trimmed too, for up to a day.
 So a replica notes the gaps of which each sibling has said that it has nothing. If that holds for all its gaps it reports `change_log_gap_lasts`, and is not waited for. `wait_never_ends_beside_lasting_gap.py` shows it.
 
-**Elsewhere.** It already waited for registrars. `replace` checks the siblings' checkpoints, but not their change logs.
+**Elsewhere.** It already waited for registrars. `replace` checked the siblings' checkpoints, but not their change logs.
 Making it wait while both siblings have a gap was tried, and undone. An independent test, by a model, showed that it then waited without end beside a gap that the lost replica had too, since siblings forget that when they restart.
-To leave a partition on two replicas is worse than a gap, which is reported.
-A design that has not been tested: each replica keeps its lasting gaps in a small file, and `replace` waits only for other gaps. A flag of its own would skip that wait, and leave the checks of rows on.
 
 **Third try.** While all three replicas had a gap, none was waited for, though one might lack more than the others. Each now counts until it reports that its gaps last.
 A replica of 0.2.0 reports no such thing, and is judged as before. `gaps_on_all_three_replicas_…` shows it. It was not tried on real processes.
 
-**Tests.** `wait_passes_refilled_replica.py`, and three in `cli/src/status/tests.rs`.
+**Fourth try.** `replace` waits again, until some serving sibling has no gap, or only gaps that last. Each replica keeps its lasting gaps in the file `data/memo`, and reports them only once that is written.
+The file is no part of the state, and 0.2.0 ignores it. The wait has its own message, which comes only once the checks of rows have passed. A flag of its own was dropped, since `--accept-data-loss` already means "lose what only the old machine has".
+
+**Tests.** `wait_passes_refilled_replica.py`, and three in `cli/src/status/tests.rs`. For `replace`: `replace_ignores_change_logs.py`, whose feed gave 0 of 50 writes before and 50 after, `replace_beside_lasting_gap.py`, and one in `cli/src/replace.rs`.
 
 **Cost.** The wait can take one more checkpoint, and as long as the copying of a change log.
+If a disk is gone while both siblings have a gap about which it was never asked, `replace` needs the flag, even if that disk lacked the changes too. Nothing can tell. So it does beside siblings of 0.2.0 that both have a gap.

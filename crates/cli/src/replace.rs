@@ -51,8 +51,9 @@ if the old machine comes back, its node stops. To restart the new one, use the s
 `lockstep node`. The folder need not be empty, but a log that it holds from an earlier time is not
 trusted until it has caught up.
 
-While the old machine could hold the only copy of an acknowledged write, the command says so and
-waits. Start the node's peers, or after a power cut run `lockstep recover`, and it goes on by itself.
+While the old machine could hold the only copy of an acknowledged write, or of changes for the feed and
+the backup, the command says so and waits. Start the node's peers, or after a power cut run
+`lockstep recover`, and it goes on by itself.
 
 In a secure cluster, first run `lockstep certs --host HOST` and copy the node's certificate here, and
 set LOCKSTEP_CA and LOCKSTEP_TOKEN. The token must be an admin's.
@@ -68,7 +69,7 @@ pub struct Args {
     /// The port for clients. Peers use the next [default: the node's port in the cluster file]
     #[arg(long, value_name = "P", value_parser = clap::value_parser!(u16).range(1..65_535))]
     port: Option<u16>,
-    /// Do not wait for the node's peers. Acknowledged writes that only the old machine has are lost
+    /// Do not wait for the node's peers. Acknowledged writes and recorded changes that only the old machine has are lost
     #[arg(long)]
     accept_data_loss: bool,
     /// Keep trusting the logs that a sequencer's former machine left in the folder
@@ -255,7 +256,16 @@ async fn await_replaceable(
             if accept_data_loss { Vec::new() } else { nodes_of_one_founding(&client).await? };
         let status_of = |peer| status_of(&reports, peer).filter(|_| comparable.contains(&peer));
         let risk = risk(client.placement().topology(), name, status_of)
-            .or_else(|| lone_sibling_risk(name, status_of, &mut alone_since));
+            .or_else(|| lone_sibling_risk(name, status_of, &mut alone_since))
+            .map(|why| {
+                format!(
+                    "{name} may hold the only copy of acknowledged writes, because {why}.\n\
+                     Bring back the old machine or its peers, or if the cluster waits after a power cut, \
+                     run `lockstep recover`. This command then goes on by itself. To replace {name} now \
+                     and lose whatever only it holds, pass --accept-data-loss."
+                )
+            })
+            .or_else(|| change_log_risk(name, status_of));
         let Some(risk) = risk.filter(|_| !accept_data_loss && !is_retired) else {
             let (standings, earlier) =
                 tokio::join!(client.standings(TIMEOUT), replacements_of(&client, node));
@@ -280,12 +290,7 @@ async fn await_replaceable(
             return Ok(Permit { client, claim, checked_at, is_retired, witnesses });
         };
         if explained.replace(risk.clone()).as_ref() != Some(&risk) {
-            note(format_args!(
-                "waiting: {name} may hold the only copy of acknowledged writes, because {risk}.\n\
-                 Bring back the old machine or its peers, or if the cluster waits after a power cut, \
-                 run `lockstep recover`. This command then goes on by itself. To replace {name} now \
-                 and lose whatever only it holds, pass --accept-data-loss."
-            ));
+            note(format_args!("waiting: {risk}"));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -364,15 +369,39 @@ fn lone_sibling_risk<'a>(
     alone_since: &mut Option<(NodeId, u64)>,
 ) -> Option<String> {
     let NodeId::Replica(..) = name else { return None };
-    let siblings = Zone::ALL.map(|zone| name.in_zone(zone)).into_iter().filter(|&it| it != name);
-    let serving: Vec<_> =
-        siblings.filter_map(|it| Some((it, status_of(it).filter(|it| it.serving)?))).collect();
+    let serving: Vec<_> = siblings(name)
+        .filter_map(|it| Some((it, status_of(it).filter(|it| it.serving)?)))
+        .collect();
     let [(sibling, status)] = serving[..] else { return None };
     alone_since.take_if(|(earlier, _)| *earlier != sibling);
     let &mut (_, epoch) = alone_since.get_or_insert((sibling, status.epoch + status.lag_epochs));
     (status.durable_epoch < epoch).then(|| {
         format!("only {sibling} serves its partition, and has yet to store its next checkpoint")
     })
+}
+
+/// What to say if each sibling's change log has a gap that the replica may be able to fill. It cannot fill one that *lasts*.
+fn change_log_risk<'a>(
+    name: NodeId,
+    status_of: impl Fn(NodeId) -> Option<&'a NodeStatus>,
+) -> Option<String> {
+    let NodeId::Replica(..) = name else { return None };
+    let has_changes = |status: &NodeStatus| {
+        let is_set = |counter| status.counters.get(counter) == Some(&1);
+        status.serving && (!is_set("change_log_has_gap") || is_set("change_log_gap_lasts"))
+    };
+    (!siblings(name).filter_map(status_of).any(has_changes)).then(|| {
+        format!(
+            "{name} may hold the only copy of changes for the feed and the backup, because the change \
+             log of each serving sibling has a gap.\n\
+             Run the old machine until `lockstep status --wait` succeeds. If its disk is gone, pass \
+             --accept-data-loss: the siblings now have every row, so only those changes are lost."
+        )
+    })
+}
+
+fn siblings(name: NodeId) -> impl Iterator<Item = NodeId> {
+    Zone::ALL.map(|zone| name.in_zone(zone)).into_iter().filter(move |&it| it != name)
 }
 
 #[cfg(test)]
@@ -416,6 +445,23 @@ mod tests {
         assert!(is_risky(100, 50, true));
         assert!(is_risky(200, 99, true));
         assert!(!is_risky(300, 100, true));
+    }
+
+    #[test]
+    fn a_replica_is_not_replaced_while_only_it_may_fill_its_siblings_change_logs() {
+        let status = |has_gap, lasts| {
+            let counters = [("change_log_has_gap", has_gap), ("change_log_gap_lasts", lasts)];
+            let counters = counters.map(|(name, value)| (name.into(), value)).into();
+            NodeStatus { serving: true, counters, ..NodeStatus::default() }
+        };
+        let (whole, filling, lasting) = (status(0, 0), status(1, 0), status(1, 1));
+        let waits = |other: Option<&NodeStatus>| {
+            let status_of =
+                |peer: NodeId| if peer.zone() == Zone::ALL[1] { Some(&filling) } else { other };
+            change_log_risk("rep-0-0".parse().unwrap(), status_of).is_some()
+        };
+        assert!(waits(Some(&filling)) && waits(None) && waits(Some(&NodeStatus::default())));
+        assert!(!waits(Some(&whole)) && !waits(Some(&lasting)));
     }
 
     #[test]

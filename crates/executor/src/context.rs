@@ -13,7 +13,7 @@ use lockstep_model::{
 };
 
 use crate::{
-    Effects,
+    Effects, Memo,
     job::{Job, Work},
     query::{Answer, QueryId},
     repair::Siblings,
@@ -29,6 +29,8 @@ pub struct Context {
     pub tuning: Tuning,
     pub record_shares: RecordShares,
     pub sibling_reports: Siblings,
+    /// As it was when the driver last asked for it. A restored replica begins from that.
+    pub memo: Memo,
     /// When to report this replica's progress to its siblings again.
     pub next_progress: Time,
     /// Until then, it takes no checkpoint that it can put off while it catches up.

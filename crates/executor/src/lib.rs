@@ -28,6 +28,7 @@ mod checkpoint;
 mod context;
 mod exchange;
 mod job;
+mod memo;
 mod mirrors;
 mod moves;
 #[cfg(test)]
@@ -45,6 +46,7 @@ pub use bulk::{Beginning, BuildError, Built, SlotRows, StoreBuilder, read_slot, 
 pub use checkpoint::stored_watermark;
 pub use job::{Done, Job, Urgency};
 use lockstep_model::{Counters, Epoch, NodeId, message::Message, prefetch};
+pub use memo::Memo;
 pub use repair::scrub_stored;
 pub use replica::Replica;
 pub use schedule::{Hashes, NoHash};

@@ -25,7 +25,7 @@ use lockstep_model::{
 };
 
 use crate::{
-    Effects, Status,
+    Effects, Memo, Status,
     context::Context,
     job::{Done, Job, Product, Work},
     moves::SeedSearch,
@@ -87,6 +87,7 @@ impl Replica {
             tuning: Tuning::derive(&settings).expect("the settings have been validated"),
             record_shares: RecordShares::default(),
             sibling_reports: Siblings::default(),
+            memo: Memo::default(),
             next_progress: now,
             replays_until: now,
             me,
@@ -128,6 +129,20 @@ impl Replica {
             context.running_jobs = 0;
             self.phase = Phase::Mending(Box::new(Mending::begin(context)));
         }
+    }
+
+    /// Gives a replica that has not been polled yet the [memo](Replica::memo) of the one before it.
+    pub fn recall(&mut self, memo: Memo) {
+        self.context.memo = memo;
+    }
+
+    /// What the driver should keep for the next start.
+    pub fn memo(&mut self) -> &Memo {
+        if let Phase::Running(running) = &self.phase {
+            let lasting_gaps = running.change_log.lasting_gaps(running.scheduler.recorder());
+            self.context.memo = Memo { lasting_gaps };
+        }
+        &self.context.memo
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {

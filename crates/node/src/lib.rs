@@ -22,6 +22,7 @@ mod invitation;
 mod jobs;
 mod listen;
 mod log_writer;
+mod memo_file;
 mod node;
 mod registrar;
 mod replica;

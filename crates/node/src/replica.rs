@@ -22,6 +22,7 @@ use crate::{
     doubted::{Doubted, Progress},
     drain::Drain,
     jobs::{self, Pool},
+    memo_file::MemoFile,
     node::Node,
     registrar::RegistrarDriver,
 };
@@ -118,6 +119,8 @@ fn run_core(
     let mut core =
         Replica::new(*name, topology, settings, sandbox, lockstep_platform::entropy(), deadline);
     last_fault.inspect(|fault| core.recover_from(fault));
+    let mut memo_file = MemoFile::open(&folder.data_dir());
+    core.recall(memo_file.stored().clone());
     let mut effects = Effects::default();
     let mut vitals = Vitals::new(folder.data_dir(), reactor);
     let mut doubted = Doubted::find(folder)?;
@@ -139,11 +142,14 @@ fn run_core(
         let restored_files = tables.take_restored_files();
         damage.finds += restored_files;
         damage.has_lost_file |= restored_files > 0;
+        memo_file.keep(core.memo(), now);
         for command in commands.take_turn() {
             match command {
                 Command::Submit(_) => unreachable!("only sequencers are given transactions"),
                 Command::Report(reply) => {
-                    let status @ Status { time, .. } = core.status(now);
+                    let mut status @ Status { time, .. } = core.status(now);
+                    // Whoever hears this may stop the replica.
+                    status.is_change_gap_lasting &= memo_file.is_done_with(core.memo());
                     let mut report = uploader
                         .add_to(report(status, &tables, damage), time)
                         .with_traffic(transport.traffic());

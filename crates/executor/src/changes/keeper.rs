@@ -63,8 +63,9 @@ pub struct Situation {
 }
 
 impl Keeper {
-    pub fn new(holdings: Holdings, now: Time) -> Keeper {
-        let (tail, is_writing, failure, is_in_doubt, filling) = Default::default();
+    pub fn new(holdings: Holdings, lasting_gaps: &[Range<Position>], now: Time) -> Keeper {
+        let (tail, is_writing, failure, is_in_doubt) = Default::default();
+        let filling = Filling { lacked: [lasting_gaps; 2].map(Vec::from), ..Filling::default() };
         Keeper { holdings, tail, is_writing, wrote_at: now, failure, is_in_doubt, filling }
     }
 
@@ -74,14 +75,22 @@ impl Keeper {
 
     /// Whether there are gaps, and both siblings have said that they have nothing of any.
     pub fn has_only_lasting_gaps(&self, recorder: &Recorder) -> bool {
+        self.first_gap(recorder).is_some() && self.gaps(recorder).all(|gap| self.lasts(&gap))
+    }
+
+    pub fn lasting_gaps(&self, recorder: &Recorder) -> Vec<Range<Position>> {
+        self.gaps(recorder).filter(|gap| self.lasts(gap)).collect()
+    }
+
+    fn gaps(&self, recorder: &Recorder) -> impl Iterator<Item = Range<Position>> {
         let next =
             |it: &Range<Position>| self.holdings.first_gap(it.end..recorder.recording.logged);
-        let mut gaps = std::iter::successors(self.first_gap(recorder), next).peekable();
-        gaps.peek().is_some()
-            && gaps.all(|gap| {
-                let covers = |it: &Range<Position>| it.start <= gap.start && gap.end <= it.end;
-                self.filling.lacked.iter().all(|lacked| lacked.iter().any(covers))
-            })
+        std::iter::successors(self.first_gap(recorder), next)
+    }
+
+    fn lasts(&self, gap: &Range<Position>) -> bool {
+        let covers = |it: &Range<Position>| it.start <= gap.start && gap.end <= it.end;
+        self.filling.lacked.iter().all(|lacked| lacked.iter().any(covers))
     }
 
     pub fn notes(&self, recorder: &Recorder) -> impl Iterator<Item = String> {
@@ -254,7 +263,7 @@ mod tests {
         let (range, time) = (|from, to| Epoch(from).start()..Epoch(to).start(), LogTime::default());
         recorder.logged(Epoch(5).start(), 0);
 
-        let mut keeper = Keeper::new(Holdings::default(), now);
+        let mut keeper = Keeper::new(Holdings::default(), &[], now);
         let blocks = Vec::from(
             [range(1, 5), range(5, 9)]
                 .map(|range| blocks::Opened { range, run: Default::default() }.pack(time)),

@@ -174,7 +174,7 @@ impl Running {
             donor: Donor::default(),
             scrub: Scrub::Unneeded,
             inspection: Inspection::default(),
-            change_log: Keeper::new(holdings, now),
+            change_log: Keeper::new(holdings, &context.memo.lasting_gaps, now),
             readers: Readers::default(),
             snapshots: Snapshots::default(),
             wished: (Wishes::default(), now),
