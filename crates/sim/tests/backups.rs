@@ -15,14 +15,18 @@ fn replica(partition: u16, zone: u8) -> NodeId {
     NodeId::Replica(PartitionId(partition), Zone(zone))
 }
 
-fn recording(edit: impl FnOnce(&mut Scenario)) -> World {
+fn recorded(edit: impl FnOnce(&mut Scenario)) -> Scenario {
     let mut scenario = Scenario::calm(1, Topology { lanes: 1, partitions: PARTITIONS });
     (scenario.has_backups, scenario.records_from_start) = (true, true);
     for kind in [Kind::Pay, Kind::Deposit, Kind::Sweep] {
         scenario.kinds[kind] = 1;
     }
     edit(&mut scenario);
-    let mut world = World::new(scenario);
+    scenario
+}
+
+fn recording(edit: impl FnOnce(&mut Scenario)) -> World {
+    let mut world = World::new(recorded(edit));
     world.demand_serving();
     world.run_for(SECOND);
     world
@@ -290,6 +294,55 @@ fn a_backup_finds_damage_by_itself_and_makes_up_for_it() {
         assert_eq!(world.backup_end(), None);
     }
     demand_backup(&mut world);
+}
+
+/// Its backup stores no promise, and nothing else that these names begin with, until they are let in.
+fn unpromised(refused: &[&str], edit: impl FnOnce(&mut Scenario)) -> World {
+    let mut world = World::new(recorded(|it| {
+        it.backup_retention_s = Some(3600);
+        edit(it);
+    }));
+    refused
+        .iter()
+        .chain(&["promises"])
+        .for_each(|it| world.refuse_backup_objects(it, u64::MAX / 2));
+    world.demand_serving();
+    world
+}
+
+#[test]
+fn a_check_reports_a_lost_segment_that_only_a_span_before_the_first_promise_needed() {
+    let mut world = unpromised(&["pages/2"], |_| {});
+    let has =
+        |world: &World, folder| world.backup_objects().keys().any(|it| it.starts_with(folder));
+    world.demand("the others have bases", |it| has(it, "bases/0") && has(it, "bases/1"));
+    world.run_for(SECOND);
+    let before_last_base = world.backup_objects();
+    world.refuse_backup_objects("pages/2", 0);
+    demand_backup(&mut world);
+    world.check_restores();
+    for name in before_last_base.keys().filter(|it| it.starts_with("changes/0")) {
+        world.lose_backup_object(name);
+    }
+    world.refuse_backup_objects("promises", 0);
+    demand_backup(&mut world);
+    let reported = world.tally().seen[Seen::LossReported];
+    check_for(&mut world, SECOND);
+    assert!(world.tally().seen[Seen::LossReported] > reported);
+}
+
+#[test]
+fn a_backup_that_has_a_gap_before_its_first_promise_restores_up_to_that() {
+    let mut world =
+        unpromised(&[], |it| it.settings.change_log_retention = std::time::Duration::from_secs(2));
+    demand_backup(&mut world);
+    let end = world.backup_end();
+    world.refuse_backup_objects("pages", 1000 * SECOND);
+    world.fail_backup_target(6 * SECOND);
+    world.demand("the gap is declared", |world| world.backup_gaps() > 0);
+    world.run_for(SECOND);
+    assert!(world.backup_end() >= end);
+    world.check_restores();
 }
 
 /// Only a quarter of all seeds have one.

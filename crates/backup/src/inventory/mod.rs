@@ -14,6 +14,8 @@ mod holes;
 mod plan;
 mod strays;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod times;
 mod tokens;
 
@@ -236,5 +238,11 @@ impl Inventory {
     pub fn promised_epoch(&self) -> Option<Epoch> {
         let will_promise = self.progress.get(&FIRST).is_some_and(|it| it.first_promise > 0);
         self.promise.as_ref().map(|it| it.last_epoch).or(will_promise.then_some(0)).map(Epoch)
+    }
+
+    /// Whether it has no promise only because none has been stored yet.
+    fn is_before_first_promise(&self) -> bool {
+        let first = self.progress.get(&FIRST);
+        first.is_some_and(|it| self.last_promise.max(it.last_promise) < it.first_promise)
     }
 }

@@ -73,7 +73,7 @@ impl Inventory {
             (None, Some(promise)) if promise.last_epoch > last.0 => {
                 anyhow!("the backup is incomplete: it had reached epoch {}", promise.last_epoch)
             }
-            (None, None) if is_past_gap => {
+            (None, None) if is_past_gap && !self.is_before_first_promise() => {
                 anyhow!("the backup is incomplete: it lacks a set of bases after its last gap")
             }
             _ => match self.dispute.filter(|it| it.0 <= last) {

@@ -6,8 +6,8 @@
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
-use lockstep_model::{Epoch, LogTime, PartitionId};
-use lockstep_portable::{Entry, Place, Segment};
+use lockstep_model::{Epoch, LogTime, PartitionId, Position};
+use lockstep_portable::{Entry, Place, Progress, Segment};
 
 use super::{Inventory, Piece, Plan, Unrestorable, entries, holes::NEVER};
 use crate::{
@@ -49,7 +49,8 @@ impl Inventory {
             }
             if let Some(epochs) = spans.into_iter().rfind(|span| *span.end() < latest) {
                 let last = *epochs.end();
-                let is_within = wall_ms <= *self.with_times(epochs).await?.wall_ms.end();
+                let is_within = wall_ms <= *self.with_times(epochs).await?.wall_ms.end()
+                    || self.was_ever_told_later(last.next(), wall_ms).await?;
                 return if is_within { self.plan(last).await } else { Err(lack) };
             }
         }
@@ -102,6 +103,34 @@ impl Inventory {
             }
         }
         Ok(first)
+    }
+
+    /// Whether any replica has told that the epoch has a later time. Siblings know that more or less exactly, so what gave a
+    /// span its end may since have been overtaken by a progress or a segment that tells less.
+    async fn was_ever_told_later(&self, epoch: Epoch, wall_ms: u64) -> Result<bool> {
+        let is_later = |&(its_epoch, its_ms): &(Epoch, u64)| its_epoch <= epoch && its_ms > wall_ms;
+        let end_of = |name: &SegmentName| (name.range.end.epoch, name.wall_ms);
+        for copy in self.reached.iter().filter(|it| is_later(&end_of(&it.0))) {
+            let progress = or_flaw(self.objects.get::<Progress>(&copy.path()).await)?;
+            if progress.is_ok_and(|it| !self.is_contradicted(it.branch, copy.0.range.end)) {
+                return Ok(true);
+            }
+        }
+        for &partition in self.progress.keys() {
+            let mut segments = self.objects.segments(partition, Position::default()).await?;
+            while let Some(name) = segments.next().await? {
+                if is_later(&(name.range.start.epoch, name.wall_ms))
+                    && let Ok(segment) = or_flaw(self.objects.get::<Segment>(&name.path()).await)?
+                    // 0.2.0 took the time from the uploader's own clock.
+                    && segment.inheritance.is_some()
+                    && !self.is_contradicted(segment.branch, name.range.end)
+                    && times_of(&segment)?.iter().chain([&end_of(&name)]).any(is_later)
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// `epochs` are a survey's span.
@@ -186,14 +215,18 @@ impl Inventory {
         self.segments(partition, base.map(|it| it.epoch.start()).unwrap_or_default()).await
     }
 
-    /// Ascending: epochs, each with a time that it has reached. Those of its transactions and changes to modules are exact.
     async fn times_in(&self, name: &SegmentName) -> Result<Vec<(Epoch, u64)>> {
-        let mut times = Vec::new();
-        for block in self.objects.get::<Segment>(&name.path()).await?.blocks {
-            let entries = entries(&block)?.into_iter();
-            times.extend(entries.filter_map(|entry| Some((Epoch(entry.epoch), entry.wall_ms()?))));
-            times.push((Place::to_model(block.to).epoch, block.wall_ms));
-        }
-        Ok(times)
+        times_of(&self.objects.get(&name.path()).await?)
     }
+}
+
+/// Ascending: epochs, each with a time that it has reached. Those of its transactions and changes to modules are exact.
+fn times_of(segment: &Segment) -> Result<Vec<(Epoch, u64)>> {
+    let mut times = Vec::new();
+    for block in &segment.blocks {
+        let entries = entries(block)?.into_iter();
+        times.extend(entries.filter_map(|entry| Some((Epoch(entry.epoch), entry.wall_ms()?))));
+        times.push((Place::to_model(block.to).epoch, block.wall_ms));
+    }
+    Ok(times)
 }

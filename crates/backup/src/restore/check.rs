@@ -123,7 +123,10 @@ async fn spans_up_to(inventory: &mut Inventory, last: Epoch) -> Result<Vec<Span>
     }
     // An upload declares no gap until there is a base, and one may have been on its way.
     let first = promised.min(survey.spans.first().map(|span| *span.start()));
-    let mut holes = survey.holes.iter().filter(|hole| Some(hole.epochs.start) > first);
+    let mut holes = survey.holes.iter().filter(|hole| {
+        let unneeded = inventory.progress.get(&hole.partition).and_then(|it| it.unneeded_epoch);
+        Some(hole.epochs.start) > first || unneeded.is_some_and(|it| hole.epochs.start.0 >= it)
+    });
     // Later promises may have replaced one since it was listed.
     let is_harmless =
         |it: &&Flaw| matches!(it, Flaw::Missing(it) if it.starts_with(names::PROMISES));

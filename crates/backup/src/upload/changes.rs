@@ -35,8 +35,8 @@ struct Memory {
     overtaken_at: Option<Time>,
     /// The last that was stored, and up to where the log is known to have no other.
     shape: Option<(Arc<Shape>, Position)>,
-    /// The last copy of a progress that this replica has stored, with its `resumed_epoch`.
-    copy: Option<(String, u64)>,
+    /// The last copy of a progress that this replica has stored, with its `resumed_epoch` and `wall_ms`.
+    copy: Option<(String, u64, u64)>,
 }
 
 /// What has been read in this round.
@@ -243,6 +243,8 @@ impl Upload {
             let from = Place::to_model(progress.through).epoch;
             let millis = *progress.unbased_since_ms.get_or_insert(progress.reached_ms);
             self.declare(self.setup.partition, from..to.epoch, LogTime { millis }).await?;
+        } else {
+            progress.unneeded_epoch = Some(to.epoch.0);
         }
         (progress.sealed, progress.through) = (Place::of(to), Place::of(to));
         (progress.resumed_epoch, progress.log_time_ms) =
@@ -281,9 +283,11 @@ impl Upload {
         });
         let copy = Reached::of(self.setup.partition, &progress).path();
         self.objects.put(&copy, &progress).await?;
-        // One from before a gap may be all that tells of a stretch without entries.
-        let outdated = memory.copy.replace((copy.clone(), progress.resumed_epoch));
-        let outdated = outdated.filter(|it| it.0 != copy && it.1 == progress.resumed_epoch);
+        // One from before a gap may be all that tells of a stretch without entries, and any may be all that tells its time.
+        let Progress { resumed_epoch, wall_ms, .. } = progress;
+        let outdated = memory.copy.replace((copy.clone(), resumed_epoch, wall_ms));
+        let outdated =
+            outdated.filter(|it| it.0 != copy && it.1 == resumed_epoch && it.2 <= wall_ms);
         let stored = self.objects.put(&names::progress(self.setup.partition), &progress);
         // The pruning deletes those that are left.
         join(stored, self.objects.delete(outdated.map(|it| it.0))).await.0?;

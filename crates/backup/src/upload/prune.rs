@@ -120,13 +120,14 @@ impl Upload {
 }
 
 impl Inventory {
-    /// The copies of progresses that tell nothing beyond the promise.
-    fn spare_copies(&self) -> impl Iterator<Item = &Reached> {
-        self.reached.iter().filter(|Reached(SegmentName { partition, range, .. })| {
+    /// The copies of progresses that tell nothing beyond the promise. One before a gap may tell where a span ends.
+    pub(crate) fn spare_copies(&self) -> impl Iterator<Item = &Reached> {
+        self.reached.iter().filter(|Reached(SegmentName { partition, range, wall_ms })| {
             let promised = self.promise.as_ref().and_then(|it| it.progress.get(partition.index()));
             let mut gaps = self.gaps.iter().filter(|gap| gap.partition == *partition);
-            promised.is_some_and(|it| Place::to_model(it.through) > range.end)
-                && !gaps.any(|gap| gap.from.start() < range.end && range.start < gap.to.start())
+            promised
+                .is_some_and(|it| Place::to_model(it.through) > range.end && it.wall_ms >= *wall_ms)
+                && !gaps.any(|gap| range.start < gap.to.start())
         })
     }
 }

@@ -144,6 +144,7 @@ impl Upload {
             log_time_ms: since_ms,
             unbased_since_ms: Some(since_ms),
             resumed_epoch: start.0,
+            unneeded_epoch: Some(start.0),
             first_promise: (self.setup.partition == FIRST).into(),
             ..Progress::default()
         })

@@ -1,0 +1,181 @@
+//! Targets as replicas leave them that race, or that stop between two writes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Mutex},
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, executor::block_on, future::ready};
+use lockstep_model::{Epoch, LogTime, log};
+use lockstep_portable::{
+    Branch, Encoded, Inheritance, Manifest, Place, Progress, Promise, Segment, Shape, SnapshotHead,
+    pack,
+};
+use prost::Message;
+
+use super::{FIRST, Inventory};
+use crate::{
+    Pending, Target,
+    names::{self, BaseName, Gap, Reached, SegmentName},
+    objects::Objects,
+};
+
+#[derive(Default)]
+struct Memory(Mutex<BTreeMap<String, Bytes>>);
+
+impl Memory {
+    fn call<T: Send + 'static>(
+        &self,
+        effect: impl FnOnce(&mut BTreeMap<String, Bytes>) -> T,
+    ) -> Pending<T> {
+        ready(Ok(effect(&mut self.0.lock().unwrap()))).boxed()
+    }
+}
+
+impl Target for Memory {
+    fn put(&self, name: &str, contents: Bytes) -> Pending<()> {
+        self.call(|all| _ = all.insert(name.into(), contents))
+    }
+
+    fn create(&self, name: &str, contents: Bytes) -> Pending<bool> {
+        self.call(|all| !all.contains_key(name) && all.insert(name.into(), contents).is_none())
+    }
+
+    fn get(&self, name: &str) -> Pending<Option<Bytes>> {
+        self.call(|all| all.get(name).cloned())
+    }
+
+    fn list(&self, folder: &str) -> Pending<Vec<String>> {
+        let folder = format!("{folder}/");
+        self.call(|all| {
+            let within =
+                all.keys().filter_map(|it| it.strip_prefix(folder.trim_start_matches('/')));
+            let names = BTreeSet::from_iter(within.filter_map(|it| it.split('/').next()));
+            names.into_iter().map(String::from).collect()
+        })
+    }
+
+    fn delete(&self, name: &str) -> Pending<()> {
+        self.call(|all| _ = all.remove(name))
+    }
+}
+
+/// Of one partition.
+struct Backup(Objects);
+
+fn progress(sealed: u64, through: u64, wall_ms: u64) -> Progress {
+    Progress {
+        sealed: Place::of(Epoch(sealed).start()),
+        through: Place::of(Epoch(through).start()),
+        wall_ms,
+        branch: Branch::of(log::Branch { epoch: Epoch(1), lot: 1 }),
+        inheritance: Some(Inheritance::default()),
+        ..Progress::default()
+    }
+}
+
+impl Backup {
+    /// It has a base of epoch 1, and the changes before epoch 10, which has reached the time 100.
+    fn new() -> Backup {
+        let backup = Backup(Objects { target: Arc::new(Memory::default()), founding: 1 });
+        let shape = Some(Shape { slot_owners: vec![0], partitions: vec![0], lanes: 1 });
+        let config = Some(Encoded { shape, ..Encoded::default() });
+        let head = SnapshotHead { config, hash_key: vec![0; 32].into(), ..SnapshotHead::default() };
+        let time = LogTime::default();
+        let base = BaseName { epoch: Epoch(1), partition: FIRST, time, wall_ms: 10, lot: 0 };
+        backup.put(&base.manifest(), &Manifest { head: pack(&head), ..Manifest::default() });
+        backup.seal(2, 10, 100);
+        backup.store(&progress(10, 10, 100));
+        backup
+    }
+
+    fn put(&self, name: &str, message: &impl Message) {
+        block_on(self.0.put(name, message)).unwrap();
+    }
+
+    fn seal(&self, from: u64, to: u64, wall_ms: u64) {
+        let range = Epoch(from).start()..Epoch(to).start();
+        let Progress { branch, inheritance, .. } = progress(to, to, wall_ms);
+        let segment = Segment { branch, inheritance, blocks: Vec::new() };
+        self.put(&SegmentName { partition: FIRST, range, wall_ms }.path(), &segment);
+    }
+
+    fn copy(&self, progress: &Progress) {
+        self.put(&Reached::of(FIRST, progress).path(), progress);
+    }
+
+    fn store(&self, progress: &Progress) {
+        self.copy(progress);
+        self.put(&names::progress(FIRST), progress);
+    }
+
+    fn inventory(&self) -> Inventory {
+        block_on(Inventory::load(self.0.clone())).unwrap()
+    }
+
+    /// Stores and promises the progress, and deletes what the pruning then would.
+    fn promise(&self, progress: Progress) {
+        let progress = Progress { first_promise: 1, ..progress };
+        self.store(&progress);
+        self.put(&names::promise(1), &Promise { progress: vec![progress], ..Promise::default() });
+        block_on(self.0.delete(self.inventory().spare_copies().map(Reached::path))).unwrap();
+    }
+
+    /// The last that a check would list.
+    fn last_ms(&self) -> u64 {
+        let mut inventory = self.inventory();
+        let span = block_on(inventory.survey(Epoch(0))).unwrap().spans.pop().unwrap();
+        *block_on(inventory.with_times(span)).unwrap().wall_ms.end()
+    }
+
+    fn epoch_at(&self, wall_ms: u64) -> Option<u64> {
+        block_on(self.inventory().at_time(wall_ms)).ok().map(|plan| plan.epoch.0)
+    }
+}
+
+#[test]
+fn a_listed_time_outlasts_a_further_progress_of_a_sibling_that_knew_only_an_earlier_one() {
+    let backup = Backup::new();
+    backup.store(&progress(10, 20, 200));
+    assert_eq!(backup.last_ms(), 199);
+    backup.promise(progress(10, 22, 150));
+    assert_eq!([199, 200].map(|it| backup.epoch_at(it)), [Some(21), None]);
+}
+
+#[test]
+fn a_listed_time_outlasts_a_siblings_segment_that_makes_its_own_spare() {
+    let backup = Backup::new();
+    backup.seal(10, 20, 200);
+    assert_eq!(backup.last_ms(), 199);
+    backup.seal(10, 22, 150);
+    backup.promise(progress(22, 22, 150));
+    assert_eq!([199, 200].map(|it| backup.epoch_at(it)), [Some(21), None]);
+}
+
+#[test]
+fn a_listed_time_outlasts_the_pruning_after_a_gap() {
+    let backup = Backup::new();
+    backup.copy(&progress(10, 10, 200));
+    assert_eq!(backup.last_ms(), 199);
+    let gap = Gap { partition: FIRST, from: Epoch(10), to: Epoch(50), time: LogTime::default() };
+    backup.put(&gap.path(), &());
+    backup.promise(progress(50, 60, 600));
+    assert_eq!([199, 200].map(|it| backup.epoch_at(it)), [Some(9), None]);
+}
+
+#[test]
+fn a_twins_time_says_nothing_of_the_backups_end() {
+    let backup = Backup::new();
+    let branch = Branch::of(log::Branch { epoch: Epoch(12), lot: 2 });
+    backup.copy(&Progress { branch, ..progress(10, 20, 200) });
+    backup.store(&progress(10, 22, 150));
+    assert_eq!([149, 150].map(|it| backup.epoch_at(it)), [Some(21), None]);
+}
+
+#[test]
+fn a_copy_that_the_promise_has_passed_in_epochs_and_in_time_is_pruned() {
+    let backup = Backup::new();
+    backup.promise(progress(10, 20, 200));
+    assert_eq!(backup.inventory().reached.len(), 1);
+}
