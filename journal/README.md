@@ -389,3 +389,6 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H83. A state transfer copied all new records in one stream](bugs/h83-records-in-one-stream.md)
 - [T1. The last run of fresh seeds](bugs/t1-fresh-seeds.md)
 - [T1. A move's target loaded one row for ever](bugs/t1-page-is-never-applied.md)
+- [R36. A restore refused a time that a check had listed](bugs/r36-listed-time-is-refused.md)
+- [R37. A check passed after the loss of a segment that came before the first promise](bugs/r37-check-misses-early-loss.md)
+- [R38. A restore to the end was refused after a gap, until the first promise](bugs/r38-end-refused-before-first-promise.md)
