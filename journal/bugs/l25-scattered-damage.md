@@ -36,16 +36,33 @@ a zeroed sector, a cut or its removal. All 28 clusters came back with every row 
 **Cost.** The scrub reads 4 MiB a second, with 30 s between passes. A state transfer begins only after its donor has read its store once. A damaged replica does not serve while it reads its store twice. None of these was measured on a large store.
 
 **What only one replica has.** No sibling can mend a summary, unfinished work, pending entries of the change log or a chunk of dated ids' records, since each replica takes its checkpoints at moments of its own.
-With such damage on all three, the partition stopped for good (`every_summary_damaged.py`). So each table of those two families has a second file, from which a salvage takes intact blocks (`storage/state/copies.rs`).
-The scrub checks the copies, and writes those that are damaged or missing. Release 0.2.0 removes them at its start, as tables that no manifest lists.
-Parity was weighed, but does nothing for a lost file. Going back to the checkpoint before was too, but merges and trimmed logs soon end that one.
+With such damage on all three, the partition stopped for good (`every_summary_damaged.py`). The same goes for a row that was written between a replica's checkpoint and each sibling's (`every_newest_row_damaged.py`).
 
-It costs two more syncs for each checkpoint, and doubles what is written and kept of records, modules and the sent log. That was not measured. A table gets no copy while it takes over a 16th of the free space.
-`what_no_sibling_has_survives_…` and `a_copy_that_is_damaged_or_missing_…` in `storage/tests/state.rs` show it.
+The first cure was a second file for each table of the two families that no sibling shares. That did nothing for rows, and has been replaced. These were weighed for rows:
 
-**What remains.** One of the three must be able to make its own checkpoint whole. None can if each has lost a row that was written between its checkpoint and each sibling's, since no sibling then has that value.
-The log could compute it again, but a replica does not run on a store with holes. `every_newest_row_damaged.py` shows that. A second file of every checkpoint's rows would double their writing, and was not built.
-Nor was parity at the end of each table. It would mend one bad sector in a table, but not a lost file.
+| Design | Why not |
+|---|---|
+| A replay from a sibling's older value | That sibling has holes too. If the transactions in between read them, as trades do, nobody can compute the row |
+| A replay with guesses in the holes, whose results count only if they fit a checkpoint's hash | It is safe, but works only by luck for the same reason, and needs a whole replica that sends and stores nothing |
+| Going back to the checkpoint before | Merges and trimmed logs soon end that one |
+| A copy of every checkpoint's rows | It doubles their writing, and would have to outlast merges |
+
+**Parity.** Each table has a file of Reed-Solomon shards (`storage/state/parity.rs`), from which a salvage computes what is lost before it asks a sibling. It needs neither a sibling nor the log, so a row survives even if all three have lost it.
+
+- A large table can lose 64 KiB of each 2 MiB, in any 1 KiB pieces of either file.
+- A table of up to 1 MiB (or an 8,192nd of its disk), or of a family that no sibling shares, can be lost whole.
+- The scrub checks the files, and writes those that are damaged or missing, such as for the tables of 0.2.0. A disk that is near its floor gets only those of unshared families.
+
+The first try kept each shard's checksum once, so one bad record of the parity put 32 sound shards in doubt. Its test failed on that, and each checksum is now kept twice.
+
+Four tests in `storage/tests/state.rs` show it, and `rows_survive_that_every_replica_has_lost` in `damage.rs`. The tests of mending from siblings remove the parity too, since they would no longer get that far.
+The store's tests of merges count its tables as before, and bound the parity apart.
+
+It costs 4% more disk and writing for large tables, up to 7% on a disk of 64 MiB, and double for small tables and the unshared families. Each table takes one more sync, and the code's lookup tables take 8 MiB of memory.
+The effect on throughput and latency was not measured. Release 0.2.0 ignores the files and does not remove them, so they stay after going back to it, until the next upgrade.
+
+**What remains.** A partition still stops if each replica loses more than its parity can mend, such as a whole file of over 1 MiB, with a row whose value no sibling has stored. `every_newest_row_damaged.py` with `CASE=large` shows that.
+So does damage to all three before the first scrub after an upgrade has written their parity.
 
 **The manifest** was such a part too. Each store writes a copy before it, which only a salvage reads. A start renews a copy that differs.
 That costs one more sync for each commit and each step of a merge. `every_row_survives_though_each_replica_has_lost_its_manifest` shows it.

@@ -71,6 +71,11 @@ fn damage_one_file(dir: &Path, rng: &mut Rng) {
     fs::write(path, bytes).unwrap();
 }
 
+/// As in a store of an earlier release.
+fn remove_parity(dir: &Path) {
+    tables(dir).iter().for_each(|table| _ = fs::remove_file(table.with_extension("parity")));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig {
         cases: 48, max_shrink_iters: 0, failure_persistence: None, ..Default::default()
@@ -104,6 +109,9 @@ proptest! {
         drop(store);
         let memory = Memory::of(Memory::MIN_BUDGET_BYTES);
         let manifest = fs::read(dir.path().join("MANIFEST")).unwrap();
+        if rng.u8(..4) > 0 {
+            remove_parity(dir.path());
+        }
         for _ in 0..rng.u8(1..4) {
             damage_one_file(dir.path(), rng);
             fs::write(dir.path().join("MANIFEST"), &manifest).unwrap();
@@ -159,6 +167,7 @@ fn any_one_flipped_bit_of_a_table_is_found_and_costs_no_row() {
     let rows = Rows::from(["a", "b", "c"].map(|key| (key.into(), key.repeat(20).into())));
     let mut writes = rows.iter().map(|(key, value)| (&key[..], Some(&value[..])));
     TableStore::open(dir.path()).unwrap().commit(&mut writes).unwrap();
+    remove_parity(dir.path());
     let path = &tables(dir.path())[0];
     let good = fs::read(path).unwrap();
     for at in 0..good.len() {
@@ -172,12 +181,16 @@ fn any_one_flipped_bit_of_a_table_is_found_and_costs_no_row() {
     }
 }
 
-/// A store with one table of many blocks in a family that no sibling shares. Gives its rows, the table and its copy.
-fn store_with_copy(dir: &Path, family: u8) -> (Rows, [std::path::PathBuf; 2]) {
-    let rows = Rows::from_iter((0..40).map(|it| (vec![family, it].into(), vec![it; 3000].into())));
+/// A store with one table, of so many rows of 3,000 bytes. Gives its rows, the table and its parity.
+fn store_with_parity(dir: &Path, family: u8, count: u16) -> (Rows, [std::path::PathBuf; 2]) {
+    let mut rng = Rng::with_seed(1);
+    let rows = Rows::from_iter((0..count).map(|number| {
+        let value = Vec::from_iter((0..3000).map(|_| rng.u8(..)));
+        ([&[family], &number.to_be_bytes()[..]].concat().into(), value.into())
+    }));
     let mut writes = rows.iter().map(|(key, value)| (&key[..], Some(&value[..])));
     TableStore::open(dir).unwrap().commit(&mut writes).unwrap();
-    (rows, ["000001.sst", "000001.copy.sst"].map(|it| dir.join(it)))
+    (rows, ["000001.sst", "000001.parity"].map(|it| dir.join(it)))
 }
 
 fn blot(path: &Path, at: u64) {
@@ -194,36 +207,75 @@ fn assert_salvages_whole(dir: &Path, rows: &Rows) {
 }
 
 #[test]
-fn what_no_sibling_has_survives_the_loss_of_its_table_and_damage_to_both_files() {
-    let mishaps: [fn(&Path, &Path); 4] = [
+fn what_is_small_or_no_sibling_has_survives_the_loss_of_its_table_and_damage_to_both_files() {
+    let mishaps: [fn(&Path, &Path); 5] = [
         |table, _| blot(table, 100),
         |table, _| fs::write(table, "").unwrap(),
         |table, _| fs::remove_file(table).unwrap(),
-        |table, copy| _ = (blot(table, 50_000), blot(copy, 100)),
+        |table, parity| _ = (blot(table, 10_000), blot(parity, 100)),
+        |table, parity| _ = (blot(table, 100), blot(parity, 100)),
     ];
-    for (family, mishap) in [0x81, 0x86].into_iter().flat_map(|it| mishaps.map(|how| (it, how))) {
-        let dir = tempfile::tempdir().unwrap();
-        let (rows, [table, copy]) = store_with_copy(dir.path(), family);
-        mishap(&table, &copy);
+    for (family, count) in [(0x81, 40), (0x86, 40), (0x81, 1000), (0, 4), (0x40, 4), (0x80, 4)] {
+        for mishap in mishaps {
+            let dir = tempfile::tempdir().unwrap();
+            let (rows, [table, parity]) = store_with_parity(dir.path(), family, count);
+            mishap(&table, &parity);
+            assert_salvages_whole(dir.path(), &rows);
+        }
+    }
+}
+
+#[test]
+fn a_large_table_survives_scattered_damage_and_a_cut_for_a_twentieth_of_its_size() {
+    for seed in 0..10 {
+        let (dir, mut rng) = (tempfile::tempdir().unwrap(), Rng::with_seed(seed));
+        let (rows, [table, parity]) = store_with_parity(dir.path(), 0, 2000);
+        let [bytes, parity_bytes] = [&table, &parity].map(|it| it.metadata().unwrap().len());
+        assert!(parity_bytes < bytes / 20);
+        (0..10).for_each(|_| blot(&table, rng.u64(..bytes - 20)));
+        (0..seed % 3).for_each(|_| blot(&parity, rng.u64(..parity_bytes - 20)));
+        fs::File::options().write(true).open(&table).unwrap().set_len(bytes - 30_000).unwrap();
         assert_salvages_whole(dir.path(), &rows);
     }
 }
 
 #[test]
-fn a_copy_that_is_damaged_or_missing_is_written_again() {
-    let dir = tempfile::tempdir().unwrap();
-    let (rows, [table, copy]) = store_with_copy(dir.path(), 0x86);
-    blot(&copy, 100);
-    let store = TableStore::open(dir.path()).unwrap();
-    store.check().unwrap();
-    assert!(fs::read(&copy).unwrap() == fs::read(&table).unwrap());
+fn parity_that_is_damaged_missing_or_another_tables_is_written_again() {
+    let [dir, other] = [0; 2].map(|_| tempfile::tempdir().unwrap());
+    let (rows, [table, parity]) = store_with_parity(dir.path(), 0x86, 40);
+    let (_, [_, foreign]) = store_with_parity(other.path(), 0x86, 40);
+    let (right, store) = (fs::read(&parity).unwrap(), TableStore::open(dir.path()).unwrap());
+    let mishaps: [&dyn Fn(); 3] =
+        [&|| blot(&parity, 100), &|| fs::write(&parity, &right[..2000]).unwrap(), &|| {
+            _ = fs::copy(&foreign, &parity).unwrap()
+        }];
+    for mishap in mishaps {
+        mishap();
+        store.check().unwrap();
+        assert!(fs::read(&parity).unwrap() == right);
+    }
 
-    fs::remove_file(&copy).unwrap();
+    fs::remove_file(&parity).unwrap();
     let mut pauses = (0..6000).map(|_| thread::sleep(std::time::Duration::from_millis(10)));
-    assert!(pauses.any(|()| copy.exists()));
+    assert!(pauses.any(|()| parity.exists()));
     drop(store);
     fs::remove_file(table).unwrap();
     assert_salvages_whole(dir.path(), &rows);
+}
+
+#[test]
+fn a_large_table_of_an_earlier_release_gets_parity_and_none_outlasts_its_table() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_, [_, parity]) = store_with_parity(dir.path(), 0, 1000);
+    let (right, orphan) = (fs::read(&parity).unwrap(), dir.path().join("000007.parity"));
+    fs::rename(&parity, &orphan).unwrap();
+    let store = TableStore::open(dir.path()).unwrap();
+    store.check().unwrap();
+    assert!(fs::read(&parity).unwrap() == right && !orphan.exists());
+
+    store.reset(b"only", b"this").unwrap();
+    let mut pauses = (0..6000).map(|_| thread::sleep(std::time::Duration::from_millis(10)));
+    assert!(pauses.any(|()| !parity.exists()));
 }
 
 #[test]

@@ -3,15 +3,20 @@
 Three rows are written again before each replica stops, so the three checkpoints differ in all of
 them. Each replica then loses twenty bytes of another one. The log could compute the last replica's
 again, from its sibling's value. With CONTROL=1 the last replica is spared.
+With CASE=removed it loses that row's file. With CASE=large it does too, and the file is too large
+for its parity to replace.
 """
 
+import os
 from pathlib import Path
 
 from common import CONTROL, Cluster, conclude, noise, until, word
 
+CASE = os.environ.get("CASE")
 cluster, keys = Cluster(), [f"{{p{player}}}/save" for player in range(3)]
 for number, name in enumerate(cluster.replicas):
     rows = [{"key": key, "put": noise(2000)} for key in keys]
+    rows += [{"key": f"{{p0}}/{n}", "put": noise(200_000)} for n in range(6) if CASE == "large"]
     assert until(lambda rows=rows: word(cluster.update(rows)) == "committed", 20)
     epoch = cluster.send("POST", "/v1/read", {"keys": keys})["position"]["epoch"]
     assert until(
@@ -27,7 +32,10 @@ for number, name in enumerate(cluster.replicas):
     ]
     assert tables
     for path in [] if CONTROL and number == 2 else tables:
-        path.write_bytes(path.read_bytes().replace(value, bytes(20) + value[20:]))
+        if CASE:
+            path.unlink()
+        else:
+            path.write_bytes(path.read_bytes().replace(value, bytes(20) + value[20:]))
 cluster.start(*cluster.replicas)
 cluster.ready(*cluster.replicas, seconds=20)
 answer = word(cluster.send("POST", "/v1/read", {"keys": keys, "timeout_ms": 3000}))

@@ -33,7 +33,8 @@ fn cluster_with_saves() -> (Running, Site) {
 fn find(site: &Site, replica: usize, player: usize) -> Option<(PathBuf, usize)> {
     let data = site.path(&format!("shop/{}/data", REPLICAS[replica]));
     let save = save(player);
-    fs::read_dir(data).unwrap().map(|it| it.unwrap().path()).find_map(|path| {
+    let files = fs::read_dir(data).unwrap().map(|it| it.unwrap().path());
+    files.filter(|it| it.extension().is_some_and(|it| it == "sst")).find_map(|path| {
         let at = fs::read(&path).ok()?.windows(save.len()).position(|it| it == save.as_bytes())?;
         Some((path, at))
     })
@@ -42,6 +43,11 @@ fn find(site: &Site, replica: usize, player: usize) -> Option<(PathBuf, usize)> 
 fn blot(path: &Path, at: usize) {
     let file = fs::File::options().write(true).open(path).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&file, &[0; 20], at as u64).unwrap();
+}
+
+/// So that only a sibling can give back what the table loses.
+fn remove_parity(table: &Path) {
+    _ = fs::remove_file(table.with_extension("parity"));
 }
 
 fn assert_whole_again(site: &Site) {
@@ -57,6 +63,7 @@ fn every_row_survives_though_each_replica_has_lost_another() {
     assert!(up.stop(Signal::TERM));
     for replica in 0..3 {
         let (path, at) = find(&site, replica, replica).unwrap();
+        remove_parity(&path);
         if replica < 2 { blot(&path, at) } else { fs::remove_file(path).unwrap() }
     }
     let _up = site.up(UP);
@@ -69,7 +76,21 @@ fn a_row_survives_that_only_one_damaged_replica_can_read() {
     assert!(up.stop(Signal::TERM));
     for (replica, player) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
         let (path, at) = find(&site, replica, player).unwrap();
+        remove_parity(&path);
         blot(&path, at);
+    }
+    let _up = site.up(UP);
+    assert_whole_again(&site);
+}
+
+#[test]
+fn rows_survive_that_every_replica_has_lost() {
+    let (up, site) = cluster_with_saves();
+    assert!(up.stop(Signal::TERM));
+    for replica in 0..3 {
+        let (path, at) = find(&site, replica, 0).unwrap();
+        blot(&path, at);
+        fs::remove_file(find(&site, replica, 2).unwrap().0).unwrap();
     }
     let _up = site.up(UP);
     assert_whole_again(&site);
@@ -95,6 +116,7 @@ fn no_store_is_given_up_for_a_file_that_all_have_lost() {
         eventually(|| site.has_ended(name));
     }
     let tables = [0, 1, 2].map(|replica| find(&site, replica, 2).unwrap().0);
+    tables.iter().for_each(|path| remove_parity(path));
     tables.iter().for_each(|path| fs::rename(path, site.path("moved")).unwrap());
     let start = |name| site.spawn(&format!("node --dir shop --name {name}"));
     let mut nodes = Vec::from(REPLICAS.map(start));

@@ -14,7 +14,7 @@ use std::{
 use lockstep_model::store::{Direction, Fault};
 
 use super::{
-    block, copies,
+    block,
     merged::Merged,
     policy::Backlog,
     run::Keys,
@@ -141,7 +141,6 @@ fn step(tree: &Tree, family: usize, layer: usize, table_bytes: u64) -> Result<()
     let rest = entries.entry().map(|(key, _)| Merge::new(&merge.inputs, key)).transpose()?;
     entries.finish()?;
     let tables = output.finish()?;
-    copies::make(&tree.directory, family, &tables);
     tree.change(|version| {
         version.families[family].advance_merge(layer, tables, rest);
         Ok(())

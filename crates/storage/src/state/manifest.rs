@@ -19,7 +19,7 @@ use lockstep_model::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    copies,
+    parity,
     table::{self, Directory, Table, TableId},
     version::{Layer, Merge, Version},
 };
@@ -114,7 +114,7 @@ pub fn is_lost(dir: &Path) -> bool {
 pub fn remove_unlisted(dir: &Path, version: &Version) -> Result<(), Fault> {
     let mut unlisted = table_files(dir)?;
     for path in version.tables().map(|table| table.path()) {
-        unlisted.remove(&copies::path_of(&path));
+        unlisted.remove(&parity::path_of(&path));
         unlisted.remove(&path);
     }
     // The last process may have ended before the manifest's name was durable.
@@ -124,7 +124,8 @@ pub fn remove_unlisted(dir: &Path, version: &Version) -> Result<(), Fault> {
 
 fn table_files(dir: &Path) -> Result<BTreeSet<PathBuf>, Fault> {
     let files = files::list(dir).map_err(disk_fault(dir))?.into_iter();
-    Ok(files.filter(|path| path.extension().is_some_and(|it| it == table::EXTENSION)).collect())
+    let is_table = |path: &Path| path.extension().is_some_and(|it| it == table::EXTENSION);
+    Ok(files.filter(|path| is_table(path) || parity::is_parity(path)).collect())
 }
 
 fn checked(stored: &[u8]) -> Option<&[u8]> {

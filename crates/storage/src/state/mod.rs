@@ -8,7 +8,7 @@
 //! - [tree] holds the current version, [policy] chooses what to merge, and [compaction] merges it. [weeding] spares scans the deleted rows,
 //!   and [splicing] keeps the files few.
 //! - [space] says what fits on the disk, and [clearing] helps a commit that does not.
-//! - [scrub] looks for damage, and [salvage] reads what damage has left, with the help of [copies].
+//! - [scrub] looks for damage, and [salvage] reads what damage has left, with the help of [parity].
 //!
 //! `journal/own-tables.md` compares it with RocksDB.
 //!
@@ -18,10 +18,10 @@
 mod block;
 mod clearing;
 mod compaction;
-mod copies;
 mod filter;
 mod manifest;
 mod merged;
+mod parity;
 mod policy;
 mod read_limit;
 mod run;
@@ -384,7 +384,6 @@ impl TableStore {
             }
         }
         let (run, mut sampled_bytes) = (writer.finish()?, 0);
-        copies::make(&self.tree.directory, family, &run);
         for key in &sample {
             sampled_bytes += self.get(key)?.map_or(0, |old| block::entry_bytes((key, Some(&old))));
         }
@@ -397,7 +396,7 @@ impl TableStore {
 impl Drop for TableStore {
     fn drop(&mut self) {
         self.stop_compaction();
-        self.salvaged().iter().flatten().for_each(|table| _ = std::fs::remove_file(table.path()));
+        self.salvaged().iter().flatten().for_each(|table| table.discard());
     }
 }
 

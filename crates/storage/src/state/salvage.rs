@@ -2,7 +2,7 @@
 //!
 //! Each damaged table is replaced by a new one, with every entry that can still be trusted:
 //!
-//! - those of its intact blocks, which need neither the index nor the filter, and those of its [copy](super::copies)
+//! - those of its blocks that are intact, or that its [parity] gives back. They need neither the index nor the filter
 //! - those of a block in which one bit has flipped, since the checksum shows which
 //! - those of any other block that the caller knows to be sound, by checksums of its own.
 //!
@@ -26,7 +26,7 @@ use lockstep_model::{
 
 use super::{
     block::{self, Block, LENGTH_BYTES, Span},
-    copies, filter, manifest,
+    filter, manifest, parity,
     run::{self, Run},
     scrub,
     table::{self, Directory, Outline, Source, Table, TableId},
@@ -91,7 +91,7 @@ impl Salvaged {
         let (opened, mut run) = (ids.iter().map(open).collect::<Result<Vec<_>, _>>()?, Run::new());
         for (at, &id) in ids.iter().enumerate() {
             if let Some(table) = &opened[at]
-                && unless_damaged(scrub::check(table, &table.path(), || true))?.is_some()
+                && unless_damaged(scrub::check(table, || true))?.is_some()
             {
                 run.push(table.clone());
                 continue;
@@ -100,11 +100,7 @@ impl Salvaged {
             let next = opened[at + 1..].iter().flatten().next().map(|it| it.outline.first.clone());
             let [start, end] = [family, family + 1]
                 .map(|it| Blob::from(&[FAMILY_STARTS.get(it).copied().unwrap_or(u8::MAX)][..]));
-            let path = directory.path_of(id.number);
-            let mut remains = Remains::read(&path, id)?;
-            if copies::path_of(&path).exists() {
-                remains.complete_from(&Remains::read(&copies::path_of(&path), id)?);
-            }
+            let remains = Remains::read(&directory.path_of(id.number), id)?;
             let mut writer = RunWriter::new(directory, u64::MAX);
             let keys = before.unwrap_or(start)..next.unwrap_or(end);
             let holes = remains.rewrite(keys, is_sound, &mut writer)?;
@@ -162,7 +158,7 @@ impl Salvage for Salvaged {
     }
 }
 
-/// The file of a damaged table, with zeros wherever it cannot be read.
+/// The file of a damaged table, as far as its parity can mend it.
 struct Remains {
     id: TableId,
     bytes: Vec<u8>,
@@ -170,25 +166,10 @@ struct Remains {
 
 impl Remains {
     fn read(path: &Path, id: TableId) -> Result<Remains, Fault> {
-        let mut bytes = vec![0; id.outline.offset as usize + id.outline.bytes as usize];
-        if let Some(file) = unless_damaged(File::open(path).map_err(table::read_fault(path)))? {
-            for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES))
-            {
-                let read = file.read_exact_at(sector, offset).map_err(table::read_fault(path));
-                unless_damaged(read)?;
-            }
-        }
+        let mut bytes =
+            read_readable(path, id.outline.offset as usize + id.outline.bytes as usize)?;
+        parity::mend(&mut bytes, id.seed, |length| read_readable(&parity::path_of(path), length))?;
         Ok(Remains { id, bytes })
-    }
-
-    /// Takes over every block that is intact in the copy.
-    fn complete_from(&mut self, copy: &Remains) {
-        let mut at = 0;
-        while at < copy.bytes.len() {
-            let length = copy.block_at(at).map_or(0, |(_, length)| length);
-            self.bytes[at..][..length].copy_from_slice(&copy.bytes[at..][..length]);
-            at += length.max(1);
-        }
     }
 
     /// Writes the entries that can be trusted, and gives the holes. All of the table's keys are among `keys`.
@@ -256,6 +237,17 @@ impl Remains {
             self.bytes[bit / 8] ^= 1 << (bit % 8);
         }
     }
+}
+
+/// So many bytes of a file, with zeros wherever it cannot be read.
+fn read_readable(path: &Path, length: usize) -> Result<Vec<u8>, Fault> {
+    let mut bytes = vec![0; length];
+    if let Some(file) = unless_damaged(File::open(path).map_err(table::read_fault(path)))? {
+        for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES)) {
+            unless_damaged(file.read_exact_at(sector, offset).map_err(table::read_fault(path)))?;
+        }
+    }
+    Ok(bytes)
 }
 
 /// Writes the sound entries that lie anywhere in some damaged blocks.

@@ -14,6 +14,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
+        atomic::Ordering::Relaxed,
         mpsc::{self, RecvTimeoutError},
     },
     thread::{self, JoinHandle},
@@ -24,13 +25,14 @@ use lockstep_model::store::Fault;
 
 use super::{
     block::{self, LENGTH_BYTES},
-    compaction, copies,
+    compaction,
     filter::{self, LINE_BYTES},
-    manifest,
-    table::{self, Table},
+    manifest, parity,
+    table::{self, Directory, Source, Table},
     tree::Tree,
+    writer::Draft,
 };
-use crate::files::{self, disk_fault};
+use crate::files::{self, PIECE_BYTES, disk_fault};
 
 const READ_BYTES: usize = 256 << 10;
 /// After each read. That gives 4 MiB a second, or 10 GB in 40 minutes.
@@ -61,7 +63,7 @@ impl Scrub {
                 if !goes_on || looked.elapsed() >= NAMES_INTERVAL {
                     _ = report(restore_deleted_files(&tree));
                     if goes_on {
-                        copies::make_missing(&tree);
+                        parity::make_missing(&tree);
                     }
                     looked = Instant::now();
                 }
@@ -102,19 +104,35 @@ pub fn check_tables(tree: &Tree, mut goes_on: impl FnMut() -> bool) -> Result<()
             is_stopped = is_stopped || !goes_on();
             !is_stopped && is_current(&table)
         };
-        check(&table, &table.path(), &mut goes_on)?;
-        let copy = copies::path_of(&table.path());
-        if copy.exists() && check(&table, &copy, goes_on).is_err() {
-            tracing::error!("{} is damaged, and will be written again", copy.display());
-            _ = std::fs::remove_file(&copy);
-            copies::make_missing(tree);
+        check(&table, &mut goes_on)?;
+        let path = parity::path_of(&table.path());
+        if path.exists() && !is_parity_intact(&table, &path, &mut goes_on) {
+            tracing::error!("{} is damaged, and will be written again", path.display());
+            _ = std::fs::remove_file(&path);
+        }
+        if !path.exists() {
+            parity::make(&tree.directory, &table, goes_on);
         }
     }
     Ok(())
 }
 
-/// Checks that a file is the table, for as long as `goes_on` says so before each read.
-pub fn check(table: &Table, path: &Path, mut goes_on: impl FnMut() -> bool) -> Result<(), Fault> {
+/// It counts as intact if `goes_on` says to stop before a read.
+fn is_parity_intact(table: &Table, path: &Path, mut goes_on: impl FnMut() -> bool) -> bool {
+    let (Ok(metadata), Ok(mut file)) = (path.metadata(), Uncached::open(path)) else {
+        return false;
+    };
+    let mut is_stopped = false;
+    let is_intact = parity::is_intact(table, metadata.len() as usize, |offset, length, test| {
+        is_stopped = offset + length as u64 > file.held.end && !goes_on();
+        !is_stopped && file.read(offset, length).is_ok_and(test)
+    });
+    is_intact || is_stopped
+}
+
+/// Checks a table's file, for as long as `goes_on` says so before each read.
+pub fn check(table: &Table, mut goes_on: impl FnMut() -> bool) -> Result<(), Fault> {
+    let path = &table.path();
     let (seed, lines, fault) = (table.id.seed, table.outline.filter_lines, table::read_fault(path));
     let mut file = Uncached::open(path).map_err(&fault)?;
     let (mut offset, mut allowed) = (0, 0);
@@ -147,7 +165,7 @@ pub fn check(table: &Table, path: &Path, mut goes_on: impl FnMut() -> bool) -> R
 pub fn restore_deleted_files(tree: &Tree) -> Result<(), Fault> {
     let (directory, dir) = (&tree.directory, &tree.directory.path);
     for table in tree.current().tables().filter(|it| is_gone(it)) {
-        copies::write(directory, table, &table.path())?;
+        write_again(directory, table)?;
         files::sync_dir(dir).map_err(disk_fault(dir))?;
         tree.note_restored(&table.path());
     }
@@ -156,6 +174,20 @@ pub fn restore_deleted_files(tree: &Tree) -> Result<(), Fault> {
         tree.note_restored(&dir.join(manifest::NAME));
     }
     Ok(())
+}
+
+/// Writes an open table's bytes under its name, which is not durable yet.
+fn write_again(directory: &Directory, table: &Table) -> Result<(), Fault> {
+    // It has a table's name, so that the next start removes it.
+    let path = directory.path_of(directory.next_number.fetch_add(1, Relaxed));
+    let (mut draft, mut piece) = (Draft::create(path.clone())?, Vec::new());
+    for offset in (0..table.bytes()).step_by(PIECE_BYTES) {
+        let length = PIECE_BYTES.min((table.bytes() - offset) as usize);
+        table.read(Source::Disk, offset, length, &mut piece)?;
+        draft.append(&piece).map_err(disk_fault(&path))?;
+    }
+    let renamed = draft.complete(&[]).and_then(|_| std::fs::rename(&path, table.path()));
+    renamed.map_err(disk_fault(&path))
 }
 
 fn is_gone(table: &Table) -> bool {

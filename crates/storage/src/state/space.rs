@@ -11,7 +11,7 @@ use std::{io, path::Path};
 
 use lockstep_model::limits;
 
-use super::copies;
+use super::parity;
 use crate::{files, volume::Volume};
 
 /// A merge may rewrite all of a small store before it frees any. Of a large one it holds a table of each input.
@@ -32,31 +32,35 @@ const MERGE_BYTES: u64 = 6 * LAST_BYTES;
 const FLOOR_DIVISOR: u64 = 32;
 pub const MIN_FLOOR_BYTES: u64 = 4 << 20;
 
-/// A [copy](super::copies) is left out unless this many would fit.
-const COPY_DIVISOR: u64 = 16;
-
-pub fn max_copy_bytes(free_bytes: u64) -> u64 {
-    free_bytes.saturating_sub(MERGE_BYTES) / COPY_DIVISOR
-}
+/// A table's [parity] is as large as the table only if this many would fit.
+const PARITY_DIVISOR: u64 = 16;
 
 pub struct Space {
     pub disk_bytes: u64,
-    /// What is free, and what the store's folder holds beside copies. A compaction under way hardly changes this.
+    /// What is free, and what the store's folder holds beside parity. A compaction under way hardly changes this.
     pub usable_bytes: u64,
     pub free_bytes: u64,
 }
 
 impl Space {
     pub fn of(dir: &Path) -> io::Result<Space> {
-        let disk = Volume::of(dir)?.unwrap_or(Volume { size_bytes: 0, free_bytes: u64::MAX });
+        let disk = Space::at_most(dir)?;
         // A file may be deleted meanwhile.
-        let held = files::list(dir)?.into_iter().filter(|file| !copies::is_copy(file));
+        let held = files::list(dir)?.into_iter().filter(|file| !parity::is_parity(file));
         let held = held.filter_map(|file| file.metadata().ok());
-        Ok(Space {
-            disk_bytes: disk.size_bytes,
-            free_bytes: disk.free_bytes,
-            usable_bytes: disk.free_bytes.saturating_add(held.map(|file| file.len()).sum()),
-        })
+        let usable_bytes = disk.free_bytes.saturating_add(held.map(|file| file.len()).sum());
+        Ok(Space { usable_bytes, ..disk })
+    }
+
+    /// As if the store had the disk to itself, which takes no look at its files.
+    pub fn at_most(dir: &Path) -> io::Result<Space> {
+        let Volume { size_bytes, free_bytes } =
+            Volume::of(dir)?.unwrap_or(Volume { size_bytes: 0, free_bytes: u64::MAX });
+        Ok(Space { disk_bytes: size_bytes, usable_bytes: size_bytes, free_bytes })
+    }
+
+    pub fn max_parity_bytes(&self) -> u64 {
+        self.beside_merge() / PARITY_DIVISOR
     }
 
     #[cfg(test)]

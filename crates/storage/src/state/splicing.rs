@@ -10,7 +10,6 @@ use lockstep_model::store::{Direction, Fault};
 use super::{
     block,
     compaction::BYTES_BETWEEN_RESTS,
-    copies,
     merged::Merged,
     run::{self, Keys, Run},
     table::Table,
@@ -58,7 +57,6 @@ pub fn splice(tree: &Tree, family: usize, tables: &[Arc<Table>]) -> Result<(), F
     }
     entries.finish()?;
     let mut spliced = output.finish()?;
-    copies::make(&tree.directory, family, &spliced);
     tree.change(|version| {
         // A commit may have put a table between them.
         let are_these =
@@ -70,7 +68,6 @@ pub fn splice(tree: &Tree, family: usize, tables: &[Arc<Table>]) -> Result<(), F
         }
         Ok(())
     })?;
-    let unused = spliced.iter().flat_map(|it| [copies::path_of(&it.path()), it.path()]);
-    unused.for_each(|path| _ = std::fs::remove_file(path));
+    spliced.iter().for_each(|unused| unused.discard());
     Ok(())
 }

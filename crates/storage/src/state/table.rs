@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     block::{self, Block, Pointer},
     filter::{self, LINE_BYTES},
+    parity,
 };
 use crate::files::{self, disk_fault};
 
@@ -143,6 +144,13 @@ impl Table {
 
     pub fn path(&self) -> PathBuf {
         self.directory.path_of(self.id.number)
+    }
+
+    /// Removes the files of a table that no manifest has listed.
+    pub fn discard(&self) {
+        for path in [parity::path_of(&self.path()), self.path()] {
+            _ = std::fs::remove_file(path);
+        }
     }
 
     /// The first key and the last.

@@ -50,8 +50,17 @@ fn overwrite(store: &TableStore, mib: u16) {
     );
 }
 
+/// Without parity, of which it checks that each file has a table, and takes a twentieth of it unless that is small.
 fn folder_bytes(dir: &TempDir) -> u64 {
-    files::list(dir.path()).unwrap().iter().map(|it| it.metadata().unwrap().len()).sum()
+    let bytes = |file: &std::path::Path| file.metadata().unwrap().len();
+    let (parity, rest): (Vec<_>, Vec<_>) =
+        files::list(dir.path()).unwrap().into_iter().partition(|it| parity::is_parity(it));
+    for file in parity {
+        let table_bytes = bytes(&file.with_extension(table::EXTENSION));
+        let max = if table_bytes <= 1 << 20 { table_bytes / 32 * 33 } else { table_bytes / 20 };
+        assert!(bytes(&file) <= max + 2000);
+    }
+    rest.iter().map(|it| bytes(it)).sum()
 }
 
 fn scan(

@@ -18,7 +18,7 @@ use std::{
 use lockstep_model::{Blob, store::Fault};
 
 use super::{
-    copies, manifest,
+    manifest, parity,
     policy::{Backlog, Policy},
     run::{self, Run},
     space::Space,
@@ -156,8 +156,8 @@ impl Tree {
         state.leaving_bytes = run::bytes_of(&unread);
         drop(state);
         let mut paths = unread.into_iter().flat_map(|table| {
-            let copy = Some(copies::path_of(&table.path())).filter(|it| it.exists());
-            copy.into_iter().chain([table.path()])
+            let parity = Some(parity::path_of(&table.path())).filter(|it| it.exists());
+            parity.into_iter().chain([table.path()])
         });
         let removed = paths.try_for_each(|path| {
             pace::remove_gradually(&path, || self.has_time()).map_err(disk_fault(&path))

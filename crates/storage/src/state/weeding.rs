@@ -116,10 +116,7 @@ pub fn weed(tree: &Tree, keys: Range<Blob>, room_bytes: u64) -> Result<(), Fault
     let mut weeded = BTreeMap::<u64, Weeded>::new();
     for table in &tables {
         if tree.is_stopping.load(Relaxed) {
-            weeded
-                .values()
-                .flat_map(|it| &it.rest)
-                .for_each(|it| _ = std::fs::remove_file(it.path()));
+            weeded.values().flat_map(|it| &it.rest).for_each(|it| it.discard());
             return Ok(());
         }
         weeded.insert(table.id.number, bed.rewrite(table, tree)?);

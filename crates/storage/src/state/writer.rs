@@ -17,7 +17,7 @@ use lockstep_model::{
 
 use super::{
     block::{self, BlockBuilder, Pointer},
-    filter,
+    filter, parity,
     table::{Directory, LINES_PER_PAGE, Outline, Table, TableId},
 };
 use crate::files::{self, PIECE_BYTES, disk_fault};
@@ -74,6 +74,7 @@ impl<'a> RunWriter<'a> {
 
     fn end_table(&mut self) -> Result<(), Fault> {
         let table = self.open.take().map(|open| open.finish(self.directory)).transpose()?;
+        table.iter().for_each(|table| parity::make(self.directory, table, || true));
         self.tables.extend(table.map(Arc::new));
         Ok(())
     }
@@ -141,13 +142,7 @@ impl TableWriter {
     fn end_block(&mut self, next_key: Option<&[u8]>) -> Result<(), Fault> {
         let (_, pointer) = self.index.last_mut().expect("the block was begun");
         pointer.bytes = self.blocks.seal(next_key, self.seed ^ pointer.offset);
-        let (pieces, _) = self.blocks.output.as_chunks::<PIECE_BYTES>();
-        for piece in pieces {
-            self.file.append(piece).map_err(disk_fault(&self.file.path))?;
-        }
-        let written = pieces.len() * PIECE_BYTES;
-        self.blocks.output.drain(..written);
-        Ok(())
+        self.file.append_pieces(&mut self.blocks.output)
     }
 
     fn finish(mut self, directory: &Arc<Directory>) -> Result<Table, Fault> {
@@ -220,6 +215,17 @@ impl Draft {
     pub fn append(&mut self, piece: &[u8]) -> io::Result<()> {
         files::write_piece(&self.file, self.bytes, piece)?;
         self.bytes += piece.len() as u64;
+        Ok(())
+    }
+
+    /// Takes the whole pieces out of `output`.
+    pub fn append_pieces(&mut self, output: &mut Vec<u8>) -> Result<(), Fault> {
+        let (pieces, _) = output.as_chunks::<PIECE_BYTES>();
+        for piece in pieces {
+            self.append(piece).map_err(disk_fault(&self.path))?;
+        }
+        let written = pieces.len() * PIECE_BYTES;
+        output.drain(..written);
         Ok(())
     }
 
