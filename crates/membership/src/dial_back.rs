@@ -48,7 +48,8 @@ pub struct Greeting<Node> {
     pub site: Site,
     /// Its replacement of the name's earlier machine, if it came in as one.
     pub claim: Option<Replacement<Node>>,
-    /// Whether its cluster file lists the address that it has for the other end.
+    /// Whether its cluster file lists the address that it has for the other end. A caller denies that if its claim
+    /// must not become news.
     pub is_listed: bool,
 }
 

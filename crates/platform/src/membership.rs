@@ -138,7 +138,8 @@ impl Rejection {
         match self {
             Rejection::NotAtItsAddress => format!(
                 "{peer} refuses it, because it is not what answers when {peer} dials its name. Its \
-                 folder may be a copy, or its peer port may be closed to {peer}"
+                 folder may be a copy, or its peer port may be closed to {peer}. If its `lockstep \
+                 replace` never took effect, stop it, or run that again"
             ),
             Rejection::OtherSite => format!(
                 "it ignores {peer}, because one of the two folders has run in a copy of the \
@@ -251,7 +252,11 @@ pub struct Membership {
     here: Option<NodeEntry>,
     /// See [`Stored::is_applying_again`].
     is_applying_again: bool,
-    /// Whether that has changed since the file was written.
+    /// See [`Stored::has_been_heard`].
+    has_been_heard: bool,
+    /// Whether `lockstep replace` has just found the claim safe, in this process.
+    pub is_claim_checked: bool,
+    /// Whether a stored flag has changed since the file was written.
     needs_storing: bool,
     /// Whether the folder was empty when this process began, and no peer's news has been heard since.
     is_blank: bool,
@@ -266,6 +271,9 @@ struct Stored {
     /// Whether a folder that was not new has made a join's claim, which no peer is known to have.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_applying_again: bool,
+    /// Whether a peer has taken this folder for the holder of its claim. Release 0.2.0 ignores and drops this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_been_heard: bool,
     #[serde(flatten)]
     record: Record<NodeEntry>,
     layout: Option<Layout>,
@@ -288,7 +296,7 @@ impl Membership {
             Ok((toml::from_str(&text).map_err(io::Error::other)?, is_whole))
         };
         // The folder may not be locked yet, so it is `settle` that mends the file.
-        let (Stored { is_applying_again, record, layout }, is_whole) =
+        let (Stored { is_applying_again, has_been_heard, record, layout }, is_whole) =
             sealed::inspect_doubled(&path)
                 .and_then(|found| found.map_or(Ok((Stored::default(), true)), parse))
                 .map_err(|cause| MembershipError::Unreadable { path: path.clone(), cause })?;
@@ -300,6 +308,8 @@ impl Membership {
             stored_layout: layout.clone().filter(|_| is_whole),
             here: None,
             is_applying_again,
+            has_been_heard,
+            is_claim_checked: false,
             needs_storing: false,
             is_blank: layout.is_none(),
             forgotten: None,
@@ -364,8 +374,8 @@ impl Membership {
     /// Takes in all that a peer knows of replacements. [`Membership::store_news`] must follow.
     pub fn hear(&mut self, news: Vec<Replacement>) {
         let own = news.iter().find(|it| it.node.name == self.fence.name()).map(|it| it.incarnation);
-        if self.is_applying_again && own == Some(self.fence.mine()) {
-            (self.is_applying_again, self.needs_storing) = (false, true);
+        if !self.has_been_heard && own == Some(self.fence.mine()) {
+            (self.has_been_heard, self.is_applying_again, self.needs_storing) = (true, false, true);
         }
         // A node of 0.2.0 gives a charter without the claim.
         if std::mem::take(&mut self.is_blank) {
@@ -377,6 +387,18 @@ impl Membership {
     /// Whether this node's claim is a join's that no sequencer may have accepted.
     pub fn is_applying(&self, has_charter: bool) -> bool {
         (!has_charter || self.is_applying_again) && self.fence.own_claim().is_some_and(is_join)
+    }
+
+    /// This node's claim, unless a peer is known to have taken this folder for its holder.
+    pub fn unheard_claim(&self) -> Option<&Replacement> {
+        self.fence.own_claim().filter(|_| !self.has_been_heard)
+    }
+
+    /// Fails if `found`, which has answered at this node's own address, is another process with its unheard claim.
+    pub fn check_own_address(&self, found: &Greeting) -> Result<(), MembershipError> {
+        let shared = self.unheard_claim().filter(|&it| found.claim.as_ref() == Some(it));
+        let taken = shared.filter(|_| found.process != self.process);
+        taken.map_or(Ok(()), |claim| Err(replaced_by(&claim.node)))
     }
 
     /// Makes this folder the holder of its name, at new addresses. [`Membership::store_news`] must follow.
@@ -392,7 +414,7 @@ impl Membership {
         }
         let lot = if is_join { lot_of_join(&node) } else { crate::entropy() as u32 };
         self.fence.claim(node.clone(), earlier, lot);
-        self.is_applying_again = is_join && self.place.is_some();
+        (self.is_applying_again, self.has_been_heard) = (is_join && self.place.is_some(), false);
         let layout = self.layout().cloned();
         let mut layout = layout.unwrap_or_else(|| Layout::new(site, &self.fence, file));
         layout.stay(&self.fence, file);
@@ -403,7 +425,10 @@ impl Membership {
     /// `None` until the folder has joined a cluster or claimed a name.
     pub fn greeting(&self, to: NodeId) -> Option<Greeting> {
         let layout = self.layout()?;
-        let is_listed = layout.is_listed(&self.fence, to);
+        // The checks behind an unheard claim may be long out of date, so no peer may take it on this node's word.
+        let is_stale =
+            !self.is_claim_checked && self.unheard_claim().is_some_and(|it| !is_join(it));
+        let is_listed = layout.is_listed(&self.fence, to) && !is_stale;
         Some(Greeting::new(&self.fence, layout.site, self.process, is_listed))
     }
 
@@ -446,6 +471,7 @@ impl Membership {
     fn store(&mut self) -> Result<(), MembershipError> {
         let stored = Stored {
             is_applying_again: self.is_applying_again,
+            has_been_heard: self.has_been_heard,
             record: self.fence.record(),
             layout: self.layout().cloned(),
         };

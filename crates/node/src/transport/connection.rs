@@ -356,7 +356,7 @@ impl Connection {
     }
 
     fn weigh_greeting(&mut self, now: Time, membership: &mut Membership) {
-        if self.is_probe && !self.dialled {
+        if self.is_probe && (!self.dialled || self.peer == Some(membership.fence.name())) {
             // The prober learns who is here, and nothing else happens.
             self.kinship = Kinship::Unknown;
         }
@@ -374,7 +374,9 @@ impl Connection {
             (Kinship::PeerIsEmpty, Some(greeting)) => {
                 self.is_applicant = membership.greeted(greeting, false);
                 // It hears nobody yet, but has found this process at the name's address.
-                if !self.dialled && !self.is_applicant {
+                let is_known =
+                    greeting.incarnation() <= membership.fence.incarnation_of(greeting.name);
+                if !self.dialled && is_known {
                     membership.known.set_accepted_by(greeting.name, greeting.incarnation());
                 }
             }

@@ -8,7 +8,7 @@ use std::{io, time::Duration};
 
 use lockstep_membership::dial_back::Verdict;
 use lockstep_model::{NodeId, Time};
-use lockstep_platform::membership::Rejection;
+use lockstep_platform::membership::{MembershipError, Rejection};
 
 use super::{
     Transport,
@@ -32,6 +32,9 @@ impl Transport {
             }
             let rejection = opinion.err().filter(|_| !self.has_called_here(key));
             self.note_opinion(now, peer, rejection);
+            if rejection.is_some() && self.membership.unheard_claim().is_some() {
+                _ = self.open_probe(now, self.me);
+            }
         }
         if was_greeted {
             return;
@@ -79,17 +82,27 @@ impl Transport {
         else {
             return;
         };
-        let name = *name;
-        let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, name);
-        let Some(remote) = peer.address.current(now) else {
-            self.chores_at = self.chores_at.min(now + LOOK_UP_PAUSE);
-            return;
-        };
-        let dialled = Connection::dial(remote, name, true, &self.hello, &self.membership, now);
-        match dialled.and_then(|connection| self.register(connection)) {
-            Ok(probe) => self.connections[key].check = Check::Pending { probe: Some(probe) },
-            Err(_) => self.refuse(now, key),
+        match self.open_probe(now, *name) {
+            Some(Ok(probe)) => self.connections[key].check = Check::Pending { probe: Some(probe) },
+            Some(Err(_)) => self.refuse(now, key),
+            None => self.chores_at = self.chores_at.min(now + LOOK_UP_PAUSE),
         }
+    }
+
+    /// `None` while the host's name is being looked up.
+    fn open_probe(&mut self, now: Time, name: NodeId) -> Option<io::Result<usize>> {
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, name);
+        let remote = peer.address.current(now)?;
+        let dialled = Connection::dial(remote, name, true, &self.hello, &self.membership, now);
+        Some(dialled.and_then(|connection| self.register(connection)))
+    }
+
+    /// Fails if this connection has found the holder of this node's claim at the claim's address. An empty folder takes
+    /// up any claim for its address, though that address may have passed to a successor.
+    pub(super) fn check_own_address(&self, key: usize) -> Result<(), MembershipError> {
+        let probe = self.connections.get(key).filter(|it| it.dialled && it.peer == Some(self.me));
+        let found = probe.and_then(|it| it.greeting.as_ref());
+        found.map_or(Ok(()), |found| self.membership.check_own_address(found))
     }
 
     /// Refuses the caller for which this probe was made, unless it has been confirmed.

@@ -99,7 +99,7 @@ impl Hello {
             Err(format!("the cluster file of {from} has other partitions, lanes or request_ttl_s"))
         } else if to != self.from {
             Err(format!("{from} expects {to} at this address: compare the cluster files"))
-        } else if from == to
+        } else if from == to && !hello.is_probe
             || !(Topology { partitions: topology.partitions.max(MAX_PARTITIONS), lanes: MAX_LANES })
                 .contains(from)
             || hello.greeting.iter().any(|it| it.name != from)

@@ -320,6 +320,7 @@ impl Transport {
         self.spread_news(now)?;
         self.compare_foundings(now, key, was_greeted);
         self.follow_era(key)?;
+        self.check_own_address(key)?;
         self.check_callers(now, key, was_greeted);
         let Some(connection) = self.connections.get(key) else { return Ok(()) };
         if connection.is_applicant {

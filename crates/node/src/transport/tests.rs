@@ -48,6 +48,7 @@ impl End {
         node.peer = listener.local_addr().unwrap().to_string();
         let mut membership = Membership::load(folder.path(), node.name).unwrap();
         membership.claim(node, Default::default(), &cluster.nodes).unwrap();
+        membership.is_claim_checked = true;
         membership.store_news().unwrap();
         End::in_folder(cluster, index, listener, folder)
     }
@@ -371,6 +372,7 @@ fn a_node_that_remembers_a_former_replacement_finds_the_next_by_its_cluster_file
     let (node, folder) = (cluster.nodes[0].clone(), TempDir::new().unwrap());
     let mut membership = Membership::load(folder.path(), node.name).unwrap();
     membership.claim(node, Claim { earlier: 1, ..Claim::default() }, &cluster.nodes).unwrap();
+    membership.is_claim_checked = true;
     membership.store_news().unwrap();
     let mut next = End::in_folder(&cluster, 0, first, folder);
     let mut peer = End::in_folder(&cluster, 1, second, peer.folder);
