@@ -110,7 +110,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             runtime.block_on(permit.announce(it))
         })?;
     }
-    options.is_claim_checked = !is_restart || accept_data_loss;
+    options.claim_lease = (!is_restart || accept_data_loss).then(Lease::grant);
     home.serve(&file, &options)
 }
 

@@ -31,7 +31,7 @@ use crate::{
 use lockstep_frontend::{Commands, Frontend, History, LeaderHint, LogClock, Server, Shape};
 use lockstep_platform::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
-    membership::{Claim, Membership, MembershipError, Replacement, Replacements},
+    membership::{Claim, Lease, Membership, MembershipError, Replacement, Replacements},
     reactor::Reactor,
     security::{self, Gossip, Keyring, LiveIdentity},
 };
@@ -50,8 +50,8 @@ pub struct NodeOptions {
     /// Whether the cluster has just said that the node's group has no data: it is [joining](lockstep_model::standby),
     /// or has retired.
     pub is_joining: bool,
-    /// Whether the folder's claim has just been found safe, so that peers may learn of it from this node.
-    pub is_claim_checked: bool,
+    /// Granted when the folder's claim was found safe. Peers learn of the claim from this node only while it holds.
+    pub claim_lease: Option<Lease>,
     pub invitation: Invitation,
     pub protection: Protection,
     /// `None` listens on the addresses that others dial.
@@ -67,7 +67,7 @@ impl NodeOptions {
             trust_disk: false,
             adopt_log: false,
             is_joining: false,
-            is_claim_checked: false,
+            claim_lease: None,
             invitation: Invitation::default(),
             protection,
             listen: None,
@@ -343,8 +343,8 @@ fn protect(
 }
 
 /// Makes the folder the home of its node, at the addresses in `node`, unless `announce` fails. The cluster hears
-/// of the claim from `announce`, or else once [`run_node`] is called with [`NodeOptions::is_claim_checked`]. Any log in the
-/// folder is an earlier incarnation's from then on, and is not trusted.
+/// of the claim from `announce`, or else once [`run_node`] is called with a [`NodeOptions::claim_lease`].
+/// Any log in the folder is an earlier incarnation's from then on, and is not trusted.
 pub fn claim_name<E: From<NodeError>>(
     cluster: &ClusterFile,
     options: &NodeOptions,
@@ -402,7 +402,7 @@ pub fn claimed_address(
 /// What the folder knows of machines, if it may run with this cluster file. Changes nothing.
 fn membership(cluster: &ClusterFile, options: &NodeOptions) -> Result<Membership, NodeError> {
     let mut membership = Membership::load(&options.folder, options.name)?;
-    membership.is_claim_checked = options.is_claim_checked;
+    membership.claim_lease = options.claim_lease;
     membership.check_mine()?;
     membership.follow(&cluster.nodes)?;
     Ok(membership)

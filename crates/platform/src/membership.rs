@@ -92,7 +92,7 @@ pub struct Claim {
 
 /// A node's offer to take a claim from `lockstep replace`, which gets it before checking that the claim is safe.
 /// Only the process that gave it judges it, by its own clock. So no pause or delay elsewhere makes old checks count.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Lease {
     process: u64,
     /// Since the process's first lease.
@@ -139,7 +139,7 @@ impl Rejection {
             Rejection::NotAtItsAddress => format!(
                 "{peer} refuses it, because it is not what answers when {peer} dials its name. Its \
                  folder may be a copy, or its peer port may be closed to {peer}. If its `lockstep \
-                 replace` never took effect, stop it, or run that again"
+                 replace` never took effect, stop it, and run that again if it is still wanted"
             ),
             Rejection::OtherSite => format!(
                 "it ignores {peer}, because one of the two folders has run in a copy of the \
@@ -254,8 +254,8 @@ pub struct Membership {
     is_applying_again: bool,
     /// See [`Stored::has_been_heard`].
     has_been_heard: bool,
-    /// Whether `lockstep replace` has just found the claim safe, in this process.
-    pub is_claim_checked: bool,
+    /// Granted when `lockstep replace` found the claim safe. While it holds, the node may offer the claim as news.
+    pub claim_lease: Option<Lease>,
     /// Whether a stored flag has changed since the file was written.
     needs_storing: bool,
     /// Whether the folder was empty when this process began, and no peer's news has been heard since.
@@ -309,7 +309,7 @@ impl Membership {
             here: None,
             is_applying_again,
             has_been_heard,
-            is_claim_checked: false,
+            claim_lease: None,
             needs_storing: false,
             is_blank: layout.is_none(),
             forgotten: None,
@@ -426,8 +426,8 @@ impl Membership {
     pub fn greeting(&self, to: NodeId) -> Option<Greeting> {
         let layout = self.layout()?;
         // The checks behind an unheard claim may be long out of date, so no peer may take it on this node's word.
-        let is_stale =
-            !self.is_claim_checked && self.unheard_claim().is_some_and(|it| !is_join(it));
+        let is_stale = self.unheard_claim().is_some_and(|it| !is_join(it))
+            && !self.claim_lease.is_some_and(|it| it.holds());
         let is_listed = layout.is_listed(&self.fence, to) && !is_stale;
         Some(Greeting::new(&self.fence, layout.site, self.process, is_listed))
     }
@@ -536,6 +536,34 @@ mod tests {
         assert!(lease.holds());
         assert!(!Lease { process: !lease.process, ..lease }.holds());
         assert!(!Lease { until: lease.until - Lease::LIFETIME, ..lease }.holds());
+    }
+
+    #[test]
+    fn a_claim_is_offered_only_under_a_lease_or_once_a_peer_has_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let node = |name: &str, at: &str| NodeEntry {
+            name: name.parse().unwrap(),
+            api: format!("{at}:1"),
+            peer: format!("{at}:2"),
+        };
+        let file = [node("seq-0-0", "a"), node("seq-0-1", "b")];
+        let load = || Membership::load(folder.path(), file[1].name).unwrap();
+        let offers = |it: &Membership| it.greeting(file[0].name).unwrap().is_listed;
+        let mut membership = load();
+        for host in ["c", "d"] {
+            let claim = membership.claim(node("seq-0-1", host), Claim::default(), &file).unwrap();
+            membership.store_news().unwrap();
+            assert!(!offers(&load()));
+            let lease = Lease::grant();
+            membership.claim_lease = Some(lease);
+            assert!(offers(&membership));
+            membership.claim_lease = Some(Lease { until: Duration::ZERO, ..lease });
+            membership.hear(Vec::new());
+            assert!(!offers(&membership));
+            membership.hear(vec![claim]);
+            membership.store_news().unwrap();
+            assert!(offers(&load()));
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::{io::Write, net, time::Instant};
 
 use bytes::Bytes;
 use lockstep_model::Topology;
-use lockstep_platform::membership::{Claim, MembershipError};
+use lockstep_platform::membership::{Claim, Lease, MembershipError};
 use tempfile::TempDir;
 
 use super::*;
@@ -32,7 +32,8 @@ impl End {
         folder: TempDir,
     ) -> End {
         let (reactor, name) = (Reactor::new().unwrap(), cluster.nodes[index].name);
-        let membership = Membership::load(folder.path(), name).unwrap();
+        let mut membership = Membership::load(folder.path(), name).unwrap();
+        membership.claim_lease = Some(Lease::grant());
         let mut transport =
             Transport::new(cluster.clone().into(), name, membership, listener, &reactor).unwrap();
         transport.settle(Default::default()).unwrap();
@@ -48,7 +49,6 @@ impl End {
         node.peer = listener.local_addr().unwrap().to_string();
         let mut membership = Membership::load(folder.path(), node.name).unwrap();
         membership.claim(node, Default::default(), &cluster.nodes).unwrap();
-        membership.is_claim_checked = true;
         membership.store_news().unwrap();
         End::in_folder(cluster, index, listener, folder)
     }
@@ -372,7 +372,6 @@ fn a_node_that_remembers_a_former_replacement_finds_the_next_by_its_cluster_file
     let (node, folder) = (cluster.nodes[0].clone(), TempDir::new().unwrap());
     let mut membership = Membership::load(folder.path(), node.name).unwrap();
     membership.claim(node, Claim { earlier: 1, ..Claim::default() }, &cluster.nodes).unwrap();
-    membership.is_claim_checked = true;
     membership.store_news().unwrap();
     let mut next = End::in_folder(&cluster, 0, first, folder);
     let mut peer = End::in_folder(&cluster, 1, second, peer.folder);
