@@ -21,13 +21,17 @@ and looks again on the core's thread. If nodes gave leases and none confirms the
 
 **Cost.** One more call, `Recovery.Announce`. A repeated `replace` waits up to 3 s longer for silent nodes before it starts its own.
 
-**What is left.** Nodes of 0.2.0 take no announcement, nor do those whose table of tokens is unconfirmed. They hear the claim from the new machine.
-If no other node answers, only the command checks the age. A claim that its witnesses have stored also takes effect late, if they and the new machine all stop before they have told anyone.
-Neither has a test.
+**Fourth try: claims that no node has stored.** Nodes of 0.2.0 take no announcement, nor do those whose table of tokens is unconfirmed, and the `replace` of 0.2.0 makes none. Such a claim still took effect whenever its machine first reached a peer.
+At first `node` asked the API about the claim if its folder had never joined. That missed nodes without a token, folders that were brought along, and a command that was left running.
 
-**A claim that 0.2.0's `replace` left unheard** took effect when its folder was started with `lockstep node`. No receiver can tell it from a new one of 0.2.0. So if the folder has never joined, `node` now asks the cluster as a repeated `replace` does,
-and refuses a claim that is not in force (`old_unheard_replace.py`). It still takes effect if the cluster cannot be asked, as without a token, or if the folder was brought along from the old machine (`CASE=moved_folder`).
-Such a folder looks like that of every sound replacement, and asking would delay each of their restarts by seconds beside a silent node.
+Now a folder records that a peer has taken it for its claim's holder. Until then, only the `replace` that has made the checks offers the claim as news, and only for 20 s. Any other process greets as if it had only remembered its peer's address,
+and no release takes a claim from such a caller. Peers that know the claim hear it, and the others refuse it as they do a copy.
 
-**A try that is not in this release.** A folder recorded that a peer had taken it for its claim's holder. Until then, any process but the `replace` that had made the checks greeted as if it had only remembered its peer's address, so no peer took its claim.
-`CASE=moved_folder` then passed once. The other tests of replacements were not run in time.
+Release 0.2.0 ignores the record, and drops it when it writes the file. So a claim that 0.2.0 makes never inherits it, and a sound replacement that has run 0.2.0 gets it back from the first peer that knows its claim.
+
+`old_unheard_replace.py` in both cases and `cut_off_replace.py` show it. `replacements_roll_both_ways.py` guards the sound replacements.
+
+*Cost.* One more write of `membership`. A replacement that has not been heard on this release waits until a node that knows its claim is up. If none is left, repeat its `replace` with `--accept-data-loss`.
+
+**What no release can change.** A machine that itself still runs 0.2.0 offers its claim as before, in the very bytes of a sound `replace` of 0.2.0, which must keep working.
+And a claim is in force once a running node has stored it. If those nodes and the new machine all stop before they have told anyone, the others learn of it late, as they would of any news.
