@@ -12,15 +12,16 @@ The aim was 20,000 seeds with no failure. Time ran out after 8,000, of which 9 f
 |---|---|
 | [The sent log's bound](t1-sent-log-bound.md) | 120002998, 130003425, 130004792, 130007683 |
 | The inbox's bound, presumably by [remnants](t1-remnants-beyond-the-inbox.md) | 120000196 |
-| [A move never applies its page](t1-page-is-never-applied.md) | 120002900 |
+| [A move never applies its page](h84-page-is-never-applied.md), fixed | 120002900 |
 | [A claimed time is refused](r36-listed-time-is-refused.md), fixed | 120003612, 130002895, 130004034, 130007137 |
 | [A check misses a lost segment](r37-check-misses-early-loss.md), fixed | 130001648 |
 | [A restore to the end is refused](r38-end-refused-before-first-promise.md), fixed | 130007542 |
 | Slow readers | 130001786 |
 
-Each kind that is open has an expected failure. Those of the move and the slow readers name seeds, in `crates/sim/tests/open_seeds.rs`, so a change to a core may need other seeds. None was tried on real processes.
+Each kind that is open has an expected failure. None was tried on real processes.
 A seed that no text describes was sorted by its message alone.
 
-**Slow readers.** In 130001786, the simulator's own readers did not catch up in 30 s. It divides the limits by 4,096, as seeds 493 and 92002437 did, and its load keeps overflowing a change log of 3 KB.
+**Slow readers.** In 130001786, the simulator's own readers did not catch up in 30 s. The check was at fault. A page holds about one record there, and the reader of snapshots rests for up to a second after one page in twenty.
+It spent 11 s on an older snapshot, and 19 s on the one that counted, nearly all of that resting. The readers of changes were at the head throughout. From 15 s into that wait the reader now takes no rests. The limit is still 30 s.
 
 Of the earlier seeds, 91000346 [still fails](t1-write-beyond-the-notes.md) on the first build. Seeds 249, 493 and 92002437 pass on it, but no fix was made for them.

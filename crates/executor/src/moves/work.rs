@@ -54,6 +54,14 @@ pub struct Progress {
     pub is_suspect: bool,
 }
 
+impl Progress {
+    /// The key of the row that is to be applied next.
+    pub fn next_key(&self) -> Option<&[u8]> {
+        let (items, ..) = self.applying.as_ref()?;
+        if let Item::Row(key, _) = items.front()? { Some(key) } else { None }
+    }
+}
+
 /// What a task needs before it can go on.
 pub enum Pending {
     /// One that has the writes of every task up to this epoch.

@@ -298,13 +298,15 @@ impl Scheduler {
             true => Pin::Nothing,
             false => self.locks.pin_of(tag),
         };
+        let moving = Vec::from_iter(self.move_tasks.next_keys());
         cache.evict(
             |tag| match pin_of(tag) {
                 // The queues of timers are read all the time, without locks.
                 Pin::Nothing if timer::is_queue(tag) => Pin::SomeKeys,
+                Pin::Nothing if moving.iter().any(|key| *tag_of(key) == **tag) => Pin::SomeKeys,
                 pin => pin,
             },
-            is_locked,
+            |key| is_locked(key) || moving.contains(&key),
             self.tuning.max_eviction_steps,
             counters,
         );

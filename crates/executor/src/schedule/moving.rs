@@ -97,6 +97,11 @@ impl MoveTasks {
         lasts.max().map(|&(_, id)| id)
     }
 
+    /// The rows that tasks will apply next. No lock keeps them in the cache, and one row may take several loads.
+    pub fn next_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.progress.values().filter_map(Progress::next_key)
+    }
+
     /// Whether a task on any of these slots must queue.
     #[inline]
     pub fn locks_any<I: Iterator<Item = Slot>>(&self, slots: impl Fn() -> I) -> bool {

@@ -48,6 +48,8 @@ pub struct Backups {
     ledger: Ledger,
     /// Set while a backup catches up after the load has overflowed the change logs.
     pub pauses_load: bool,
+    /// From then on, those who copy snapshots take no rests, which would count against the replicas.
+    hurry_at: Micros,
 }
 
 struct Reader {
@@ -93,6 +95,7 @@ impl Backups {
             uploads: Uploads::new(scenario),
             ledger: Ledger::default(),
             pauses_load: false,
+            hurry_at: Micros::MAX,
             hosts: BTreeMap::new(),
             read: vec![Vec::new(); scenario.topology.partitions.into()],
         }
@@ -159,6 +162,7 @@ impl World {
         };
         let rest_us = match reader.task {
             Task::Follow { strays: false, .. } => 0,
+            Task::Copy(..) if now >= self.backups.hurry_at => 0,
             _ => self.backups.dice.spread(10 * MS, SECOND),
         };
         self.backups.readers.insert(at, Reader { asked: None, due: now + rest_us, ..reader });
@@ -271,6 +275,7 @@ impl World {
             return;
         }
         let head = self.head();
+        self.backups.hurry_at = self.now + 15 * SECOND;
         self.demand("every partition has given its changes and a snapshot", |world| {
             world.backups.readers.iter().all(|reader| match reader.task {
                 Task::Follow { cursor, strays } => {
@@ -279,6 +284,7 @@ impl World {
                 Task::Copy(_, checked) => checked >= Some(head),
             })
         });
+        self.backups.hurry_at = Micros::MAX;
         self.demand("no replica lacks changes that a sibling has", |world| {
             world.scenario.topology.replicas().all(|node| !world.could_fill_gap(node))
         });
