@@ -94,27 +94,17 @@ func (c *Client) Feed(cursor string, filter FeedFilter) *Feed {
 // history_changed if the feed cannot go on from the cursor. After any error, the feed stays where it was.
 func (f *Feed) Next(ctx context.Context) (*FeedPage, error) {
 	for {
-		if f.route == nil {
-			f.route = f.routes.forFeed(f.failed)
-		}
-		if f.route == nil || f.routes.open.Err() != nil {
+		if f.routes.open.Err() != nil {
 			return nil, failure(verdict(pb.Status_STATUS_REFUSED, "closed", "the client has been closed", false), nil)
 		}
-		call, checked := f.routes.marked(f.routes.named(ctx, f.route.node.Name))
-		attempt, cancel := context.WithTimeout(call, f.timeout)
-		asked := time.Now()
-		page, err := pb.NewFeedClient(f.route.conn).ReadFeed(attempt, f.request)
-		cancel()
-		if err == nil || status.Code(err) == codes.DeadlineExceeded {
-			f.timeout = clamp(4*time.Since(asked), feedPageTimeout, feedPageTimeoutMax)
-		}
-		if err == nil {
-			f.routes.hearMark(page.History, checked)
-			f.request.Cursor = page.Cursor
-			return feedPage(page), nil
-		}
-		if code, isFinal := feedRefusals[status.Code(err)]; isFinal {
-			return nil, failure(verdict(pb.Status_STATUS_REFUSED, code, status.Convert(err).Message(), false), nil)
+		if f.route = f.routes.forFeed(f.route, f.failed); f.route != nil {
+			page, err := f.read(ctx)
+			if err == nil {
+				return page, nil
+			}
+			if code, isFinal := feedRefusals[status.Code(err)]; isFinal {
+				return nil, failure(verdict(pb.Status_STATUS_REFUSED, code, status.Convert(err).Message(), false), nil)
+			}
 		}
 		if refusal := f.routes.refusalOfHistory(); refusal != nil && f.routes.isLost() {
 			return nil, failure(refusal, nil)
@@ -129,12 +119,36 @@ func (f *Feed) Next(ctx context.Context) (*FeedPage, error) {
 	}
 }
 
-// forFeed picks a sequencer at random, and if possible one that serves and has not just failed.
-func (rs *routes) forFeed(failed *route) (chosen *route) {
+func (f *Feed) read(ctx context.Context) (*FeedPage, error) {
+	call, checked := f.routes.marked(f.routes.named(ctx, f.route.node.Name))
+	attempt, cancel := context.WithTimeout(call, f.timeout)
+	defer cancel()
+	asked := time.Now()
+	page, err := pb.NewFeedClient(f.route.conn).ReadFeed(attempt, f.request)
+	if err == nil || status.Code(err) == codes.DeadlineExceeded {
+		f.timeout = clamp(4*time.Since(asked), feedPageTimeout, feedPageTimeoutMax)
+	}
+	if err != nil {
+		return nil, err
+	}
+	f.routes.hearMark(page.History, checked)
+	f.request.Cursor = page.Cursor
+	return feedPage(page), nil
+}
+
+// forFeed keeps the current route while that is usable. Otherwise it picks a usable one at random,
+// and if possible one that serves and has not just failed.
+func (rs *routes) forFeed(current, failed *route) (chosen *route) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	for _, chosen = range rs.all {
-		if chosen != failed && !chosen.behind {
+	if current != nil && current.isUsable() {
+		return current
+	}
+	for _, r := range rs.all {
+		if !r.isUsable() {
+			continue
+		}
+		if chosen = r; r != failed && !r.behind {
 			break
 		}
 	}

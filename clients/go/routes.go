@@ -171,8 +171,7 @@ func (rs *routes) pick(home int, out map[*route]bool, last *route) *route {
 	}
 	var best *route
 	for _, r := range rs.all {
-		// A call that fails leaves doubt, so none is made without a connection.
-		if out[r] || !r.isKnown || r.conn.GetState() != connectivity.Ready {
+		if out[r] || !r.isUsable() {
 			continue
 		}
 		if best == nil || r.cost(home, last) < best.cost(home, last) {
@@ -186,6 +185,11 @@ func (rs *routes) pick(home int, out map[*route]bool, last *route) *route {
 		best.silentSince = now
 	}
 	return best
+}
+
+// isUsable needs routes.mu. A call that fails leaves doubt, so none is made without a connection.
+func (r *route) isUsable() bool {
+	return r.isKnown && r.conn.GetState() == connectivity.Ready
 }
 
 // cost ranks a route. Whatever ailed the last one tried may ail its lane, or its zone.

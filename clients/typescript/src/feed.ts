@@ -7,7 +7,7 @@ import { Code } from "./connection.js";
 import * as pb from "./lockstep/v1/feed_pb.js";
 import type { CallError } from "./node.js";
 import { count, type Data, each, encode, known, text } from "./operation.js";
-import type { Route, Routes } from "./routes.js";
+import { isUsable, type Route, type Routes } from "./routes.js";
 
 // A sequencer itself waits for a second if there is nothing new, and longer for a silent partition.
 const PAGE_TIMEOUT_MS = 8000;
@@ -69,7 +69,7 @@ export async function* pages(
   let failed: Route | undefined;
   let timeoutMs = PAGE_TIMEOUT_MS;
   while (routes.isOpen) {
-    route ??= routes.pick(undefined, [], failed);
+    if (!route || !isUsable(route)) route = routes.pick(undefined, [], failed);
     if (!route && routes.historyChanged) throw failure(routes.historyChanged);
     const askedMs = performance.now();
     const checked = routes.mark;

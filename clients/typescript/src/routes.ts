@@ -116,10 +116,8 @@ export class Routes {
     const home = partition === undefined ? undefined : partition % this.#shape.lanes;
     let best: Route | undefined;
     for (const route of this.#all) {
-      // A call that fails leaves doubt, so none is made without a connection.
       const isBetter = !best || cost(route, home, last) < cost(best, home, last);
-      if (isBetter && !out.includes(route) && route.node.checkReady() && isKnown(route))
-        best = route;
+      if (isBetter && !out.includes(route) && isUsable(route)) best = route;
     }
     return out.length > 0 && best && isUnfit(best) ? undefined : best;
   }
@@ -279,6 +277,11 @@ export class Routes {
       this.#usualWaitMs += (waitMs - this.#usualWaitMs) / 16;
     }
   }
+}
+
+/** A call that fails leaves doubt, so none is made without a connection. */
+export function isUsable(route: Route): boolean {
+  return route.node.checkReady() && isKnown(route);
 }
 
 function isKnown(route: Route): boolean {

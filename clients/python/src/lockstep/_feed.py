@@ -65,7 +65,7 @@ async def pages(routes: Routes, request: feed_pb.FeedRequest) -> AsyncIterator[F
     took_s = 0.0
     routes.check_owner()
     while routes.open:
-        if route := route or routes.pick(None, (), failed):
+        if route := route if route and route.is_usable else routes.pick(None, (), failed):
             # A slow link must also carry the rest of a page that was given up.
             timeout_s = min(max(4 * took_s, PAGE_TIMEOUT_S), MAX_PAGE_TIMEOUT_S)
             asked, checked = monotonic(), routes.mark.text

@@ -57,6 +57,11 @@ class Route:
     silent_since: float = 0
     """When it last answered, or began to owe."""
 
+    @property
+    def is_usable(self) -> bool:
+        """A call that fails leaves doubt, so none is made without a connection."""
+        return self.is_known and self.node.connected
+
     def cost(self, home: int | None, last: "Route | None") -> tuple[object, ...]:
         """Whatever ailed the last route tried may ail its lane, or its zone."""
         shared = last and (self.info.lane == last.info.lane, self.info.zone == last.info.zone)
@@ -231,10 +236,8 @@ class Routes:
             route.quiet |= monotonic() - route.silent_since >= self.quiet_after_s
         if not all(route.quiet or route.behind for route in out):
             return None
-        # A call that fails leaves doubt, so none is made without a connection.
         ranked = sorted(self._all.values(), key=lambda route: route.cost(home, last))
-        free = (route for route in ranked if route.is_known and route not in out)
-        best = next((route for route in free if route.node.connected), None)
+        best = next((route for route in ranked if route not in out and route.is_usable), None)
         return None if out and best and (best.quiet or best.behind) else best
 
     def send(self, route: Route, copy: pb.Request) -> asyncio.Future[pb.Answer]:
