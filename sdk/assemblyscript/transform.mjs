@@ -1,8 +1,7 @@
 // @ts-check
 // Runs inside the compiler. It makes `== null` work on `Bytes`, checks the templates of `text`, the
-// arguments of `slice` and `decimal`, and the types of procedures and keys,
-// keeps functions' names for traps, and adds
-// to the compiler's errors what to write instead.
+// arguments of `slice` and `indexOf`, and the types of procedures and keys, gives unsigned amounts the
+// right sign, keeps functions' names for traps, and adds to the compiler's errors what to write instead.
 
 import { createRequire } from "node:module";
 import { argv } from "node:process";
@@ -18,6 +17,10 @@ const asc = await import(new URL("dist/assemblyscript.js", pathToFileURL(compile
 /** @type {[RegExp, string][]} */
 const ADVICE = [
   [/^User-defined: .*\.slice\(/s, "does not count from the end. For -1, write bytes.length - 1."],
+  [
+    /^User-defined: .*\.indexOf\(/s,
+    "finds one ASCII character. For more, search bytes.toString().",
+  ],
   [/^Ambiguous operator .*Bytes\./, 'Compare with text("...").'],
   [/^Type '\S*String' .* '\S*Bytes/, 'Write text("...").'],
   [/^Type '[iu]\d+' .* '\S*Bytes/, "Write decimal(number)."],
@@ -38,16 +41,23 @@ export default class {
   /** @param {import("assemblyscript").Parser} parser */
   afterParse(parser) {
     const all = parser.sources.filter((it) => !it.isLibrary).map((it) => [...descendants(it)]);
-    const exported = exportedNamesOfText(all);
-    parser.sources.find((it) => it.internalPath === "~lib/number")?.statements.forEach(markU64);
+    parser.sources
+      .find((it) => it.internalPath === "~lib/number")
+      ?.statements.forEach(markUnsigned);
+    const [exportedText, exportedDecimal] = ["text", "decimal"].map((it) => exportedNames(all, it));
+    const exportedSums = ["db", "checkedAdd", "checkedMul"].map((it) => exportedNames(all, it));
     for (const nodes of all) {
-      const names = importedNames(nodes, exported);
-      const decimals = importedNames(
-        nodes.filter(importsKit).flatMap(withParts),
-        new Set(["decimal"]),
-      );
+      const names = importedNames(nodes, exportedText);
+      const decimals = importedNames(nodes, exportedDecimal);
+      const sums = exportedSums.flatMap((it) => importedNames(nodes, it));
+      const takeAmounts = [
+        ...decimals,
+        ...sums.flatMap((it) => [it, `${it}.add`, `${it}.deposit`]),
+      ];
       for (const node of nodes) {
-        if (node instanceof asc.CallExpression) refuseNegativePlaces(node);
+        if (node instanceof asc.CallExpression) refuseWrongSearches(node);
+        if (node instanceof asc.CallExpression && isOneOf(takeAmounts, node.expression))
+          node.args.flatMap(terms).forEach(widenNegated);
         if (node instanceof asc.CallExpression && isOneOf(decimals, node.expression))
           tellSign(node);
         if (node instanceof asc.BinaryExpression) compareAddresses(node);
@@ -98,11 +108,12 @@ function* descendants(node) {
 }
 
 /**
- * The names under which any file exports `text`.
+ * The names under which any file exports one of the kit's.
  * @param {Node[][]} files
+ * @param {string} original
  */
-function exportedNamesOfText(files) {
-  const exported = new Set(["text"]);
+function exportedNames(files, original) {
+  const exported = new Set([original]);
   for (let known = 0; known < exported.size;) {
     known = exported.size;
     for (const nodes of files) {
@@ -125,8 +136,8 @@ function importedNames(nodes, exported) {
   return nodes.flatMap((node) => {
     const namespace = node instanceof asc.ImportStatement && node.namespaceName?.text;
     if (namespace) return [...exported].map((name) => `${namespace}.${name}`);
-    const isText = node instanceof asc.ImportDeclaration && exported.has(node.foreignName.text);
-    return isText ? [node.name.text] : [];
+    const isWanted = node instanceof asc.ImportDeclaration && exported.has(node.foreignName.text);
+    return isWanted ? [node.name.text] : [];
   });
 }
 
@@ -203,14 +214,50 @@ function problemWith(template, parts) {
   return `The template needs one argument for each \`%\`, so ${places} and not ${parts}. For a percent sign, pass text("%").`;
 }
 
-/** @param {Node} node */
-function importsKit(node) {
-  return node instanceof asc.ImportStatement && node.path.value === "lockstep";
+/**
+ * An expression, and all that it is made of by parentheses and arithmetic.
+ * @param {Node} node
+ * @returns {Node[]}
+ */
+function terms(node) {
+  const arithmetic = [asc.Token.Plus, asc.Token.Minus, asc.Token.Asterisk, asc.Token.Slash];
+  if (node instanceof asc.ParenthesizedExpression) return [node, ...terms(node.expression)];
+  if (node instanceof asc.TernaryExpression)
+    return [node, ...terms(node.ifThen), ...terms(node.ifElse)];
+  if (node instanceof asc.BinaryExpression && arithmetic.includes(node.operator))
+    return [node, ...terms(node.left), ...terms(node.right)];
+  return [node];
 }
 
-/** @param {Node} node */
-function withParts(node) {
-  return [node, ...descendants(node)];
+/**
+ * @param {Node} node
+ * @returns {node is import("assemblyscript").UnaryPrefixExpression}
+ */
+function isNegation(node) {
+  return node instanceof asc.UnaryPrefixExpression && node.operator === asc.Token.Minus;
+}
+
+/**
+ * The negative of a `u32` is a large `u32`, so a debit would become a credit.
+ * @param {Node} node
+ */
+function widenNegated(node) {
+  const { Node } = asc;
+  if (!isNegation(node) || node.operand instanceof asc.LiteralExpression) return;
+  const { operand, range } = node;
+  const negated = [builtin("i64", operand), operand].map((it) =>
+    Node.createUnaryPrefixExpression(asc.Token.Minus, it, range),
+  );
+  const isShort = hasMethod(operand, "isShortUnsigned");
+  become(node, Node.createTernaryExpression(isShort, negated[0], negated[1], range));
+}
+
+/**
+ * @param {Node} node
+ * @param {Node} other
+ */
+function become(node, other) {
+  Object.setPrototypeOf(Object.assign(node, other), Object.getPrototypeOf(other));
 }
 
 /**
@@ -225,7 +272,7 @@ function builtin(name, argument) {
 
 /**
  * The compiler takes a `u64` for an `i64` without a word. `isSigned` would evaluate the number
- * a second time, and `isDefined` does not.
+ * a second time, and `isDefined` does not. A negation or a difference keeps its sign.
  * @param {import("assemblyscript").CallExpression} call
  */
 function tellSign(call) {
@@ -233,25 +280,28 @@ function tellSign(call) {
   const { expression, args, range } = call;
   const [number] = args;
   if (!number || args.length > 1) return;
+  if (terms(number).some((it) => "operator" in it && it.operator === asc.Token.Minus)) return;
   const name = Node.createIdentifierExpression("unsigned", range);
   const unsigned = Node.createPropertyAccessExpression(expression, name, range);
+  const [isKits, isU64] = [hasMethod(expression, "unsigned"), hasMethod(number, "isU64")];
   const choice = Node.createTernaryExpression(
-    hasMethod(number, "isU64"),
+    Node.createBinaryExpression(asc.Token.Ampersand_Ampersand, isKits, isU64, range),
     Node.createCallExpression(unsigned, null, args, range),
     Node.createCallExpression(expression, null, args, range),
     range,
   );
-  Object.setPrototypeOf(Object.assign(call, choice), Object.getPrototypeOf(choice));
+  become(call, choice);
 }
 
 /**
- * Gives `u64` a method by which `tellSign` knows it.
+ * Gives each unsigned type a method by which it can be known.
  * @param {Node} node
  */
-function markU64(node) {
-  if (!(node instanceof asc.ClassDeclaration) || node.name.text !== "U64") return;
+function markUnsigned(node) {
+  if (!(node instanceof asc.ClassDeclaration) || !/^U(\d+|size)$/.test(node.name.text)) return;
+  const mark = node.name.text === "U64" ? "isU64" : "isShortUnsigned";
   const method = node.members.find((it) => it.name.text === "toString");
-  const name = asc.Node.createIdentifierExpression("isU64", node.range);
+  const name = asc.Node.createIdentifierExpression(mark, node.range);
   if (method) node.members.push(Object.assign(Object.create(method), { name }));
 }
 
@@ -267,17 +317,22 @@ function hasMethod(value, method) {
 
 /**
  * A string's `slice(0, -1)` counts from the end, but the host takes a negative place for a large one.
+ * And a string's `indexOf` finds any text, but the host one byte.
  * @param {import("assemblyscript").CallExpression} call
  */
-function refuseNegativePlaces({ expression: method, args, range }) {
-  const { Node, Token } = asc;
-  if (!(method instanceof asc.PropertyAccessExpression) || method.property.text !== "slice") return;
+function refuseWrongSearches({ expression: method, args, range }) {
+  const { Node } = asc;
+  if (!(method instanceof asc.PropertyAccessExpression)) return;
   const isBytes = hasMethod(method.expression, "isName");
   // It prints the source of the call.
   const error = builtin("ERROR", Node.createNullExpression(range));
-  for (const [at, place] of args.entries()) {
-    if (!(place instanceof asc.UnaryPrefixExpression) || place.operator !== Token.Minus) continue;
-    const refused = Node.createCommaExpression([error, place], range);
-    args[at] = Node.createTernaryExpression(isBytes, refused, place, range);
+  for (const [at, argument] of args.entries()) {
+    const bare = terms(argument).find((it) => !(it instanceof asc.ParenthesizedExpression));
+    const isLong = bare instanceof asc.StringLiteralExpression && !/^\p{ASCII}$/u.test(bare.value);
+    const name = method.property.text;
+    if (!((name === "slice" && bare && isNegation(bare)) || (name === "indexOf" && isLong)))
+      continue;
+    const refused = Node.createCommaExpression([error, argument], range);
+    args[at] = Node.createTernaryExpression(isBytes, refused, argument, range);
   }
 }

@@ -2,8 +2,10 @@
 
 `Set<Bytes>` misses an item that is listed twice; `import * as` skips the check of templates;
 `random.between` traps on a wide span; and a procedure that returns `true` or 1 answers with its
-first argument; `slice(0, -1)` keeps the last byte; and `decimal` prints a large `u64` as negative.
-A failed build counts as a fix. It needs `npm ci` in examples/marketplace.
+first argument; `slice(0, -1)` keeps the last byte; `decimal` prints a large `u64` as negative;
+`indexOf` looks for the first character alone; and a debit of a `u32` is a credit. A negative result
+of `u64`s must keep its sign. A failed build counts as a fix.
+It needs `npm ci` in examples/marketplace.
 CONTROL=1 writes each in a way that works.
 """
 
@@ -18,7 +20,8 @@ from common import BINARY, conclude
 
 COMPILER = os.path.abspath("examples/marketplace/node_modules/assemblyscript/bin/asc.js")
 IMPORTS = """import * as kit from "lockstep";
-import { Args, Bytes, decimal, random, text } from "lockstep";"""
+import { Args, Bytes, db, decimal, random, text } from "lockstep";
+import { print } from "./other";"""
 # The return type and body, those of the control, and the right result for `axe axe`.
 CASES = {
     "set": (
@@ -42,12 +45,38 @@ CASES = {
         "ax",
     ),
     "unsigned": (
-        "Bytes { let n: u64 = 1; decimal(n--); return decimal(n - 1); }",
+        "Bytes { let n: u64 = 1; decimal(n--); n--; return decimal(n); }",
         "Bytes { return text(u64.MAX_VALUE.toString()); }",
         "18446744073709551615",
     ),
+    "exported": (
+        "Bytes { return print(u64.MAX_VALUE); }",
+        "Bytes { return text(u64.MAX_VALUE.toString()); }",
+        "18446744073709551615",
+    ),
+    "difference": (
+        'Bytes { const p: u64 = 30; return text("% %", decimal(-p), decimal(p - 40)); }',
+        'Bytes { const p: i64 = 30; return text("% %", decimal(-p), decimal(p - 40)); }',
+        "-30 -10",
+    ),
+    "debit": (
+        "Bytes { let p: u32 = 15; return decimal(db.add(args[0], -(p++) * 2) + -p); }",
+        "Bytes { let p: i64 = 15; return decimal(db.add(args[0], -(p++) * 2) + -p); }",
+        "-46",
+    ),
+    "parentheses": (
+        "Bytes { return args[0].slice(0, (-1)); }",
+        "Bytes { return args[0].slice(0, (-1 + args[0].length)); }",
+        "ax",
+    ),
+    "search": (
+        'Bytes { return decimal(text("a:b::c").indexOf("::")); }',
+        'Bytes { return decimal("a:b::c".indexOf("::")); }',
+        "3",
+    ),
     "number": ("i32 { return 1; }", "Bytes { return decimal(1); }", "1"),
 }
+MUST_BUILD = {"unsigned", "exported", "difference", "debit"}
 
 
 def run(*arguments):
@@ -61,6 +90,7 @@ with tempfile.TemporaryDirectory() as folder:
     os.chdir("shop")
     os.mkdir("node_modules")
     os.symlink("../lockstep", "node_modules/lockstep")
+    Path("other.ts").write_text('export { decimal as print } from "lockstep";')
     for name, (pitfall, control, right) in CASES.items():
         for body in [control] if CONTROL else [control, pitfall]:
             Path("index.ts").write_text(f"{IMPORTS}\nexport function run(args: Args): {body}")
@@ -73,7 +103,8 @@ with tempfile.TemporaryDirectory() as folder:
                 "-o",
                 "shop.wasm",
             )
-            assert body == pitfall or not build.returncode, build.stderr
+            may_fail = body == pitfall and name not in MUST_BUILD
+            assert may_fail or not build.returncode, build.stderr
             if not build.returncode:
                 answer = json.loads(
                     run(BINARY, "try", "shop.wasm", "run", "axe", "axe", "--json").stdout
