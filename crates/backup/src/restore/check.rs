@@ -158,7 +158,7 @@ impl Sink for Count {
         Ok(())
     }
 
-    fn record(&mut self, _: IdempotencyRecord, _: LogTime) -> Result<()> {
+    fn record(&mut self, _: Slot, _: IdempotencyRecord, _: LogTime) -> Result<()> {
         Ok(())
     }
 }

@@ -47,8 +47,13 @@ pub struct Means {
 pub trait Sink {
     fn row(&mut self, slot: Slot, key: &[u8], value: &[u8]) -> Result<()>;
     fn receipt(&mut self, record: IdempotencyRecord, made_at: LogTime) -> Result<()>;
-    /// A record [without a slot](IdempotencyRecord::NO_SLOT) is for every partition.
-    fn record(&mut self, record: IdempotencyRecord, until: LogTime) -> Result<()>;
+    /// A record [without a slot](IdempotencyRecord::NO_SLOT) comes once for each partition that inherits slots
+    /// from its base, with one of those.
+    fn record(&mut self, slot: Slot, record: IdempotencyRecord, until: LogTime) -> Result<()>;
+    /// For a sink that fills several partitions.
+    fn partition_of(&self, _: Slot) -> PartitionId {
+        PartitionId(0)
+    }
 }
 
 pub struct Replay<'a> {

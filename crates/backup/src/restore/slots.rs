@@ -1,7 +1,7 @@
 //! Joins the bases' pages with what the logs did, slot by slot.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     sync::atomic::Ordering::Relaxed,
 };
@@ -123,15 +123,22 @@ impl<'a> Replay<'a> {
         for source in
             BTreeSet::from_iter(slots.iter().map(|it| self.plan.sources[usize::from(it.0)]))
         {
-            let reader = &mut readers[source];
+            let is_from_it = |slot: &Slot| self.plan.sources[usize::from(slot.0)] == source;
+            let heirs =
+                slots.iter().copied().filter(is_from_it).map(|it| (sink.partition_of(it), it));
+            let (heirs, reader) = (BTreeMap::from_iter(heirs), &mut readers[source]);
             while let Some((slot, stored)) = reader.next_if(|_| true)? {
                 let (record, until) = stored.to_model()?;
-                let counts = match slot {
-                    IdempotencyRecord::NO_SLOT => slotless.insert(record.id),
-                    _ => slots.contains(&slot) && self.plan.sources[usize::from(slot.0)] == source,
-                };
-                if counts && until >= self.time {
-                    sink.record(record, until)?;
+                if until < self.time {
+                    continue;
+                } else if slot == IdempotencyRecord::NO_SLOT {
+                    for (&partition, &slot) in &heirs {
+                        if slotless.insert((partition, record.id)) {
+                            sink.record(slot, record.clone(), until)?;
+                        }
+                    }
+                } else if slots.contains(&slot) && is_from_it(&slot) {
+                    sink.record(slot, record, until)?;
                 }
             }
         }
@@ -139,7 +146,7 @@ impl<'a> Replay<'a> {
             let mut later = self.logs.records.of(slot)?;
             while let Some(next) = later.pop()? {
                 let (record, until) = codec::decode(&next.value)?;
-                sink.record(record, until)?;
+                sink.record(slot, record, until)?;
             }
         }
         Ok(())

@@ -162,15 +162,13 @@ impl Sink for Router<'_> {
         self.send(slot, Item::Receipt(record, made_at), bytes)
     }
 
-    fn record(&mut self, record: IdempotencyRecord, until: LogTime) -> Result<()> {
-        let (slot, bytes) = (record.slot, record.outcome.len());
-        if slot == IdempotencyRecord::NO_SLOT {
-            return self
-                .queues
-                .values_mut()
-                .try_for_each(|it| it.push(Item::Record(record.clone(), until), bytes));
-        }
+    fn record(&mut self, slot: Slot, record: IdempotencyRecord, until: LogTime) -> Result<()> {
+        let bytes = record.outcome.len();
         self.send(slot, Item::Record(record, until), bytes)
+    }
+
+    fn partition_of(&self, slot: Slot) -> PartitionId {
+        self.placement.partition_of_slot(slot)
     }
 }
 

@@ -86,7 +86,7 @@ impl Sink for Found {
         Ok(())
     }
 
-    fn record(&mut self, record: IdempotencyRecord, until: LogTime) -> Result<()> {
+    fn record(&mut self, _: Slot, record: IdempotencyRecord, until: LogTime) -> Result<()> {
         self.ids.records.push(IdRecord::of(&record, until));
         Ok(())
     }
