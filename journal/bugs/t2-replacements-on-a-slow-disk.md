@@ -9,4 +9,4 @@ The median trade took 1.2 s, nearly all of it in the two logs' commits.
 
 **Not fixed.** The test is unchanged. `make test` runs the Rust tests after its other parts, since side by side they took the load to several times the number of cores.
 
-**Another failure, not traced.** `backups::only_a_backup_token_may_read_and_whatever_cannot_be_read_is_named` failed once, at `secure_shop.rs:54`, in `make test` on `c4a45df9`.
+**Another failure,** of `backups::only_a_backup_token_may_read…` on `c4a45df9`, was [H85](h85-token-change-in-election.md).

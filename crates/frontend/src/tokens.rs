@@ -60,7 +60,9 @@ pub async fn refresh(frontend: Arc<Frontend>) {
     loop {
         let next = Instant::now() + REFRESH_INTERVAL;
         // A copy that the catalog has not borne out may be false, and that cannot wait for room.
-        let desk = Desk { is_routine: desk.keyring.table().version == last_read.version, ..desk };
+        let is_routine = desk.keyring.table().version == last_read.version;
+        let purpose = if is_routine { Purpose::Routine } else { Purpose::Check };
+        let desk = Desk { purpose, ..desk };
         if let Ok(table) = desk.read(last_read.clone(), next, None).await {
             _ = config::list_revoked(&frontend, table.revoked()).await;
             last_read = table;
@@ -83,8 +85,16 @@ struct Desk<'a> {
     keyring: &'a Keyring,
     /// The date that its caller has given a change.
     sent_after_ms: Option<u64>,
-    /// Whether it serves a [`refresh`] that expects no news.
-    is_routine: bool,
+    purpose: Purpose,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    /// A [`refresh`] that expects no news.
+    Routine,
+    Check,
+    /// No client repeats one, so it waits out an election or a throttle here.
+    Change,
 }
 
 impl<'a> Desk<'a> {
@@ -100,7 +110,9 @@ impl<'a> Desk<'a> {
             Some(_) if !frontend.is_sequencer() => {
                 Err(wrong_node("not_a_sequencer", "this is a replica: ask a sequencer"))
             }
-            Some(keyring) => Ok(Desk { frontend, keyring, sent_after_ms: None, is_routine: false }),
+            Some(keyring) => {
+                Ok(Desk { frontend, keyring, sent_after_ms: None, purpose: Purpose::Check })
+            }
         }
     }
 
@@ -120,7 +132,7 @@ impl<'a> Desk<'a> {
     }
 
     fn dated(frontend: &'a Frontend, sent_after_ms: Option<u64>) -> Result<Desk<'a>, Denial> {
-        Ok(Desk { sent_after_ms, ..Desk::new(frontend)? })
+        Ok(Desk { sent_after_ms, purpose: Purpose::Change, ..Desk::new(frontend)? })
     }
 
     async fn create(&self, by: &Client, wanted: api::Token) -> Result<api::NewToken, Denial> {
@@ -265,11 +277,28 @@ impl<'a> Desk<'a> {
         deadline: Instant,
         unread_since: Option<std::time::Instant>,
     ) -> Answer {
-        let timeout = deadline.saturating_duration_since(Instant::now());
-        let submission = self.frontend.submission(txn, Wait::Outcome, timeout, NODE);
-        let submission = if self.is_routine { submission.routine() } else { submission };
-        self.frontend.submit_one(submission, unread_since).await
+        let began = Instant::now();
+        loop {
+            // With `unread_since`, the gateway itself takes off the time that has passed.
+            let since = if unread_since.is_some() { began } else { Instant::now() };
+            let timeout = deadline.saturating_duration_since(since);
+            let submission = self.frontend.submission(txn, Wait::Outcome, timeout, NODE);
+            let is_routine = self.purpose == Purpose::Routine;
+            let submission = if is_routine { submission.routine() } else { submission };
+            let answer = self.frontend.submit_one(submission, unread_since).await;
+            let may_wait =
+                self.purpose == Purpose::Change && Instant::now() + 2 * CHECK_RETRY < deadline;
+            if !may_wait || !matches!(&answer, Answer::Refused(it) if is_passing(it)) {
+                return answer;
+            }
+            sleep(CHECK_RETRY).await;
+        }
     }
+}
+
+fn is_passing(refusal: &Refusal) -> bool {
+    use Refusal::*;
+    matches!(refusal, NoLeader | PartitionUnavailable(_) | Overloaded | OverShare { .. })
 }
 
 fn catalog_version(table_version: u64) -> u32 {
