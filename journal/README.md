@@ -387,8 +387,13 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H81. A backlogged partition gave hardly any snapshot](bugs/h81-backlog-gives-no-snapshot.md)
 - [H82. A hung measurement of the disk kept the last replica from answering reads](bugs/h82-hung-measurement.md)
 - [H83. A state transfer copied all new records in one stream](bugs/h83-records-in-one-stream.md)
+- [H84. A move's target loaded one row for ever](bugs/h84-page-is-never-applied.md)
+- [H85. A change of tokens failed in an election](bugs/h85-token-change-in-election.md)
+- [P44. Hosts restored replicas with different records of ids](bugs/p44-hosts-restore-other-records.md)
+- [R39. Readers of the feed believed a copy of the cluster](bugs/r39-feed-believes-a-copy.md)
+- [R40. HTTP drops a raw `#` and all that follows it](bugs/r40-hash-in-url.md)
+- [R41. The AssemblyScript kit made a credit of an unsigned debit](bugs/r41-unsigned-debit.md)
 - [T1. The last run of fresh seeds](bugs/t1-fresh-seeds.md)
-- [T1. A move's target loaded one row for ever](bugs/t1-page-is-never-applied.md)
 - [R36. A restore refused a time that a check had listed](bugs/r36-listed-time-is-refused.md)
 - [R37. A check passed after the loss of a segment that came before the first promise](bugs/r37-check-misses-early-loss.md)
 - [R38. A restore to the end was refused after a gap, until the first promise](bugs/r38-end-refused-before-first-promise.md)
