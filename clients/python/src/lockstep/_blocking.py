@@ -6,15 +6,16 @@ It runs the asyncio client in a thread of its own, which also follows the cluste
 import asyncio
 import os
 import weakref
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from functools import update_wrapper
 from pathlib import Path
-from threading import Lock, Thread, current_thread
+from threading import Lock, Thread, current_thread, local
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from . import _fork
 from ._answer import refusal
 from ._client import Client, connect
+from ._feed import FeedPage, Pages
 from ._operation import Data
 
 Arguments = ParamSpec("Arguments")
@@ -27,6 +28,7 @@ class Worker:
     def __init__(self) -> None:
         self._loop, self._pid = asyncio.new_event_loop(), os.getpid()
         self._lock, self._is_open = Lock(), True
+        self._caller = local()
         self._thread = Thread(target=self._work, name="lockstep", daemon=True)
         self._thread.start()
 
@@ -40,6 +42,13 @@ class Worker:
 
     def run(self, call: Callable[[], Coroutine[Any, Any, Result]]) -> Result:
         _fork.check()
+        try:
+            self._caller.is_waiting = True
+            return self._wait_for(call)
+        finally:
+            self._caller.is_waiting = False
+
+    def _wait_for(self, call: Callable[[], Coroutine[Any, Any, Result]]) -> Result:
         with self._lock:
             if not self._is_open:
                 raise refusal("closed", "the client has been closed")
@@ -57,6 +66,9 @@ class Worker:
 
         if os.getpid() != self._pid:
             return
+        if getattr(self._caller, "is_waiting", False):
+            # A signal's handler has interrupted a call, which may hold locks that the end needs.
+            return Thread(target=self.stop, args=[client], daemon=True).start()
         with self._lock:
             self._is_open = False
             asyncio.run_coroutine_threadsafe(finish(), self._loop)
@@ -75,16 +87,14 @@ def waited_for(
 
 
 def iterated(
-    method: Callable[Concatenate[Client, Arguments], AsyncIterator[Result]],
-) -> Callable[Concatenate["BlockingClient", Arguments], Iterator[Result]]:
+    method: Callable[Concatenate[Client, Arguments], Pages],
+) -> Callable[Concatenate["BlockingClient", Arguments], Iterator[FeedPage]]:
     def call(
         self: "BlockingClient", /, *args: Arguments.args, **named: Arguments.kwargs
-    ) -> Iterator[Result]:
-        async def step() -> Result | None:
-            return await anext(items, None)
-
-        items = method(self._client, *args, **named)
-        return iter(lambda: self._worker.run(step), None)
+    ) -> Iterator[FeedPage]:
+        pages = method(self._client, *args, **named)
+        # The feed moves on in the caller's thread, so a wait that a signal ends loses no page.
+        return iter(lambda: pages.take(self._worker.run(pages.peek)), None)
 
     update_wrapper(call, method)
     return call

@@ -1,6 +1,6 @@
 """The client's methods."""
 
-from collections.abc import AsyncIterator, Coroutine, Iterator, Sequence
+from collections.abc import Coroutine, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from copy import deepcopy
 from pathlib import Path
@@ -21,7 +21,7 @@ from ._answer import (
     verdict,
 )
 from ._deliver import deliver
-from ._feed import FeedPage, pages
+from ._feed import Pages
 from ._ids import fresh_id, now
 from ._node import Access, describe
 from ._operation import Data, Operation, Read, Update, build, encode, whole
@@ -160,12 +160,13 @@ class Client:
         procedures: Sequence[str] = (),
         share: int = 0,
         shares: int = 1,
-    ) -> AsyncIterator[FeedPage]:
+    ) -> Pages:
         """Each committed transaction, once and in order, from a page's cursor or a position.
 
         Without one, the feed begins with the first page, which has only a cursor. A page is also
         empty if nothing has happened for a second. It waits out failures, and raises `Refused`
-        with `changes_gone` or `history_changed` if it cannot go on. docs/feed.md has the filters.
+        with `changes_gone` or `history_changed` if it cannot go on. After any exception it
+        stays where it was. docs/feed.md has the filters.
         """
         if isinstance(prefixes, str | bytes) or isinstance(procedures, str):
             raise TypeError("give the prefixes and the procedures as lists")
@@ -175,7 +176,7 @@ class Client:
             share=whole(share),
             shares=whole(shares),
         )
-        return pages(self._routes, feed_pb.FeedRequest(cursor=cursor, filter=wanted))
+        return Pages(self._routes, cursor, wanted)
 
     async def modules(self, *, timeout: float = TIMEOUT_S) -> dict[str, Module]:
         """The current version of each module, by name."""

@@ -59,36 +59,63 @@ class FeedPage:
     """Where the next page begins. Store it with what you made of this one."""
 
 
-async def pages(routes: Routes, request: feed_pb.FeedRequest) -> AsyncIterator[FeedPage]:
-    route: Route | None = None
-    failed: Route | None = None
-    took_s = 0.0
-    routes.check_owner()
-    while routes.open:
-        if route := route if route and route.is_usable else routes.pick(None, (), failed):
-            # A slow link must also carry the rest of a page that was given up.
-            timeout_s = min(max(4 * took_s, PAGE_TIMEOUT_S), MAX_PAGE_TIMEOUT_S)
-            asked, checked = monotonic(), routes.mark.text
-            try:
-                page = await route.node.read_feed(request, timeout_s, checked)
-            except grpc.aio.AioRpcError as error:
-                if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
-                    took_s = timeout_s
-                if code := REFUSALS.get(error.code()):
-                    raise refusal(code, error.details() or "") from None
-            except (asyncio.CancelledError, grpc.aio.UsageError):
-                if is_cancelled():
-                    raise
-            else:
-                routes.mark.hear(page.history, checked)
-                request.cursor, took_s = page.cursor, monotonic() - asked
-                yield FeedPage([transaction(it) for it in page.transactions], page.cursor)
-                continue
-        elif routes.history_changed:
-            raise failure(routes.history_changed)
-        route, failed = None, route
-        await asyncio.sleep(RETRY_PAUSE_S)
-    raise refusal("closed", "the client has been closed")
+class Pages(AsyncIterator[FeedPage]):
+    """Stays where it was if a wait for a page is given up, or fails."""
+
+    def __init__(self, routes: Routes, cursor: str, wanted: feed_pb.FeedFilter) -> None:
+        self._routes = routes
+        self._request = feed_pb.FeedRequest(cursor=cursor, filter=wanted)
+        self._route: Route | None = None
+        self._failed: Route | None = None
+        self._took_s = 0.0
+
+    async def __anext__(self) -> FeedPage:
+        request = self._request
+        page = await self.peek()
+        if request is not self._request:
+            raise RuntimeError("only one task at a time may read a feed")
+        return self.take(page)
+
+    def take(self, page: FeedPage) -> FeedPage:
+        self._request = feed_pb.FeedRequest(cursor=page.cursor, filter=self._request.filter)
+        return page
+
+    async def peek(self) -> FeedPage:
+        """The next page, which comes again until it is taken."""
+        routes = self._routes
+        routes.check_owner()
+        while routes.open:
+            # It is forgotten meanwhile, so that a caller who gives up leaves a hung sequencer too.
+            route, self._route = self._route, None
+            if route := route if route and route.is_usable else routes.pick(None, (), self._failed):
+                self._failed = route
+                if page := await self._read(route):
+                    self._route, self._failed = route, None
+                    return page
+            elif routes.history_changed:
+                raise failure(routes.history_changed)
+            await asyncio.sleep(RETRY_PAUSE_S)
+        raise refusal("closed", "the client has been closed")
+
+    async def _read(self, route: Route) -> FeedPage | None:
+        # A slow link must also carry the rest of a page that was given up.
+        timeout_s = min(max(4 * self._took_s, PAGE_TIMEOUT_S), MAX_PAGE_TIMEOUT_S)
+        asked, checked = monotonic(), self._routes.mark.text
+        try:
+            page = await route.node.read_feed(self._request, timeout_s, checked)
+        except grpc.aio.AioRpcError as error:
+            if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+                self._took_s = timeout_s
+            if code := REFUSALS.get(error.code()):
+                raise refusal(code, error.details() or "") from None
+            return None
+        except (asyncio.CancelledError, grpc.aio.UsageError):
+            if is_cancelled():
+                raise
+            return None
+        self._routes.mark.hear(page.history, checked)
+        self._took_s = monotonic() - asked
+        return FeedPage([transaction(it) for it in page.transactions], page.cursor)
 
 
 def transaction(it: feed_pb.FeedTransaction) -> FeedTransaction:
