@@ -56,9 +56,18 @@ pub async fn run(Args { step: Step::Finalise(connection) }: Args) -> anyhow::Res
         let change = api::ConfigChange { format: Some(format), ..Default::default() };
         since = Some(client.change_config(change).await.context(unfinished)?.epoch);
     }
+    let is_unsettled =
+        |it: &NodeReport| it.status.as_ref().is_ok_and(|it| it.oldest_stored_format < format);
+    let unsettled = Vec::from_iter(others.retired_registrars.into_iter().filter(is_unsettled));
+    let unfinished =
+        PartlyDone("a retired registrar has not settled on the format: run this again");
+    client.settle_format(format, &unsettled).await.context(unfinished)?;
     match since {
         _ if connection.json => say(json!({"format": format, "since_epoch": since})),
         Some(epoch) => say(format_args!("format {format} is in force since epoch {epoch}")),
+        None if !unsettled.is_empty() => {
+            say(format_args!("the retired registrars have settled on format {format}"))
+        }
         None => say(format_args!(
             "nothing to do: format {before} is in force, and is the nodes' newest"
         )),

@@ -61,18 +61,29 @@ impl Client {
 
     /// Has every node promise a format, and these others too. Use `lockstep upgrade finalise` instead.
     pub async fn promise_format(&self, format: u32, others: &[NodeReport]) -> Result<(), Error> {
-        let ask = async |(node, channel): (api::Node, _)| {
-            let mut stub = ConfigurationClient::new(channel);
-            let promised =
-                within(CHANGE_TIMEOUT, stub.promise_format(api::FormatPromise { format })).await;
-            let silent =
-                |status| Error::Unreachable(format!("{}: {}", node.name, explain(&status)));
-            promised.map(drop).map_err(|status| refusal(&status).unwrap_or_else(|| silent(status)))
-        };
+        let promise = api::FormatPromise { format, settles: false };
+        self.ask_others_for(promise, others).await?;
+        self.nodes
+            .ask_all(|(node, channel)| ask_for(promise, node, channel))
+            .await
+            .into_iter()
+            .collect()
+    }
+
+    /// Tells retired registrars that this format is in force. Use `lockstep upgrade finalise` instead.
+    pub async fn settle_format(&self, format: u32, retired: &[NodeReport]) -> Result<(), Error> {
+        self.ask_others_for(api::FormatPromise { format, settles: true }, retired).await
+    }
+
+    async fn ask_others_for(
+        &self,
+        promise: api::FormatPromise,
+        others: &[NodeReport],
+    ) -> Result<(), Error> {
         for NodeReport { node, .. } in others {
-            ask((node.clone(), self.channel_to_other(node)?)).await?;
+            ask_for(promise, node.clone(), self.channel_to_other(node)?).await?;
         }
-        self.nodes.ask_all(ask).await.into_iter().collect()
+        Ok(())
     }
 
     /// The whole configuration, in the cluster's own encoding. It needs an admin's token.
@@ -154,4 +165,15 @@ impl Client {
         let asked = select_ok(sequencers.map(|sequencer| Box::pin(ask(sequencer)))).await;
         asked.map(|(first, _)| first).map_err(unanswered)
     }
+}
+
+async fn ask_for(
+    promise: api::FormatPromise,
+    node: api::Node,
+    channel: Signed,
+) -> Result<(), Error> {
+    let mut stub = ConfigurationClient::new(channel);
+    let promised = within(CHANGE_TIMEOUT, stub.promise_format(promise)).await;
+    let silent = |status| Error::Unreachable(format!("{}: {}", node.name, explain(&status)));
+    promised.map(drop).map_err(|status| refusal(&status).unwrap_or_else(|| silent(status)))
 }

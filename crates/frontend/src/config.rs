@@ -163,7 +163,8 @@ async fn promise(
     let stamp = stamp.ok_or_else(|| {
         Status::invalid_argument(format!("this build does not speak format {format}"))
     })?;
-    let stored = tokio::task::spawn_blocking(move || stamp.promise(format)).await;
+    let note = move || if promise.settles { stamp.settle(format) } else { stamp.promise(format) };
+    let stored = tokio::task::spawn_blocking(note).await;
     let stored = stored.map_err(std::io::Error::from).flatten();
     stored
         .map(|()| promise)
