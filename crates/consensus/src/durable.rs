@@ -37,7 +37,7 @@ pub struct DurableRaft {
     /// The [`Log::rank`] of what is durable.
     pub synced_last: Rank,
     /// The term that is durable, and the member's count of [resumptions](crate::trust).
-    synced_term: u64,
+    pub synced_term: u64,
     synced_resumptions: u32,
     /// The commit index at the end of the last flush.
     committed: u64,

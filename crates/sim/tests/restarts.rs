@@ -91,10 +91,9 @@ fn recover_counts_a_sequencer_that_was_killed_before_it_had_stored_its_last_star
     world.settle();
 }
 
-/// The machine's note has a term, too, that the disk has never stored.
+/// The sequencer has entered a term that its disk never stores.
 #[test]
-#[should_panic = "NoMajority"]
-fn known_issue_h59_recover_counts_a_sequencer_whose_disk_hung_through_an_election_and_a_start() {
+fn recover_counts_a_sequencer_whose_disk_hung_through_an_election_and_a_start() {
     for seed in 0..8 {
         let mut world = running(Scenario::calm(seed, ONE));
         let mut members = Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(0), zone));
