@@ -15,11 +15,16 @@ Where the epoch log waits too, it no longer calls damage an old copy and nothing
 The lane still stays down, as the guarantees say. No copy of the entry is left, and replicas may have run it, so giving it up could part them. The way out is the backup.
 
 **Second try.** An independent test of the fix, by a model, found that it sent the operator to the backup while late deputies still had the entry (`recover_forgets_deputies.py`), and said nothing beside a dead or emptied member (`damaged_tail_variants.py`).
-Members still cannot take the entry from a deputy. The lane's partitions serve meanwhile.
 
-**Cost.** None.
+**Third try.** The lane stayed down although a deputy had the entry. A member with an intact log that has had its bound, but no leader, for 5 s now asks the deputies for the entries up to the lane's cut (`sequencer/lost_tail.rs`).
+It appends them only if their hashes lead from the end of its log to that cut. Every later leader has those entries too, so it is as if their own leader had sent them. Nothing is replaced, and an emptied log takes nothing.
 
-**Test.** `every_tail_damaged.py`.
+The first version stayed down with two lanes. The truncation point had passed the end of the members' logs, and the deputy had dropped the entries before it. A member now begins its log at that point, as it would on a leader's word.
+That version also asked for the newest cut each time. A member that was only cut off from a working lane would have chased it for ever, and kept all that it got. It now keeps to one cut.
 
-**A try that is not in this release.** A member that had had no leader for 2 s asked the deputies for its entries, and appended them if their hashes led from its log's end to the cut. `lane_ignores_deputys_entry.py` then passed once.
-But a story with two lanes and a checkpoint every 5 s still stayed down. Its truncation point had moved on, so the deputy had probably dropped the entries. The members would then have to begin their logs at that point.
+Leaving outdated logs out was tried, and fails: a fence outdates its asker's log until that has caught up. With 2 s of patience, an outdated folder fetched the entries while its peer was only paused, in a story that expects it to wait 3 s.
+That is safe, as `an_outdated_folder_and_an_ignorant_peer_…` shows, but needless, so the patience is 5 s.
+
+**Cost.** A member that fetches holds the missing entries twice for a moment. The messages are those of 0.2.0.
+
+**Tests.** `every_tail_damaged.py`, `lane_ignores_deputys_entry.py` and `crates/sim/tests/lost_tails.rs`. Two stories there had demanded that the lane stay down beside deputies that had the entry. The deputies now lose it too, and a new story demands that the lane serve if they have it.

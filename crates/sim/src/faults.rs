@@ -190,8 +190,17 @@ impl World {
     /// Damages the last `entries` of a stopped sequencer's lane and wards, which passes for a torn write.
     /// Any number of nodes may suffer this, but service is owed only if some member has each entry.
     pub fn lose_tail(&mut self, node: NodeId, entries: usize) {
+        self.lose_tails_of(node, &[LogId::Lane, LogId::FirstWard, LogId::SecondWard], entries);
+    }
+
+    /// As [`World::lose_tail`], but spares the sequencer's own lane.
+    pub fn lose_wards_tails(&mut self, node: NodeId) {
+        self.lose_tails_of(node, &LogId::WARDS, usize::MAX);
+    }
+
+    fn lose_tails_of(&mut self, node: NodeId, logs: &[LogId], entries: usize) {
         assert!(self.machine(node).process.is_none(), "{node} is running");
-        if self.machine_mut(node).log_disk.lose_tails(entries) {
+        if self.machine_mut(node).log_disk.lose_tails(logs, entries) {
             let _tracing = self.tracing_as(node);
             info!("loses the tails of its logs");
             self.tally.saw(Seen::LostTail);

@@ -71,9 +71,10 @@ impl LogDisk {
 
     /// Drops up to `entries` of each log's last entries, as far as they may be lost unseen. This is harsher
     /// than the real store, where a note for one log covers the others. Returns whether any was dropped.
-    pub fn lose_tails(&mut self, entries: usize) -> bool {
+    pub fn lose_tails(&mut self, logs: &[LogId], entries: usize) -> bool {
         let (mut image, mut has_lost) = (self.durable.clone(), false);
-        for (log, chain) in image.logs.iter_mut().zip(&mut image.chains) {
+        for &id in logs {
+            let (log, chain) = (&mut image.logs[id as usize], &mut image.chains[id as usize]);
             let lost = entries.min(chain.last().index.saturating_sub(chain.noted) as usize);
             chain.ids.truncate(chain.ids.len() - lost);
             log.entries.truncate(chain.ids.len());

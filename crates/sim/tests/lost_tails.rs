@@ -72,13 +72,30 @@ fn one_whole_tail_is_enough() {
 }
 
 #[test]
-fn a_lane_does_not_go_on_without_an_entry_that_every_member_has_lost() {
+fn a_lane_takes_back_from_a_deputy_what_every_member_has_lost() {
+    for (lanes, is_one_dead) in [(2, false), (3, false), (4, false), (4, true)] {
+        let topology = Topology { lanes, partitions: 4 };
+        let mut world = running(topology, is_one_dead);
+        world.pause(B, SECOND);
+        sell_and_cut_the_power(&mut world, topology);
+        if is_one_dead {
+            world.kill(C, 600 * SECOND);
+        }
+        [A, B, C].into_iter().for_each(|node| world.lose_tail(node, usize::MAX));
+        world.demand("the lane has a leader", |world| world.lane_leader(LaneId(0)).is_some());
+        assert_sale_stands(&mut world);
+    }
+}
+
+#[test]
+fn a_lane_does_not_go_on_without_an_entry_that_every_member_and_deputy_has_lost() {
     for topology in TOPOLOGIES {
         let mut world = running(topology, false);
         world.pause(B, SECOND);
         sell_and_cut_the_power(&mut world, topology);
         let repaired = world.back_up(C);
         [A, B, C].into_iter().for_each(|node| world.lose_tail(node, usize::MAX));
+        topology.deputy_members(LaneId(0)).for_each(|node| world.lose_wards_tails(node));
         assert_lane_waits(&mut world);
         world.mount(C, repaired);
         world.reboot(C);
@@ -94,6 +111,7 @@ fn a_lost_tail_waits_for_the_member_that_knows_better_even_where_disks_are_never
         sell_and_cut_the_power(&mut world, topology);
         world.kill(C, 600 * SECOND);
         world.lose_tail(A, usize::MAX);
+        topology.deputy_members(LaneId(0)).for_each(|node| world.lose_wards_tails(node));
         assert_lane_waits(&mut world);
         assert_sale_stands(&mut world);
     }

@@ -269,8 +269,8 @@ fn recover_does_not_count_a_volume_that_has_mounted_again() {
 }
 
 /// With several lanes, an empty member rejoins through the epoch log while a peer hears nothing.
-#[test]
-fn a_peer_that_missed_the_move_learns_of_it_from_the_epoch_log() {
+/// The only member that has Bob's entry is then paused, and the outdated folder returns.
+fn miss_the_move(pause: u64) -> (World, [NodeId; 2]) {
     let mut world = World::new(Scenario::calm(1, Topology { lanes: 5, partitions: 5 }));
     world.demand_serving();
     let lane = LaneId(0);
@@ -285,8 +285,23 @@ fn a_peer_that_missed_the_move_learns_of_it_from_the_epoch_log() {
     give_sword(&mut world, knowing, "bob");
 
     world.run_for(returns_at - 100 * MS - world.now());
-    world.pause(knowing, 5 * SECOND);
+    world.pause(knowing, pause);
     world.move_back(moving);
+    (world, [ignorant, moving])
+}
+
+#[test]
+fn an_outdated_folder_and_an_ignorant_peer_take_what_they_lack_from_a_deputy() {
+    let (mut world, members @ [_, moving]) = miss_the_move(600 * SECOND);
+    let leads = |world: &World, node| world.sequencer_status(node).is_some_and(|it| it.lane_leader);
+    world.demand("one of them leads", |world| members.iter().any(|&it| leads(world, it)));
+    let question = ask_for_owner(&mut world, moving);
+    assert_eq!(owner(&mut world, question).as_deref(), Some("bob"));
+}
+
+#[test]
+fn a_peer_that_missed_the_move_learns_of_it_from_the_epoch_log() {
+    let (mut world, [ignorant, moving]) = miss_the_move(5 * SECOND);
     world.run_for(3 * SECOND);
     assert!(!world.sequencer_status(ignorant).unwrap().lane_leader);
     assert!(!world.sequencer_status(moving).unwrap().lane_voter);

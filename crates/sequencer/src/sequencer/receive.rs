@@ -134,6 +134,10 @@ impl Sequencer {
                 self.assembler.receive(from, lane, parts)
             }
             (Order::Parts { lane, reader, parts, .. }, _) => {
+                if lane == context.lane && context.topology.deputies_of(lane).any(|it| it == reader)
+                {
+                    self.lane.lost_tail.receive(&parts);
+                }
                 if let Some(stand_in) = self.stand_ins.iter_mut().find(|it| it.ward == reader) {
                     stand_in.assembler.receive(from, lane, parts);
                 }
