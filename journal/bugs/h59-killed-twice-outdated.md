@@ -16,13 +16,10 @@ A note that a peer returns must already match the log's count, and an enrolment 
 
 **Test.** `recover_counts_a_sequencer_that_was_killed_before_it_had_stored_its_last_start`, in `crates/sim/tests/restarts.rs`. The model check of recovery runs the changed rule, and is itself unchanged.
 
-**What remains.** A log that lost a new term as well as the count is still marked. That takes a disk that hangs through an election and the next start, and then a reboot beside a dead peer.
-`known_issue_h59_…` in the same file shows it.
+**Second try.** A log that had lost a new term as well as the count was still marked. That took a disk that hung through an election and the next start.
+Ignoring the term is not safe: a real copy from before a vote would lose its mark, and could vote twice on an operator's word.
 
-Ignoring the term is not safe: a real copy from before a vote would lose its mark, and could vote twice on an operator's word. The note could hold only the term that is synced, since no vote leaves before that.
-But it must still keep a bound that the member has just been given, and a note that is handed to a peer. That changes what the note promises, and was not built.
+So the note holds only the synced term. No vote, acknowledgement or answer to a probe leaves before that sync. A bound rests on the term in which the member took it, so the note keeps that term too.
+`recover_counts_a_sequencer_whose_disk_hung_through_an_election_and_a_start` shows it.
 
 **Cost.** None.
-
-**A try that is not in this release.** The note held the synced term, or the term in which the member had last taken a bound, if that was later.
-The expected failure then passed, with the rest of `restarts.rs`. The simulator's seeds and the tests of consensus were not run in time.
