@@ -2,7 +2,7 @@
 
 The operator has gone back to the old machine. Later the new one is upgraded, and started with
 `lockstep node`. With CASE=moved_folder it was given a copy of the old machine's folder.
-CONTROL=1 leaves it off.
+With CASE=old_machine it alone is not upgraded. CONTROL=1 leaves it off.
 """
 
 import os
@@ -35,6 +35,8 @@ for name in list(c.processes):
     c.start(name)
 assert not c.run("status", "--wait", 60).returncode
 c.give_file("new")
+if os.environ.get("CASE") == "old_machine":
+    c.programs["new"] = old("40f6e8df")
 if not CONTROL:
     c.spawn("new", "node", "--name", moving)
 until(lambda: not c.runs("new") or not c.runs(moving), 30)
