@@ -3,7 +3,10 @@
 //! The core takes only whole values, by compare-and-set. So a change reads the value, edits it and
 //! proposes it, and begins again if another change came first.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Extension, Router,
@@ -14,7 +17,7 @@ use axum::{
 };
 use lockstep_api::{self as api, configuration_server::SERVICE_NAME};
 use lockstep_model::{
-    BackupPlan, BadChange, Config, LogTime, Tenant,
+    BackupPlan, BadChange, Config, Epoch, LogTime, Tenant,
     codec::{self, FORMATS},
     revoked::Revoked,
 };
@@ -25,6 +28,7 @@ use tonic::{Code, Status};
 use crate::{Client, Command, Frontend, grpc, tokens, wire};
 
 const RECORDING_LEASE: Duration = Duration::from_secs(30);
+const LEASE_SLACK: Duration = Duration::from_secs(1);
 
 pub fn routes(frontend: Arc<Frontend>) -> Router {
     Router::new().route(&format!("/{SERVICE_NAME}/{{method}}"), post(call)).with_state(frontend)
@@ -126,15 +130,26 @@ async fn call(
     }
 }
 
+/// Gives an epoch that records, and is later than every transaction that has been answered. However often it is
+/// called, it makes few versions, since a resize must find the one that it has read.
 pub async fn lease_recording(
     frontend: &Frontend,
     by: Tenant,
     period: Duration,
 ) -> Result<api::ChangedConfig, Status> {
-    let edit = |current: &Config| {
-        let millis = frontend.log_clock.millis() + period.as_millis() as u64;
-        current.with_recording_lease(LogTime { millis })
-    };
+    let end = || LogTime { millis: frontend.log_clock.millis() } + period;
+    let lasting = async || current(frontend).await.ok().filter(|it| it.records_until(end()));
+    if lasting().await.is_some()
+        && let Some(Epoch(epoch)) = frontend.epoch_ordered_after(Instant::now()).await
+        && let Some(config) = lasting().await
+    {
+        return Ok(api::ChangedConfig {
+            config: Some(describe(&config)),
+            epoch,
+            ..Default::default()
+        });
+    }
+    let edit = |current: &Config| current.with_recording_lease(end() + LEASE_SLACK);
     change(frontend, by, None, edit).await
 }
 

@@ -273,7 +273,7 @@ impl Frontend {
     }
 
     /// The epoch of a transaction that was sent after `called`.
-    async fn epoch_ordered_after(&self, called: Instant) -> Option<Epoch> {
+    pub(crate) async fn epoch_ordered_after(&self, called: Instant) -> Option<Epoch> {
         let mut ordered = self.history.ordered.lock().await;
         if ordered.is_none_or(|(sent, _)| sent <= called) {
             let draft = Draft { id: None, accesses: Vec::new(), op: Op::ListModules };

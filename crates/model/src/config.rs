@@ -165,6 +165,11 @@ impl Config {
         Config { version: self.version + 1, ..self.clone() }
     }
 
+    /// Whether a [lease](Config::with_recording_lease) until `end` would add nothing.
+    pub fn records_until(&self, end: LogTime) -> bool {
+        self.recording && self.recording_until.is_none_or(|until| until >= end)
+    }
+
     /// The next version, which records at least until `end`. It never shortens what another has asked for.
     pub fn with_recording_lease(&self, end: LogTime) -> Config {
         let is_on_for_good = self.recording && self.recording_until.is_none();
