@@ -23,6 +23,9 @@ A sequencer that lacks a branch, as one of a new lane does, asks those of the fi
 
 Two kinds of cursor cannot be judged by anyone, because 0.2.0 has destroyed the evidence: one with zeros, and one from before a change of lanes that 0.2.0 made. They pass, as they did there, but only for epochs whose branch format 17 drops. Any other cursor that is too old to tell is still refused.
 
+An independent test of upgrades, by a model, then found that rule one epoch short. A page of 0.2.0 usually ends exactly at the change of lanes, so its cursor's last epoch is the era's genesis, and was still refused.
+That epoch now passes too. `cursor_at_the_change_of_lanes.py` shows it.
+
 ## Elsewhere
 
 A sequencer that lacks a branch marks its cursors with the next that it knows. One that knew more would have called those `history_changed`, so such a mark fits wherever that later branch is.

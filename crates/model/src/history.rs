@@ -177,12 +177,12 @@ impl Lineage {
     }
 
     /// For a mark that is [too old to tell](Verdict::Forgotten): whether that is so only because format 17 drops
-    /// branches. It keeps none from before `era_began`, and only the last few since.
+    /// branches. It keeps none up to `era_began`, and only the last few since.
     pub fn is_dropped_by_format_17(&self, mark: Mark, era_began: Epoch) -> bool {
         let later = self.branches.iter().filter(|it| it.epoch > mark.epoch).count();
         mark.founding == self.founding
             && later < MAX_BRANCHES
-            && (mark.epoch < era_began || later >= RECENT_BRANCHES)
+            && (mark.epoch <= era_began || later >= RECENT_BRANCHES)
     }
 
     pub fn judge(&self, mark: Mark, head: Epoch) -> Verdict {
