@@ -149,7 +149,7 @@ impl Overview {
         };
         if let Some(outage) = overview.outage() {
             (overview.health, overview.headline) = (Health::Unavailable, outage);
-        } else if let Some(worry) = overview.worry(reports) {
+        } else if let Some(worry) = overview.worry(reports, retired) {
             (overview.health, overview.headline) = (Health::Degraded, worry);
         }
         overview
@@ -196,9 +196,12 @@ impl Overview {
         }
     }
 
-    fn worry(&self, reports: &[NodeReport]) -> Option<String> {
+    fn worry(&self, reports: &[NodeReport], retired: &[NodeReport]) -> Option<String> {
         let named = |state| list(self.members().filter(|m| m.state == state).map(|m| &m.name));
-        let short = reports.iter().filter(|r| r.status.as_ref().is_ok_and(is_short_of_disk));
+        let all_that = |holds: fn(&NodeStatus) -> bool| {
+            let all = reports.iter().chain(retired);
+            list(all.filter(|it| it.status.as_ref().is_ok_and(holds)).map(|it| &it.node.name))
+        };
         let flagged = |flag| {
             let has_it = |r: &&NodeReport| r.status.as_ref().is_ok_and(|it| counter(it, flag) > 0);
             list(reports.iter().filter(has_it).map(|report| &report.node.name))
@@ -211,14 +214,14 @@ impl Overview {
             (named(State::NotServing), "not serving:"),
             (flagged("disk_full"), "there is no room for more rows at"),
             (flagged("disk_stalled"), "the disk has stalled at"),
-            (list(short.map(|report| &report.node.name)), "the disk is nearly full at"),
+            (all_that(is_short_of_disk), "the disk is nearly full at"),
             (named(State::Lagging), "lagging:"),
             (per_second(self.traffic.refused), "refusing"),
             (per_second(self.traffic.unknown), "no outcome in time for"),
             (self.backup.as_ref().and_then(Backup::worry), "the backup is"),
             (self.registrars.worry(), "some registrars"),
             (list(self.refilling.iter()), "the change log is being refilled at"),
-            (flagged("certificate_expiring"), "certificates expire soon at"),
+            (all_that(|it| counter(it, "certificate_expiring") > 0), "certificates expire soon at"),
         ]
         .into_iter()
         .find_map(|(whom, what)| Some(format!("{what} {}", whom?)))
