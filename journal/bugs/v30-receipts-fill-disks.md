@@ -29,5 +29,6 @@ A second, fixed quota was dropped on paper: once rows have filled a disk, every 
 The refusal and the replica's status name the quota. A start counts all receipts if the catalog has a table of tokens, whatever the first 16 MiB hold.
 `deletions_pass_receipt_quota.py` and a test in `census.rs` show it.
 
-**What remains.** That growth is counted in memory. So a restart of two replicas lets the token take a 17th of what is then left.
-Each replica could keep the count at which a token passed its quota in a small file beside its store. That has not been tested.
+**Fifth try.** That growth was counted in memory, so each restart of two replicas let the token take a 17th of what was then left. Each replica now keeps the count at which a token passed its quota
+in its memo, a small file beside its store (`executor/memo.rs`). `restart_renews_receipt_allowance.py` shows it. It costs one small write when a token passes its quota, or is back within it.
+A replica that begins on an empty folder has no memo, and counts from what the token has then. Its siblings keep their counts.

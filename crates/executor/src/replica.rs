@@ -140,7 +140,7 @@ impl Replica {
     pub fn memo(&mut self) -> &Memo {
         if let Phase::Running(running) = &self.phase {
             let lasting_gaps = running.change_log.lasting_gaps(running.scheduler.recorder());
-            self.context.memo = Memo { lasting_gaps };
+            self.context.memo = Memo { lasting_gaps, overdrafts: running.overdrafts.clone() };
         }
         &self.context.memo
     }

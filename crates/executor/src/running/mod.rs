@@ -185,7 +185,7 @@ impl Running {
             watermark,
             disk_room: DiskRoom::new(measurement, now),
             leave: Default::default(),
-            overdrafts: Overdrafts::default(),
+            overdrafts: context.memo.overdrafts.clone(),
             has_starved_ready: false,
             held_results: HeldResults::default(),
             pileup: Pileup::default(),

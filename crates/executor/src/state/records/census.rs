@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{Digest, Slot, Tenant, message::ReceiptUse, quota};
+use serde::{Deserialize, Serialize};
 
 use super::receipts::ReceiptKey;
 
@@ -24,8 +25,9 @@ pub struct Census {
 /// free much more than their receipts take never end, however full the disk was.
 const OVERDRAFT_DIVISOR: u64 = 16;
 
-/// For each tenant that is over its quota, what its receipts took when that was first seen.
-#[derive(Default)]
+/// For each tenant that is over its quota, what its receipts took when that was first seen. It outlasts restarts, in the
+/// [`Memo`](crate::Memo).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Overdrafts(BTreeMap<Tenant, u64>);
 
 impl Overdrafts {
