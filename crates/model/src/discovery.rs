@@ -51,7 +51,7 @@ pub enum Discovery {
     Guessed(Vec<Blob>),
     /// Some may be guesses, and a stale run gives its trace.
     Traced(Box<Tracing>),
-    /// Another, but a run that [rolls](crate::env) has no effect. From format 18.
+    /// Another, but a run that [rolls](crate::env) has no effect, and gives its trace if it has one. From format 18.
     Rehearsed(Box<Discovery>),
     /// One of the first three, and it rolls as a run with this horizon of receipts did. From format 18.
     RollsAsAt(LogTime, Box<Discovery>),
@@ -218,7 +218,12 @@ impl Discovery {
             *result = Err(Halt::abort(AbortCode::TooLarge, message));
             return None;
         }
-        if undeclared.is_empty() && (!may_lack_fuel || accesses == tracing.with(&trace)) {
+        let is_rehearsal =
+            matches!(self, Discovery::Rehearsed(_)) && workspace.surroundings.has_rolled();
+        if undeclared.is_empty()
+            && !is_rehearsal
+            && (!may_lack_fuel || accesses == tracing.with(&trace))
+        {
             return None;
         }
         Some(Wanted { accesses: trace, depth, is_too_large: false })

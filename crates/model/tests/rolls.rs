@@ -82,3 +82,14 @@ fn a_rehearsal_has_no_effect_and_the_next_run_rolls_the_same_though_receipts_hav
     assert_eq!(run(Discovery::RollsAsAt(horizon, Box::default()), 9), run(Discovery::Declared, 7));
     assert_ne!(run(Discovery::Declared, 9), run(Discovery::Declared, 7));
 }
+
+#[test]
+fn a_traced_rehearsal_lists_only_what_it_touched_whether_or_not_its_prize_was_declared() {
+    for keys in [&["coins", "padding", "prize"][..], &["coins", "padding"]] {
+        let discovery = Discovery::Rehearsed(Discovery::Traced(Box::default()).into());
+        let result = run(keys, discovery, Allowance::MIN, 18, 0);
+        let ExecResult::Rolled { why: Some(why), .. } = result else { panic!("{result:?}") };
+        let ExecResult::Stale(wanted) = *why else { panic!("{why:?}") };
+        assert_eq!(wanted.accesses, ["coins", "prize"].map(Access::write));
+    }
+}

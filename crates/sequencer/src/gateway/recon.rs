@@ -32,12 +32,16 @@
 use lockstep_model::{
     Allowance, Event, LogTime, NodeId, PartitionId, Time, Wanted, Zone,
     discovery::{Discovery, Tracing},
-    limits,
     message::{Message, ReconQuery, Relayed, Trip},
     txn::{Access, Op},
 };
 
-use super::{Submission, exec_results::LEVELS_PER_RAISE, health::Health, search::Search};
+use super::{
+    Submission,
+    exec_results::LEVELS_PER_RAISE,
+    health::Health,
+    search::{Search, fits},
+};
 use crate::context::Context;
 
 #[derive(Default)]
@@ -68,6 +72,8 @@ pub struct Recon {
     /// Whether its runs are [rehearsals](super::rehearsals), since none has rolled yet.
     pub rehearses: bool,
     pub has_rolled: bool,
+    /// Whether its search is that of a rehearsal which has yet to run, and so takes what a query finds.
+    takes_guesses: bool,
     /// See [`Discovery::RollsAsAt`].
     pub horizon_of_rolls: Option<LogTime>,
     /// The hop that is under way.
@@ -98,6 +104,12 @@ impl Recon {
         }
         let (declared, search) = (Some(Vec::new()), Search::of(submission.txn()));
         Some(Box::new(Recon { declared, search, ..Recon::default() }))
+    }
+
+    /// Makes its runs rehearsals, from the first on.
+    pub fn rehearse(&mut self, submission: &Submission) {
+        self.search = Some(Search::rehearsal(&submission.txn()));
+        (self.rehearses, self.takes_guesses) = (true, true);
     }
 
     /// The query to begin with, and the partition for its first hop.
@@ -171,8 +183,14 @@ impl Recon {
             self.stale_runs += u32::from(Some(wanted.depth) <= self.depth);
             self.depth = self.depth.max(Some(wanted.depth));
         }
+        self.has_found_keys |= std::mem::take(&mut self.takes_guesses);
         match &mut self.search {
-            Some(search) => search.learn(wanted, &self.avoided, health, context),
+            Some(search) => {
+                search.learn(wanted, &self.avoided, health, context);
+                if self.stale_runs > 0 {
+                    search.use_spare();
+                }
+            }
             None => (self.found, self.needs_search) = (wanted.accesses, wanted.is_too_large),
         }
         self.stale_runs < context.tuning.sequencer.gateway.max_stale_runs
@@ -185,7 +203,7 @@ impl Recon {
         }
         self.avoided.push(partition);
         self.search.iter_mut().for_each(Search::drop_guesses);
-        (self.needs_search, self.depth) = (true, None);
+        (self.needs_search, self.depth, self.takes_guesses) = (true, None, false);
         true
     }
 
@@ -203,7 +221,7 @@ impl Recon {
 
     /// A query would bring back the guesses that the search has dropped.
     pub fn is_searching(&self) -> bool {
-        self.search.is_some()
+        self.search.is_some() && !self.takes_guesses
     }
 
     /// Ends any query, and gives the caller's submission with all that has been found since.
@@ -213,11 +231,12 @@ impl Recon {
         if self.depth.is_some() && txn.widen_ranges() {
             self.search = Search::of(txn.clone());
         }
+        if let Some(search) = self.search.as_mut().filter(|_| self.takes_guesses) {
+            search.guess(&accesses);
+        }
         accesses.extend_from_slice(&txn.read_write_set.accesses);
         Access::normalize(&mut accesses);
-        let needs_search = std::mem::take(&mut self.needs_search)
-            || accesses.len() > limits::KEYS
-            || accesses.iter().filter(|access| access.is_range()).count() > limits::RANGES;
+        let needs_search = std::mem::take(&mut self.needs_search) || !fits(&accesses);
         txn.discovery = txn.discovery.of_keys().clone();
         let prefixes = match &txn.discovery {
             Discovery::Guessed(prefixes) => prefixes.clone(),
@@ -228,7 +247,7 @@ impl Recon {
             self.declared.get_or_insert(before);
             (txn.discovery, self.has_found_keys) = (Discovery::Guessed(prefixes.clone()), true);
         }
-        if needs_search && !self.is_searching() {
+        if needs_search && self.search.is_none() {
             let declared =
                 self.declared.take().expect("only guesses make a run stale for its size");
             let permitted = (!old.discovers).then(|| declared.clone());

@@ -1,7 +1,8 @@
 //! Remembers who may be choosing [rolls](lockstep_model::env) by what they declare.
 //!
 //! A roll whose keys were not declared needs a second run, and its caller can prevent that, as by a short timeout.
-//! So once that has happened to a token's call, all its calls of that procedure need a second run.
+//! So once that has happened to a token's call, all its calls of that procedure need a second run. What they declare is then only
+//! a guess for the first, or padding could give some rolls a third.
 //!
 //! Only a deployed procedure can roll, so no caller can make this grow at will.
 
@@ -33,6 +34,7 @@ impl Rehearsals {
 
     #[inline]
     pub fn are_required_for(&self, submission: &Submission) -> bool {
-        self.0.contains(&(submission.caller.tenant, submission.procedure_hash()))
+        submission.recorded_on.is_some()
+            && self.0.contains(&(submission.caller.tenant, submission.procedure_hash()))
     }
 }

@@ -24,12 +24,17 @@ pub struct Search {
     /// How much of the trace the next run declares.
     length: usize,
     max_guesses: usize,
+    /// The caller's accesses that a [rehearsal](Search::rehearsal) has set aside, and whether they are declared again.
+    spare: Vec<Access>,
+    uses_spare: bool,
 }
 
 impl Search {
     /// Starts again from what the caller declared.
     pub fn new(tracing: Tracing) -> Search {
-        Search { tracing, trace: Vec::new(), fitted: 0, length: 0, max_guesses: limits::KEYS }
+        let (trace, fitted, length, spare, uses_spare) = Default::default();
+        let max_guesses = limits::KEYS;
+        Search { tracing, trace, fitted, length, max_guesses, spare, uses_spare }
     }
 
     /// Goes on from a call that is traced from its first run, whose accesses are all guesses.
@@ -37,6 +42,40 @@ impl Search {
         let Discovery::Traced(tracing) = txn.discovery else { return None };
         let trace = txn.read_write_set.accesses;
         Some(Search { length: trace.len(), trace, ..Search::new(*tracing) })
+    }
+
+    /// For a call that is [rehearsed](super::rehearsals). Its first run declares what the caller did, as guesses.
+    pub fn rehearsal(txn: &Txn) -> Search {
+        let trace = txn.read_write_set.accesses.clone();
+        let tracing = match &txn.discovery {
+            Discovery::Traced(tracing) => (**tracing).clone(),
+            Discovery::Guessed(prefixes) => {
+                Tracing { prefixes: prefixes.clone(), ..Tracing::default() }
+            }
+            _ => {
+                let permitted = (!txn.op.discovers()).then(|| trace.clone());
+                let mut tracing =
+                    Tracing { declared: trace.clone(), permitted, ..Tracing::default() };
+                tracing.take_declared_for_guesses();
+                tracing
+            }
+        };
+        let spare = trace.clone();
+        Search { length: trace.len(), trace, spare, ..Search::new(tracing) }
+    }
+
+    /// Adds what a query has found before the first run, unless that leaves no room.
+    pub fn guess(&mut self, found: &[Access]) {
+        let mut guesses = [&self.trace[..self.length], found].concat();
+        Access::normalize(&mut guesses);
+        if fits(&guesses) {
+            (self.length, self.trace) = (guesses.len(), guesses);
+        }
+    }
+
+    /// The keys that the call needs keep changing, as those do that depend on the time. The caller may have declared them all.
+    pub fn use_spare(&mut self) {
+        self.uses_spare = true;
     }
 
     /// Takes in what the last run found.
@@ -64,6 +103,8 @@ impl Search {
             if room == self.fitted && room < self.trace.len() {
                 self.give_up();
             }
+        } else if self.uses_spare && !self.spare.is_empty() {
+            self.spare.clear();
         } else if self.length > self.fitted + 1 {
             self.max_guesses = (self.length - self.fitted - 1) / 2;
             self.length = self.fitted + 1 + self.max_guesses;
@@ -78,18 +119,23 @@ impl Search {
     /// The next run declares only the caller's accesses.
     pub fn drop_guesses(&mut self) {
         (self.fitted, self.length, self.tracing.too_large) = (0, 0, None);
+        self.spare.clear();
     }
 
     /// All that it keeps.
     pub fn keys(&self) -> impl Iterator<Item = &Blob> {
         let Tracing { declared, permitted, prefixes, .. } = &self.tracing;
         let accesses = declared.iter().chain(permitted.iter().flatten()).chain(&self.trace);
-        accesses.map(|access| &access.key).chain(prefixes)
+        accesses.chain(&self.spare).map(|access| &access.key).chain(prefixes)
     }
 
     /// Gives the transaction the accesses for its next run.
     pub fn declare(&self, txn: &mut Txn) {
-        txn.read_write_set.accesses = self.tracing.with(&self.trace[..self.length]);
+        let traced = &self.trace[..self.length];
+        let with_spare =
+            self.uses_spare.then(|| self.tracing.with(&[traced, &self.spare].concat()));
+        txn.read_write_set.accesses =
+            with_spare.filter(|it| fits(it)).unwrap_or_else(|| self.tracing.with(traced));
         txn.discovery = Discovery::Traced(Box::new(self.tracing.clone()));
     }
 
@@ -98,4 +144,10 @@ impl Search {
         self.tracing.too_large = Some(Tracing::digest(&self.trace[..=self.fitted]));
         self.length = self.fitted;
     }
+}
+
+/// Whether a transaction may declare so many.
+pub fn fits(accesses: &[Access]) -> bool {
+    accesses.len() <= limits::KEYS
+        && accesses.iter().filter(|access| access.is_range()).count() <= limits::RANGES
 }
