@@ -274,6 +274,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [V32. A token can use up another's id if it guesses it](bugs/v32-guessed-id.md)
 - [V33. A restore to an earlier point revives a revoked token](bugs/v33-restore-revives-revoked-token.md)
 - [V34. A page reads all the deleted rows before it, unpaid](bugs/v34-page-behind-deleted-rows.md)
+- [V36. A drill's copy of the folders foretells the original's rolls](bugs/v36-copy-foretells-rolls.md)
 - [H10. With the default lanes of `up`, one lane's pause froze every partition](bugs/h10-two-lanes-by-default.md)
 - [H11. One paused partition stops a drop, and fails a part of a skewed market](bugs/h11-skew-and-drop.md)
 - [H25. A drop with bots collapsed, and stayed so with every node back](bugs/h25-drop-collapse.md)

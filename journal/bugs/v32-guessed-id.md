@@ -8,13 +8,28 @@
 
 **Designs dropped on paper.** With ids for each token, a retry under a new token would pay twice. A second record for another token's *different* request avoids that, unless the retry differs at all, which 0.2.0 promises to refuse. It also leaves a look-up with two answers.
 
-**Why no design can fix it and keep the promises.** 0.2.0 promises that an id takes effect at most once, through whichever token, and that a different request under a recorded id gets `id_reused`. Take two stories:
+**Why no default can fix it and keep the promises.** The proof takes none of the design as given, and assumes only this:
+
+| Assumption | Where it holds |
+|---|---|
+| A different request under a recorded id gets `id_reused`, whichever token sends it | docs/api.md has no exception for tokens, and docs/security.md says that ids are shared. So did 0.2.0's |
+| A token is replaced by creating the new one, moving its users, and only then revoking the old | docs/security.md. So both are in force at once, and the new one may have any rights |
+| Nothing tells the cluster that one token replaces another | `Create` takes a name, a role, procedures, `read` and a weight. Names mean nothing, and two strangers can have equal rights |
+| Nothing tells it whose an id is before it is used | A chosen id is any bytes. Its tag only places it, and no token owns a tag |
+| Operators and programs do only what 0.2.0's documents ask | Such programs must keep working |
+| The first record is still kept | Otherwise the id is free again, and there is no bug |
+| A fix means that the owner's request runs under that very id | Another id would make its own retries unsafe |
+
+Take two stories, with the same tokens, addresses and times:
 
 1. A stranger with token A sends request P under the id X. The id's owner, with token B, then sends Q under X.
 2. A program sends P under X with token A. Its token is replaced by B as the documents say: create the new, move the users over, revoke the old. Before the last step it retries, and one argument has changed, so it sends Q under X.
 
 The cluster gets the same messages in both, since nothing tells it that B replaces A. So it gives the same answer. The promises demand `id_reused` in the second story, and a fix demands a commit in the first.
 The tests show the conflict: `a_payment_under_a_taken_id_is_refused_and_not_saved` demands the refusal of the payment that the test below wants committed.
+
+**What it does not prove.** It covers one pair of requests, and so does not rule out a limit on how many ids a token may take. It needs a token that can leave a record, which `read-only`, `backup`, `feed` and `explain` tokens cannot.
+The victim gets a refusal, and never the other's answer, unless it sends the very same request. With a further step by the operator, the third and fifth assumptions fall, and a fix is possible.
 
 **Left to try.** The operator could name each token's space of ids, and give a replacement the same. That is a new feature, and 0.2.0's tokens would still share one.
 
