@@ -49,4 +49,4 @@ Bursts of `saved_only` calls showed no gain on `677da5fd`: 79 best prizes in 600
 
 **Tests.** `free_rolls.py` with its cases, the scripts named above, `rehearsed_call_keeps_its_declaration.py`, and `crates/model/tests/rolls.rs`.
 
-**Cost.** Nothing for a caller that declares every prize. One that does not, with or without `discover`, gets two runs for each call that rolls. A rehearsed call whose keys change between its runs takes a third, and one that discovers its keys gets only one query. A declaration no longer confines what a call touches after a roll.
+**Cost.** Nothing for a caller that declares every prize. One that does not, with or without `discover`, gets two runs for each call that rolls. A rehearsed call whose keys change between its runs takes a third, and one that discovers its keys gets only one query. It has the limit of V9 on the keys that it touches under its prefixes. A declaration no longer confines what a call touches after a roll.

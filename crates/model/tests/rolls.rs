@@ -89,7 +89,8 @@ fn a_traced_rehearsal_lists_only_what_it_touched_whether_or_not_its_prize_was_de
         let discovery = Discovery::Rehearsed(Discovery::Traced(Box::default()).into());
         let result = run(keys, discovery, Allowance::MIN, 18, 0);
         let ExecResult::Rolled { why: Some(why), .. } = result else { panic!("{result:?}") };
-        let ExecResult::Stale(wanted) = *why else { panic!("{why:?}") };
+        let ExecResult::Stale(mut wanted) = *why else { panic!("{why:?}") };
+        Access::normalize(&mut wanted.accesses);
         assert_eq!(wanted.accesses, ["coins", "prize"].map(Access::write));
     }
 }
