@@ -1,8 +1,8 @@
 """A caller takes its own call's id, just after a winner would have ended, and so pays for no loser.
 
-The procedure takes a coin, rolls one of eight prizes, and adds it under a key of its own. The caller
-declares its wallet and the best prize, and its calls are rehearsed already. It fills its declaration
-to the limit, so that any other prize takes a third run. CONTROL=1 sends no second request.
+The procedure takes a coin, rolls one of eight prizes, and adds it under a key of its own. The
+caller declares its wallet and the best prize, and its calls are rehearsed already. It fills its
+declaration to the limit, so that any other prize takes a third run. CONTROL=1 does not race.
 
 With CASE=chained it pads nothing, but each prize's key is the value of a row.
 """
