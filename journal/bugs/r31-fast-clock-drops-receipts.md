@@ -6,25 +6,28 @@
 
 **Cause.** Log time advances by the epoch leader's clock alone. By reading, the retention of backups and change logs shrinks alike.
 
-**Fix.** The leader compares its monotonic clock with the wall clocks that the members report anyway, over windows of 5 s. If most of them gain under 98% as much in two windows running, log time advances at their rate.
+**First fix.** The leader compares its monotonic clock with the wall clocks that the members report anyway, over windows of 5 s. If most of them gain under 98% as much in two windows running, log time advances at their rate.
 That covers all three retentions. Advancing log time by the agreed wall time was argued and dropped, since it would then stand still whenever the clocks are set back, and deadlines count on it.
 
 **What it broke.** An independent test, by a model, set the wall clocks back every second. Log time slowed down, and a write ran 40 s after it was sent (`set_back_clocks_stop_deadlines.py`). A clock that goes back now voids its comparisons.
 Wall clocks that only ran slow did the same (`CASE=drift`). A member's gain is now at least the intervals of its broadcasts, which its monotonic clock times.
 A further test found that hot keys cause broadcasts out of turn, which hid a fast clock (`hot_keys_hide_fast_clock.py`). Only those that report no trouble count now. So by reading, wall clocks that run slower than their monotonic ones still slow log time while trouble lasts.
 
-**What remains.** The first 10 s of the fast clock pass uncorrected, which the 20 s by which a receipt outlives its retention cover. A clock that is under 2% fast is believed. So is a fast clock beside a member that has been down throughout:
-nothing can tell that from a slow clock on the other.
+That fix also believed a fast clock for 10 s, one under 2% fast, and any beside a dead member. There `now()` ran ahead too, as an independent test of the core found, by a model (`fast_clock_beside_dead_sequencer.py`).
 
-**Tests.** `fast_clock_drops_receipts.py`, and the unit test of `clock_rate.rs`.
+**Second fix, from format 18,** which replaces the first. Members report their monotonic clocks, so no wall clock matters. What a clock gains is its member's credit, up to a second, and a step of log time needs a majority's credit (`epochs/clock_rate.rs`).
+Beside a dead member, nothing can tell a fast clock from a slow one on the other machine. The slower then counts, since the promise is that log time never runs fast.
 
-**Cost.** If the delay of most members' messages grows for 10 s on end, log time runs that much slower meanwhile.
+**One clock behind, beside a dead member.** `now()` then stayed late by the length of every outage (`slow_clock_after_outage.py`), since the silent member voted for the log's stale time.
+A clock that is far behind an epoch which its own member holds is plainly wrong, so it and the silent member now both abstain.
+The first version compared it with the leader's last epoch. By reading, a right reading that was long on its way would then have left the vote to a clock that is ahead.
 
-**Open.** An independent test of the core, by a model, showed two cases beside a dead sequencer: `fast_clock_beside_dead_sequencer.py` and `slow_clock_after_outage.py`.
-`32ed15ce` has a fix, which was undone with [R32's](r32-first-result-is-believed.md). Members report their monotonic clocks, and a step of log time needs a majority's. A clock that is far behind the log abstains, together with a silent member.
+**What no design can tell.** Beside a dead member, a clock that runs slow, or stands between the log's time and the true one, reads exactly like a right clock beside one that is fast or ahead.
+Both machines see the same in both cases, and a timer may never run early. So time follows the slower.
 
-**That fix was tried again by itself.** Both scripts were then clear, in one run each. But its new message shifts the simulator's draws, which uncovered [H82](h82-hung-measurement.md) and [H83](h83-records-in-one-stream.md).
-H83's seed still failed after one try at it, so the fix was left out.
+**Tests.** The scripts above, `fast_clock_drops_receipts.py`, and the unit tests of `clock_rate.rs`, which have their case of rare steps again.
 
-By reading, `32ed15ce` also has a flaw. It takes a right reading that was over 5 s on its way for a clock that is behind. Beside a dead member, one clock that is ahead would then move the time for good.
-A reading must be compared with the epoch that its own broadcast names as its head.
+**Cost.** One more message beside each status broadcast. Beside a dead member, a slow monotonic clock slows log time even if its machine does not lead.
+Before format 18, log time goes by the leader's clock alone, as in 0.2.0.
+
+A first try was undone, because the new message shifted the simulator's draws, which uncovered [H82](h82-hung-measurement.md) and [H83](h83-records-in-one-stream.md).

@@ -68,7 +68,9 @@ impl Message {
             | Message::Order(Order::Ping { .. } | Order::Pong { .. }) => Kind::Timing,
             Message::Order(Order::WantParts(_) | Order::WantEpochs { .. })
             | Message::Down(Down::Gone(_) | Down::Forked) => Kind::CatchUp,
-            Message::Order(Order::StatusBroadcast(_) | Order::Reclaims(_) | Order::Subscribe)
+            Message::Order(
+                Order::StatusBroadcast(_) | Order::Clock(_) | Order::Reclaims(_) | Order::Subscribe,
+            )
             | Message::Down(Down::Watermarks(_) | Down::Mirror | Down::RoundTrip(_))
             | Message::Down(Down::WallTime(..))
             | Message::Order(Order::Checkpoint { .. })

@@ -236,6 +236,18 @@ pub enum Order {
     /// From a lane's leader to the origin of a [paced](Handling::Paced) batch: the batch will never be
     /// appended, so its requests can be admitted again, or refused. From format 18.
     HandedBack(BatchId),
+    /// Goes with each regular status broadcast. From format 18.
+    Clock(Clock),
+}
+
+/// A sequencer's monotonic clock, which bounds the pace of log time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clock {
+    pub reading: crate::Time,
+}
+
+impl Clock {
+    pub const FORMAT: u32 = 18;
 }
 
 /// Names the contended sets whose keys take turns to travel, by the host of the busiest of them.

@@ -1,73 +1,62 @@
-//! Notices that this machine's monotonic clock runs fast.
+//! Keeps log time from running faster than most members' monotonic clocks.
 //!
-//! Log time advances by the epoch leader's monotonic clock, and retentions count log time. So the leader compares
-//! its clock with the wall clocks that the other members report. If most members agree that less time passes, it goes by them.
-//!
-//! A pause or a late message spoils one comparison, so a member's rate is the higher of its last two. A clock that is set back
-//! begins anew.
+//! Log time advances by the epoch leader's monotonic clock, and retentions count log time. So each member reports its
+//! own clock. What that gains is the member's *credit*, and each step of log time is taken from every credit.
+//! A step is no longer than a majority's credit. A silent member's soon runs out, so of two clocks
+//! that disagree beside it, the slower counts: keeping things for too long does less harm.
 //!
 //! Invariant: it never makes time pass faster than this machine's clock does.
 
 use std::time::Duration;
 
-use lockstep_model::{NodeId, Time};
+use lockstep_model::{NodeId, Settings, Time};
 
-/// In parts of this, a rate is what another clock gains while this machine's gains one.
-const ONE: u64 = 10_000;
-/// A rate from here on may be due to the network alone.
-const NEARLY_ONE: u64 = 9_800;
-/// The least length of a comparison.
-const WINDOW: Duration = Duration::from_secs(5);
+/// The most credit and the most debt are one step of an idle log, and this many intervals between reports.
+/// A pause of that length loses no time.
+const MAX_CREDIT_INTERVALS: u32 = 9;
 
-pub struct ClockRate(Vec<(NodeId, Option<Comparison>)>);
+pub struct ClockRate {
+    members: Vec<Member>,
+    max_credit_us: i64,
+}
 
-struct Comparison {
-    /// The reading with which the present one began, and when that came.
-    first: (u64, Time),
-    last_ms: u64,
-    /// The intervals of the readings since, added up.
-    counted: Duration,
-    last_interval: Duration,
-    rates: [u64; 2],
+struct Member {
+    node: NodeId,
+    last: Option<Time>,
+    credit_us: i64,
 }
 
 impl ClockRate {
-    pub fn new(members: &[NodeId]) -> ClockRate {
-        ClockRate(members.iter().map(|&member| (member, None)).collect())
+    pub fn new(members: &[NodeId], settings: &Settings) -> ClockRate {
+        let slack = settings.report_interval * MAX_CREDIT_INTERVALS;
+        let max_credit_us = (settings.idle_epoch_interval() + slack).as_micros() as i64;
+        let member = |&node| Member { node, last: None, credit_us: max_credit_us };
+        ClockRate { members: members.iter().map(member).collect(), max_credit_us }
     }
 
-    /// A member sends a reading in each `interval` of its own monotonic clock, which so overrules a slow wall clock.
-    /// `interval` is zero if this reading or the next may be out of turn.
-    pub fn hear(&mut self, from: NodeId, wall_ms: u64, interval: Duration, now: Time) {
-        let Some((_, comparison)) = self.0.iter_mut().find(|it| it.0 == from) else { return };
-        comparison.take_if(|it| wall_ms < it.last_ms);
-        let new = Comparison {
-            first: (wall_ms, now),
-            last_ms: wall_ms,
-            counted: Duration::ZERO,
-            last_interval: interval,
-            rates: [ONE; 2],
+    pub fn hear(&mut self, from: NodeId, reading: Time) {
+        let Some(member) = self.members.iter_mut().find(|it| it.node == from) else { return };
+        member.credit_us = match member.last.replace(reading) {
+            Some(last) if last <= reading => {
+                let gain_us = reading.micros - last.micros;
+                member.credit_us.saturating_add_unsigned(gain_us).min(self.max_credit_us)
+            }
+            // It has restarted, so its gain is not known.
+            _ => member.credit_us.max(self.max_credit_us / 4),
         };
-        let Comparison { first, last_ms, counted, last_interval, rates } =
-            comparison.get_or_insert(new);
-        (*last_ms, *counted) = (wall_ms, *counted + interval.min(*last_interval));
-        *last_interval = interval;
-        if now - first.1 >= WINDOW {
-            let gain_ms = (wall_ms - first.0).max(std::mem::take(counted).as_millis() as u64);
-            let rate = gain_ms.saturating_mul(ONE) / (now - first.1).as_millis() as u64;
-            (*first, *rates) = ((wall_ms, now), [rates[1], rate.max(1)]);
-        }
     }
 
-    /// The whole milliseconds that have truly passed while this machine's clock gained `elapsed`, from `since` on.
-    pub fn correct(&self, since: Time, elapsed: Duration) -> Duration {
-        let rate_of = |it: &Comparison| it.rates[0].max(it.rates[1]);
-        let rates = self.0.iter().filter_map(|it| it.1.as_ref().map(rate_of));
-        let mut slower = Vec::from_iter(rates.filter(|&rate| rate < NEARLY_ONE));
-        slower.sort_unstable();
-        let Some(rate) = slower.get(self.0.len() / 2) else { return elapsed };
-        let [from_ms, to_ms] = [since, since + elapsed].map(|it| it.micros / 1000 * rate / ONE);
-        Duration::from_millis(to_ms - from_ms)
+    /// The most by which log time may advance now, in whole milliseconds.
+    pub fn max_step(&self) -> Duration {
+        let mut credits_us = Vec::from_iter(self.members.iter().map(|it| it.credit_us));
+        credits_us.sort_unstable();
+        Duration::from_millis(credits_us[(credits_us.len() - 1) / 2].max(0) as u64 / 1000)
+    }
+
+    pub fn note_step(&mut self, step: Duration) {
+        for Member { credit_us, .. } in &mut self.members {
+            *credit_us = (*credit_us - step.as_micros() as i64).max(-self.max_credit_us);
+        }
     }
 }
 
@@ -77,25 +66,37 @@ mod tests {
 
     use super::*;
 
-    /// The seconds that are counted in 1,000 of this machine's, given the two other clocks by its milliseconds.
-    fn counted(others: [fn(u64) -> u64; 2], interval_us: u64) -> u64 {
+    /// The seconds that are counted in 1,000 of this machine's, given the other running members' clocks by its milliseconds.
+    fn counted<const N: usize>(others: [fn(u64) -> u64; N]) -> u64 {
         let members = Topology { partitions: 1, lanes: 1 }.epoch_members();
-        let (mut rate, mut counted) = (ClockRate::new(&members), Duration::ZERO);
+        let mut rate = ClockRate::new(&members, &Settings::default());
+        let mut counted = Duration::ZERO;
         for ms in (0..1_000_000).step_by(5) {
-            let now = Time { micros: 1000 * ms };
-            for (&member, clock_ms) in members.iter().zip([ms, others[0](ms), others[1](ms)]) {
-                rate.hear(member, clock_ms, Duration::from_micros(interval_us), now);
+            let clocks_ms = [ms].into_iter().chain(others.map(|clock| clock(ms)));
+            for ((&member, clock_ms), turn_ms) in members.iter().zip(clocks_ms).zip([0, 30, 80]) {
+                if ms % 100 == turn_ms {
+                    rate.hear(member, Time { micros: 1000 * clock_ms });
+                }
             }
-            counted += rate.correct(now, Duration::from_millis(5));
+            let step = rate.max_step().min(Duration::from_millis(5));
+            rate.note_step(step);
+            counted += step;
         }
         counted.as_secs()
     }
 
     #[test]
-    fn a_fast_clock_is_corrected_but_not_by_one_slow_clock_nor_for_steps() {
-        assert_eq!(counted([|ms| ms / 10; 2], 500), 10 + 99);
-        assert_eq!(counted([|ms| ms / 10; 2], 5000), 1000);
-        assert_eq!(counted([|ms| ms / 10, |ms| ms], 500), 1000);
-        assert_eq!(counted([|ms| ms - ms / 1000 * 900; 2], 500), 1000);
+    fn a_fast_clock_gains_under_a_second_even_beside_a_dead_member() {
+        assert_eq!(counted([|ms| ms / 10; 2]), 100);
+        assert_eq!(counted([|ms| ms / 10]), 100);
+        assert_eq!(counted([|ms| ms * 99 / 100; 2]), 990);
+    }
+
+    #[test]
+    fn no_time_is_lost_to_one_slow_clock_a_dead_member_or_steps() {
+        assert_eq!(counted([|ms| ms / 10, |ms| ms]), 1000);
+        assert_eq!(counted([|ms| ms]), 1000);
+        assert_eq!(counted([|ms| ms - ms / 100_000 * 3000; 2]), 1000);
+        assert_eq!(counted([|ms| ms - ms / 1000 * 900; 2]), 1000);
     }
 }

@@ -25,12 +25,12 @@ use lockstep_model::{
     ConfigChange, Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Time, Zone,
     era::LaneStage,
     log::{Cut, EpochRecord, SealedRecord},
-    message::Order,
+    message::{Clock, Order},
     moves::Wishes,
     store::{EntryId, LogId, StoredLog},
 };
 
-use super::{Chain, conductor::Conductor, wall_clocks::WallClocks};
+use super::{Chain, clock_rate::ClockRate, conductor::Conductor, wall_clocks::WallClocks};
 use crate::{
     context::Context,
     path::{Announcement, Pacer, Urgency},
@@ -53,6 +53,7 @@ pub struct EpochMember {
     /// For the next record.
     config_change: Option<ConfigChange>,
     pub wall_clocks: WallClocks,
+    pub clock_rate: ClockRate,
     leader_state: Option<LeaderState>,
     /// The truncation point that the log has been trimmed to.
     trimmed: Epoch,
@@ -84,6 +85,7 @@ impl EpochMember {
         let (members, lanes) = (context.topology.epoch_members(), context.topology.lanes.into());
         members.contains(&context.me).then(|| EpochMember {
             config_change: None,
+            clock_rate: ClockRate::new(&members, &context.settings),
             wall_clocks: WallClocks::new(&members, context.now),
             group: Group::new(LogId::Epochs, members, 0, stored, context),
             committed: vec![Cut::default(); lanes],
@@ -336,12 +338,12 @@ impl EpochMember {
         // Log time advances by what has elapsed here, so leaders' clocks need not agree. It counts
         // whole milliseconds, and the remainder stays in `clock` for the next epoch.
         let elapsed = Duration::from_millis((now - leader_state.clock).as_millis() as u64);
-        let step = self
-            .wall_clocks
-            .own_rate
-            .correct(leader_state.clock, elapsed)
-            .min(tuning.max_time_step);
+        let mut step = elapsed.min(tuning.max_time_step);
+        if context.format >= Clock::FORMAT {
+            step = step.min(self.clock_rate.max_step());
+        }
         let Some(wall_ms) = self.wall_clocks.agreed_ms(last, step, context) else { return };
+        self.clock_rate.note_step(step);
         let time = last.time + step;
         // Gateways take receipts for permanent until there is a horizon. So the first horizon passes no
         // receipt, and stands until the copies that were sent before it have expired.

@@ -6,7 +6,8 @@
 //! of the members, so one machine's clock can neither advance the time nor hold it back.
 //!
 //! A silent member counts as agreeing with the log, whose time it takes to go on at the usual pace. So
-//! when one machine is down and another's clock is wrong, the wrong one is still outvoted.
+//! when one machine is down and another's clock is wrong, the wrong one is still outvoted. But the log's time misses outages.
+//! So a silent member and a clock that is far behind the log, which shows it to be wrong, leave the vote to the rest.
 //!
 //! If most clocks are a little behind the log, the time waits for them. If they are far behind, it goes on at
 //! nine tenths of the usual pace until they catch up, so that timers still come due.
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use lockstep_model::{NodeId, Time, log::EpochRecord};
 
-use super::{MAX_STEP_MS, clock_rate::ClockRate};
+use super::MAX_STEP_MS;
 use crate::context::Context;
 
 /// A reading counts for this many broadcasts, so that a few lost ones hold up no epoch.
@@ -27,10 +28,17 @@ const READING_LIFETIME_BROADCASTS: u32 = 10;
 const MAX_AGEING_BROADCASTS: u32 = 2;
 
 pub struct WallClocks {
-    /// For each member: its last reading in milliseconds, and when that arrived.
-    readings: Vec<(NodeId, Option<(u64, Time)>)>,
+    /// Each member's last.
+    readings: Vec<(NodeId, Option<Reading>)>,
     started: Time,
-    pub own_rate: ClockRate,
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    ms: u64,
+    arrived: Time,
+    /// It was far behind an epoch that its member had. A reading that is only old is not.
+    is_behind: bool,
 }
 
 impl WallClocks {
@@ -38,13 +46,17 @@ impl WallClocks {
         WallClocks {
             readings: members.iter().map(|&member| (member, None)).collect(),
             started: now,
-            own_rate: ClockRate::new(members),
         }
     }
 
-    pub fn hear(&mut self, from: NodeId, wall_ms: u64, now: Time) {
+    /// `seen_ms` is the time of an epoch that the member had when it read its clock.
+    pub fn hear(&mut self, from: NodeId, ms: u64, seen_ms: u64, now: Time) {
         if let Some((_, reading)) = self.readings.iter_mut().find(|(member, _)| *member == from) {
-            *reading = Some((wall_ms, now));
+            *reading = Some(Reading {
+                ms,
+                arrived: now,
+                is_behind: ms < seen_ms.saturating_sub(MAX_STEP_MS),
+            });
         }
     }
 
@@ -59,23 +71,27 @@ impl WallClocks {
         let (now, interval) = (context.now, context.tuning.sequencer.status.heartbeat_interval);
         let max_ageing = MAX_AGEING_BROADCASTS * interval;
         let heard = self.readings.iter().filter_map(|&(_, reading)| reading);
-        let recent = heard.filter(|&(_, at)| now - at < READING_LIFETIME_BROADCASTS * interval);
+        let recent = heard.filter(|it| now - it.arrived < READING_LIFETIME_BROADCASTS * interval);
         let paced_ms = last.wall_ms.saturating_add(step.as_millis() as u64);
-        let aged = |(ms, at): (u64, Time)| {
+        let aged = |Reading { ms, arrived: at, .. }| {
             let aged_ms = ms.saturating_add((now - at).min(max_ageing).as_millis() as u64);
             if now - at > max_ageing { aged_ms.max(paced_ms) } else { aged_ms }
         };
-        let (mut times, members) = (Vec::from_iter(recent.map(aged)), self.readings.len());
+        let (mut times, members) = (Vec::from_iter(recent.clone().map(aged)), self.readings.len());
         // A sequencer that has just started cannot tell who is silent.
         if times.len() <= members / 2
             || (times.len() < members && !context.is_due(self.started + max_ageing))
         {
             return None;
         }
-        times.resize(members, paced_ms);
+        let earliest_ms = last.wall_ms.saturating_sub(MAX_STEP_MS);
+        let behind = recent.filter(|&it| it.is_behind && aged(it) < earliest_ms).count();
+        let abstaining = behind.min(members - times.len());
+        times.resize(members - abstaining, paced_ms);
         times.sort_unstable();
-        let agreed_ms = times[(members - 1) / 2];
-        if agreed_ms >= last.wall_ms.saturating_sub(MAX_STEP_MS) {
+        times.drain(..abstaining);
+        let agreed_ms = times[(times.len() - 1) / 2];
+        if agreed_ms >= earliest_ms {
             return Some(agreed_ms.max(last.wall_ms));
         }
         let [before_ms, after_ms] = [last.time, last.time + step].map(|it| it.millis * 9 / 10);
@@ -95,11 +111,20 @@ mod tests {
 
     /// The time after an epoch at `last_ms`, `age_ms` after three members have reported these clocks.
     fn agreed(last_ms: u64, clocks: [Option<u64>; 3], age_ms: u64) -> Option<u64> {
+        agreed_having_seen(last_ms, last_ms, clocks, age_ms)
+    }
+
+    fn agreed_having_seen(
+        seen_ms: u64,
+        last_ms: u64,
+        clocks: [Option<u64>; 3],
+        age_ms: u64,
+    ) -> Option<u64> {
         let (topology, heard) = (Topology { partitions: 1, lanes: 1 }, Time { micros: 9_000_000 });
         let (members, now) = (topology.epoch_members(), heard + Duration::from_millis(age_ms));
         let mut wall_clocks = WallClocks::new(&members, Time::default());
         for (&member, clock) in members.iter().zip(clocks) {
-            clock.inspect(|&ms| wall_clocks.hear(member, ms, heard));
+            clock.inspect(|&ms| wall_clocks.hear(member, ms, seen_ms, heard));
         }
         let last =
             EpochRecord::genesis(topology, &Genesis { wall_ms: last_ms, ..Genesis::default() });
@@ -114,6 +139,19 @@ mod tests {
             let beside_silence = agreed(NOON - 5, [Some(wrong), Some(NOON), None], 0);
             assert_eq!(beside_silence, Some(NOON));
         }
+    }
+
+    #[test]
+    fn an_outage_is_made_up_for_beside_a_silent_member_and_a_clock_that_is_far_behind() {
+        assert_eq!(agreed(NOON - HOUR, [Some(0), Some(NOON), None], 0), Some(NOON));
+        assert_eq!(agreed(NOON, [Some(0), Some(0), None], 0), Some(NOON + 4));
+    }
+
+    #[test]
+    fn a_reading_that_was_long_on_its_way_does_not_leave_the_vote_to_a_wrong_clock() {
+        let (old_ms, ahead_ms) = (NOON - 60_000, NOON + HOUR);
+        let clocks = [Some(old_ms), Some(ahead_ms), None];
+        assert_eq!(agreed_having_seen(old_ms, NOON, clocks, 0), Some(NOON + 5));
     }
 
     #[test]

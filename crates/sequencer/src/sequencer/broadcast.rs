@@ -8,7 +8,8 @@
 use lockstep_model::{
     NodeId, codec,
     message::{
-        DepositRoom, HealthIssue, Order, Reclaims, RoomForDeposits, Standing, StatusBroadcast,
+        Clock, DepositRoom, HealthIssue, Order, Reclaims, RoomForDeposits, Standing,
+        StatusBroadcast,
     },
 };
 
@@ -88,6 +89,9 @@ impl Sequencer {
         };
         for node in self.context.topology.sequencers() {
             self.context.send(node, Order::StatusBroadcast(broadcast.clone()));
+            if regular && self.context.format >= Clock::FORMAT {
+                self.context.send(node, Order::Clock(Clock { reading: self.context.now }));
+            }
         }
         let context = &mut self.context;
         for lane in context.topology.all_lanes() {

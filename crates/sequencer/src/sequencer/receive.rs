@@ -228,15 +228,17 @@ impl Sequencer {
                     }
                 }
             }
+            (Order::Clock(clock), epoch_member) => {
+                if let Some(epoch_member) = epoch_member {
+                    epoch_member.clock_rate.hear(from, clock.reading);
+                }
+            }
             (Order::StatusBroadcast(broadcast), _) => {
                 self.chain.hear_of(from, broadcast.head, context);
                 if let Some(epoch_member) = &mut self.epoch_member {
-                    let clocks = &mut epoch_member.wall_clocks;
-                    // Changes of health are broadcast out of turn.
-                    let interval = context.tuning.sequencer.status.heartbeat_interval
-                        * u32::from(broadcast.health_issues.is_empty());
-                    clocks.hear(from, broadcast.wall_ms, context.now);
-                    clocks.own_rate.hear(from, broadcast.wall_ms, interval, context.now);
+                    let seen = self.chain.get(broadcast.head.min(self.chain.head().epoch));
+                    let seen_ms = seen.map_or(0, |it| it.wall_ms);
+                    epoch_member.wall_clocks.hear(from, broadcast.wall_ms, seen_ms, context.now);
                 }
                 context.routes.hear_standing(
                     from_lane,
