@@ -45,7 +45,14 @@ Nodes of 0.2.0 know no such configuration, so the log decides only from format 1
 
 **What an independent test of the log's revocations found,** by a model. A root token's number depends on the table, so a sequencer without its copy took a new root for the revoked one, and refused even `recover` (`new_root_called_revoked.py`).
 The log now names a revoked root by 29 bits of its hash. And a sequencer that woke from a pause took the old epochs in its sockets for a lease (`resumed_node_serves_revoked_token.py`). A lease now needs news that has gone on for a while.
-So does the charter after a break, which has no test. By reading, a link that delays every epoch by over 3.6 s still keeps a lease alive.
+So does the charter after a break, which has no test.
 
-**Open.** `slow_link_serves_revoked_token.py` shows the slow link.
-`32ed15ce` has a fix, which was undone with [R32's](r32-first-result-is-believed.md).
+## A node behind a slow link
+
+**How it showed.** A node's links grew slower, up to 8 s. News still came steadily, so a sequencer listed the tokens for a revoked token, and a replica gave it a hash (`slow_link_serves_revoked_token.py`).
+
+**Fix, from format 18.** A lease counts from the start of a round trip. A replica's counts from its question. A sequencer's counts from an echo of its own clock that leads back to the epoch leader, and from there to most members (`epochs/echoes.rs`).
+
+**A first version** refused every reply that took over 250 ms, which would have taken the feed from any replica behind a link that is only long. It also believed the leader without an echo, though followers learn of a commit before a leader whose links are slow.
+
+**Cost.** A node whose round trips take over a second or so answers nothing alone but status and recovery. A sequencer renews no replica's lease once its proof is 1.5 s old, which takes two round trips of about 0.6 s.

@@ -18,14 +18,16 @@
 //! A node that starts may have slept through a revocation. So its copy is *unconfirmed*, and it
 //! runs no transaction, until some other sequencer has replied to it.
 //!
-//! A sequencer's [`Tokens::Checked`] also renews a replica's *lease* on its copy. So a replica whose question goes
-//! without one soon asks the next sequencer.
+//! A sequencer's [`Tokens::Lease`] renews a replica's *lease* on its copy, which counts from the question, since the
+//! reply may have been long on its way. A replica whose question goes without one soon asks the next sequencer.
 //!
 //! # The invariants
 //!
 //! - The version that a process holds never goes down, whatever is delayed or repeated, unless
 //!   the catalog has [overruled](crate::copy) a false copy.
 //! - Nodes that are joined by a path of neighbours end up with the newest version among them.
+
+use std::time::Duration;
 
 use lockstep_model::{
     NodeId, Time, Topology, Zone,
@@ -50,6 +52,7 @@ pub struct Gossip {
     /// When a replica asks again, unless a sequencer has borne out its copy by then.
     retry_at: Option<Time>,
     is_replica: bool,
+    wants_leases: bool,
     /// At most three for each message of this turn.
     replies: Vec<(NodeId, Tokens)>,
 }
@@ -81,6 +84,7 @@ impl Gossip {
             ask_at,
             retry_at: None,
             is_replica: awaits_check,
+            wants_leases: false,
             replies,
         }
     }
@@ -95,11 +99,19 @@ impl Gossip {
         self.is_confirmed
     }
 
-    /// Whether the message renews this node's lease on the copy `held`.
-    pub fn is_renewal(&self, from: NodeId, message: &Tokens, held: TableStamp) -> bool {
-        self.is_replica
-            && matches!(from, NodeId::Sequencer(..))
-            && *message == Tokens::Checked(held)
+    /// Call it once the node's folder has promised format 18. Older sequencers could not read the question.
+    pub fn ask_for_leases(&mut self) {
+        if self.is_replica && !std::mem::replace(&mut self.wants_leases, true) {
+            self.ask_at = Time::default();
+        }
+    }
+
+    /// If the message renews this node's lease on the copy `held`, returns how long ago the new lease began.
+    pub fn renew(&mut self, message: &Tokens, held: TableStamp, now: Time) -> Option<Duration> {
+        let Tokens::Lease { held: theirs, asked_at } = *message else { return None };
+        let ago = (theirs == held && asked_at <= now).then(|| now - asked_at)?;
+        self.retry_at.take_if(|_| ago < self.tuning.interval / 4);
+        Some(ago)
     }
 
     /// A table that cannot be read is an error, and confirms nothing.
@@ -114,9 +126,6 @@ impl Gossip {
             self.replicas.push(from);
         }
         let held = copy.stamp();
-        if self.is_renewal(from, &message, held) {
-            self.retry_at = None;
-        }
         match message {
             Tokens::Have(theirs) => {
                 copy.note_claim(from, theirs);
@@ -138,6 +147,10 @@ impl Gossip {
             }
             Tokens::Overruled { stamp, table } => copy.overrule(stamp, Table::decode(&table)?),
             Tokens::Checked(stamp) => copy.note_checked(stamp),
+            Tokens::WantLease(asked_at) if copy.is_checked() => {
+                self.replies.push((from, Tokens::Lease { held, asked_at }))
+            }
+            Tokens::WantLease(_) | Tokens::Lease { .. } => {}
         }
         self.awaits_check &= !copy.is_checked();
         Ok(())
@@ -155,7 +168,10 @@ impl Gossip {
             let GossipTuning { interval, unconfirmed_interval } = self.tuning;
             let is_sure = self.is_confirmed && !self.awaits_check;
             self.ask_at = now + if is_sure { interval } else { unconfirmed_interval };
-            self.retry_at = self.is_replica.then(|| now + interval / 4);
+            if self.wants_leases {
+                self.replies.push((self.sequencers[0], Tokens::WantLease(now)));
+                self.retry_at = Some(now + interval / 4);
+            }
         }
         std::mem::take(&mut self.replies)
     }

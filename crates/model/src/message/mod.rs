@@ -108,6 +108,10 @@ pub enum Tokens {
     Overruled { stamp: TableStamp, table: Bytes },
     /// Follows a reply, if the sender's copy has been checked against the catalog since it started.
     Checked(TableStamp),
+    /// From a replica that has promised format 18, with its time.
+    WantLease(crate::Time),
+    /// The reply of a sequencer whose copy has been checked, and which is in touch.
+    Lease { held: TableStamp, asked_at: crate::Time },
 }
 
 /// Tells copies of the table of tokens apart, even if they claim the same version.
@@ -240,10 +244,16 @@ pub enum Order {
     Clock(Clock),
 }
 
-/// A sequencer's monotonic clock, which bounds the pace of log time.
+/// A sequencer's monotonic clock, which bounds the pace of log time and shows how old news can be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Clock {
-    pub reading: crate::Time,
+    /// The sender's boot, and its time.
+    pub reading: (u64, crate::Time),
+    /// The receiver's last reading that has reached the sender.
+    pub echo: (u64, crate::Time),
+    pub head: Epoch,
+    /// How long ago no epoch after `head` had been announced.
+    pub current_ago: Option<Duration>,
 }
 
 impl Clock {

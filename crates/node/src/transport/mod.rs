@@ -223,14 +223,19 @@ impl Transport {
     }
 
     /// See [`Gossip::note_touch`].
-    pub fn note_touch(&self) {
-        self.gossip.iter().for_each(Gossip::note_touch);
+    pub fn note_touch(&self, current_ago: Duration) {
+        self.gossip.iter().for_each(|it| it.note_touch(current_ago));
     }
 
     /// Ends a turn: queues `messages`, and writes once to each connection that has something.
     pub fn send(&mut self, now: Time, messages: impl Iterator<Item = (NodeId, Message)>) {
         let gossip = self.gossip.as_mut().filter(|_| self.charter.is_some());
-        let gossip = gossip.map(|gossip| gossip.speak(now));
+        let gossip = gossip.map(|gossip| {
+            if self.hello.stamp.as_ref().is_some_and(|it| it.get().newest >= 18) {
+                gossip.ask_for_leases();
+            }
+            gossip.speak(now)
+        });
         // Adding up the backlogs visits every peer, so it is done only in a turn that finds a long one.
         let mut total_bytes = None;
         for (to, message) in messages.chain(gossip.into_iter().flatten()) {
@@ -307,7 +312,7 @@ impl Transport {
             &mut |from, message| {
                 self.traffic.messages_received += 1;
                 match (message, &mut self.gossip) {
-                    (Message::Tokens(tokens), Some(gossip)) => gossip.hear(from, tokens),
+                    (Message::Tokens(tokens), Some(gossip)) => gossip.hear(from, tokens, now),
                     (message, _) => deliver(now, from, message),
                 }
             },

@@ -4,7 +4,7 @@
 //! shared with the API's threads, which check callers against it, and which put a table in force
 //! themselves when they have committed one. So this module reads the keyring afresh for each step.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use lockstep_membership::gossip;
 use lockstep_model::{
@@ -31,14 +31,19 @@ impl Gossip {
         Gossip { keyring, rules, tuning, seen: None }
     }
 
+    /// See [`gossip::Gossip::ask_for_leases`].
+    pub fn ask_for_leases(&mut self) {
+        self.rules.ask_for_leases();
+    }
+
     pub fn deadline(&self) -> Time {
         self.rules.deadline()
     }
 
-    pub fn hear(&mut self, from: NodeId, message: Tokens) {
+    pub fn hear(&mut self, from: NodeId, message: Tokens, now: Time) {
         let heard = self.keyring.update(|copy| {
-            if self.rules.is_renewal(from, &message, copy.stamp()) {
-                self.keyring.touch.note(self.tuning.lease());
+            if let Some(ago) = self.rules.renew(&message, copy.stamp(), now) {
+                self.keyring.touch.note(ago, self.tuning.lease());
             }
             self.rules.hear(from, message, copy)
         });
@@ -51,9 +56,11 @@ impl Gossip {
         }
     }
 
-    /// For a sequencer that hears new epochs, and has put their revocations in force.
-    pub fn note_touch(&self) {
-        self.keyring.touch.note(self.tuning.lease());
+    /// For a sequencer that hears new epochs, and has put their revocations in force. It had every epoch `current_ago`.
+    /// A revocation allows it one interval to notice that it misses some.
+    pub fn note_touch(&self, current_ago: Duration) {
+        let ago = current_ago.saturating_sub(self.tuning.interval);
+        self.keyring.touch.note(ago, self.tuning.lease());
     }
 
     /// What to send in this turn.
@@ -74,7 +81,7 @@ impl Gossip {
         };
         messages.extend(self.rules.speak(now, held));
         messages.retain(|message| {
-            !matches!(message, (NodeId::Replica(..), Tokens::Checked(_)))
+            !matches!(message, (NodeId::Replica(..), Tokens::Checked(_) | Tokens::Lease { .. }))
                 || self.keyring.touch.unbroken_since(self.tuning.recent_touch()).is_some()
         });
         messages.into_iter().map(|(to, it)| (to, Message::Tokens(it)))

@@ -1,6 +1,6 @@
 //! When a node was last *in touch*, which means that it would have heard of a revocation.
 //!
-//! A sequencer is in touch while epochs arrive, and a replica when such a sequencer bears out its copy of the tokens.
+//! A sequencer is in touch while recent epochs arrive, and a replica when such a sequencer bears out its copy of the tokens.
 
 use std::{
     ops::Range,
@@ -15,11 +15,13 @@ pub struct Touch {
 }
 
 impl Touch {
-    /// A silence of over `max_gap` counts as a break.
-    pub fn note(&self, max_gap: Duration) {
-        let (now, since) = (Instant::now(), self.unbroken_since(max_gap));
-        self.first.get_or_init(|| now);
-        *self.unbroken.lock().unwrap() = Some(since.unwrap_or(now)..now);
+    /// Notes that the node was in touch `ago`. A silence of over `max_gap` counts as a break.
+    pub fn note(&self, ago: Duration, max_gap: Duration) {
+        let Some(at) = Instant::now().checked_sub(ago).filter(|_| ago < max_gap) else { return };
+        self.first.get_or_init(|| at);
+        let mut unbroken = self.unbroken.lock().unwrap();
+        let last = unbroken.take().filter(|it| it.end.elapsed() < max_gap);
+        *unbroken = Some(last.map_or(at..at, |it| it.start..it.end.max(at)));
     }
 
     pub fn has_had_break(&self) -> bool {

@@ -12,11 +12,13 @@ mod chain;
 mod clock_rate;
 mod conductor;
 mod config_changes;
+mod echoes;
 mod epoch_member;
 mod steady_clock;
 mod wall_clocks;
 
 pub use chain::Chain;
 pub use config_changes::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer, ConfigChanges};
+pub use echoes::Echoes;
 pub use epoch_member::EpochMember;
 pub use steady_clock::{MAX_STEP_MS, SteadyClock};

@@ -87,10 +87,14 @@ impl Sequencer {
             long_senders: self.gates.long_senders(),
             light_requests: std::mem::take(&mut self.gateway.light_requests),
         };
+        if regular && self.epoch_member.as_ref().is_some_and(|it| it.group.is_leader()) {
+            self.echoes.lead(&self.context);
+        }
         for node in self.context.topology.sequencers() {
             self.context.send(node, Order::StatusBroadcast(broadcast.clone()));
             if regular && self.context.format >= Clock::FORMAT {
-                self.context.send(node, Order::Clock(Clock { reading: self.context.now }));
+                let clock = self.echoes.clock_for(node, broadcast.head, &self.context);
+                self.context.send(node, Order::Clock(clock));
             }
         }
         let context = &mut self.context;

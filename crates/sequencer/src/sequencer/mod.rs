@@ -18,7 +18,7 @@ use lockstep_model::{
     Config, Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Placement, Settings, Time,
     Topology,
     log::{Batch, EpochRecord},
-    message::{HealthIssue, Order, Standing},
+    message::{Clock, HealthIssue, Order, Standing},
     store::{Fault, LogId, Promises},
 };
 
@@ -30,7 +30,7 @@ use crate::{
     context::Context,
     deputy::Deputy,
     dispatch::{Dispatcher, Router},
-    epochs::{Chain, ConfigChanges, EpochMember, SteadyClock},
+    epochs::{Chain, ConfigChanges, Echoes, EpochMember, SteadyClock},
     gateway::{Flood, FloodRoom, Gates, Gateway, Leader, Outlook, Submission, SubmissionId},
     lane::Lane,
     path::{Speed, Syncs},
@@ -57,6 +57,7 @@ pub struct Sequencer {
     syncs: Syncs,
     timers: Timers,
     pub steady_clock: SteadyClock,
+    echoes: Echoes,
     /// Epochs whose slices are on their way. Looking for contention in them waits for the next poll,
     /// so that it does not delay those.
     unobserved: Vec<(LogTime, Vec<Batch>)>,
@@ -114,6 +115,7 @@ impl Sequencer {
             syncs: Syncs::default(),
             timers: Timers::default(),
             steady_clock: SteadyClock::default(),
+            echoes: Echoes::default(),
             unobserved: Vec::new(),
             unanswered: 0,
             next_broadcast: now,
@@ -302,6 +304,14 @@ impl Sequencer {
     /// Whether epochs are arriving as they are cut, so that [`Sequencer::log_time`] is the present.
     pub fn is_in_touch(&self, now: Time) -> bool {
         self.chain.is_in_touch(now)
+    }
+
+    /// How long ago this sequencer is known to have had every epoch. Before format 18 nothing proves that, and it is zero.
+    pub fn current_ago(&self, now: Time) -> Option<Duration> {
+        match self.context.format < Clock::FORMAT {
+            true => Some(Duration::ZERO),
+            false => self.echoes.current_at().map(|at| now - at),
+        }
     }
 
     /// What this sequencer knows, for [`recovery::judge`](crate::recovery::judge).

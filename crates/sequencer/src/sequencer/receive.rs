@@ -230,8 +230,9 @@ impl Sequencer {
             }
             (Order::Clock(clock), epoch_member) => {
                 if let Some(epoch_member) = epoch_member {
-                    epoch_member.clock_rate.hear(from, clock.reading);
+                    epoch_member.clock_rate.hear(from, clock.reading.1);
                 }
+                self.echoes.hear(from, clock, self.chain.head().epoch, context);
             }
             (Order::StatusBroadcast(broadcast), _) => {
                 self.chain.hear_of(from, broadcast.head, context);
