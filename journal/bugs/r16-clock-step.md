@@ -25,7 +25,10 @@ The first must serve by itself and run its overdue timers, so the second does to
 `known_issue_r16_…` in `crates/sim/tests/time_and_config.rs` is the expected failure.
 
 The same holds for clocks that all step ahead and stay there. They read the same as clocks that were behind and have been set right. A design that ever follows the second follows the first, and one that never does leaves time wrong for good.
-The argument does not cover machines that reboot one by one while the cluster runs, since the others can tell that no outage took place. That case can be fixed, and is open.
+
+**Machines that reboot one by one** also moved the time, though the cluster never stopped, and the argument does not cover them. A member that has just booted, and hears most clocks far behind its own, now treats the difference as a step
+(`time_ignores_clocks_that_are_ahead_when_their_machines_reboot_one_by_one`). It stops asking once the log has borne out its clock. A first version asked for five minutes. By reading, old broadcasts in the sockets of two members that were paused would then have held the time back.
+Beside a dead member, a second machine that boots ahead still makes a majority. That reads the same as one running clock that is behind, which must be outvoted.
 
 **Elsewhere.** Reconnaissance takes its time from the steady clock too. The backup's use of the uploader's clock is R11. Log time uses no wall clock.
 
@@ -33,5 +36,3 @@ The argument does not cover machines that reboot one by one while the cluster ru
 that are an hour behind, which is half of this bug. They now assert its pace.
 
 **Cost.** A true step forward, as when a virtual machine with all the members is resumed, is followed 5 to 10 minutes late. Timers are late by then, and never early.
-
-**A further try** is in `32ed15ce`, which was undone for [other reasons](r31-fast-clock-drops-receipts.md).

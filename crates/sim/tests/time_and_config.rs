@@ -86,6 +86,19 @@ fn time_ignores_a_step_forward_of_all_clocks_even_if_the_leader_restarts_meanwhi
 }
 
 #[test]
+fn time_ignores_clocks_that_are_ahead_when_their_machines_reboot_one_by_one() {
+    let mut world = serving(Scenario::calm(9, TOPOLOGY));
+    for zone in Zone::ALL {
+        world.set_wall_clocks(zone, 9000 * HOUR_MS);
+        TOPOLOGY.nodes().filter(|it| it.zone() == zone).for_each(|it| world.crash(it, SECOND));
+        world.run_for(5 * SECOND);
+        world.demand_serving();
+    }
+    Zone::ALL.into_iter().for_each(|zone| world.set_wall_clocks(zone, 0));
+    world.settle();
+}
+
+#[test]
 #[should_panic(expected = "follows a wrong clock")]
 fn known_issue_r16_time_follows_clocks_that_are_all_ahead_when_their_machines_boot() {
     let mut world = serving(Scenario::calm(9, TOPOLOGY));

@@ -6,6 +6,9 @@
 //! only when the clock is set. A much later boot time is trusted only once it has lasted for minutes, and
 //! until then the time goes on from the earlier one.
 //!
+//! A machine that has just booted trusts no time yet. If most members' clocks are far behind its own, it treats
+//! the difference as such a step. So machines that reboot one by one with wrong clocks do not move the time.
+//!
 //! Invariant: the result is never later than the wall clock, so a wrong uptime can only hold it back.
 
 /// A smaller step is followed at once.
@@ -21,6 +24,8 @@ pub struct SteadyClock {
     pub wall_ms: u64,
     uptime_ms: i64,
     window: Option<Window>,
+    /// Whether `boot_ms` rests only on the first readings after a boot, and the log has yet to bear it out.
+    is_new: bool,
 }
 
 /// The earliest and the latest boot time that have been read since some uptime.
@@ -41,19 +46,33 @@ impl SteadyClock {
         // The two clocks may have drifted apart while the process was paused.
         let drift_ms = self.window.as_ref().map_or(0, |_| (uptime_ms - self.uptime_ms) / 4);
 
+        self.is_new |= self.boot_ms.is_none();
         let mut boot_ms = self.boot_ms.unwrap_or(read_ms);
         let window = self.window.get_or_insert_with(fresh);
         window.earliest_ms = window.earliest_ms.min(read_ms);
         window.latest_ms = window.latest_ms.max(read_ms);
         if uptime_ms - window.since_ms >= WINDOW_MS {
             boot_ms = boot_ms.clamp(window.earliest_ms, window.latest_ms);
-            *window = fresh();
+            (*window, self.is_new) = (fresh(), false);
         }
         if read_ms <= boot_ms.max(logged_ms - uptime_ms) + MAX_STEP_MS as i64 + drift_ms {
             boot_ms = boot_ms.max(read_ms);
         }
         (self.boot_ms, self.uptime_ms) = (Some(boot_ms), uptime_ms);
+        self.is_new &= boot_ms + uptime_ms > logged_ms + MAX_STEP_MS as i64;
         (boot_ms + uptime_ms).clamp(0, wall_ms) as u64
+    }
+
+    pub(crate) fn is_new(&self) -> bool {
+        self.is_new
+    }
+
+    /// Takes in a time that most members' clocks have not passed.
+    pub(crate) fn hear_bound(&mut self, bound_ms: u64) {
+        let theirs_ms = bound_ms.min(1 << 60) as i64 - self.uptime_ms;
+        if self.is_new && self.boot_ms > Some(theirs_ms + MAX_STEP_MS as i64) {
+            self.boot_ms = Some(theirs_ms);
+        }
     }
 }
 
@@ -98,6 +117,17 @@ mod tests {
     fn a_clock_that_began_ahead_is_not_trusted_there_for_ever() {
         let errors = errors(701, |second| if second % 700 == 0 { HOUR } else { 0 });
         assert_eq!(errors[700], 0);
+    }
+
+    #[test]
+    fn others_readings_hold_back_a_new_clock_but_not_one_that_the_log_has_borne_out() {
+        let later = NOON + HOUR as u64;
+        for (logged_ms, expected_ms) in [(NOON, NOON + 1), (later, later + 1)] {
+            let mut clock = SteadyClock::default();
+            clock.read(later, 0, logged_ms);
+            clock.hear_bound(NOON);
+            assert_eq!(clock.read(later + 1, 1, NOON), expected_ms);
+        }
     }
 
     #[test]

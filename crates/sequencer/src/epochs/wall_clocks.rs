@@ -60,6 +60,16 @@ impl WallClocks {
         }
     }
 
+    /// The earliest time that most members' clocks have not passed, going by their fresh readings.
+    pub fn bound_ms(&self, context: &Context) -> Option<u64> {
+        let max_age = MAX_AGEING_BROADCASTS * context.tuning.sequencer.status.heartbeat_interval;
+        let heard = self.readings.iter().filter_map(|&(_, reading)| reading);
+        let fresh = heard.filter(|it| context.now - it.arrived <= max_age);
+        let mut times = Vec::from_iter(fresh.map(|it| it.ms));
+        times.sort_unstable();
+        times.get(self.readings.len() / 2).copied()
+    }
+
     /// The time for the epoch that comes `step` of log time after `last`. `None` until enough members
     /// have been heard: after an outage the log's own time is far behind.
     pub fn agreed_ms(

@@ -240,6 +240,11 @@ impl Sequencer {
                     let seen = self.chain.get(broadcast.head.min(self.chain.head().epoch));
                     let seen_ms = seen.map_or(0, |it| it.wall_ms);
                     epoch_member.wall_clocks.hear(from, broadcast.wall_ms, seen_ms, context.now);
+                    if self.steady_clock.is_new()
+                        && let Some(bound_ms) = epoch_member.wall_clocks.bound_ms(context)
+                    {
+                        self.steady_clock.hear_bound(bound_ms);
+                    }
                 }
                 context.routes.hear_standing(
                     from_lane,
