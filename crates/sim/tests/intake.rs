@@ -93,10 +93,9 @@ fn reuse_an_id(is_dated: bool, receipt_retention: Option<Duration>, delay_us: Mi
 }
 
 #[test]
-fn a_reused_id_is_refused_however_many_copies_it_has_unless_its_receipt_may_expire() {
+fn a_reused_id_is_refused_however_many_copies_it_has() {
     let (refused, retention) = (Answer::Refused(Refusal::IdReused), Some(Duration::from_secs(3)));
     let delays_us = (0..10).map(|step| step * 1000);
-    assert!(delays_us.clone().any(|it| reuse_an_id(false, retention, it) == Answer::Unknown));
     for delay_us in delays_us {
         assert_eq!(reuse_an_id(false, None, delay_us), refused);
         assert_eq!(reuse_an_id(true, retention, delay_us), refused);
@@ -104,8 +103,7 @@ fn a_reused_id_is_refused_however_many_copies_it_has_unless_its_receipt_may_expi
 }
 
 #[test]
-#[should_panic(expected = "left: Unknown")]
-fn known_issue_p34_a_reused_id_is_refused_under_a_retention_too() {
+fn a_reused_id_is_refused_under_a_retention_too() {
     for delay_us in (0..10).map(|step| step * 1000) {
         let answer = reuse_an_id(false, Some(Duration::from_secs(3)), delay_us);
         assert_eq!(answer, Answer::Refused(Refusal::IdReused));
