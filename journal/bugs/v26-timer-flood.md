@@ -18,12 +18,10 @@ Charging them to another tenant did not help. A report now keeps how far it has 
 
 The same test found that calls which declare a timer's keys, as `lockstep try` prints them, aborted (`declared_timer_keys_abort.py`). Such a call now writes the keys that it has declared.
 
-**Elsewhere.** Those timers, an import's, and those from before format 18 share one tenant, and can still delay each other.
+That left all hand-declared timers in one tenant (`declared_timer_flood.py`). So the gateway now puts the token's own entry in place of the declared one. The request's fingerprint is taken before that, so a repeat under another token gets its first answer.
 
-**Tests.** `timer_flood.py`, and `each_tokens_timers_get_a_tenant_of_their_own…`. The story `one_tokens_timers_pass_the_backlog_of_anothers` was changed after it had failed. Its 10,000 timers ran too soon to make a backlog, so its replicas are now slower, and it waits for half of the other token's timers, since some abort at first by design. 740 ring before those, and 7,690 if one token sets all.
+**Elsewhere.** An import's timers, and those from before format 18, share one tenant. No token set the first, nothing says who set the second, and no application can add to them.
+
+**Tests.** `timer_flood.py`, and `each_tokens_timers_get_a_tenant_of_their_own…`. The story `one_tokens_timers_pass_the_backlog_of_anothers` was changed after it had failed. Its 10,000 timers ran too soon to make a backlog, so its replicas are now slower, and for a while it awaited only half of the other token's timers, since some abort at first by design. It now gives all 24 a time at which they do not, and awaits them all. A second story declares the keys by hand.
 
 **Cost.** Every 100 ms a replica looks up one key for each token that has timers in each of its queues. A token can use two shares: one for its calls and one for their timers.
-
-**A further try** is in `32ed15ce`, which was undone for [other reasons](r31-fast-clock-drops-receipts.md).
-
-`declared_timer_flood.py` showed the delay behind hand-declared timers once, on a busy machine and without its control.

@@ -30,7 +30,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Halt, Row, Tenant, Workspace, limits,
+    Blob, Halt, Row, Tenant, Workspace,
+    discovery::Discovery,
+    limits,
     message::{Relayed, fingerprint},
     txn::{Access, Draft, Invalid, Op, Txn, validate_name},
 };
@@ -134,6 +136,36 @@ pub fn tenant_named_in(text: &[u8]) -> Option<Tenant> {
     rest.split_once('/')?.0.parse().ok().map(Tenant)
 }
 
+impl Txn {
+    /// A caller cannot know its own tenant, so it declares the shared entries of the timers that it sets.
+    /// This puts `tenant`'s in their place.
+    pub fn declare_entries_of(&mut self, tenant: Tenant) {
+        let permitted = match &mut self.discovery {
+            Discovery::Traced(tracing) => tracing.permitted.as_mut(),
+            _ => None,
+        };
+        for accesses in permitted.into_iter().chain([&mut self.read_write_set.accesses]) {
+            for access in accesses.iter_mut().filter(|it| it.is_write() && !it.is_range()) {
+                let Some(queue) = queue_of(&access.key) else { continue };
+                let shared = entries_prefix(queue, Tenant::TIMERS);
+                let own = entries_prefix(queue, tenant);
+                let covers = |prefix: &Blob| access.prefix && prefix.starts_with(&access.key);
+                let rest = access.key.strip_prefix(&shared[..]);
+                if let Some(rest) = rest.or((covers(&shared) && !covers(&own)).then_some(&[]))
+                    && own.len() + rest.len() <= limits::KEY_BYTES
+                {
+                    access.key = [&own[..], rest].concat().into();
+                }
+            }
+            Access::normalize(accesses);
+        }
+    }
+}
+
+fn queue_of(key: &[u8]) -> Option<u8> {
+    str::from_utf8(split(key.strip_prefix(STEM.as_bytes())?, b'}')?.0).ok()?.parse().ok()
+}
+
 fn split(bytes: &[u8], separator: u8) -> Option<(&[u8], &[u8])> {
     let at = bytes.iter().position(|&byte| byte == separator)?;
     Some((&bytes[..at], &bytes[at + 1..]))
@@ -184,7 +216,7 @@ impl Timer {
 
     /// Replaces any earlier setting.
     pub fn set(&self, due_ms: u64, workspace: &mut Workspace) -> Result<(), Halt> {
-        // A caller that declares a timer's keys cannot know its own tenant.
+        // A call that was sent before format 18 declares the shared entry.
         let own = workspace.surroundings.tenant_for_timers();
         let mut tenants = [own, Tenant::TIMERS].into_iter();
         let declared = tenants.find(|&it| workspace.is_declared_written(&self.entry_key(it, 0)));
@@ -222,11 +254,7 @@ impl Setting {
 
 impl Entry {
     pub fn of_key(key: &[u8]) -> Option<Entry> {
-        let queue = str::from_utf8(split(key.strip_prefix(STEM.as_bytes())?, b'}')?.0)
-            .ok()?
-            .parse()
-            .ok()?;
-        let tenant = tenant_named_in(key).unwrap_or(Tenant::TIMERS);
+        let (queue, tenant) = (queue_of(key)?, tenant_named_in(key).unwrap_or(Tenant::TIMERS));
         let (time, name) = split(key.strip_prefix(&entries_prefix(queue, tenant)[..])?, b'/')?;
         let entry = Entry { tenant, at_ms: parse_ms(time)?, timer: Timer::of_name(name)? };
         (tenant.is_of_timers() && *entry.key() == *key).then_some(entry)

@@ -10,7 +10,7 @@ use lockstep_model::{
     catalog::Revision,
     codec,
     discovery::Discovery,
-    timer::handled_procedure,
+    timer::{handled_procedure, is_reserved, tenant_named_in},
     txn::{Access, Op, ReadWriteSet, Txn},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId};
@@ -115,6 +115,14 @@ impl Audit {
             .map(|&submission_id| self.txn(submission_id))
             .is_some_and(|sent| {
                 let ReadWriteSet { allowance, tenant, .. } = run.txn.read_write_set;
+                let mut sent = std::borrow::Cow::Borrowed(sent);
+                let keys = run.txn.read_write_set.accesses.iter().map(|it| &it.key[..]);
+                let mut reserved = keys.filter(|key| is_reserved(key));
+                if let (Op::Call { .. }, Some(own)) = (&sent.op, reserved.find_map(tenant_named_in))
+                {
+                    sent.to_mut().declare_entries_of(own);
+                }
+                let sent = &*sent;
                 let declared = ReadWriteSet { allowance, tenant, ..sent.read_write_set.clone() };
                 let is_recall = run.txn.op == Op::Recall && !run.took_effect;
                 is_recall

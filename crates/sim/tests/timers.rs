@@ -2,7 +2,7 @@
 
 use lockstep_model::{
     Blob, NodeId, Output, PartitionId, Placement, Tenant, Topology, Zone,
-    timer::Timer,
+    timer::{Entry, Timer},
     txn::{Access, Draft, Op},
 };
 use lockstep_sequencer::{Answer, Wait};
@@ -33,6 +33,15 @@ fn have_rung(world: &mut World, alarms: &[Blob]) -> bool {
 
 #[test]
 fn one_tokens_timers_pass_the_backlog_of_anothers() {
+    pass_a_backlog(true);
+}
+
+#[test]
+fn they_pass_it_if_both_tokens_declare_their_timers_keys_too() {
+    pass_a_backlog(false);
+}
+
+fn pass_a_backlog(discover: bool) {
     let mut scenario = Scenario { request_gap_us: 1000 * SECOND, ..Scenario::calm(3, TOPOLOGY) };
     // So that the backlog lasts for seconds.
     scenario.costs.transaction_ns = 150_000;
@@ -46,8 +55,11 @@ fn one_tokens_timers_pass_the_backlog_of_anothers() {
     let due_ms = world.true_wall_ms() + 25_000;
     let arm_as = |world: &mut World, tenant, alarm: &Blob, due_ms: u64| {
         let args = vec![alarm.clone(), (due_ms - world.true_wall_ms()).to_string().into()];
-        let op = Op::Call { module: "shop".into(), procedure: "arm".into(), args, discover: true };
-        let txn = world.seal(Draft { id: None, accesses: vec![Access::write(alarm.clone())], op });
+        let op = Op::Call { module: "shop".into(), procedure: "arm".into(), args, discover };
+        let timer = Timer::new(b"shop", b"ring", alarm).unwrap();
+        let keys = [timer.key(), Entry { tenant: Tenant::TIMERS, at_ms: 0, timer }.key()];
+        let keys = keys.into_iter().filter(|_| !discover).chain([alarm.clone()]);
+        let txn = world.seal(Draft { id: None, accesses: keys.map(Access::write).collect(), op });
         let via = TOPOLOGY.sequencers().next().unwrap();
         world.submit_as(Tenant(tenant), via, &txn, Wait::Outcome, 5 * SECOND);
         world.run_for(2 * MS);
@@ -57,18 +69,25 @@ fn one_tokens_timers_pass_the_backlog_of_anothers() {
     let flood = Vec::from_iter((0..10_000).map(|it| Blob::from(format!("{{bell{it}}}!alarm/"))));
     flood.iter().for_each(|alarm| arm_as(&mut world, 2, alarm, due_ms));
     world.run_for(2 * SECOND);
-    for alarms in flood.chunks(1000).chain([&others[..]]) {
+    let read = |world: &mut World, alarms: &[Blob]| {
         let accesses = alarms.iter().cloned().map(Access::read).collect();
-        let is_set = matches!(commit(&mut world, accesses, Op::Read), Output::Rows(it) if it.len() == alarms.len());
-        assert!(is_set, "some timers were not set");
+        let Output::Rows(rows) = commit(world, accesses, Op::Read) else { panic!("it is a read") };
+        rows
+    };
+    for alarms in flood.chunks(1000).chain([&others[..]]) {
+        assert_eq!(read(&mut world, alarms).len(), alarms.len(), "some timers were not set");
     }
+    // At two due times in eight, `ring` aborts at first, or sets its timer again.
+    world.demand("each of the other token's will ring once", |world| {
+        let mut rows = read(world, &others);
+        rows.retain(|(_, due_ms)| due_ms.to_number().unwrap() % 8 < 2);
+        rows.iter().for_each(|(alarm, _)| arm_as(world, 3, alarm, due_ms + 100));
+        world.run_for(103 * MS);
+        rows.is_empty()
+    });
     world.run_for((due_ms - world.true_wall_ms()) * MS);
 
-    // One timer in eight aborts at first.
-    world.demand("half of the other token's have rung", |world| {
-        let accesses = others.iter().cloned().map(Access::read).collect();
-        matches!(commit(world, accesses, Op::Read), Output::Rows(left) if left.len() <= 12)
-    });
+    world.demand("the other token's have rung", |world| have_rung(world, &others));
     let Output::Rows(rings) = commit(&mut world, vec![Access::read("{t0}!rings")], Op::Read) else {
         panic!("it is a read")
     };
