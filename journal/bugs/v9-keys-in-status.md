@@ -34,9 +34,12 @@ What remains untried is to lock the declared keys, and fetch a row only when the
 Such a key now has the same effect in every run (`a_key_that_is_too_long_tells_nothing_…`). So a call that discovers its keys now aborts on one even under a declared prefix.
 A gateway also kept two copies of the guessed keys that no quota counted (`a_request_whose_keys_are_guesses_…`). 300 seeds in which every call's keys were guesses gave no wrong answer.
 
-**Still open: fuel.** A scan pays for every declared key. Absent keys under a prefix are declared only once that prefix has been dropped, so a call that reads such keys, scans, and comes close to the limit on fuel
-commits or runs out according to the size of rows that it does not touch (`known_issue_v9_the_fuel_for_a_scan_…`). That tells what its time tells already.
-A fix, not tried, is to run every call that scans once more with exactly the keys that it touched. That would double the cost of all such calls.
+**Fuel told too.** A scan pays for every declared key. Absent keys under a prefix are declared only once that prefix has been dropped. So a call that read such keys, scanned, and came close to the limit on fuel
+committed or ran out according to the size of rows that it did not touch.
+From format 18, a traced run sets those keys aside, so no scan passes them or pays for them (`set_absent_keys_aside` in `model/workspace.rs`). The run with exactly the touched keys is then the cheapest, and only it may end out of fuel.
+By reading, a call that could not pay for its first scan did not count as having scanned, so guessed rows decided there too. Such a scan is now noted (`pass_keys` in `procedure/abi.rs`).
+The tests are `the_fuel_for_a_scan_tells_nothing_…`, which was an expected failure, and `a_scan_that_cannot_be_paid_for_is_noted_…`.
+Charging the first run for the absent keys was argued and dropped, since calls that commit today would abort. The fix costs one unpaid scan of rows that are already gathered, in a call that ends there.
 
 **Tests.** `status_names_no_key_to_a_token_that_may_not_read` and `what_a_token_that_may_not_read_declares_is_only_a_guess` in the frontend, the tests for a token that may not read in `crates/sim/tests/discovery.rs`, and the script.
 

@@ -340,6 +340,11 @@ impl Trace {
         self.permitted.is_some()
     }
 
+    /// Those that its caller declared, and that are only guesses.
+    pub(crate) fn guessed_prefixes(&self) -> &Prefixes {
+        &self.room.prefixes
+    }
+
     pub(crate) fn forbids(&self, access: &Access) -> bool {
         self.permitted.as_ref().is_some_and(|permitted| !permitted.allows(access))
     }

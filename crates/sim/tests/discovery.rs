@@ -397,16 +397,19 @@ fn known_issue_v9_a_token_that_may_not_read_cannot_time_a_whole_name() {
     assert_eq!(further_runs_for("{t0}/none/"), further_runs_for("{t0}/log/"), "the runs tell");
 }
 
-/// A scan pays for every declared key. Absent keys are declared only once their prefix has been dropped.
+/// Absent keys are declared only once their prefix has been dropped, so a scan must not pay for them.
 #[test]
-#[should_panic(expected = "OutOfFuel")]
-fn known_issue_v9_the_fuel_for_a_scan_tells_nothing_to_a_token_that_may_not_read() {
+fn the_fuel_for_a_scan_tells_nothing_to_a_token_that_may_not_read() {
     let absent = (0..60).map(|number| format!("{{t1}}/a/{number}").into());
     let args = ["{t1}/none".into()].into_iter().chain(absent).collect();
     let call =
         Op::Call { module: "shop".into(), procedure: "survey".into(), args, discover: false };
-    let [without, with] = outcomes_beside_ballast(call, &[under("{t1}/")], false);
-    assert_eq!(without, with);
+    for discovers in [false, true] {
+        assert_eq!(
+            outcomes_beside_ballast(call.clone(), &[under("{t1}/")], discovers),
+            [Ok(()); 2]
+        );
+    }
 }
 
 #[test]

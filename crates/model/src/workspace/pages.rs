@@ -63,6 +63,7 @@ impl Contents {
 
     /// The first rows of a range, in its direction. There are fewer than its limit only if it has no more.
     pub fn page(&mut self, range: KeyRange) -> Result<Vec<Row>, Halt> {
+        self.has_scanned = true;
         let invalid =
             |invalid: crate::txn::Invalid| Halt::abort(AbortCode::UndeclaredKey, invalid.0);
         range.access().map_err(invalid)?;
@@ -90,7 +91,6 @@ impl Contents {
             last.is_some() && rows.get(range.limit - 1).is_none_or(|row| beyond.contains(&row.0));
         let access = needed.access().map_err(invalid)?;
         self.touch(&access.key, allowed, |_| access.clone())?;
-        self.has_scanned = true;
         if lacks_rows {
             return Err(super::too_large("reads", ""));
         }
