@@ -8,8 +8,17 @@
 
 **Tried, and not kept.** A round that starts from nothing divided the records by its own checkpoint. The transfer then ended, but the replica was still replaying, 1,947 epochs behind, when the 30 s were over.
 
-**Left to try.** By reading, the last round was optional: the one before was whole and could still be replayed. If the donor has lost track by then, the recipient could finish with what it has.
+**Why that round had so much to do.** 0.1 s into the transfer, the donor said that it could not remember many more keys, and some streams stopped. Then it lost track, and no longer said so.
+The other streams went on for 8 s, in a round that could not be whole, and whose work had to be compared again.
 
-**Test.** None: it has been seen only with that try's draws.
+**Fix.** Once one stream has stopped early, all do (`repair/state_transfer.rs`).
 
-It is listed as a cause of [H70](../../docs/known-issues.md#h70), a fetch that is slower than the load. H70's expected failure shows that symptom. No test isolates this cause.
+**The same waste elsewhere.** After a whole round that can still be replayed, another may be wanted only to shorten the replay. If the donor had lost track by then, that round compared all rows. The recipient now finishes with what it has.
+This was first taken for the cause of seed 249, which it was not.
+
+**Tests.** Seed 249 in `seeds.rs` failed without the first fix, and passes with it. Later changes will shift its draws, and no story isolates that fix.
+`a_whole_copy_that_can_be_replayed_is_not_compared_again_if_its_donor_loses_track` shows the second.
+
+**Cost.** After the second, the replay is as long as the round was. If the archive gives out before it ends, a new transfer compares all rows, as the round would have done.
+
+**What remains.** A later round still has its new records in one stream. That is listed as a cause of [H70](../../docs/known-issues.md#h70), a fetch that is slower than the load.

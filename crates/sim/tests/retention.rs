@@ -548,6 +548,32 @@ fn a_replica_that_the_log_outruns_in_every_round_replays_from_its_donor() {
     world.settle();
 }
 
+#[test]
+fn a_whole_copy_that_can_be_replayed_is_not_compared_again_if_its_donor_loses_track() {
+    let mut scenario = scenario(SMALL);
+    let settings = &mut scenario.settings;
+    (settings.fetch_chunk_bytes, settings.replay_epochs) = (64, 20);
+    (settings.memory.changed_key_bytes, settings.memory.checkpoint_bytes) = (0, 20_000);
+    settings.checkpoint_interval = Duration::from_millis(100);
+    let mut world = running(scenario);
+    let tag = key(&world, 1, "cold");
+    store(&mut world, (0..3000).map(|row| put(format!("{tag}{row}"), row, 50)), MS);
+    world.run_for(3 * SECOND);
+    world.restore(VICTIM, Backup::default(), SECOND);
+
+    let mut number = 0;
+    world.demand("it serves", |world| {
+        number += 1;
+        let load = update(Vec::new(), vec![put(key(world, 1, "warm"), number, 50)]);
+        submit(world, VIA, load, SECOND);
+        world.run_for(100 * MS);
+        is_serving(world, VICTIM)
+    });
+    assert_eq!(count(&world, VICTIM, Event::TransferFinished), 1);
+    assert_eq!(count(&world, VICTIM, Event::TransferReusedRows), 0, "it compared its rows again");
+    world.settle();
+}
+
 /// Writes to partition 0, while a replica of partition 1 fetches state to a disk so slow
 /// that the log outruns each round. Gives the requests from before it served, and from after.
 fn load_beside_a_slow_fetch(disk_us: Micros, max_us: Micros) -> (World, [Vec<SubmissionId>; 2]) {

@@ -316,6 +316,10 @@ impl StateTransfer {
             Sibling::Newer { ticket, round, summary, knows_changes }
                 if is_awaiting && (ticket, round) == (self.round.ticket, self.round.number) =>
             {
+                // The round was wanted only to shorten the replay, and one that compares all rows would lengthen it.
+                if !knows_changes && self.is_whole() && !self.round.is_outdated {
+                    return self.finish(context);
+                }
                 let Ok(label) = Label::decode(&summary) else { return };
                 let round = Round::new(round + 1, summary, label, context.now);
                 self.round = Round { may_end_early: knows_changes, ..round };
@@ -430,7 +434,11 @@ impl StateTransfer {
         // Rounds that only refreshed would never get to the end.
         let Round { began, may_end_early, .. } = self.round;
         let has_copied_enough = context.now - stream.refreshed_at >= stream.refreshed_at - began;
-        let stops = has_many_changes && may_end_early && has_copied_enough;
+        // A donor that has lost track no longer says so, and all that is copied from then on would be compared again.
+        let has_stopped = |it: &Stream| matches!(it.step, Step::Done) && it.copied < it.end;
+        let is_ending = has_many_changes || self.streams.iter().any(has_stopped);
+        let stops = is_ending && may_end_early && has_copied_enough;
+        let stream = &mut self.streams[index];
         stream.unstored_bytes += bytes + writes.len() * size_of::<Change>();
         stream.unstored.append(&mut writes);
         self.starts_over |= self.mostly_differs(context.settings.fetch_chunk_bytes);
