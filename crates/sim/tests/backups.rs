@@ -332,6 +332,18 @@ fn a_check_reports_a_lost_segment_that_only_a_span_before_the_first_promise_need
 }
 
 #[test]
+fn a_first_base_does_not_wait_for_a_backlog_of_older_changes() {
+    let mut world = unpromised(&["pages", "changes"], |it| it.topology.partitions = 1);
+    world.run_for(3 * SECOND);
+    let head = world.head();
+    world.refuse_backup_objects("pages", 0);
+    world.demand("it has a base", |world| world.backup_end() >= Some(head));
+    world.check_restores();
+    ["changes", "promises"].into_iter().for_each(|it| world.refuse_backup_objects(it, 0));
+    world.settle();
+}
+
+#[test]
 fn a_backup_that_has_a_gap_before_its_first_promise_restores_up_to_that() {
     let mut world =
         unpromised(&[], |it| it.settings.change_log_retention = std::time::Duration::from_secs(2));

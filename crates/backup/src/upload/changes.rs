@@ -73,6 +73,15 @@ impl Upload {
         let (standing, mut before) = (self.standing.get(), self.progress.borrow().clone());
         let (from, present) = (Place::to_model(before.through), standing.admitted.next().start());
         let goal = present.min(self.follow_settings(&mut before).await?);
+        // A first base need not wait for a long backlog, since no restore can begin before it.
+        if standing.time >= (LogTime { millis: before.log_time_ms }) + tuning.gap_timeout
+            && self.awaited.get() <= Some(goal)
+            && let Some(end) = self.awaited.take().filter(|&end| from < end)
+            && self.is_needed(from.epoch..end.epoch).await? == Some(false)
+        {
+            let progress = self.skip(before, end, false).await?;
+            return self.store(progress, memory).await.map(|()| Duration::ZERO);
+        }
         let (mut progress, mut draft) = (before.clone(), Draft::default());
         let read = self.read(goal, &mut progress, &mut draft).await;
         if progress.through == before.through {

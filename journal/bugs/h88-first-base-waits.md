@@ -1,0 +1,13 @@
+# H88. A backup's first base waited for a backlog of changes that no restore needs
+
+**Found by** the simulator's seed 493, once [R31's fix](r31-fast-clock-drops-receipts.md) had shifted its draws. It was not shown on real processes.
+
+**How it showed.** The upload stood still for the first 25 s, and had no base. 30 s after it went on, nothing could be restored yet, though a base's pages had been stored within 5 s.
+
+**Cause.** A base counts only once the changes have passed its epoch. The upload went on from epoch 1, and with that seed's pages of 256 bytes it read 110 epochs a second. The base was of epoch 3,994.
+
+**Fix.** If a base waits for changes that are over `gap_timeout` behind, and the target has no older base, the upload skips to that base, as it does where nothing was recorded (`upload/changes.rs`).
+
+**Test.** `a_first_base_does_not_wait_for_a_backlog_of_older_changes`.
+
+**Cost.** One listing for each base that waits that long. Another partition's first base, if it is older and still on its way, may have to be taken again. Only the replica that has taken the base can skip, so a sibling that takes over its turn reads on.
