@@ -21,8 +21,18 @@ But a wrong loan still reached two hosts while other nodes were down, and they a
 | `drawn_scenarios_with_tiny_sent_logs_pass` | A sent log held 108,635 bytes, with a share of 6,852 |
 | `hundreds_of_seeds_pass_and_reach_every_rare_path` | A backup never caught up |
 
+**A third try** ran each call twice, on two loaded copies of its module, and compared the results, writes and fuel. It needs no sibling, and waits for none. A prototype, which left out traced calls and pages, was measured beside the second try.
+Each row is four runs in turn with the commit before it, on 32 idle AMD EPYC cores, built without the recorded profile. The cluster is that of `tests/speed/overload.py`, with 1,200,000 players and 150,000 trades offered each second.
+
+| | Trades a second: median (range) | Without it | At 20,000 a second: p50, p99 | Without it |
+|---|---|---|---|---|
+| Two replicas agree | 115,000 (93,000 to 126,000) | 125,000 (110,000 to 130,000) | 17, 41 ms | 9.5, 23 ms |
+| Each call runs twice | 110,000 (106,000 to 113,000) | 126,000 (113,000 to 135,000) | not measured | |
+
+The vote's loss of capacity is within the noise, but it nearly doubles the wait. Running twice costs 13% of the capacity. It also checks no record or message, and the case `lent` still showed, perhaps since the script flips the bit in both copies. Neither was kept.
+
 **What no vote can close.** A partition must serve with one replica, and the network may delay anything. A gateway that has one result sees the same whether the siblings are dead or late.
 It must answer if they are dead, so it answers if they are late, with a result that no sibling has checked.
 
 **Left to try.** A vote on loans must name the sender of every row set, fragment, renewal and preview, and send each to two pipelines.
-Or a replica could run each call twice, on two loaded copies of its module. That needs no sibling, and should clear both cases. But it doubles the time for which a call holds the core, and checks no record or message.
+Or a replica could checksum its machine code once in each turn, before the results leave, and run only interpreted calls twice. That should cost checkout little, but covers only the modules.
