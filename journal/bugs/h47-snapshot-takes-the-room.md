@@ -17,7 +17,7 @@
 **Tried and undone.** At first a base's snapshot was closed too, and a donor with no room dropped its session. An independent test of the fix, by a model, showed that under steady overwrites such work never ends:
 a replica began 12 transfers in 120 s and did not serve, where 0.2.0 needs one and 12 s. A partition that stays on two replicas, or without a backup, is worse than writers who wait.
 
-**What remains.** While a base or a state transfer holds all the room, writes wait or get `overloaded`, as in 0.2.0.
+While a base or a state transfer holds all the room, writes wait or get `overloaded`, as in 0.2.0.
 
 **A donor gives way, and keeps its session.** From format 18 on it drops only the snapshot, and serves the rest of the round from its store as it is (`Sibling::LaterRows`). The next round refreshes every key that was written meanwhile, so no work is lost.
 Only a round that has kept its snapshot can be the last. So that one does, a donor gives way in at most eight rounds that only refresh, and not once it has lost track of its keys. Writers can wait for such a round.
@@ -35,4 +35,16 @@ The uploader held itself back for want of room, so the sequencers kept their log
 A base now gives way if writes need its room and the target has taken no page for 5 s. If those pages then arrive after all, the next base waits twice as long as they took, so a slow target still gets one.
 A snapshot is also closed before the last pages have arrived, and before a failed base is deleted. And [only one replica takes a base](h31-slow-link.md#three-bases-at-once), so its siblings keep their room.
 
-A base whose target is slow but steady still keeps its snapshot, and writes can be refused meanwhile: see `base_never_ends_on_tight_disks.py` with `CASE=slower`. A fix needs bases that are taken a few slots at a time, and has not been tried.
+**A snapshot lives in the room for compaction.** A base whose target was slow but steady still stopped writes (`base_never_ends_on_tight_disks.py` with `CASE=slower`), with half of the disk free.
+A store leaves its own size free for merges, and what a snapshot kept was counted as rows, which need that room again. But a snapshot can keep no more than the store that it was taken of, and a merge goes table by table.
+
+- What snapshots keep now takes that room first, down to a quarter of the store (`storage/state/space.rs`). It lets no more live rows in.
+- While a snapshot holds the older layers and room is short, the newer ones are merged among themselves, so overwrites stop adding up (`storage/state/policy.rs`).
+
+The first try counted only the snapshot's own tables as kept. Its test failed, since a merge that the snapshot had stopped halfway holds its output too.
+
+That script had 5 writes refused and its base after 86 s. Now none is refused, and the base takes 35 s. `a_snapshot_leaves_room_for_endless_overwrites_…` in `storage/src/state/tests.rs` overwrites a store five times under one snapshot.
+It costs more merging meanwhile, and a fuller disk. Once the snapshot ends, writers can wait for a part of one merge. That was not timed on a large store.
+
+**What remains** is a disk that cannot hold the store twice beside the margin and that quarter, if most of its rows are overwritten during one base or last round. `CASE=fuller` shows it.
+A fix needs bases that are taken a few slots at a time, and has not been tried.

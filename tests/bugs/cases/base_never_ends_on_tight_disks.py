@@ -3,7 +3,7 @@
 Each replica has 80 MB of rows on a volume of 256 MiB. They are
 overwritten at 4 MB a second, and the bucket takes 7. With CONTROL=1 the volumes are larger.
 With CASE=writes it also demands that no write fails. So does CASE=slower, where the bucket takes
-2 MB a second. It needs `unshare`.
+2 MB a second, and CASE=fuller, where it takes 1.5 and the volumes have 190 MiB. It needs `unshare`.
 """
 
 import atexit
@@ -20,6 +20,7 @@ from volumes import Volumes
 
 PLAYERS, MB_PER_SECOND = 800, 4
 CASE = os.environ.get("CASE")
+BUCKET_RATE, MIB = {"slower": (2e6, 256), "fuller": (1.5e6, 190)}.get(CASE, (7e6, 256))
 
 
 class Slow(Bucket):
@@ -29,7 +30,7 @@ class Slow(Bucket):
         answer = perform()
         if method == "PUT":
             with self.link:
-                time.sleep(len(self.objects.get(key, b"")) / (2e6 if CASE == "slower" else 7e6))
+                time.sleep(len(self.objects.get(key, b"")) / BUCKET_RATE)
         return answer
 
 
@@ -43,7 +44,7 @@ def has_base():
 
 
 os.environ.update(Slow(PORT + 99).env)
-cluster, answers = Volumes(4096 if CONTROL else 256, settings="memory_mb = 512"), Counter()
+cluster, answers = Volumes(4096 if CONTROL else MIB, settings="memory_mb = 512"), Counter()
 for player in range(PLAYERS):
     assert until(lambda player=player: save(player) == "committed", 20)
 command = [BINARY, "backup", "--to", "s3://backups/shop", "--endpoint", f"127.0.0.1:{PORT}"]
@@ -56,7 +57,7 @@ while not has_base() and time.time() < began + 100:
     answers[save(random.randrange(PLAYERS))] += 1
 closed = sum(cluster.log(it).count("closing all snapshots") for it in cluster.replicas)
 conclude(
-    not has_base() or (CASE in ("writes", "slower") and set(answers) != {"committed"}),
+    not has_base() or (CASE and set(answers) != {"committed"}),
     f"there is a base: {has_base()}, after {time.time() - began:.0f} s. "
     f"Snapshots were closed {closed} times, and writes got {dict(answers)}",
 )

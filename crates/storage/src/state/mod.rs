@@ -107,6 +107,8 @@ impl Drop for Patience<'_> {
 
 /// The store's use of its disk at one moment.
 struct Usage {
+    /// With what snapshots keep.
+    space: Space,
     /// With those that have been merged away, and are still there.
     table_bytes: u64,
     live_bytes: u64,
@@ -156,6 +158,7 @@ impl TableStore {
         let policy = Policy {
             checkpoint_bytes: memory.checkpoint_bytes as u64,
             room_bytes: 0,
+            strict_room_bytes: 0,
             usable_bytes: 0,
             free_bytes: 0,
         };
@@ -241,7 +244,9 @@ impl TableStore {
         let mut state = self.tree.state();
         let version = self.tree.current();
         let table_bytes = version.bytes() + state.retired_bytes();
-        state.policy.room_bytes = space.room(table_bytes, table_bytes);
+        state.policy.strict_room_bytes = space.room(table_bytes, table_bytes);
+        let with_kept = Space { kept_bytes: state.kept_bytes(&version), ..*space };
+        state.policy.room_bytes = with_kept.room(table_bytes, table_bytes);
         (state.policy.usable_bytes, state.policy.free_bytes) =
             (space.usable_bytes, space.free_bytes);
         self.tree.is_short.store(space.is_short(table_bytes), Relaxed);
@@ -252,7 +257,13 @@ impl TableStore {
             self.tree.changed.notify_one();
         }
         let is_compacting = has_task || (state.retired_bytes() > 0 && state.failure.is_none());
-        Usage { table_bytes, live_bytes: version.live_bytes(), backlog, is_compacting }
+        Usage {
+            space: with_kept,
+            table_bytes,
+            live_bytes: version.live_bytes(),
+            backlog,
+            is_compacting,
+        }
     }
 
     /// Keeps commits from outrunning compaction, and from taking the room that it needs while it can still free some.
@@ -262,8 +273,8 @@ impl TableStore {
         mut space: impl FnMut() -> Result<Space, Fault>,
     ) -> Result<(), Fault> {
         loop {
-            let space = space()?;
-            let Usage { table_bytes, live_bytes, backlog, is_compacting } = self.fit_to(&space);
+            let Usage { space, table_bytes, live_bytes, backlog, is_compacting } =
+                self.fit_to(&space()?);
             let lacks_room = is_compacting && space.is_overdrawn(table_bytes, live_bytes);
             if backlog < Backlog::Full && !lacks_room {
                 return Ok(());
@@ -483,8 +494,7 @@ impl StateStore for TableStore {
     }
 
     fn room(&self) -> Result<u64, Fault> {
-        let space = self.space()?;
-        let Usage { table_bytes, live_bytes, .. } = self.fit_to(&space);
+        let Usage { space, table_bytes, live_bytes, .. } = self.fit_to(&self.space()?);
         Ok(space.room(table_bytes, live_bytes))
     }
 
@@ -506,8 +516,7 @@ impl StateStore for TableStore {
     }
 
     fn margin(&self) -> Result<Margin, Fault> {
-        let space = self.space()?;
-        let Usage { table_bytes, live_bytes, .. } = self.fit_to(&space);
+        let Usage { space, table_bytes, live_bytes, .. } = self.fit_to(&self.space()?);
         Ok(match space.is_spent(table_bytes, live_bytes) {
             false => Margin::Ample,
             true if space.above_floor() > 2 * space.overdraft() => Margin::Thin,

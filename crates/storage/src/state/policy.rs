@@ -42,6 +42,8 @@ pub struct Policy {
     pub checkpoint_bytes: u64,
     /// How much more the disk could take when it was last measured.
     pub room_bytes: u64,
+    /// The same, if what snapshots keep were rows.
+    pub strict_room_bytes: u64,
     /// See [`Space`](super::space::Space).
     pub usable_bytes: u64,
     pub free_bytes: u64,
@@ -81,7 +83,7 @@ impl Policy {
     ) -> Option<Range<usize>> {
         let free = family.layers.iter().rev().take_while(|it| it.merge.is_none() && is_free(it));
         let first = family.layers.len() - free.count();
-        let live = family.live_bytes();
+        let (live, is_pinned) = (family.live_bytes(), !family.layers.iter().all(&is_free));
         let max_dead = match self.room_bytes {
             0 => (live / FULL_DEAD_DIVISOR).max(MIN_FULL_DEAD_BYTES),
             room => room.min(self.usual_dead(live)).max(live / 10).max(MIN_DEAD_BYTES),
@@ -91,8 +93,16 @@ impl Policy {
                 return Some(0..family.layers.len());
             }
             // Further small merges must not keep the whole one from beginning.
-            if family.layers[0].merge.is_none() && family.layers.iter().all(&is_free) {
+            if family.layers[0].merge.is_none() && !is_pinned {
                 return None;
+            }
+            // A snapshot keeps the older layers. Any of the newer may hide rows of the largest among those.
+            let sizes = || family.layers[first..].iter().map(Layer::bytes);
+            if is_pinned
+                && self.room_bytes < self.usual_dead(live)
+                && sizes().sum::<u64>() - sizes().max().unwrap_or(0) > max_dead
+            {
+                return Some(first..family.layers.len());
             }
         }
         let sizes = Vec::from_iter(family.layers[first..].iter().map(Layer::bytes));
@@ -116,7 +126,7 @@ impl Policy {
 
     /// How much of what has been merged away the snapshots may keep, before merges leave their tables alone.
     pub fn max_pinned_bytes(self, live_bytes: u64) -> u64 {
-        (live_bytes / 10).max(self.usual_dead(0)).min(self.room_bytes / 2)
+        (live_bytes / 10).max(self.usual_dead(0)).min(self.strict_room_bytes / 2)
     }
 
     fn usual_dead(self, live_bytes: u64) -> u64 {

@@ -21,6 +21,8 @@ const COMPACTION_DIVISOR: u64 = 20;
 /// A snapshot may keep a merge's inputs while a second begins.
 /// Both rewrite everything only in a tiny store, for which they take up to this much.
 const TWO_COMPACTIONS_BYTES: u64 = 64 << 20;
+/// Snapshots may keep all of the room for compaction but this part of the store, since a merge goes table by table.
+const UNKEPT_DIVISOR: u64 = 4;
 const MARGIN_DIVISOR: u64 = 64;
 const MIN_MARGIN_BYTES: u64 = 16 << 20;
 const MAX_MARGIN_BYTES: u64 = 512 << 20;
@@ -40,6 +42,8 @@ pub struct Space {
     /// What is free, and what the store's folder holds beside parity. A compaction under way hardly changes this.
     pub usable_bytes: u64,
     pub free_bytes: u64,
+    /// What merges would free of the tables, if no snapshot kept it.
+    pub kept_bytes: u64,
 }
 
 impl Space {
@@ -56,7 +60,7 @@ impl Space {
     pub fn at_most(dir: &Path) -> io::Result<Space> {
         let Volume { size_bytes, free_bytes } =
             Volume::of(dir)?.unwrap_or(Volume { size_bytes: 0, free_bytes: u64::MAX });
-        Ok(Space { disk_bytes: size_bytes, usable_bytes: size_bytes, free_bytes })
+        Ok(Space { disk_bytes: size_bytes, usable_bytes: size_bytes, free_bytes, kept_bytes: 0 })
     }
 
     pub fn max_parity_bytes(&self) -> u64 {
@@ -65,7 +69,7 @@ impl Space {
 
     #[cfg(test)]
     pub fn unshared(disk_bytes: u64) -> Space {
-        Space { disk_bytes, usable_bytes: disk_bytes, free_bytes: disk_bytes }
+        Space { disk_bytes, usable_bytes: disk_bytes, free_bytes: disk_bytes, kept_bytes: 0 }
     }
 
     /// How many more bytes may be stored. `live_bytes` is the part of the tables that is not overwritten or deleted.
@@ -123,7 +127,15 @@ impl Space {
         (self.disk_bytes / MARGIN_DIVISOR).clamp(MIN_MARGIN_BYTES, MAX_MARGIN_BYTES)
     }
 
+    /// What snapshots keep takes the room for compaction first. They cannot keep more than the store that they were taken of.
     fn room_before(&self, margin: u64, table_bytes: u64, live_bytes: u64) -> u64 {
+        let unkept_bytes = table_bytes.saturating_sub(self.kept_bytes);
+        let for_merges = (unkept_bytes / UNKEPT_DIVISOR).min(COMPACTION_BYTES);
+        let left = self.usable_bytes.saturating_sub(margin + table_bytes + for_merges);
+        self.room_without_snapshots(margin, unkept_bytes, live_bytes).min(left)
+    }
+
+    fn room_without_snapshots(&self, margin: u64, table_bytes: u64, live_bytes: u64) -> u64 {
         // A merge does not see the deletions in the layers above it.
         let rewritten_bytes = live_bytes.clamp(table_bytes / 4 * 3, table_bytes);
         let spare = self.usable_bytes.saturating_sub(margin + table_bytes);
@@ -148,6 +160,7 @@ mod tests {
             disk_bytes: disk << 20,
             usable_bytes: usable << 20,
             free_bytes: (usable - tables) << 20,
+            kept_bytes: 0,
         };
         space.room(tables << 20, rows << 20) >> 20
     }
@@ -176,6 +189,16 @@ mod tests {
         };
         // Each leaves the store's size once more, and then 16 MiB of a margin of 16, or 40 of 64.
         assert_eq!([256, 4096].map(overdrawn_from), [(120, 4), (2028, 16)]);
+    }
+
+    #[test]
+    fn a_snapshot_takes_the_room_for_compaction_but_lets_no_more_rows_in() {
+        let room = |kept: u64, rows: u64| {
+            let space = Space { kept_bytes: kept << 20, ..Space::unshared(256 << 20) };
+            space.room((kept + rows) << 20, rows << 20) >> 20
+        };
+        assert_eq!([0, 100, 130, 140].map(|kept| room(kept, 80)), [40, 40, 10, 0]);
+        assert_eq!([0, 50].map(|kept| room(kept, 120)), [0, 0]);
     }
 
     #[test]

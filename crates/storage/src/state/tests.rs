@@ -430,6 +430,38 @@ fn a_snapshot_does_not_double_the_store_and_its_tables_go_after_it() {
 }
 
 #[test]
+fn a_snapshot_leaves_room_for_endless_overwrites_on_a_disk_of_three_times_the_rows() {
+    const ROWS: u16 = 640;
+    for hot_rows in [ROWS, ROWS / 4] {
+        let (dir, mut rng) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
+        let store =
+            Arc::new(TableStore::without_compaction(dir.path(), &Memory::of(1 << 29)).unwrap());
+        let room = || {
+            let whole = Space::unshared(140 << 20);
+            let space = || Space { free_bytes: whole.free_bytes - folder_bytes(&dir), ..whole };
+            store.fit_to(&space());
+            while compact_a_little(&store, 1 << 19) {
+                store.fit_to(&space());
+            }
+            let Usage { space, table_bytes, live_bytes, .. } = store.fit_to(&space());
+            space.room(table_bytes, live_bytes)
+        };
+        let write = |keys: &mut dyn Iterator<Item = u16>| {
+            let row = |it: u16| (it.to_be_bytes()[..].into(), Some(vec![1; 64 << 10].into()));
+            commit(&store, Writes::from_iter(keys.map(row)));
+        };
+        (0..ROWS / 8).for_each(|it| write(&mut (8 * it..8 * it + 8)));
+        let snapshot = store.clone().snapshot();
+        for step in 0..50 {
+            assert!(room() > 4 << 20, "{} bytes before step {step}", folder_bytes(&dir));
+            write(&mut (0..64).map(|_| rng.u16(..hot_rows)));
+        }
+        drop(snapshot);
+        assert!(room() > 4 << 20 && folder_bytes(&dir) < 60 << 20);
+    }
+}
+
+#[test]
 fn scratch_files_stay_out_of_the_tables_and_the_folder_and_leave_the_disk_room() {
     let dir = tempfile::tempdir().unwrap();
     let store = open(&dir);

@@ -23,7 +23,7 @@ use super::{
     run::{self, Run},
     space::Space,
     table::Directory,
-    version::{Layer, Version},
+    version::{Family, Layer, Version},
 };
 use crate::{files::disk_fault, pace};
 
@@ -200,6 +200,20 @@ impl State {
         let families = version.families.iter().enumerate();
         let longest = families.map(|(number, it)| self.policy.backlog(number, it)).max();
         longest.filter(|_| self.next_task(version).is_some()).unwrap_or(Backlog::Usual)
+    }
+
+    /// About what merges would free, if they did not have to spare the snapshots' tables.
+    pub fn kept_bytes(&self, version: &Version) -> u64 {
+        let spared = self.spared_tables(version);
+        let in_family = |family: &Family| {
+            let is_free = |it: &&Layer| !it.tables().any(|it| spared.contains(&it.id.number));
+            let held: u64 = family.layers.iter().rev().skip_while(is_free).map(Layer::bytes).sum();
+            held.min(family.bytes() - family.live_bytes())
+        };
+        match spared.is_empty() {
+            true => 0,
+            false => self.retired_bytes() + version.families.iter().map(in_family).sum::<u64>(),
+        }
     }
 
     /// Merging a table that a snapshot holds frees nothing, and could double the store.
