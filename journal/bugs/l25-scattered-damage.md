@@ -55,6 +55,9 @@ The first cure was a second file for each table of the two families that no sibl
 
 The first try kept each shard's checksum once, so one bad record of the parity put 32 sound shards in doubt. Its test failed on that, and each checksum is now kept twice.
 
+An independent test of the fix, by a model, found that an emptied replica never caught up beside nearly full siblings that had no parity, since its own took the room (`parity_takes_transfers_room.py`).
+A commit that would wait for room now removes the parity of shared families first, file by file. The scrub writes it again once there is room.
+
 Four tests in `storage/tests/state.rs` show it, and `rows_survive_that_every_replica_has_lost` in `damage.rs`. The tests of mending from siblings remove the parity too, since they would no longer get that far.
 The store's tests of merges count its tables as before, and bound the parity apart.
 

@@ -78,7 +78,7 @@ fn remove_parity(dir: &Path) {
 
 proptest! {
     #![proptest_config(ProptestConfig {
-        cases: 48, max_shrink_iters: 0, failure_persistence: None, ..Default::default()
+        cases: 64, max_shrink_iters: 0, failure_persistence: None, ..Default::default()
     })]
 
     #[test]
@@ -153,6 +153,7 @@ proptest! {
                 commit_some(&store, &mut rows, rng);
             }
         }
+        remove_parity(dir.path());
         damage_one_file(dir.path(), rng);
         match TableStore::open(dir.path()).and_then(|store| read_all(&store)) {
             Ok(found) => prop_assert!(found == rows),

@@ -293,6 +293,8 @@ impl TableStore {
             let space = self.space()?;
             if fits(&space) {
                 return Ok(());
+            } else if parity::give_way(&self.tree) {
+                continue;
             } else if !std::mem::replace(&mut has_waited, true) {
                 tracing::error!(
                     "{} is full: nothing more is stored until there is room",

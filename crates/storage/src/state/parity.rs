@@ -13,6 +13,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::atomic::Ordering::Relaxed,
 };
 
 use lockstep_model::store::{FIRST_UNSHARED_FAMILY, Fault};
@@ -216,6 +217,18 @@ pub fn make_missing(tree: &Tree) {
             make(&tree.directory, table, || true);
         }
     }
+}
+
+/// Removes the parity of one table that siblings share, and says whether there was any. Rows need the room more.
+///
+/// That of a damaged table stays, since no version lists such a table and its stand-in is newer.
+pub fn give_way(tree: &Tree) -> bool {
+    let (directory, version) = (&tree.directory, tree.current());
+    let shared = version.families[..FIRST_UNSHARED_FAMILY].iter().flat_map(|it| &it.layers);
+    let listed = shared.flat_map(|layer| layer.tables()).map(|table| table.id.number);
+    let newest = version.tables().map(|table| table.id.number).max().unwrap_or(0);
+    let being_written = newest + 1..directory.next_number.load(Relaxed);
+    listed.chain(being_written).any(|it| fs::remove_file(path_of(&directory.path_of(it))).is_ok())
 }
 
 fn write(

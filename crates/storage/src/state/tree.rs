@@ -155,11 +155,10 @@ impl Tree {
         let unread = Vec::from_iter(state.retired.extract_if(.., |it| Arc::strong_count(it) == 1));
         state.leaving_bytes = run::bytes_of(&unread);
         drop(state);
-        let mut paths = unread.into_iter().flat_map(|table| {
-            let parity = Some(parity::path_of(&table.path())).filter(|it| it.exists());
-            parity.into_iter().chain([table.path()])
-        });
+        let mut paths = unread.into_iter().map(|table| table.path());
         let removed = paths.try_for_each(|path| {
+            // It may have none, or lose it meanwhile.
+            _ = pace::remove_gradually(&parity::path_of(&path), || self.has_time());
             pace::remove_gradually(&path, || self.has_time()).map_err(disk_fault(&path))
         });
         self.state().leaving_bytes = 0;
