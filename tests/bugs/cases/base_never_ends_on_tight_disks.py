@@ -3,7 +3,7 @@
 Each replica has 80 MB of rows on a volume of 256 MiB. They are
 overwritten at 4 MB a second, and the bucket takes 7. With CONTROL=1 the volumes are larger.
 With CASE=writes it also demands that no write fails. So does CASE=slower, where the bucket takes
-2 MB a second, and CASE=fuller, where it takes 1.5 and the volumes have 190 MiB. It needs `unshare`.
+2 MB a second, and CASE=fuller, where it takes 0.9 and the volumes have 184 MiB. It needs `unshare`.
 """
 
 import atexit
@@ -20,7 +20,7 @@ from volumes import Volumes
 
 PLAYERS, MB_PER_SECOND = 800, 4
 CASE = os.environ.get("CASE")
-BUCKET_RATE, MIB = {"slower": (2e6, 256), "fuller": (1.5e6, 190)}.get(CASE, (7e6, 256))
+BUCKET_RATE, MIB = {"slower": (2e6, 256), "fuller": (0.9e6, 184)}.get(CASE, (7e6, 256))
 
 
 class Slow(Bucket):
