@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use lockstep_client::{Client, api::Node};
-use lockstep_membership::{founding::Founding, layout::Site};
+use lockstep_membership::{founding::Founding, joining::floor_of_numbers, layout::Site};
 use lockstep_model::{Config, LaneId, NodeId, codec};
 use lockstep_node::{NodeOptions, await_lane, claim_name, claimed_address};
 use lockstep_platform::{
@@ -29,8 +29,6 @@ use crate::{
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 const INVITATION_INTERVAL: Duration = Duration::from_secs(1);
-/// The `join` of 0.2.0 numbers its claims by its tries. Those that it has left behind must not outrank this one's.
-const FIRST_NUMBER: u32 = 1000;
 
 /// Start a replica or a sequencer that `lockstep resize` is adding
 #[derive(clap::Args)]
@@ -183,8 +181,7 @@ impl Claims {
         let earlier = counts.copied().max().unwrap_or(0);
         let held = claimed_address(file, options)?;
         if held.is_none_or(|it| it.node != node || it.incarnation.number < earlier) {
-            // A sequencer that is down may have accepted a claim that nobody else knows. That raised the version.
-            let earlier = earlier.max(FIRST_NUMBER.saturating_add(config.version));
+            let earlier = earlier.max(floor_of_numbers(config));
             let claim = Claim { site: self.site, earlier, is_join: true };
             claim_name(file, options, node, claim, |_| anyhow::Ok(()))?;
         }

@@ -14,6 +14,12 @@
 //! A sequencer that has been paused or cut off may have an old configuration. So it first proposes a next version that
 //! changes nothing, and accepts only if the epoch log commits that promptly.
 //!
+//! # Claims of 0.2.0
+//!
+//! Its nodes believe any claim with a higher number, and its `join` numbers a claim by its tries. So a sequencer that accepts or
+//! hears of such a claim while the name is being added *raises* it above those that were left behind. The replica at that
+//! address [takes it up](Fence::resume). A sequencer's or a registrar's is not raised, since its records are marked with its claim.
+//!
 //! # The invariant
 //!
 //! A join's claim becomes news only within [`MAX_DELAY`] of a moment at which a resize was waiting for the name.
@@ -22,10 +28,24 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use lockstep_model::{Config, NodeId, Time};
 
-use crate::fencing::{Named, Replacement};
+use crate::fencing::{Fence, Named, Replacement};
 
 /// A commit that takes longer says too little about the present.
 pub const MAX_DELAY: Duration = Duration::from_secs(5);
+
+/// No `join` of 0.2.0 has been tried so often.
+const FIRST_NUMBER: u32 = 1000;
+
+/// A join that begins under `config` has a higher number than this. Each acceptance raises the version, so that join
+/// outranks all claims that were accepted before, even by a sequencer that has told nobody.
+pub fn floor_of_numbers(config: &Config) -> u32 {
+    FIRST_NUMBER.saturating_add(config.version)
+}
+
+/// Whether a join's claim is numbered as 0.2.0 does it.
+pub fn is_low<Node>(claim: &Replacement<Node>) -> bool {
+    claim.incarnation.number <= FIRST_NUMBER
+}
 
 /// The applications that have reached one sequencer.
 pub struct Applications<Node> {
@@ -36,6 +56,7 @@ pub struct Applications<Node> {
 struct Proposal<Node> {
     nonce: u64,
     made_at: Time,
+    config: Config,
     claims: Vec<Replacement<Node>>,
 }
 
@@ -55,42 +76,51 @@ impl<Node: Named> Applications<Node> {
         self.waiting.remove(&name);
     }
 
-    /// Gives the machines whose names `config` is not adding. For the others it calls `propose`, which returns a nonce.
+    /// Gives the claims whose names `config` is not adding. For the others it calls `propose`, which returns a nonce.
     pub fn review(
         &mut self,
         now: Time,
         config: &Config,
         propose: impl FnOnce(Config) -> u64,
-    ) -> Vec<Node> {
+    ) -> Vec<Replacement<Node>> {
         let (claims, refused): (Vec<_>, Vec<_>) = (mem::take(&mut self.waiting).into_values())
             .partition(|claim| config.is_adding(claim.node.name()));
         if !claims.is_empty() {
-            self.proposal = Some(Proposal { nonce: propose(config.next()), made_at: now, claims });
+            let (nonce, config) = (propose(config.next()), config.clone());
+            self.proposal = Some(Proposal { nonce, made_at: now, config, claims });
         }
-        refused.into_iter().map(|claim| claim.node).collect()
+        refused
     }
 
     pub fn needs_review(&self) -> bool {
         self.proposal.is_none() && !self.waiting.is_empty()
     }
 
-    /// Takes the outcome of a proposal, and gives the claims that it has accepted.
-    pub fn decide(&mut self, now: Time, nonce: u64, is_committed: bool) -> Vec<Replacement<Node>> {
-        let Some(Proposal { made_at, claims, .. }) = self.proposal.take_if(|it| it.nonce == nonce)
+    /// Takes the outcome of a proposal, and tells `fence` the claims that it has accepted.
+    pub fn decide(&mut self, now: Time, nonce: u64, is_committed: bool, fence: &mut Fence<Node>) {
+        let Some(Proposal { made_at, config, claims, .. }) =
+            self.proposal.take_if(|it| it.nonce == nonce)
         else {
-            return Vec::new();
+            return;
         };
-        if is_committed && now - made_at <= MAX_DELAY {
-            return claims;
+        if !is_committed || now - made_at > MAX_DELAY {
+            return claims.into_iter().for_each(|claim| self.add(claim));
         }
-        claims.into_iter().for_each(|claim| self.add(claim));
-        Vec::new()
+        for mut claim in claims {
+            let name = claim.node.name();
+            let keeps_log =
+                matches!(name, NodeId::Sequencer(..)) || config.registrars.contains(&name);
+            if is_low(&claim) && !keeps_log && !fence.ignores(name, claim.incarnation) {
+                claim.incarnation.number = floor_of_numbers(&config).saturating_add(1);
+            }
+            fence.learn(vec![claim]);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use lockstep_model::Topology;
+    use lockstep_model::{Incarnation, Topology};
 
     use super::*;
 
@@ -98,6 +128,32 @@ mod tests {
         fn name(&self) -> NodeId {
             *self
         }
+    }
+
+    fn sequencer() -> NodeId {
+        "seq-0-0".parse().unwrap()
+    }
+
+    fn claim(node: NodeId, number: u32) -> Replacement<NodeId> {
+        Replacement { incarnation: Incarnation { number, lot: 5 }, node }
+    }
+
+    #[test]
+    fn a_low_claim_is_raised_unless_a_later_one_is_known() {
+        let (name, now) = ("rep-1-0".parse::<NodeId>().unwrap(), Time::default());
+        let mut adding = Config::first(Topology { partitions: 1, lanes: 1 });
+        adding.add_partition();
+        let outcome = |known| {
+            let mut applications = Applications::default();
+            let mut fence = Fence::restore(sequencer(), Default::default());
+            applications.add(claim(name, 1));
+            applications.review(now, &adding, |_| 7);
+            fence.learn(vec![claim(name, known)]);
+            applications.decide(now, 7, true, &mut fence);
+            fence.replacements()
+        };
+        assert_eq!(outcome(1), [claim(name, floor_of_numbers(&adding) + 1)]);
+        assert_eq!(outcome(2), [claim(name, 2)]);
     }
 
     #[test]
@@ -108,10 +164,13 @@ mod tests {
         adding.add_partition();
         let is_accepted = |config, is_committed, delay| {
             let mut applications = Applications::default();
-            applications.add(Replacement { incarnation: Default::default(), node: name });
+            let mut fence = Fence::restore(sequencer(), Default::default());
+            applications.add(claim(name, FIRST_NUMBER + 1));
             applications.review(start, config, |_| 7);
-            assert!(applications.decide(start, 8, true).is_empty());
-            !applications.decide(start + delay, 7, is_committed).is_empty()
+            applications.decide(start, 8, true, &mut fence);
+            assert!(fence.replacements().is_empty());
+            applications.decide(start + delay, 7, is_committed, &mut fence);
+            !fence.replacements().is_empty()
         };
         assert!(is_accepted(&adding, true, MAX_DELAY));
         assert!(!is_accepted(&ended, true, MAX_DELAY));

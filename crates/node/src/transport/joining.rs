@@ -2,7 +2,9 @@
 
 use std::io;
 
+use lockstep_membership::joining::is_low;
 use lockstep_model::{LaneId, NodeId, Time, Zone};
+use lockstep_platform::membership::is_join;
 use lockstep_sequencer::{ConfigAnswer, Sequencer};
 
 use super::Transport;
@@ -25,8 +27,11 @@ impl Transport {
         let Some(config) = core.config(now).filter(|_| applications.needs_review()).cloned() else {
             return;
         };
-        for node in applications.review(now, &config, |next| core.configure(now, next)) {
-            let (name, address) = (node.name, node.api);
+        for claim in applications.review(now, &config, |next| core.configure(now, next)) {
+            let (name, address) = (claim.node.name, &claim.node.api);
+            if self.membership.fence.replacement_of(name) == Some(&claim) {
+                continue;
+            }
             self.complain(
                 now,
                 format_args!(
@@ -44,8 +49,7 @@ impl Transport {
         (nonce, answer): &(u64, ConfigAnswer),
     ) -> Result<(), NodeError> {
         let is_committed = matches!(answer, ConfigAnswer::Changed(_));
-        let accepted = self.membership.applications.decide(now, *nonce, is_committed);
-        self.membership.fence.learn(accepted);
+        self.membership.applications.decide(now, *nonce, is_committed, &mut self.membership.fence);
         self.spread_news(now)
     }
 
@@ -56,9 +60,16 @@ impl Transport {
         members.into_iter().filter(|&it| it != me).for_each(|it| self.call_on(it));
     }
 
-    /// Makes the machines that have applied for a name call again, since a claim to it has become news.
+    /// Makes the machines that have applied for a name call again, since a claim to it has become news. That claim
+    /// may have to be raised.
     pub(super) fn dismiss_applicants(&mut self, now: Time, name: NodeId) {
         self.membership.applications.forget(name);
+        let news = self.membership.fence.replacement_of(name);
+        if let (NodeId::Replica(..), Some(claim)) =
+            (name, news.filter(|it| is_join(it) && is_low(it)))
+        {
+            self.membership.applications.add(claim.clone());
+        }
         let own =
             self.connections.iter().filter(|(_, it)| it.is_applicant && it.peer == Some(name));
         for key in own.map(|(key, _)| key).collect::<Vec<_>>() {
