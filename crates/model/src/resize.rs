@@ -44,6 +44,8 @@ pub struct Mover {
     last_cancelled: Option<(MoveId, Cause)>,
     /// How many slots are left to move, and the cancellations since that last changed.
     progress: (usize, u32),
+    /// The targets that get slots only while nothing else can move.
+    postponed: BTreeSet<PartitionId>,
 }
 
 /// What the mover's driver should do. Unless the resize is over, it then reads the configuration and asks again.
@@ -180,7 +182,13 @@ impl Default for Pace {
 
 impl Mover {
     pub fn new(goal: Goal, pace: Pace, config: &Config) -> Mover {
-        Mover { goal, pace, last_cancelled: config.moves.last_cancelled, progress: (usize::MAX, 0) }
+        let (last_cancelled, postponed) = (config.moves.last_cancelled, BTreeSet::new());
+        Mover { goal, pace, last_cancelled, progress: (usize::MAX, 0), postponed }
+    }
+
+    /// Lets a partition give its slots away before it gets any more. Says whether that is new.
+    pub fn postpone(&mut self, target: PartitionId) -> bool {
+        self.postponed.insert(target)
     }
 
     pub fn goal(&self) -> &Goal {
@@ -245,6 +253,10 @@ impl Mover {
         pairs.retain(|((_, target), _)| target.0 < next.placement.topology().partitions);
         for (_, slots) in &mut pairs {
             slots.retain(|&slot| !next.moves.active.iter().any(|it| it.slots.contains(slot)));
+        }
+        let is_prompt = |target: &PartitionId| !self.postponed.contains(target);
+        if !next.moves.active.is_empty() || pairs.iter().any(|((_, target), _)| is_prompt(target)) {
+            pairs.retain(|((_, target), _)| is_prompt(target));
         }
         while next.moves.active.len() < MAX_MOVES {
             let is_free = |partition| {

@@ -154,3 +154,23 @@ fn no_proposal_can_lose_a_slot() {
         BadChange::Placement.to_string()
     );
 }
+
+#[test]
+fn a_postponed_target_gets_slots_once_nothing_else_can_move() {
+    let mut config = cluster(3);
+    let mut mover = Mover::new(even(&config, 2), Pace::default(), &config);
+    assert!(mover.postpone(PartitionId(0)) && !mover.postpone(PartitionId(0)));
+    let mut targets = Vec::new();
+    while !mover.goal().left(&config).is_empty() {
+        if let Step::Propose(next) = mover.next(&config) {
+            targets.extend(next.moves.active.last().map(|it| it.target.0));
+            config = *next;
+        } else {
+            Vec::from_iter(config.moves.active.iter().map(|it| it.id))
+                .into_iter()
+                .for_each(|id| config.advance_move(id));
+        }
+    }
+    targets.dedup();
+    assert_eq!(targets, [1, 0]);
+}

@@ -40,6 +40,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(40);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// Before each move, so that a silent replica delays it little.
 const ROOM_TIMEOUT: Duration = Duration::from_millis(300);
+/// The rows that a partition has given away keep their room until they have been compacted.
+const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(120);
 const BEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A resize that has been silent for this long is taken for dead. It stops if it comes back.
 const TURN_TIMEOUT: Duration = Duration::from_secs(4);
@@ -323,7 +325,7 @@ impl Operator {
         let (mut beat_at, mut reported_at) = (Instant::now(), Instant::now());
         // What is on standby, and the time and the epoch at which that was first seen.
         let mut standby = (Vec::new(), Instant::now(), Epoch(0));
-        let mut newest = 0;
+        let (mut newest, mut short_since) = (0, None);
         loop {
             let (config, epoch) = read_config(&self.client).await?;
             // Each answer may come from another sequencer.
@@ -345,6 +347,7 @@ impl Operator {
                     && config.records()
                     && (standby.1.elapsed() < DRAINED_GRACE
                         || !self.logs_are_read(&config, standby.2, standby.1).await);
+            let beat = || (beat_at.elapsed() >= BEAT_INTERVAL).then(|| config.next());
             let next = match if is_held { Step::Wait } else { mover.next(&config) } {
                 _ if is_at(Stage::Joining) && standby.1.elapsed() > join_timeout => {
                     let partition = self.give_up().await?.placement.topology().partitions;
@@ -357,14 +360,25 @@ impl Operator {
                     bail!("the resize has stopped, because a move was cancelled: {cause}");
                 }
                 Step::Done => return Ok(()),
-                Step::Propose(next) => {
-                    if let Err(error) = self.check_room(demand, &config, &next).await {
+                Step::Propose(next) => match self.lack_of_room(demand, &config, &next).await {
+                    None => {
+                        short_since = None;
+                        Some(*next)
+                    }
+                    Some((target, _))
+                        if demand.relieves(target)
+                            && (mover.postpone(target)
+                                || short_since.get_or_insert_with(Instant::now).elapsed()
+                                    < MAX_WAIT_FOR_ROOM) =>
+                    {
+                        beat()
+                    }
+                    Some((_, error)) => {
                         self.give_up().await?;
                         return Err(error.context("the resize has stopped"));
                     }
-                    Some(*next)
-                }
-                Step::Wait => (beat_at.elapsed() >= BEAT_INTERVAL).then(|| config.next()),
+                },
+                Step::Wait => beat(),
             };
             match next {
                 Some(next) if self.propose(&self.beat(next.clone())).await? => {
@@ -387,20 +401,20 @@ impl Operator {
         }
     }
 
-    /// Fails if `next` begins a move to a partition that is nearly full. The plan misses rows that were not yet stored.
-    async fn check_room(
+    /// A nearly full partition to which `next` begins a move. The plan misses rows that were not yet stored.
+    async fn lack_of_room(
         &self,
         demand: &Demand,
         config: &Config,
         next: &Config,
-    ) -> anyhow::Result<()> {
+    ) -> Option<(PartitionId, anyhow::Error)> {
         let begun = next.moves.active.iter().filter(|it| !config.moves.active.contains(it));
         let begun = Vec::from_iter(begun);
         if begun.is_empty() {
-            return Ok(());
+            return None;
         }
         let reports = self.client.statuses(ROOM_TIMEOUT).await;
-        begun.into_iter().try_for_each(|it| demand.check_move(&reports, it))
+        begun.into_iter().find_map(|it| Some((it.target, demand.check_move(&reports, it).err()?)))
     }
 
     /// Whether anyone is still reading a snapshot of a partition on standby.

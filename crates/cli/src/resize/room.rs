@@ -39,9 +39,14 @@ impl Demand {
     /// Fails if the move's target has lost its reserve. One that the plan relieves may have had none, so it
     /// only needs room for twice the move's estimate.
     pub fn check_move(&self, reports: &[NodeReport], begun: &Move) -> anyhow::Result<()> {
-        let is_relieved = self.gains.get(&begun.target).is_some_and(|&gain| gain < 0);
+        let is_relieved = self.relieves(begun.target);
         let enough = if is_relieved { 2 * self.bytes_of(begun.slots.iter()) } else { u64::MAX };
         check(reports, begun.target, |reserve| reserve.min(enough))
+    }
+
+    /// Whether the plan makes the partition smaller.
+    pub fn relieves(&self, partition: PartitionId) -> bool {
+        self.gains.get(&partition).is_some_and(|&gain| gain < 0)
     }
 
     fn bytes_of(&self, slots: impl Iterator<Item = Slot>) -> u64 {
