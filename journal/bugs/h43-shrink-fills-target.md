@@ -22,4 +22,7 @@ The plan gave that partition some empty slots, and the check before each move de
 **Third try.** A single move that was larger than both its estimate and the reserve still filled its target, and 16 trades were refused in `unforeseen_move_fills_target.py`.
 A replica objects to a move once it has under a quarter of the room with which the move began, and under half of its margin.
 
-**What is left.** Moves are not ordered by room, so a resize stops, with its reason, if a nearly full partition is to get large slots before it has given its own away. No script shows that.
+**Fourth try.** Moves were not ordered by room. A resize stopped if a nearly full partition was to get a large slot before it had given its own away (`resize_fills_before_it_relieves.py`).
+A target that lacks room, and that the plan makes smaller, now gets slots only once nothing else can move. The command then waits up to two minutes for compaction to free the room.
+
+*Cost.* Moves to such a target go one at a time. Two full partitions that must swap large slots have no order that fits, and the command now says so two minutes later.

@@ -40,10 +40,19 @@ An added node's `replacements` starts at that number, and not at 1.
 
 Where all sequencers run 0.2.0, a join takes a second longer. With tokens, one that is stopped before its acceptance must be restarted with `join`, which has a token.
 
-**What is left.** If 0.2.0 made both claims, runs the stray machine, and runs the node that first hears it, the stray still wins (`CASE=old_joins`). No new code has run up to the moment at which that node stores the claim.
-From then on it drops every message of the real replicas, by its own code, and sends theirs to the stray. So if it is their sequencer, they are shut out whatever they do. Upgraded nodes follow its news.
-They get the very same item when a first machine has died during the resize, and a second has rightly joined while they were down. Doubting it would shut that machine out for good.
-Having the serving machine outbid the claim fails in the same case, when the first machine returns. `lockstep replace` on the real folders takes the names back.
+**Fifth try: both claims are 0.2.0's.** The stray had the higher number, a replica of 0.2.0 believed it, and the real replicas stopped by their own code (`CASE=old_joins`). New code is not on that path, so it must act earlier.
+A sequencer that accepts or hears of a low claim, while the name is being added, now raises it to the number that a new `join` would have had. That takes the same prompt commit as an acceptance, and is dropped if a later claim is known by then.
+A replica of 0.2.0 takes up any later claim for its own address, so it goes on under the new one.
 
-A stray of 0.2.0 also outranks a machine that was accepted before the stray's `join` ran. An invitation is judged by the sender, so a node of 0.2.0 that is paused with an invited hello unread still believes it late.
-And an untold acceptance wins if the machine that serves had run `join` before that acceptance, and was heard only after it. These three have no test.
+*Cost.* Such a replica greets its peers once more. If the only upgraded sequencer dies between storing the raise and telling anyone, and the machine is given up too, a second `join` of 0.2.0 loses to it later.
+
+**What is left.** The stray still wins if no upgraded sequencer ran during the resize (`CASE=old_resize`), or if its `join` ran after the raise. Sequencers' and registrars' claims are not raised, since their logs and records are marked with the claim, and would count as lost.
+
+Part of that is beyond any change to the new program. Let the resize end while all nodes run 0.2.0, and let the stray reach a replica of 0.2.0 before an upgraded node has sent anything. Then every step is 0.2.0's.
+Upgraded nodes cannot undo it either. They get the very same news when a first machine has died during the resize, and a second has rightly joined while they were down.
+
+The rest could be narrowed by raising claims long after their resize. That was not built: a sequencer that had missed a `replace` would raise the former machine above its successor, which is this bug again.
+Once no node runs 0.2.0, no stray is believed. `lockstep replace` on the real folders takes the names back.
+
+An invitation is judged by the sender, so a node of 0.2.0 that is paused with an invited hello unread still believes it late.
+And an untold acceptance wins if the machine that serves had run `join` before that acceptance, and was heard only after it. These two have no test.

@@ -33,5 +33,6 @@ Release 0.2.0 ignores the record, and drops it when it writes the file. So a cla
 
 *Cost.* One more write of `membership`. A replacement that has not been heard on this release waits until a node that knows its claim is up. If none is left, repeat its `replace` with `--accept-data-loss`.
 
-**What no release can change.** A machine that itself still runs 0.2.0 offers its claim as before, in the very bytes of a sound `replace` of 0.2.0, which must keep working.
+**What is left.** A machine that itself still runs 0.2.0 offers its claim as before, until the upgrade is finalised (`CASE=old_machine`). It sends the very bytes of a sound `replace` of 0.2.0, which must keep working, and a peer of 0.2.0 takes them by its own code.
+An upgraded peer could refuse while it hears the node that serves. That was not built: it fails at that node's next restart, and would refuse the sound replacement of a node that only the operator cannot reach.
 And a claim is in force once a running node has stored it. If those nodes and the new machine all stop before they have told anyone, the others learn of it late, as they would of any news.
