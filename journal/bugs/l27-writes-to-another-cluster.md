@@ -39,14 +39,24 @@ A client whose first `Describe` came from the copy has the copy's mark, so the o
 
 ## No node can protect a plain HTTP caller
 
-Stop a cluster, copy all its folders and its file, and start the copies where the same addresses lead to one another. Compare two cases:
+Stop a cluster, copy all its machines, and start the copies where the same addresses lead to one another. Compare two cases:
 
-1. The originals are destroyed. This is a restart on other machines, and it must serve.
-2. The originals run again, out of the copies' reach, and one of a caller's addresses leads to a copy.
+1. The originals never run again. This is a restart after a power cut, and it must serve.
+2. The originals run again, and one of a caller's addresses leads to a copy.
 
-The copies have the same disks and get the same bytes in both, if the request has no history mark. So they commit it in both, whatever their design. No original is on its path, and the caller runs none of Lockstep's code.
-The originals could poll their own API addresses and warn a copy. But a write can come before the poll, and only the caller's route may lead there. So the evidence must come from the caller, as the mark does.
-`http_writes_to_unchanged_copy.py` shows the second case.
+The copies have the same disks and get the same bytes in both. So they commit the request in both, whatever their design. `http_writes_to_unchanged_copy.py` shows the second case. The proof assumes this much:
+
+| Assumption | Why it holds | Without it |
+|---|---|---|
+| A cluster that restarts whole serves unaided | [the guarantees](../../docs/guarantees.md#where-it-needs-an-operator) promise it | an operator could name the original at each power cut |
+| A machine cannot tell that it is a copy | a copy of a virtual machine or a container has its files, names and addresses. Its boot id is new, as after any reboot. An identity of the hardware would change in case 1 too, when a stopped machine starts on another host | folders could be tied to hardware |
+| The copy has a majority of each group that the request needs, and its file is unchanged | that is the case in question | it serves nothing, or is [a separate cluster](../../docs/guarantees.md#a-copy-is-not-the-node) |
+| No original reaches a copy before the request does | the network may drop and delay anything, and only the caller's route need lead there | originals could poll their own addresses, and warn the copy. That would only shorten the time |
+| No third party must answer before a cluster serves | there is none but the backup's target, which is optional, and whose outage may delay no transaction | it could admit one of the two |
+| The request has no history mark from after the copy was made | the header is optional, and a program's first request has no mark. The caller runs none of Lockstep's code | the copy refuses it as `history_changed` |
+
+**The proof does not cover the clients.** One that reaches no original, but a majority of the copy's sequencers, is in the same position. But one that reaches a single sequencer could refuse to send it anything, and instead goes on after a second (`CASE=client`).
+That is a choice: the refusal would stop every client that a firewall or a fault lets reach only one sequencer, which 0.2.0 serves. So that part stays open, as does a cluster whose sequencers run 0.2.0, and give no mark.
 
 ## Tests
 

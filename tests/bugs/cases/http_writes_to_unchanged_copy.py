@@ -2,10 +2,12 @@
 
 An original sequencer is down, and its address leads to the copy's. The other originals serve, and
 lack those writes. CONTROL=1 leaves the address unused. It needs root, for the copy's namespaces.
+With CASE=client the caller is the program, and the other originals are paused for that time.
 """
 
 import atexit
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -26,7 +28,7 @@ copy = subprocess.Popen(
 )
 theirs.close()
 atexit.register(lambda: (channel.close(), copy.wait()))
-dead, live, _ = cluster.sequencers
+dead, live, third = cluster.sequencers
 channel.send(f"127.0.0.1:{cluster.ports[dead]}".encode())
 assert channel.recv(5), "the copy did not start"
 assert not cluster.command("status", "--wait", "60").returncode
@@ -36,7 +38,14 @@ if not CONTROL:
     server = socket.create_server(("127.0.0.1", cluster.ports[dead]))
     socket.send_fds(channel, [b"."], [server.fileno()])
 assert until(lambda: cluster.pay("bob", live) == "committed", 20), "the original does not serve"
-confirmed = [cluster.pay("ann", dead) for _ in range(20)].count("committed")
+if os.environ.get("CASE") == "client":
+    cluster.signal(signal.SIGSTOP, live, third)
+    put = [BINARY, "put", "{ann}/coins", "1", "--endpoint", f"127.0.0.1:{cluster.ports[dead]}"]
+    confirmed = int(not subprocess.run(put, capture_output=True).returncode)
+    cluster.signal(signal.SIGCONT, live, third)
+    assert until(lambda: cluster.pay("bob", live) == "committed", 20), "it does not serve again"
+else:
+    confirmed = [cluster.pay("ann", dead) for _ in range(20)].count("committed")
 answer = cluster.send("POST", "/v1/read", {"keys": ["{ann}/coins"]}, node=live)
 assert word(answer) == "committed", answer
 stored = sum(int(row["value"]) for row in answer.get("rows", []))
