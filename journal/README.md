@@ -405,3 +405,4 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [R37. A check passed after the loss of a segment that came before the first promise](bugs/r37-check-misses-early-loss.md)
 - [R38. A restore to the end was refused after a gap, until the first promise](bugs/r38-end-refused-before-first-promise.md)
 - [H88. A backup's first base waited for a backlog of changes that no restore needs](bugs/h88-first-base-waits.md)
+- [H89. While all sequencers' syncs take half a second, no election succeeds](bugs/h89-slow-syncs-elect-nobody.md)
