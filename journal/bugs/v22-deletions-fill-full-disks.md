@@ -32,7 +32,17 @@ So a replica gives up such a checkpoint after 10 s if there are later writes, re
 A commit that waits now works out whether it would fit once its own deletions are merged. If so, it stores those first, under the mark of an unfinished state transfer (`storage/state/clearing.rs`).
 It needs the leave of both siblings, so two sound checkpoints remain (`executor/running/clearing.rs`). If it is killed in between, it fetches a sibling's state.
 That takes two new messages, from format 18 on. It is not done with a sibling down, which would leave one copy, nor while slots move. `CASE=two` is the expected failure.
-A reserve file was weighed and not built: a burst can pass any reserve.
+
+These were weighed for a partition with a replica down. None was built, and none is a proof that no design could do it.
+
+| Design | Why not |
+|---|---|
+| The leave of one sibling | If the replica is killed meanwhile and that sibling's disk is lost, acknowledged writes are gone though two disks survive |
+| The same, only while the dead replica's checkpoint could still be replayed | That is safe, but does nothing if it died before the last checkpoints that fitted. Its siblings do not know that checkpoint either |
+| A reserve file | A burst can pass any reserve |
+| A checkpoint in which the deletions have run and the burst has not | It must hold the burst's arguments, which can be as large as its rows |
+| Keeping only the hashes of the deleted rows | A replay needs the values that any transaction in between has read, and nothing tracks those |
+| Keeping the checkpoint's writes in the sequencers' logs until they fit | It would work, but is a second way to store state, with new formats |
 
 An independent test of that fix, by a model, killed a replica in between. It never served again, since a donor offered only a new checkpoint, and neither sibling could store one (`killed_while_clearing.py`).
 A donor whose checkpoint waits on a full disk now offers its stored one. A transfer may take a quarter of the floor, since its donor may be at that.
