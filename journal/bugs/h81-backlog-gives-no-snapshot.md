@@ -6,4 +6,7 @@
 
 **Fix.** A replica whose only impediment is its backlog may pause for a snapshot. A sibling must still be serving.
 
-**Test.** That story, unchanged, fails without the fix. Nobody else has tested the fix, and a partition on which no replica ever serves still gives no snapshot.
+**Test.** That story, unchanged, fails without the fix. Nobody else has tested the fix.
+
+**What is left.** A partition on which no replica serves still gives no snapshot. In `backlog_gives_no_export.py`, three replicas share a core under an overload, and an export waited 20 to 40 s for one. It gives up after a minute.
+Dropping the need for a serving sibling was not tried. It would not be enough: a replica that is replaying refuses too, and a pause ends after 100 ms, which a large backlog outlasts.
