@@ -13,6 +13,7 @@ So a repeat of that deploy gets its first answer, and a roll-back can name any v
 **What is left.** A module keeps 16 spans. Each counts once more for each procedure that was disabled at its start, since the answer lists those. Beyond that, the bug shows as before, and it always does for the repeat of a forgotten roll-back or switch.
 No bounded memory can answer them all, because each answer has a position of its own. Refusing changes instead of forgetting would in the end refuse every revocation, since a module cannot be deleted. Keeping all descriptions in memory was V11, which is worse.
 They could go to the store, as builds do. A roll-back that names one would then have to wait for the disk, and so would every later change and call of that module, whose versions depend on it.
+That was weighed once more and not built. Descriptions in the store would also have to pass through state transfers, backups and the state hash, and nothing can bring back those that are forgotten already. More spans would only move the limit.
 
 **Tests.** In `model/tests/catalog.rs`, the two `…_however_many_switches_have_come_since` were the expected failures. The two `known_issue_p10_…` now change the code 32 times first.
 `catalog_differential.rs` compares every answer with a list of all versions.

@@ -30,4 +30,4 @@ Both machines see the same in both cases, and a timer may never run early. So ti
 **Cost.** One more message beside each status broadcast. Beside a dead member, a slow monotonic clock slows log time even if its machine does not lead.
 Before format 18, log time goes by the leader's clock alone, as in 0.2.0.
 
-A first try was undone, because the new message shifted the simulator's draws, which uncovered [H82](h82-hung-measurement.md) and [H83](h83-records-in-one-stream.md).
+A first try was undone, because the new message shifted the simulator's draws, which uncovered [H82](h82-hung-measurement.md) and [H83](h83-records-in-one-stream.md). The second try uncovered [H88](h88-first-base-waits.md).

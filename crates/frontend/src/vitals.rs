@@ -7,7 +7,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     fs,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, Mutex, mpsc},
     time::{Duration, Instant},
 };
 
@@ -17,7 +17,7 @@ use lockstep_sequencer::Answer;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{Report, stage_totals::StageTotals};
-use lockstep_platform::reactor::Reactor;
+use lockstep_platform::{reactor::Reactor, threads};
 
 const WINDOW: Duration = Duration::from_secs(1);
 /// Fine up to the 25 ms that checkout aims for. The last is the longest timeout.
@@ -62,7 +62,6 @@ impl PastLoads {
 }
 
 pub struct Vitals {
-    folder: PathBuf,
     totals: Totals,
     start: Start,
     load: api::Load,
@@ -72,8 +71,7 @@ pub struct Vitals {
     starved_percent: u64,
     /// How many cores the process may use.
     cores: f64,
-    /// Free, and in all.
-    disk_bytes: Option<(u64, u64)>,
+    disk: DiskGauge,
 }
 
 /// How things stood when the present window began.
@@ -96,7 +94,6 @@ impl Vitals {
         let (load, starved) = (api::Load::default(), starved());
         let cores = std::thread::available_parallelism().map_or(1, usize::from) as f64;
         Vitals {
-            folder,
             totals,
             start,
             load,
@@ -104,7 +101,7 @@ impl Vitals {
             starved,
             starved_percent: 0,
             cores,
-            disk_bytes: None,
+            disk: DiskGauge::start(folder),
         }
     }
 
@@ -165,14 +162,13 @@ impl Vitals {
         let before = std::mem::replace(&mut self.starved, starved());
         self.starved_percent =
             (self.starved.saturating_sub(before).as_secs_f64() * 100.0 / seconds) as u64;
-        let disk = lockstep_storage::volume::Volume::of(&self.folder).ok().flatten();
-        self.disk_bytes = disk.map(|disk| (disk.free_bytes, disk.size_bytes));
+        _ = self.disk.again.try_send(());
     }
 
     pub fn add_to(&self, mut report: Report, reactor: &Reactor) -> Report {
         report.sizes.push(("starved_percent", self.starved_percent));
         report.sizes.push(("cpu_percent", (self.load.cpu_cores / self.cores * 100.0) as u64));
-        if let Some((free, all)) = self.disk_bytes {
+        if let Some((free, all)) = *self.disk.bytes.lock().unwrap() {
             report.sizes.extend([("disk_free_bytes", free), ("disk_size_bytes", all)]);
         }
         let totals = Totals { busy: reactor.busy(), ..self.totals.clone() };
@@ -182,6 +178,27 @@ impl Vitals {
             totals: Some(totals),
             ..report
         }
+    }
+}
+
+/// Measures the disk on a thread of its own, since that can hang. The thread ends with it.
+struct DiskGauge {
+    again: mpsc::SyncSender<()>,
+    /// Free, and in all.
+    bytes: Arc<Mutex<Option<(u64, u64)>>>,
+}
+
+impl DiskGauge {
+    fn start(folder: PathBuf) -> DiskGauge {
+        let ((again, asked), bytes) = (mpsc::sync_channel(1), Arc::<Mutex<_>>::default());
+        let last = Arc::clone(&bytes);
+        threads::spawn_expendable("gauge", move || {
+            for () in std::iter::once(()).chain(asked) {
+                let disk = lockstep_storage::volume::Volume::of(&folder).ok().flatten();
+                *last.lock().unwrap() = disk.map(|disk| (disk.free_bytes, disk.size_bytes));
+            }
+        });
+        DiskGauge { again, bytes }
     }
 }
 
