@@ -37,7 +37,7 @@ def read(client):
         signal.setitimer(signal.ITIMER_REAL, 0)
         fed += page.transactions
     except TimeoutError as error:
-        if "result" not in [it.name for it in traceback.extract_tb(error.__traceback__)]:
+        if "run" not in [it.name for it in traceback.extract_tb(error.__traceback__)]:
             return "whole"
         time.sleep(0.3)
     for page in feed:

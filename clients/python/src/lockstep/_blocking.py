@@ -7,9 +7,11 @@ import asyncio
 import os
 import weakref
 from collections.abc import Callable, Coroutine, Iterator
+from contextlib import suppress
 from functools import update_wrapper
 from pathlib import Path
-from threading import Lock, Thread, current_thread, local
+from queue import SimpleQueue
+from threading import Lock, Thread, current_thread
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from . import _fork
@@ -23,12 +25,14 @@ Result = TypeVar("Result")
 
 
 class Worker:
-    """A thread that runs an event loop."""
+    """A thread that runs an event loop.
+
+    Callers take no lock, since a signal's handler may use the client in the middle of a call.
+    """
 
     def __init__(self) -> None:
-        self._loop, self._pid = asyncio.new_event_loop(), os.getpid()
-        self._lock, self._is_open = Lock(), True
-        self._caller = local()
+        self._loop, self._pid, self._is_open = asyncio.new_event_loop(), os.getpid(), True
+        self._waiting: set[SimpleQueue[Any]] = set()
         self._thread = Thread(target=self._work, name="lockstep", daemon=True)
         self._thread.start()
 
@@ -39,24 +43,43 @@ class Worker:
             self._loop.run_until_complete(asyncio.wait(calls))
         self._loop.run_until_complete(self._loop.shutdown_asyncgens())
         self._loop.close()
+        for ended in self._waiting.copy():
+            ended.put(None)
+
+    def _post(self, callback: Callable[[], object]) -> None:
+        with suppress(RuntimeError):  # The loop has closed.
+            self._loop.call_soon_threadsafe(callback)
 
     def run(self, call: Callable[[], Coroutine[Any, Any, Result]]) -> Result:
-        _fork.check()
-        try:
-            self._caller.is_waiting = True
-            return self._wait_for(call)
-        finally:
-            self._caller.is_waiting = False
+        async def make() -> Result:
+            return await call()
 
-    def _wait_for(self, call: Callable[[], Coroutine[Any, Any, Result]]) -> Result:
-        with self._lock:
-            if not self._is_open:
-                raise refusal("closed", "the client has been closed")
-            result = asyncio.run_coroutine_threadsafe(call(), self._loop)
+        def start() -> None:
+            started.append(self._loop.create_task(make()))
+            started[0].add_done_callback(end)
+
+        def end(task: asyncio.Task[Result]) -> None:
+            # Freeing a task runs a callback, in which the exception of a signal would be lost.
+            started.clear()
+            error = asyncio.CancelledError() if task.cancelled() else task.exception()
+            ended.put(error or (task.result(),))
+
+        _fork.check()
+        started: list[asyncio.Task[Result]] = []
+        ended: SimpleQueue[tuple[Result] | BaseException | None] = SimpleQueue()
+        outcome = None
         try:
-            return result.result()
+            self._waiting.add(ended)
+            if self._is_open:
+                self._post(start)
+                outcome = ended.get()
         finally:
-            result.cancel()  # After Ctrl-C, no further copy is sent.
+            self._waiting.discard(ended)
+            if outcome is None:  # After Ctrl-C, no further copy is sent.
+                self._post(lambda: [it.cancel() for it in started])
+        if isinstance(outcome, tuple):
+            return outcome[0]
+        raise outcome or refusal("closed", "the client has been closed")
 
     def stop(self, client: Client | None) -> None:
         async def finish() -> None:
@@ -66,12 +89,8 @@ class Worker:
 
         if os.getpid() != self._pid:
             return
-        if getattr(self._caller, "is_waiting", False):
-            # A signal's handler has interrupted a call, which may hold locks that the end needs.
-            return Thread(target=self.stop, args=[client], daemon=True).start()
-        with self._lock:
-            self._is_open = False
-            asyncio.run_coroutine_threadsafe(finish(), self._loop)
+        self._is_open = False
+        asyncio.run_coroutine_threadsafe(finish(), self._loop)
         if current_thread() is not self._thread:
             self._thread.join()
 
@@ -92,9 +111,13 @@ def iterated(
     def call(
         self: "BlockingClient", /, *args: Arguments.args, **named: Arguments.kwargs
     ) -> Iterator[FeedPage]:
-        pages = method(self._client, *args, **named)
-        # The feed moves on in the caller's thread, so a wait that a signal ends loses no page.
-        return iter(lambda: pages.take(self._worker.run(pages.peek)), None)
+        def step() -> FeedPage:
+            # The feed moves on in the caller's thread, so a wait that a signal ends loses no page.
+            with turn:
+                return pages.take(self._worker.run(pages.peek))
+
+        pages, turn = method(self._client, *args, **named), Lock()
+        return iter(step, None)
 
     update_wrapper(call, method)
     return call
