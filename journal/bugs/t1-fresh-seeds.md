@@ -22,6 +22,7 @@ Each kind that is open has an expected failure. None was tried on real processes
 A seed that no text describes was sorted by its message alone.
 
 **Slow readers.** In 130001786, the simulator's own readers did not catch up in 30 s. The check was at fault. A page holds about one record there, and the reader of snapshots rests for up to a second after one page in twenty.
-It spent 11 s on an older snapshot, and 19 s on the one that counted, nearly all of that resting. The readers of changes were at the head throughout. From 15 s into that wait the reader now takes no rests. The limit is still 30 s.
+It spent 11 s on an older snapshot, and 19 s on the one that counted, nearly all of that resting. The readers of changes were at the head throughout. From 15 s into that wait the reader now takes no rests within a snapshot. The limit is still 30 s.
+An independent reading found a first version less strict, since it also dropped the rest after a refusal.
 
 Of the earlier seeds, 91000346 [still fails](t1-write-beyond-the-notes.md) on the first build. Seeds 249, 493 and 92002437 pass on it, but no fix was made for them.

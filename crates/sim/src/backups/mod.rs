@@ -48,7 +48,7 @@ pub struct Backups {
     ledger: Ledger,
     /// Set while a backup catches up after the load has overflowed the change logs.
     pub pauses_load: bool,
-    /// From then on, those who copy snapshots take no rests, which would count against the replicas.
+    /// From then on, those who copy a snapshot take no rests within it, which would count against the replicas.
     hurry_at: Micros,
 }
 
@@ -162,7 +162,7 @@ impl World {
         };
         let rest_us = match reader.task {
             Task::Follow { strays: false, .. } => 0,
-            Task::Copy(..) if now >= self.backups.hurry_at => 0,
+            Task::Copy(Some(_), _) if now >= self.backups.hurry_at => 0,
             _ => self.backups.dice.spread(10 * MS, SECOND),
         };
         self.backups.readers.insert(at, Reader { asked: None, due: now + rest_us, ..reader });
