@@ -1,7 +1,7 @@
 // @ts-check
 // Runs inside the compiler. It makes `== null` work on `Bytes`, checks the templates of `text`, the
-// arguments of `slice` and `indexOf`, and the types of procedures and keys, gives unsigned amounts the
-// right sign, keeps functions' names for traps, and adds to the compiler's errors what to write instead.
+// arguments of `slice` and `indexOf`, and the types of procedures and keys, and the signs of
+// amounts, keeps functions' names for traps, and adds to the compiler's errors what to write instead.
 
 import { createRequire } from "node:module";
 import { argv } from "node:process";
@@ -13,6 +13,9 @@ const compiler = createRequire(argv[1] ?? "").resolve("assemblyscript/package.js
 const asc = await import(new URL("dist/assemblyscript.js", pathToFileURL(compiler)).href);
 
 /** @typedef {import("assemblyscript").Node} Node */
+
+const UNSIGNED_NEGATIVE =
+  "An unsigned number has no negative. Convert it first, as in -i64(price).";
 
 /** @type {[RegExp, string][]} */
 const ADVICE = [
@@ -44,8 +47,9 @@ export default class {
     parser.sources
       .find((it) => it.internalPath === "~lib/number")
       ?.statements.forEach(markUnsigned);
-    const [exportedText, exportedDecimal] = ["text", "decimal"].map((it) => exportedNames(all, it));
-    const exportedSums = ["db", "checkedAdd", "checkedMul"].map((it) => exportedNames(all, it));
+    const exportedText = exportedNames(all, "text");
+    const exportedDecimal = exportedUnlessOwn(all, "decimal");
+    const exportedSums = ["db", "checkedAdd", "checkedMul"].map((it) => exportedUnlessOwn(all, it));
     for (const nodes of all) {
       const names = importedNames(nodes, exportedText);
       const decimals = importedNames(nodes, exportedDecimal);
@@ -55,11 +59,14 @@ export default class {
         ...sums.flatMap((it) => [it, `${it}.add`, `${it}.deposit`]),
       ];
       for (const node of nodes) {
+        const isUnsignedDecimal =
+          node instanceof asc.CallExpression &&
+          isOneOf(decimals, node.expression) &&
+          !node.args.some(hasMinus);
         if (node instanceof asc.CallExpression) refuseWrongSearches(node);
         if (node instanceof asc.CallExpression && isOneOf(takeAmounts, node.expression))
-          node.args.flatMap(terms).forEach(widenNegated);
-        if (node instanceof asc.CallExpression && isOneOf(decimals, node.expression))
-          tellSign(node);
+          node.args.flatMap(termsWithinCasts).forEach(refuseUnsignedNegative);
+        if (isUnsignedDecimal) tellSign(node);
         if (node instanceof asc.BinaryExpression) compareAddresses(node);
         if (node instanceof asc.CallExpression && isOneOf(names, node.expression)) {
           const problem = problemWith(node.args[0], node.args.length - 1);
@@ -125,6 +132,24 @@ function exportedNames(files, original) {
     }
   }
   return exported;
+}
+
+/**
+ * The same, but none if the program declares something of that name itself.
+ * @param {Node[][]} files
+ * @param {string} original
+ * @returns {Set<string>}
+ */
+function exportedUnlessOwn(files, original) {
+  const kinds = [asc.FunctionDeclaration, asc.NamespaceDeclaration, asc.VariableDeclaration];
+  const declarations = files.flat().filter((it) => it instanceof asc.DeclarationStatement);
+  const isOwn = declarations.some(
+    (it) =>
+      it.name.text === original &&
+      it.is(asc.CommonFlags.Export) &&
+      kinds.some((kind) => it instanceof kind),
+  );
+  return isOwn ? new Set() : exportedNames(files, original);
 }
 
 /**
@@ -238,18 +263,43 @@ function isNegation(node) {
 }
 
 /**
- * The negative of a `u32` is a large `u32`, so a debit would become a credit.
+ * @param {Node} node
+ * @returns {Node[]}
+ */
+function termsWithinCasts(node) {
+  return terms(node).flatMap((it) => {
+    if (it instanceof asc.AssertionExpression) return termsWithinCasts(it.expression);
+    const isCast = it instanceof asc.CallExpression && isOneOf(["i64"], it.expression);
+    return isCast ? it.args.flatMap(termsWithinCasts) : [it];
+  });
+}
+
+/**
+ * Such a number keeps its sign, even if it is a `u64`.
  * @param {Node} node
  */
-function widenNegated(node) {
+function hasMinus(node) {
+  return terms(node).some((it) => "operator" in it && it.operator === asc.Token.Minus);
+}
+
+/**
+ * The negative of a `u32` is a large `u32`, so a debit would become a credit. The build cannot mend
+ * that, since the number may have wrapped already.
+ * @param {Node} node
+ */
+function refuseUnsignedNegative(node) {
   const { Node } = asc;
-  if (!isNegation(node) || node.operand instanceof asc.LiteralExpression) return;
-  const { operand, range } = node;
-  const negated = [builtin("i64", operand), operand].map((it) =>
-    Node.createUnaryPrefixExpression(asc.Token.Minus, it, range),
-  );
-  const isShort = hasMethod(operand, "isShortUnsigned");
-  become(node, Node.createTernaryExpression(isShort, negated[0], negated[1], range));
+  const isProduct = node instanceof asc.BinaryExpression && node.operator === asc.Token.Asterisk;
+  const isQuotient = node instanceof asc.BinaryExpression && node.operator === asc.Token.Slash;
+  const isNegative = isNegation(node) && !(node.operand instanceof asc.LiteralExpression);
+  if (!isNegative && !((isProduct || isQuotient) && [node.left, node.right].some(isNegation)))
+    return;
+  const { range } = node;
+  const copy = Object.assign(Object.create(Object.getPrototypeOf(node)), node);
+  const error = builtin("ERROR", Node.createStringLiteralExpression(UNSIGNED_NEGATIVE, range));
+  const refused = Node.createCommaExpression([error, copy], range);
+  const isWrong = hasMethod(copy, isQuotient ? "isUnsigned" : "isShortUnsigned");
+  become(node, Node.createTernaryExpression(isWrong, refused, copy, range));
 }
 
 /**
@@ -272,7 +322,7 @@ function builtin(name, argument) {
 
 /**
  * The compiler takes a `u64` for an `i64` without a word. `isSigned` would evaluate the number
- * a second time, and `isDefined` does not. A negation or a difference keeps its sign.
+ * a second time, and `isDefined` does not.
  * @param {import("assemblyscript").CallExpression} call
  */
 function tellSign(call) {
@@ -280,12 +330,10 @@ function tellSign(call) {
   const { expression, args, range } = call;
   const [number] = args;
   if (!number || args.length > 1) return;
-  if (terms(number).some((it) => "operator" in it && it.operator === asc.Token.Minus)) return;
   const name = Node.createIdentifierExpression("unsigned", range);
   const unsigned = Node.createPropertyAccessExpression(expression, name, range);
-  const [isKits, isU64] = [hasMethod(expression, "unsigned"), hasMethod(number, "isU64")];
   const choice = Node.createTernaryExpression(
-    Node.createBinaryExpression(asc.Token.Ampersand_Ampersand, isKits, isU64, range),
+    hasMethod(number, "isU64"),
     Node.createCallExpression(unsigned, null, args, range),
     Node.createCallExpression(expression, null, args, range),
     range,
@@ -294,15 +342,16 @@ function tellSign(call) {
 }
 
 /**
- * Gives each unsigned type a method by which it can be known.
+ * Gives each unsigned type methods by which it can be known.
  * @param {Node} node
  */
 function markUnsigned(node) {
   if (!(node instanceof asc.ClassDeclaration) || !/^U(\d+|size)$/.test(node.name.text)) return;
-  const mark = node.name.text === "U64" ? "isU64" : "isShortUnsigned";
   const method = node.members.find((it) => it.name.text === "toString");
-  const name = asc.Node.createIdentifierExpression(mark, node.range);
-  if (method) node.members.push(Object.assign(Object.create(method), { name }));
+  for (const mark of ["isUnsigned", node.name.text === "U64" ? "isU64" : "isShortUnsigned"]) {
+    const name = asc.Node.createIdentifierExpression(mark, node.range);
+    if (method) node.members.push(Object.assign(Object.create(method), { name }));
+  }
 }
 
 /**

@@ -76,7 +76,7 @@ CASES = {
     ),
     "number": ("i32 { return 1; }", "Bytes { return decimal(1); }", "1"),
 }
-MUST_BUILD = {"unsigned", "exported", "difference", "debit"}
+MUST_BUILD = {"unsigned", "exported", "difference"}
 
 
 def run(*arguments):
