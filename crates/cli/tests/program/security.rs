@@ -342,6 +342,8 @@ fn a_token_is_refused_for_good_only_by_a_node_that_could_have_heard_of_it() {
         let codes = [&foreign, &next].map(|token| shop.https(&node, token, "GET /v1/status"));
         assert_eq!(codes, [401, 503], "{node}");
     }
+    // Another, since a read of the catalog may by now have ruled out the one that was shown.
+    let next = new_token(id, 3).0;
     assert_eq!(shop.https("seq-0-0", &next, "PUT /v1/keys/k"), 503);
     shop.token("real", "--role admin");
     eventually(|| shop.https("seq-0-0", &next, "PUT /v1/keys/k") == 401);
