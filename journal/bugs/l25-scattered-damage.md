@@ -57,6 +57,8 @@ The first try kept each shard's checksum once, so one bad record of the parity p
 
 An independent test of the fix, by a model, found that an emptied replica never caught up beside nearly full siblings that had no parity, since its own took the room (`parity_takes_transfers_room.py`).
 A commit that would wait for room now removes the parity of shared families first, file by file. The scrub writes it again once there is room.
+The same test then found that this gave up the parity of a table whose damage nobody had noticed yet. So each table is read first, and a damaged one keeps its parity (`full_disk_drops_needed_parity.py`).
+Sound tables are bare after a full disk until the scrub gets to them, which takes 40 minutes for 10 GB.
 
 Four tests in `storage/tests/state.rs` show it, and `rows_survive_that_every_replica_has_lost` in `damage.rs`. The tests of mending from siblings remove the parity too, since they would no longer get that far.
 The store's tests of merges count its tables as before, and bound the parity apart.

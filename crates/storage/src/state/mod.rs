@@ -289,11 +289,12 @@ impl TableStore {
         fits: impl Fn(&Space) -> bool,
     ) -> Result<(), Fault> {
         let (dir, mut has_waited) = (&self.tree.directory.path, false);
+        let mut damaged = Vec::new();
         while self.tree.is_patient.load(Relaxed) {
             let space = self.space()?;
             if fits(&space) {
                 return Ok(());
-            } else if parity::give_way(&self.tree) {
+            } else if parity::give_way(&self.tree, &mut damaged) {
                 continue;
             } else if !std::mem::replace(&mut has_waited, true) {
                 tracing::error!(

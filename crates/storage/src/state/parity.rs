@@ -20,6 +20,7 @@ use lockstep_model::store::{FIRST_UNSHARED_FAMILY, Fault};
 use reed_solomon_simd::ReedSolomonEncoder;
 
 use super::{
+    scrub,
     space::Space,
     table::{Directory, Source, Table},
     tree::Tree,
@@ -221,14 +222,24 @@ pub fn make_missing(tree: &Tree) {
 
 /// Removes the parity of one table that siblings share, and says whether there was any. Rows need the room more.
 ///
-/// That of a damaged table stays, since no version lists such a table and its stand-in is newer.
-pub fn give_way(tree: &Tree) -> bool {
+/// That of a damaged table stays. So a listed table is read first, and added to `damaged` if it is. One that a salvage has
+/// replaced is not listed, and its stand-in is newer.
+pub fn give_way(tree: &Tree, damaged: &mut Vec<u64>) -> bool {
     let (directory, version) = (&tree.directory, tree.current());
+    let remove = |number| fs::remove_file(path_of(&directory.path_of(number))).is_ok();
     let shared = version.families[..FIRST_UNSHARED_FAMILY].iter().flat_map(|it| &it.layers);
-    let listed = shared.flat_map(|layer| layer.tables()).map(|table| table.id.number);
+    for table in shared.flat_map(|layer| layer.tables()) {
+        if !damaged.contains(&table.id.number) && path_of(&table.path()).exists() {
+            if scrub::check(table, || true).is_err() {
+                damaged.push(table.id.number);
+            } else if remove(table.id.number) {
+                return true;
+            }
+        }
+    }
     let newest = version.tables().map(|table| table.id.number).max().unwrap_or(0);
-    let being_written = newest + 1..directory.next_number.load(Relaxed);
-    listed.chain(being_written).any(|it| fs::remove_file(path_of(&directory.path_of(it))).is_ok())
+    let mut being_written = newest + 1..directory.next_number.load(Relaxed);
+    being_written.any(remove)
 }
 
 fn write(
