@@ -22,7 +22,7 @@ and looks again on the core's thread. If nodes gave leases and none confirms the
 **Cost.** One more call, `Recovery.Announce`. A repeated `replace` waits up to 3 s longer for silent nodes before it starts its own.
 
 **Fourth try: claims that no node has stored.** Nodes of 0.2.0 take no announcement, nor do those whose table of tokens is unconfirmed, and the `replace` of 0.2.0 makes none. Such a claim still took effect whenever its machine first reached a peer.
-At first `node` asked the API about the claim if its folder had never joined. That missed nodes without a token, folders that were brought along, and a command that was left running.
+`node` asks the API about the claim if its folder has never joined, and refuses one that is not in force. That alone missed nodes without a token, folders that were brought along, and a command that was left running.
 
 Now a folder records that a peer has taken it for its claim's holder. Until then, only the `replace` that has made the checks offers the claim as news, and only for 20 s. Any other process greets as if it had only remembered its peer's address,
 and no release takes a claim from such a caller. Peers that know the claim hear it, and the others refuse it as they do a copy.
@@ -33,6 +33,12 @@ Release 0.2.0 ignores the record, and drops it when it writes the file. So a cla
 
 *Cost.* One more write of `membership`. A replacement that has not been heard on this release waits until a node that knows its claim is up. If none is left, repeat its `replace` with `--accept-data-loss`.
 
-**What is left.** A machine that itself still runs 0.2.0 offers its claim as before, until the upgrade is finalised (`CASE=old_machine`). It sends the very bytes of a sound `replace` of 0.2.0, which must keep working, and a peer of 0.2.0 takes them by its own code.
+**A regression.** That try first dropped the question to the API. An independent test of the fix, by a model, showed that peers then took the claim by *searching*: they dial the cluster file's address when a replaced node is down for a few seconds,
+and believe whoever answers (`search_takes_unheard_claim.py`). So the question is back.
+
+**What is left.** A peer that dials the machine still takes its claim, where that question is not asked or not answered: with a folder that was brought along (`CASE=moved_folder` of that script), or without a token.
+The machine cannot keep silent, since a peer that knows a sound claim must dial back before it shows that it does, and a peer of 0.2.0 does not say why it dials.
+
+A machine that itself still runs 0.2.0 offers its claim as before, until the upgrade is finalised (`old_unheard_replace.py` with `CASE=old_machine`). It sends the very bytes of a sound `replace` of 0.2.0, which must keep working, and a peer of 0.2.0 takes them by its own code.
 An upgraded peer could refuse while it hears the node that serves. That was not built: it fails at that node's next restart, and would refuse the sound replacement of a node that only the operator cannot reach.
 And a claim is in force once a running node has stored it. If those nodes and the new machine all stop before they have told anyone, the others learn of it late, as they would of any news.

@@ -19,7 +19,7 @@ use lockstep_client::{
     api::{Announcement, Node, NodeStatus, Standing},
 };
 use lockstep_model::{NodeId, Topology, Zone, codec};
-use lockstep_node::{NodeError, NodeOptions, claim_name, claimed_address};
+use lockstep_node::{NodeError, NodeOptions, claim_name, claimed_address, has_never_joined};
 use lockstep_platform::{
     ClusterFile, NodeEntry,
     membership::{Claim, HIDDEN_ADDRESS, Lease, Replacement, is_join},
@@ -112,6 +112,22 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     }
     options.claim_lease = (!is_restart || accept_data_loss).then(Lease::grant);
     home.serve(&file, &options)
+}
+
+/// Fails if the folder has a claim that has never taken effect. The `replace` of 0.2.0 left such claims, and their
+/// checks no longer hold. The node would not offer it, but a peer that dials its address would take it.
+pub fn refuse_unheard_claim(file: &ClusterFile, options: &NodeOptions) -> anyhow::Result<()> {
+    if has_never_joined(&options.folder, &options.folder.join("data"))
+        && let Some(claim) = claimed_address(file, options)?.filter(|it| !is_join(it))
+    {
+        ensure!(
+            crate::block_on(is_in_force(file, &claim)).unwrap_or(true),
+            "`lockstep replace {}` has run on this folder, but the cluster has that node on another \
+             machine: this one never took its place, or has been replaced. To move it here, run that command again",
+            options.name
+        );
+    }
+    Ok(())
 }
 
 /// The finding that a node may be replaced.
