@@ -71,6 +71,10 @@ impl Mark {
         Mark { epoch, lot, founding }
     }
 
+    pub fn lot(&self) -> u64 {
+        self.lot
+    }
+
     pub fn shares_founding_with(&self, other: &Mark) -> bool {
         self.founding == other.founding
     }
