@@ -15,7 +15,7 @@ A further test found that hot keys cause broadcasts out of turn, which hid a fas
 
 That fix also believed a fast clock for 10 s, one under 2% fast, and any beside a dead member. There `now()` ran ahead too, as an independent test of the core found, by a model (`fast_clock_beside_dead_sequencer.py`).
 
-**Second fix, from format 18,** which replaces the first. Members report their monotonic clocks, so no wall clock matters. What a clock gains is its member's credit, up to a second, and a step of log time needs a majority's credit (`epochs/clock_rate.rs`).
+**Second fix, from format 18,** where it replaces the first. Members report their monotonic clocks, so no wall clock matters. What a clock gains is its member's credit, up to a second, and a step of log time needs a majority's credit (`epochs/clock_rate.rs`).
 Beside a dead member, nothing can tell a fast clock from a slow one on the other machine. The slower then counts, since the promise is that log time never runs fast.
 
 **One clock behind, beside a dead member.** `now()` then stayed late by the length of every outage (`slow_clock_after_outage.py`), since the silent member voted for the log's stale time.
@@ -28,6 +28,10 @@ Both machines see the same in both cases, and a timer may never run early. So ti
 **Tests.** The scripts above, `fast_clock_drops_receipts.py`, and the unit tests of `clock_rate.rs`, which have their case of rare steps again.
 
 **Cost.** One more message beside each status broadcast. Beside a dead member, a slow monotonic clock slows log time even if its machine does not lead.
-Before format 18, log time goes by the leader's clock alone, as in 0.2.0.
+
+**What it broke,** as an independent test of clocks found, by a model. It had removed the first fix, so before `upgrade finalise` a fast clock again let an order be paid twice (`fast_clock_before_finalise.py`). The first fix is back for that time (`epochs/wall_rate.rs`).
+And beside a dead member, a follower's slow clock now makes timers late, where the leader's right clock used to count (`slow_clock_delays_timers.py`). That is the mirror of the fast clock, and is kept, since early is worse.
+
+**Open.** That script, and `stopped_clock_after_outage.py`, whose clock has missed just the outage, are the expected failures for what no design can tell.
 
 A first try was undone, because the new message shifted the simulator's draws, which uncovered [H82](h82-hung-measurement.md) and [H83](h83-records-in-one-stream.md). The second try uncovered [H88](h88-first-base-waits.md).

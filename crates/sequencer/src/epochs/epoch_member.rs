@@ -30,7 +30,10 @@ use lockstep_model::{
     store::{EntryId, LogId, StoredLog},
 };
 
-use super::{Chain, clock_rate::ClockRate, conductor::Conductor, wall_clocks::WallClocks};
+use super::{
+    Chain, clock_rate::ClockRate, conductor::Conductor, wall_clocks::WallClocks,
+    wall_rate::WallRate,
+};
 use crate::{
     context::Context,
     path::{Announcement, Pacer, Urgency},
@@ -54,6 +57,7 @@ pub struct EpochMember {
     config_change: Option<ConfigChange>,
     pub wall_clocks: WallClocks,
     pub clock_rate: ClockRate,
+    pub wall_rate: WallRate,
     leader_state: Option<LeaderState>,
     /// The truncation point that the log has been trimmed to.
     trimmed: Epoch,
@@ -86,6 +90,7 @@ impl EpochMember {
         members.contains(&context.me).then(|| EpochMember {
             config_change: None,
             clock_rate: ClockRate::new(&members, &context.settings),
+            wall_rate: WallRate::new(&members),
             wall_clocks: WallClocks::new(&members, context.now),
             group: Group::new(LogId::Epochs, members, 0, stored, context),
             committed: vec![Cut::default(); lanes],
@@ -338,10 +343,11 @@ impl EpochMember {
         // Log time advances by what has elapsed here, so leaders' clocks need not agree. It counts
         // whole milliseconds, and the remainder stays in `clock` for the next epoch.
         let elapsed = Duration::from_millis((now - leader_state.clock).as_millis() as u64);
-        let mut step = elapsed.min(tuning.max_time_step);
-        if context.format >= Clock::FORMAT {
-            step = step.min(self.clock_rate.max_step());
-        }
+        let step = match context.format >= Clock::FORMAT {
+            true => elapsed.min(self.clock_rate.max_step()),
+            false => self.wall_rate.correct(leader_state.clock, elapsed),
+        };
+        let step = step.min(tuning.max_time_step);
         let Some(wall_ms) = self.wall_clocks.agreed_ms(last, step, context) else { return };
         self.clock_rate.note_step(step);
         let time = last.time + step;

@@ -16,6 +16,7 @@ mod echoes;
 mod epoch_member;
 mod steady_clock;
 mod wall_clocks;
+mod wall_rate;
 
 pub use chain::Chain;
 pub use config_changes::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer, ConfigChanges};

@@ -240,6 +240,10 @@ impl Sequencer {
                     let seen = self.chain.get(broadcast.head.min(self.chain.head().epoch));
                     let seen_ms = seen.map_or(0, |it| it.wall_ms);
                     epoch_member.wall_clocks.hear(from, broadcast.wall_ms, seen_ms, context.now);
+                    // Changes of health are broadcast out of turn.
+                    let interval = context.tuning.sequencer.status.heartbeat_interval
+                        * u32::from(broadcast.health_issues.is_empty());
+                    epoch_member.wall_rate.hear(from, broadcast.wall_ms, interval, context.now);
                     if self.steady_clock.is_new()
                         && let Some(bound_ms) = epoch_member.wall_clocks.bound_ms(context)
                     {

@@ -1,0 +1,59 @@
+"""With one sequencer down, a clock that missed an outage keeps `now()` late by that outage.
+
+seq-0-2 is dead. seq-0-1 is down for 20 s, and comes back with its clock where it stood, as a machine
+does that has no battery and saves its time, or one that was suspended. One wrong clock should be
+ignored, even while another machine is down. CONTROL=1 leaves the clock right.
+"""
+
+import os
+import struct
+import subprocess
+import time
+
+from common import CONTROL, SRC, Cluster, conclude, say, scratch, until, word
+from steps_module import STEPS_MODULE, arguments
+
+OUTAGE_S = 20
+folder = scratch()
+source = f"{SRC}/tests/promises/clock/shift.c"
+subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{folder}/shift.so", source], check=True)
+with open(f"{folder}/shift", "wb") as file:
+    file.write(struct.pack("q", 0 if CONTROL else -OUTAGE_S))
+cluster = Cluster()
+assert word(cluster.send("PUT", "/v1/modules/m", STEPS_MODULE)) == "committed"
+
+
+def call(procedure, args):
+    return word(cluster.send("POST", "/v1/call", {"procedure": procedure, "args": args}))
+
+
+def rows(key):
+    return cluster.send("POST", "/v1/read", {"keys": [key]}).get("rows")
+
+
+def lag_s():
+    assert until(lambda: call("m.mark", ["{a}/now"]) == "committed", 30)
+    return time.time() - int(rows("{a}/now")[0]["value"]) / 1000
+
+
+cluster.kill("seq-0-2")
+time.sleep(2)
+assert abs(lag_s()) < 2
+due = time.time() + OUTAGE_S
+assert (
+    call("m.run", arguments([("timer", "mark", "{a}/rang", str(int(due * 1000)))])) == "committed"
+)
+cluster.kill("seq-0-1")
+time.sleep(OUTAGE_S)
+os.environ.update(LD_PRELOAD=f"{folder}/shift.so", CLOCK_SHIFT=f"{folder}/shift")
+cluster.start("seq-0-1")
+del os.environ["LD_PRELOAD"]
+first = lag_s()
+time.sleep(12)
+last = lag_s()
+say(cluster.command("status", text=True).stdout)
+conclude(
+    abs(last) > 5,
+    f"now() is {first:.1f} s behind after the outage, and {last:.1f} s behind 12 s later. A timer "
+    f"that was due {time.time() - due:.0f} s ago has {'run' if rows('{a}/rang') else 'not run'}",
+)
