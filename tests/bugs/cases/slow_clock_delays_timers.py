@@ -1,8 +1,8 @@
 """While one sequencer is down, a follower's slow clock makes `now()` and timers late.
 
 The machine's wall clock and its monotonic clock both lose, as they do with a faulty oscillator. The
-epoch leader's clocks are right. One wrong clock should be ignored, even while another machine is down.
-CONTROL=1 leaves the third sequencer running.
+epoch leader's clocks are right. One wrong clock should be ignored, even while another machine
+is down. CONTROL=1 leaves the third sequencer running.
 """
 
 import mmap

@@ -1,8 +1,8 @@
 """With one sequencer down, a clock that missed an outage keeps `now()` late by that outage.
 
-seq-0-2 is dead. seq-0-1 is down for 20 s, and comes back with its clock where it stood, as a machine
-does that has no battery and saves its time, or one that was suspended. One wrong clock should be
-ignored, even while another machine is down. CONTROL=1 leaves the clock right.
+seq-0-2 is dead. seq-0-1 is down for 20 s, and comes back with its clock where it stood, as a
+machine does that has no battery and saves its time, or one that was suspended. One wrong clock
+should be ignored, even while another machine is down. CONTROL=1 leaves the clock right.
 """
 
 import os
