@@ -11,3 +11,6 @@
 **Test.** `a_first_base_does_not_wait_for_a_backlog_of_older_changes`.
 
 **Cost.** One listing for each base that waits that long. Another partition's first base, if it is older and still on its way, may have to be taken again. Only the replica that has taken the base can skip, so a sibling that takes over its turn reads on.
+
+**A regression.** In seed 251, a partition skipped to its base of epoch 88, and another's of epoch 74 arrived afterwards. The backup took the skipped epochs for a lost segment, and said so until it had new bases. A restore gave that error too.
+A hole before a progress's `unneeded_epoch` now counts as a gap, unless a promised span began before it. The seed passes, and `epochs_that_were_left_out_before_an_older_base_arrived_are_no_loss` has the rule.

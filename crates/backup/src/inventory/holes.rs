@@ -1,7 +1,7 @@
 //! Follows the partitions' logs through their segments, and finds the *holes*: stretches that a restore would need,
 //! and that no segment holds.
 //!
-//! A hole is expected if it lies beyond the partition's progress, or in a declared gap. Any other means that objects
+//! A hole is expected if it lies beyond the partition's progress, in a declared gap, or in what was left out as unneeded. Any other means that objects
 //! have been lost, and is never passed over in silence.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
@@ -130,11 +130,17 @@ impl Inventory {
         if let Some(end) = silences.filter(|it| it.contains(&at)).map(|it| it.end).max() {
             return (end, None);
         }
+        // An older base may arrive after the upload has left epochs out for want of one. No promised span needs those.
+        let promised = self.promise.as_ref().map(|it| Epoch(it.first_epoch)).filter(|it| it.0 > 0);
+        let unneeded = self.progress.get(&partition).and_then(|it| it.unneeded_epoch).map(Epoch);
+        let unneeded = unneeded.filter(|_| promised.is_none_or(|it| at.epoch <= it));
+        let unneeded = unneeded.map(Epoch::start).unwrap_or_default();
         match gap {
             Some(gap) if gap.from <= at.epoch => {
                 let end = gap.to.start();
                 (if at < sealed { end.min(sealed) } else { end }, Some(Cause::Gap))
             }
+            _ if at < unneeded => (until.min(unneeded), Some(Cause::Gap)),
             _ if at < sealed => {
                 let flaw = Flaw::MissingSegment(SegmentName::folder(partition), at);
                 (until.min(sealed), Some(Cause::Lost(flaw)))

@@ -179,3 +179,18 @@ fn a_copy_that_the_promise_has_passed_in_epochs_and_in_time_is_pruned() {
     backup.promise(progress(10, 20, 200));
     assert_eq!(backup.inventory().reached.len(), 1);
 }
+
+#[test]
+fn epochs_that_were_left_out_before_an_older_base_arrived_are_no_loss() {
+    let backup = Backup::new();
+    let is_lost = || block_on(backup.inventory().survey(Epoch(0))).unwrap().loss.is_some();
+    let skipped =
+        |unneeded_epoch| Progress { unneeded_epoch, first_promise: 1, ..progress(20, 20, 200) };
+    backup.store(&skipped(Some(20)));
+    assert!(!is_lost());
+    backup.store(&skipped(Some(15)));
+    assert!(is_lost(), "the later epochs were uploaded");
+    backup.store(&skipped(Some(20)));
+    backup.put(&names::promise(1), &Promise { first_epoch: 1, ..Promise::default() });
+    assert!(is_lost(), "a promised span had begun before them");
+}
