@@ -39,9 +39,36 @@ and the cluster's time has gone on for 2 s at that distance. A replica that has 
 A machine whose clock is behind needs `--at EPOCH` to restore from a running backup. So do the times since the last outage, if most clocks have been set back by less than that outage: nothing tells that from a correction.
 A replica that sees a lead makes one write and one deletion every 10 s.
 
-**Open.** An independent test of the fix, by a model, found that it refuses too much. Five seconds of wrong clocks, which the cluster ignores, bar every time between the true one and theirs (`clock_glitch_bars_times.py`).
-`Lead::times` spans all of that, and `lead_at` lets leads second each other that were not at one moment.
+## Open: a third fix, which was held back
 
-**A try that was undone.** A replica deleted a lead when its clock stepped back by the amount that the lead began with, and two leads had to overlap to second each other. The script was then clear.
-But an independent test of backups, by a model, set all clocks back for 62 s, and a restore to a time within them exited 0 without a row that was deleted 4.5 s later. The cluster's time had run at nine tenths of its pace, so the lead was true.
-A refusal is the lesser bug. Narrowing such a lead to the cluster's own times, in place of deleting it, is untried.
+An independent test of the second, by a model, found that it refused too much. Five seconds of wrong clocks, which the cluster ignores, barred every time between the true one and theirs (`clock_glitch_bars_times.py`).
+
+The following clears that. It is not in the product. It shifts the simulator's draws, and seed 493 of `seeds` then fails, since the simulator's own readers do not catch up in time ([T1](t1-fresh-seeds.md)). There was no time to trace that.
+All other tests of the simulator passed with it.
+
+A replica records that its clock has *undone* a lead: while that lasted, the clock stepped back to where it would have been without it. Such a lead covers only the stretch that it lasted, by the cluster's time and by the restored clock, and 20 s more.
+At its start, a replica also records as undone its leads whose clock lies in the future. And two leads second each other only if they overlap.
+
+Nothing is deleted. So if the clock returns to such a lead and stays there, the first counts in full again.
+
+| Try | What became of it |
+|---|---|
+| deleting an undone lead | An independent test of backups, by a model, set all clocks back for 62 s. The cluster's time ran at nine tenths of its pace, and a restore to a time within them exited 0 without a row that was deleted 4.5 s later (`restore_within_clocks_set_back.py`). It was undone |
+| narrowing every undone lead | Clocks that booted ahead, were set right and went wrong again gave 1 of 51 rows (`restore_after_clocks_ran_ahead.py`, `CASE=again`). So a lead that a leap explains is never undone |
+| requiring the step to match the last reading too | not built: a lead shrinks by a tenth of its duration, so that would only clear glitches of under 20 s |
+
+`clock_glitch_bars_times.py` shows the bug plain and with `back`, `apart` and `reboot`. With this try those were clear, and so were all the scripts that show wrong rows.
+The cost is one object for each undone lead, and one listing for each start of a replica.
+
+**What no record shows.** A cluster whose time was ahead before its backup began, and whose clocks were right only for a while and then wrong for good, looks like one with a glitch.
+
+## What that would leave open
+
+Most clocks jump *back*, and a restore refuses the earlier times down to theirs, in two cases. Each leaves the same readings as a story in which the refusal is right, and a refusal is the lesser bug.
+
+| `CASE` | The clocks | The other story |
+|---|---|---|
+| `reboot_back` | are set right while their replicas are down | the cluster's time was ahead, and stood still until the clocks had caught up |
+| `outage` | go back by less than an earlier outage lasted. All times since that outage are refused | they booted ahead, were set right, and went wrong again |
+
+A clock that returns by another amount than it left, or in several steps, may leave its lead too.

@@ -25,4 +25,6 @@ A seed that no text describes was sorted by its message alone.
 It spent 11 s on an older snapshot, and 19 s on the one that counted, nearly all of that resting. The readers of changes were at the head throughout. From 15 s into that wait the reader now takes no rests within a snapshot. The limit is still 30 s.
 An independent reading found a first version less strict, since it also dropped the rest after a refusal.
 
+Seed 493 still fails with that message under some draws, as with the tries at [R26](r26-restore-after-clocks-ran-ahead.md), [R43](r43-old-restore-takes-newer-changes.md) and [R44](r44-lag-without-partition-0.md).
+
 Of the earlier seeds, 91000346 [still fails](t1-write-beyond-the-notes.md) on the first build. Seeds 249, 493 and 92002437 pass on it, but no fix was made for them.

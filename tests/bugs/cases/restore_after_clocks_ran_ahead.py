@@ -1,6 +1,7 @@
 """All machines boot with clocks an hour ahead, which are soon set right. The cluster's time stays
 ahead. 50 rows are written and backed up. `restore --at` a time after them exits 0 without them.
-It needs `cc`. CASE=later restores an hour later. CONTROL=1 leaves the clocks alone.
+It needs `cc`. CASE=later restores an hour later, and with CASE=again the clocks go wrong again
+while the backup runs. CONTROL=1 leaves the clocks alone.
 """
 
 import datetime
@@ -35,6 +36,9 @@ def story():
     time.sleep(1)
     at = datetime.datetime.now(datetime.UTC).isoformat()
     time.sleep(1)
+    if os.environ.get("CASE") == "again" and not CONTROL:
+        open(ahead, "w").close()
+        time.sleep(3)
     run("backup", "--stop")
     if os.environ.get("CASE") == "later":
         open(ahead, "w").close()
