@@ -28,3 +28,5 @@ An independent reading found a first version less strict, since it also dropped 
 Seed 493 still fails with that message under some draws, as with the tries at [R26](r26-restore-after-clocks-ran-ahead.md), [R43](r43-old-restore-takes-newer-changes.md) and [R44](r44-lag-without-partition-0.md).
 
 Of the earlier seeds, 91000346 [still fails](t1-write-beyond-the-notes.md) on the first build. Seeds 249, 493 and 92002437 pass on it, but no fix was made for them.
+
+After R36, R37, R38 and H88, the backup's ledger was to judge 2,000 fresh seeds. Time ran out after 202, the first that have a backup from 150000000 on. None failed.
