@@ -1,6 +1,6 @@
 """The program of 0.2.0 restores past `upgrade finalise` without a word, and timers never run.
 
-The guide upgrades the hosts and not the workstation, whose 0.2.0 still finalises, backs up and checks.
+The guide upgrades the hosts and not the workstation, whose 0.2.0 still finalises and backs up.
 From format 18 a token's timers have their entries under `by/TENANT/due/`. The old `restore` refuses
 a base of format 18, but not changes of that format after an older base. It then founds a cluster
 of format 17, where nobody looks at those entries.
