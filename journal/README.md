@@ -408,3 +408,5 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [R38. A restore to the end was refused after a gap, until the first promise](bugs/r38-end-refused-before-first-promise.md)
 - [H88. A backup's first base waited for a backlog of changes that no restore needs](bugs/h88-first-base-waits.md)
 - [H89. While all sequencers' syncs take half a second, no election succeeds](bugs/h89-slow-syncs-elect-nobody.md)
+- [R43. The restore of 0.2.0 took changes of format 18, and their timers never ran](bugs/r43-old-restore-takes-newer-changes.md)
+- [R44. While partition 0 was down, status understated the backup's lag](bugs/r44-lag-without-partition-0.md)
