@@ -37,6 +37,18 @@ pub fn files_in(dir: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }
 
+/// Each round of an upload ends by storing the partition's progress.
+fn has_finished_uploading(vault: &Path, partition: u16) -> bool {
+    let time = |path: &Path| path.metadata().unwrap().modified().unwrap();
+    let prefixes = [format!("changes/{partition}/"), format!("reached/{partition}-")];
+    let is_own = |path: &PathBuf| {
+        let name = path.strip_prefix(vault).unwrap().to_str().unwrap();
+        path.extension().is_none() && prefixes.iter().any(|it| name.starts_with(it))
+    };
+    let last = files_in(vault).into_iter().filter(is_own).map(|it| time(&it)).max();
+    last <= Some(time(&vault.join(format!("progress/{partition}"))))
+}
+
 /// Kills every node at once, and deletes its folder.
 pub fn lose(site: &Site, up: Running, dir: &str) {
     drop(up);
@@ -176,7 +188,8 @@ async fn a_restore_to_a_time_has_the_modules_tokens_and_ids_of_that_time() {
 #[test]
 fn no_damaged_missing_or_foreign_object_goes_unnoticed() {
     let site = Site::new();
-    for vault in ["theirs", "vault"] {
+    let fill = |vault: &str| {
+        _ = fs::remove_dir_all(site.path(vault));
         let up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
         site.expect(0, &format!("deploy {MODULE}"));
         for key in ["a", "b", "c"] {
@@ -184,7 +197,13 @@ fn no_damaged_missing_or_foreign_object_goes_unnoticed() {
             site.expect(0, &format!("backup --to {vault}"));
         }
         lose(&site, up, "shop");
-    }
+    };
+    fill("theirs");
+    // Nothing tells of the last object of an upload that was cut short, so its loss looks like an earlier kill.
+    eventually(|| {
+        fill("vault");
+        (0..2).all(|partition| has_finished_uploading(&site.path("vault"), partition))
+    });
     let sound = site.json(0, "backup --check vault");
     // A few objects are not needed for the end, such as the segments before the bases.
     let is_refused = |complaint: &str| {

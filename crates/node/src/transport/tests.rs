@@ -443,15 +443,20 @@ fn a_copy_is_neither_heard_nor_told_anything_and_does_not_disturb_its_original()
 
 #[test]
 fn a_node_that_was_refused_while_its_port_was_closed_is_taken_back() {
-    let (cluster, [first, second]) = cluster();
-    let address = first.local_addr().unwrap().to_string();
-    drop(first);
+    // It does not listen yet, but keeps its port from other tests.
+    let first =
+        socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM.nonblocking(), None)
+            .unwrap();
+    first.bind(&std::net::SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    let (mut cluster, [_, second]) = cluster();
+    cluster.nodes[0].peer = first.local_addr().unwrap().as_socket().unwrap().to_string();
     let mut a = End::new(&cluster, 0, address::listen_anywhere());
     let mut b = End::new(&cluster, 1, second);
     a.say(b.transport.me, note(1, 10));
     turn_until(&mut a, &mut b, |a, _| a.transport.traffic().rejection.is_some());
 
-    a.transport.listener = TcpListener::from_std(address::listen(&address).unwrap());
+    first.listen(16).unwrap();
+    a.transport.listener = TcpListener::from_std(first.into());
     a.reactor.registry().register(&mut a.transport.listener, LISTENER, Interest::READABLE).unwrap();
     turn_until(&mut a, &mut b, |a, _| a.transport.traffic().rejection.is_none());
 }
