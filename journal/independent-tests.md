@@ -31,20 +31,37 @@ Each test was made by a model that had not written the code, on real processes.
 | the fixes to backups and imports | `f16f86ba` | a regression from R26; a hole in H74 |
 | the core, in four short recorded runs. Of 142 promises, 29 held, 66 held in the part that was tried, and 47 were not checked | `677da5fd` | no bug of the product. The self-test of `tests/promises/resizes.py` once missed a falsified look-up, which is unexplained |
 | the operator's tools, with only five minutes of load, and the fix of H74 | `677da5fd` | nothing |
-| of the clients and connectors, only the fix of R35 | `677da5fd` | only leads |
+| of the clients and connectors, only the fix of R35 | `677da5fd` | only leads, which became R41 |
+| the core, with 156,000 replayed outcomes. Of 142 promises, 42 held, 97 held in the part that was tried, and 3 were not checked | `84823d2b` | nothing |
+| clients and connectors, with 78,000 recorded requests | `84823d2b` | R39, R40, R42, H86, H87 |
+| the operator's tools | `84823d2b` | R43, R44, P44 to P46; a hole in R25; 0.2.0's `recover` fails beside an upgraded node, which the changelog now says |
+| the fixes to clients, the kit, tokens and leases | `e81bb1f7` | R45; regressions from R41 and R42; a hole in H86 |
+| parity, and the fixes of L33, H82 and V30 | `e81bb1f7` and later | two regressions from L25; holes in L33 (open) and H82 |
+| the fixes to time, leases, timers and rolls, with 15,596 outcomes replayed through an upgrade | `34791e67` | two regressions from R31 (one open), and a hole in it (open) |
+| the fixes to replacements, lanes and backups | `34791e67`, `38245f66` | regressions from L26 and H88; a hole in L26 (open) |
 
-**Only read, or not tried, by an independent test:** the fixes of L29 to L31, R14 to R16, R18, R19, R23, R29, V18, V23, V24, V29, H26, H34, H35, H38, H42, H44, H45, H48, H52, H58, H70, P12, P16, P17, P22, P27 and P30 to P33.
+Unless marked, those regressions were mended. Of the mends, only that of L26 and the first of L25 were tried again independently.
+
+**Only read, or not tried, by an independent test:** the fixes of L29 to L31, R14 to R16, R18, R19, R23, R29, V18, V23, V24, V29, H26, H34, H35, H38, H42, H44, H45, H48, H52, H58, H70, P12, P16, P17, P22, P27 and P30 to P33. Nor those of R37, R38, R45, H47, H83, H84 and P46, or the last of R16 and V9.
 
 **Leads that nobody has reproduced:**
 - An export tries three times for a spare snapshot, without a pause, and then goes on without one.
 - `weeding::replace` credits all growth to the newest layer, which may delay freeing a full disk.
 - A test of a twin that resizes during its drill ran out of time, with no output.
-- A restored copy that keeps its original's secret may show a caller the original's rolls in advance.
+- `explain` believes the first replica that answers, as an export did (R45).
+- `restore` does not record a folder's addresses, so a copy that is taken before its first start may not know that it has moved.
 - A sequencer that is replaced as root, and handed to another user before `upgrade finalise`, may keep no note until it restarts (H75).
 - A ticket may go stale on a saturated link.
 - After a power cut and a lost host in the pause of a change of lanes, `recover` once failed, and worked when repeated.
 
 **Seen, and not traced:** two tests each measured one wait beside a SIGTERM of over the promised 2 s, at 2,116 and 2,026 ms. One of 14 exports failed beside dead partitions and changes of lanes.
+
+These were each seen once or twice, and not traced either:
+- After a power cut with damaged last entries, one lane of six had no leader for 45 s, in one of 57 rounds.
+- After changes of lanes, with links of 400 ms, `up` was not ready within 45 s in half of eight starts.
+- A replay of power cuts differed in 3,835 answers, while 820 requests were unsettled. A second reading cut that to 72 by adopting the observed counters, and all were consistent with extra writes by those requests. They were not saved, so this is no proof.
+- With mixed builds, `recover` called running retired registrars absent.
+- At loads of over 100 on 32 cores, nine tests of real processes and one of the benchmark failed once each, mostly with timeouts or refusals.
 
 **A fork beside an open Python client** crashed none of 200 children. With a channel of the program's own opened before the import it crashed 1 of 100, and with `GRPC_ENABLE_FORK_SUPPORT=1` 6 of 100. The clients' guide rules out both.
 
@@ -69,6 +86,11 @@ The tests of the fixes also read each changed test, and found these weaker:
 | `round_outlasts_archive.py` was eased with its fix, and seed 2994 lost its workload | both are restored |
 | the story of two tokens' timers was eased, and then deleted | [restored](bugs/v26-timer-flood.md), and seen to fail if one token sets all |
 | `many_outrun_compaction.py` replaces two scripts whose one caller no longer outran compaction | as strict. Its cases `alone` and `large` replace two more, and were only read |
+| the simulator's reader of snapshots stops resting after 15 s | it had also dropped the rest after a refusal, which is restored |
+| two property tests of the store spent cases on parity | restored. No test of real processes is left in which the scrub finds damage that only a sibling can mend |
+| `lost_tails.rs` demanded H71 itself, and `security.rs` [raced a read](bugs/t2-token-shown-twice.md) | as strict |
+| the audit rewrites timers' keys with the product's own code, and `rolls.rs` ignores a trace's order | slightly looser |
+| `assemblyscript_kit_pitfalls.py` no longer demands an unsigned result from a difference of `u64`s | gives up a part of R35, to keep 0.2.0's answer |
 | `scout_burst.py` opens its connections first | stricter: the burst must be answered |
 | `an_added_replica_catches_up…` demanded H65 itself | as strict |
 | `an_export_needs_its_right…` pauses the export while it kills the replicas, after the export once finished first | as strict |

@@ -42,3 +42,5 @@ The machine cannot keep silent, since a peer that knows a sound claim must dial 
 A machine that itself still runs 0.2.0 offers its claim as before, until the upgrade is finalised (`old_unheard_replace.py` with `CASE=old_machine`). It sends the very bytes of a sound `replace` of 0.2.0, which must keep working, and a peer of 0.2.0 takes them by its own code.
 An upgraded peer could refuse while it hears the node that serves. That was not built: it fails at that node's next restart, and would refuse the sound replacement of a node that only the operator cannot reach.
 And a claim is in force once a running node has stored it. If those nodes and the new machine all stop before they have told anyone, the others learn of it late, as they would of any news.
+
+An independent test, by a model, showed one more way, which the earlier code had too: the stray machine starts while the cluster is down, and the real one comes 10 s later. `boot_takes_unheard_claim` is its expected failure.
