@@ -403,6 +403,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [P46. Status did not warn of a retired registrar's certificate](bugs/p46-retired-certificate.md)
 - [T2. A test of tokens raced a read of the catalog](bugs/t2-token-shown-twice.md)
 - [T2. Two tests failed by chance](bugs/t2-kill-within-an-upload.md)
+- [R46. A restore can end early in silence, if the newest copy of a progress is lost](bugs/r46-lost-copy-shortens-restore.md)
 - [T1. The last run of fresh seeds](bugs/t1-fresh-seeds.md)
 - [R36. A restore refused a time that a check had listed](bugs/r36-listed-time-is-refused.md)
 - [R37. A check passed after the loss of a segment that came before the first promise](bugs/r37-check-misses-early-loss.md)

@@ -39,6 +39,7 @@ Each test was made by a model that had not written the code, on real processes.
 | parity, and the fixes of L33, H82 and V30 | `e81bb1f7` and later | two regressions from L25; holes in L33 (open) and H82 |
 | the fixes to time, leases, timers and rolls, with 15,596 outcomes replayed through an upgrade | `34791e67` | two regressions from R31 (one open), and a hole in it (open) |
 | the fixes to replacements, lanes and backups | `34791e67`, `38245f66` | regressions from L26 and H88; a hole in L26 (open) |
+| two changed tests | `38245f66` | R46 |
 
 Unless marked, those regressions were mended. Of the mends, only that of L26 and the first of L25 were tried again independently.
 
