@@ -404,7 +404,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [T2. A test of tokens raced a read of the catalog](bugs/t2-token-shown-twice.md)
 - [T2. Two tests failed by chance](bugs/t2-kill-within-an-upload.md)
 - [R46. A restore can end early in silence, if the newest copy of a progress is lost](bugs/r46-lost-copy-shortens-restore.md)
-- [T1. The last run of fresh seeds](bugs/t1-fresh-seeds.md)
+- [T1. The last runs of fresh seeds](bugs/t1-fresh-seeds.md)
 - [R36. A restore refused a time that a check had listed](bugs/r36-listed-time-is-refused.md)
 - [R37. A check passed after the loss of a segment that came before the first promise](bugs/r37-check-misses-early-loss.md)
 - [R38. A restore to the end was refused after a gap, until the first promise](bugs/r38-end-refused-before-first-promise.md)

@@ -1,4 +1,4 @@
-# T1. The last run of fresh seeds
+# T1. The last runs of fresh seeds
 
 The aim was 20,000 seeds with no failure. Time ran out after 8,000, of which 9 failed. A run of 4,000 just before had 4 failures. No seed showed a wrong answer to a request.
 

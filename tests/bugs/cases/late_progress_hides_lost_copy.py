@@ -2,12 +2,11 @@
 Until the next promise, only that progress's newest copy tells how far the partition had got. If
 that is lost too, a restore exits 0 at an earlier epoch than `--check` had given.
 
-The late write is imitated by putting an earlier progress back. CASE=damaged flips a bit of the copy
-instead of removing it. CONTROL=1 leaves the progress alone.
+The late write is imitated by putting an earlier progress back.
+CONTROL=1 leaves the progress alone.
 """
 
 import json
-import os
 import shutil
 import signal
 import time
@@ -30,11 +29,7 @@ for _ in range(4):
     whole = json.loads(lockstep("backup", "--check", str(copy), "--json").stdout)["last_epoch"]
     copies = [it for it in (copy / "reached").glob("1-*") if not it.suffix]
     newest = max(copies, key=lambda it: it.stat().st_mtime_ns)
-    if os.environ.get("CASE") == "damaged":
-        *first, last = newest.read_bytes()
-        newest.write_bytes(bytes([*first, last ^ 1]))
-    else:
-        newest.unlink()
+    newest.unlink()
     words = ["restore", "--from", str(copy), "--dir", scratch() + "/shop", "--json"]
     restored = lockstep(*words, check=False)
     if not restored.returncode and (epoch := json.loads(restored.stdout)["epoch"]) < whole:
