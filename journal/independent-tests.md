@@ -154,3 +154,15 @@ It ran alternately with 0.2.0, for 12 s each. Its profile is still stale.
 | | CPU-seconds a million | 162, 145, 139 | 172, 176, 157 |
 
 The host was busy in the first run of 0.2.0 and the second of `515a5b1f`.
+
+### `26a3d6f6`
+
+It has all the fixes, and ran in the same way. Its profile is still stale. No request failed in any run.
+
+| Load | Figure | 0.2.0 | `26a3d6f6` |
+|---|---|---|---|
+| 200,000 trades/s | p99, ms | 24.4, 19.3, 18.3 | 45.2, 28.4, 26.2 |
+| | CPU-seconds a million | 30.8, 27.9, 28.0 | 31.4, 33.4, 33.1 |
+| the drop | trades' p99, ms | 13.9, 11.9, 12.5 | 13.3, 13.4, 16.0 |
+| | claims' p99, ms | 16.4, 13.7, 14.6 | 18.4, 18.4, 21.5 |
+| | CPU-seconds a million | 145, 133, 137 | 167, 168, 175 |

@@ -30,3 +30,16 @@ Seed 493 still fails with that message under some draws, as with the tries at [R
 Of the earlier seeds, 91000346 [still fails](t1-write-beyond-the-notes.md) on the first build. Seeds 249, 493 and 92002437 pass on it, but no fix was made for them.
 
 After R36, R37, R38 and H88, the backup's ledger was to judge 2,000 fresh seeds. Time ran out after 202, the first that have a backup from 150000000 on. None failed.
+
+## `9e2dad94`
+
+Of 4,000 seeds from 140000000, five failed. None was traced, and they are sorted by their messages alone.
+
+| Kind | Failing seeds |
+|---|---|
+| A backup lacks a segment that a claimed epoch, or its end, needs. It may come from the skip of [H88](h88-first-base-waits.md) | 140000058, 140002781 |
+| The sent log's bound | 140002068 |
+| The cluster does not finish growing | 140002813 |
+| A node does not come to serve | 140003167 |
+
+`open_seeds.rs` has one seed of each new kind as an expected failure.
