@@ -15,9 +15,6 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, Slowness, World};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const TOPOLOGY: Topology = Topology { lanes: 3, partitions: 9 };
 const HOST: PartitionId = PartitionId(0);
 const PLAYERS: u32 = 200_000;

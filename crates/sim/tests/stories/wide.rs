@@ -12,9 +12,6 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, World};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const PLAYERS: u32 = 100_000;
 
 #[derive(Clone, Copy)]

@@ -12,9 +12,6 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use lockstep_sim::{Costs, Kind, MS, Micros, SECOND, Scenario, Slowness, World};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const TOPOLOGY: Topology = Topology { lanes: 3, partitions: 6 };
 const FOR_GOOD: Micros = 3600 * SECOND;
 /// Answers are looked for this often.

@@ -14,9 +14,6 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use lockstep_sim::{Kind, MS, Micros, RANDOM, SECOND, Scenario, World};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const TOPOLOGY: Topology = Topology { lanes: 3, partitions: 12 };
 const PLAYERS: usize = 200_000;
 const PAUSE_US: Micros = SECOND;

@@ -10,9 +10,6 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, World};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const TOPOLOGY: Topology = Topology { lanes: 4, partitions: 12 };
 const DROP: &str = "{drop}";
 /// With no fault it is up to 14 ms.

@@ -15,9 +15,6 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, Seen, World};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const TOPOLOGY: Topology = Topology { lanes: 3, partitions: 6 };
 const DISTANCE_US: Micros = 3 * MS;
 /// A loan and its return make three hops each.

@@ -8,7 +8,7 @@ use lockstep_sim::{Incident, Kind, Scenario, Tally, World, sweep};
 /// seeds need not reach it.
 const ONLY_BY_ROT: &str = "copies_differed";
 /// A donor notices any damage but a row that has rotted along with its witness, and few seeds have
-/// such a row during a transfer. So `a_replica_rejects_the_state_of_a_donor…`, in `stories.rs`,
+/// such a row during a transfer. So `a_replica_rejects_the_state_of_a_donor…`, in `faults.rs`,
 /// demands this path, and what must follow from it.
 const BY_A_STORY: &str = "transfer_differed";
 

@@ -9,9 +9,6 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, Wait};
 use lockstep_sim::{Costs, Kind, MS, Micros, SECOND, Scenario, Seen, World};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const ONE: Topology = Topology { lanes: 1, partitions: 1 };
 const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
 

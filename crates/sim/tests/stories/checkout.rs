@@ -10,9 +10,6 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
 use lockstep_sim::{Costs, Kind, MS, Micros, SECOND, Scenario, Seen, Slowness, World};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Twelve sequencers, and one partition for everyone to compete for.
 const TOPOLOGY: Topology = Topology { lanes: 4, partitions: 1 };
 const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));

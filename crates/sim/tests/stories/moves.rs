@@ -15,9 +15,6 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
 use lockstep_sim::{Costs, Kind, MS, Micros, SECOND, Scenario, World, dated_id};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const GATEWAY: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
 const DISTANCE_US: Micros = MS;
 /// A loan, its return and the handover make three hops each, and the return may wait for a tick.
