@@ -1,25 +1,37 @@
 # Every target installs what it needs first. Each asks cargo for the same packages, features and
-# profile, so that RocksDB, which takes half an hour of CPU time, is compiled once for all of them.
+# profile, so that each crate is compiled once for all of them.
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
+READER := crates/migrate/read-rocksdb/Cargo.toml
 PYTHON := target/python/bin/python -m
 
-.PHONY: build dist quick checker test all-targets drivers lint test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention speed overload hostile hostile-wide fuzz demo compare sim model-check planted
+.PHONY: build rocksdb-reader fast dist quick checker test all-targets drivers lint test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention speed overload hostile hostile-wide fuzz demo compare sim model-check planted
 
 build:
 	@tools/setup.sh
 	cargo build $(SELECT)
-	@tools/pgo/check
+
+# `lockstep migrate` needs this program for formats 5 to 14. RocksDB takes half an hour of CPU time to compile.
+rocksdb-reader:
+	@tools/setup.sh libclang
+	cargo build --release --locked --manifest-path $(READER) --target-dir target/rocksdb
+	install -CD -t target/release target/rocksdb/release/lockstep-read-rocksdb
+
+# The program as it is released, in target/fast: compiled by a profile of its own runs, which takes some minutes to record.
+fast:
+	@tools/setup.sh
+	tools/pgo/build
 
 # The archive, the Debian package, the clients' packages and the container image, in target/dist.
-dist: build
+dist: export LOCKSTEP := target/fast/release/lockstep
+dist: fast rocksdb-reader
 	@tools/setup.sh dpkg
 	tools/dist target/dist archive deb go python typescript
 	@tools/setup.sh buildah
 	tools/dist target/dist image
 
-# The edit loop: the protocol and the simulator alone, with little optimisation and no RocksDB.
+# The edit loop: the protocol and the simulator alone, with little optimisation.
 quick:
 	@tools/setup.sh
 	@tools/quick
@@ -35,7 +47,7 @@ checker:
 TEST_PARTS := test-clients test-checker test-console lint
 test:
 	@tools/setup.sh rustfmt clippy chromium curl dpkg go go1.24 node openssl postgres prometheus python typescript wasm
-	@$(MAKE) --no-print-directory all-targets
+	@$(MAKE) --no-print-directory all-targets rocksdb-reader
 	sync --file-system target # or the nodes' first syncs wait for the compiler's gigabytes
 	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $$(( ($$(nproc) + 4) / 5 )) $(TEST_PARTS)
 	sync --file-system target
@@ -47,9 +59,11 @@ all-targets:
 	@tools/setup.sh
 	cargo build $(SELECT) --all-targets
 
-lint: all-targets
+lint: all-targets rocksdb-reader
 	@tools/setup.sh rustfmt clippy go go1.24 python typescript wasm
 	cargo fmt --all --check
+	cargo fmt --manifest-path $(READER) --check
+	chrt --idle 0 cargo clippy --release --locked --manifest-path $(READER) --target-dir target/rocksdb -- -D warnings
 	chrt --idle 0 cargo clippy $(SELECT) --all-targets -- -D warnings
 	for module in clients/go tests/checker tests/hostile; do (cd $$module && ! gofmt -l . | grep . && go vet ./...) || exit; done
 	cd tests/promises && PATH="$(CURDIR)/target/go1.24/bin:$$PATH" go vet ./...
@@ -57,13 +71,13 @@ lint: all-targets
 	cd clients/typescript && npm run --silent lint
 	sdk/lint.sh
 
-test-rust: all-targets
+test-rust: all-targets rocksdb-reader
 	@tools/setup.sh prometheus python
 	tools/rust-tests $(SELECT)
 	cargo test $(SELECT) --doc --quiet
 
 # The clients, the API's descriptions and the documents' examples, against real clusters. They mostly wait, so two to eight run at once.
-test-clients: all-targets
+test-clients: all-targets rocksdb-reader
 	@tools/setup.sh curl dpkg go node postgres prometheus python typescript wasm
 	examples/marketplace/check-build.sh
 	clients/generate.sh --check
@@ -79,7 +93,7 @@ drivers: all-targets
 	cd examples/marketplace && npm ci --no-audit --no-fund --loglevel=error
 
 # The quick reproductions of bugs that are fixed.
-test-bugs: drivers
+test-bugs: drivers rocksdb-reader
 	@tools/setup.sh python openssl
 	target/python/bin/python tests/bugs/run target/release/lockstep --quick --cores $$(( $$(nproc) > 1 ? 2 : 1 )) --seconds 300
 
@@ -91,20 +105,20 @@ test-console: all-targets
 	@tools/setup.sh chromium node
 	cd crates/console/browser && npm ci --no-audit --no-fund --loglevel=error && npm test
 
-# The open bugs are expected to show, and to be those that the README lists.
+# The open bugs are expected to show, and to be those that docs/known-issues.md lists.
 known-issues: build
 	@tools/setup.sh python openssl
 	target/python/bin/python tests/bugs/run target/release/lockstep --expected-failures --seconds 200
 
 # Every reproduction of a known bug, open or fixed, compared with tests/bugs/bugs.toml. BUGS names some.
-bugs: drivers
+bugs: drivers rocksdb-reader
 	@tools/setup.sh python openssl postgres strace
 	tools/old-programs a27f4ec4 40f6e8df
 	tools/next-program
 	target/python/bin/python tests/bugs/run target/release/lockstep $(BUGS) $(FLAGS)
 
 # Migrations from each earlier release, which is built from the repository's history once, its clients against this server, and a rolling upgrade.
-migrations: all-targets
+migrations: all-targets rocksdb-reader
 	@tools/setup.sh curl go node python
 	tools/old-programs
 	PYTHONPATH=tests/end-to-end $(PYTHON) pytest tests/migration $(FLAGS)
@@ -173,7 +187,7 @@ compare: build
 	@tools/setup.sh postgres
 	@tools/compare/run $(FLAGS)
 
-# The simulator needs neither RocksDB nor the server, so these two build it alone.
+# The simulator does not need the server, so these two build it alone.
 SEEDS ?= 0..10000
 sim:
 	@tools/setup.sh

@@ -1,7 +1,7 @@
 #!/bin/sh
-# Installs what the build needs and this machine lacks: a C++ compiler and libclang for RocksDB,
-# Rust, and what is named as arguments: buildah, chromium, curl, dpkg, go, go1.24, node, openssl, postgres,
-# prometheus, python, strace, wasm, typescript or a Rust component. Does nothing if all is there.
+# Installs what the build needs and this machine lacks: a C compiler, Rust, and what is named as
+# arguments: buildah, chromium, curl, dpkg, go, go1.24, libclang, node, openssl, postgres, prometheus,
+# python, strace, wasm, typescript or a Rust component. Does nothing if all is there.
 set -eu
 cd "$(dirname "$0")/.."
 
@@ -17,20 +17,21 @@ apt_install() {
     $sudo env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$@"
 }
 
-have c++ || apt_install g++
+have cc || apt_install gcc libc6-dev
 
-# The bindings to RocksDB are generated with the library and the compiler's own headers.
-if [ -z "${LIBCLANG_PATH:-}" ] && ! {
+# RocksDB is C++, and the bindings to it are generated with libclang and the compiler's own headers.
+libclang() {
+    have c++ || apt_install g++
+    [ -z "${LIBCLANG_PATH:-}" ] || return 0
     exists /usr/lib*/libclang.so* /usr/lib/*/libclang-[0-9]*.so* &&
-        exists /usr/lib*/clang/*/include/stddef.h /usr/lib/llvm-*/lib/clang/*/include/stddef.h
-}; then
+        exists /usr/lib*/clang/*/include/stddef.h /usr/lib/llvm-*/lib/clang/*/include/stddef.h && return
     # Debian 12 has these two, which are a fraction of the whole development package.
     if grep -qs bookworm /etc/os-release; then
         apt_install libclang1-14 libclang-common-14-dev
     else
         apt_install libclang-dev
     fi
-fi
+}
 
 if ! have cargo; then
     have curl || apt_install curl ca-certificates
@@ -84,6 +85,7 @@ for tool; do
     dpkg) have dpkg-shlibdeps || apt_install dpkg-dev ;;
     go) have go || apt_install golang-go ca-certificates ;;
     go1.24) recent_go ;;
+    libclang) libclang ;;
     node) have npm || apt_install nodejs npm ca-certificates ;;
     postgres) have initdb || exists /usr/lib/postgresql/*/bin/initdb || apt_install postgresql ;;
     wasm) wasm_target ;;

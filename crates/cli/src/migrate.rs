@@ -1,14 +1,14 @@
 //! `lockstep migrate`: converts a stopped cluster that an earlier version wrote.
 
 use std::{
-    fs, io,
+    env, fs, io,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{bail, ensure};
 use clap::value_parser;
-use lockstep_migrate::{Job, Outcome, migrate};
+use lockstep_migrate::{Job, Outcome, RocksDbReader, migrate};
 use lockstep_model::NodeId;
 use lockstep_platform::{Certs, ClusterFile};
 use lockstep_storage::files;
@@ -68,6 +68,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         insecure: insecure && certs.is_none(),
         certs,
         old_program: Some(old),
+        reader: RocksDbReader::beside(&env::current_exe()?),
         timeout: Duration::from_secs(timeout),
         finish,
         report: Box::new(|line| note(line)),

@@ -32,9 +32,9 @@ use lockstep_storage::{TableStore, files};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Job, drain,
+    Job, RocksDbReader, drain,
     folders::{Host, Node},
-    old::{Drained, Format, Life, OldStore, Tokens},
+    old::{Drained, Format, Life, Tokens},
     switch::new_folder,
 };
 
@@ -63,6 +63,7 @@ struct Conversion {
     /// A node's folder, and a store's.
     old: PathBuf,
     new: PathBuf,
+    reader: RocksDbReader,
     format: Format,
     settings: Settings,
     /// The newest checkpoint of the partition.
@@ -99,6 +100,7 @@ pub async fn convert_all(
         let conversion = Conversion {
             old: drain::copy_of(node),
             new: data,
+            reader: job.reader.clone(),
             format: plan.format,
             settings: plan.cluster.settings_of(node.name).founded_on(plan.charter.genesis.clone()),
             newest: newest.clone(),
@@ -164,7 +166,7 @@ impl Conversion {
         let genesis = &settings.genesis;
         let open = || TableStore::open(&self.new).map(Arc::new).map_err(BuildError::from);
         let (old, mut builder) =
-            (OldStore::open(&self.old, self.format)?, StoreBuilder::new(open()?, settings)?);
+            (self.reader.open(&self.old, self.format)?, StoreBuilder::new(open()?, settings)?);
         let rest = old.read_rows(|key, value, percent| {
             ensure!(!progress.is_cancelled.load(Relaxed), "it was cancelled");
             progress.percent.store(percent, Relaxed);
@@ -200,7 +202,7 @@ impl Running<'_> {
             Some(BuildError::Fault(_)) => {
                 error.context(format!("cannot build the new store of {}", self.node.name))
             }
-            _ => error.context(drain::damaged(self.node)),
+            _ => drain::blame(error, self.node),
         };
         Ok((self.node.name, result.map_err(explain)?))
     }

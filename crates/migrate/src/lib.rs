@@ -14,7 +14,7 @@
 //!    take each of the following steps together.
 //! 2. The old program runs on *copies* of the folders, where no client can find it, until every
 //!    replica has a checkpoint with nothing left to do (`drain`).
-//! 3. Each replica's store is read (`old`), written in the new format, and verified (`convert`).
+//! 3. Each replica's store is read (`rocksdb`, `old`), written in the new format, and verified (`convert`).
 //! 4. Once all have been, each folder gets its new files and keeps the old ones (`switch`). The logs
 //!    begin empty, in a new founding whose [`Genesis`] is after every old epoch.
 //!
@@ -33,6 +33,7 @@ mod folders;
 mod meeting;
 mod moving;
 mod old;
+mod rocksdb;
 mod switch;
 
 use std::{
@@ -47,13 +48,13 @@ use lockstep_model::{Epoch, Genesis, LogTime, NodeId, Parent, Secret};
 use lockstep_platform::{Certs, ClusterFile, NodeEntry};
 use serde::{Deserialize, Serialize};
 
-pub use crate::folders::is_old;
 use crate::{
     convert::Plan,
     folders::{Host, Survey},
     meeting::{Meeting, Trouble},
     old::{Drained, Format, Replacement},
 };
+pub use crate::{folders::is_old, rocksdb::RocksDbReader};
 
 const IN_DOUBT: &str = "this host was ready to switch when it lost the others. If the migration has \
     finished on any other host, run this command again with --finish. If not, run it again on every host";
@@ -68,6 +69,7 @@ pub struct Job {
     pub insecure: bool,
     /// `None` only for the tests' golden folders, whose logs are known to have been finished.
     pub old_program: Option<PathBuf>,
+    pub reader: RocksDbReader,
     /// How long to wait for the other hosts, and for each step of the old program.
     pub timeout: Duration,
     /// The operator's word that the migration has finished on another host.

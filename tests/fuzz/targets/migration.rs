@@ -5,18 +5,13 @@
 
 #![no_main]
 
-extern crate self as rocksdb;
-
-#[path = "../map_store.rs"]
-mod map_store;
 #[allow(unused, reason = "only the readers are called")]
 #[path = "../../../crates/migrate/src/old/mod.rs"]
 mod old;
 
 use std::{collections::BTreeMap, fs, sync::LazyLock};
 
-use map_store::*;
-use old::{Format, OldStore};
+use old::{Format, OldStore, Page, Pages};
 use tempfile::TempDir;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -53,8 +48,15 @@ fn entries(format: Format, mut bytes: &[u8]) -> BTreeMap<Vec<u8>, Vec<u8>> {
     entries
 }
 
-fn read(format: Format) -> anyhow::Result<()> {
-    let store = OldStore::open(FOLDER.path(), format).unwrap();
+impl Pages for BTreeMap<Vec<u8>, Vec<u8>> {
+    fn page(&self, from: &[u8], to: &[u8]) -> anyhow::Result<Page> {
+        let mut rows = self.range(from.to_vec()..to.to_vec()).map(|(k, v)| (k.clone(), v.clone()));
+        Ok(Page { rows: rows.by_ref().take(2).collect(), next: rows.next().map(|(key, _)| key) })
+    }
+}
+
+fn read(format: Format, bytes: &[u8]) -> anyhow::Result<()> {
+    let store = OldStore::open(Box::new(entries(format, bytes)), FOLDER.path(), format).unwrap();
     let Some(drained) = store.drained(true).or_else(|_| store.drained(false))? else {
         return Ok(());
     };
@@ -68,6 +70,5 @@ fn read(format: Format) -> anyhow::Result<()> {
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let Some((&number, bytes)) = bytes.split_first() else { return };
     let Some(format) = Format::of_number(number.into()) else { return };
-    ENTRIES.set(entries(format, bytes));
-    _ = read(format);
+    _ = read(format, bytes);
 });

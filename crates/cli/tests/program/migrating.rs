@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use lockstep_migrate::{Job, Outcome, migrate};
+use lockstep_migrate::{Job, Outcome, RocksDbReader, migrate};
 use lockstep_platform::{Certs, ClusterFile, NodeEntry};
 use lockstep_storage::{files, sealed};
 use rustix::process::Signal;
@@ -50,6 +50,7 @@ fn migrate_golden(site: &Site, report: impl Fn(&str) + 'static) -> anyhow::Resul
         certs: Some(Certs(site.path("shop/certs"))),
         insecure: false,
         old_program: None,
+        reader: RocksDbReader::beside(Path::new(env!("CARGO_BIN_EXE_lockstep"))),
         timeout: Duration::from_secs(120),
         finish: false,
         report: Box::new(report),
@@ -140,6 +141,18 @@ fn a_migrated_folder_knows_its_addresses_before_its_first_start() {
     cluster.nodes[0] = NodeEntry::at(cluster.nodes[0].name, "127.0.0.2", site.port.into()).unwrap();
     cluster.save(&path).unwrap();
     site.expect_error("node --dir shop --name seq-0-0", "may be a copy");
+}
+
+#[test]
+fn a_program_without_its_reader_says_where_to_get_it_and_changes_nothing() {
+    let site = unpack(13);
+    let before = contents(&site.path("shop"));
+    fs::copy(env!("CARGO_BIN_EXE_lockstep"), site.path("alone")).unwrap();
+    let mut alone = Command::new(site.path("alone"));
+    let output = alone.args(MIGRATE.split(' ')).current_dir(site.path("")).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && said.contains("make rocksdb-reader"), "{said}");
+    assert!(before == contents(&site.path("shop")));
 }
 
 #[test]

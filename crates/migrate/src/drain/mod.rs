@@ -22,7 +22,8 @@ use crate::{
     Job, Old, check_siblings,
     folders::{Host, Node},
     meeting::Meeting,
-    old::{Drained, Format, OldStore},
+    old::{Drained, Format},
+    rocksdb::ReaderFailed,
 };
 
 /// A replica that is told to stop gives its last checkpoint only two seconds.
@@ -37,6 +38,7 @@ pub async fn drain(
     lot: u64,
     meeting: &mut Meeting,
 ) -> anyhow::Result<BTreeMap<NodeId, Drained>> {
+    job.reader.check(format)?;
     (job.report)(&format!("copying the logs of format {format}"));
     let copies = copies::make(job, cluster, host, old, lot)?;
     let everyone = || host.nodes.iter().map(|node| (node.name, ()));
@@ -60,7 +62,7 @@ pub async fn drain(
             meeting.share(everyone()).await?;
         }
         let replicas = host.nodes.iter().filter(|it| matches!(it.name, NodeId::Replica(..)));
-        let states = replicas.map(|node| Ok((node.name, inspect(node, format, last_epoch)?)));
+        let states = replicas.map(|node| Ok((node.name, inspect(job, node, format, last_epoch)?)));
         let states = meeting.share(states.collect::<anyhow::Result<Vec<_>>>()?).await?;
         let drained = states.into_iter().map(|(name, state)| Some((name, state?)));
         if let Some(drained) = drained.collect::<Option<BTreeMap<_, _>>>() {
@@ -72,10 +74,23 @@ pub async fn drain(
     bail!("some replica had unfinished work each time that the old program stopped")
 }
 
-fn inspect(node: &Node, format: Format, last_epoch: u64) -> anyhow::Result<Option<Drained>> {
+fn inspect(
+    job: &Job,
+    node: &Node,
+    format: Format,
+    last_epoch: u64,
+) -> anyhow::Result<Option<Drained>> {
     let is_partition_0 = matches!(node.name, NodeId::Replica(PartitionId(0), _));
-    let drained = OldStore::open(&copy_of(node), format).and_then(|it| it.drained(is_partition_0));
-    Ok(drained.with_context(|| damaged(node))?.filter(|it| it.epoch >= last_epoch))
+    let drained = job.reader.open(&copy_of(node), format).and_then(|it| it.drained(is_partition_0));
+    Ok(drained.map_err(|error| blame(error, node))?.filter(|it| it.epoch >= last_epoch))
+}
+
+/// Explains an error in reading the node's old store.
+pub fn blame(error: anyhow::Error, node: &Node) -> anyhow::Error {
+    if error.is::<ReaderFailed>() {
+        return error.context(format!("cannot read {}", node.folder.display()));
+    }
+    error.context(damaged(node))
 }
 
 pub fn damaged(node: &Node) -> String {

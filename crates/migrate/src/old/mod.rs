@@ -8,6 +8,7 @@ mod catalog;
 mod folder;
 mod note;
 mod pack;
+mod pages;
 mod records;
 mod store;
 mod tokens;
@@ -19,6 +20,7 @@ pub use folder::{
     Addresses, Identity, Membership, NODE_FILES, Replacement, founding_of, write_cluster_file,
 };
 pub use note::{NoteOwner, copy_note, keep_note, note_path, was_listed_at};
+pub use pages::{Page, Pages};
 pub use records::Life;
 use serde::{Deserialize, Serialize};
 pub use store::{Drained, OldStore};

@@ -9,12 +9,11 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use lockstep_model::{LogTime, txn::IdempotencyRecord};
-use rocksdb::{BlockBasedOptions, Cache, DB, DBRawIterator, Options, ReadOptions};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
 use super::{
-    Digest, Format, Tokens,
+    Digest, Format, Pages, Tokens,
     catalog::{Builds, Catalog},
     digest, digest_with, folder, pack,
     records::{Life, Record, RecordAges},
@@ -26,8 +25,6 @@ const LARGE: u8 = 0x40;
 const AFTER_ROWS: u8 = 0x80;
 const STUB: &[u8] = b"\xff\0large";
 const SLOTS: u64 = 16_384;
-const CACHE_BYTES: usize = 8 << 20;
-const READ_AHEAD_BYTES: usize = 1 << 20;
 
 /// The first byte of each section's keys. The label follows the summary's fragments.
 #[derive(Clone, Copy)]
@@ -43,7 +40,7 @@ struct Sections {
 type Config = ([u32; 3], ([u16; 2], Vec<u16>, Vec<u16>), Vec<(u32, u16, u8)>, (bool, Option<u64>));
 
 pub struct OldStore {
-    db: DB,
+    db: Box<dyn Pages>,
     sections: Sections,
     format: Format,
     hash_key: Option<[u8; 32]>,
@@ -80,13 +77,7 @@ pub struct Rest<'a> {
 
 impl OldStore {
     /// `folder` is the node's.
-    pub fn open(folder: &Path, format: Format) -> anyhow::Result<OldStore> {
-        let (mut options, mut table) = (Options::default(), BlockBasedOptions::default());
-        table.set_block_cache(&Cache::new_lru_cache(CACHE_BYTES));
-        table.set_cache_index_and_filter_blocks(true);
-        options.set_block_based_table_factory(&table);
-        options.set_max_file_opening_threads(1);
-        let db = DB::open_for_read_only(&options, folder.join("data"), false)?;
+    pub fn open(db: Box<dyn Pages>, folder: &Path, format: Format) -> anyhow::Result<OldStore> {
         let hash_key =
             (format >= Format::V13).then(|| folder::hash_key(folder, format)).transpose()?;
         let sections = match format {
@@ -115,18 +106,18 @@ impl OldStore {
         mut visit: impl FnMut(&[u8], &[u8], u64) -> anyhow::Result<()>,
     ) -> anyhow::Result<Rest<'_>> {
         let checkpoint = self.checkpoint()?.context("its checkpoint has unfinished work")?;
-        let (mut rows, mut large) =
-            (self.range(&[], &[LARGE]), self.range(&[LARGE], &[AFTER_ROWS]));
+        let mut large = self.db.range(&[LARGE], &[AFTER_ROWS]);
         let mut sum = 0_u128;
-        while let Some((stored_key, stored)) = rows.item() {
+        for row in self.db.range(&[], &[LARGE]) {
+            let (stored_key, stored) = &row?;
             let (slot, tag, key) = split(stored_key).context("a row has a malformed key")?;
             let mut value = self.checked(stored_key, stored)?;
-            let is_large = value == STUB;
-            if is_large {
-                large.status()?;
+            let apart;
+            if value == STUB {
                 let large_key = [&[stored_key[0] | LARGE], &stored_key[1..]].concat();
-                let found = large.item().filter(|(found, _)| *found == large_key);
-                value = self.checked(&large_key, found.context("a large value is missing")?.1)?;
+                let found = large.next().transpose()?.filter(|(found, _)| *found == large_key);
+                (_, apart) = found.context("a large value is missing")?;
+                value = self.checked(&large_key, &apart)?;
             }
             let mut add = |key: &[u8], value: &[u8]| {
                 sum = sum.wrapping_add(self.hash_of_row(key, value));
@@ -144,13 +135,8 @@ impl OldStore {
             } else {
                 add(key, value)?;
             }
-            if is_large {
-                large.next();
-            }
-            rows.next();
         }
-        rows.status().and(large.status())?;
-        ensure!(!large.valid(), "a large value has no row");
+        ensure!(large.next().transpose()?.is_none(), "a large value has no row");
         Ok(Rest { store: self, checkpoint, sum })
     }
 
@@ -182,7 +168,7 @@ impl OldStore {
     /// The label's hash, and the summary. `None` if there is none, or a state transfer is under way.
     fn summary(&self) -> anyhow::Result<Option<(u128, Vec<u8>)>> {
         let fragments = self.sections.fragments;
-        let Some(label) = self.db.get([fragments + 1])?.filter(|label| !label.is_empty()) else {
+        let Some(label) = self.db.get(&[fragments + 1])?.filter(|label| !label.is_empty()) else {
             return Ok(None);
         };
         let label = &mut self.without_variant(&label)?;
@@ -207,7 +193,7 @@ impl OldStore {
     fn build(&self, checkpoint: &Checkpoint, wanted: Digest) -> anyhow::Result<Vec<u8>> {
         let code = match self.format {
             Format::V5 | Format::V6 => checkpoint.builds.get(&wanted).cloned(),
-            _ => self.db.get([&[self.sections.builds], &wanted[..]].concat())?,
+            _ => self.db.get(&[&[self.sections.builds], &wanted[..]].concat())?,
         };
         code.filter(|code| digest(&[code]) == wanted).context("a module's code is missing")
     }
@@ -258,28 +244,13 @@ impl OldStore {
         Some(u128::from_le_bytes(digest_with(hasher, parts)))
     }
 
-    fn range(&self, from: &[u8], to: &[u8]) -> DBRawIterator<'_> {
-        let mut options = ReadOptions::default();
-        options.set_iterate_upper_bound(to);
-        options.set_readahead_size(READ_AHEAD_BYTES);
-        options.fill_cache(false);
-        let mut rows = self.db.raw_iterator_opt(options);
-        rows.seek(from);
-        rows
-    }
-
     fn scan(
         &self,
         from: &[u8],
         to: &[u8],
         mut visit: impl FnMut(&[u8], &[u8]) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let mut rows = self.range(from, to);
-        while let Some((key, value)) = rows.item() {
-            visit(key, value)?;
-            rows.next();
-        }
-        Ok(rows.status()?)
+        self.db.range(from, to).try_for_each(|row| row.and_then(|(key, value)| visit(&key, &value)))
     }
 }
 
