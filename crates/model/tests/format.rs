@@ -18,7 +18,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (18, "9bd1cce2f76c0cc5"),
+        (19, "9bd1cce2f76c0cc5"),
         [
             lockstep_model::range::Start, lockstep_model::timer::QueueNews, lockstep_model::message::ReceiptUse,
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, DiskState, DepositRoom, LaneEntry, Registry, Custody, Consensus, Handling, Order, Down, Up, Relayed, Want,
@@ -31,5 +31,5 @@ fn a_change_to_any_format_comes_with_a_new_version() {
 
 #[test]
 fn so_does_a_change_to_what_is_encoded_inside_a_row() {
-    assert_formats!((18, "8c98e804bade3784"), [AbortCode, Output, Outcome, IdempotencyRecord]);
+    assert_formats!((19, "8c98e804bade3784"), [AbortCode, Output, Outcome, IdempotencyRecord]);
 }

@@ -159,6 +159,6 @@ mod tests {
 
     #[test]
     fn a_change_to_the_records_format_comes_with_a_new_version() {
-        lockstep_model::assert_formats!((18, "85ed77bdf7a32f6d"), [GroupId, Records]);
+        lockstep_model::assert_formats!((19, "85ed77bdf7a32f6d"), [GroupId, Records]);
     }
 }

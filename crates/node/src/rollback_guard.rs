@@ -266,7 +266,7 @@ mod tests {
         let promises =
             Promises { epochs: PROMISED.lane, kept: [kept; Roster::MAX_MEMBERS], ..PROMISED };
         let note = Note { writer: String::new(), replacements: vec![replacement], promises };
-        lockstep_model::assert_formats!((18, "e04d209fd373dd18"), [lockstep_model::NodeId], note);
+        lockstep_model::assert_formats!((19, "e04d209fd373dd18"), [lockstep_model::NodeId], note);
     }
 
     #[test]

@@ -601,6 +601,6 @@ mod tests {
             \n[layout]\nown = [\"a:2\", \"b:2\"]\n\n[layout.site]\nmoves = 0\nfiles = [0, 0, 0]\n\n\
             [layout.listed]\nseq-0-1 = \"a:2\"\n\
             checksum: e1aa3baf\n";
-        assert_eq!((FORMAT_VERSION, str::from_utf8(stored).unwrap()), (18, pinned));
+        assert_eq!((FORMAT_VERSION, str::from_utf8(stored).unwrap()), (19, pinned));
     }
 }

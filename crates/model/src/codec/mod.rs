@@ -14,11 +14,11 @@ use serde::{Deserialize, Serialize};
 use crate::Blob;
 
 /// The newest version of every format and of the engine's behaviour, which new clusters use.
-pub const FORMAT_VERSION: u32 = 18;
+pub const FORMAT_VERSION: u32 = 19;
 
 /// The formats that this build speaks. A cluster uses the one in its [`Config`](crate::Config). Nodes
 /// and folders that share none of them are refused.
-pub const FORMATS: RangeInclusive<u32> = 17..=FORMAT_VERSION;
+pub const FORMATS: RangeInclusive<u32> = FORMAT_VERSION..=FORMAT_VERSION;
 
 /// For each crate's test of what it stores or sends. Two builds that differ in a format but not in
 /// its version would accept each other, and then fail to understand each other, or misunderstand.

@@ -493,7 +493,7 @@ fn a_change_to_what_surrounds_the_messages_comes_with_a_new_version() {
     let mut hello = Hello::new(&cluster::<0>().0, name).addressed_to(name, Some(greeting), false);
     hello.founding = "0".parse().ok();
     lockstep_model::assert_formats!(
-        (18, "2c6370f0cf917d10"),
+        (19, "2c6370f0cf917d10"),
         [NodeId],
         hello,
         Item::NotAtYourAddress,

@@ -238,7 +238,7 @@ mod tests {
             r#""weight":1}},"revoked_roots":["hash of root"]}"#,
             "\nchecksum: 3791804b\n"
         );
-        assert_eq!((FORMAT_VERSION, str::from_utf8(&table.encode()).unwrap()), (18, pinned));
+        assert_eq!((FORMAT_VERSION, str::from_utf8(&table.encode()).unwrap()), (19, pinned));
         assert_eq!(Table::decode(pinned.as_bytes()).unwrap(), table);
     }
 }

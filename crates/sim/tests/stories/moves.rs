@@ -328,7 +328,7 @@ fn a_move_to_a_dead_partition_lapses_and_costs_its_slots_nothing() {
 fn move_a_growing_log(rows_per_s: u64) -> bool {
     let mut scenario = scenario(2);
     scenario.settings.memory.checkpoint_bytes = 1 << 20;
-    scenario.settings.genesis.format = FORMAT_VERSION - 1;
+    scenario.settings.genesis.format = 17;
     let mut shop = Shop::open(scenario);
     let log = shop.world.tag_on(PartitionId(0), "log").to_string();
     let key = |row: u64| format!("{log}/{row:0200}");

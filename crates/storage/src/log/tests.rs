@@ -278,5 +278,5 @@ fn after_the_disk_fills_no_write_is_acknowledged_again() {
 
 #[test]
 fn a_change_to_a_records_format_comes_with_a_new_version() {
-    lockstep_model::assert_formats!((18, "e010fa5fb5f86d00"), [LogId, record::Record]);
+    lockstep_model::assert_formats!((19, "e010fa5fb5f86d00"), [LogId, record::Record]);
 }

@@ -518,5 +518,5 @@ fn compaction_has_the_priority_of_checkpoints() {
 
 #[test]
 fn formats() {
-    lockstep_model::assert_formats!((18, "0f1c01020cf1d572"), [manifest::Manifest, table::Outline]);
+    lockstep_model::assert_formats!((19, "0f1c01020cf1d572"), [manifest::Manifest, table::Outline]);
 }
