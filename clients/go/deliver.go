@@ -37,8 +37,9 @@ const (
 	grace = 100 * time.Millisecond
 )
 
-// With these the cluster is protecting itself, and a retry would only add to the load.
-var overloadCodes = map[string]bool{"overloaded": true, "over_quota": true, "disk_full": true, "hot_key": true, "partition_unavailable": true}
+// With these a retry would only add to the load: the cluster is protecting itself, or an admin must act first.
+var unretriedCodes = map[string]bool{"overloaded": true, "over_quota": true, "disk_full": true, "hot_key": true, "partition_unavailable": true,
+	"unknown_procedure": true, "procedure_disabled": true, "invalid_module": true}
 
 type reply struct {
 	from   *route
@@ -201,7 +202,7 @@ func (k *knowledge) learn(answer *pb.Answer) {
 		k.saved = answer
 	case pb.Status_STATUS_REFUSED:
 		k.refused = answer
-		k.final = k.final || !answer.Reason.GetRetryable() || overloadCodes[answer.Reason.GetCode()]
+		k.final = k.final || !answer.Reason.GetRetryable() || unretriedCodes[answer.Reason.GetCode()]
 	default:
 		k.unknown = answer
 		k.final = k.final || answer.Reason.GetCode() == "forgotten"

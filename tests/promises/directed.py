@@ -151,12 +151,13 @@ def limits():
         requests = [("/v1/call", {"procedure": "script.run", **call}) for call in calls] + [("/v1/read", {kind: ["{a}b"]}) for kind in ("keys", "prefixes")]
         requests += [("/v1/update", {"mutations": [{"key": "{a}b", **m}]}) for m in ({"add": 1}, {"add": 2}, {"deposit": 1}, {"put": "1"}, {"put": ""}, {"delete": True})]
         requests += [("/v1/update", {"checks": [{"key": "{a}b", **m}]}) for m in ({"exists": True}, {"exists": False}, {"equals": ""}, {"at_least": 1}, {"at_most": 1})]
+        # Six of the calls differ only in their declarations, which do not count under a chosen id.
         confused = []
         for n, (path, body) in enumerate(requests):
             first = c.until("POST", path, {**body, "id": f"same{n}"})
             for m, (other_path, other) in enumerate(requests):
                 got = c.until("POST", other_path, {**other, "id": f"same{n}"}, node=random.choice(c.sequencers))
-                confused += [(body, other, word(got))] * (got != first if m == n else word(got) != "refused:id_reused")
+                confused += [(body, other, word(got))] * (got != first if m == n or {m, n} <= {0, 2, 3, 4, 5, 6} else word(got) != "refused:id_reused")
         expect("A27", f"{len(requests) ** 2} pairs of like requests under one id", confused, [])
         expect("A36", "an endless loop", word(c.call(("burn", 10**12, ""), writes=["v"])), "aborted:out_of_fuel")
         expect("F2", "a long loop, saved only", word(c.call(("burn", 500000, ""), ("add", "loop", 1), writes=["loop"], saved_only=True)), ok, "saved")

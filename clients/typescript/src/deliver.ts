@@ -24,13 +24,16 @@ const BACK_OFF_MIN_MS = 5;
 const BACK_OFF_MAX_MS = 500;
 // Sequencers answer at the deadline, and what they say then is better than a guess.
 const GRACE_MS = 100;
-// With these the cluster is protecting itself, and a retry would only add to the load.
-const OVERLOAD_CODES = [
+// With these a retry would only add to the load: the cluster is protecting itself, or an admin must act first.
+const UNRETRIED_CODES = [
   "overloaded",
   "over_quota",
   "disk_full",
   "hot_key",
   "partition_unavailable",
+  "unknown_procedure",
+  "procedure_disabled",
+  "invalid_module",
 ];
 
 interface Delivery {
@@ -177,7 +180,7 @@ class Knowledge {
       this.#saved = answer;
     } else if (status === pb.Status.REFUSED) {
       this.#refused = answer;
-      this.isFinal ||= !reason?.retryable || OVERLOAD_CODES.includes(reason.code);
+      this.isFinal ||= !reason?.retryable || UNRETRIED_CODES.includes(reason.code);
     } else {
       this.#unknown = answer;
       this.isFinal ||= reason?.code === "forgotten";

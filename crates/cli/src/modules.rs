@@ -81,7 +81,7 @@ impl RollBack {
 /// Make every call of a procedure abort without running
 #[derive(clap::Args)]
 #[command(after_help = "\
-Calls abort with `procedure_disabled` until `lockstep enable`, even after a deploy or a roll-back.
+Calls fail with `procedure_disabled` until `lockstep enable`, even after a deploy or a roll-back.
 
 Example:
   lockstep disable marketplace.swap")]

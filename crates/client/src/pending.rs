@@ -13,9 +13,17 @@ use tokio::time::Instant;
 use crate::{Answer, Request, answer::reason, ids::Moment};
 
 pub(crate) const MAX_COPIES: usize = 3;
-/// The cluster is protecting itself, and a retry would only add to the load.
-const OVERLOAD_CODES: [&str; 5] =
-    ["overloaded", "over_quota", "disk_full", "hot_key", "partition_unavailable"];
+/// With these a retry would only add to the load: the cluster is protecting itself, or an admin must act first.
+const UNRETRIED_CODES: [&str; 8] = [
+    "overloaded",
+    "over_quota",
+    "disk_full",
+    "hot_key",
+    "partition_unavailable",
+    "unknown_procedure",
+    "procedure_disabled",
+    "invalid_module",
+];
 
 pub(crate) struct Submission {
     pub request: Request,
@@ -90,7 +98,7 @@ impl Pending {
                 self.saved = Some(self.saved.map_or(position, |known| known.min(position)));
             }
             Answer::Refused(reason) => {
-                self.shed |= !reason.retryable || OVERLOAD_CODES.contains(&&*reason.code);
+                self.shed |= !reason.retryable || UNRETRIED_CODES.contains(&&*reason.code);
                 self.last_reason = Some(Box::new(reason));
             }
             Answer::Unknown(reason) => {

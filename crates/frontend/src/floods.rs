@@ -152,7 +152,7 @@ impl FloodList {
         let of_kind = of_tenant.filter(|it| it.flood.kind == kind);
         of_kind.clone().next()?;
         let may_be_repeat = || {
-            let kind = DatedId::parse(head.id).map_or(IdKind::Chosen, |it| IdKind::Dated(it.date));
+            let kind = DatedId::parse(head.id).map_or(IdKind::CHOSEN, |it| IdKind::Dated(it.date));
             !head.id.is_empty() && Flood::may_be_repeat(kind, log_time)
         };
         let judge = |partitions: &[PartitionId], written: &[u64]| {

@@ -94,12 +94,15 @@ impl Reply {
 impl From<&api::Answer> for Reply {
     fn from(answer: &api::Answer) -> Reply {
         let reason = answer.reason.as_ref().map_or("", |reason| &reason.code);
+        let is_retryable = answer.reason.as_ref().is_some_and(|reason| reason.retryable);
         let code = match (answer.status(), reason) {
             (api::Status::Committed, _) => StatusCode::OK,
             (api::Status::Saved, _) => StatusCode::ACCEPTED,
             (api::Status::Aborted, _) => StatusCode::CONFLICT,
             (api::Status::Unknown, _) => StatusCode::GATEWAY_TIMEOUT,
-            (api::Status::Refused, "invalid" | "invalid_module") => StatusCode::BAD_REQUEST,
+            (api::Status::Refused, "invalid" | "invalid_module") if !is_retryable => {
+                StatusCode::BAD_REQUEST
+            }
             (api::Status::Refused, "unauthenticated") => StatusCode::UNAUTHORIZED,
             (api::Status::Refused, "forbidden") => StatusCode::FORBIDDEN,
             (api::Status::Refused, "not_a_sequencer") => StatusCode::MISDIRECTED_REQUEST,

@@ -49,6 +49,35 @@ pub enum ExecResult {
         /// That it was stale or over its allowance. `None` if it was only a rehearsal.
         why: Option<Box<ExecResult>>,
     },
+    /// The procedure of a call under a chosen id could not begin. Nothing was written or recorded.
+    NotCallable(NotCallable),
+}
+
+/// Why a procedure cannot begin. Each reason lies in the catalog, and passes with a later change to that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum NotCallable {
+    #[error("no such module is deployed, or it has no such procedure")]
+    Missing,
+    #[error("an administrator has disabled the procedure")]
+    Disabled,
+    #[error("the deployed module cannot be run")]
+    Invalid,
+}
+
+impl NotCallable {
+    pub fn of(code: AbortCode) -> Option<NotCallable> {
+        let all = [NotCallable::Missing, NotCallable::Disabled, NotCallable::Invalid];
+        all.into_iter().find(|it| it.code() == code)
+    }
+
+    /// What a call under any other kind of id aborts with.
+    pub fn code(self) -> AbortCode {
+        match self {
+            NotCallable::Missing => AbortCode::UnknownProcedure,
+            NotCallable::Disabled => AbortCode::ProcedureDisabled,
+            NotCallable::Invalid => AbortCode::InvalidModule,
+        }
+    }
 }
 
 /// What a stale run found out.

@@ -26,7 +26,12 @@ pub enum IdKind {
     /// It runs only from this date until `request_ttl` later, and its record is kept throughout.
     Dated(LogTime),
     /// It runs at any time, and leaves a receipt.
-    Chosen,
+    Chosen {
+        /// Whether its caller drew it for this very call, which may therefore be answered as saved.
+        is_random: bool,
+        /// Of a call that declares keys: the fingerprint that it would have without them. Its receipt keeps this one.
+        bare_fingerprint: Option<[u8; 8]>,
+    },
     /// A sequencer drew it for a write that had no id. Only that sequencer sends copies, and its
     /// record outlasts their deadline.
     Anonymous,
@@ -42,10 +47,13 @@ pub enum Window {
 }
 
 impl IdKind {
+    /// A chosen id of which nothing more is known.
+    pub const CHOSEN: IdKind = IdKind::Chosen { is_random: false, bare_fingerprint: None };
+
     /// Whether its record is a receipt.
     #[inline]
     pub fn is_chosen(self) -> bool {
-        self == IdKind::Chosen
+        matches!(self, IdKind::Chosen { .. })
     }
 
     #[inline]

@@ -116,3 +116,19 @@ fn the_encoding_of_each_outcome_never_changes() {
         );
     }
 }
+
+#[test]
+fn a_chosen_id_keeps_a_call_without_its_keys_and_still_knows_its_older_receipts() {
+    let request = |accesses: Vec<Access>| {
+        let (args, discover) = (vec!["ann".into()], accesses.is_empty());
+        let op = Op::Call { module: "shop".into(), procedure: "pay".into(), args, discover };
+        Draft { id: Some("order-17".into()), accesses, op }.seal(0).unwrap().read_write_set.request
+    };
+    let [bare, declared] = [vec![], vec![Access::write("ann")]].map(|it| request(it).unwrap());
+    assert_eq!(declared.recorded_fingerprint(), bare.fingerprint);
+    let (id, slot, fingerprint) = (declared.id, declared.slot, declared.fingerprint);
+    let (tenant, position, outcome) = Default::default();
+    let older =
+        lockstep_model::txn::IdempotencyRecord { id, tenant, slot, fingerprint, position, outcome };
+    assert!(declared.made(&older) && !bare.made(&older));
+}

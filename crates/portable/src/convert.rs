@@ -99,7 +99,7 @@ impl Transaction {
     pub fn record(&self, position: Position) -> Result<(IdempotencyRecord, IdKind), Malformed> {
         let (slot, id, kind) = match (&self.id, &self.drawn_id) {
             (Some(id), _) => {
-                let kind = DatedId::parse(id).map_or(IdKind::Chosen, |it| IdKind::Dated(it.date));
+                let kind = DatedId::parse(id).map_or(IdKind::CHOSEN, |it| IdKind::Dated(it.date));
                 (Slot::of_key(id), Digest::of(&[id]), kind)
             }
             (_, Some(id)) => (slot(id.slot)?, Digest(array(&id.digest)?), IdKind::Anonymous),

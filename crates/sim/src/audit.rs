@@ -201,6 +201,10 @@ impl Audit {
                         unfounded()
                     );
                 }
+                if let Refusal::NotCallable(why) = *refusal {
+                    let exec_result = ExecResult::NotCallable(why);
+                    assert!(runs.any(|run| run.exec_result == exec_result), "{}", unfounded());
+                }
                 if *refusal == Refusal::Expired {
                     let id = sent.txn.read_write_set.request.expect("only an id expires").id;
                     assert!(runs.any(|run| run.is_late), "{}", unfounded());
@@ -253,6 +257,7 @@ fn count(run: &Run, tally: &mut Tally) {
         ExecResult::OverAllowance => tally.saw(Seen::OverAllowance),
         ExecResult::Expired => tally.saw(Seen::CopyExpired),
         ExecResult::IdReused { .. } => tally.saw(Seen::IdReused),
+        ExecResult::NotCallable(_) => tally.saw(Seen::CallDisabled),
         ExecResult::DateAhead => tally.saw(Seen::DateAhead),
         ExecResult::WindowEnded => tally.saw(Seen::WindowEnded),
         ExecResult::NeverRan => tally.saw(Seen::NeverRan),

@@ -93,7 +93,10 @@ impl World {
             self.clients.anonymous_ids.insert(Digest(nonce.to_le_bytes()));
         }
         let id = draft.id.clone().filter(|_| !draft.op.changes_catalog());
-        let txn = draft.seal(nonce).expect("the simulator's requests are valid");
+        let mut txn = draft.seal(nonce).expect("the simulator's requests are valid");
+        if is_random {
+            txn.note_random_id();
+        }
         assert_eq!(txn.id_text(), id, "a transaction keeps the text of its id");
         let request = txn.read_write_set.request.filter(|_| is_random);
         self.clients.random_ids.extend(request.map(|it| it.id));

@@ -23,8 +23,17 @@ BACK_OFF_MIN_S = 0.005
 BACK_OFF_MAX_S = 0.5
 # Sequencers answer at the deadline, and what they say then is better than a guess.
 GRACE_S = 0.1
-# With these the cluster is protecting itself, and a retry would only add to the load.
-OVERLOAD_CODES = {"overloaded", "over_quota", "disk_full", "hot_key", "partition_unavailable"}
+# A retry would only add to the load: the cluster is protecting itself, or an admin must act first.
+UNRETRIED_CODES = {
+    "overloaded",
+    "over_quota",
+    "disk_full",
+    "hot_key",
+    "partition_unavailable",
+    "unknown_procedure",
+    "procedure_disabled",
+    "invalid_module",
+}
 
 
 async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.Answer:
@@ -119,7 +128,7 @@ def copy_of(request: pb.Request, deadline: float) -> pb.Request:
 
 def rules_out_retries(answer: pb.Answer) -> bool:
     if answer.status == pb.STATUS_REFUSED:
-        return not answer.reason.retryable or answer.reason.code in OVERLOAD_CODES
+        return not answer.reason.retryable or answer.reason.code in UNRETRIED_CODES
     return answer.reason.code == "forgotten"
 
 

@@ -145,7 +145,7 @@ impl Logs {
         let (record, kind) = transaction.record(entry.position())?;
         let (ran_at, settings) = (LogTime { millis: transaction.log_time_ms }, scope.settings);
         let (sorter, time) = match kind {
-            IdKind::Chosen => (&mut self.receipts, ran_at),
+            IdKind::Chosen { .. } => (&mut self.receipts, ran_at),
             IdKind::Dated(date) => {
                 (&mut self.records, settings.bucket_of(date + settings.request_ttl))
             }

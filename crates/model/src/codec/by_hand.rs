@@ -76,12 +76,21 @@ pub(crate) fn append_accesses(out: &mut Vec<u8>, accesses: &[Access]) {
 
 pub(crate) fn append_op(out: &mut Vec<u8>, op: &Op) {
     let Op::Call { module, procedure, args, discover } = op else { return append(out, op) };
+    append_call(out, (module, procedure, args), *discover);
+}
+
+#[inline]
+pub(crate) fn append_call(
+    out: &mut Vec<u8>,
+    (module, procedure, args): (&Blob, &Blob, &[Blob]),
+    discover: bool,
+) {
     out.push(CALL);
     append_string(out, module);
     append_string(out, procedure);
     append_number(out, args.len() as u64);
     args.iter().for_each(|arg| append_string(out, arg));
-    out.push(u8::from(*discover));
+    out.push(u8::from(discover));
 }
 
 impl Request {

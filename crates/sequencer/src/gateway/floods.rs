@@ -80,7 +80,7 @@ impl Flood {
     pub fn may_be_repeat(id: IdKind, log_time: LogTime) -> bool {
         match id {
             IdKind::Dated(date) => date + MIN_AGE_OF_REPEAT < log_time,
-            IdKind::Chosen => true,
+            IdKind::Chosen { .. } => true,
             IdKind::Anonymous => false,
         }
     }

@@ -80,7 +80,7 @@ impl Gateway {
         request.submission.may_be_repeat
             && request.submission_id.is_some()
             && refusal.retryable()
-            && refusal != Refusal::DateAhead
+            && !matches!(refusal, Refusal::DateAhead | Refusal::NotCallable(_))
             && self.has_room_to_recall(slot, refusal)
     }
 

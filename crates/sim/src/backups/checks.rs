@@ -175,7 +175,7 @@ impl World {
         for (position, Effect { txn, time, .. }) in effects.range(..end) {
             let Some(request) = txn.read_write_set.request else { continue };
             let counts = match request.kind {
-                IdKind::Chosen => time.millis >= head.receipts_since_ms,
+                IdKind::Chosen { .. } => time.millis >= head.receipts_since_ms,
                 IdKind::Dated(date) => {
                     date + settings.request_ttl >= LogTime { millis: head.log_time_ms }
                 }

@@ -275,7 +275,7 @@ impl Records {
         as_of: AsOf,
     ) -> StateHash {
         let kept = match request.kind {
-            IdKind::Chosen => Kept::Receipt { made: as_of.time },
+            IdKind::Chosen { .. } => Kept::Receipt { made: as_of.time },
             IdKind::Dated(date) => Kept::Until(date + self.settings.request_ttl),
             IdKind::Anonymous => Kept::Until(as_of.time + self.settings.record_life()),
         };
@@ -458,7 +458,7 @@ impl ReceiptKey {
 
     /// The [name](Request::lock_name) of the lock under which it is read.
     pub fn lock_name(self) -> [u8; 18] {
-        let (slot, kind) = (Slot(self.0.0 & !SPILLED), IdKind::Chosen);
+        let (slot, kind) = (Slot(self.0.0 & !SPILLED), IdKind::CHOSEN);
         Request { slot, id: self.1, fingerprint: [0; 8], kind }.lock_name()
     }
 }

@@ -182,7 +182,7 @@ fn an_evicted_record_stays_in_the_store_for_a_move_or_for_the_task_that_has_lock
 #[test]
 fn a_record_without_a_slot_answers_a_chosen_id_until_its_time() {
     let mut records = Records::new(&Settings::default(), RecordTotals::default());
-    let chosen = request(1, IdKind::Chosen);
+    let chosen = request(1, IdKind::CHOSEN);
     let old =
         IdempotencyRecord { slot: IdempotencyRecord::NO_SLOT, ..record(chosen, &"ok".into()) };
     records.insert_until(&old, at(600).time);
@@ -193,7 +193,7 @@ fn a_record_without_a_slot_answers_a_chosen_id_until_its_time() {
 #[test]
 fn a_slow_load_does_not_hide_a_receipt_that_was_made_meanwhile() {
     let mut records = Records::new(&Settings::default(), RecordTotals::default());
-    let chosen = request(1, IdKind::Chosen);
+    let chosen = request(1, IdKind::CHOSEN);
     let (key, made) = (ReceiptKey(chosen.slot, chosen.id), record(chosen, &"ok".into()));
     records.receipts.fill(key, None);
     records.insert(chosen, made.clone(), at(0));
