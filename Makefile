@@ -65,7 +65,7 @@ lint: all-targets rocksdb-reader
 	cargo fmt --manifest-path $(READER) --check
 	chrt --idle 0 cargo clippy --release --locked --manifest-path $(READER) --target-dir target/rocksdb -- -D warnings
 	chrt --idle 0 cargo clippy $(SELECT) --all-targets -- -D warnings
-	for module in clients/go tests/checker tests/hostile; do (cd $$module && ! gofmt -l . | grep . && go vet ./...) || exit; done
+	for module in clients/go tests/checker tests/hostile tools/fleet/floor; do (cd $$module && ! gofmt -l . | grep . && go vet ./...) || exit; done
 	cd tests/promises && PATH="$(CURDIR)/target/go1.24/bin:$$PATH" go vet ./...
 	$(PYTHON) ruff format --check && $(PYTHON) ruff check && $(PYTHON) mypy
 	cd clients/typescript && npm run --silent lint
