@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [the kits, and what operators see](kits-and-operators.md) | a compiler transform; a Rust kit without `std`; metrics by procedure; the console's history |
 | [the trial of 0.2](trial-of-0.2.md) | a new operator's trial, from the documents alone |
 | [full fleet](full-fleet.md) | 10 GB on machines of one core, and then 600 of them |
+| [where the time goes](where-the-time-goes.md) | each stage and machine at Kestrel's peak, beside its limit |
 | [thirty machines](thirty-machines.md) | what the fleet showed, and which switches helped |
 | [request ids](request-ids.md) | dated ids and receipts, in place of records that age |
 | [records on disk](records-on-disk.md) | keeping only an index of dated ids in memory |

@@ -10,3 +10,73 @@ One machine cannot run Kestrel's peak, and its messages cost microseconds. Befor
 4. What gives way first as the load rises?
 
 The smallest cluster that answers them is the target's own: 30 servers of 8 cores and four generators, for about ten minutes, by [`tools/fleet`](../tools/fleet).
+
+## `fcd08019`, without a compiler profile
+
+200 partitions and 10 lanes, with epochs of 10 ms, on virtual machines of an AMD EPYC. The least round trip was 3 ms, through tunnels that use the machines' own cores.
+**The load was Kestrel's, but not the data:** 4 million players with four small items, since such a machine cannot hold twenty stores of 10 GB. Runs of 15 s, in this order. Every final check passed.
+
+| Offered | Median; p99, ms | Failed | CPU-s a million | Cores that other tenants took, of 8: mean; most | Floor just afterwards: median; p99 |
+|---|---|---|---|---|---|
+| idle | | | | | 18; 39 |
+| 400,000/s | 66; 464 | 0 | 158 | 2.4; 5.4 | 25; 83 |
+| 400,000/s | 54; 1,704 | 0 | 155 | 2.0; 5.1 | 32; 104 |
+| with the drop and bots: trades; claims | 46; 236, and 73; 267 | 0 | 167 | 1.2; 4.6 | |
+| 400,000/s | 37; 651 | 0 | 163 | 1.8; 5.0 | 14; 33 |
+| 1M/s | 168; never | 5.4% | 94 | 1.7; 4.2 | |
+
+**The clients' p99s are mostly the generators' own.** In every run one or two generators lost 3 to 4 of their 8 cores, and sent 86 to 354 ms late at p99 (1.6 s at 1M/s), which counts in the wait.
+The sequencers time the stages themselves, so the next table does not have that.
+
+### The table
+
+This is the third plain run. Each lane's figure is the mean of the trades that its leader took. The *limit* is arithmetic: 1.5 ms for a hop, and 0.8 ms for a sync, which is the best machine's. Where a row adds up stages or states, it adds their ranks, which may be of different machines.
+
+| Stage, ms | Limit | Half of the lanes | 90% | The last | The median trade | The slowest 1% |
+|---|---|---|---|---|---|---|
+| intake | 0 | 1.0 | 1.3 | 3.7 | 0.9 | 14.1 |
+| wait for the tick | 0 | 4.6 | 4.7 | 4.8 | 5.1 | 15.6 |
+| lane's commit | 3.8: two hops and a sync | 9.4 | 13.1 | **30.2** | 7.4 | **101.1** |
+| epoch | 0 with one log; 6.8 with this design's four hops and a sync | 12.9 | 14.8 | 15.7 | 12.5 | 36.7 |
+| slice, loan and answer | 0.2: a hop for the 15% that cross | 3.2 | 4.3 | 6.1 | 2.9 | 9.5 |
+| **inside the cluster** | **4.0;** 10.8 | 31 | 38 | 61 | **28.8** | **177** |
+
+The client's two hops add 3 ms to each. So the median trade takes 7 times the least that the hardware needs, and 2.7 times the least for two commits in a row. The CPU's limit is 40 to 55 s a million, by the arithmetic of a study of the path, against 163.
+
+| A server's 8 cores | Mean | Half | 90% | Last |
+|---|---|---|---|---|
+| computing: user time | 1.47 | 1.43 | 1.91 | 2.07 |
+| in the kernel, mostly sending: system time and soft interrupts | 1.59 | 1.60 | 1.90 | 1.96 |
+| idle while a sync is under way | 0.22 | 0.22 | 0.29 | 0.33 |
+| taken by other tenants | 1.75 | 1.58 | 3.51 | 5.04 |
+| idle: waiting for the tick and for peers | 2.86 | 3.16 | 4.22 | 4.46 |
+| *a write to the log, with its sync, in ms* | 4.7 | 2.4 | 7.6 | 44.4 |
+| *the sequencer's loop runs, as a share of the time* | 0.44 | 0.42 | 0.57 | 0.59 |
+| *it is ready, and waits for a core* | 0.18 | 0.16 | 0.28 | 0.31 |
+
+Of those 3.06 cores, the 20 replicas took 1.34, the sequencer 0.84, and the tunnels and interrupts the rest. A server sent 37 MB/s to others, and 51 MB/s to itself.
+Of 363,000 frames a second, 214,000 carried row sets, 53,000 slices and 28,000 parts.
+
+### Why the last were last
+
+**They had slower machines, and no better one to turn to.** The three plain runs give 30 lanes:
+
+| Cores taken from the worse of the leader and its better follower | Lanes | Lane's commit, ms: median; range |
+|---|---|---|
+| under 1 | 11 | 6.7; 4.9 to 8.1 |
+| 1 to 2.5 | 11 | 9.8; 6.5 to 13.1 |
+| over 2.5 | 8 | 34.7; 16.6 to 66.6 |
+
+- **Wrong guess: that leaders were badly chosen.** Only 4 of the 30 had a sibling that lost 0.3 cores less, and those 4 committed in 7.6 to 24 ms. The slowest lanes had two or three bad machines. A commit needs a follower too, and the better follower predicts its time as well as the leader does (correlations of 0.83 and 0.80).
+  So choosing leaders better would have gained little here. With three members on a bad majority, only doing less on those machines helps, or sending that lane's trades through another.
+- **The machines mostly wait, and yet threads queue.** With 2.9 cores idle, the sequencer's loop waits for a core 0.4 s for each second that it runs, and the replicas' loops 2 s for each. Twenty processes wake at the same tick, and a core that another tenant holds keeps its queue.
+- **The loop is the first to fill.** At 1M/s it was busy 87% of the time on the mean machine, followers included, and the epoch's stage went from 13 to 46 to 61 ms on every lane.
+
+### What to do, in order
+
+1. Fewer wake-ups and frames: replicas that share a process, and backups that trail. Half of the CPU is the kernel's, and the queues for cores are in every stage.
+2. The epoch's stage and the tick, which are 17.6 ms of the median trade's 28.8.
+3. Syncs that do not wait behind each other, since a bad machine's write takes 8 to 44 ms.
+4. Leaders, last.
+
+In the next run, put the generators on machines from which nothing is taken, or use more of them.

@@ -34,8 +34,10 @@ def thread_totals(pids: Path) -> Counter[str]:
     totals: Counter[str] = Counter()
     for file in pids.glob("*-*.pid"):
         with suppress(OSError):  # A node or a thread may end at any time.
-            for task in Path("/proc", file.read_text().strip(), "task").iterdir():
-                name = f"{file.name[:3]} {(task / 'comm').read_text().strip()}"
+            pid = file.read_text().strip()
+            for task in Path("/proc", pid, "task").iterdir():
+                thread = "loop" if task.name == pid else (task / "comm").read_text().strip()
+                name = f"{file.name[:3]} {thread}"
                 ran, waited, _ = map(int, (task / "schedstat").read_text().split())
                 totals.update({f"ran {name}": ran, f"waited {name}": waited})
     return totals

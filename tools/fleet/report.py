@@ -56,7 +56,8 @@ class Machine:
                 "leads epochs": self.share("epoch_leader"),
                 "sync ms": statistics.mean(it["log_sync_ms"] for it in loads),
                 "loop busy": statistics.mean(it["busy_share"] for it in loads),
-                "loop waits for a core": self.per_second("threads", "waited seq lockstep") / 1e9,
+                "loop waits for a core": self.per_second("threads", "waited seq loop") / 1e9,
+                "loop runs": self.per_second("threads", "ran seq loop") / 1e9,
                 "sequencer cores": self.per_second("threads", "ran seq") / 1e9,
                 "replicas' cores": self.per_second("threads", "ran rep") / 1e9,
             }
