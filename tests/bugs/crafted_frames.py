@@ -12,8 +12,11 @@ dashboard = cluster.grant("dashboard", "read-only")
 
 
 def hoard(node, filler):
-    links = [Link(cluster, node, dashboard, window=0) for _ in range(LINKS)]
-    for link in links:
+    links = []
+    for _ in range(LINKS):
+        # A node closes a connection that shows no token for 10 s, so each connects only when its turn comes.
+        link = Link(cluster, node, dashboard, window=0)
+        links.append(link)
         stream = link.open("/lockstep.v1.Lockstep/Pipeline")
         link.write(stream, grpc_frame(field(1, b"") * 30_000))
         time.sleep(0.1)
