@@ -28,7 +28,7 @@ use crate::{
     guard::{self, Denial, Errand},
     headers, http,
     http2::{SEND_BUFFER_BYTES, STREAM_WINDOW_BYTES},
-    quoting, revocation,
+    quoting, revocation, spelling,
     tenants::Tenancy,
 };
 
@@ -176,6 +176,7 @@ fn admit(
         return Err(no_room(site));
     }
     is_authorised?;
+    spelling::check(head)?;
     headers::check(head)?;
     let mut bytes = CALL_BYTES + header_bytes(head);
     if is_stream(head.uri.path()) {

@@ -229,18 +229,12 @@ impl<S: Send + Sync> FromRequest<S> for NoBody {
     }
 }
 
-/// The query string.
+/// The query string, which has passed [`spelling::check`](crate::spelling::check).
 pub struct Params<T>(pub T);
 
 impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Params<T> {
     type Rejection = Reply;
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Reply> {
-        // `Query` would replace such bytes, and so make different ids the same.
-        let query = parts.uri.query().unwrap_or_default();
-        if percent_encoding::percent_decode_str(query).decode_utf8().is_err() {
-            let message = "the query is not UTF-8: give such an id in a JSON body, as base64";
-            return Err(Reply::invalid(StatusCode::BAD_REQUEST, message.into()));
-        }
         match Query::try_from_uri(&parts.uri) {
             Ok(Query(params)) => Ok(Params(params)),
             Err(rejection) => Err(Reply::invalid(StatusCode::BAD_REQUEST, rejection.body_text())),

@@ -53,7 +53,8 @@ pub async fn serve(
             }
             link.poll_accept(context)
         });
-        let Some((request, reply)) = next.await.transpose()? else { return Ok(()) };
+        let Some((mut request, reply)) = next.await.transpose()? else { return Ok(()) };
+        connection.mark_fragment(&mut request, reply.stream_id().as_u32().into());
         let response = call::start(connection.clone(), with_body(request, &connection), encrypted);
         connection.spawn(respond(response, reply));
     }

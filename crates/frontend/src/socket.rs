@@ -1,4 +1,4 @@
-//! A client's socket as HTTP sees it, with four duties beyond moving bytes.
+//! A client's socket as HTTP sees it, with five duties beyond moving bytes.
 //!
 //! - It ends the connection's turn after [`TURN_BYTES`]. HTTP/2 reads all that it can before any
 //!   call runs, so this bounds both the wait of the thread's other connections and the memory that
@@ -6,13 +6,14 @@
 //! - It notes whether the client is taking what it is sent.
 //! - It follows the connection to another thread, so that the first thread is no longer woken for it.
 //! - It warns an HTTP/2 client that the connection will end. See [`Flow::must_warn`].
+//! - It shows what it reads to [`Fragments`].
 
 use std::{
     io::{self, IoSlice},
     os::fd::AsFd,
     pin::Pin,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
@@ -23,7 +24,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::backlog::Watched;
+use crate::{backlog::Watched, fragments::Fragments};
 
 /// The HTTP/2 library also limits the small frames that wait in it. Those of one turn stay below that.
 const TURN_BYTES: usize = 64 << 10;
@@ -44,6 +45,7 @@ pub struct Flow {
     /// answer a ping ahead of the calls that they have queued, and the library then takes those
     /// calls' frames for an error, which fails every open call. So the client is warned earlier.
     pub must_warn: AtomicBool,
+    pub fragments: Mutex<Fragments>,
 }
 
 pub struct Socket<Stream> {
@@ -62,8 +64,12 @@ impl<Stream: AsyncRead + Unpin> Socket<Stream> {
     pub async fn speaks_http2(&mut self) -> io::Result<bool> {
         let mut start = vec![0; HTTP2_START.len()];
         self.read_exact(&mut start).await?;
+        let is_http2 = start == HTTP2_START;
+        let mut fragments = Fragments::new(is_http2);
+        fragments.scan(&start)?;
+        *self.flow.fragments.lock().unwrap() = fragments;
         self.peeked = start;
-        Ok(self.peeked == HTTP2_START)
+        Ok(is_http2)
     }
 }
 
@@ -133,6 +139,7 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Socket<Stream> {
         let before = buffer.filled().len();
         let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
         self.flow.read_in_turn_bytes.store(read_bytes + buffer.filled().len() - before, Relaxed);
+        self.flow.fragments.lock().unwrap().scan(&buffer.filled()[before..])?;
         poll
     }
 }

@@ -25,7 +25,7 @@ fn with_header(node: &Fixture, method: &str, header: &str) -> (u16, Value) {
 }
 
 #[track_caller]
-fn assert_invalid((code, reply): (u16, Value), complaint: &str) {
+pub fn assert_invalid((code, reply): (u16, Value), complaint: &str) {
     assert_eq!((code, reply["reason"]["code"].as_str()), (400, Some("invalid")), "{reply}");
     assert!(reply["reason"]["message"].as_str().unwrap().contains(complaint), "{reply}");
 }
