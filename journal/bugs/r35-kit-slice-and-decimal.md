@@ -6,4 +6,4 @@
 - **Fix.** The build refuses a place that is written with a minus sign, and says what to write. It sends a `u64` to `decimal.unsigned`. The marketplace builds to the same bytes as before.
 - **Tried.** `isSigned(number)` evaluates the number a second time. A second parameter of `decimal` changes the code of modules that have no `u64`.
 - **Test.** `assemblyscript_kit_pitfalls`.
-- **What remains.** A place that turns out negative as the procedure runs is past the end, as documented. Counting from the end would silently change `slice(start, indexOf(" "))` where nothing is found.
+- **Later.** A place that turned out negative as the procedure ran was still past the end. It now [traps](r41-unsigned-debit.md#three-more-faults-of-the-kit). Counting from the end would silently change `slice(start, indexOf(" "))` where nothing is found.

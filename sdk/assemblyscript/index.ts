@@ -2,9 +2,11 @@
 //
 // Every class here is a number in disguise: a handle to something that the host holds. So nothing
 // here writes the module's memory, except where it says so, and a procedure that keeps to this kit
-// runs with no set-up at all.
+// runs with no set-up at all. For that, a function with optional parameters must be `@inline`: the
+// compiler would pass the number of arguments in a global.
 
 import * as abi from "./abi";
+import { __add, __mul } from "./checked";
 
 /** An immutable byte string: an argument, a key, a value or a result. */
 @unmanaged @final
@@ -36,13 +38,15 @@ export class Bytes {
     return abi.parse_number(this);
   }
 
-  /** Where an ASCII character first occurs at or after `start`, or -1. */
+  /** Where an ASCII character first occurs at or after `start`, or -1. Traps if `start` is negative. */
   @inline indexOf(character: string, start: i32 = 0): i32 {
+    assert(start >= 0, "`indexOf` got a negative place");
     return abi.find(this, character.charCodeAt(0), start);
   }
 
-  /** The bytes from `start` up to `end`, or as many of them as there are. A negative place is past the end. */
+  /** The bytes from `start` up to `end`, or as many of them as there are. Traps if a place is negative. */
   @inline slice(start: i32, end: i32 = i32.MAX_VALUE): Bytes {
+    assert((start | end) >= 0, "`slice` got a negative place");
     return abi.slice(this, start, end);
   }
 
@@ -103,6 +107,7 @@ export function decimal(number: i64): Bytes {
  * Up to eight fields of any bytes as one value, which `field` reads. They are stored as netstrings, such as
  * `3:ann,2:30,`, so joining two records gives a longer one.
  */
+@inline
 export function record(
   a: Bytes,
   b: Bytes = changetype<Bytes>(0),
@@ -113,7 +118,11 @@ export function record(
   g: Bytes = changetype<Bytes>(0),
   h: Bytes = changetype<Bytes>(0),
 ): Bytes {
-  const rest = changetype<i32>(b) ? record(b, c, d, e, f, g, h) : text("");
+  return netstrings(a, b, c, d, e, f, g, h);
+}
+
+function netstrings(a: Bytes, b: Bytes, c: Bytes, d: Bytes, e: Bytes, f: Bytes, g: Bytes, h: Bytes): Bytes {
+  const rest = changetype<i32>(b) ? netstrings(b, c, d, e, f, g, h, changetype<Bytes>(0)) : text("");
   return text("%:%,%", decimal(a.length), a, rest);
 }
 
@@ -264,7 +273,7 @@ export function now(): i64 {
 
 /**
  * Random numbers that no caller can predict. An abort undoes the payment for a roll, so make every check
- * before you roll. These are quicker than `Math.random()`, and one tells nothing of the next.
+ * before you roll. One number tells nothing of the next.
  */
 export namespace random {
   /** From 0 to `bound - 1`, each as likely as the others. Traps unless `bound` is positive. */
@@ -275,7 +284,7 @@ export namespace random {
   /** From `min` to `max`, both included, each as likely as the others. */
   @inline export function between(min: i64, max: i64): i64 {
     assert(min <= max, "the minimum is above the maximum");
-    const count = max - min + 1;
+    const count = unchecked(max - min + 1);
     if (count > 0) return min + abi.random_below(count);
     // The count has wrapped, so at least half of all numbers will do.
     let roll = abi.random();
@@ -301,18 +310,16 @@ export function check(condition: bool, message: string): void {
   if (!condition) reject(text(message));
 }
 
-/** `a + b`, but aborts with `overflow` instead of wrapping. */
+/** `a + b` in 64 bits. Like a plain `+`, it aborts with `overflow` instead of wrapping. */
+@inline
 export function checkedAdd(a: i64, b: i64): i64 {
-  const sum = a + b;
-  if (((a ^ sum) & (b ^ sum)) < 0) abi.overflow();
-  return sum;
+  return __add<i64>(a, b);
 }
 
-/** `a * b`, but aborts with `overflow` instead of wrapping. */
+/** `a * b` in 64 bits, likewise. */
+@inline
 export function checkedMul(a: i64, b: i64): i64 {
-  const product = a * b;
-  if (a == -1 ? b == i64.MIN_VALUE : a != 0 && product / a != b) abi.overflow();
-  return product;
+  return __mul<i64>(a, b);
 }
 
 export namespace decimal {

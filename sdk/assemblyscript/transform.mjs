@@ -1,21 +1,15 @@
 // @ts-check
 // Runs inside the compiler. It makes `== null` work on `Bytes`, checks the templates of `text`, the
-// arguments of `slice` and `indexOf`, and the types of procedures and keys, and the signs of
-// amounts, keeps functions' names for traps, and adds to the compiler's errors what to write instead.
+// arguments of `slice` and `indexOf`, and the types of procedures and keys, refuses `Math.random`,
+// keeps functions' names for traps, and adds to the compiler's errors what to write instead.
 
-import { createRequire } from "node:module";
-import { argv } from "node:process";
-import { URL, pathToFileURL } from "node:url";
-
-// npm links the kit into a project, so the compiler may not be found from this file.
-const compiler = createRequire(argv[1] ?? "").resolve("assemblyscript/package.json");
-/** @type {typeof import("assemblyscript")} */
-const asc = await import(new URL("dist/assemblyscript.js", pathToFileURL(compiler)).href);
+import { checkArithmetic } from "./arithmetic.mjs";
+import { asc, withoutParentheses } from "./compiler.mjs";
 
 /** @typedef {import("assemblyscript").Node} Node */
 
-const UNSIGNED_NEGATIVE =
-  "An unsigned number has no negative. Convert it first, as in -i64(price).";
+const PREDICTABLE =
+  "One number from Math.random() gives away the others. Use the kit's random.below(bound), random.between(min, max) or random.bits().";
 
 /** @type {[RegExp, string][]} */
 const ADVICE = [
@@ -40,33 +34,22 @@ const ADVICE = [
   ],
 ];
 
+checkArithmetic();
+
 export default class {
   /** @param {import("assemblyscript").Parser} parser */
   afterParse(parser) {
     const all = parser.sources.filter((it) => !it.isLibrary).map((it) => [...descendants(it)]);
-    parser.sources
-      .find((it) => it.internalPath === "~lib/number")
-      ?.statements.forEach(markUnsigned);
+    parser.sources.find((it) => it.internalPath === "~lib/number")?.statements.forEach(markU64);
     const exportedText = exportedNames(all, "text");
     const exportedDecimal = exportedUnlessOwn(all, "decimal");
-    const exportedSums = ["db", "checkedAdd", "checkedMul"].map((it) => exportedUnlessOwn(all, it));
     for (const nodes of all) {
       const names = importedNames(nodes, exportedText);
       const decimals = importedNames(nodes, exportedDecimal);
-      const sums = exportedSums.flatMap((it) => importedNames(nodes, it));
-      const takeAmounts = [
-        ...decimals,
-        ...sums.flatMap((it) => [it, `${it}.add`, `${it}.deposit`]),
-      ];
       for (const node of nodes) {
-        const isUnsignedDecimal =
-          node instanceof asc.CallExpression &&
-          isOneOf(decimals, node.expression) &&
-          !node.args.some(hasMinus);
         if (node instanceof asc.CallExpression) refuseWrongSearches(node);
-        if (node instanceof asc.CallExpression && isOneOf(takeAmounts, node.expression))
-          node.args.flatMap(termsWithinCasts).forEach(refuseUnsignedNegative);
-        if (isUnsignedDecimal) tellSign(node);
+        if (node instanceof asc.CallExpression && isOneOf(decimals, node.expression))
+          tellSign(node);
         if (node instanceof asc.BinaryExpression) compareAddresses(node);
         if (node instanceof asc.CallExpression && isOneOf(names, node.expression)) {
           const problem = problemWith(node.args[0], node.args.length - 1);
@@ -91,7 +74,10 @@ export default class {
    * @param {{ runPasses(passes: string[]): void }} module
    */
   afterCompile(module) {
-    const problems = [...this.program.instancesByName.values()].flatMap(misuseOfHandles);
+    const instances = this.program.instancesByName;
+    const problems = [...instances.values()].flatMap(misuseOfHandles);
+    if ([...instances.keys()].some((it) => /^~lib\/math\/NativeMathf?\.random$/.test(it)))
+      problems.push(PREDICTABLE);
     // The compiler prints the stack of what a hook throws, and no later diagnostics.
     if (problems.length > 0) throw Object.assign(new Error(), { stack: problems.join("\n") });
     if (!this.program.options.debugInfo) return;
@@ -240,69 +226,6 @@ function problemWith(template, parts) {
 }
 
 /**
- * An expression, and all that it is made of by parentheses and arithmetic.
- * @param {Node} node
- * @returns {Node[]}
- */
-function terms(node) {
-  const arithmetic = [asc.Token.Plus, asc.Token.Minus, asc.Token.Asterisk, asc.Token.Slash];
-  if (node instanceof asc.ParenthesizedExpression) return [node, ...terms(node.expression)];
-  if (node instanceof asc.TernaryExpression)
-    return [node, ...terms(node.ifThen), ...terms(node.ifElse)];
-  if (node instanceof asc.BinaryExpression && arithmetic.includes(node.operator))
-    return [node, ...terms(node.left), ...terms(node.right)];
-  return [node];
-}
-
-/**
- * @param {Node} node
- * @returns {node is import("assemblyscript").UnaryPrefixExpression}
- */
-function isNegation(node) {
-  return node instanceof asc.UnaryPrefixExpression && node.operator === asc.Token.Minus;
-}
-
-/**
- * @param {Node} node
- * @returns {Node[]}
- */
-function termsWithinCasts(node) {
-  return terms(node).flatMap((it) => {
-    if (it instanceof asc.AssertionExpression) return termsWithinCasts(it.expression);
-    const isCast = it instanceof asc.CallExpression && isOneOf(["i64"], it.expression);
-    return isCast ? it.args.flatMap(termsWithinCasts) : [it];
-  });
-}
-
-/**
- * Such a number keeps its sign, even if it is a `u64`.
- * @param {Node} node
- */
-function hasMinus(node) {
-  return terms(node).some((it) => "operator" in it && it.operator === asc.Token.Minus);
-}
-
-/**
- * The negative of a `u32` is a large `u32`, so a debit would become a credit. The build cannot mend
- * that, since the number may have wrapped already.
- * @param {Node} node
- */
-function refuseUnsignedNegative(node) {
-  const { Node } = asc;
-  const isProduct = node instanceof asc.BinaryExpression && node.operator === asc.Token.Asterisk;
-  const isQuotient = node instanceof asc.BinaryExpression && node.operator === asc.Token.Slash;
-  const isNegative = isNegation(node) && !(node.operand instanceof asc.LiteralExpression);
-  if (!isNegative && !((isProduct || isQuotient) && [node.left, node.right].some(isNegation)))
-    return;
-  const { range } = node;
-  const copy = Object.assign(Object.create(Object.getPrototypeOf(node)), node);
-  const error = builtin("ERROR", Node.createStringLiteralExpression(UNSIGNED_NEGATIVE, range));
-  const refused = Node.createCommaExpression([error, copy], range);
-  const isWrong = hasMethod(copy, isQuotient ? "isUnsigned" : "isShortUnsigned");
-  become(node, Node.createTernaryExpression(isWrong, refused, copy, range));
-}
-
-/**
  * @param {Node} node
  * @param {Node} other
  */
@@ -342,16 +265,14 @@ function tellSign(call) {
 }
 
 /**
- * Gives each unsigned type methods by which it can be known.
+ * Gives `u64` a method by which it can be known.
  * @param {Node} node
  */
-function markUnsigned(node) {
-  if (!(node instanceof asc.ClassDeclaration) || !/^U(\d+|size)$/.test(node.name.text)) return;
+function markU64(node) {
+  if (!(node instanceof asc.ClassDeclaration) || node.name.text !== "U64") return;
   const method = node.members.find((it) => it.name.text === "toString");
-  for (const mark of ["isUnsigned", node.name.text === "U64" ? "isU64" : "isShortUnsigned"]) {
-    const name = asc.Node.createIdentifierExpression(mark, node.range);
-    if (method) node.members.push(Object.assign(Object.create(method), { name }));
-  }
+  const name = asc.Node.createIdentifierExpression("isU64", node.range);
+  if (method) node.members.push(Object.assign(Object.create(method), { name }));
 }
 
 /**
@@ -365,7 +286,7 @@ function hasMethod(value, method) {
 }
 
 /**
- * A string's `slice(0, -1)` counts from the end, but the host takes a negative place for a large one.
+ * A string's `slice(0, -1)` counts from the end, but that of `Bytes` would trap.
  * And a string's `indexOf` finds any text, but the host one byte.
  * @param {import("assemblyscript").CallExpression} call
  */
@@ -376,11 +297,12 @@ function refuseWrongSearches({ expression: method, args, range }) {
   // It prints the source of the call.
   const error = builtin("ERROR", Node.createNullExpression(range));
   for (const [at, argument] of args.entries()) {
-    const bare = terms(argument).find((it) => !(it instanceof asc.ParenthesizedExpression));
+    const bare = withoutParentheses(argument);
+    const isNegated =
+      bare instanceof asc.UnaryPrefixExpression && bare.operator === asc.Token.Minus;
     const isLong = bare instanceof asc.StringLiteralExpression && !/^\p{ASCII}$/u.test(bare.value);
     const name = method.property.text;
-    if (!((name === "slice" && bare && isNegation(bare)) || (name === "indexOf" && isLong)))
-      continue;
+    if (!((name === "slice" && isNegated) || (name === "indexOf" && isLong))) continue;
     const refused = Node.createCommaExpression([error, argument], range);
     args[at] = Node.createTernaryExpression(isBytes, refused, argument, range);
   }

@@ -1,13 +1,19 @@
 """What a newcomer writes with either kit works, or the compiler says what to write."""
 
+import itertools
 import json
 import os
 import re
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
+
+import pytest
 
 from cluster import LOCKSTEP, ROOT, Json, eventually, running
 
+# The least that a new instance costs, for its first page of memory.
+NEW_INSTANCE_FUEL = 8192
 IMPORTS = 'import { Args, Bytes, db, decimal, record, text } from "lockstep";\n'
 ASSEMBLYSCRIPT = """
 export function nulls(args: Args): Bytes {
@@ -21,7 +27,7 @@ export function percent(args: Args): Bytes {
 }
 export function format(args: Args): Bytes {
   console.log(`formatting ${args[0]}`);
-  return text(`${args[0]} has ${7 * 6}% at ${Date.now()}, ${Math.random() < 1}`);
+  return text(`${args[0]} has ${7 * 6}% at ${Date.now()}`);
 }
 export function fields(args: Args): Bytes {
   db.put(args[0], record(args[1], text(""), decimal(-3)));
@@ -73,22 +79,29 @@ def attempt(project: Path, *arguments: str) -> Json:
     return answer
 
 
-def build(project: Path, source: str) -> "subprocess.CompletedProcess[str]":
+def build(project: Path, source: str, *flags: str) -> "subprocess.CompletedProcess[str]":
     (project / "index.ts").write_text(IMPORTS + source)
-    return subprocess.run(["npm", "run", "build"], cwd=project, capture_output=True, text=True)
+    return subprocess.run(
+        ["npm", "run", "build", "--", *flags], cwd=project, capture_output=True, text=True
+    )
 
 
-def test_assemblyscript(tmp_path: Path) -> None:
-    project = tmp_path / "game"
-    subprocess.check_call([LOCKSTEP, "new", project])
-    subprocess.check_call(["npm", "install", "--silent"], cwd=project)
+@pytest.fixture
+def project(tmp_path: Path) -> Path:
+    folder = tmp_path / "game"
+    subprocess.check_call([LOCKSTEP, "new", folder])
+    subprocess.check_call(["npm", "install", "--silent"], cwd=folder)
+    return folder
+
+
+def test_assemblyscript(project: Path) -> None:
     built = build(project, ASSEMBLYSCRIPT)
     assert built.returncode == 0, built.stderr
     assert attempt(project, "nulls", "k")["result"] == "absent"
     assert attempt(project, "nulls", "k", "--set", "k=v")["result"] == "v"
     assert attempt(project, "percent", "a%b")["result"] == "50% off for a%b, 100%"
     formatted = attempt(project, "format", "zoë", "--now", "9")
-    assert (formatted["result"], formatted["log"]) == ("zoë has 42% at 9, true", ["formatting zoë"])
+    assert (formatted["result"], formatted["log"]) == ("zoë has 42% at 9", ["formatting zoë"])
     for index, field in enumerate(["1:a,b", "", "-3"]):
         assert attempt(project, "fields", "k", "1:a,b", str(index))["result"] == field
     assert "that field" in attempt(project, "fields", "k", "a", "3")["reason"]["message"]
@@ -121,11 +134,114 @@ def test_assemblyscript(tmp_path: Path) -> None:
         ("", "(player: Bytes): Bytes { return player; }", "must take (args: Args)"),
         ("", "(args: Args): void { new Set<Bytes>().add(args[0]); }", "by content"),
         ("", "(args: Args): void { new Map<Bytes, i64>().set(args[0], 1); }", "by content"),
+        ("", "(args: Args): void { Math.random(); }", "random.below(bound)"),
+        ("const roll = Mathf.random;", "(args: Args): void { roll(); }", "random.below(bound)"),
         ('import * as kit from "lockstep";', '(args: Args): void { kit.text("{%}"); }', "not 0"),
         ('import { key } from "./names";', '(args: Args): void { key("{%}"); }', "not 0"),
     ]:
         failed = build(project, f"{before}export function f{procedure}")
         assert failed.returncode != 0 and advice in failed.stderr, (procedure, failed.stderr)
+
+
+def outcome(project: Path, *arguments: object) -> str:
+    answer = attempt(project, "--", *map(str, arguments))
+    return str(answer["result"] if "result" in answer else answer["reason"]["code"])
+
+
+@pytest.mark.parametrize("bits", [8, 16, 32, 64])
+def test_assemblyscript_arithmetic_is_exact_or_aborts(project: Path, bits: int) -> None:
+    ranges = {f"u{bits}": (0, 2**bits - 1), f"i{bits}": (-(2 ** (bits - 1)), 2 ** (bits - 1) - 1)}
+    forms: dict[str, Callable[[int, int], int]] = {
+        "a + b": lambda a, b: a + b,
+        "(a - b)": lambda a, b: a - b,
+        "a * b": lambda a, b: a * b,
+        "(a -= b)": lambda a, b: a - b,
+        "--a": lambda a, _: a - 1,
+        "(a++, a)": lambda a, _: a + 1,
+        "-a": lambda a, _: -a,
+        "a ** power": lambda a, _: a**3,
+    }
+    cases = list(enumerate(itertools.product(ranges, forms)))
+    procedures = [
+        f"export function f{number}(args: Args): Bytes {{"
+        f"let a = <{kind}>args[0].toNumber(), b = <{kind}>args[1].toNumber(), power: {kind} = 3;"
+        f"const c: {kind} = {form}; return decimal(c); }}"
+        for number, (kind, form) in cases
+    ]
+    built = build(project, "\n".join(procedures))
+    assert built.returncode == 0, built.stderr
+    for number, (kind, form) in cases:
+        low, high = ranges[kind]
+        edges = {it for it in (low, -1, 0, 1, 2, 2 ** (bits // 2), high) if low <= it}
+        for a, b in itertools.product(edges, edges if "b" in form else [0]):
+            exact = forms[form](a, b)
+            as_i64 = [(it + 2**63) % 2**64 - 2**63 for it in (a, b)]
+            right = str(exact) if low <= exact <= high else "overflow"
+            assert outcome(project, f"f{number}", *as_i64) == right, (kind, form, a, b)
+
+
+def test_assemblyscript_aborts_where_a_number_would_be_misread(project: Path) -> None:
+    outcomes = {
+        "decimal(db.add(args[0], -min(cost, 40)))": "overflow",
+        "decimal(db.add(args[0], cost * 100000000 * 2))": "overflow",
+        "decimal(db.add(args[0], u64.MAX_VALUE))": "overflow",
+        "decimal(cost = debit)": "overflow",
+        "decimal(list[0] -= 31)": "overflow",
+        "decimal(new Purse().coins--)": "overflow",
+        "decimal(db.add(args[0], -i64(cost)))": "-30",
+        "decimal(unchecked(cost - 60 + 60))": "30",
+        "decimal(<u8>debit)": "226",
+        "decimal(SIZE + Kind.A)": "1014",
+        "decimal(<i64>(1.5 * <f64>cost - 50))": "-5",
+        'text("a" + cost.toString())': "a30",
+        'args[0].slice(0, args[0].indexOf(":"))': "trap",
+        "args[0].slice(debit)": "trap",
+        'decimal(args[0].indexOf("c", debit))': "trap",
+        "args[0].slice(3, cost)": "ns",
+    }
+    source = (
+        "const SIZE = 4 * (1 + 2) + 10 ** 3; enum Kind { A = 1 + 1 } class Purse { coins: u32 }"
+    )
+    for number, expression in enumerate(outcomes):
+        source += f"""
+        export function f{number}(args: Args): Bytes {{
+          let cost: u32 = 30, debit = -30, list: u32[] = [30];
+          return {expression};
+        }}"""
+    built = build(project, source)
+    assert built.returncode == 0, built.stderr
+    assert {it: outcome(project, f"f{at}", "coins") for at, it in enumerate(outcomes)} == outcomes
+
+
+@pytest.mark.parametrize("target", ["release", "inlined"])
+def test_the_assemblyscript_kit_needs_no_new_instance(project: Path, target: str) -> None:
+    """It calls all of the kit but what is documented to use the module's memory."""
+    uses = [
+        "db.put(key, record(key)); record(key, key, key, key, key, key, key, key).field(7)",
+        'db.get(key); db.has(key); db.need(key, "no"); db.remove(key); console.log("line")',
+        "db.getNumber(key); db.getNumber(key, 1); db.add(key, 1); db.deposit(key, 1)",
+        "const rows = db.scan(prefix); rows.length; rows.key(0); rows.value(0)",
+        "db.range(prefix, 1); db.range(prefix, 1, key, true); db.rangeToWrite(prefix, 1)",
+        'timers.set("f0", key, now() + <i64>Date.now()); timers.cancel("f0", key)',
+        'text("a"); text("%%%%", key, key, key, key); padded(1, 3); decimal(u64.MAX_VALUE)',
+        "const buffer = new Buffer(); buffer.append(key); buffer.take().isName()",
+        'key.indexOf("/"); key.indexOf("/", 1); key.slice(1); key.slice(1, key.length)',
+        "random.below(2); random.between(1, 6); random.bits()",
+        'check(key != prefix, "same"); if (key == prefix) reject(key)',
+        "decimal(checkedAdd(args.length, checkedMul(args.length ** 2, decimal(2).toNumber())) - 1)",
+    ]
+    names = "Buffer, check, checkedAdd, checkedMul, now, padded, random, reject, timers"
+    source = f'import {{ {names} }} from "lockstep";'
+    for number, use in enumerate(uses):
+        source += f"""
+        export function f{number}(args: Args): void {{
+          const key = args[0], prefix = args[1]; {use};
+        }}"""
+    built = build(project, source, "--target", target)
+    assert built.returncode == 0, built.stderr
+    for number, use in enumerate(uses):
+        answer = attempt(project, f"f{number}", "{a}/k", "{a}/", "--set", "{a}/k=1")
+        assert "reason" not in answer and answer["fuel"] < NEW_INSTANCE_FUEL, (use, answer)
 
 
 def test_rust(tmp_path: Path) -> None:
@@ -145,8 +261,9 @@ def test_rust(tmp_path: Path) -> None:
         eventually(lambda: "5" in cluster.run("get", "--prefix", "{bell}"))
         assert cluster.run("get", "{rings}") == "1\n"
 
-    # A new instance alone would cost more.
-    assert attempt(project, "spend", "ann", "3", "--set", "{ann}/gems=10")["fuel"] < 8192
+    assert (
+        attempt(project, "spend", "ann", "3", "--set", "{ann}/gems=10")["fuel"] < NEW_INSTANCE_FUEL
+    )
     assert attempt(project, "spend", "ann")["reason"]["message"] == "wrong number of arguments"
     rows = ["--set", "{q}/a=3", "--set", "{q}/b=1", "--set", "{q}/c=2", "--set", "{q}/d=4"]
     ordered = attempt(project, "sort", "{q}/", "x" * 100_000, *rows)

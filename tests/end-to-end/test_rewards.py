@@ -20,8 +20,9 @@ export function clock(args: Args): Bytes {
   check(Date.now() == now(), "two clocks");
   return decimal(now());
 }
+// Modules that an earlier kit built import `seed` for `Math.random()`.
 export function fraction(args: Args): Bytes {
-  return decimal(<i64>(Math.random() * 1e15));
+  return decimal(<i64>(reinterpret<u64>(seed()) % 1000000000000000));
 }
 export function die(args: Args): Bytes {
   return decimal(random.between(1, 6));

@@ -27,7 +27,9 @@ struct Project {
 
 const ASSEMBLYSCRIPT: Project = Project {
     template: &files!("templates/assemblyscript": "index.ts", "README.md", "package.json", "tsconfig.json"),
-    kit: &files!("assemblyscript": "abi.ts", "asconfig.json", "index.ts", "package.json", "transform.mjs"),
+    kit: &files!("assemblyscript":
+        "abi.ts", "arithmetic.mjs", "asconfig.json", "checked.ts", "compiler.mjs", "index.ts",
+        "package.json", "transform.mjs"),
     ignored: "node_modules",
     build: "npm install && npm run build",
 };

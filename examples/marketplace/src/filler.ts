@@ -14,12 +14,12 @@ export function writeFiller(player: Bytes, bytes: i64): void {
   const start = words!.dataStart;
   const name = player.toArray();
   let state: u64 = 1;
-  for (let at = 0; at < name.length; at++) state = (state ^ name[at]) * STEP;
+  for (let at = 0; at < name.length; at++) state = unchecked((state ^ name[at]) * STEP);
 
   for (let part: i64 = 0; bytes > 0; part++, bytes -= VALUE_BYTES) {
     const size = <i32>min(bytes, VALUE_BYTES);
     for (let at = start, end = start + size; at < end; at += 8) {
-      state = state * STEP + 1;
+      state = unchecked(state * STEP + 1);
       store<u64>(at, state ^ (state >> 32));
     }
     db.put(text("{%}/pad/%", player, decimal(part)), Bytes.fromArray(words!.subarray(0, size)));

@@ -4,7 +4,7 @@
 `random.between` traps on a wide span; and a procedure that returns `true` or 1 answers with its
 first argument; `slice(0, -1)` keeps the last byte; `decimal` prints a large `u64` as negative;
 `indexOf` looks for the first character alone; and a debit of a `u32` is a credit. A negative result
-of `u64`s must keep its sign. A failed build counts as a fix.
+of `u64`s must keep its sign, or abort. A failed build counts as a fix.
 It needs `npm ci` in examples/marketplace.
 CONTROL=1 writes each in a way that works.
 """
@@ -45,7 +45,7 @@ CASES = {
         "ax",
     ),
     "unsigned": (
-        "Bytes { let n: u64 = 1; decimal(n--); n--; return decimal(n); }",
+        "Bytes { let n: u64 = 1; decimal(n--); unchecked(n--); return decimal(n); }",
         "Bytes { return text(u64.MAX_VALUE.toString()); }",
         "18446744073709551615",
     ),
@@ -76,6 +76,7 @@ CASES = {
     ),
     "number": ("i32 { return 1; }", "Bytes { return decimal(1); }", "1"),
 }
+MAY_OVERFLOW = {"difference", "debit"}
 MUST_BUILD = {"unsigned", "exported", "difference"}
 
 
@@ -109,6 +110,8 @@ with tempfile.TemporaryDirectory() as folder:
                 answer = json.loads(
                     run(BINARY, "try", "shop.wasm", "run", "axe", "axe", "--json").stdout
                 )
-                if answer.get("result") != right:
+                may_overflow = body == pitfall and name in MAY_OVERFLOW
+                has_overflowed = answer.get("reason", {}).get("code") == "overflow"
+                if answer.get("result") != right and not (may_overflow and has_overflowed):
                     wrong[name] = answer.get("result") or answer.get("reason")
 conclude(bool(wrong), f"wrong answers: {wrong}")

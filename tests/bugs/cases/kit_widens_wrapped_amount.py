@@ -4,8 +4,9 @@ The build widens an unsigned operand before it negates it. If that operand has i
 `cost - refund` does where the refund is larger, the negation used to wrap it back. Now a credit of
 30 is a debit of 4294967266. The build also takes a program's own `checkedAdd` and `decimal` for the
 kit's. CASE=debits has debits of a `u32` or `u64` that were credits.
-CASE=unseen has those that still are.
-A refused build counts as a fix, but not for the program's own functions.
+CASE=unseen has those that no check of the source can see.
+A refused build counts as a fix, but not for the program's own functions. So does an abort with
+`overflow`, but only for an amount that wraps.
 It needs `npm ci` in examples/marketplace. CONTROL=1 makes the amounts `i64`s.
 """
 
@@ -23,7 +24,7 @@ PROGRAM = f"""import {{ Args, Bytes, db, decimal }} from "lockstep";
 import * as own from "./own";
 export function run(args: Args): Bytes {{
   let cost: {SHORT} = 30, refund: {SHORT} = 60, long: {LONG} = 60;
-  const debit = -cost;
+  const debit = DEBIT;
   return decimal(db.add(args[0], AMOUNT));
 }}"""
 OWN = f"""export function checkedAdd(a: {SHORT}, b: {SHORT}): {SHORT} {{ return a + b; }}
@@ -33,6 +34,7 @@ REGRESSIONS = {
     "-debit": "30",
     "-(-cost)": "30",
     "own.checkedAdd(refund, -cost)": "30",
+    "own.checkedAdd(refund, cost)": "90",
     "own.decimal<u8>(3)": "1",
 }
 DEBITS = dict.fromkeys(["cost * -1", "i64(-cost)", "-long / 2"], "-30")
@@ -53,11 +55,13 @@ with tempfile.TemporaryDirectory() as folder:
     os.symlink("../lockstep", "node_modules/lockstep")
     Path("own.ts").write_text(OWN)
     for amount, right in CASES[os.environ.get("CASE") or None].items():
-        Path("index.ts").write_text(PROGRAM.replace("AMOUNT", amount))
+        debit = "-cost" if "debit" in amount else "cost"
+        Path("index.ts").write_text(PROGRAM.replace("AMOUNT", amount).replace("DEBIT", debit))
         flags = ["--config", "lockstep/asconfig.json", "-o", "shop.wasm"]
         if not run("node", COMPILER, "index.ts", *flags).returncode:
             answer = json.loads(run(BINARY, "try", "shop.wasm", "run", "coins", "--json").stdout)
-            if answer.get("result") != right:
+            has_overflowed = answer.get("reason", {}).get("code") == "overflow"
+            if answer.get("result") != right and not (has_overflowed and "-" in amount + debit):
                 wrong[amount] = answer.get("result") or answer.get("reason")
         elif amount.startswith("own."):
             wrong[amount] = "does not build"
