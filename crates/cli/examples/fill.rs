@@ -52,7 +52,7 @@ fn main() -> Result<()> {
         ensure!(!folder.exists(), "{} exists already", folder.display());
         let store = lockstep_node::make_founder(&cluster, name, &folder, &charter, ticket)?;
         if let NodeId::Replica(partition, _) = name {
-            let rows = fill(&store, partition, &cluster, &charter.genesis, &args)?;
+            let rows = fill(&store.data_dir(), partition, &cluster, &charter.genesis, &args)?;
             println!("{name}: {rows} rows");
         }
     }

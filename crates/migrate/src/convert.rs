@@ -143,8 +143,8 @@ fn write_small_files(
     tokens: Option<&Tokens>,
 ) -> anyhow::Result<PathBuf> {
     let (folder, ticket) = (new_folder(&node.folder), plan.tickets[&node.name]);
-    let data =
-        lockstep_node::make_founder(&plan.cluster, node.name, &folder, &plan.charter, ticket)?;
+    lockstep_node::make_founder(&plan.cluster, node.name, &folder, &plan.charter, ticket)?;
+    let data = folder.join("data");
     host.membership_of(&plan.cluster, node).write(&folder, Format::V13)?;
     // Otherwise a copy that is taken before the first start could not tell that it has moved.
     Membership::load(&folder, node.name)?.settle(Site::default(), &plan.cluster.nodes)?;

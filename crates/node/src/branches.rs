@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use lockstep_model::{Epoch, history::Branches, log::Branch};
 use lockstep_platform::threads;
-use lockstep_storage::sealed;
+use lockstep_storage::{files::shown, sealed};
 
 pub struct BranchesFile {
     path: PathBuf,
@@ -41,7 +41,7 @@ impl BranchesFile {
         self.stored = branches;
         threads::spawn("branches", move || {
             if let Err(error) = sealed::write(&path, &lines.concat()) {
-                tracing::warn!("cannot write {}: {error}", path.display());
+                tracing::warn!("cannot write {}: {error}", shown(&path).display());
             }
         });
     }

@@ -5,7 +5,7 @@ use std::{mem, path::PathBuf, thread::JoinHandle, time::Duration};
 
 use lockstep_model::Time;
 use lockstep_platform::threads;
-use lockstep_storage::{Folder, FolderError};
+use lockstep_storage::{Folder, FolderError, files::shown};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -29,7 +29,7 @@ impl Doubted {
     pub fn find(folder: &Folder) -> Result<Doubted, FolderError> {
         let copies = folder.doubted()?;
         for copy in &copies {
-            tracing::warn!("{} is kept until this node has caught up", copy.display());
+            tracing::warn!("{} is kept until this node has caught up", shown(copy).display());
         }
         Ok(Doubted { copies, served_at: None, next_review: Time::default(), deletion: None })
     }
@@ -47,8 +47,10 @@ impl Doubted {
         self.deletion = Some(threads::spawn("doubted", move || {
             for copy in copies {
                 match Folder::delete_doubted(&copy) {
-                    Ok(()) => tracing::info!("caught up, and deleted {}", copy.display()),
-                    Err(error) => tracing::warn!("cannot delete {}: {error}", copy.display()),
+                    Ok(()) => tracing::info!("caught up, and deleted {}", shown(&copy).display()),
+                    Err(error) => {
+                        tracing::warn!("cannot delete {}: {error}", shown(&copy).display())
+                    }
                 }
             }
         }));

@@ -57,7 +57,7 @@ impl Record {
         };
         let record: Option<Record> = sealed::read_doubled(&path)
             .and_then(|text| text.map(parse).transpose())
-            .map_err(|cause| NodeError::Founding { path, cause })?;
+            .map_err(|cause| NodeError::Founding { path: files::shown(&path), cause })?;
         Ok(record.filter(|it| pin.is_none() || it.founding == pin).unwrap_or_default())
     }
 

@@ -6,6 +6,7 @@
 use std::{
     io::{self, Read, Write},
     net::TcpStream,
+    path::Path,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -31,22 +32,23 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Says whether the folder has taken up a claim, with which its node must start again.
 pub fn recall(cluster: &ClusterFile, options: &NodeOptions) -> Result<bool, NodeError> {
     let NodeOptions { name, folder, .. } = options;
-    let data = folder.join("data");
-    let is_empty = || {
-        (!data.exists() || has_never_joined(folder, &data))
+    let is_empty = |folder: &Path, data: &Path| {
+        (!data.exists() || has_never_joined(folder, data))
             && Membership::load(folder, *name).is_ok_and(|it| it.known.site().is_none())
     };
-    let Some(pin) = cluster.founding.filter(|_| is_empty()) else { return Ok(false) };
+    let Some(pin) = cluster.founding.filter(|_| is_empty(folder, &folder.join("data"))) else {
+        return Ok(false);
+    };
     let Ok(Some((claim, site))) = ask_peers(cluster, options, pin) else { return Ok(false) };
     if cluster.node(*name) == Some(&claim.node)
         || !leads_here(&claim.node, options).unwrap_or(false)
     {
         return Ok(false);
     }
-    let _lock = open_folder(cluster, options)?;
-    if is_empty() {
+    let folder = open_folder(cluster, options)?;
+    if is_empty(folder.path(), &folder.data_dir()) {
         tracing::info!("{name} has lost its folder, and its peers know it at {}", claim.node.api);
-        Membership::load(folder, *name)?.settle_with(claim, site, &cluster.nodes)?;
+        Membership::load(folder.path(), *name)?.settle_with(claim, site, &cluster.nodes)?;
     }
     Ok(true)
 }
@@ -58,7 +60,7 @@ fn ask_peers(
 ) -> Result<Option<(Replacement, Site)>, NodeError> {
     let (name, mut reactor) = (options.name, Reactor::new()?);
     let (membership, unused) =
-        (Membership::load(&options.folder, name)?, address::listen("127.0.0.1:0")?);
+        (Membership::load(&options.folder, name)?.in_memory(), address::listen("127.0.0.1:0")?);
     let mut transport =
         Transport::new(Arc::new(cluster.clone()), name, membership, unused, &reactor)?;
     if let Protection::Secure(certs) = &options.protection {

@@ -14,6 +14,7 @@ mod branches;
 mod doubted;
 mod drain;
 mod eras;
+mod folder_watch;
 mod forgotten_claim;
 mod format_watch;
 mod founders_note;

@@ -19,7 +19,7 @@ use lockstep_storage::{Folder, FolderError, Identity};
 use crate::{
     Invitation,
     backup::Uploader,
-    eras, forgotten_claim,
+    eras, folder_watch, forgotten_claim,
     founders_note::Seniority,
     founding,
     listen::{Listen, await_names, listen, local_addresses},
@@ -141,7 +141,7 @@ pub struct Node {
     pub provenance: Provenance,
     /// Set as a sequencer's core ends, if that knows what it has promised.
     pub seniority: Option<Seniority>,
-    pub folder: Folder,
+    pub folder: Arc<Folder>,
     pub reactor: Reactor,
     pub transport: Transport,
     pub commands: Arc<Commands>,
@@ -160,6 +160,7 @@ pub fn run_node(
     cluster_path: &Path,
     options: &NodeOptions,
 ) -> Result<Option<NodeOptions>, NodeError> {
+    folder_watch::await_volume(options);
     match run_at_known_address(cluster, cluster_path, options) {
         Err(
             NodeError::UnknownNode(_)
@@ -185,16 +186,20 @@ fn run_at_known_address(
     let tls = protect(options, [&api, &peers])?;
     let claimed = claimed_address(cluster, options)?.map(|claim| claim.node);
     claimed.iter().try_for_each(|claimed| check_host(options, claimed))?;
-    let folder = open_folder(cluster, options)?;
+    let folder = Arc::new(open_folder(cluster, options)?);
+    let membership = membership(cluster, options, folder.path())?;
+    if addresses_to_listen_on(cluster, options, &membership)? != local {
+        return Ok(Some(folder_watch::after_replacement(options)));
+    }
 
     tracing::info!("{name} of cluster {} serves clients at {}", cluster.id, api.local_addr()?);
-    let mut record = founding::Record::open(&options.folder, &folder.data_dir())?;
+    let mut record = founding::Record::open(folder.path(), &folder.data_dir())?;
     let founding = cluster.founding.filter(|&pin| !record.awaits_other_than(pin));
-    let era = eras::Record::read(&options.folder, founding)?.era;
+    let era = eras::Record::read(folder.path(), founding)?.era;
     let cluster = Arc::new(ClusterFile { era, founding, ..cluster.clone() });
     let reactor = Reactor::new()?;
     let commands = Commands::new(reactor.inbox());
-    let membership = membership(&cluster, options)?;
+    folder_watch::start(Arc::downgrade(&folder), commands.clone());
     let known = membership.known.clone();
     let provenance = Provenance {
         incarnation: membership.fence.mine(),
@@ -215,7 +220,7 @@ fn run_at_known_address(
         if let Some(warning) = tls.expiry.warning(SystemTime::now()) {
             tracing::warn!("{name}: {warning}");
         }
-        let keyring = Keyring::open(&options.folder, &tls, reactor.inbox());
+        let keyring = Keyring::open(folder.path(), &tls, reactor.inbox());
         let (tls, host) =
             (LiveIdentity::from(tls), claimed.map(|it| address::host_of(&it.api).into()));
         tls.follow(certs.clone(), name, host, keyring.clone());
@@ -253,18 +258,22 @@ fn run_at_known_address(
         history,
         shape,
     };
-    let era = match serve(&mut node, record, cluster_path, options, publish) {
-        Err(NodeError::Restart(era)) => era,
-        result => return result.map(|()| None),
+    let again = match serve(&mut node, record, cluster_path, options, publish) {
+        _ if node.folder.is_replaced() => Some(folder_watch::after_replacement(options)),
+        Err(NodeError::Restart(era)) => {
+            era.iter().try_for_each(|era| eras::leave(&node, Era::clone(era)))?;
+            let is_joining =
+                options.is_joining && era.is_some_and(|it| !it.topology().contains(name));
+            let Provenance { trust_disk, adopt_log, .. } = node.provenance;
+            Some(NodeOptions { trust_disk, adopt_log, is_joining, ..options.clone() })
+        }
+        result => result.map(|()| None)?,
     };
-    era.iter().try_for_each(|era| eras::leave(&node, Era::clone(era)))?;
-    if !signals.allow_restart() {
+    let again = again.filter(|_| signals.allow_restart());
+    if again.is_none() {
         tracing::info!("{name} stops, as it was asked to");
-        return Ok(None);
     }
-    let is_joining = options.is_joining && era.is_some_and(|it| !it.topology().contains(name));
-    let Provenance { trust_disk, adopt_log, .. } = node.provenance;
-    Ok(Some(NodeOptions { trust_disk, adopt_log, is_joining, ..options.clone() }))
+    Ok(again)
 }
 
 fn serve(
@@ -277,7 +286,6 @@ fn serve(
     let name = node.name;
     let Some(founding) = founding::join(node, record, cluster_path, options.is_joining, publish)?
     else {
-        tracing::info!("{name} stops, as it was asked to");
         return Ok(());
     };
     let mut damage = replica::Damage::default();
@@ -293,7 +301,7 @@ fn serve(
         };
         let Err(NodeError::Fault(fault @ (Fault::Corrupt(_) | Fault::Superseded(_)))) = result
         else {
-            return result.inspect(|()| tracing::info!("{name} stops, as it was asked to"));
+            return result;
         };
         tracing::error!("{fault}. {name} sets its data aside, and will catch up from its peers");
         node.folder.set_data_aside()?;
@@ -302,20 +310,23 @@ fn serve(
     }
 }
 
-/// Makes an empty `folder` that of a founder, which needs no `lockstep init`. Returns where a replica's
-/// store must be built, if the charter's genesis is on filled stores.
+/// Makes an empty `folder` that of a founder, which needs no `lockstep init`. If the charter's genesis is on
+/// filled stores, the caller must build a replica's store in the folder.
 pub fn make_founder(
     cluster: &ClusterFile,
     name: NodeId,
     folder: &Path,
     charter: &Charter,
     ticket: Ticket,
-) -> Result<PathBuf, NodeError> {
+) -> Result<Folder, NodeError> {
     assert!(charter.has_founder(ticket), "{name} is not in the charter");
     let opened = Folder::open(folder, &identity(cluster, name))?;
+    if !founding::has_never_joined(opened.path(), &opened.data_dir()) {
+        return Err(FolderError::Io(folder.into(), io::ErrorKind::DirectoryNotEmpty.into()).into());
+    }
     opened.stamp().settle(charter.genesis.format)?;
-    founding::Record::of_founder(folder, charter.clone(), ticket)?;
-    Ok(opened.data_dir())
+    founding::Record::of_founder(opened.path(), charter.clone(), ticket)?;
+    Ok(opened)
 }
 
 /// Whether [`run_node`] could have its ports and its folder now. Changes nothing.
@@ -376,7 +387,8 @@ fn open_to_claim(
     protect(options, ports.each_ref())?;
     check_host(options, node)?;
     let folder = open_folder(cluster, options)?;
-    Ok((folder, Membership::load(&options.folder, options.name)?))
+    let membership = Membership::load(folder.path(), options.name)?;
+    Ok((folder, membership))
 }
 
 /// No cluster file names a replacement's host, so a certificate can easily lack it.
@@ -400,8 +412,12 @@ pub fn claimed_address(
 }
 
 /// What the folder knows of machines, if it may run with this cluster file. Changes nothing.
-fn membership(cluster: &ClusterFile, options: &NodeOptions) -> Result<Membership, NodeError> {
-    let mut membership = Membership::load(&options.folder, options.name)?;
+fn membership(
+    cluster: &ClusterFile,
+    options: &NodeOptions,
+    folder: &Path,
+) -> Result<Membership, NodeError> {
+    let mut membership = Membership::load(folder, options.name)?;
     membership.claim_lease = options.claim_lease;
     membership.check_mine()?;
     membership.follow(&cluster.nodes)?;
@@ -410,9 +426,16 @@ fn membership(cluster: &ClusterFile, options: &NodeOptions) -> Result<Membership
 
 /// Gives the addresses to listen on. If the node is running already, the folder gives a clearer error than they would.
 fn check_folder(cluster: &ClusterFile, options: &NodeOptions) -> Result<NodeEntry, NodeError> {
+    Folder::check(&options.folder, &identity(cluster, options.name))?;
+    addresses_to_listen_on(cluster, options, &membership(cluster, options, &options.folder)?)
+}
+
+fn addresses_to_listen_on(
+    cluster: &ClusterFile,
+    options: &NodeOptions,
+    membership: &Membership,
+) -> Result<NodeEntry, NodeError> {
     let name = options.name;
-    Folder::check(&options.folder, &identity(cluster, name))?;
-    let membership = membership(cluster, options)?;
     let node = membership.known.find(name, cluster).ok_or(NodeError::UnknownNode(name))?;
     Ok(local_addresses(&node, options.listen))
 }

@@ -57,8 +57,11 @@ impl RecordsFile {
         match codec::decode::<(Records, Digest)>(&stored) {
             Ok((records, checksum)) if checksum == self.checksum(&records) => Ok(records),
             _ => {
-                let path = self.path.display();
-                tracing::warn!("{path} is damaged, and will be rebuilt from the sequencers");
+                let path = files::shown(&self.path);
+                tracing::warn!(
+                    "{} is damaged, and will be rebuilt from the sequencers",
+                    path.display()
+                );
                 Ok(Records::default())
             }
         }

@@ -10,7 +10,7 @@ use std::{
 
 use lockstep_platform::threads;
 use lockstep_sequencer::Sequencer;
-use lockstep_storage::sealed;
+use lockstep_storage::{files::shown, sealed};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::rollback_guard::BOOT_ID;
@@ -46,7 +46,7 @@ impl WallClock {
             let (path, text) = (self.path.clone(), format!("{}{boot_ms}\n", self.boot_id));
             threads::spawn("clock", move || {
                 if let Err(error) = sealed::write(&path, &text) {
-                    tracing::warn!("cannot write {}: {error}", path.display());
+                    tracing::warn!("cannot write {}: {error}", shown(&path).display());
                 }
             });
         }

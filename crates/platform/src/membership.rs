@@ -26,7 +26,10 @@ use lockstep_membership::{
 };
 pub use lockstep_model::Incarnation;
 use lockstep_model::{Digest, NodeId, store::Fault};
-use lockstep_storage::{files::disk_fault, sealed};
+use lockstep_storage::{
+    files::{disk_fault, shown},
+    sealed,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterFile, NodeEntry};
@@ -263,7 +266,7 @@ pub struct Membership {
     /// The claim to this node's name in the first news that such a folder has heard.
     forgotten: Option<Incarnation>,
     process: u64,
-    path: PathBuf,
+    path: Option<PathBuf>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -299,7 +302,7 @@ impl Membership {
         let (Stored { is_applying_again, has_been_heard, record, layout }, is_whole) =
             sealed::inspect_doubled(&path)
                 .and_then(|found| found.map_or(Ok((Stored::default(), true)), parse))
-                .map_err(|cause| MembershipError::Unreadable { path: path.clone(), cause })?;
+                .map_err(|cause| MembershipError::Unreadable { path: shown(&path), cause })?;
         let mut membership = Membership {
             fence: Fence::restore(me, record),
             known: Replacements::default(),
@@ -314,10 +317,15 @@ impl Membership {
             is_blank: layout.is_none(),
             forgotten: None,
             process: crate::entropy(),
-            path,
+            path: Some(path),
         };
         membership.set_layout(layout);
         Ok(membership)
+    }
+
+    /// For a process that has not locked the folder, and so must store nothing. It must promise nothing either.
+    pub fn in_memory(self) -> Membership {
+        Membership { path: None, ..self }
     }
 
     /// Takes in the cluster file with which the folder starts. Stores nothing yet, since the node may
@@ -475,8 +483,10 @@ impl Membership {
             record: self.fence.record(),
             layout: self.layout().cloned(),
         };
-        sealed::write_doubled(&self.path, &toml::to_string(&stored).expect("it is plain TOML"))
-            .map_err(disk_fault(&self.path))?;
+        if let Some(path) = &self.path {
+            sealed::write_doubled(path, &toml::to_string(&stored).expect("it is plain TOML"))
+                .map_err(disk_fault(path))?;
+        }
         (self.stored_layout, self.needs_storing) = (stored.layout, false);
         Ok(())
     }

@@ -235,7 +235,10 @@ impl ChangeFiles {
             let state = &mut *self.state();
             // Unless it has been trimmed meanwhile.
             if !is_sound && state.segments.contains_key(&first) {
-                tracing::error!("{} is damaged: a sibling must supply its changes", path.display());
+                tracing::error!(
+                    "{} is damaged: a sibling must supply its changes",
+                    files::shown(&path).display()
+                );
                 self.cut(state, first, Position::MAX)?;
             }
         }

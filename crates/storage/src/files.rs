@@ -17,6 +17,8 @@ use std::{
 
 use lockstep_model::store::Fault;
 
+pub use crate::locked_dir::shown;
+
 /// The mode that leaves a file's permissions to the umask.
 pub const USUAL_MODE: u32 = 0o666;
 /// The rights of a file's group, and of the users who are neither in that nor its owner.
@@ -109,7 +111,12 @@ pub(crate) fn remove_dir_if_present(dir: &Path) -> io::Result<()> {
 
 /// Turns an I/O error on `path` into a fault.
 pub fn disk_fault(path: &Path) -> impl Fn(io::Error) -> Fault {
-    move |error| Fault::Disk(format!("{}: {error}", path.display()))
+    move |error| Fault::Disk(format!("{}: {error}", shown(path).display()))
+}
+
+/// The fault for a file that is not as it was written.
+pub(crate) fn damage(path: &Path, why: impl std::fmt::Display) -> Fault {
+    Fault::Corrupt(format!("{}: {why}", shown(path).display()))
 }
 
 /// Reads what the kernel has cached of a part of a file, without waiting for the disk.

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::ensure;
 use lockstep_model::NodeId;
-use lockstep_storage::{Folder, files};
+use lockstep_storage::{Folder, LockedDir, files};
 
 use crate::{migrate::kept_in, output::note};
 
@@ -25,9 +25,10 @@ pub fn was_used(folder: &Path) -> bool {
 
 /// Deletes a folder that is locked and has the node's identity. A link or a mount point is only emptied,
 /// and what a migration has kept stays.
-pub fn erase(folder: &Path) -> io::Result<()> {
-    let (data, shown) = (folder.join(DATA), folder.display());
-    if holds_another_node(folder)? {
+pub fn erase(locked: &LockedDir) -> io::Result<()> {
+    let (folder, name) = (locked.path(), files::shown(locked.path()));
+    let (data, shown) = (folder.join(DATA), name.display());
+    if holds_another_node(&name)? {
         note(format_args!("{shown} stays, since a link of another node leads into it"));
         return Ok(());
     }
@@ -103,7 +104,7 @@ fn erase_beside_data(folder: &Path) -> io::Result<usize> {
 /// The identity goes last, since a node refuses a folder that holds anything and has none.
 fn remove_emptied(folder: &Path) -> io::Result<()> {
     fs::remove_file(folder.join(IDENTITY))?;
-    fs::remove_dir(folder).or_else(|error| match error.kind() {
+    fs::remove_dir(files::shown(folder)).or_else(|error| match error.kind() {
         // A link, a mount point, or a folder with `lost+found`.
         ErrorKind::NotADirectory | ErrorKind::ResourceBusy | ErrorKind::DirectoryNotEmpty => Ok(()),
         _ => Err(error),

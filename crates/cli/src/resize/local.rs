@@ -7,7 +7,7 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File},
+    fs,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -17,6 +17,7 @@ use lockstep_client::{Client, Credentials, Options};
 use lockstep_model::{Config, NodeId, Topology};
 use lockstep_node::{NodeError, NodeOptions, Protection, check_node};
 use lockstep_platform::{Certs, ClusterFile};
+use lockstep_storage::LockedDir;
 use tokio::time::{Instant, sleep};
 
 use super::{Operator, POLL_INTERVAL, TURN_TIMEOUT, erase, read_config};
@@ -71,13 +72,13 @@ impl Operator {
     fn erase_unneeded(
         &self,
         local: &LocalCluster,
-        mut stopped: Vec<(NodeId, File)>,
+        mut stopped: Vec<(NodeId, LockedDir)>,
         config: &Config,
     ) -> anyhow::Result<()> {
         stopped.retain(|&(name, _)| !self.is_needed(name, config));
-        for (name, _folder_lock) in stopped {
+        for (name, locked) in stopped {
             let folder = local.options(name).folder;
-            erase::erase(&folder).with_context(|| format!("cannot delete {}", folder.display()))?;
+            erase::erase(&locked).with_context(|| format!("cannot delete {}", folder.display()))?;
             if config.is_adding(name) {
                 erase::ensure_no_store(&folder)?;
             }
@@ -171,7 +172,7 @@ impl LocalCluster {
     }
 
     /// Locks the folders of the nodes that the file does not list. An interrupted command may have left some long ago.
-    async fn lock_unlisted(&self, file: &ClusterFile) -> anyhow::Result<Vec<(NodeId, File)>> {
+    async fn lock_unlisted(&self, file: &ClusterFile) -> anyhow::Result<Vec<(NodeId, LockedDir)>> {
         let entries = fs::read_dir(&self.dir)?.flatten();
         let names = entries.filter_map(|it| it.file_name().to_str()?.parse::<NodeId>().ok());
         let mut stopped = Vec::new();
@@ -192,11 +193,11 @@ impl LocalCluster {
         file: &ClusterFile,
         name: NodeId,
         deadline: Instant,
-    ) -> Option<File> {
+    ) -> Option<LockedDir> {
         let options = self.options(name);
         while erase::was_used(&options.folder) {
             if !matches!(check_node(file, &options), Err(NodeError::Folder(_)))
-                && let Ok(lock) = up::lock(&options.folder)
+                && let Ok(lock) = LockedDir::lock(&options.folder)
             {
                 return Some(lock);
             } else if Instant::now() >= deadline {

@@ -1,10 +1,11 @@
 //! The folders of this host's nodes, while they are being filled.
 //!
 //! They are filled in place, since each may be a volume of its own. A *mark* beside them lists them until all are
-//! done. No node starts while it is there, and the next restore empties the folders that it lists.
+//! done, with the founding that they are filled for. No node starts while it is there, and the next restore empties the
+//! folders that it lists.
 //!
-//! Invariant: a folder that a node has run on, or that was migrated, is never changed. The operator may have put one
-//! back since the mark was written.
+//! Invariant: a folder that a node has run on, or that a migration or another restore has filled, is never changed. The
+//! operator may have put one back, or mounted one, since the mark was written.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,25 +14,33 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
-use lockstep_membership::founding::Charter;
+use anyhow::{Context, Result, bail, ensure};
+use lockstep_membership::{
+    founding::{Charter, Founding},
+    layout::Site,
+};
 use lockstep_model::{NodeId, PartitionId, catalog::Catalog};
 use lockstep_platform::{
     Certs, ClusterFile,
+    membership::Membership,
     security::{Identity, Keyring},
 };
-use lockstep_storage::files;
+use lockstep_storage::{Folder, LockedDir, files};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::{partition_of, tokens};
 use crate::migrate::kept_in;
 
 const MARK: &str = "restoring";
+const FOUNDING: &str = "founding ";
 const DATA: &str = "data";
 
 /// Unless it is finished, dropping it undoes all.
 pub struct Folders {
     dir: PathBuf,
     names: Vec<NodeId>,
+    founding: Option<Founding>,
+    opened: BTreeMap<NodeId, Folder>,
     has_made_dir: bool,
     is_finished: bool,
     _lock: File,
@@ -49,24 +58,31 @@ pub fn refuse_unfinished(dir: &Path) -> Result<()> {
 
 impl Folders {
     pub fn claim(dir: &Path, names: Vec<NodeId>) -> Result<Folders> {
+        // Each node takes a few descriptors, and one host may have hundreds of nodes.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
         let claim = || {
             let has_made_dir = !dir.exists();
             files::create_dir(dir)?;
             let _lock = crate::up::lock(dir)?;
             let unfinished = fs::read_to_string(dir.join(MARK)).unwrap_or_default();
             let listed = || unfinished.lines().filter(|name| name.parse::<NodeId>().is_ok());
-            listed().try_for_each(|name| refuse_used(&dir.join(name)))?;
-            listed().try_for_each(|name| empty(&dir.join(name)))?;
+            let founding =
+                unfinished.lines().find_map(|it| it.strip_prefix(FOUNDING)?.parse().ok());
+            let lock = |name| Unused::lock(&dir.join(name), founding).transpose();
+            let unused: Vec<_> = listed().filter_map(lock).collect::<Result<_>>()?;
+            unused.into_iter().try_for_each(Unused::empty)?;
             for name in &names {
-                let is_empty = contents(&dir.join(name.to_string()))?.is_empty();
+                let folder = dir.join(name.to_string());
+                let is_empty = contents(&folder, Some(&folder.join(DATA)))?.is_empty();
                 ensure!(
                     is_empty,
                     "its folder {name} is not empty. Move that away, or use another --dir"
                 );
             }
-            let mark = String::from_iter(names.iter().map(|name| format!("{name}\n")));
-            files::replace(&dir.join(MARK), "tmp", files::USUAL_MODE, mark.as_bytes())?;
-            Ok(Folders { dir: dir.into(), names, has_made_dir, is_finished: false, _lock })
+            write_mark(dir, &names, None)?;
+            let (dir, founding, opened) = (dir.into(), None, BTreeMap::new());
+            Ok(Folders { dir, names, founding, opened, has_made_dir, is_finished: false, _lock })
         };
         claim().with_context(|| format!("cannot use {}", dir.display()))
     }
@@ -81,7 +97,7 @@ impl Folders {
 
     /// Makes each a founder's, and gives the places of each partition's stores.
     pub fn found(
-        &self,
+        &mut self,
         cluster: &ClusterFile,
         charter: &Charter,
     ) -> Result<BTreeMap<PartitionId, Vec<PathBuf>>> {
@@ -89,24 +105,38 @@ impl Folders {
             charter.founders.len() == cluster.nodes.len(),
             "the first host had another cluster file"
         );
+        self.founding = Some(charter.founding());
+        write_mark(&self.dir, &self.names, self.founding)?;
         let (mut stores, all) =
             (BTreeMap::<_, Vec<_>>::new(), cluster.topology().nodes().zip(&charter.founders));
         for (name, &ticket) in all.filter(|(name, _)| self.names.contains(name)) {
-            refuse_used(&self.of(name))?;
-            let data = lockstep_node::make_founder(cluster, name, &self.of(name), charter, ticket)?;
-            partition_of(name)
-                .into_iter()
-                .for_each(|it| stores.entry(it).or_default().push(data.clone()));
+            Unused::lock(&self.of(name), None)?;
+            let folder =
+                lockstep_node::make_founder(cluster, name, &self.of(name), charter, ticket)?;
+            // Otherwise a copy that is taken before the first start could not tell that it has moved.
+            Membership::load(folder.path(), name)?.settle(Site::default(), &cluster.nodes)?;
+            if let Some(partition) = partition_of(name) {
+                stores.entry(partition).or_default().push(folder.data_dir());
+            }
+            self.opened.insert(name, folder);
         }
         Ok(stores)
     }
 
     pub fn give_tokens(&self, certs: &Certs, catalog: &Catalog) -> Result<()> {
         let Some(table) = tokens::table_in(catalog)? else { return Ok(()) };
-        for &name in &self.names {
-            Keyring::store(&self.of(name), &Identity::load_without_root(certs, name)?, &table)?;
+        for (&name, folder) in &self.opened {
+            Keyring::store(folder.path(), &Identity::load_without_root(certs, name)?, &table)?;
         }
         Ok(())
+    }
+
+    /// Fails if the nodes would not find what has been filled, as after a mount.
+    pub fn check_in_place(&self) -> Result<()> {
+        let Some((&name, _)) = self.opened.iter().find(|(_, it)| it.is_replaced()) else {
+            return Ok(());
+        };
+        bail!("another folder has taken the place of {}: run this again", self.of(name).display())
     }
 
     pub fn finish(&mut self) -> io::Result<()> {
@@ -118,44 +148,72 @@ impl Folders {
 
 impl Drop for Folders {
     fn drop(&mut self) {
-        if !self.is_finished && self.names.iter().all(|&name| empty(&self.of(name)).is_ok()) {
+        self.opened.clear();
+        let empty =
+            |&name| Unused::lock(&self.of(name), self.founding)?.map_or(Ok(()), Unused::empty);
+        if !self.is_finished && self.names.iter().try_for_each(empty).is_ok() {
             _ = self.finish();
             _ = self.has_made_dir.then(|| fs::remove_dir(&self.dir));
         }
     }
 }
 
+fn write_mark(dir: &Path, names: &[NodeId], founding: Option<Founding>) -> io::Result<()> {
+    let names = names.iter().map(|name| format!("{name}\n"));
+    let mark = String::from_iter(names.chain(founding.map(|it| format!("{FOUNDING}{it}\n"))));
+    files::replace(&dir.join(MARK), "tmp", files::USUAL_MODE, mark.as_bytes())
+}
+
 /// What a node's folder holds, but for what an empty volume may have.
-fn contents(folder: &Path) -> io::Result<Vec<PathBuf>> {
+fn contents(folder: &Path, data: Option<&Path>) -> io::Result<Vec<PathBuf>> {
     let mut all = Vec::new();
-    for dir in [folder, &folder.join(DATA)].into_iter().filter(|dir| dir.exists()) {
+    for dir in [Some(folder), data].into_iter().flatten().filter(|dir| dir.exists()) {
         all.extend(files::list(dir)?);
     }
     all.retain(|path| *path != folder.join(DATA) && !path.ends_with("lost+found"));
     Ok(all)
 }
 
-fn refuse_used(folder: &Path) -> Result<()> {
-    let data = folder.join(DATA);
-    let is_migrated = kept_in(folder).or_else(|| kept_in(&data)).is_some();
-    let has_no_data = !data.exists() && !data.is_symlink();
-    ensure!(
-        !is_migrated && (has_no_data || lockstep_node::has_never_run(folder, &data)),
-        "{} holds a cluster's own data, and not that of an unfinished restore. To run that \
-         cluster, delete the file `{MARK}` beside it. To restore, use another --dir",
-        folder.display()
-    );
-    Ok(())
+/// A folder that holds nothing but what an unfinished restore has put there.
+struct Unused {
+    folder: LockedDir,
+    data: Option<LockedDir>,
 }
 
-fn empty(folder: &Path) -> Result<()> {
-    refuse_used(folder)?;
-    // The store goes first, since the other files show that it has never run.
-    for path in contents(folder)?.into_iter().rev() {
-        if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
+impl Unused {
+    /// `None` if there is no such folder. `founding` is that of the restore.
+    fn lock(name: &Path, founding: Option<Founding>) -> Result<Option<Unused>> {
+        let lock = |dir: &Path| {
+            let locked = dir.exists().then(|| LockedDir::lock(dir)).transpose();
+            locked.with_context(|| {
+                format!("cannot lock {}: stop any node that uses it", name.display())
+            })
+        };
+        Folder::check_links(name)?;
+        let Some(folder) = lock(name)? else { return Ok(None) };
+        let (root, data) = (folder.path(), lock(&folder.path().join(DATA))?);
+        let is_unused = |data: &LockedDir| {
+            kept_in(data.path()).is_none()
+                && lockstep_node::has_never_run(root, data.path(), founding)
+        };
+        ensure!(
+            kept_in(root).is_none() && data.as_ref().is_none_or(is_unused),
+            "{} holds a cluster's own data, and not that of an unfinished restore. To run that \
+             cluster, delete the file `{MARK}` beside it. To restore, use another --dir",
+            name.display()
+        );
+        Ok(Some(Unused { folder, data }))
     }
-    // A mount point or a link stays.
-    _ = fs::remove_dir(folder.join(DATA));
-    _ = fs::remove_dir(folder);
-    Ok(())
+
+    fn empty(self) -> Result<()> {
+        let folder = self.folder.path();
+        // The store goes first, since the other files show that it has never run.
+        for path in contents(folder, self.data.as_ref().map(LockedDir::path))?.into_iter().rev() {
+            if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
+        }
+        // A mount point or a link stays.
+        _ = fs::remove_dir(folder.join(DATA));
+        _ = fs::remove_dir(files::shown(folder));
+        Ok(())
+    }
 }

@@ -336,6 +336,7 @@ impl Job {
             settings.receipt_horizon(charter.genesis.time).max(deed.omissions.receipts_before);
         let rows = stores::fill(&stores, &mut replay, &catalog, &placement, &settings, horizon)?;
         let proof = replay.prove()?;
+        folders.check_in_place()?;
 
         if is_secure && !is_one_of_many {
             certs.issue(cluster, &[])?;

@@ -96,7 +96,7 @@ pub fn fill(
 }
 
 fn failed(path: &Path) -> impl Fn() -> String {
-    || format!("cannot build the store in {}", path.display())
+    || format!("cannot build the store in {}", files::shown(path).display())
 }
 
 fn in_parallel<T: Send, U: Send>(

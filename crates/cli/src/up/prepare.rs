@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeSet,
     fs::{File, TryLockError},
-    io,
+    io::{
+        self,
+        ErrorKind::{NotFound, WouldBlock},
+    },
     net::{Ipv4Addr, SocketAddr},
     ops::Range,
     path::Path,
@@ -13,6 +16,7 @@ use anyhow::{Context, bail, ensure};
 use lockstep_model::{NodeId, Topology, Zone};
 use lockstep_node::{NodeError, NodeOptions, Protection, check_node, claimed_address};
 use lockstep_platform::{Certs, ClusterFile, NodeEntry, membership::Membership};
+use lockstep_storage::LockedDir;
 use tokio::net::{TcpListener, TcpSocket};
 
 use super::Args;
@@ -84,7 +88,13 @@ fn lock_unchanged(path: &Path, read: &ClusterFile) -> anyhow::Result<EditLock> {
 /// A folder notes a move when its node starts. If the last `up` ended before all had started, the others would be one move behind.
 fn finish_move(file: &ClusterFile, dir: &Path) -> anyhow::Result<()> {
     for node in &file.nodes {
-        let mut membership = Membership::load(&options(dir, node.name).folder, node.name)?;
+        let folder = options(dir, node.name).folder;
+        // A node that is running has noted the move.
+        let locked = match LockedDir::lock(&folder) {
+            Err(error) if matches!(error.kind(), NotFound | WouldBlock) => continue,
+            locked => locked.with_context(|| format!("cannot use {}", folder.display()))?,
+        };
+        let mut membership = Membership::load(locked.path(), node.name)?;
         if let Some(site) = membership.known.site()
             && membership.follow(&file.nodes).is_ok()
         {

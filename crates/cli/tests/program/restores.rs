@@ -256,7 +256,17 @@ fn no_damaged_missing_or_foreign_object_goes_unnoticed() {
     // As a restore that was killed leaves it.
     site.expect(0, "restore --from vault --dir shop --partitions 1");
     let names = "seq-0-0\nseq-0-1\nseq-0-2\nrep-0-0\nrep-0-1\nrep-0-2\n";
-    fs::write(site.path("shop/restoring"), names).unwrap();
+    let mark = |founding: &str| {
+        fs::write(site.path("shop/restoring"), format!("{names}{founding}\n")).unwrap();
+    };
+    // These folders are not those that the unfinished restore had filled.
+    for founding in ["", "founding 0123456789abcdef"] {
+        mark(founding);
+        site.expect_error("restore --from vault --dir shop", "not that of an unfinished restore");
+        assert!(site.path("shop/rep-0-0/data/MANIFEST").exists());
+    }
+    let file = lockstep_platform::ClusterFile::load(&site.path("shop/cluster.toml")).unwrap();
+    mark(&format!("founding {}", file.founding.unwrap()));
     for line in ["up --dir shop --port PORT", "node --dir shop --name rep-0-0"] {
         site.expect_error(line, "has not finished");
     }

@@ -21,12 +21,12 @@ use std::{
 use crossbeam_channel::{Receiver, Sender};
 use lockstep_membership::copy::{Claims, TableCopy};
 use lockstep_model::revoked::Revoked;
+use lockstep_storage::files;
 
 use super::{
-    CertsError, Grant, Identity, Listed, SECRET, Seal, Table, secret,
+    CertsError, Grant, Identity, Listed, SECRET, Seal, Table, failed, secret,
     table::{ROOT, mark_of_root},
     touch::Touch,
-    write,
 };
 use crate::{reactor::Inbox, threads};
 
@@ -67,7 +67,10 @@ impl Keyring {
         let table = fs::read(&path).and_then(|stored| seal.open(&stored).ok_or_else(unsealed));
         let table = table.unwrap_or_else(|error| {
             if error.kind() != ErrorKind::NotFound {
-                tracing::warn!("cannot read {}: {error}. A peer will send it", path.display());
+                tracing::warn!(
+                    "cannot read {}: {error}. A peer will send it",
+                    files::shown(&path).display()
+                );
             }
             Table::default()
         });
@@ -92,7 +95,7 @@ impl Keyring {
 
     /// Gives the folder of a node that is not running its first copy of the table.
     pub fn store(folder: &Path, identity: &Identity, table: &Table) -> Result<(), CertsError> {
-        write(&folder.join(FILE), SECRET, &identity.seal.close(table))
+        write(&folder.join(FILE), &identity.seal.close(table))
     }
 
     /// Stores the table again if `seal` is new, so that the next start can open it.
@@ -243,13 +246,17 @@ impl Held {
     }
 }
 
+fn write(path: &Path, sealed: &[u8]) -> Result<(), CertsError> {
+    files::replace(path, "tmp", SECRET, sealed).map_err(failed("write", path))
+}
+
 fn store(keyring: Weak<Keyring>, path: PathBuf, changes: Receiver<()>) {
     while changes.recv().is_ok()
         && let Some(keyring) = keyring.upgrade()
     {
         let table = keyring.table();
         let sealed = keyring.seal.read().unwrap().close(&table);
-        match write(&path, SECRET, &sealed) {
+        match write(&path, &sealed) {
             Ok(()) => keyring.stored_version.store(table.version, SeqCst),
             Err(error) => {
                 tracing::error!("{error}");

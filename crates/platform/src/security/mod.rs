@@ -59,7 +59,7 @@ fn read(path: &Path) -> Result<String, CertsError> {
 }
 
 fn failed(verb: &'static str, path: &Path) -> impl Fn(io::Error) -> CertsError {
-    move |cause| CertsError::Io { verb, path: path.into(), cause }
+    move |cause| CertsError::Io { verb, path: files::shown(path), cause }
 }
 
 fn unusable<E: ToString>(path: &Path) -> impl Fn(E) -> CertsError {

@@ -95,7 +95,7 @@ impl EndFile {
     /// Reads the durable end of the log in `dir`. Only a log with no segments may lack the file.
     pub fn open(dir: &Path, has_segments: bool) -> Result<EndFile, Fault> {
         let path = dir.join(NAME);
-        let corrupt = || Fault::Corrupt(format!("{}: it is missing or damaged", path.display()));
+        let corrupt = || files::damage(&path, "it is missing or damaged");
         let stored = match fs::read(&path) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             Err(_) if has_segments => return Err(corrupt()),

@@ -13,7 +13,10 @@ use std::{
 
 use lockstep_model::store::Fault;
 
-use crate::{files::disk_fault, sealed};
+use crate::{
+    files::{damage, disk_fault},
+    sealed,
+};
 
 #[derive(Clone, Copy)]
 pub struct Salt(u128);
@@ -35,7 +38,7 @@ impl Salt {
         };
         text.and_then(|text| text.trim_end().parse().ok())
             .map(Salt)
-            .ok_or_else(|| Fault::Corrupt(format!("{}: it is missing or damaged", path.display())))
+            .ok_or_else(|| damage(&path, "it is missing or damaged"))
     }
 
     /// What the record at this offset of this segment begins with.

@@ -89,10 +89,10 @@ fn read(directory: &Directory, name: &str) -> Result<Manifest, Fault> {
         }
         stored => stored.map_err(table::read_fault(&path))?,
     };
-    let encoded = checked(&stored).ok_or_else(|| table::damage(&path, "it fails its checksum"))?;
+    let encoded = checked(&stored).ok_or_else(|| files::damage(&path, "it fails its checksum"))?;
     // Damage can make a node set its data aside, so a sound file must not pass for it.
     let manifest: Manifest = codec::decode(encoded)
-        .map_err(|_| Fault::Disk(format!("{}: another version wrote it", path.display())))?;
+        .map_err(|_| disk_fault(&path)(io::Error::other("another version wrote it")))?;
     let avoid = |number: u64| directory.next_number.fetch_max(number + 1, Relaxed);
     for layers in &manifest.families {
         convert(layers, |id| Ok(avoid(id.number)))?;

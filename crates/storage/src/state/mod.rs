@@ -133,7 +133,7 @@ impl TableStore {
     /// Opens a store in which damage has been found. It must be [salvaged](StateStore::salvage) before any other use.
     pub fn open_damaged(dir: &Path, memory: &Memory) -> Result<TableStore, Fault> {
         let store = TableStore::holding(dir, memory, |_| Ok(Version::default()))?;
-        store.tree.state().failure = Some(table::damage(dir, "it has not been salvaged"));
+        store.tree.state().failure = Some(files::damage(dir, "it has not been salvaged"));
         Ok(store)
     }
 
@@ -299,7 +299,7 @@ impl TableStore {
             } else if !std::mem::replace(&mut has_waited, true) {
                 tracing::error!(
                     "{} is full: nothing more is stored until there is room",
-                    dir.display()
+                    files::shown(dir).display()
                 );
             }
             clearer.try_to_clear(&space)?;

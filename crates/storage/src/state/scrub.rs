@@ -107,7 +107,10 @@ pub fn check_tables(tree: &Tree, mut goes_on: impl FnMut() -> bool) -> Result<()
         check(&table, &mut goes_on)?;
         let path = parity::path_of(&table.path());
         if path.exists() && !is_parity_intact(&table, &path, &mut goes_on) {
-            tracing::error!("{} is damaged, and will be written again", path.display());
+            tracing::error!(
+                "{} is damaged, and will be written again",
+                files::shown(&path).display()
+            );
             _ = std::fs::remove_file(&path);
         }
         if !path.exists() {

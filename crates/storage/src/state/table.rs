@@ -29,7 +29,7 @@ use super::{
     filter::{self, LINE_BYTES},
     parity,
 };
-use crate::files::{self, disk_fault};
+use crate::files::{self, damage, disk_fault};
 
 pub const EXTENSION: &str = "sst";
 pub const LINES_PER_PAGE: u32 = 64;
@@ -92,10 +92,6 @@ impl Outline {
             .filter(|_| block::is_intact(bytes, id.seed ^ id.outline.offset))
             .and_then(|block| codec::decode(block.entries().next()?.1?).ok())
     }
-}
-
-pub fn damage(path: &Path, why: impl std::fmt::Display) -> Fault {
-    Fault::Corrupt(format!("{}: {why}", path.display()))
 }
 
 /// Tells damage to one file, such as a sector that cannot be read, from a failure of the system.

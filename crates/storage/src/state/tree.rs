@@ -25,7 +25,10 @@ use super::{
     table::Directory,
     version::{Family, Layer, Version},
 };
-use crate::{files::disk_fault, pace};
+use crate::{
+    files::{disk_fault, shown},
+    pace,
+};
 
 pub struct Tree {
     pub directory: Arc<Directory>,
@@ -88,7 +91,10 @@ impl Tree {
     }
 
     pub fn note_restored(&self, path: &Path) {
-        tracing::error!("{} was lost while in use, and has been written again", path.display());
+        tracing::error!(
+            "{} was lost while in use, and has been written again",
+            shown(path).display()
+        );
         self.restored_files.fetch_add(1, Relaxed);
     }
 
