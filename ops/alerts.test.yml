@@ -365,3 +365,25 @@ tests:
         exp_alerts:
           - exp_labels: {partition: "0", node: rep-0-1, severity: ticket, runbook: backup-behind}
             exp_annotations: {summary: 'The change log of rep-0-1 has a gap that no sibling has filled.'}
+
+  - name: one replica is down for 5 s in every 35, one stops every 40 minutes, and one is upgraded and restarted
+    interval: 5s
+    input_series:
+      - {series: 'up{job="lockstep", node="rep-0-0"}', values: 1x5 0 1x5 0 1x5 0 1x5 0 1x5 0 1x5}
+      - {series: 'process_start_time_seconds{job="lockstep", node="rep-0-0"}', values: 0x5 stale 35x5 stale 70x5 stale 105x5 stale 140x5 stale 175x5}
+      - {series: 'process_start_time_seconds{job="lockstep", node="rep-0-1"}', values: 0x479 1x479 2x479 3x479 4x479 5x479 6x479 7x479 8x479}
+      - {series: 'process_start_time_seconds{job="lockstep", node="rep-0-2"}', values: 0x10 55x10 110x4300}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: LockstepNodeDown
+        exp_alerts: []
+      - eval_time: 3m
+        alertname: LockstepNodeRestarting
+        exp_alerts:
+          - exp_labels: {job: lockstep, node: rep-0-0, severity: ticket, runbook: restarts}
+            exp_annotations: {summary: rep-0-0 restarts again and again.}
+      - eval_time: 330m
+        alertname: LockstepNodeRestarting
+        exp_alerts:
+          - exp_labels: {job: lockstep, node: rep-0-1, severity: ticket, runbook: restarts}
+            exp_annotations: {summary: rep-0-1 restarts again and again.}

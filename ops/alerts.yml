@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: '{{ $labels.node }} does not answer.'
 
+      # Each start begins the waits of the other alerts anew. A replica's scrub can take 40 minutes to reach a bad place.
+      - alert: LockstepNodeRestarting
+        expr: changes(process_start_time_seconds{job="lockstep"}[15m]) >= 4 or changes(process_start_time_seconds{job="lockstep"}[6h]) >= 8
+        labels: {severity: ticket, runbook: restarts}
+        annotations:
+          summary: '{{ $labels.node }} restarts again and again.'
+
       - alert: LockstepNodeBehind
         expr: lockstep_serving{role!="registrar"} == 0 or lockstep_lag_epochs{role!="registrar"} > 200
         for: 15m

@@ -458,6 +458,7 @@ async fn scrape(Caller { frontend, client }: Caller) -> impl IntoResponse {
         report,
         frontend.is_sequencer(),
         frontend.shape.get().placement.topology().partitions,
+        frontend.started,
     );
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }

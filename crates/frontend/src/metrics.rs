@@ -3,7 +3,7 @@
 //! Whatever an alert may count is there from the start, at zero: `increase` does not see a series
 //! being born. If the core does not answer, its numbers are left out, so that none seems to reset.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, time::SystemTime};
 
 use lockstep_model::stages::Stage;
 use lockstep_sequencer::ContendedSet;
@@ -136,9 +136,9 @@ const REFUSALS: [&str; 11] = [
     "too_old",
 ];
 
-pub fn render(report: Report, is_sequencer: bool, partitions: u16) -> String {
+pub fn render(report: Report, is_sequencer: bool, partitions: u16, started: SystemTime) -> String {
     let (mut registry, mut text) = (Registry::default(), String::new());
-    registry.register_collector(Box::new(Scrape { report, is_sequencer, partitions }));
+    registry.register_collector(Box::new(Scrape { report, is_sequencer, partitions, started }));
     text::encode(&mut text, &registry).expect("a string takes any text");
     text
 }
@@ -147,6 +147,7 @@ struct Scrape {
     report: Report,
     is_sequencer: bool,
     partitions: u16,
+    started: SystemTime,
 }
 
 impl fmt::Debug for Scrape {
@@ -161,6 +162,9 @@ impl Collector for Scrape {
         let (cpu, resident) = (vitals::cpu_seconds(), vitals::resident_bytes());
         page.put("process_cpu_seconds", "User and system time", ConstCounter::new(cpu))?;
         page.put("process_resident_memory_bytes", "Resident memory", ConstGauge::new(resident))?;
+        let started = self.started.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let started = ConstGauge::new(started.as_secs_f64());
+        page.put("process_start_time_seconds", "When the node last started", started)?;
         page.gauge("serving", "1 if the node is caught up and taking part", report.serving)?;
         let mut builds = page.0.encode_descriptor(
             "lockstep_build",

@@ -4,7 +4,7 @@
 //! a state transfer nor a store that is set aside touches it. A file that is missing, damaged or of
 //! another founding counts as lost, and the registrar then learns from the sequencers.
 
-use std::{fs, io, path::PathBuf, sync::Arc};
+use std::{io, path::PathBuf, sync::Arc};
 
 use lockstep_consensus::registrar::{GroupId, Records, Registrar, RegistrarEffects, groups_of};
 use lockstep_frontend::Report;
@@ -50,7 +50,7 @@ impl RecordsFile {
     }
 
     fn read(&self) -> Result<Records, Fault> {
-        let stored = match fs::read(&self.path) {
+        let stored = match files::read(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Records::default()),
             result => result.map_err(files::disk_fault(&self.path))?,
         };
@@ -136,6 +136,8 @@ impl RegistrarDriver {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

@@ -372,14 +372,15 @@ fn unframe(mut bytes: &[u8], mut from: Position) -> impl Iterator<Item = (Block,
 }
 
 fn read_if_present(path: &Path) -> io::Result<Vec<u8>> {
-    if_present(fs::read(path))
+    if_present(files::read(path))
 }
 
-/// A file that is missing or too short is damaged, which its reader finds out from what it lacks.
+/// A file that is missing, too short or unreadable is damaged, which its reader finds out from what it lacks.
 fn if_present<T: Default>(result: io::Result<T>) -> io::Result<T> {
     use io::ErrorKind::{NotFound, UnexpectedEof};
     match result {
         Err(error) if matches!(error.kind(), NotFound | UnexpectedEof) => Ok(T::default()),
+        Err(error) if files::is_damage(&error) => Ok(T::default()),
         result => result,
     }
 }

@@ -10,7 +10,7 @@ use std::{
     ops::Range,
     os::{
         fd::AsRawFd,
-        unix::fs::{OpenOptionsExt, PermissionsExt},
+        unix::fs::{FileExt, OpenOptionsExt, PermissionsExt},
     },
     path::{Path, PathBuf},
 };
@@ -26,6 +26,8 @@ pub const GROUP_RIGHTS: u32 = 0o070;
 pub const OTHERS_RIGHTS: u32 = 0o007;
 pub(crate) const PIECE_BYTES: usize = 256 << 10;
 const MAX_QUEUED_BYTES: u64 = 1 << 20;
+/// A disk that cannot read one sector may read the next.
+const SECTOR_BYTES: usize = 4096;
 
 /// Writes the whole file or nothing, durably. At no time does it allow more than `mode`. A crash may
 /// leave a draft beside it, under `draft_extension`.
@@ -112,6 +114,38 @@ pub(crate) fn remove_dir_if_present(dir: &Path) -> io::Result<()> {
 /// Turns an I/O error on `path` into a fault.
 pub fn disk_fault(path: &Path) -> impl Fn(io::Error) -> Fault {
     move |error| Fault::Disk(format!("{}: {error}", shown(path).display()))
+}
+
+/// Whether a read has failed because of what the disk holds at that place, and would fail again.
+///
+/// Through the page cache a bad sector gives `EIO`. A direct read passes on the block layer's errors: `ENODATA` for the
+/// medium, and `EILSEQ` for a failed integrity check. The other two are a file system's, for its own checksums.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    use libc::{EBADMSG, EILSEQ, EIO, ENODATA, EUCLEAN};
+    matches!(error.raw_os_error(), Some(EIO | ENODATA | EILSEQ | EBADMSG | EUCLEAN))
+}
+
+/// Reads a file that has checksums. A bad sector gives zeros, and so is dealt with like any other damage.
+pub fn read(path: &Path) -> io::Result<Vec<u8>> {
+    let unless_damaged = |result| match result {
+        Err(error) if is_damage(&error) => Ok(None),
+        result => result.map(Some),
+    };
+    if let Some(bytes) = unless_damaged(fs::read(path))? {
+        return Ok(bytes);
+    }
+    tracing::error!("{} has a sector that cannot be read: check the disk", shown(path).display());
+    let by_sector = fs::File::open(path).and_then(|file| {
+        let mut bytes = vec![0; file.metadata()?.len() as usize];
+        for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES)) {
+            match file.read_exact_at(sector, offset) {
+                Err(error) if is_damage(&error) => sector.fill(0),
+                result => result?,
+            }
+        }
+        Ok(bytes)
+    });
+    Ok(unless_damaged(by_sector)?.unwrap_or_default())
 }
 
 /// The fault for a file that is not as it was written.

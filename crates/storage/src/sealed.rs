@@ -1,12 +1,12 @@
 //! Small text files that are replaced whole, and end with a checksum of the rest.
 
-use std::{fs, io, path::Path};
+use std::{io, path::Path};
 
 use crate::files;
 
 /// The file's text, or `None` if there is no such file. Damage is [`io::ErrorKind::InvalidData`].
 pub fn read(path: &Path) -> io::Result<Option<String>> {
-    let stored = match fs::read(path) {
+    let stored = match files::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result?,
     };
@@ -42,7 +42,7 @@ pub fn read_doubled(path: &Path) -> io::Result<Option<String>> {
 
 /// The text that [`write_doubled`] wrote, and whether the file still has both copies. Changes nothing.
 pub fn inspect_doubled(path: &Path) -> io::Result<Option<(String, bool)>> {
-    let stored = match fs::read(path) {
+    let stored = match files::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result?,
     };

@@ -19,12 +19,7 @@
 //! Invariant: no write touches a block that holds the only copy of an acknowledged byte, or the only
 //! note of where the earlier noted records end.
 
-use std::{
-    fs::{self, File},
-    io,
-    ops::Range,
-    path::Path,
-};
+use std::{fs::File, io, ops::Range, path::Path};
 
 use lockstep_model::store::Fault;
 
@@ -96,7 +91,7 @@ impl EndFile {
     pub fn open(dir: &Path, has_segments: bool) -> Result<EndFile, Fault> {
         let path = dir.join(NAME);
         let corrupt = || files::damage(&path, "it is missing or damaged");
-        let stored = match fs::read(&path) {
+        let stored = match files::read(&path) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             Err(_) if has_segments => return Err(corrupt()),
             Err(_) => {

@@ -53,9 +53,9 @@ fn write(path: &Path, stored: &[u8]) -> Result<(), Fault> {
 /// A crash can leave a copy that lists other tables, and an earlier release leaves none.
 fn renew_copy(dir: &Path) -> Result<(), Fault> {
     let (path, copy) = (dir.join(NAME), dir.join(COPY_NAME));
-    let stored = fs::read(&path).map_err(table::read_fault(&path))?;
+    let stored = files::read(&path).map_err(table::read_fault(&path))?;
     // A store must open on a full disk too.
-    if !fs::read(&copy).is_ok_and(|it| it == stored) && write(&copy, &stored).is_err() {
+    if !files::read(&copy).is_ok_and(|it| it == stored) && write(&copy, &stored).is_err() {
         _ = fs::remove_file(copy);
     }
     Ok(())
@@ -83,7 +83,7 @@ pub fn salvage(directory: &Directory) -> Result<(Manifest, bool), Fault> {
 fn read(directory: &Directory, name: &str) -> Result<Manifest, Fault> {
     let (dir, path) = (&directory.path, directory.path.join(name));
     let present = table_files(dir)?;
-    let stored = match fs::read(&path) {
+    let stored = match files::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound && present.is_empty() => {
             return save(dir, &Version::default()).map(|()| Manifest::default());
         }
@@ -104,7 +104,7 @@ fn read(directory: &Directory, name: &str) -> Result<Manifest, Fault> {
 
 /// Whether the manifest is missing or damaged.
 pub fn is_lost(dir: &Path) -> bool {
-    match fs::read(dir.join(NAME)) {
+    match files::read(&dir.join(NAME)) {
         Ok(stored) => checked(&stored).is_none(),
         Err(error) => error.kind() == io::ErrorKind::NotFound,
     }

@@ -542,10 +542,8 @@ impl StateStore for TableStore {
     fn scratch(&self, parts: &[Bytes], spare_bytes: usize) -> Result<Arc<dyn Scratch>, Fault> {
         let (directory, bytes) =
             (&self.tree.directory, parts.iter().map(Bytes::len).sum::<usize>());
-        // It has a table's name, so that the next start removes it.
-        let path = directory.path_of(directory.next_number.fetch_add(1, Relaxed));
         let file = match self.room()? >= (bytes + spare_bytes) as u64 {
-            true => ScratchFile::write(&path, parts),
+            true => ScratchFile::write(&directory.spare_path(), parts),
             false => Err(io::ErrorKind::StorageFull.into()),
         };
         Ok(Arc::new(file.map_err(disk_fault(&directory.path))?))

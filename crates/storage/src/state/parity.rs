@@ -30,8 +30,6 @@ use super::{
 use crate::files::{PIECE_BYTES, disk_fault};
 
 const EXTENSION: &str = "parity";
-/// The next start removes it, like any parity without a table.
-const DRAFT_EXTENSION: &str = "draft.parity";
 const SHARD_BYTES: usize = 1024;
 const STRIPE_BYTES: usize = 8 * PIECE_BYTES;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
@@ -247,7 +245,8 @@ fn write(
     strength: Strength,
     mut goes_on: impl FnMut() -> bool,
 ) -> Result<(), Fault> {
-    let path = table.path().with_extension(DRAFT_EXTENSION);
+    // The scrub and a check may be at the same table. The next start removes a draft, like any parity without a table.
+    let path = table.path().with_extension(format!("draft-{:x}.{EXTENSION}", fastrand::u64(..)));
     let (mut draft, mut output) = (Draft::create(path.clone())?, Vec::new());
     for stripe in strength.stripes(table.bytes(), table.id.seed) {
         let Some(records) = stripe.encode(table, &mut goes_on)? else { return Ok(()) };

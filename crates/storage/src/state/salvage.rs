@@ -11,9 +11,7 @@
 //! Invariant: the manifest and the damaged files stay as they are until the next commit.
 
 use std::{
-    fs::File,
     ops::{Range, RangeInclusive},
-    os::unix::fs::FileExt,
     path::Path,
     sync::Arc,
 };
@@ -33,9 +31,8 @@ use super::{
     version::{Layer, Merge, Version, family_of},
     writer::{BLOCK_BYTES, RunWriter},
 };
+use crate::files;
 
-/// A disk that cannot read one sector may read the next.
-const SECTOR_BYTES: usize = 4096;
 /// The search for a flipped bit takes the square of a block's length: a second or two for this.
 const MAX_CORRECTED_BYTES: usize = 64 << 10;
 
@@ -241,12 +238,9 @@ impl Remains {
 
 /// So many bytes of a file, with zeros wherever it cannot be read.
 fn read_readable(path: &Path, length: usize) -> Result<Vec<u8>, Fault> {
-    let mut bytes = vec![0; length];
-    if let Some(file) = unless_damaged(File::open(path).map_err(table::read_fault(path)))? {
-        for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES)) {
-            unless_damaged(file.read_exact_at(sector, offset).map_err(table::read_fault(path)))?;
-        }
-    }
+    let read = unless_damaged(files::read(path).map_err(table::read_fault(path)))?;
+    let mut bytes = read.unwrap_or_default();
+    bytes.resize(length, 0);
     Ok(bytes)
 }
 

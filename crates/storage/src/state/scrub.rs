@@ -14,7 +14,6 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::Ordering::Relaxed,
         mpsc::{self, RecvTimeoutError},
     },
     thread::{self, JoinHandle},
@@ -181,8 +180,7 @@ pub fn restore_deleted_files(tree: &Tree) -> Result<(), Fault> {
 
 /// Writes an open table's bytes under its name, which is not durable yet.
 fn write_again(directory: &Directory, table: &Table) -> Result<(), Fault> {
-    // It has a table's name, so that the next start removes it.
-    let path = directory.path_of(directory.next_number.fetch_add(1, Relaxed));
+    let path = directory.spare_path();
     let (mut draft, mut piece) = (Draft::create(path.clone())?, Vec::new());
     for offset in (0..table.bytes()).step_by(PIECE_BYTES) {
         let length = PIECE_BYTES.min((table.bytes() - offset) as usize);

@@ -58,6 +58,11 @@ impl Directory {
     pub fn path_of(&self, number: u64) -> PathBuf {
         self.path.join(format!("{number:06}.{EXTENSION}"))
     }
+
+    /// For a temporary file. It is a table's name, so that the next start removes the file.
+    pub fn spare_path(&self) -> PathBuf {
+        self.path_of(self.next_number.fetch_add(1, Relaxed))
+    }
 }
 
 /// What the manifest says of a table.
@@ -99,7 +104,7 @@ pub fn read_fault(path: &Path) -> impl Fn(io::Error) -> Fault {
     move |error| match error.kind() {
         io::ErrorKind::NotFound => damage(path, "it is missing"),
         io::ErrorKind::UnexpectedEof => damage(path, "it is too short"),
-        _ if error.raw_os_error() == Some(libc::EIO) => damage(path, error),
+        _ if files::is_damage(&error) => damage(path, error),
         _ => disk_fault(path)(error),
     }
 }

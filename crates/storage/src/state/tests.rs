@@ -520,3 +520,20 @@ fn compaction_has_the_priority_of_checkpoints() {
 fn formats() {
     lockstep_model::assert_formats!((18, "0f1c01020cf1d572"), [manifest::Manifest, table::Outline]);
 }
+
+#[test]
+fn two_threads_may_make_the_same_parity() {
+    let dir = TempDir::new().unwrap();
+    let store = open(&dir);
+    put(&store, "key");
+    let (directory, version) = (&store.tree.directory, store.tree.current());
+    let table = version.tables().next().unwrap();
+    let path = parity::path_of(&table.path());
+    fs::remove_file(&path).unwrap();
+    // The first has begun its draft when the second comes, and then gives up.
+    parity::make(directory, table, || {
+        parity::make(directory, table, || true);
+        false
+    });
+    assert!(path.exists());
+}
