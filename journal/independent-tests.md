@@ -50,7 +50,6 @@ Unless marked, those regressions were mended. Of the mends, only that of L26 and
 - `weeding::replace` credits all growth to the newest layer, which may delay freeing a full disk.
 - A test of a twin that resizes during its drill ran out of time, with no output.
 - `explain` believes the first replica that answers, as an export did (R45).
-- `restore` does not record a folder's addresses, so a copy that is taken before its first start may not know that it has moved.
 - A sequencer that is replaced as root, and handed to another user before `upgrade finalise`, may keep no note until it restarts (H75).
 - A ticket may go stale on a saturated link.
 - After a power cut and a lost host in the pause of a change of lanes, `recover` once failed, and worked when repeated.

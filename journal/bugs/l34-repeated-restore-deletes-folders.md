@@ -6,4 +6,6 @@
 - **Fix.** A restore neither empties nor fills a folder on which a core has run, whose record is unreadable, or that was migrated. That holds for the cleanup after a failure too. The refusal of a node says how to give a restore up.
 - **Test.** `stale_mark_erases_folders`.
 - **Elsewhere, by reading.** `migrate` keeps its marks inside each folder, compares the old data before it switches, and keeps it. `resize --dir` checks the identity of a folder, and asks the cluster. `up`, `join` and `replace` delete no folder.
-- **What remains.** The folders of another restore, which have never run, look like those of the unfinished one.
+- **Another restore's folders,** which have never run, at first still looked like those of the unfinished one. The mark now names its founding before any folder gets a charter, and a folder with another charter is refused.
+  An earlier version's mark names none, so its filled folders are refused too: that loses nothing, and the message says what to do. `no_damaged_missing_or_foreign_object_goes_unnoticed` wrote such a mark by hand, and now tries all three kinds.
+- **Addresses.** A restored folder recorded none until its first start, so a copy from before that could not tell that it had moved. `restore` now records them, as `migrate` does. The same test checks it.

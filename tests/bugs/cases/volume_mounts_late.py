@@ -7,9 +7,6 @@ No disk is lost, so every node must serve without a restart, and every payment m
 CASE says which volumes are late, and how they come. With CONTROL=1 they are there in time.
 """
 
-import volumes  # noqa: F401
-
-# isort: split
 import atexit
 import os
 import subprocess
@@ -28,27 +25,39 @@ CASES = {
     "sequencers": ("mount", SEQUENCERS),
     "sequencers_data": ("mount", [f"{it}/data" for it in SEQUENCERS]),
     "one_sequencer": ("mount", ["seq-0-0"]),
+    "unmount": ("unmount", [*REPLICAS, "seq-0-0/data"]),
     "rename": ("rename", [*REPLICAS, "seq-0-0/data"]),
     "link": ("link", ["rep-0-0", "rep-0-1/data", "seq-0-0"]),
     "dangling": ("dangling", ["rep-0-0", "rep-0-1/data", *SEQUENCERS]),
 }
 how, late = CASES[os.environ.get("CASE", "")]
+if "mount" in how:
+    import volumes  # noqa: F401
 cluster = Cluster(settings="memory_mb = 512\ncheckpoint_interval_s = 1")
 volume_of = {f"{cluster.dir}/{it}": f"{cluster.dir}/{it.replace('/', '.')}.volume" for it in late}
 
 
 def detach(place, volume):
-    os.rename(place, volume + ".away" if how == "dangling" else volume)
-    if how in ("link", "dangling"):
-        os.symlink(volume if how == "dangling" else volume + ".blank", place)
-    if how != "dangling":
-        os.mkdir(volume + ".blank" if how == "link" else place)
+    if how == "unmount":
+        subprocess.run(["mount", "-t", "tmpfs", "blank", place], check=True)
+    elif how == "dangling":
+        os.rename(place, volume + ".away")
+        os.symlink(volume, place)
+    elif how == "link":
+        os.rename(place, volume)
+        os.mkdir(volume + ".blank")
+        os.symlink(volume + ".blank", place)
+    else:
+        os.rename(place, volume)
+        os.mkdir(place)
 
 
 def attach(place, volume):
     if how == "mount":
         subprocess.run(["mount", "--bind", volume, place], check=True)
         atexit.register(subprocess.run, ["umount", "--lazy", place])
+    elif how == "unmount":
+        subprocess.run(["umount", "--lazy", place], check=True)
     elif how == "rename":
         os.rename(place, volume + ".blank")
         os.rename(volume, place)

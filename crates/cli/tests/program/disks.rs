@@ -235,3 +235,20 @@ fn a_disk_is_not_trusted_once_the_node_itself_has_emptied_it() {
     });
     assert!(status.contains("cannot tell whether its disk is old"), "{status}");
 }
+
+#[test]
+fn under_up_a_node_restarts_on_the_folder_that_takes_the_place_of_its_own() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --port PORT --partitions 1");
+    site.expect(0, "put key value");
+    for (name, place) in [("rep-0-0", "rep-0-0"), ("seq-0-1", "seq-0-1/data")] {
+        let place = site.path(&format!("shop/{place}"));
+        fs::rename(&place, site.path(name)).unwrap();
+        fs::create_dir(&place).unwrap();
+        eventually(|| fs::read_dir(&place).unwrap().next().is_some());
+        let log = fs::read_to_string(site.path(&format!("shop/logs/{name}.log"))).unwrap();
+        assert!(log.contains("is no longer the folder") && !log.contains("/proc/"), "{log}");
+        site.expect(0, "status --wait --timeout 120");
+    }
+    site.expect(0, "verify --timeout 120");
+}

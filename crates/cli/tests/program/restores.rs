@@ -9,6 +9,7 @@ use std::{
 };
 
 use lockstep_client::{Answer, Call, Request};
+use lockstep_platform::ClusterFile;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -265,12 +266,20 @@ fn no_damaged_missing_or_foreign_object_goes_unnoticed() {
         site.expect_error("restore --from vault --dir shop", "not that of an unfinished restore");
         assert!(site.path("shop/rep-0-0/data/MANIFEST").exists());
     }
-    let file = lockstep_platform::ClusterFile::load(&site.path("shop/cluster.toml")).unwrap();
+    let file = ClusterFile::load(&site.path("shop/cluster.toml")).unwrap();
     mark(&format!("founding {}", file.founding.unwrap()));
     for line in ["up --dir shop --port PORT", "node --dir shop --name rep-0-0"] {
         site.expect_error(line, "has not finished");
     }
     site.expect(0, "restore --from vault --dir shop");
+
+    // A folder knows its addresses before its first start.
+    let mut partly_moved = ClusterFile::load(&site.path("shop/cluster.toml")).unwrap();
+    let node = partly_moved.nodes.iter_mut().find(|it| it.name.to_string() == "rep-0-0").unwrap();
+    [node.api, node.peer] = [0, 1].map(|it| format!("127.0.0.1:{}", site.last_port() - it));
+    partly_moved.save(&site.path("copy.toml")).unwrap();
+    site.expect_error("node --cluster copy.toml --dir shop --name rep-0-0", "may be a copy");
+
     let _up = site.up("up --dir shop --port PORT");
     assert_eq!(rows(&site).len(), 3);
 }
