@@ -384,7 +384,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H80: hedges of a large write choked a slow link](bugs/h80-hedges-choke-slow-link.md)
 - [L34: a repeated restore deleted node folders that had been put back](bugs/l34-repeated-restore-deletes-folders.md)
 - [L36: a volume that was mounted late was overwritten](bugs/l36-late-volume-is-overwritten.md)
-- [H90: a bad sector stopped a node at every start](bugs/h90-bad-sector-stops-node.md)
+- [H92: a bad sector stopped a node at every start](bugs/h92-bad-sector-stops-node.md)
 - [L35: an incomplete `import --restart` advised a repeat that overwrote later writes](bugs/l35-import-restart-advice.md)
 - [R35: the AssemblyScript kit sliced at negative places and printed a large `u64` wrongly](bugs/r35-kit-slice-and-decimal.md)
 - [V35. A tag that was only appended to used up the open files](bugs/v35-appended-tag-uses-up-files.md)

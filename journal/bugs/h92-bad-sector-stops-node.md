@@ -1,4 +1,4 @@
-# H90: a bad sector stopped a node at every start
+# H92: a bad sector stopped a node at every start
 
 - **Found by** a study of public reports of outages, by a model, with a preloaded library. No real bad disk was used.
 - **How it showed.** A replica exited at each pass of its scrub, after 32, 74 and 108 s, and never mended the table. No alert fired, since each start began the alerts' waits anew.
