@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [the kits, and what operators see](kits-and-operators.md) | a compiler transform; a Rust kit without `std`; metrics by procedure; the console's history |
 | [the trial of 0.2](trial-of-0.2.md) | a new operator's trial, from the documents alone |
 | [full fleet](full-fleet.md) | 10 GB on machines of one core, and then 600 of them |
+| [where the time goes](where-the-time-goes.md) | each stage and machine at Kestrel's peak, beside its limit |
 | [thirty machines](thirty-machines.md) | what the fleet showed, and which switches helped |
 | [request ids](request-ids.md) | dated ids and receipts, in place of records that age |
 | [records on disk](records-on-disk.md) | keeping only an index of dated ids in memory |
@@ -383,6 +384,8 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H79: the TypeScript client could not reach a cluster on IPv6](bugs/h79-typescript-on-ipv6.md)
 - [H80: hedges of a large write choked a slow link](bugs/h80-hedges-choke-slow-link.md)
 - [L34: a repeated restore deleted node folders that had been put back](bugs/l34-repeated-restore-deletes-folders.md)
+- [L36: a volume that was mounted late was overwritten](bugs/l36-late-volume-is-overwritten.md)
+- [H92: a bad sector stopped a node at every start](bugs/h92-bad-sector-stops-node.md)
 - [L35: an incomplete `import --restart` advised a repeat that overwrote later writes](bugs/l35-import-restart-advice.md)
 - [R35: the AssemblyScript kit sliced at negative places and printed a large `u64` wrongly](bugs/r35-kit-slice-and-decimal.md)
 - [V35. A tag that was only appended to used up the open files](bugs/v35-appended-tag-uses-up-files.md)

@@ -4,7 +4,7 @@
 //! a state transfer nor a store that is set aside touches it. A file that is missing, damaged or of
 //! another founding counts as lost, and the registrar then learns from the sequencers.
 
-use std::{fs, io, path::PathBuf, sync::Arc};
+use std::{io, path::PathBuf, sync::Arc};
 
 use lockstep_consensus::registrar::{GroupId, Records, Registrar, RegistrarEffects, groups_of};
 use lockstep_frontend::Report;
@@ -50,15 +50,18 @@ impl RecordsFile {
     }
 
     fn read(&self) -> Result<Records, Fault> {
-        let stored = match fs::read(&self.path) {
+        let stored = match files::read(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Records::default()),
             result => result.map_err(files::disk_fault(&self.path))?,
         };
         match codec::decode::<(Records, Digest)>(&stored) {
             Ok((records, checksum)) if checksum == self.checksum(&records) => Ok(records),
             _ => {
-                let path = self.path.display();
-                tracing::warn!("{path} is damaged, and will be rebuilt from the sequencers");
+                let path = files::shown(&self.path);
+                tracing::warn!(
+                    "{} is damaged, and will be rebuilt from the sequencers",
+                    path.display()
+                );
                 Ok(Records::default())
             }
         }
@@ -133,6 +136,8 @@ impl RegistrarDriver {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

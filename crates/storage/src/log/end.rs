@@ -19,12 +19,7 @@
 //! Invariant: no write touches a block that holds the only copy of an acknowledged byte, or the only
 //! note of where the earlier noted records end.
 
-use std::{
-    fs::{self, File},
-    io,
-    ops::Range,
-    path::Path,
-};
+use std::{fs::File, io, ops::Range, path::Path};
 
 use lockstep_model::store::Fault;
 
@@ -95,8 +90,8 @@ impl EndFile {
     /// Reads the durable end of the log in `dir`. Only a log with no segments may lack the file.
     pub fn open(dir: &Path, has_segments: bool) -> Result<EndFile, Fault> {
         let path = dir.join(NAME);
-        let corrupt = || Fault::Corrupt(format!("{}: it is missing or damaged", path.display()));
-        let stored = match fs::read(&path) {
+        let corrupt = || files::damage(&path, "it is missing or damaged");
+        let stored = match files::read(&path) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             Err(_) if has_segments => return Err(corrupt()),
             Err(_) => {

@@ -133,7 +133,7 @@ impl TableStore {
     /// Opens a store in which damage has been found. It must be [salvaged](StateStore::salvage) before any other use.
     pub fn open_damaged(dir: &Path, memory: &Memory) -> Result<TableStore, Fault> {
         let store = TableStore::holding(dir, memory, |_| Ok(Version::default()))?;
-        store.tree.state().failure = Some(table::damage(dir, "it has not been salvaged"));
+        store.tree.state().failure = Some(files::damage(dir, "it has not been salvaged"));
         Ok(store)
     }
 
@@ -299,7 +299,7 @@ impl TableStore {
             } else if !std::mem::replace(&mut has_waited, true) {
                 tracing::error!(
                     "{} is full: nothing more is stored until there is room",
-                    dir.display()
+                    files::shown(dir).display()
                 );
             }
             clearer.try_to_clear(&space)?;
@@ -542,10 +542,8 @@ impl StateStore for TableStore {
     fn scratch(&self, parts: &[Bytes], spare_bytes: usize) -> Result<Arc<dyn Scratch>, Fault> {
         let (directory, bytes) =
             (&self.tree.directory, parts.iter().map(Bytes::len).sum::<usize>());
-        // It has a table's name, so that the next start removes it.
-        let path = directory.path_of(directory.next_number.fetch_add(1, Relaxed));
         let file = match self.room()? >= (bytes + spare_bytes) as u64 {
-            true => ScratchFile::write(&path, parts),
+            true => ScratchFile::write(&directory.spare_path(), parts),
             false => Err(io::ErrorKind::StorageFull.into()),
         };
         Ok(Arc::new(file.map_err(disk_fault(&directory.path))?))

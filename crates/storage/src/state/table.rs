@@ -29,7 +29,7 @@ use super::{
     filter::{self, LINE_BYTES},
     parity,
 };
-use crate::files::{self, disk_fault};
+use crate::files::{self, damage, disk_fault};
 
 pub const EXTENSION: &str = "sst";
 pub const LINES_PER_PAGE: u32 = 64;
@@ -57,6 +57,11 @@ pub struct Directory {
 impl Directory {
     pub fn path_of(&self, number: u64) -> PathBuf {
         self.path.join(format!("{number:06}.{EXTENSION}"))
+    }
+
+    /// For a temporary file. It is a table's name, so that the next start removes the file.
+    pub fn spare_path(&self) -> PathBuf {
+        self.path_of(self.next_number.fetch_add(1, Relaxed))
     }
 }
 
@@ -94,16 +99,12 @@ impl Outline {
     }
 }
 
-pub fn damage(path: &Path, why: impl std::fmt::Display) -> Fault {
-    Fault::Corrupt(format!("{}: {why}", path.display()))
-}
-
 /// Tells damage to one file, such as a sector that cannot be read, from a failure of the system.
 pub fn read_fault(path: &Path) -> impl Fn(io::Error) -> Fault {
     move |error| match error.kind() {
         io::ErrorKind::NotFound => damage(path, "it is missing"),
         io::ErrorKind::UnexpectedEof => damage(path, "it is too short"),
-        _ if error.raw_os_error() == Some(libc::EIO) => damage(path, error),
+        _ if files::is_damage(&error) => damage(path, error),
         _ => disk_fault(path)(error),
     }
 }
