@@ -168,17 +168,7 @@ impl Recorded {
         })
     }
 
-    /// An entry does not name its format, which may be from before an upgrade.
     fn rerun(&self, code: Bytes) -> Result<Effect> {
-        let earlier = self.rerun_in(*codec::FORMATS.start(), code.clone())?;
-        if earlier == self.effect {
-            Ok(earlier)
-        } else {
-            self.rerun_in(codec::FORMAT_VERSION, code)
-        }
-    }
-
-    fn rerun_in(&self, format: u32, code: Bytes) -> Result<Effect> {
         let mut txn = Draft { id: None, accesses: Vec::new(), op: Op::ListModules }.seal(0)?;
         (txn.op, txn.read_write_set.allowance) = (self.entry.op()?, Allowance::FULL);
         txn.read_write_set.accesses = self.accesses.clone();
@@ -197,7 +187,7 @@ impl Recorded {
         self.accesses.iter().for_each(|access| workspace.declare_from(access, &self.rows));
         let seed = self.entry.seed.as_deref().map(TryInto::try_into).transpose()?;
         let seed = Seed::Known(Digest(seed.unwrap_or_default()));
-        let env = Env { format, wall_ms: self.entry.wall_ms, seed, ..Env::at(self.position) };
+        let env = Env { wall_ms: self.entry.wall_ms, seed, ..Env::at(self.position) };
         let (result, _) =
             evaluate(&txn, env, false, None, &mut workspace, &catalog, &mut Sandbox::new());
         let ExecResult::Decided(_, outcome) = result else {

@@ -52,8 +52,6 @@ pub struct Summary {
     pub time: LogTime,
     /// `None` stands for the one with which the history began.
     pub config: Option<Arc<Config>>,
-    /// The epoch that last raised the format. Earlier tasks run by the format before.
-    pub format_since: lockstep_model::Epoch,
     pub sums: Sums,
     /// The [horizon](lockstep_model::log::EpochRecord::receipts_since) of the last slice.
     pub receipts_since: LogTime,

@@ -411,8 +411,7 @@ impl Replica {
                 status.is_disk_full = running.is_disk_full();
                 if running.disk_room_left() == 0 {
                     status.notes.push("its disk has no room for more rows".into());
-                } else if !running.overdrafts.is_empty() && running.scheduler.config().format >= 18
-                {
+                } else if !running.overdrafts.is_empty() {
                     status.notes.push("a token has used its quota of the disk for receipts".into());
                 }
                 status.notes.extend(

@@ -453,7 +453,7 @@ impl Cluster {
                 Relayed::WantPreview { .. }
                 | Relayed::Preview { .. }
                 | Relayed::ProxyLoans { .. } => unreachable!("there is no drop"),
-                Relayed::Timers(..) | Relayed::TimersOf(..) => unreachable!("no timer is set"),
+                Relayed::Timers(..) => unreachable!("no timer is set"),
                 Relayed::Suspect | Relayed::WantSeed(_) | Relayed::Seed(..) => {
                     unreachable!("only sequencers send that")
                 }

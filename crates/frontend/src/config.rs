@@ -153,11 +153,11 @@ pub async fn lease_recording(
     change(frontend, by, None, edit).await
 }
 
-/// Returns once the epoch log has these revocations, if its format can hold any.
+/// Returns once the epoch log has these revocations.
 pub async fn list_revoked(frontend: &Frontend, revoked: Revoked) -> Result<(), Status> {
     while !revoked.is_empty() {
         let current = current(frontend).await?;
-        if current.format < Revoked::FORMAT || current.revoked.includes(&revoked) {
+        if current.revoked.includes(&revoked) {
             break;
         }
         let edit = |current: &Config| Config { revoked: revoked.clone(), ..current.next() };

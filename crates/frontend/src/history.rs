@@ -23,7 +23,7 @@ use axum::http::{HeaderMap, StatusCode};
 use lockstep_api::HISTORY_HEADER;
 use lockstep_model::{
     Config, Epoch, Genesis,
-    history::{Branches, LISTING_FORMAT, Lineage, Mark, NoMark, Verdict},
+    history::{Lineage, Mark, NoMark, Verdict},
     log::{Branch, EpochRecord},
     txn::{Draft, Op},
 };
@@ -46,8 +46,6 @@ pub struct History {
     is_partial: AtomicBool,
     /// The newest epoch. It passes a branch only while `lineage` is locked for writing.
     head: AtomicU64,
-    /// The epoch of the present era's genesis.
-    era_began: AtomicU64,
     /// How often the newest branch has changed. It grows only while `lineage` is locked for writing.
     branchings: AtomicU64,
     /// When the last such read was sent, and its epoch. Callers that wait together share one.
@@ -68,21 +66,17 @@ pub struct HistoryPublisher<'a> {
     head: Epoch,
     /// The newest branch and the version of the configuration that the lineage was made from.
     source: (Option<Branch>, Option<u32>),
-    /// What an earlier process knew of the branches.
-    pub remembered: Branches,
 }
 
 impl History {
     /// Begins at the genesis, whatever an earlier core had reached.
     pub fn publisher(&self, founding: u64, genesis: Genesis) -> HistoryPublisher<'_> {
-        self.era_began.store(genesis.era.as_ref().map_or(0, |_| genesis.epoch.0), Relaxed);
         let publisher = HistoryPublisher {
             history: self,
             founding,
             genesis,
             head: Epoch(0),
             source: (None, None),
-            remembered: Branches::default(),
         };
         publisher.replace(&[], None);
         publisher
@@ -131,12 +125,6 @@ impl History {
         self.read(end).unwrap_or_default()
     }
 
-    /// See [`Lineage::is_dropped_by_format_17`].
-    pub(crate) fn is_dropped_by_format_17(&self, mark: Mark) -> bool {
-        let era_began = Epoch(self.era_began.load(Relaxed));
-        self.read(|lineage, _| lineage.is_dropped_by_format_17(mark, era_began)) == Some(true)
-    }
-
     pub(crate) fn judge(&self, mark: Mark) -> Verdict {
         let judge = |lineage: &Lineage, head| match lineage.judge(mark, head) {
             Verdict::Forgotten if self.is_partial.load(Relaxed) => Verdict::Ahead,
@@ -147,38 +135,31 @@ impl History {
 }
 
 impl HistoryPublisher<'_> {
-    /// Gives the branches, if they may have changed and the configuration cannot list them.
-    pub fn publish(&mut self, head: &EpochRecord, config: Option<&Config>) -> Option<Branches> {
+    pub fn publish(&mut self, head: &EpochRecord, config: Option<&Config>) {
         // A store in every turn would take the cache line from the threads that read it.
         if std::mem::replace(&mut self.head, head.epoch) == head.epoch {
-            return None;
+            return;
         }
         let source = (head.branches.last().copied(), config.map(|it| it.version));
         if std::mem::replace(&mut self.source, source) == source {
             self.history.head.store(head.epoch.0, Relaxed);
-            return None;
+            return;
         }
-        let branches = self.replace(&head.branches, config);
-        (config?.format < LISTING_FORMAT).then_some(branches)
+        self.replace(&head.branches, config);
     }
 
-    fn replace(&self, recent: &[Branch], config: Option<&Config>) -> Branches {
+    fn replace(&self, recent: &[Branch], config: Option<&Config>) {
         let branches = match config {
-            Some(config) => config.branches_with(recent, &self.genesis).after(&self.remembered),
+            Some(config) => config.branches_with(recent, &self.genesis),
             None => recent.iter().copied().collect(),
         };
         let mut shared = self.history.lineage.write().unwrap();
         if shared.as_ref().and_then(|it| it.branches.last()) != branches.last() {
             self.history.branchings.fetch_add(1, Relaxed);
         }
-        *shared = Some(Lineage {
-            founding: self.founding,
-            parent: self.genesis.parent,
-            branches: branches.clone(),
-        });
+        *shared = Some(Lineage { founding: self.founding, parent: self.genesis.parent, branches });
         self.history.is_partial.store(config.is_none(), Relaxed);
         self.history.head.store(self.head.0, Relaxed);
-        branches
     }
 }
 

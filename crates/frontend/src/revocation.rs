@@ -17,7 +17,7 @@ use std::{
 
 use futures::future::join_all;
 use lockstep_api::{self as api, BAD_TOKEN, lockstep_client::LockstepClient};
-use lockstep_platform::security::{Grant, Keyring};
+use lockstep_platform::security::Grant;
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
@@ -29,21 +29,14 @@ const UNCHECKED: &str = "it has not yet compared its tokens with the catalog's, 
 const OUT_OF_TOUCH: &str =
     "it is out of touch with the epoch log, and may have missed a revocation";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Builds that lack this format never tell a replica that its copy is the catalog's.
-const CHECKING_FORMAT: u32 = 18;
 
 /// Why the node's copy of the tokens may lack a revocation. It does not serve meanwhile.
 pub fn doubt(frontend: &Frontend) -> Option<&'static str> {
     match frontend.keyring.as_ref()? {
         keyring if !keyring.is_confirmed() => Some(UNCONFIRMED),
-        keyring if !keyring.is_checked() && can_be_checked(frontend) => Some(UNCHECKED),
+        keyring if !keyring.is_checked() => Some(UNCHECKED),
         _ => None,
     }
-}
-
-fn can_be_checked(frontend: &Frontend) -> bool {
-    frontend.is_sequencer()
-        || frontend.stamp.as_ref().is_some_and(|it| it.get().newest >= CHECKING_FORMAT)
 }
 
 /// How sure of its copy a node must be to serve a route.
@@ -94,7 +87,8 @@ pub fn check_route(frontend: &Frontend, grant: &Grant, path: &str) -> Result<(),
 
 /// Waits a moment for a lease that is new or missing. After a break, a node first reads what was sent long ago.
 pub async fn check_lease(frontend: &Frontend, grant: &Grant, path: &str) -> Result<(), Denial> {
-    if let Some(keyring) = lessee(frontend).filter(|_| need(frontend, path) == Need::Lease) {
+    if let Some(keyring) = frontend.keyring.as_ref().filter(|_| need(frontend, path) == Need::Lease)
+    {
         let (called, tuning) = (Instant::now(), frontend.gossip_tuning);
         loop {
             match keyring.touch.unbroken_since(tuning.lease()) {
@@ -116,14 +110,10 @@ pub async fn check_lease(frontend: &Frontend, grant: &Grant, path: &str) -> Resu
 
 pub fn is_out_of_touch(frontend: &Frontend) -> bool {
     let tuning = frontend.gossip_tuning;
-    lessee(frontend).map(|keyring| &keyring.touch).is_some_and(|touch| {
+    frontend.keyring.as_ref().map(|keyring| &keyring.touch).is_some_and(|touch| {
         touch.unbroken_since(tuning.lease()).is_none()
             || (touch.has_had_break() && touch.lasted() < tuning.interval)
     })
-}
-
-fn lessee(frontend: &Frontend) -> Option<&Arc<Keyring>> {
-    frontend.keyring.as_ref().filter(|_| can_be_checked(frontend))
 }
 
 /// Returns once no node vouches for a table before this version. The log must have its revocations already.

@@ -8,15 +8,13 @@ use std::sync::{
 };
 
 use arc_swap::{ArcSwap, Guard};
-use lockstep_model::{Config, NodeId, codec::FORMAT_VERSION, era::Era};
+use lockstep_model::{Config, NodeId, era::Era};
 use lockstep_platform::{ClusterFile, security::Keyring};
 
 pub struct Shape {
     /// The first configuration that was seen with the present shape.
     config: ArcSwap<Config>,
     seen_version: AtomicU32,
-    /// This build's newest, until the core knows the cluster's.
-    format: AtomicU32,
     /// In a secure cluster: who is told of revocations, and the version of the last that it was told.
     pub(crate) keyring: OnceLock<Arc<Keyring>>,
     told_version: AtomicU32,
@@ -29,7 +27,6 @@ impl Shape {
             .as_ref()
             .map_or_else(|| Config::first(cluster.topology()), Era::first_config);
         Shape {
-            format: FORMAT_VERSION.into(),
             keyring: OnceLock::new(),
             told_version: 0.into(),
             seen_version: first.version.into(),
@@ -40,9 +37,6 @@ impl Shape {
     /// The core's thread calls this in every turn.
     #[inline]
     pub fn publish(&self, config: &Arc<Config>) {
-        if config.format != self.format() {
-            self.format.store(config.format, Relaxed);
-        }
         if config.version != self.told_version.load(Relaxed)
             && let Some(keyring) = self.keyring.get()
         {
@@ -58,11 +52,6 @@ impl Shape {
                 self.config.store(config.clone());
             }
         }
-    }
-
-    #[inline]
-    pub(crate) fn format(&self) -> u32 {
-        self.format.load(Relaxed)
     }
 
     #[inline]

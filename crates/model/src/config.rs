@@ -14,11 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     BackupPlan, LogTime, NodeId, PartitionId, Placement, Settings, Topology, Zone,
-    codec::FORMAT_VERSION,
-    era::LaneChange,
-    history::{Branches, LISTING_FORMAT},
-    moves::Moves,
-    revoked::Revoked,
+    codec::FORMAT_VERSION, era::LaneChange, history::Branches, moves::Moves, revoked::Revoked,
     standby::Standby,
 };
 
@@ -115,7 +111,7 @@ pub enum BadChange {
     Registrars,
     #[error("only the cluster can list the branches of its history")]
     Branches,
-    #[error("a revocation cannot be undone, and is listed only from format {}", Revoked::FORMAT)]
+    #[error("a revocation cannot be undone")]
     Revoked,
     #[error("the format can only rise, and no higher than {FORMAT_VERSION}")]
     Format,
@@ -152,7 +148,7 @@ impl Config {
 
     /// A backup records the retention that is in force, and the replicas' own cluster files may have another.
     pub fn lists_receipt_retention(&self) -> bool {
-        self.format >= LISTING_FORMAT && self.backup.is_some()
+        self.backup.is_some()
     }
 
     /// What an epoch leader with these settings lists.
@@ -182,12 +178,6 @@ impl Config {
         Config { recording, recording_until: None, ..self.next() }
     }
 
-    /// # Panics
-    /// If a node whose newest format is `newest` cannot follow it. Every node promises a format before that is in force.
-    pub fn assert_spoken(&self, newest: u32) {
-        assert!(self.format <= newest, "the cluster has format {}: run a newer build", self.format);
-    }
-
     pub fn check_change(&self, next: &Config) -> Result<(), BadChange> {
         // Without `..`, so that a new field cannot go unchecked.
         let Config {
@@ -214,9 +204,7 @@ impl Config {
             Err(BadChange::Registrars)
         } else if *branches != self.branches {
             Err(BadChange::Branches)
-        } else if !revoked.includes(&self.revoked)
-            || self.format < Revoked::FORMAT && !revoked.is_empty()
-        {
+        } else if !revoked.includes(&self.revoked) {
             Err(BadChange::Revoked)
         } else {
             self.check_lanes(next)?;

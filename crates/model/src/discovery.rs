@@ -51,9 +51,9 @@ pub enum Discovery {
     Guessed(Vec<Blob>),
     /// Some may be guesses, and a stale run gives its trace.
     Traced(Box<Tracing>),
-    /// Another, but a run that [rolls](crate::env) has no effect, and gives its trace if it has one. From format 18.
+    /// Another, but a run that [rolls](crate::env) has no effect, and gives its trace if it has one.
     Rehearsed(Box<Discovery>),
-    /// One of the first three, and it rolls as a run with this horizon of receipts did. From format 18.
+    /// One of the first three, and it rolls as a run with this horizon of receipts did.
     RollsAsAt(LogTime, Box<Discovery>),
 }
 
@@ -79,7 +79,6 @@ struct Room {
     ranges_under_prefixes: Vec<Access>,
     keys_under_prefixes: usize,
     name_bytes: usize,
-    format: u32,
 }
 
 /// The accesses that a run needs beyond its caller's, in the order of their first use.
@@ -202,7 +201,7 @@ impl Discovery {
         }
         let trace = workspace.take_trace();
         let needs_too_much = if undeclared.is_empty() {
-            tracing.room_for(&trace, workspace.surroundings.format()) < trace.len()
+            tracing.room_for(&trace) < trace.len()
         } else {
             let certain = trace.get(..=depth as usize);
             certain.is_some_and(|certain| tracing.too_large == Some(Tracing::digest(certain)))
@@ -259,8 +258,8 @@ impl Tracing {
     }
 
     /// How much of a trace can be declared within the limit on keys.
-    pub fn room_for(&self, trace: &[Access], format: u32) -> usize {
-        let mut room = Room::new(self, format);
+    pub fn room_for(&self, trace: &[Access]) -> usize {
+        let mut room = Room::new(self);
         let fitting = trace.iter().take_while(|access| {
             room.take(access);
             !room.is_passed()
@@ -281,8 +280,8 @@ fn merged(some: &[Access], others: &[Access]) -> Vec<Access> {
 }
 
 impl Room {
-    fn new(Tracing { declared, permitted, prefixes, .. }: &Tracing, format: u32) -> Room {
-        let mut room = Room { format, ..Room::default() };
+    fn new(Tracing { declared, permitted, prefixes, .. }: &Tracing) -> Room {
+        let mut room = Room::default();
         let permitted = prefixes_of(permitted.as_deref().unwrap_or_default());
         permitted.chain(prefixes.iter().cloned()).for_each(|prefix| room.prefixes.insert(&prefix));
         declared.iter().for_each(|access| room.take(access));
@@ -302,7 +301,7 @@ impl Room {
     }
 
     fn is_under_prefixes(&self, access: &Access) -> bool {
-        (!access.prefix || self.format >= 18) && self.prefixes.covers(access.stem())
+        self.prefixes.covers(access.stem())
     }
 
     /// What to declare for an access: itself, or the prefix of a range that has no room.
@@ -326,12 +325,12 @@ impl Room {
 }
 
 impl Trace {
-    pub(crate) fn new(tracing: &Tracing, format: u32) -> Trace {
+    pub(crate) fn new(tracing: &Tracing) -> Trace {
         Trace {
             accesses: Vec::new(),
             known: Allowed::by(&tracing.declared),
             permitted: tracing.permitted.as_deref().map(Allowed::by),
-            room: Room::new(tracing, format),
+            room: Room::new(tracing),
         }
     }
 
@@ -409,11 +408,7 @@ mod tests {
         let full = keys("a", limits::TXN_ROWS).chain(keys("b", limits::KEYS));
         for (last, fits) in [("{a}/0", true), ("{b}/0", true), ("{a}/x", false), ("{b}/x", false)] {
             let trace = Vec::from_iter(full.clone().chain([Access::write(last)]));
-            assert_eq!(
-                tracing.room_for(&trace, codec::FORMAT_VERSION),
-                trace.len() - usize::from(!fits),
-                "{last}"
-            );
+            assert_eq!(tracing.room_for(&trace), trace.len() - usize::from(!fits), "{last}");
         }
     }
 }

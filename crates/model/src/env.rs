@@ -20,8 +20,6 @@ use crate::{Digest, HashKey, LogTime, Position, Tenant, txn::Request};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Env {
-    /// That of the transaction's epoch. A change to what any transaction does must depend on it.
-    pub format: u32,
     pub position: Position,
     /// Milliseconds since 1970 in UTC: see [`EpochRecord::wall_ms`](crate::log::EpochRecord::wall_ms).
     pub wall_ms: u64,
@@ -67,7 +65,7 @@ impl Default for Seed {
 impl Env {
     /// For a run whose time and rolls do not matter.
     pub fn at(position: Position) -> Env {
-        Env { format: crate::codec::FORMAT_VERSION, position, wall_ms: 0, seed: Seed::default() }
+        Env { position, wall_ms: 0, seed: Seed::default() }
     }
 
     /// The horizon of receipts, if the rolls of this request depend on it. With `carried`, it becomes that.
@@ -101,10 +99,6 @@ impl Env {
 }
 
 impl Surroundings {
-    pub fn format(&self) -> u32 {
-        self.env.format
-    }
-
     #[inline]
     pub fn new(env: Env, request: Option<Request>) -> Surroundings {
         Surroundings { env, request, tenant: Tenant::ANYONE, seed: None, rolls: 0 }
@@ -118,7 +112,7 @@ impl Surroundings {
     /// See [`Tenant::for_timers`]. A run without the secret must be given that tenant.
     pub(crate) fn tenant_for_timers(&self) -> Tenant {
         match self.env.seed {
-            Seed::Secret { key, .. } => self.tenant.for_timers(&key, self.env.format),
+            Seed::Secret { key, .. } => self.tenant.for_timers(&key),
             Seed::Known(_) if self.tenant.is_of_timers() => self.tenant,
             Seed::Known(_) => Tenant::TIMERS,
         }

@@ -15,14 +15,8 @@ use std::{collections::VecDeque, fmt, ops::Deref, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Config, Epoch, Genesis,
-    genesis::Parent,
-    log::{Branch, RECENT_BRANCHES},
-};
+use crate::{Config, Epoch, Genesis, genesis::Parent, log::Branch};
 
-/// The first format in which the configuration lists the branches.
-pub const LISTING_FORMAT: u32 = 18;
 /// It takes a power cut, a sequencer's reboot or a change of lanes to add one.
 const MAX_BRANCHES: usize = 4096;
 
@@ -91,12 +85,6 @@ impl Branches {
         self.iter().copied().rfind(|branch| branch.epoch <= epoch)
     }
 
-    /// With those that `earlier` lists before the first of these.
-    pub fn after(&self, earlier: &Branches) -> Branches {
-        let shared = earlier.iter().position(|it| Some(it) == self.first()).unwrap_or(0);
-        earlier[..shared].iter().chain(self.iter()).copied().collect()
-    }
-
     /// Whether this history, which is known up to `head`, has `epoch` on the branch with that lot.
     pub fn judge(&self, epoch: Epoch, lot: u64, head: Epoch) -> Verdict {
         match self.at(epoch) {
@@ -155,14 +143,12 @@ impl Config {
 
     /// Whether the epoch leader has yet to list the branches up to the newest.
     pub fn lacks_branch(&self, newest: Branch, genesis: &Genesis) -> bool {
-        self.format >= LISTING_FORMAT && !follows(&self.branches, &newest, genesis)
+        !follows(&self.branches, &newest, genesis)
     }
 
     /// Lists all the branches up to the epoch that begins this version. Only the epoch leader may.
     pub fn list_branches(&mut self, recent: &[Branch], genesis: &Genesis) {
-        if self.format >= LISTING_FORMAT {
-            self.branches = self.branches_with(recent, genesis);
-        }
+        self.branches = self.branches_with(recent, genesis);
     }
 }
 
@@ -178,15 +164,6 @@ impl Lineage {
     pub fn mark(&self, epoch: Epoch) -> Option<Mark> {
         let branch = self.branches.at(epoch).or(self.branches.first().copied())?;
         Some(Mark { epoch, lot: branch.lot, founding: self.founding })
-    }
-
-    /// For a mark that is [too old to tell](Verdict::Forgotten): whether that is so only because format 17 drops
-    /// branches. It keeps none up to `era_began`, and only the last few since.
-    pub fn is_dropped_by_format_17(&self, mark: Mark, era_began: Epoch) -> bool {
-        let later = self.branches.iter().filter(|it| it.epoch > mark.epoch).count();
-        mark.founding == self.founding
-            && later < MAX_BRANCHES
-            && (mark.epoch <= era_began || later >= RECENT_BRANCHES)
     }
 
     pub fn judge(&self, mark: Mark, head: Epoch) -> Verdict {
@@ -254,15 +231,8 @@ mod tests {
         let mark = lineage(1, &[(60, 8)]).mark(Epoch(50)).unwrap();
         let judge = |branches: &[_]| lineage(1, branches).judge(mark, Epoch(99));
         assert_eq!([judge(&[(60, 8), (70, 9)]), judge(&[(60, 9)])], [Fits, Forgotten]);
+        assert_eq!(lineage(1, &[(1, 7), (60, 8)]).judge(mark, Epoch(99)), Fits);
         assert_eq!(lineage(1, &[(1, 7)]).judge(Mark::new(Epoch(50), 0, 1), Epoch(99)), Forgotten);
-    }
-
-    #[test]
-    fn remembered_branches_count_only_up_to_one_that_the_history_has() {
-        let (all, last) = (lineage(1, &[(1, 7), (60, 8)]), lineage(1, &[(60, 8)]));
-        assert_eq!(last.branches.after(&all.branches), all.branches);
-        assert_eq!(last.branches.after(&lineage(1, &[(1, 7), (60, 9)]).branches), last.branches);
-        assert_eq!(all.judge(last.mark(Epoch(50)).unwrap(), Epoch(99)), Fits);
     }
 
     #[test]
@@ -296,10 +266,6 @@ mod tests {
         assert_eq!(crate::codec::decode::<Config>(&crate::codec::encode(&config)).unwrap(), config);
         assert_eq!(config.branches_with(&all[1..], genesis), all);
         assert_eq!(*config.branches_with(&all[3..], genesis), all[3..]);
-
-        let mut released = Config { format: 17, ..Config::first(topology) };
-        released.list_branches(&all, genesis);
-        assert!(released.branches.is_empty() && !released.lacks_branch(all[3], genesis));
     }
 
     #[test]

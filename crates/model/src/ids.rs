@@ -49,7 +49,7 @@ impl Tenant {
     pub const NODE: Tenant = Tenant(1 << 30);
     /// No token has this number. It pays for the disk reads of [moves](crate::moves).
     pub const MOVES: Tenant = Tenant(u32::MAX);
-    /// The calls of the [timers](crate::timer) that no token's call has set, and of all before format 18.
+    /// The calls of the [timers](crate::timer) that no token's call has set, and of all that 0.2.0 stored.
     pub const TIMERS: Tenant = Tenant(u32::MAX - 1);
     const OF_TOKENS_TIMERS: std::ops::Range<u32> = 2 << 30..3 << 30;
 
@@ -59,11 +59,11 @@ impl Tenant {
     }
 
     /// The tenant of the timers that this one sets. It stands in keys, so it does not tell the token's number.
-    pub fn for_timers(self, key: &crate::HashKey, format: u32) -> Tenant {
+    pub fn for_timers(self, key: &crate::HashKey) -> Tenant {
         let numbers = Tenant::OF_TOKENS_TIMERS;
         match self {
             _ if self.is_of_timers() => self,
-            _ if self == Tenant::ANYONE || format < 18 => Tenant::TIMERS,
+            _ if self == Tenant::ANYONE => Tenant::TIMERS,
             _ => {
                 let draw = key.seed(b"timers", &self.0.to_le_bytes()).short();
                 Tenant(numbers.start + (draw % numbers.len() as u64) as u32)

@@ -42,7 +42,7 @@ pub enum ExecResult {
     /// A look-up or a recall came after its id's window, and this replica may have evicted the record. It
     /// is the only result on which replicas may differ.
     Evicted,
-    /// The call has [rolled](crate::env), and must run again. Nothing was written or recorded. From format 18.
+    /// The call has [rolled](crate::env), and must run again. Nothing was written or recorded.
     Rolled {
         /// The horizon of receipts, if its rolls depend on that.
         horizon: Option<LogTime>,

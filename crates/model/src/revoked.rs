@@ -24,9 +24,6 @@ struct Numbers {
 }
 
 impl Revoked {
-    /// The first format whose configuration lists any.
-    pub const FORMAT: u32 = 18;
-
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

@@ -50,8 +50,6 @@ pub struct Settings {
     pub hash_key: HashKey,
     /// The same on all nodes. Set it with [`Settings::founded_on`].
     pub genesis: Genesis,
-    /// The newest format that the node speaks. Only the simulator lowers it.
-    pub newest_format: u32,
 }
 
 impl Default for Settings {
@@ -76,7 +74,6 @@ impl Default for Settings {
             memory: Memory::of(Memory::REPLICA_DEFAULT_BYTES),
             hash_key: HashKey::default(),
             genesis: Genesis::default(),
-            newest_format: crate::codec::FORMAT_VERSION,
         }
     }
 }

@@ -33,7 +33,7 @@ use crate::{
     Blob, Halt, Row, Tenant, Workspace,
     discovery::Discovery,
     limits,
-    message::{Relayed, fingerprint},
+    message::fingerprint,
     txn::{Access, Draft, Invalid, Op, Txn, validate_name},
 };
 
@@ -82,24 +82,6 @@ pub enum QueueNews {
     WantEntries { after: Option<Blob>, until_ms: u64 },
     /// Its reply.
     Entries { rows: Vec<Row>, has_more: bool },
-}
-
-impl Relayed {
-    pub fn of_timers(queue: u8, mut news: Vec<(Tenant, QueueNews)>) -> Relayed {
-        match news[..] {
-            [(Tenant::TIMERS, _)] => Relayed::Timers(queue, news.remove(0).1),
-            _ => Relayed::TimersOf(queue, news),
-        }
-    }
-
-    /// Undoes [`Relayed::of_timers`].
-    pub fn into_timers(self) -> Option<(u8, Vec<(Tenant, QueueNews)>)> {
-        match self {
-            Relayed::Timers(queue, news) => Some((queue, vec![(Tenant::TIMERS, news)])),
-            Relayed::TimersOf(queue, news) => Some((queue, news)),
-            _ => None,
-        }
-    }
 }
 
 #[inline]
@@ -216,7 +198,7 @@ impl Timer {
 
     /// Replaces any earlier setting.
     pub fn set(&self, due_ms: u64, workspace: &mut Workspace) -> Result<(), Halt> {
-        // A call that was sent before format 18 declares the shared entry.
+        // A call may have declared only the shared entry.
         let own = workspace.surroundings.tenant_for_timers();
         let mut tenants = [own, Tenant::TIMERS].into_iter();
         let declared = tenants.find(|&it| workspace.is_declared_written(&self.entry_key(it, 0)));
@@ -322,7 +304,7 @@ pub(crate) fn handle(
         (Some(Setting { mut failures, reason: last, .. }), [reason, max_backoff_ms]) => {
             // The many tries of an outage must not put off the retry of a first abort.
             let [last, code] = [last.as_bytes(), reason].map(|it| split(it, b':').map(|it| it.0));
-            if workspace.surroundings.format() >= 18 && last != code {
+            if last != code {
                 failures = 0;
             }
             let backoff_ms = FIRST_BACKOFF_MS << failures.min(32);

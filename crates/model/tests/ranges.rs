@@ -128,12 +128,12 @@ impl Runtime for Leafing {
     }
 }
 
-fn run(txn: &Txn, format: u32, pages: usize, rows: &mut BTreeMap<Blob, Blob>) -> Outcome {
+fn run(txn: &Txn, pages: usize, rows: &mut BTreeMap<Blob, Blob>) -> Outcome {
     let (mut catalog, at) = (Catalog::default(), |index| Position { index, ..Position::default() });
     let deploy = Op::Deploy { name: "m".into(), version: 1, code: "code".into() };
     catalog.change(&deploy, at(0), &mut Default::default());
     let mut workspace = workspace(txn.read_write_set.accesses.clone(), rows);
-    let env = Env { format, ..Env::at(at(1)) };
+    let env = Env::at(at(1));
     let (result, _) =
         evaluate(txn, env, false, None, &mut workspace, &catalog, &mut Leafing(pages));
     let ExecResult::Decided(_, outcome) = result else { panic!("it ended as {result:?}") };
@@ -144,10 +144,12 @@ fn run(txn: &Txn, format: u32, pages: usize, rows: &mut BTreeMap<Blob, Blob>) ->
     outcome
 }
 
-fn update(mutations: &[Mutation], format: u32) -> Txn {
+fn update(mutations: &[Mutation]) -> Txn {
     let op = Op::Update { checks: Vec::new(), mutations: mutations.into() };
     let mut sealed = Sealed::new(Some(b"id"), Vec::new(), op, || 0).unwrap();
-    sealed.widen_ranges(format);
+    let request = sealed.txn().read_write_set.request;
+    sealed.widen_ranges();
+    assert_eq!(sealed.txn().read_write_set.request, request);
     codec::decode(&sealed.encode_for(Default::default()).1).unwrap()
 }
 
@@ -167,22 +169,19 @@ proptest! {
         let mut rows = BTreeMap::from_iter(keys.into_iter().map(|it| (it.into(), "old".into())));
         let mut expected = rows.clone();
         for one in mutations.chunks(1) {
-            run(&update(one, 17), 17, 0, &mut expected).unwrap();
+            run(&update(one), 0, &mut expected).unwrap();
         }
-        let [old, new] = [17, 18].map(|format| update(&mutations, format));
-        run(&new, 18, 0, &mut rows).unwrap();
+run(&update(&mutations), 0, &mut rows).unwrap();
         prop_assert_eq!(rows, expected);
-        prop_assert_eq!(old.read_write_set.request, new.read_write_set.request);
     }
 }
 
 #[test]
 fn the_longest_page_may_follow_a_removal_and_is_never_short_of_rows_that_exist() {
     let longest = KeyRange::first(b"{a}/", limits::TXN_ROWS);
-    let page = |access: &Access, count, format| {
+    let page = |access: &Access, count| {
         let mut rows =
             workspace(vec![access.clone(), Access::write("{a}/00000")], &numbered(count));
-        rows.surroundings = Surroundings::new(Env { format, ..Env::default() }, None);
         rows.set(b"{a}/00000", None).unwrap();
         rows.page(longest).map(|page| page.len()).map_err(|halt| match halt {
             Halt::Abort(abort) => abort.code,
@@ -191,11 +190,10 @@ fn the_longest_page_may_follow_a_removal_and_is_never_short_of_rows_that_exist()
     };
     let (prefix, range) = (Access::read("{a}/").as_prefix(), longest.access().unwrap());
     for access in [&prefix, &range] {
-        assert_eq!(page(access, 3, 17), Err(AbortCode::UndeclaredKey));
-        assert_eq!(page(access, 3, 18), Ok(2));
+        assert_eq!(page(access, 3), Ok(2));
     }
-    assert_eq!(page(&prefix, limits::TXN_ROWS, 18), Ok(limits::TXN_ROWS - 1));
-    assert_eq!(page(&range, limits::TXN_ROWS + 1, 18), Err(AbortCode::TooLarge));
+    assert_eq!(page(&prefix, limits::TXN_ROWS), Ok(limits::TXN_ROWS - 1));
+    assert_eq!(page(&range, limits::TXN_ROWS + 1), Err(AbortCode::TooLarge));
 }
 
 #[test]
@@ -206,28 +204,27 @@ fn a_caller_who_may_not_read_gets_any_number_of_pages_under_its_prefix() {
     let mut txn = Draft { id: None, accesses, op }.seal(0).unwrap();
     txn.conceal_untouched_rows(&Topology { partitions: 1, lanes: 1 }.into());
     for pages in [16, 17, 100] {
-        let [old, new] = [17, 18].map(|format| run(&txn, format, pages, &mut numbered(200)));
-        assert_eq!(old.unwrap_err().code, AbortCode::TooLarge);
-        assert_eq!(new, Ok(Output::Value(format!("{{a}}/{:05}", pages - 1).into())));
+        assert_eq!(
+            run(&txn, pages, &mut numbered(200)),
+            Ok(Output::Value(format!("{{a}}/{:05}", pages - 1).into()))
+        );
     }
 }
 
 #[test]
 fn each_tokens_timers_get_a_tenant_of_their_own_unless_their_keys_were_declared() {
     let timer = Timer::new(b"shop", b"close", b"lot").unwrap();
-    let tenant_of = |token, format, mut rows: Workspace| {
+    let tenant_of = |token, mut rows: Workspace| {
         let seed = Seed::Secret { key: Default::default(), receipts_since: Default::default() };
-        rows.surroundings =
-            Surroundings::new(Env { format, seed, ..Env::default() }, None).of(token);
+        rows.surroundings = Surroundings::new(Env { seed, ..Env::default() }, None).of(token);
         timer.set(5, &mut rows).unwrap();
         rows.changes().find_map(|(key, _)| Entry::of_key(key)).unwrap().tenant
     };
-    let [one, other] = [2, 3].map(|token| tenant_of(Tenant(token), 18, Workspace::recon()));
+    let [one, other] = [2, 3].map(|token| tenant_of(Tenant(token), Workspace::recon()));
     assert!(one != other && one != Tenant::TIMERS);
-    assert_eq!(tenant_of(one, 18, Workspace::recon()), one);
-    assert_eq!(tenant_of(Tenant(2), 17, Workspace::recon()), Tenant::TIMERS);
+    assert_eq!(tenant_of(one, Workspace::recon()), one);
     let keys =
         [timer.key(), Entry { tenant: Tenant::TIMERS, at_ms: 0, timer: timer.clone() }.key()];
     let declared = workspace(keys.map(Access::write).into(), &BTreeMap::new());
-    assert_eq!(tenant_of(Tenant(2), 18, declared), Tenant::TIMERS);
+    assert_eq!(tenant_of(Tenant(2), declared), Tenant::TIMERS);
 }

@@ -25,13 +25,7 @@ impl Runtime for Loot {
     }
 }
 
-fn run(
-    keys: &[&str],
-    discovery: Discovery,
-    allowance: Allowance,
-    format: u32,
-    horizon_ms: u64,
-) -> ExecResult {
+fn run(keys: &[&str], discovery: Discovery, allowance: Allowance, horizon_ms: u64) -> ExecResult {
     let (mut catalog, mut workspace) = (Catalog::default(), Workspace::default());
     let deploy = Op::Deploy { name: "m".into(), version: 1, code: "code".into() };
     catalog.change(&deploy, Position::default(), &mut Default::default());
@@ -42,7 +36,7 @@ fn run(
     txn.read_write_set.accesses.iter().for_each(|access| _ = workspace.declare_key(access, None));
     let seed =
         Seed::Secret { key: Default::default(), receipts_since: LogTime { millis: horizon_ms } };
-    let env = Env { format, seed, ..Env::at(Position { index: 1, ..Position::default() }) };
+    let env = Env { seed, ..Env::at(Position { index: 1, ..Position::default() }) };
     let (result, record) = evaluate(&txn, env, false, None, &mut workspace, &catalog, &mut Loot);
     assert_eq!(workspace.changes().count() > 0, matches!(result, ExecResult::Decided(_, Ok(_))));
     assert_eq!(record.is_some(), matches!(result, ExecResult::Decided(..)));
@@ -51,29 +45,22 @@ fn run(
 
 #[test]
 fn an_undeclared_key_is_found_only_after_a_roll_in_a_copy_that_cannot_have_been_saved() {
-    let aborts = |keys, allowance, format| match run(
-        keys,
-        Discovery::Declared,
-        allowance,
-        format,
-        0,
-    ) {
+    let aborts = |keys, allowance| match run(keys, Discovery::Declared, allowance, 0) {
         ExecResult::Decided(_, Err(abort)) => Some(abort.is_for_rolled_key()),
         ExecResult::Rolled { why: Some(why), .. } if matches!(&*why, ExecResult::Stale(it) if it.accesses == [Access::write("prize")]) => {
             None
         }
         other => panic!("{other:?}"),
     };
-    assert_eq!(aborts(&["coins"], Allowance::MIN, 18), None);
-    assert_eq!(aborts(&["coins"], Allowance::FULL, 18), Some(true));
-    assert_eq!(aborts(&["coins"], Allowance::MIN, 17), Some(false));
-    assert_eq!(aborts(&["prize"], Allowance::MIN, 18), Some(false));
+    assert_eq!(aborts(&["coins"], Allowance::MIN), None);
+    assert_eq!(aborts(&["coins"], Allowance::FULL), Some(true));
+    assert_eq!(aborts(&["prize"], Allowance::MIN), Some(false));
 }
 
 #[test]
 fn a_rehearsal_has_no_effect_and_the_next_run_rolls_the_same_though_receipts_have_expired() {
     let run =
-        |discovery, horizon_ms| run(&["coins", "prize"], discovery, Allowance::MIN, 18, horizon_ms);
+        |discovery, horizon_ms| run(&["coins", "prize"], discovery, Allowance::MIN, horizon_ms);
     let horizon = LogTime { millis: 7 };
     assert_eq!(
         run(Discovery::Rehearsed(Box::default()), 7),
@@ -87,7 +74,7 @@ fn a_rehearsal_has_no_effect_and_the_next_run_rolls_the_same_though_receipts_hav
 fn a_traced_rehearsal_lists_only_what_it_touched_whether_or_not_its_prize_was_declared() {
     for keys in [&["coins", "padding", "prize"][..], &["coins", "padding"]] {
         let discovery = Discovery::Rehearsed(Discovery::Traced(Box::default()).into());
-        let result = run(keys, discovery, Allowance::MIN, 18, 0);
+        let result = run(keys, discovery, Allowance::MIN, 0);
         let ExecResult::Rolled { why: Some(why), .. } = result else { panic!("{result:?}") };
         let ExecResult::Stale(mut wanted) = *why else { panic!("{why:?}") };
         Access::normalize(&mut wanted.accesses);

@@ -10,7 +10,6 @@
 //! [`Replica`]: lockstep_executor::Replica
 
 mod backup;
-mod branches;
 mod doubted;
 mod drain;
 mod eras;

@@ -195,7 +195,7 @@ impl Timers {
                 let (from, to, body) = (
                     context.me,
                     queue.route.replica,
-                    Relayed::of_timers(number, vec![(tenant, news)]).into(),
+                    Relayed::Timers(number, vec![(tenant, news)]).into(),
                 );
                 context.send(
                     queue.route.dispatcher,

@@ -42,7 +42,6 @@ mod state_disk;
 mod sweep;
 mod tally;
 mod traffic;
-mod upgrades;
 mod wall_clock;
 mod watch;
 mod witness;

@@ -35,7 +35,6 @@ type RecordBytes = BTreeMap<u64, usize>;
 pub struct Oracle {
     placement: Placement,
     settings: Settings,
-    format: u32,
     revoked: lockstep_model::revoked::Revoked,
     rows: BTreeMap<Blob, Blob>,
     pub ids: IdRules,
@@ -92,7 +91,6 @@ impl Oracle {
             slot_record_bytes: BTreeMap::new(),
             copying: Vec::new(),
             former_owners: BTreeSet::new(),
-            format: settings.genesis.format,
             revoked: Default::default(),
             ids: IdRules::new(settings.clone()),
             settings,
@@ -196,7 +194,6 @@ impl Oracle {
     pub fn run_epoch(&mut self, record: &EpochRecord, contents: &Contents) -> Vec<Run> {
         let Contents { batches } = contents;
         if let Some(change) = &record.config_change {
-            self.format = change.config.format;
             self.revoked = change.config.revoked.clone();
             self.follow(&change.config.placement);
             self.count_copied_records(&change.config.moves.active);
@@ -251,7 +248,7 @@ impl Oracle {
                         key: self.settings.hash_key,
                         receipts_since: record.receipts_since,
                     };
-                    let env = Env { format: self.format, position, wall_ms: record.wall_ms, seed };
+                    let env = Env { position, wall_ms: record.wall_ms, seed };
                     self.run(&txn, env, record, time > *deadline || is_misplaced || is_revoked)
                 }
             };

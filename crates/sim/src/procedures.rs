@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use lockstep_model::{
-    AbortCode, Blob, Halt, Runtime, Workspace, catalog::Module, codec::FORMAT_VERSION, limits,
-    message::fingerprint, range::KeyRange, timer::Timer,
+    AbortCode, Blob, Halt, Runtime, Workspace, catalog::Module, limits, message::fingerprint,
+    range::KeyRange, timer::Timer,
 };
 
 use crate::{cost::Meter, workload::MODULE};
@@ -55,8 +55,7 @@ impl Runtime for Procedures {
         args: &[Blob],
         rows: &mut Workspace,
     ) -> Result<Blob, Halt> {
-        let salt = (fingerprint(&module.code) % 1000)
-            + u64::from(FORMAT_VERSION - rows.surroundings.format());
+        let salt = fingerprint(&module.code) % 1000;
         let result = match (&procedure[..], args) {
             (b"transfer", [from, to, amount]) => transfer(rows, from, to, number(amount))?,
             (b"pay", [from, amount, wallets @ ..]) => pay(rows, from, number(amount), wallets)?,

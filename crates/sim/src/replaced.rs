@@ -238,8 +238,7 @@ impl World {
     /// An event for a process that does not hold its name: it has ended, or been replaced.
     pub(crate) fn happen_to_replaced(&mut self, node: NodeId, life: u32, event: Local) {
         let event = Event::Local { node, life, event };
-        let happen = |world: &mut World| world.happen_without_promise_of_format(node, event);
-        self.on_replaced_where(node, |old| old.life == life, happen);
+        self.on_replaced_where(node, |old| old.life == life, |world| world.happen(event));
     }
 
     /// Whether an entry is durable on another machine that has held this name.

@@ -89,7 +89,6 @@ pub enum Seen {
     Rolled,
     ConfigChanged,
     ConfigRefused,
-    UpgradeFinalised,
     /// A record has restated a configuration that a newer one had replaced.
     OldConfigRestated,
     MoveSwitched,

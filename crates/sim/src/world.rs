@@ -65,7 +65,6 @@ pub struct World {
     pub(crate) oracle: Oracle,
     pub(crate) audit: Audit,
     pub(crate) backups: Backups,
-    pub(crate) upgrade: crate::upgrades::Upgrade,
     pub(crate) movers: crate::moves::Movers,
     pub(crate) stage_log: crate::stages::StageLog,
     pub(crate) tally: Tally,
@@ -108,7 +107,6 @@ pub(crate) enum Event {
     },
     Meddle(NodeId),
     Reconfigure,
-    Upgrade,
     Reshape,
     Resize,
     TendMover,
@@ -184,7 +182,6 @@ impl World {
             audit: Audit::default(),
             backups: Backups::new(&scenario),
             movers: crate::moves::Movers::new(scenario.seed),
-            upgrade: crate::upgrades::Upgrade::new(scenario.seed),
             stage_log: Default::default(),
             tally: Tally::default(),
             digest: Xxh3Default::new(),
@@ -222,14 +219,7 @@ impl World {
             scenario.begin_late();
         }
         tracing::info!("{scenario:#?}");
-        let upgrades = scenario.upgrades();
-        if upgrades {
-            scenario.settings.genesis.format = crate::upgrades::OLD_FORMAT;
-        }
         let mut world = World::new(scenario);
-        if upgrades {
-            world.after(crate::SECOND, Event::Upgrade);
-        }
         if world.dice.percent(70) {
             world.reconfigure();
         }
@@ -315,7 +305,6 @@ impl World {
             Event::Return { node, knowing } => self.return_name(node, knowing),
             Event::Upload(node, step) => self.upload_step(node, step),
             Event::Reconfigure => self.reconfigure(),
-            Event::Upgrade => self.go_on_upgrading(),
             Event::Reshape => self.reshape(),
             Event::Resize => self.resize_at_random(),
             Event::TendMover => self.tend_mover(),

@@ -196,10 +196,10 @@ impl Recorder {
         }
     }
 
-    pub fn admit(&mut self, slice: &Slice, format: u32) {
+    pub fn admit(&mut self, slice: &Slice) {
         self.recording.wall_ms = slice.wall_ms;
         let known = self.later_horizons.back().unwrap_or(&self.horizon).1;
-        if slice.receipts_since > known && format >= 18 {
+        if slice.receipts_since > known {
             self.later_horizons.push_back((slice.epoch, slice.receipts_since));
         }
     }

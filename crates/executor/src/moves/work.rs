@@ -26,8 +26,6 @@ use crate::{
 pub struct Site<'a> {
     pub me: PartitionId,
     pub epoch: Epoch,
-    /// The format that is in force in that epoch.
-    pub format: u32,
     pub as_of: AsOf,
     /// The store has the writes of every task up to this epoch.
     pub stored: Epoch,
@@ -153,8 +151,7 @@ impl Part {
             ended = Some(self.next_ended(of, site)?);
         }
         let notes = self.notes.as_mut().expect("a source has notes");
-        let max_skipped_bytes = if site.format >= 18 { of.page_bytes } else { usize::MAX };
-        items.extend(notes.take_before(as_of, &self.copied, max_skipped_bytes));
+        items.extend(notes.take_before(as_of, &self.copied, of.page_bytes));
         match self.copied {
             Cursor::Start | Cursor::AfterRow(_) => notes.unstored.count_page(of.page_bytes),
             _ => notes.unstored = Default::default(),

@@ -61,10 +61,8 @@ impl Running {
     }
 
     pub(super) fn ask_for_leave(&mut self, context: &mut Context) {
-        let is_wanted = self.checkpointing
-            && self.disk_room.wants_clearing
-            && self.scheduler.config().format >= 18
-            && !self.is_resizing(context);
+        let is_wanted =
+            self.checkpointing && self.disk_room.wants_clearing && !self.is_resizing(context);
         match self.leave {
             Leave::Held if self.checkpointing => {}
             _ if !is_wanted => self.leave = Leave::Unwanted,

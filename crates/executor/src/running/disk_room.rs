@@ -146,17 +146,14 @@ impl Running {
     }
 
     pub(super) fn disk_state(&mut self) -> DiskState {
-        let takes_receipts =
-            self.disk_room.margin == Margin::Ample && self.scheduler.config().format >= 18;
+        let takes_receipts = self.disk_room.margin == Margin::Ample;
         let census = &self.scheduler.state().records.receipts.totals().census;
         let over_quota = self.overdrafts.review(census, self.disk_room.lasting_bytes);
         match self.disk_room_left() {
             0 if self.disk_room.is_full && takes_receipts => DiskState::FullOfRows,
             0 if self.disk_room.is_full => DiskState::Full,
             0 => DiskState::AwaitsRoom,
-            _ if self.scheduler.config().format >= 18 && !over_quota.is_empty() => {
-                DiskState::FullForReceiptsOf(over_quota)
-            }
+            _ if !over_quota.is_empty() => DiskState::FullForReceiptsOf(over_quota),
             _ => DiskState::HasRoom,
         }
     }
@@ -214,9 +211,7 @@ impl Running {
         self.donor.is_hurried = self.disk_room.is_pinned;
         if self.disk_room.is_pinned {
             self.snapshots.give_way();
-            if self.scheduler.config().format >= 18 {
-                self.donor.give_way();
-            }
+            self.donor.give_way();
         }
         if context.now < context.replays_until
             && (self.impediment(context.now).is_none() || !self.scheduler.has_room())

@@ -189,9 +189,7 @@ impl Running {
             (Relayed::ProxyLoans { home, loans }, _) => {
                 self.previews.hear_proxy_loans((from, home), loans, context.now)
             }
-            (news @ (Relayed::Timers(..) | Relayed::TimersOf(..)), _) => {
-                self.timer_reads.hear(from, news)
-            }
+            (Relayed::Timers(queue, news), _) => self.timer_reads.hear(from, queue, news),
             (Relayed::WantRowSets { .. }, NodeId::Sequencer(..))
             | (Relayed::Suspect | Relayed::Preview { .. }, _) => {}
         }

@@ -27,8 +27,7 @@ impl Running {
                     continue;
                 }
             }
-            let for_timers =
-                recon_query.tenant.for_timers(&context.settings.hash_key, config.format);
+            let for_timers = recon_query.tenant.for_timers(&context.settings.hash_key);
             match recon::advance(
                 &mut recon_query,
                 state,

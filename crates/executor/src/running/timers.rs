@@ -40,8 +40,7 @@ struct Report {
 }
 
 impl TimerReads {
-    pub fn hear(&mut self, from: NodeId, news: Relayed) {
-        let Some((queue, news)) = news.into_timers() else { return };
+    pub fn hear(&mut self, from: NodeId, queue: u8, news: Vec<(Tenant, QueueNews)>) {
         for (tenant, news) in news {
             if let QueueNews::WantEntries { after, until_ms } = news {
                 self.wanted.insert((queue, tenant), (from, after, until_ms));
@@ -70,11 +69,7 @@ impl Running {
             if self.subscription.is_current(self.admitted(), now) {
                 for queue in 0..timer::QUEUES {
                     if !reads.unreported.iter().any(|it| it.queue == queue) {
-                        reads.unreported.push(Report {
-                            queue,
-                            has_all_tokens: config.format < 18,
-                            ..Report::default()
-                        });
+                        reads.unreported.push(Report { queue, ..Report::default() });
                     }
                 }
             }
@@ -87,12 +82,7 @@ impl Running {
             let Report { queue, ref mut firsts, .. } = *report;
             if !is_cold && !firsts.is_empty() {
                 let to = self.subscription.dispatcher();
-                self.relay(
-                    to,
-                    to.zone(),
-                    Relayed::of_timers(queue, std::mem::take(firsts)),
-                    context,
-                );
+                self.relay(to, to.zone(), Relayed::Timers(queue, std::mem::take(firsts)), context);
             }
             is_cold
         });
@@ -106,10 +96,8 @@ impl Running {
             let (rows, has_more) = self.entries(range, *until_ms);
             let is_cold = has_more && rows.is_empty();
             if !is_cold {
-                let reply = Relayed::of_timers(
-                    queue,
-                    vec![(tenant, QueueNews::Entries { rows, has_more })],
-                );
+                let reply =
+                    Relayed::Timers(queue, vec![(tenant, QueueNews::Entries { rows, has_more })]);
                 self.relay(*to, to.zone(), reply, context);
             }
             is_cold

@@ -203,7 +203,6 @@ impl Scheduler {
         let site = &mut Site {
             me: move_tasks.me,
             epoch,
-            format: performer.format_in(epoch),
             as_of: task.as_of(),
             stored: move_tasks.stored,
             state: &mut performer.state,

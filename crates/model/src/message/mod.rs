@@ -238,7 +238,7 @@ pub enum Order {
     /// From the epoch leader to a lane's leader: put off the next tick by a rest, as all lanes do.
     Rest,
     /// From a lane's leader to the origin of a [paced](Handling::Paced) batch: the batch will never be
-    /// appended, so its requests can be admitted again, or refused. From format 18.
+    /// appended, so its requests can be admitted again, or refused.
     HandedBack(BatchId),
     /// Goes with each regular status broadcast. From format 18.
     Clock(Clock),
@@ -394,7 +394,7 @@ pub enum Down {
     Mirror,
     /// What sequencers have measured, for the replica's [timers](crate::tuning::Tuning::following).
     RoundTrip(Duration),
-    /// An epoch's wall time, which a partition without slices would not learn. From format 18.
+    /// An epoch's wall time, which a partition without slices would not learn.
     WallTime(Epoch, u64),
 }
 
@@ -447,11 +447,9 @@ pub enum Relayed {
     /// From a replica of a [joining](crate::standby) partition, to one of partition 0.
     WantSeed(SeedPart),
     Seed(SeedPart, Bytes),
-    /// About the queue of timers with this number.
-    Timers(u8, crate::timer::QueueNews),
-    /// [`Relayed::Timers`] for each of some tenants. From format 18.
-    TimersOf(u8, Vec<(crate::Tenant, crate::timer::QueueNews)>),
-    /// From a gateway: a run of [`preview::WantedPreview`]. From format 18, as are the next two.
+    /// About the queue of timers with this number, for each of some tenants.
+    Timers(u8, Vec<(crate::Tenant, crate::timer::QueueNews)>),
+    /// From a gateway: a run of [`preview::WantedPreview`].
     WantPreview {
         ticket: u64,
         wanted: Bytes,

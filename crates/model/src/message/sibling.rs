@@ -76,15 +76,15 @@ pub enum Sibling {
         blocks: Vec<crate::change_log::Block>,
         first: crate::Position,
     },
-    /// The sender wants to do without its stored checkpoint until the next is stored. Since format 18.
+    /// The sender wants to do without its stored checkpoint until the next is stored.
     WantLeave {
         request: u64,
     },
-    /// The reply of a sibling that can restart from its own, and will keep that. Since format 18.
+    /// The reply of a sibling that can restart from its own, and will keep that.
     Leave {
         request: u64,
     },
-    /// Like [`Sibling::Rows`], but some may be of later checkpoints than the ticket's. Since format 18.
+    /// Like [`Sibling::Rows`], but some may be of later checkpoints than the ticket's.
     LaterRows(Rows),
 }
 

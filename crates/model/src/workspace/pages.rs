@@ -77,7 +77,7 @@ impl Contents {
         let rows = Vec::from_iter(rows.take(range.limit));
 
         let mut needed = KeyRange { limit: range.limit + deleted, ..range };
-        let is_cut = needed.limit > limits::TXN_ROWS && self.surroundings.format() >= 18;
+        let is_cut = needed.limit > limits::TXN_ROWS;
         if is_cut {
             needed.limit = limits::TXN_ROWS;
         }

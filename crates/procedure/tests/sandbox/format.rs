@@ -9,7 +9,7 @@ use std::{env, fmt::Write, fs};
 use lockstep_model::{
     Blob, Env, Epoch, ExecResult, Position, Workspace,
     catalog::{Catalog, Revision},
-    codec::{FORMAT_VERSION, FORMATS},
+    codec::FORMAT_VERSION,
     evaluate,
     txn::{Check, Condition, Draft, Mutation, Op},
 };
@@ -59,13 +59,12 @@ const ARGUMENTS: [&[u8]; 4] = [b"number", b"text", b"{other}/", b"\"\n\xc3\xa9\x
 struct Transcript {
     catalog: Catalog,
     epoch: u64,
-    format: u32,
     text: String,
 }
 
 impl Transcript {
-    fn of(format: u32, text: String) -> Transcript {
-        let mut transcript = Transcript { format, text, ..Transcript::default() };
+    fn of(text: String) -> Transcript {
+        let mut transcript = Transcript { text, ..Transcript::default() };
         transcript.procedures();
         transcript.updates();
         transcript.changes_to_the_catalog();
@@ -87,7 +86,7 @@ impl Transcript {
             }
             evaluate(
                 &txn,
-                Env { format: self.format, ..Env::at(position) },
+                Env::at(position),
                 false,
                 None,
                 &mut workspace,
@@ -174,7 +173,7 @@ fn interpreter_versions() -> String {
 fn a_change_to_any_outcome_or_to_the_interpreter_comes_with_a_new_version() {
     let heading = format!("format version {FORMAT_VERSION}\n");
     let text = format!("{heading}{}\n", interpreter_versions());
-    let transcript = Transcript::of(FORMAT_VERSION, text);
+    let transcript = Transcript::of(text);
 
     let pinned = fs::read_to_string(PINNED).unwrap();
     if env::var_os("UPDATE_OUTCOMES").is_some() && !pinned.starts_with(&heading) {
@@ -185,10 +184,4 @@ fn a_change_to_any_outcome_or_to_the_interpreter_comes_with_a_new_version() {
         assert_eq!(now, pinned, "an outcome has changed: {advice}");
     }
     assert_eq!(transcript.text.len(), pinned.len(), "the cases have changed: {advice}");
-}
-
-#[test]
-fn these_cases_end_alike_in_the_format_before() {
-    let text = |format| Transcript::of(format, String::new()).text;
-    assert_eq!(text(*FORMATS.start()), text(FORMAT_VERSION));
 }

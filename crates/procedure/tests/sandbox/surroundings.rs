@@ -28,7 +28,6 @@ fn printing(number: &str) -> World {
 fn env(secret: &[u8], epoch: u64) -> Env {
     let position = Position { epoch: Epoch(epoch), index: 0 };
     Env {
-        format: lockstep_model::codec::FORMAT_VERSION,
         position,
         wall_ms: 1_800_000_000_000 + epoch,
         seed: Seed::Secret { key: HashKey::derive(secret), receipts_since: LogTime::default() },

@@ -91,7 +91,7 @@ impl Cadences {
                 .running
                 .retain(|it| now - it.appended < context.tuning.contention.max_cadence_wait);
             let has_met_outage = beats.running.len() < running && !context.unavailable.is_empty();
-            if has_met_outage && context.format >= 18 {
+            if has_met_outage {
                 for batch in beats.held.drain(..) {
                     context.send(batch.id.origin, Order::HandedBack(batch.id));
                 }

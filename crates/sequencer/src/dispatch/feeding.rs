@@ -38,9 +38,8 @@ impl Dispatcher {
             self.next_watermarks = context.now + watermarks_interval(context);
         }
         let newest = chain.get(assembled).filter(|_| send_watermarks);
-        let timed = newest.filter(|record| {
-            chain.config_of(record).is_some_and(|it| it.format >= 18 && it.backup.is_some())
-        });
+        let timed =
+            newest.filter(|record| chain.config_of(record).is_some_and(|it| it.backup.is_some()));
         for (&partition, fed) in &mut self.partitions {
             for envelope in &mut fed.subscribers {
                 envelope.take_if(|subscriber| subscriber.has_lapsed(context));

@@ -216,7 +216,6 @@ impl Chain {
             if record.epoch > head.epoch {
                 observe(&record, context);
                 for config in record.stated_configs() {
-                    config.assert_spoken(context.settings.newest_format);
                     self.configs.insert(config.version, (config.clone(), record.epoch));
                 }
                 self.records.push_back((record, stamp));

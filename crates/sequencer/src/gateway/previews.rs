@@ -82,7 +82,7 @@ impl Gateway {
     pub(super) fn hold_claims(&mut self, context: &mut Context) {
         // A held claim waits for the next tick. With very long epochs, its previews would be gone before it was ordered.
         let is_too_slow = 3 * context.tuning.path.tick > context.tuning.contention.max_preview_wait;
-        if context.format < 18 || is_too_slow || self.contention.sets().is_empty() {
+        if is_too_slow || self.contention.sets().is_empty() {
             return;
         }
         let (mut ready, mut wanted) = (std::mem::take(&mut self.ready), BTreeMap::new());

@@ -228,9 +228,6 @@ impl Recon {
     pub fn resubmit(&mut self, old: &Submission, context: &Context) -> Submission {
         (self.hop, self.ran_out) = (None, None);
         let (mut txn, mut accesses) = (old.txn(), std::mem::take(&mut self.found));
-        if self.depth.is_some() && txn.widen_ranges() {
-            self.search = Search::of(txn.clone());
-        }
         if let Some(search) = self.search.as_mut().filter(|_| self.takes_guesses) {
             search.guess(&accesses);
         }

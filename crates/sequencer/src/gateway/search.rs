@@ -89,7 +89,7 @@ impl Search {
         self.tracing.too_large = None;
         if !is_too_large {
             self.trace = accesses;
-            let room = self.tracing.room_for(&self.trace, context.format);
+            let room = self.tracing.room_for(&self.trace);
             self.fitted = room.min(depth as usize);
             self.max_guesses = (2 * self.max_guesses + 1).min(limits::KEYS);
             let guesses = self.trace.iter().skip(self.fitted + 1).take(self.max_guesses);

@@ -76,26 +76,24 @@ impl Sequencer {
                     Relayed::Preview { ticket: Some(ticket), .. } => {
                         self.gateway.previews.hear(replica, ticket, now)
                     }
-                    body => match body.into_timers() {
-                        Some((queue, news))
-                            if from == replica
-                                && matches!(news[..], [(_, QueueNews::First { .. }), ..]) =>
-                        {
-                            let stand_in = || standing_in_for(context.lane, context).next();
-                            if let Some(to) = leader.or_else(stand_in) {
-                                let body = Relayed::of_timers(queue, news).into();
-                                context.send(to, Message::Relay { from: replica, to, via, body });
-                            }
+                    Relayed::Timers(queue, news)
+                        if from == replica
+                            && matches!(news[..], [(_, QueueNews::First { .. }), ..]) =>
+                    {
+                        let stand_in = || standing_in_for(context.lane, context).next();
+                        if let Some(to) = leader.or_else(stand_in) {
+                            let body = Relayed::Timers(queue, news).into();
+                            context.send(to, Message::Relay { from: replica, to, via, body });
                         }
-                        Some((queue, news)) => {
-                            let (route, wall_ms) =
-                                (Route { replica, dispatcher: from }, self.chain.head().wall_ms);
-                            for (tenant, news) in news {
-                                self.timers.hear(route, (queue, tenant), news, wall_ms, context);
-                            }
+                    }
+                    Relayed::Timers(queue, news) => {
+                        let (route, wall_ms) =
+                            (Route { replica, dispatcher: from }, self.chain.head().wall_ms);
+                        for (tenant, news) in news {
+                            self.timers.hear(route, (queue, tenant), news, wall_ms, context);
                         }
-                        None => {}
-                    },
+                    }
+                    _ => {}
                 }
             }
             (message @ Message::Relay { to, via, .. }, _) => {

@@ -9,7 +9,6 @@ use std::time::Duration;
 use enum_map::EnumMap;
 use lockstep_model::{
     Event, NodeId, PartitionId, Topology, Zone,
-    message::{Message, Relayed},
     txn::{Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
@@ -245,18 +244,6 @@ fn known_issue_h11_a_drop_passes_a_paused_buyer_who_trades_and_claims_at_once() 
     sale.run(900 * MS);
     let unserved = sale.open.len() + sale.uncommitted.len();
     assert!(unserved < 1500, "the drop has stopped: {unserved} requests are unserved");
-}
-
-/// No node of an earlier release may be asked for a preview.
-#[test]
-fn no_claim_is_previewed_before_format_18() {
-    let mut scenario = scenario(1, MS);
-    scenario.settings.genesis.format = 17;
-    scenario.overhear = |message| {
-        let Message::Relay { body, .. } = message else { return };
-        assert!(!matches!(**body, Relayed::WantPreview { .. }));
-    };
-    Sale::open(scenario, 50).close();
 }
 
 #[derive(Clone, Copy, Debug)]

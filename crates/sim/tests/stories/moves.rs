@@ -5,7 +5,6 @@ use std::time::Duration;
 use enum_map::EnumMap;
 use lockstep_model::{
     Config, Event, LaneId, NodeId, PartitionId, Slot, Topology, Zone,
-    codec::FORMAT_VERSION,
     era::{LaneChange, LaneStage},
     moves::{Cause, Phase},
     resize::{Pace, Step},
@@ -323,12 +322,11 @@ fn a_move_to_a_dead_partition_lapses_and_costs_its_slots_nothing() {
 }
 
 /// Moves a log in pages of 4 KiB, while it gets `rows_per_s` new rows, and as many old ones are overwritten or deleted.
-/// Meanwhile an upgrade is finalised, and a replica of the source restarts and replays that.
+/// Meanwhile a replica of the source restarts and replays.
 /// Returns whether the slot has moved.
 fn move_a_growing_log(rows_per_s: u64) -> bool {
     let mut scenario = scenario(2);
     scenario.settings.memory.checkpoint_bytes = 1 << 20;
-    scenario.settings.genesis.format = 17;
     let mut shop = Shop::open(scenario);
     let log = shop.world.tag_on(PartitionId(0), "log").to_string();
     let key = |row: u64| format!("{log}/{row:0200}");
@@ -355,9 +353,7 @@ fn move_a_growing_log(rows_per_s: u64) -> bool {
             let change = if added % 4 == 0 { Mutation::Delete(old) } else { Mutation::Add(old, 1) };
             write(shop, vec![Mutation::Add(key(old_rows + added).into(), 1), change]);
             added += 1;
-            if added == 450 {
-                shop.world.configure(GATEWAY, |it| Config { format: FORMAT_VERSION, ..it.next() });
-            } else if added == 460 || added == 900 {
+            if added == 460 || added == 900 {
                 shop.world.crash(NodeId::Replica(PartitionId(0), Zone(2)), 20 * MS);
             }
         }

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use enum_map::{Enum, EnumMap};
 use lockstep_model::{
     NodeId, PartitionId, Position, Topology, Zone,
-    codec::FORMAT_VERSION,
     txn::{Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
@@ -55,11 +54,10 @@ struct Market {
 }
 
 impl Market {
-    fn open(seed: u64, format: u32) -> Market {
+    fn open(seed: u64) -> Market {
         let mut scenario = Scenario::calm(seed, TOPOLOGY);
         scenario.kinds = EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
         (scenario.link_us, scenario.request_gap_us) = (400, 200 * MS);
-        scenario.settings.genesis.format = format;
         let mut world = World::new(scenario);
         world.demand_serving();
         let weights = (1..=PLAYERS).scan(0.0, |sum, rank| {
@@ -111,9 +109,9 @@ struct Pause {
     ordered_knowingly: usize,
 }
 
-fn pause_a_partition(seed: u64, format: u32) -> Pause {
+fn pause_a_partition(seed: u64) -> Pause {
     let paused = PartitionId(seed as u16 % TOPOLOGY.partitions);
-    let mut market = Market::open(seed, format);
+    let mut market = Market::open(seed);
     market.run(2 * SECOND + seed % 40 * MS);
     let began = market.world.now();
     for zone in Zone::ALL {
@@ -158,7 +156,7 @@ fn pause_a_partition(seed: u64, format: u32) -> Pause {
     }
     let all: usize = counts.values().sum();
     let fates = counts.map(|_, count| 100.0 * count as f64 / all as f64);
-    println!("seed {seed}, format {format}: {fates:.1?}");
+    println!("seed {seed}: {fates:.1?}");
     Pause { fates, ordered_knowingly }
 }
 
@@ -166,14 +164,8 @@ fn pause_a_partition(seed: u64, format: u32) -> Pause {
 #[test]
 fn a_pause_holds_up_only_what_follows_from_trades_ordered_before_it_was_known() {
     for seed in 0..std::env::var("SKEW_SEEDS").map_or(2, |it| it.parse().expect("a count")) {
-        let Pause { fates, ordered_knowingly } = pause_a_partition(seed, FORMAT_VERSION);
+        let Pause { fates, ordered_knowingly } = pause_a_partition(seed);
         assert_eq!(ordered_knowingly, 0);
         assert!(fates[Fate::Unexplained] < 1.0);
     }
-}
-
-/// A gateway of format 17 could not decode the message.
-#[test]
-fn no_batch_is_handed_back_before_format_18() {
-    assert!(pause_a_partition(0, 17).ordered_knowingly > 0);
 }
