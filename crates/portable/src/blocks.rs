@@ -51,7 +51,7 @@ pub fn outline(data: &[u8]) -> Result<Outline, Malformed> {
         outline.wall_ms = entry.wall_ms().unwrap_or_default();
         match entry.kind {
             Some(Kind::Transaction(transaction)) => outline.log_time_ms = transaction.log_time_ms,
-            Some(Kind::Config(config)) => {
+            Some(Kind::Config(config) | Kind::Barrier(config)) => {
                 outline.shapes.extend(config.shape.map(|shape| (Epoch(entry.epoch), shape)))
             }
             _ => {}

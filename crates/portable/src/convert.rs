@@ -51,7 +51,7 @@ impl Entry {
         match self.kind.as_ref()? {
             Kind::Transaction(transaction) => Some(transaction.wall_ms),
             Kind::ModuleChange(change) => Some(change.wall_ms),
-            Kind::Config(_) | Kind::EpochEnd(_) => None,
+            Kind::Config(_) | Kind::Barrier(_) | Kind::EpochEnd(_) => None,
         }
     }
 }

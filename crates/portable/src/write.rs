@@ -191,8 +191,8 @@ pub fn module_change(out: &mut Vec<u8>, position: Position, wall_ms: u64, op: &O
     });
 }
 
-pub fn config(out: &mut Vec<u8>, epoch: Epoch, config: &Config) {
-    entry(out, Position { epoch, index: CONFIG_INDEX }, 5, |out| {
+pub fn config(out: &mut Vec<u8>, epoch: Epoch, config: &Config, is_barrier: bool) {
+    entry(out, Position { epoch, index: CONFIG_INDEX }, if is_barrier { 7 } else { 5 }, |out| {
         out.number(1, config.format.into());
         out.bytes(2, &codec::encode(config));
         out.bytes(3, &Shape::of(config).encode_to_vec());

@@ -126,7 +126,12 @@ impl Logs {
             Some(Kind::ModuleChange(change)) => {
                 self.module_changes.push(Slot(0), &[], position, &change.encode_to_vec())?
             }
-            Some(Kind::Config(config)) => ensure!(
+            Some(Kind::Config(config) | Kind::Barrier(config))
+                if config.format > codec::FORMAT_VERSION =>
+            {
+                bail!("epoch {epoch} has format {}: use the release that wrote it", config.format)
+            }
+            Some(Kind::Config(config) | Kind::Barrier(config)) => ensure!(
                 config.shape.as_ref() == scope.plan.shapes.at(epoch).map(|shape| &**shape),
                 "the backup is incomplete: `{}` is missing",
                 crate::names::shape(epoch)

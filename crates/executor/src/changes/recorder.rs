@@ -121,12 +121,12 @@ impl Recorder {
     }
 
     /// Follows a configuration that begins with `epoch`, before any task of that is admitted.
-    pub fn configure(&mut self, epoch: Epoch, config: &Config) {
+    pub fn configure(&mut self, epoch: Epoch, config: &Config, raises_format: bool) {
         self.switch(epoch, config.records());
         self.recording.hosts.follow(epoch, config);
         if self.records_catalog {
             self.unconfigured_from = epoch.next();
-            self.add(epoch, |out, _| write::config(out, epoch, config));
+            self.add(epoch, |out, _| write::config(out, epoch, config, raises_format));
         }
     }
 

@@ -261,7 +261,7 @@ async fn follow(
         for block in page {
             for entry in blocks::entries(&block.data)? {
                 changes.add(&entry, |_| true)?;
-                if let Some(Kind::Config(config)) = &entry.kind {
+                if let Some(Kind::Config(config) | Kind::Barrier(config)) = &entry.kind {
                     ensure!(
                         config.shape.iter().all(|it| it.partitions == shape.partitions),
                         Resized

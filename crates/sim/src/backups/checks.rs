@@ -65,9 +65,11 @@ impl World {
                 assert_eq!((partition, change.wall_ms), (PartitionId(0), effect().wall_ms));
                 assert_eq!(change.op().as_ref(), Ok(&effect().txn.op));
             }
-            Kind::Config(encoded) => {
+            Kind::Config(encoded) | Kind::Barrier(encoded) => {
                 let config: Config = codec::decode(&encoded.value).expect("a configuration");
                 assert_eq!(config, *self.log_history.config_at(position.epoch));
+                let before = self.log_history.config_at(position.epoch.back(1)).format;
+                assert_eq!(matches!(entry.kind, Some(Kind::Barrier(_))), config.format > before);
                 return assert_eq!(partition, PartitionId(0));
             }
             Kind::EpochEnd(end) => {
