@@ -2,7 +2,7 @@
 
 use std::{iter::zip, time::Duration};
 
-use futures::future::select_ok;
+use futures::{StreamExt, future::select_ok, stream::FuturesUnordered};
 use lockstep_api::{
     self as api, configuration_client::ConfigurationClient, lockstep_client::LockstepClient,
     node::Group,
@@ -57,6 +57,25 @@ impl Client {
         let mut sequencer = ConfigurationClient::new(self.first_with_config().await?.0);
         let request = api::LeaseRecordingRequest {};
         within(CHANGE_TIMEOUT, sequencer.lease_recording(request)).await.map_err(failure)
+    }
+
+    /// Whether the cluster has an earlier format. Any token may ask, and the cluster need not serve.
+    pub async fn is_before_format(&self, format: u32) -> bool {
+        let is_asked =
+            |it: &api::Node| matches!(it.group, Some(Group::Lane(0) | Group::Partition(0)));
+        let ask = async |(_, channel)| {
+            self.nodes.status(&mut LockstepClient::new(channel), GET_TIMEOUT).await
+        };
+        let asked = self.nodes.channels().into_iter().filter(|(node, _)| is_asked(node));
+        let (mut statuses, mut is_before) = (FuturesUnordered::from_iter(asked.map(ask)), false);
+        while let Some(status) = statuses.next().await {
+            match status {
+                Ok(status) if status.format >= format => return false,
+                Ok(status) => is_before |= status.oldest_stored_format < format,
+                Err(_) => {}
+            }
+        }
+        is_before
     }
 
     /// Has every node promise a format, and these others too. Use `lockstep upgrade finalise` instead.

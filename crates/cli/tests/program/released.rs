@@ -95,6 +95,8 @@ fn the_folders_of_0_2_0_open_whole() {
     }
     let _up = site.up("up --dir shop --port PORT");
     assert_is_whole(&site, &known["folders"]);
+    fs::write(site.path("rows.csv"), "key,value\nk,v\n").unwrap();
+    site.expect_error("import rows.csv", "after `lockstep upgrade finalise`");
     let feed = changes(&site, known["feed"]["flags"].as_str().unwrap());
     // The release had forgotten these epochs' branch with a change of lanes, and wrote zeros for it.
     let cursor = feed[0]["cursor"].as_str().unwrap();
