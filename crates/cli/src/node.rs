@@ -13,7 +13,7 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use lockstep_model::NodeId;
 use lockstep_node::{Listen, NodeOptions, Protection, run_node};
-use lockstep_platform::{Certs, ClusterFile};
+use lockstep_platform::{Certs, ClusterFile, successor::Successor};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
 use crate::{exit::Exit, memory};
@@ -153,11 +153,13 @@ impl Home {
         }
     }
 
-    /// Becomes a plain `lockstep node` under the same process id, so that no supervisor need notice.
+    /// Becomes a plain `lockstep node` under the same process id, so that no supervisor need notice. A
+    /// successor runs this program again, unless the folder has been handed over.
     fn restart(&self, options: &NodeOptions) -> io::Error {
         let &NodeOptions { name, trust_disk, adopt_log, is_joining, .. } = options;
         // The program's file may have been replaced since the start.
-        let program = env::current_exe().ok().filter(|it| it.exists());
+        let successor = Successor::get().map(|it| it.program.clone());
+        let program = successor.or(env::current_exe().ok()).filter(|it| it.exists());
         let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
         command.arg0(env::args_os().next().unwrap_or_default());
         command.args(["node", "--dir"]).arg(&self.dir).args(["--name", &name.to_string()]);

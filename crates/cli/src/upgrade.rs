@@ -1,21 +1,28 @@
 //! `lockstep upgrade finalise`: raises the cluster's format, once every node runs a build that speaks it.
 //!
-//! It has two steps. First each node promises the format, durably, and refuses older builds on its folder and
-//! as peers. Only when all have does the configuration change. So no older build ever meets the new format.
+//! It has two steps. First each node promises the format, durably, and refuses older builds on its folder. Only when
+//! all have does the configuration change. If the format takes another program, that change begins the pause before a
+//! new [era](lockstep_model::era), and from there on the command only watches.
 
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use lockstep_client::{NodeReport, api};
+use lockstep_client::{Client, NodeReport, api};
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     connect::Connection,
     exit::{Exit, PartlyDone},
-    output::say,
+    output::{note, say},
 };
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The cluster itself drops a pause after ten seconds, so only nodes that are slow to restart take this long.
+const MAX_STOP: Duration = Duration::from_secs(120);
+/// For the last nodes, once the cluster has the new format.
+const MAX_STRAGGLE: Duration = Duration::from_secs(20);
 
 /// End a rolling upgrade
 #[derive(clap::Args)]
@@ -28,7 +35,8 @@ pub struct Args {
 enum Step {
     /// Switch to the new build's format and behaviour. No node can go back afterwards
     ///
-    /// Every node must be running the new build. If this is interrupted, run it again.
+    /// Every node must be running the new build. Transactions may wait for about a second, while the nodes restart by
+    /// themselves. If this is interrupted, run it again.
     #[command(alias = "finalize")]
     Finalise(Connection),
 }
@@ -40,7 +48,7 @@ pub async fn run(Args { step: Step::Finalise(connection) }: Args) -> anyhow::Res
     let others = client.other_nodes(&reports, NODE_TIMEOUT).await;
     reports.extend_from_slice(&others.retired_registrars);
     let format = common_format(&reports).context("nothing was changed")?;
-    let mut since = None;
+    let (mut since, mut has_restarted) = (None, false);
     if format > before {
         // A machine of any build may yet join under such a name.
         if let Some(NodeReport { node, .. }) = others.joining.first() {
@@ -49,15 +57,29 @@ pub async fn run(Args { step: Step::Finalise(connection) }: Args) -> anyhow::Res
                 node.name
             );
         }
+        let is_moving = reports.iter().flat_map(|it| &it.status).any(|it| !it.moves.is_empty());
+        ensure!(
+            !is_moving,
+            "slots are moving. Nothing was changed: finish or cancel that resize first"
+        );
         let unfinished = PartlyDone(
             "the upgrade is not finalised, though some nodes can no longer go back: run this again",
         );
         client.promise_format(format, &others.retired_registrars).await.context(unfinished)?;
         let change = api::ConfigChange { format: Some(format), ..Default::default() };
-        since = Some(client.change_config(change).await.context(unfinished)?.epoch);
+        let api::ChangedConfig { config, epoch, .. } =
+            client.change_config(change).await.context(unfinished)?;
+        if let Some(paused) = config.filter(|it| it.format < format) {
+            note("transactions wait until the nodes have restarted");
+            await_era(&client, paused.version, format).await.context(unfinished)?;
+            await_nodes(&client, format).await;
+            has_restarted = true;
+        }
+        since = Some(epoch);
     }
-    let is_unsettled =
-        |it: &NodeReport| it.status.as_ref().is_ok_and(|it| it.oldest_stored_format < format);
+    let is_unsettled = |it: &NodeReport| {
+        !has_restarted && it.status.as_ref().is_ok_and(|it| it.oldest_stored_format < format)
+    };
     let unsettled = Vec::from_iter(others.retired_registrars.into_iter().filter(is_unsettled));
     let unfinished =
         PartlyDone("a retired registrar has not settled on the format: run this again");
@@ -73,6 +95,39 @@ pub async fn run(Args { step: Step::Finalise(connection) }: Args) -> anyhow::Res
         )),
     }
     Ok(Exit::Done)
+}
+
+/// Waits until the pause that began with this version of the configuration has ended in the new format.
+async fn await_era(client: &Client, paused_version: u32, format: u32) -> anyhow::Result<()> {
+    let began = Instant::now();
+    loop {
+        match client.config().await {
+            Ok(config) if config.format >= format => return Ok(()),
+            Ok(config) if config.version > paused_version => bail!(
+                "some partition did not store a checkpoint in time, so the cluster goes on with format {}. \
+                 See `lockstep status`",
+                config.format
+            ),
+            _ => ensure!(began.elapsed() < MAX_STOP, "no epochs are cut. See `lockstep status`"),
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// A node that has died meanwhile fails nothing, since it learns of the format when it starts.
+async fn await_nodes(client: &Client, format: u32) {
+    let began = Instant::now();
+    loop {
+        let reports = client.statuses(NODE_TIMEOUT).await;
+        let is_back = |status: &api::NodeStatus| status.serving && status.format >= format;
+        let Some(late) = reports.iter().find(|it| !it.status.as_ref().is_ok_and(is_back)) else {
+            return;
+        };
+        if began.elapsed() >= MAX_STRAGGLE {
+            return note(format_args!("{} is not back yet. See `lockstep status`", late.node.name));
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// The newest format of the nodes' builds, if that is the same for all.

@@ -122,7 +122,7 @@ impl Label {
         codec::decode(bytes).map_err(corrupt)
     }
 
-    fn read_summary(self, store: &dyn View) -> Result<Summary, Fault> {
+    fn read_summary(self, store: &dyn View) -> Result<Vec<u8>, Fault> {
         let mut encoded = Vec::from(self.first_fragment);
         store.scan(layout::FRAGMENTS, layout::ARGUMENTS, &mut |_, fragment| {
             encoded.extend_from_slice(fragment);
@@ -131,8 +131,35 @@ impl Label {
         if fingerprint(&encoded) != self.fingerprint {
             return Err(corrupt("its fragments do not match its label"));
         }
-        codec::decode(&encoded).map_err(corrupt)
+        Ok(encoded)
     }
+
+    /// Makes it the label of this encoded summary, and gives the writes of the fragments after the first.
+    fn attach(
+        &mut self,
+        mut summary: Bytes,
+        store: &dyn View,
+    ) -> Result<Vec<(Blob, Option<Bytes>)>, Fault> {
+        self.fingerprint = fingerprint(&summary);
+        self.first_fragment = summary.split_to(FRAGMENT_BYTES.min(summary.len()));
+        let rest = summary.chunks(FRAGMENT_BYTES).map(|it| Some(summary.slice_ref(it)));
+        let mut fragments = Vec::from_iter((0..).map(layout::fragment_key).zip(rest));
+        // The last summary may have had more.
+        store.scan(&layout::fragment_key(fragments.len()), layout::ARGUMENTS, &mut |key, _| {
+            fragments.push((Blob::from(key), None));
+            true
+        })?;
+        Ok(fragments)
+    }
+}
+
+/// Gives the stored checkpoint another summary of the same state.
+pub fn replace_summary(store: &dyn StateStore, summary: Bytes) -> Result<(), Fault> {
+    let mut label = Label::decode(&store.get(layout::SUMMARY)?.unwrap_or_default())?;
+    let fragments = label.attach(summary, store)?;
+    let (fragments, label) = (fragments.iter(), codec::encode(&label));
+    let fragments = fragments.map(|(key, fragment)| (&key[..], fragment.as_deref()));
+    store.commit(&mut fragments.chain([(layout::SUMMARY, Some(&label[..]))]))
 }
 
 fn corrupt(error: impl std::fmt::Display) -> Fault {
@@ -243,23 +270,19 @@ impl Checkpoint {
         }
         let builds: Vec<_> =
             builds.into_iter().map(|(it, code)| (layout::build_key(it), code)).collect();
-        let mut rest = Bytes::from(codec::encode_sized(&summary));
-        let label = codec::encode(&Label {
+        let encoded = Bytes::from(codec::encode_sized(&summary));
+        let mut label = Label {
             watermark: summary.watermark(),
             stored_hash: summary.stored_hash(),
             record_quartiles,
-            fingerprint: fingerprint(&rest),
-            first_fragment: rest.split_to(FRAGMENT_BYTES.min(rest.len())),
-        });
+            fingerprint: 0,
+            first_fragment: Bytes::new(),
+        };
+        let fragments = label.attach(encoded.clone(), store)?;
+        let (rest, label) = (&encoded[label.first_fragment.len()..], codec::encode(&label));
 
-        let fragments = rest.chunks(FRAGMENT_BYTES).enumerate();
-        let mut fragments: Vec<_> =
-            fragments.map(|(at, it)| (layout::fragment_key(at), Some(it))).collect();
-        // The last summary may have had more.
-        store.scan(&layout::fragment_key(fragments.len()), layout::ARGUMENTS, &mut |key, _| {
-            fragments.push((Blob::from(key), None));
-            true
-        })?;
+        let mut fragments =
+            Vec::from_iter(fragments.iter().map(|(key, it)| (key.clone(), it.as_deref())));
         fragments.extend(arguments.writes());
         let fragments = fragments.iter().map(|(key, fragment)| (&key[..], *fragment));
         let summary_rows = fragments.chain([(layout::SUMMARY, Some(&label[..]))]);
@@ -285,7 +308,7 @@ impl Checkpoint {
         let plan = || {
             let others = writes_of(&receipts).chain(writes_of(&records));
             let rows = Vec::from_iter(write_buffer.sorted(write_buffer.check(|| {})?));
-            Ok(plan_clearing(&rows, others.chain([(layout::FRAGMENTS, Some(&rest[..]))])))
+            Ok(plan_clearing(&rows, others.chain([(layout::FRAGMENTS, Some(rest))])))
         };
         store.commit_or_clear(&mut writes, &plan)?;
         Ok((summary.watermark(), label.clone(), summary.records.receipts))
@@ -321,7 +344,9 @@ pub fn stored_watermark(store: &dyn View) -> Result<Option<Watermark>, Fault> {
 pub fn stored_summary(store: &dyn View) -> Result<Option<Summary>, Fault> {
     let summary = match store.get(layout::SUMMARY)? {
         Some(bytes) if *bytes == *TRANSFER_IN_PROGRESS => return Ok(None),
-        Some(bytes) => Label::decode(&bytes)?.read_summary(store)?,
+        Some(bytes) => {
+            codec::decode(&Label::decode(&bytes)?.read_summary(store)?).map_err(corrupt)?
+        }
         None => {
             // Rows are only ever stored with a summary, so a store without one must be new.
             let mut empty = true;

@@ -39,6 +39,7 @@ mod repair;
 mod replica;
 mod running;
 mod schedule;
+pub mod settled;
 mod state;
 mod subscription;
 

@@ -18,9 +18,11 @@ use axum::{
 use lockstep_api::{self as api, configuration_server::SERVICE_NAME};
 use lockstep_model::{
     BackupPlan, BadChange, Config, Epoch, LogTime, Tenant,
-    codec::{self, FORMATS},
+    codec::{self, FORMAT_VERSION, FORMATS},
+    era::LaneStage,
     revoked::Revoked,
 };
+use lockstep_platform::successor::Successor;
 use lockstep_sequencer::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer};
 use tokio::{sync::oneshot, time::timeout};
 use tonic::{Code, Status};
@@ -54,11 +56,18 @@ async fn call(
             let change = |encoded| async move {
                 let api::ConfigChange { if_version, recording, backup, format } =
                     wire::message(encoded)?;
-                let promised = frontend.stamp.as_ref().map(|it| it.get().newest);
+                let promised = frontend.stamp.as_ref().map(|it| it.promised());
                 if format > promised {
                     return Err(Status::failed_precondition(
                         "not every node has promised that format: run `lockstep upgrade finalise`",
                     ));
+                }
+                if format == Some(Successor::FORMAT) {
+                    if (if_version, recording, &backup) != (None, None, &None) {
+                        return Err(Status::invalid_argument("change the format by itself"));
+                    }
+                    tokens::check_in_catalog(frontend, client).await?;
+                    return begin_upgrade(frontend, client.grant.tenant).await;
                 }
                 if let Some(plan) = backup.as_ref().filter(|plan| !plan.target.is_empty()) {
                     BackupPlan::check_target(&plan.target).map_err(Status::invalid_argument)?;
@@ -93,6 +102,7 @@ async fn call(
                 let api::EncodedConfig { format, config, .. } = wire::message(encoded)?;
                 let wanted =
                     codec::decode::<Config>(&config).ok().filter(|_| FORMATS.contains(&format));
+                let wanted = wanted.filter(|it| !it.is_upgrading());
                 let wanted = wanted.ok_or_else(|| {
                     Status::invalid_argument("use the program that the cluster runs")
                 })?;
@@ -169,16 +179,48 @@ pub async fn list_revoked(frontend: &Frontend, revoked: Revoked) -> Result<(), S
     Ok(())
 }
 
+/// Gives the paused configuration. The epoch leader then closes the era, or drops the pause.
+async fn begin_upgrade(frontend: &Frontend, by: Tenant) -> Result<api::ChangedConfig, Status> {
+    loop {
+        let current = current(frontend).await?;
+        let next = if current.is_upgrading() {
+            let (config, Epoch(epoch)) = (Some(describe(&current)), frontend.history.head());
+            return Ok(api::ChangedConfig { config, epoch, ..Default::default() });
+        } else if current.lane_change.is_some() {
+            return Err(Status::invalid_argument("finish or cancel the change of lanes first"));
+        } else if current.format < FORMAT_VERSION {
+            Config { format: FORMAT_VERSION, ..current.next() }
+        } else {
+            current.upgrading()
+        };
+        match change(frontend, by, Some(current.version), |_| next.clone()).await {
+            Ok(changed) if next.is_upgrading() => return Ok(changed),
+            Err(status) if status.code() != Code::Aborted => return Err(status),
+            _ => {}
+        }
+    }
+}
+
 async fn promise(
     frontend: &Frontend,
     promise: api::FormatPromise,
 ) -> Result<api::FormatPromise, Status> {
     let format = promise.format;
-    let stamp = frontend.stamp.clone().filter(|_| FORMATS.contains(&format));
+    let successor = Successor::get().filter(|_| format == Successor::FORMAT);
+    let stamp = frontend.stamp.clone().filter(|_| FORMATS.contains(&format) || successor.is_some());
     let stamp = stamp.ok_or_else(|| {
         Status::invalid_argument(format!("this build does not speak format {format}"))
     })?;
-    let note = move || if promise.settles { stamp.settle(format) } else { stamp.promise(format) };
+    if let Some(successor) = successor
+        && !tokio::task::spawn_blocking(|| successor.is_installed()).await.unwrap_or(false)
+    {
+        let (name, program) = (frontend.me, successor.program.display());
+        return Err(Status::invalid_argument(format!(
+            "{program} has been replaced since it started {name}: restart that node"
+        )));
+    }
+    let settles = promise.settles && successor.is_none();
+    let note = move || if settles { stamp.settle(format) } else { stamp.promise(format) };
     let stored = tokio::task::spawn_blocking(note).await;
     let stored = stored.map_err(std::io::Error::from).flatten();
     stored
@@ -202,6 +244,8 @@ async fn current(frontend: &Frontend) -> Result<Arc<Config>, Status> {
         return Err(Status::failed_precondition("this node is a replica: ask a sequencer"));
     }
     let config = frontend.query(Command::Config).await.flatten();
+    // It is not in force for a single transaction, and would pass for a pause that was dropped.
+    let config = config.filter(|it| it.lane_stage() != Some(LaneStage::Closed));
     config.ok_or_else(|| Status::unavailable("no epochs are arriving here: try another sequencer"))
 }
 

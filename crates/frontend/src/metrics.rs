@@ -172,8 +172,9 @@ impl Collector for Scrape {
             None,
             MetricType::Gauge,
         )?;
-        ConstGauge::new(1_u64)
-            .encode(builds.encode_family(&[("build", lockstep_platform::build_name())])?)?;
+        ConstGauge::new(1_u64).encode(
+            builds.encode_family(&[("build", lockstep_platform::successor::started_build().0)])?,
+        )?;
         let budget = find(&report.sizes, "memory_budget_bytes").expect("every report has it");
         page.gauge("memory_budget_bytes", "What resident memory is meant to stay below", budget)?;
         let Some(totals) = &report.totals else { return Ok(()) };

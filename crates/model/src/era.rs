@@ -1,4 +1,4 @@
-//! Eras: how the number of lanes changes.
+//! Eras: how the number of lanes changes, and how the format does.
 //!
 //! The lanes decide who feeds each partition, who the deputies are, and who sits in the epoch log. None of that can
 //! change under running logs. So the cluster stops for a moment, and begins a new *era*: empty logs on the same stores.
@@ -14,6 +14,8 @@
 //!
 //! The next era follows from that last epoch alone, so it needs no operator. Its genesis is the epoch after. The
 //! founding, the secret, the positions and the change logs go on, and with them the backup, the feed and the clients.
+//!
+//! An *upgrade* is a change to as many lanes as there are. Its era has the next format, and so another program runs it.
 //!
 //! Invariant: an era closes only when its logs hold nothing that a majority of any partition could need again.
 
@@ -75,9 +77,14 @@ impl Era {
         Topology { lanes: self.lanes, ..self.closed.topology() }
     }
 
+    pub fn format(&self) -> u32 {
+        self.closed.format + u32::from(self.closed.is_upgrading())
+    }
+
     pub fn first_config(&self) -> Config {
         let placement = self.closed.placement.with_topology(self.topology());
-        Config { era: self.number(), lane_change: None, placement, ..self.closed.next() }
+        let (format, era) = (self.format(), self.number());
+        Config { format, era, lane_change: None, placement, ..self.closed.next() }
     }
 }
 
@@ -85,7 +92,7 @@ impl Genesis {
     /// Where the logs of a later era of the same history begin.
     pub fn in_era(self, era: Option<&Era>) -> Genesis {
         let Some(era @ &Era { after, time, wall_ms, .. }) = era else { return self };
-        let (format, config) = (era.closed.format, Some(era.first_config().into()));
+        let (format, config) = (era.format(), Some(era.first_config().into()));
         Genesis {
             format,
             epoch: after.next(),
@@ -135,6 +142,16 @@ impl Config {
         self.lane_stage() >= Some(LaneStage::Paused)
     }
 
+    pub fn is_upgrading(&self) -> bool {
+        self.is_paused() && self.lane_change.is_some_and(|it| it.lanes == self.topology().lanes)
+    }
+
+    /// The next version, which pauses for an upgrade. Every node must have promised the next format.
+    pub fn upgrading(&self) -> Config {
+        let lane_change = LaneChange { lanes: self.topology().lanes, stage: LaneStage::Paused };
+        Config { lane_change: Some(lane_change), ..self.next() }
+    }
+
     /// The next version of a paused configuration. Only the epoch leader may make it.
     pub fn closed(&self) -> Config {
         let lane_change = self.lane_change.map(|it| LaneChange { stage: LaneStage::Closed, ..it });
@@ -145,13 +162,13 @@ impl Config {
     pub(crate) fn check_lanes(&self, next: &Config) -> Result<(), BadChange> {
         let is_resizing = |it: &Config| !it.moves.active.is_empty() || !it.standby.is_empty();
         Err(BadChange::Resize(if self.is_paused() {
-            "the lanes are being changed: try again in a few seconds"
+            "the lanes or the format are being changed: try again in a few seconds"
         } else if next.era != self.era || next.lane_stage() == Some(LaneStage::Closed) {
             "only the cluster can close an era"
         } else if next.lane_change.is_some_and(|it| !(1..=MAX_LANES).contains(&it.lanes)) {
             "a cluster has 1 to 256 lanes"
         } else if next.is_paused() && (is_resizing(self) || is_resizing(next)) {
-            "the lanes cannot change while slots move or partitions join or retire: finish that resize first"
+            "neither the lanes nor the format can change while slots move or partitions join or retire: finish that resize first"
         } else {
             return Ok(());
         }))

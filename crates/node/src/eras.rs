@@ -32,7 +32,7 @@ use lockstep_storage::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    NodeError, founders_note::Seniority, node::Node, registrar::RecordsFile,
+    NodeError, founders_note::Seniority, handover::hand_over, node::Node, registrar::RecordsFile,
     sequencer::open_rollback_guard,
 };
 
@@ -40,10 +40,10 @@ const FILE: &str = "era";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Record {
-    founding: Option<Founding>,
+    pub founding: Option<Founding>,
     pub era: Option<Era>,
     /// Whether the node is a founder of the next logs that it takes part in.
-    may_found: bool,
+    pub may_found: bool,
     /// For a sequencer whose lane is being added: the era before which it takes no part.
     pub joins_in: u32,
 }
@@ -140,8 +140,13 @@ pub fn leave(node: &Node, era: Era) -> Result<(), NodeError> {
     {
         guard.keep(seniority.note(name, era.topology()))?;
     }
-    tracing::info!("{name} restarts, since the cluster now has {} lanes", era.topology().lanes);
-    Record { founding, era: Some(era), may_found, ..record }.store(node.folder.path())
+    let (format, lanes) = (era.format(), era.topology().lanes);
+    let record = Record { founding, era: Some(era), may_found, ..record };
+    if format > codec::FORMAT_VERSION {
+        return hand_over(node, record);
+    }
+    tracing::info!("{name} restarts, since the cluster now has {lanes} lanes");
+    record.store(node.folder.path())
 }
 
 /// Founds the node's logs or records if that is due, and deletes the logs of earlier eras.

@@ -19,6 +19,7 @@ mod forgotten_claim;
 mod format_watch;
 mod founders_note;
 mod founding;
+mod handover;
 mod invitation;
 mod jobs;
 mod listen;
@@ -35,6 +36,7 @@ mod wall_clock;
 
 pub use backup::{Patient, open_target};
 pub use founding::{has_never_joined, has_never_run};
+pub use handover::Handover;
 pub use invitation::Invitation;
 pub use listen::Listen;
 pub use node::{

@@ -22,6 +22,7 @@ use crate::{
     eras, folder_watch, forgotten_claim,
     founders_note::Seniority,
     founding,
+    handover::{Handover, hand_over},
     listen::{Listen, await_names, listen, local_addresses},
     registrar::RegistrarDriver,
     replica, sequencer,
@@ -34,6 +35,7 @@ use lockstep_platform::{
     membership::{Claim, Lease, Membership, MembershipError, Replacement, Replacements},
     reactor::Reactor,
     security::{self, Gossip, Keyring, LiveIdentity},
+    successor::Successor,
 };
 
 #[derive(Clone, Debug)]
@@ -127,6 +129,14 @@ pub enum NodeError {
     /// Ends the node's core, with any era that it has heard of. [`run_node`] never returns this.
     #[error("the node must restart")]
     Restart(Option<Box<Era>>),
+    /// The folder has no charter, or has been told of an era that this program cannot run. Nor does it return this.
+    #[error("the cluster has the next format")]
+    Upgraded,
+    #[error(
+        "{0} has been upgraded to another version, or has promised it: run the release of format {next}",
+        next = Successor::FORMAT
+    )]
+    Promised(PathBuf),
     #[error("the operating system refused")]
     System(#[from] io::Error),
 }
@@ -267,6 +277,10 @@ fn run_at_known_address(
             let Provenance { trust_disk, adopt_log, .. } = node.provenance;
             Some(NodeOptions { trust_disk, adopt_log, is_joining, ..options.clone() })
         }
+        Err(NodeError::Upgraded) => {
+            hand_over(&node, eras::Record::read(node.folder.path(), node.cluster.founding)?)?;
+            Some(options.clone())
+        }
         result => result.map(|()| None)?,
     };
     let again = again.filter(|_| signals.allow_restart());
@@ -284,6 +298,10 @@ fn serve(
     publish: impl Fn(Standing),
 ) -> Result<(), NodeError> {
     let name = node.name;
+    // A build that knows no successors takes an upgrade for a change of lanes.
+    if node.cluster.era.as_ref().is_some_and(|era| era.format() >= Successor::FORMAT) {
+        return Err(NodeError::Upgraded);
+    }
     let Some(founding) = founding::join(node, record, cluster_path, options.is_joining, publish)?
     else {
         return Ok(());
@@ -443,8 +461,16 @@ fn addresses_to_listen_on(
 pub(crate) fn open_folder(
     cluster: &ClusterFile,
     options: &NodeOptions,
-) -> Result<Folder, FolderError> {
-    Folder::open(&options.folder, &identity(cluster, options.name))
+) -> Result<Folder, NodeError> {
+    let folder = Folder::open(&options.folder, &identity(cluster, options.name))?;
+    let is_handed_over = |it: Handover| it.format >= Successor::FORMAT;
+    if folder.stamp().promised() >= Successor::FORMAT
+        && (Successor::get().is_none()
+            || Handover::read(folder.path())?.is_some_and(is_handed_over))
+    {
+        return Err(NodeError::Promised(options.folder.clone()));
+    }
+    Ok(folder)
 }
 
 fn identity(cluster: &ClusterFile, name: NodeId) -> Identity {

@@ -8,6 +8,7 @@ mod cluster_file;
 pub mod membership;
 pub mod reactor;
 pub mod security;
+pub mod successor;
 pub mod threads;
 
 pub use build_name::build_name;

@@ -80,7 +80,8 @@ impl World {
             }
         }
         self.healed = true;
-        self.pause_lanes(lanes);
+        // A change to as many lanes would be an upgrade.
+        self.pause_lanes(if lanes == self.scenario.topology.lanes { lanes % 4 + 1 } else { lanes });
         if let Some(leader) = self.epoch_leader().filter(|_| self.dice.percent(50)) {
             self.crash(leader, MS);
         }

@@ -1,7 +1,7 @@
 //! The formats that a node's folder may hold, as its identity file states them.
 //!
 //! A build opens a folder only if it speaks all of them. An upgrade from 16 to 17 takes the stamp through `16`,
-//! `16-17` and `17`.
+//! `16-17` and `17`. The last step of an upgrade that takes another program is that program's.
 //!
 //! Invariant: a format is in the durable stamp before the node promises to speak it.
 
@@ -35,10 +35,10 @@ impl Formats {
     /// An empty folder's, so that it can still go back to the build before.
     pub const OLDEST: Formats = Formats { oldest: *FORMATS.start(), newest: *FORMATS.start() };
 
-    /// All with which this build opens a folder.
+    /// All with which this build opens a folder, which may have promised the next format.
     pub fn spoken() -> impl Iterator<Item = Formats> {
         FORMATS.flat_map(|oldest| {
-            (oldest..=*FORMATS.end()).map(move |newest| Formats { oldest, newest })
+            (oldest..=FORMATS.end() + 1).map(move |newest| Formats { oldest, newest })
         })
     }
 
@@ -68,8 +68,14 @@ impl FormatStamp {
         FormatStamp { folder, identity: identity.into(), durable: stored.into() }
     }
 
+    /// Leaves out a promise of the next program's format.
     pub fn get(&self) -> Formats {
-        *self.durable.read().unwrap()
+        let Formats { oldest, newest } = *self.durable.read().unwrap();
+        Formats { oldest, newest: newest.min(*FORMATS.end()) }
+    }
+
+    pub fn promised(&self) -> u32 {
+        self.durable.read().unwrap().newest
     }
 
     /// From now on, no build that lacks `format` opens the folder.
@@ -84,9 +90,10 @@ impl FormatStamp {
 
     fn update(&self, change: impl FnOnce(Formats) -> Formats) -> io::Result<()> {
         let identity = self.identity.lock().unwrap();
-        let next = change(self.get());
+        let stored = *self.durable.read().unwrap();
+        let next = change(stored);
         assert!(next.are_spoken(), "this build cannot open a folder of format {next}");
-        if next != self.get() {
+        if next != stored {
             identity.write(&self.folder, next)?;
             *self.durable.write().unwrap() = next;
         }

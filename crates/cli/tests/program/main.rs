@@ -45,4 +45,5 @@ mod secure_shop;
 mod security;
 mod slow;
 mod stories;
+mod upgrading;
 mod uploads;

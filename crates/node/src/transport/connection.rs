@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 
 use super::{
+    farewell::{self, Farewell},
     frame::{self, BadFrame, Partial},
     hello::{self, Hello},
     link::Link,
@@ -134,6 +135,8 @@ pub struct Connection {
     pub offered_claim: Option<Replacement>,
     /// The other side's era, if that is not this node's.
     pub era: Option<Era>,
+    /// What the other side has said in place of a hello, if this side has dialled.
+    pub farewell: Option<Farewell>,
     /// See [`Hello::awaits_lane`].
     pub awaits_lane: bool,
     /// Whether the other side has a join's claim that no sequencer is known to have accepted.
@@ -193,6 +196,7 @@ impl Connection {
             offered: None,
             offered_claim: None,
             era: None,
+            farewell: None,
             awaits_lane: false,
             is_applicant: false,
             dialled: false,
@@ -314,9 +318,11 @@ impl Connection {
         if self.stage != Stage::Greeted {
             let stranger =
                 |_| Ended::Refused("it is not a Lockstep node, or only it has certs".into());
-            let Some(payload) = frame::take(bytes, hello::MAX_BYTES).map_err(stranger)? else {
+            let max_bytes = if self.dialled { farewell::MAX_BYTES } else { hello::MAX_BYTES };
+            let Some(payload) = frame::take(bytes, max_bytes).map_err(stranger)? else {
                 return Ok(());
             };
+            self.farewell = Farewell::of_successor(payload).filter(|_| self.dialled);
             let Hello { from, founding, has_charter, era, awaits_lane, greeting, is_probe, .. } =
                 me.check(payload).map_err(Ended::Refused)?;
             if self.link.lock().tls.as_ref().is_some_and(|tls| !tls.is_of(from)) {

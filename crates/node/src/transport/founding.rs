@@ -10,7 +10,10 @@ use lockstep_membership::{
     founding::{Charter, Founding, Offer},
     layout::Site,
 };
-use lockstep_model::{LaneId, NodeId, Time, Zone, era::MAX_LANES};
+use lockstep_model::{
+    LaneId, NodeId, Time, Zone,
+    era::{Era, MAX_LANES},
+};
 use lockstep_platform::membership::Replacement;
 
 use super::{
@@ -106,6 +109,17 @@ impl Transport {
         (self.cluster.topology().lanes..MAX_LANES)
             .find(|&lane| !is_whole(lane))
             .unwrap_or(MAX_LANES)
+    }
+
+    /// Tells the peers that are connected, so that they restart along with this node and not after it.
+    pub fn announce_era(&mut self, now: Time, era: &Era) {
+        let item = Item::Era(era.clone());
+        for (key, connection) in &self.connections {
+            if connection.is_heard(&self.membership) && connection.push(&item) {
+                self.to_write.push(key);
+            }
+        }
+        self.write(now);
     }
 
     /// Fails if the peer has told of a later era. As with messages, it must be the process at its name's address.

@@ -13,6 +13,7 @@
 mod connection;
 mod delay;
 mod dial_back;
+mod farewell;
 mod founding;
 mod frame;
 #[cfg(any(test, fuzzing))]
@@ -317,6 +318,9 @@ impl Transport {
                 }
             },
         );
+        if let Some(farewell) = connection.farewell.take() {
+            self.heed(&farewell)?;
+        }
         match result {
             Ok(true) => self.to_read.push(key),
             Ok(false) => {}
