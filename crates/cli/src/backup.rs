@@ -272,7 +272,7 @@ async fn usual_retention_s(objects: &Objects, running: &api::BackupPlan) -> Resu
 
 async fn stop(connection: &Connection) -> Result<()> {
     let client = connection.open().await?;
-    let Some(run) = Run::of(client.config().await?) else {
+    let (epoch, Some(run)) = change(&client, None).await? else {
         say(if connection.json {
             "{\"target\":null,\"epoch\":null}"
         } else {
@@ -283,7 +283,7 @@ async fn stop(connection: &Connection) -> Result<()> {
     let (target, wait) = (&run.target, RefCell::<Wait>::default());
     let last_flush = async {
         let objects = Objects { target: open_target(target)?, founding: client.founding().await? };
-        flush(&client, &objects, (&run, change(&client, None).await?.0), &wait).await
+        flush(&client, &objects, (&run, epoch), &wait).await
     };
     let patience = async {
         sleep(STOP_TIMEOUT).await;

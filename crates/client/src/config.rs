@@ -1,6 +1,9 @@
 //! Reading and changing the cluster's configuration. That needs an admin's token, unless a call says otherwise.
+//!
+//! A read has every change that was answered before it began. Sequencers prove that only from format 18 on, and not before
+//! release 0.2.1. So a client also takes no version that is older than one which it has seen.
 
-use std::{iter::zip, time::Duration};
+use std::{iter::zip, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::{StreamExt, future::select_ok, stream::FuturesUnordered};
 use lockstep_api::{
@@ -9,7 +12,7 @@ use lockstep_api::{
 };
 use lockstep_model::{Config, Placement, Slot, codec, slot_weights::SlotUse};
 use tokio::time::{Instant, sleep_until};
-use tonic::Code;
+use tonic::{Code, Status};
 
 use crate::{
     Answer, Client, Error, NodeReport,
@@ -25,9 +28,13 @@ const GET_TIMEOUT: Duration = Duration::from_secs(3);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Client {
-    /// The configuration in force at a sequencer that is hearing new epochs. The role `backup` may ask too.
+    /// The configuration in force. The role `backup` may ask too.
     pub async fn config(&self) -> Result<api::Config, Error> {
-        Ok(self.first_with_config().await?.1)
+        let read = async |mut sequencer: ConfigurationClient<Signed>| {
+            let config = within(GET_TIMEOUT, sequencer.get(api::GetConfigRequest {})).await?;
+            Ok((Some(config.version), config))
+        };
+        self.read_config(read).await
     }
 
     /// Returns once the change is committed. It is refused with the code `conflict` if its
@@ -49,14 +56,15 @@ impl Client {
                 _ => failure(status),
             })?;
         self.nodes.mark.hear(changed.history.clone(), &checked);
-        Ok(changed)
+        Ok(self.note_change(changed))
     }
 
     /// Keeps recording on for half a minute, from the epoch that it gives at the latest. The role `backup` may too.
     pub async fn lease_recording(&self) -> Result<api::ChangedConfig, Error> {
-        let mut sequencer = ConfigurationClient::new(self.first_with_config().await?.0);
+        let (mut sequencer, _) = self.sequencer_for_change().await?;
         let request = api::LeaseRecordingRequest {};
-        within(CHANGE_TIMEOUT, sequencer.lease_recording(request)).await.map_err(failure)
+        let leased = within(CHANGE_TIMEOUT, sequencer.lease_recording(request)).await;
+        Ok(self.note_change(leased.map_err(failure)?))
     }
 
     /// Whether the cluster has an earlier format. Any token may ask, and the cluster need not serve.
@@ -107,8 +115,14 @@ impl Client {
 
     /// The whole configuration, in the cluster's own encoding. It needs an admin's token.
     pub async fn encoded_config(&self) -> Result<api::EncodedConfig, Error> {
-        let mut sequencer = ConfigurationClient::new(self.first_with_config().await?.0);
-        within(GET_TIMEOUT, sequencer.get_encoded(api::GetConfigRequest {})).await.map_err(failure)
+        let read = async |mut sequencer: ConfigurationClient<Signed>| {
+            let encoded =
+                within(GET_TIMEOUT, sequencer.get_encoded(api::GetConfigRequest {})).await?;
+            // The caller refuses another release's encoding, with advice.
+            let config = codec::decode::<Config>(&encoded.config).ok();
+            Ok((config.map(|it| it.version), encoded))
+        };
+        self.read_config(read).await
     }
 
     /// Proposes the moves and partitions of `next`. Returns false if another change has come first.
@@ -121,7 +135,7 @@ impl Client {
             Err(status) if status.code() == Code::InvalidArgument => Err(Error::NotCommitted(
                 Answer::Refused(reason("invalid", status.message(), false)).into(),
             )),
-            result => result.map(|_| true).map_err(failure),
+            result => result.map(|it| self.note_change(it)).map(|_| true).map_err(failure),
         }
     }
 
@@ -166,21 +180,59 @@ impl Client {
     async fn sequencer_for_change(
         &self,
     ) -> Result<(ConfigurationClient<Signed>, Option<u128>), Error> {
-        let (channel, _) = self.first_with_config().await?;
-        let mut node = LockstepClient::new(channel.clone());
-        let status = self.nodes.status_if_history_holds(&mut node, GET_TIMEOUT).await;
-        Ok((ConfigurationClient::new(channel), first_attempt(&status.map_err(unanswered)?)))
+        let ask = async |(_, channel): (api::Node, Signed)| {
+            let mut node = LockstepClient::new(channel.clone());
+            let status = self.nodes.status_if_history_holds(&mut node, GET_TIMEOUT).await?;
+            let mut sequencer = ConfigurationClient::new(channel);
+            if !status.serving {
+                // A change needs only the epoch log. This slower call shows whether that is in reach.
+                within(GET_TIMEOUT, sequencer.get(api::GetConfigRequest {})).await?;
+            }
+            Ok((sequencer, first_attempt(&status)))
+        };
+        self.first_sequencer(ask).await
     }
 
-    async fn first_with_config(&self) -> Result<(Signed, api::Config), Error> {
+    fn note_change(&self, changed: api::ChangedConfig) -> api::ChangedConfig {
+        let version = changed.config.as_ref().map_or(0, |it| it.version);
+        self.nodes.config_version.fetch_max(version, Relaxed);
+        changed
+    }
+
+    /// Every read of the configuration goes through this. `read` gives the version too, if it can tell.
+    async fn read_config<Value, Reading>(
+        &self,
+        read: impl Fn(ConfigurationClient<Signed>) -> Reading,
+    ) -> Result<Value, Error>
+    where
+        Reading: Future<Output = tonic::Result<(Option<u32>, Value)>>,
+    {
+        let seen = self.nodes.config_version.load(Relaxed);
+        let ask = async |(node, channel): (api::Node, Signed)| {
+            let (version, value) = read(ConfigurationClient::new(channel.clone())).await?;
+            if version.is_some_and(|it| it < seen) {
+                return Err(Status::unavailable(format!(
+                    "{} has yet to hear of version {seen} of the configuration",
+                    node.name
+                )));
+            }
+            self.nodes.check_sequencer(&node.name, &channel).await?;
+            self.nodes.config_version.fetch_max(version.unwrap_or(0), Relaxed);
+            Ok(value)
+        };
+        self.first_sequencer(ask).await
+    }
+
+    /// Asks all sequencers, and gives the first answer.
+    pub(crate) async fn first_sequencer<Value, Asking>(
+        &self,
+        ask: impl Fn((api::Node, Signed)) -> Asking,
+    ) -> Result<Value, Error>
+    where
+        Asking: Future<Output = tonic::Result<Value>>,
+    {
         let nodes = self.nodes.channels().into_iter();
         let sequencers = nodes.filter(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
-        let ask = async |(node, channel): (api::Node, Signed)| {
-            let mut sequencer = ConfigurationClient::new(channel.clone());
-            let config = within(GET_TIMEOUT, sequencer.get(api::GetConfigRequest {})).await?;
-            self.nodes.check_sequencer(&node.name, &channel).await?;
-            Ok((channel, config))
-        };
         let asked = select_ok(sequencers.map(|sequencer| Box::pin(ask(sequencer)))).await;
         asked.map(|(first, _)| first).map_err(unanswered)
     }

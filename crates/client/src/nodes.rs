@@ -5,7 +5,7 @@ use std::{
     pin::pin,
     sync::{
         Arc, Mutex, RwLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -54,6 +54,8 @@ pub(crate) struct Nodes {
     trusted: Mutex<Option<String>>,
     pub succession: Mutex<Succession>,
     pub mark: Mark,
+    /// The newest version of the configuration that this client has read or made.
+    pub config_version: AtomicU32,
     pub witnesses: Witnesses,
 }
 
@@ -97,6 +99,7 @@ impl Nodes {
         Ok(Nodes {
             latest: RwLock::new((cluster.clone().into(), placement)),
             mark: Mark(cluster.history.clone().into()),
+            config_version: 0.into(),
             cluster,
             identity: identity.into(),
             topology,
@@ -238,6 +241,7 @@ impl Nodes {
         let is_restored = self.is_restored(&cluster.founding) && placement_of(cluster).is_some();
         if is_restored {
             *self.identity.lock().unwrap() = cluster.addressed_as();
+            self.config_version.store(0, Relaxed);
             places.clear();
         }
         if let Some(placement) = placement_of(cluster)

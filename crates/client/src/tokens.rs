@@ -5,8 +5,7 @@
 
 use std::time::Duration;
 
-use futures::future::select_ok;
-use lockstep_api::{self as api, node::Group, tokens_client::TokensClient};
+use lockstep_api::{self as api, tokens_client::TokensClient};
 use tonic::{Code, Status};
 
 use crate::{
@@ -76,8 +75,6 @@ impl Client {
     /// The first sequencer to answer, or if any is serving, the first of those.
     /// One that does not serve may know only a time so old that the change is refused.
     async fn token_desk(&self) -> Result<Desk, Error> {
-        let sequencers = self.nodes.channels().into_iter();
-        let sequencers = sequencers.filter(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
         let ask = async |(_, channel): (_, Signed)| {
             let mut node = api::lockstep_client::LockstepClient::new(channel.clone());
             let mut stub = TokensClient::new(channel);
@@ -88,8 +85,7 @@ impl Client {
             }
             Ok(Desk { stub, list, status })
         };
-        let asked = select_ok(sequencers.map(|sequencer| Box::pin(ask(sequencer)))).await;
-        asked.map(|(first, _)| first).map_err(unanswered)
+        self.first_sequencer(ask).await
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! The core takes only whole values, by compare-and-set. So a change reads the value, edits it and
 //! proposes it, and begins again if another change came first.
+//!
+//! A sequencer may hear epochs steadily, and yet late. So it gives a caller its configuration only once a round trip has
+//! proved it [`current`]. That takes no transaction, so it works beside a dead partition, a full log or a pause.
 
 use std::{
     sync::Arc,
@@ -24,13 +27,19 @@ use lockstep_model::{
 };
 use lockstep_platform::successor::Successor;
 use lockstep_sequencer::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer};
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 use tonic::{Code, Status};
 
-use crate::{Client, Command, Frontend, grpc, tokens, wire};
+use crate::{Client, Command, Frontend, KnownConfig, grpc, tokens, wire};
 
 const RECORDING_LEASE: Duration = Duration::from_secs(30);
 const LEASE_SLACK: Duration = Duration::from_secs(1);
+/// Less than clients wait for a configuration.
+const PROOF_TIMEOUT: Duration = Duration::from_millis(2500);
+const PROOF_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub fn routes(frontend: Arc<Frontend>) -> Router {
     Router::new().route(&format!("/{SERVICE_NAME}/{{method}}"), post(call)).with_state(frontend)
@@ -148,7 +157,10 @@ pub async fn lease_recording(
     period: Duration,
 ) -> Result<api::ChangedConfig, Status> {
     let end = || LogTime { millis: frontend.log_clock.millis() } + period;
-    let lasting = async || current(frontend).await.ok().filter(|it| it.records_until(end()));
+    let lasting = async || {
+        let known = last_known(frontend).await.ok();
+        known.map(|it| it.config).filter(|it| it.records_until(end()))
+    };
     if lasting().await.is_some()
         && let Some(Epoch(epoch)) = frontend.epoch_ordered_after(Instant::now()).await
         && let Some(config) = lasting().await
@@ -166,7 +178,8 @@ pub async fn lease_recording(
 /// Returns once the epoch log has these revocations, if its format can hold any.
 pub async fn list_revoked(frontend: &Frontend, revoked: Revoked) -> Result<(), Status> {
     while !revoked.is_empty() {
-        let current = current(frontend).await?;
+        // A revocation is never undone, so an old version that has it will do.
+        let current = last_known(frontend).await?.config;
         if current.format < Revoked::FORMAT || current.revoked.includes(&revoked) {
             break;
         }
@@ -239,13 +252,32 @@ fn backup_plan(
     Some(if wanted.inherited { plan.into_inherited() } else { plan })
 }
 
-async fn current(frontend: &Frontend) -> Result<Arc<Config>, Status> {
+/// A configuration that has every change which was answered before this call. Format 17 has no proofs, so there it is
+/// only the last known.
+pub async fn current(frontend: &Frontend) -> Result<Arc<Config>, Status> {
+    let called = Instant::now();
+    loop {
+        let KnownConfig { config, current_at } = last_known(frontend).await?;
+        if current_at >= Some(called) {
+            return Ok(config);
+        }
+        if called.elapsed() >= PROOF_TIMEOUT {
+            return Err(Status::unavailable(
+                "epochs are arriving late here: try another sequencer",
+            ));
+        }
+        sleep(PROOF_POLL_INTERVAL).await;
+    }
+}
+
+/// Only for a use that a later version cannot make wrong, such as a compare-and-set.
+async fn last_known(frontend: &Frontend) -> Result<KnownConfig, Status> {
     if !frontend.is_sequencer() {
         return Err(Status::failed_precondition("this node is a replica: ask a sequencer"));
     }
     let config = frontend.query(Command::Config).await.flatten();
     // It is not in force for a single transaction, and would pass for a pause that was dropped.
-    let config = config.filter(|it| it.lane_stage() != Some(LaneStage::Closed));
+    let config = config.filter(|it| it.config.lane_stage() != Some(LaneStage::Closed));
     config.ok_or_else(|| Status::unavailable("no epochs are arriving here: try another sequencer"))
 }
 
@@ -266,7 +298,10 @@ async fn propose(
     edit: impl Fn(&Config) -> Config,
 ) -> Result<api::ChangedConfig, Status> {
     loop {
-        let current = current(frontend).await?;
+        let current = match last_known(frontend).await?.config {
+            known if if_version > Some(known.version) => current(frontend).await?,
+            known => known,
+        };
         // The change follows only this very version, so none is made after its caller's revocation.
         if current.revoked.contains(by) {
             return Err(Status::unauthenticated(api::BAD_TOKEN));

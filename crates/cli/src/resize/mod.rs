@@ -272,8 +272,7 @@ impl Operator {
             if !self.has_turn(config) {
                 check_alone(config, planned.moves.operator)?;
                 ensure!(
-                    config.version < planned.version
-                        || (config.era, config.topology()) == (planned.era, planned.topology()),
+                    (config.era, config.topology()) == (planned.era, planned.topology()),
                     "another `lockstep resize` has run since this plan was made. Nothing was changed: run this again"
                 );
             }
@@ -325,16 +324,9 @@ impl Operator {
         let (mut beat_at, mut reported_at) = (Instant::now(), Instant::now());
         // What is on standby, and the time and the epoch at which that was first seen.
         let mut standby = (Vec::new(), Instant::now(), Epoch(0));
-        let (mut newest, mut short_since) = (0, None);
+        let mut short_since = None;
         loop {
             let (config, epoch) = read_config(&self.client).await?;
-            // Each answer may come from another sequencer.
-            if config.version < newest
-                || (newest == 0 && !self.has_turn(&config) && beat_at.elapsed() < BEAT_INTERVAL)
-            {
-                continue;
-            }
-            newest = config.version;
             self.check_turn(&config)?;
             if config.standby != standby.0 {
                 standby = (config.standby.clone(), Instant::now(), epoch);

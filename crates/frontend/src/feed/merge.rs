@@ -25,7 +25,7 @@ use super::{
     replicas::{Replicas, Routes},
     retired::Copying,
 };
-use crate::{Client, Command, Frontend, config, guard::Denial, page_room::PageRoom, workers::Crew};
+use crate::{Client, Frontend, config, guard::Denial, page_room::PageRoom, workers::Crew};
 
 /// A page is larger only by its first transaction.
 pub const PAGE_BYTES: usize = 3 << 20;
@@ -128,7 +128,7 @@ fn renew_lease(frontend: &Arc<Frontend>, by: Tenant) {
         let frontend = frontend.clone();
         tokio::spawn(async move {
             // Switching it on again would drop what this reader has yet to read.
-            match frontend.query(Command::Config).await.flatten().is_some_and(|it| it.records()) {
+            match config::current(&frontend).await.is_ok_and(|it| it.records()) {
                 true => _ = lease(frontend, by).await,
                 false => *frontend.merger.leased_at.lock().unwrap() = None,
             }

@@ -4,6 +4,9 @@
 //! shows that. So sequencers send each other a [`Clock`], which echoes the receiver's last. A sequencer that has a peer's
 //! head was as current, when it sent the echoed reading, as that peer says it is. The proofs begin at the epoch leader,
 //! which needs only the echoes of most members.
+//!
+//! A member whose log holds a change of the configuration beyond its head states that epoch as its head. Most members hold
+//! a change before anyone answers it, so no later proof can miss it.
 
 use std::collections::BTreeMap;
 

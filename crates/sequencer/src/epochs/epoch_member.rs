@@ -224,6 +224,13 @@ impl EpochMember {
         self.group.log().from(0).rev().find_map(|(_, entry)| SealedRecord::of(entry))
     }
 
+    /// The last epoch after `head` in this member's log that changes the configuration.
+    pub fn config_change_after(&self, head: Epoch) -> Option<Epoch> {
+        let records = self.group.log().from(0).rev().filter_map(|(_, it)| SealedRecord::of(it));
+        let mut later = records.take_while(|it| it.epoch > head);
+        later.find(|it| it.config_change.is_some()).map(|it| it.epoch)
+    }
+
     /// Tells the lanes' leaders of the epochs that have become durable here. Each of them counts a
     /// majority by itself, a hop before the epoch leader could tell it.
     fn report_synced(&mut self, chain: &Chain, context: &mut Context) {

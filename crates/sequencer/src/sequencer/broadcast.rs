@@ -87,13 +87,17 @@ impl Sequencer {
             long_senders: self.gates.long_senders(),
             light_requests: std::mem::take(&mut self.gateway.light_requests),
         };
-        if regular && self.epoch_member.as_ref().is_some_and(|it| it.group.is_leader()) {
+        // A lane's leader may learn of a change's commit, and answer it, before any member does.
+        let member = self.epoch_member.as_ref().filter(|_| regular);
+        let change = member.and_then(|it| it.config_change_after(broadcast.head));
+        if change.is_none() && member.is_some_and(|it| it.group.is_leader()) {
             self.echoes.lead(&self.context);
         }
         for node in self.context.topology.sequencers() {
             self.context.send(node, Order::StatusBroadcast(broadcast.clone()));
             if regular && self.context.format >= Clock::FORMAT {
-                let clock = self.echoes.clock_for(node, broadcast.head, &self.context);
+                let head = change.unwrap_or(broadcast.head);
+                let clock = self.echoes.clock_for(node, head, &self.context);
                 self.context.send(node, Order::Clock(clock));
             }
         }
