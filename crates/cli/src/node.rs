@@ -193,6 +193,5 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     home.refuse_unready(name)?;
     let file = home.cluster_file()?;
     let options = NodeOptions { trust_disk, adopt_log, is_joining, ..home.options(name) };
-    crate::replace::refuse_unheard_claim(&file, &options)?;
     home.serve(&file, &options)
 }

@@ -19,7 +19,7 @@ use lockstep_client::{
     api::{Announcement, Node, NodeStatus, Standing},
 };
 use lockstep_model::{NodeId, Topology, Zone, codec};
-use lockstep_node::{NodeError, NodeOptions, claim_name, claimed_address, has_never_joined};
+use lockstep_node::{NodeError, NodeOptions, claim_name, claimed_address};
 use lockstep_platform::{
     ClusterFile, NodeEntry,
     membership::{Claim, HIDDEN_ADDRESS, Lease, Replacement, is_join},
@@ -114,22 +114,6 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     home.serve(&file, &options)
 }
 
-/// Fails if the folder has a claim that has never taken effect. The `replace` of 0.2.0 left such claims, and their
-/// checks no longer hold. The node would not offer it, but a peer that dials its address would take it.
-pub fn refuse_unheard_claim(file: &ClusterFile, options: &NodeOptions) -> anyhow::Result<()> {
-    if has_never_joined(&options.folder, &options.folder.join("data"))
-        && let Some(claim) = claimed_address(file, options)?.filter(|it| !is_join(it))
-    {
-        ensure!(
-            crate::block_on(is_in_force(file, &claim)).unwrap_or(true),
-            "`lockstep replace {}` has run on this folder, but the cluster has that node on another \
-             machine: this one never took its place, or has been replaced. To move it here, run that command again",
-            options.name
-        );
-    }
-    Ok(())
-}
-
 /// The finding that a node may be replaced.
 struct Permit {
     client: Client,
@@ -143,8 +127,9 @@ struct Permit {
 }
 
 impl Permit {
-    /// Nodes that give no lease, like those of release 0.2.0, hear from the new machine. If there are no others, only this
-    /// command can tell the age of its checks.
+    /// Nodes of 0.2.0 give no lease, and nor does any node of a secure cluster that is down, since it may have missed the
+    /// revocation of this command's token. They hear from the new machine, which has a certificate, and which calls its
+    /// claim confirmed only while the checks are recent.
     async fn announce(&self, claim: &Replacement) -> anyhow::Result<()> {
         let mut stored = 0;
         for Standing { node, lease, .. } in &self.witnesses {

@@ -24,6 +24,9 @@
 //! Nodes may remember only each other's former machines. So a node that cannot reach a remembered address also *searches*:
 //! it dials the address in its cluster file, and takes the claim of whoever answers there, and nothing else.
 //!
+//! Whoever dials, only a *confirmed* claim is news: one that a peer has stored, or whose `lockstep replace` has only just
+//! checked that it is safe. Any other may have been given up long ago. Its holder is heard only by the nodes that know it.
+//!
 //! # The invariant
 //!
 //! At any moment a node hears at most one process for each name. That process is of the node's own
@@ -63,6 +66,15 @@ impl<Node: Named> Greeting<Node> {
     }
 }
 
+/// How a [`Greeting`] has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Meeting {
+    /// Whether this node opened the connection, to the address that it has for the name.
+    pub was_dialled: bool,
+    /// Whether the sender says that its claim is not confirmed. Releases before 0.2.1 never do.
+    pub is_claim_unconfirmed: bool,
+}
+
 /// What to do with the other end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -88,18 +100,18 @@ impl DialBack {
         DialBack { site, answered: BTreeMap::new() }
     }
 
-    /// Takes in a greeting. `was_dialled` says that this node opened the connection, to the address
-    /// that it has for the name. [`Fence::take_duty`] must follow.
+    /// Takes in a greeting. [`Fence::take_duty`] must follow.
     pub fn greeted<Node: Named>(
         &mut self,
         fence: &mut Fence<Node>,
         peer: &Greeting<Node>,
-        was_dialled: bool,
+        Meeting { was_dialled, is_claim_unconfirmed }: Meeting,
     ) {
         if self.site.is_same(&peer.site) {
-            let claim = peer.claim.iter().filter(|claim| claim.node.name() == peer.name);
-            fence.learn(claim.filter(|_| was_dialled || peer.is_listed).cloned().collect());
-            if was_dialled && !fence.ignores(peer.name, peer.incarnation()) {
+            let is_news = !is_claim_unconfirmed && (was_dialled || peer.is_listed);
+            let claim = peer.claim.iter().filter(|claim| is_news && claim.node.name() == peer.name);
+            fence.learn(claim.cloned().collect());
+            if was_dialled && peer.incarnation() == fence.incarnation_of(peer.name) {
                 self.answered.insert(peer.name, peer.process);
             }
         }

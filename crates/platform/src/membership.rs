@@ -19,7 +19,7 @@ use std::{
 };
 
 use lockstep_membership::{
-    dial_back::{self, DialBack, Verdict},
+    dial_back::{self, DialBack, Meeting, Verdict},
     fencing::{self, Duty, Fence, Named, Record, Then},
     joining::Applications,
     layout::{Layout, Located, PartlyMoved, Site},
@@ -430,26 +430,29 @@ impl Membership {
         Ok(Replacement { incarnation: self.fence.mine(), node })
     }
 
+    /// Whether the checks behind this node's claim may be out of date, so that no peer may take it on this node's word.
+    pub fn has_unconfirmed_claim(&self) -> bool {
+        self.unheard_claim().is_some_and(|it| !is_join(it))
+            && !self.claim_lease.is_some_and(|it| it.holds())
+    }
+
     /// `None` until the folder has joined a cluster or claimed a name.
     pub fn greeting(&self, to: NodeId) -> Option<Greeting> {
         let layout = self.layout()?;
-        // The checks behind an unheard claim may be long out of date, so no peer may take it on this node's word.
-        let is_stale = self.unheard_claim().is_some_and(|it| !is_join(it))
-            && !self.claim_lease.is_some_and(|it| it.holds());
-        let is_listed = layout.is_listed(&self.fence, to) && !is_stale;
+        let is_listed = layout.is_listed(&self.fence, to) && !self.has_unconfirmed_claim();
         Some(Greeting::new(&self.fence, layout.site, self.process, is_listed))
     }
 
     /// See [`DialBack::greeted`]. Says whether the peer is only [applying](lockstep_membership::joining) for its name.
-    pub fn greeted(&mut self, peer: &Greeting, was_dialled: bool) -> bool {
+    pub fn greeted(&mut self, peer: &Greeting, meeting: Meeting) -> bool {
         let Some((layout, dial_back)) = &mut self.place else { return false };
         let mut peer = peer.clone();
         let is_news = layout.site.is_same(&peer.site)
             && peer.incarnation() > self.fence.incarnation_of(peer.name);
         let application = peer.claim.take_if(|claim| is_news && is_join(claim));
-        dial_back.greeted(&mut self.fence, &peer, was_dialled);
+        dial_back.greeted(&mut self.fence, &peer, meeting);
         let Some(claim) = application else { return false };
-        if claim.node.name == peer.name && (was_dialled || peer.is_listed) {
+        if claim.node.name == peer.name && (meeting.was_dialled || peer.is_listed) {
             self.applications.add(claim);
         }
         true

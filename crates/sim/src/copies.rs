@@ -19,7 +19,7 @@ use std::{
 };
 
 use lockstep_membership::{
-    dial_back::{DialBack, Greeting, Verdict},
+    dial_back::{DialBack, Greeting, Meeting, Verdict},
     fencing::{Fence, Named},
     layout::{Layout, Located, Site},
 };
@@ -413,7 +413,8 @@ impl Model {
         let greeting =
             Greeting::new(&sender.fence, self.stated_site(&sender), from as u64, is_listed);
         let mut fence = self.machines[to].fence.clone();
-        self.dial_backs[to].greeted(&mut fence, &greeting, was_dialled);
+        let meeting = Meeting { was_dialled, is_claim_unconfirmed: false };
+        self.dial_backs[to].greeted(&mut fence, &greeting, meeting);
         let verdict = self.dial_backs[to].judge(&fence, &greeting);
         if fence.take_duty().is_some() {
             let is_true = |it: &Host| it.address.starts_with("original");

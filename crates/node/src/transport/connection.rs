@@ -10,7 +10,7 @@ use std::{
 };
 
 use lockstep_membership::{
-    dial_back::Verdict,
+    dial_back::{Meeting, Verdict},
     founding::{Charter, Founding},
 };
 use lockstep_model::{NodeId, Time, codec, era::Era, message::Message};
@@ -211,6 +211,7 @@ impl Connection {
     fn say_hello(&mut self, to: NodeId, me: &Hello, membership: &Membership) {
         let outbox = &mut self.link.lock().outbox;
         let mut hello = me.addressed_to(to, membership.greeting(to), self.is_probe);
+        hello.is_claim_unconfirmed = membership.has_unconfirmed_claim();
         if membership.is_applying(me.has_charter) && !me.invitation.holds() {
             hello.exclude_credulous_builds();
         }
@@ -323,8 +324,17 @@ impl Connection {
                 return Ok(());
             };
             self.farewell = Farewell::of_successor(payload).filter(|_| self.dialled);
-            let Hello { from, founding, has_charter, era, awaits_lane, greeting, is_probe, .. } =
-                me.check(payload).map_err(Ended::Refused)?;
+            let Hello {
+                from,
+                founding,
+                has_charter,
+                era,
+                awaits_lane,
+                greeting,
+                is_probe,
+                is_claim_unconfirmed,
+                ..
+            } = me.check(payload).map_err(Ended::Refused)?;
             if self.link.lock().tls.as_ref().is_some_and(|tls| !tls.is_of(from)) {
                 return Err(Ended::Refused(format!("it is not {from}, by its certificate")));
             }
@@ -345,7 +355,7 @@ impl Connection {
                 _ => Kinship::Unknown,
             };
             (self.stage, self.greeting, self.awaits_lane) = (Stage::Greeted, greeting, awaits_lane);
-            self.weigh_greeting(now, membership);
+            self.weigh_greeting(now, is_claim_unconfirmed, membership);
         }
         if !self.is_pending() {
             self.heard_at = Some(now);
@@ -361,7 +371,13 @@ impl Connection {
         Ok(())
     }
 
-    fn weigh_greeting(&mut self, now: Time, membership: &mut Membership) {
+    fn weigh_greeting(
+        &mut self,
+        now: Time,
+        is_claim_unconfirmed: bool,
+        membership: &mut Membership,
+    ) {
+        let meeting = |was_dialled| Meeting { was_dialled, is_claim_unconfirmed };
         if self.is_probe && (!self.dialled || self.peer == Some(membership.fence.name())) {
             // The prober learns who is here, and nothing else happens.
             self.kinship = Kinship::Unknown;
@@ -370,15 +386,16 @@ impl Connection {
             (Kinship::SameFounding | Kinship::OtherEra | Kinship::PeerIsEmpty, Some(greeting))
                 if self.is_search =>
             {
-                membership.greeted(&Greeting { is_listed: true, ..greeting.clone() }, false);
+                membership
+                    .greeted(&Greeting { is_listed: true, ..greeting.clone() }, meeting(false));
                 self.kinship = Kinship::Unknown;
             }
             (Kinship::SameFounding | Kinship::OtherEra, Some(greeting)) => {
-                self.is_applicant = membership.greeted(greeting, self.dialled)
+                self.is_applicant = membership.greeted(greeting, meeting(self.dialled))
             }
             // An empty folder greets only if it has claimed its name, by `lockstep replace` or `join`.
             (Kinship::PeerIsEmpty, Some(greeting)) => {
-                self.is_applicant = membership.greeted(greeting, false);
+                self.is_applicant = membership.greeted(greeting, meeting(false));
                 // It hears nobody yet, but has found this process at the name's address.
                 let is_known =
                     greeting.incarnation() <= membership.fence.incarnation_of(greeting.name);

@@ -3,6 +3,7 @@
 
 use std::{net, path::Path, sync::LazyLock};
 
+use lockstep_membership::dial_back::Meeting;
 use lockstep_membership::founding::Charter;
 use lockstep_model::{NodeId, Time, Topology, codec, message::Message};
 use mio::net::TcpStream;
@@ -73,7 +74,7 @@ pub fn peer(greets: bool, payloads: &[&[u8]], noise: &[u8], fragment_bytes: usiz
     let mut membership = Membership::load(Path::new("/nonexistent"), me).unwrap();
     // It has no folder, so it settles only in memory.
     _ = membership.settle(Default::default(), &CLUSTER.nodes);
-    membership.greeted(&greeting, true);
+    membership.greeted(&greeting, Meeting { was_dialled: true, is_claim_unconfirmed: false });
     let (stream, remote) = (SOCKET.try_clone().unwrap(), ([127, 0, 0, 1], 1).into());
     let mut connection = Connection::accept(TcpStream::from_std(stream), remote, now).unwrap();
     let (mut partial, mut delivered) = (Partial::default(), 0);

@@ -11,7 +11,7 @@ use lockstep_model::{
     standby::MAX_PARTITIONS,
 };
 use lockstep_storage::FormatStamp;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use lockstep_platform::{ClusterFile, membership::Greeting};
 
@@ -42,11 +42,19 @@ pub struct Hello {
     pub greeting: Option<Greeting>,
     /// Whether the dialler only wants to know who is at this address.
     pub is_probe: bool,
+    /// See [`Meeting`](lockstep_membership::dial_back::Meeting).
+    #[serde(deserialize_with = "false_if_absent")]
+    pub is_claim_unconfirmed: bool,
     /// A node no longer speaks the formats before the one that its folder has promised.
     #[serde(skip)]
     pub stamp: Option<Arc<FormatStamp>>,
     #[serde(skip)]
     pub invitation: Invitation,
+}
+
+/// For a field at the end, which earlier releases do not send.
+fn false_if_absent<'de, From: Deserializer<'de>>(from: From) -> Result<bool, From::Error> {
+    Ok(bool::deserialize(from).unwrap_or(false))
 }
 
 impl Hello {
@@ -65,6 +73,7 @@ impl Hello {
             awaits_lane: false,
             greeting: None,
             is_probe: false,
+            is_claim_unconfirmed: false,
             stamp: None,
             invitation: Invitation::default(),
         }
@@ -123,6 +132,7 @@ fn a_later_build_is_accepted_as_long_as_it_speaks_one_of_this_builds_formats() {
         from,
         greeting: None,
         is_probe: false,
+        is_claim_unconfirmed: false,
         stamp: None,
         invitation: Invitation::default(),
         to,
