@@ -41,9 +41,7 @@ type route struct {
 	met                   met
 	// Whether it has said who it is over the present connection. Only then does it get requests.
 	isKnown bool
-	// Whether a poll has ended, and the last mark in its statuses.
-	isTried bool
-	mark    string
+	witness
 	// Its newest ticket, and how many attempts have been made under that.
 	ticket, attempts uint64
 	owed             int
@@ -60,9 +58,9 @@ type routes struct {
 	// open is done once the client is closed.
 	open context.Context
 	stop context.CancelFunc
-	// firstPolls is done once enough sequencers have been heard to outvote a copy.
-	firstPolls    context.Context
-	endFirstPolls context.CancelFunc
+	// agreed is done once most members of the epoch log have been heard on one branch.
+	agreed context.Context
+	agree  context.CancelFunc
 
 	throttles throttles
 
@@ -85,7 +83,7 @@ func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
 	rs := &routes{history: cluster.History, dial: dial, time: newRecentTime(cluster.RequestTtlS), all: map[string]*route{}}
 	rs.cluster.Store(cluster)
 	rs.open, rs.stop = context.WithCancel(context.Background())
-	rs.firstPolls, rs.endFirstPolls = context.WithCancel(rs.open)
+	rs.agreed, rs.agree = context.WithCancel(context.Background())
 	if err := rs.follow(cluster); err != nil {
 		rs.close()
 		return nil, err

@@ -73,8 +73,10 @@ func (rs *routes) poll(r *route) {
 	asked := time.Now()
 	report, who, err := rs.askOwn(ctx, r)
 	rs.meet(r, who)
-	if doubt := rs.checkWitnesses(ctx, r, report.GetMark()); doubt != nil {
-		report, err = nil, doubt
+	if err == nil {
+		if err = rs.checkWitnesses(ctx, r, report); err != nil {
+			report = nil
+		}
 	}
 	if report.GetServing() {
 		rs.time.hear(report.LogTimeMs, asked)

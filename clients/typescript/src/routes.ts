@@ -204,7 +204,7 @@ export class Routes {
       const asked = now();
       const status = await this.#status(route);
       const dials = route.node.dials;
-      await this.#witnesses.check(route.node, route.info.name, status.mark);
+      await this.#witnesses.check(route.node, route.info.name, status);
       route.leader = status.laneLeader;
       route.behind = !status.serving;
       route.quiet = false;
@@ -217,7 +217,6 @@ export class Routes {
         this.#follow(await route.node.ask(pb.Lockstep.method.describe, {}, POLL));
       }
     } catch (error) {
-      this.#witnesses.note(route.info.name, "");
       route.leader = false;
       route.behind = true;
       const code = (error as Partial<CallError>).ending?.code ?? Code.UNAVAILABLE;

@@ -12,10 +12,10 @@ use lockstep_api::{
 };
 use lockstep_model::{
     Digest, Epoch, NodeId, PartitionId, Position, Slot, Zone,
-    history::{Branches, Verdict},
+    history::{Branches, Mark, Verdict},
     log::Branch,
 };
-use tonic::{Code, Status};
+use tonic::{Code, Status, metadata::MetadataMap};
 
 use crate::{
     Client,
@@ -137,8 +137,15 @@ impl Client {
             for replica in replicas(partition, Zone(0)) {
                 let mut stub = FeedClient::new(self.channel_to(replica)?)
                     .max_decoding_message_size(api::MAX_MESSAGE_BYTES);
-                match within(CHANGES_TIMEOUT, stub.get_record(request)).await {
-                    Ok(record) => return Ok(record),
+                let get = async { stub.get_record(request).await.map(tonic::Response::new) };
+                match within(CHANGES_TIMEOUT, get).await {
+                    Ok(reply) if self.is_own_branch(branch_lot(reply.metadata())).await => {
+                        return Ok(reply.into_inner());
+                    }
+                    Ok(_) => {
+                        let why = "it is not on the sequencers' history, and may be a copy";
+                        failures.push((replica, Status::unavailable(why)))
+                    }
                     Err(status) => failures.push((replica, unless_refused(status)?)),
                 }
             }
@@ -200,6 +207,12 @@ impl Client {
         self.statuses(NEWS_TIMEOUT).await;
         BackupError::Unavailable(reasons)
     }
+}
+
+/// Of the mark in a replica's reply. Releases before 0.2.1 give none.
+fn branch_lot(reply: &MetadataMap) -> u64 {
+    let mark = reply.get(api::HISTORY_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    mark.map_or(0, |it: Mark| it.lot())
 }
 
 fn replicas(partition: PartitionId, first: Zone) -> [NodeId; 3] {

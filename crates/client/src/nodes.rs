@@ -201,12 +201,22 @@ impl Nodes {
             status
         })?;
         self.check_sender(stub, &status).await?;
-        Ok(status)
+        self.witnesses.require_majority(&status).map(|()| status)
+    }
+
+    /// The status of a sequencer that may be sent requests.
+    pub async fn status_if_trusted(
+        &self,
+        stub: &mut Stub,
+        timeout: Duration,
+    ) -> tonic::Result<api::NodeStatus> {
+        let status = self.status(stub, timeout).await?;
+        self.witnesses.require_majority(&status).map(|()| status)
     }
 
     async fn check_sender(&self, stub: &mut Stub, status: &api::NodeStatus) -> tonic::Result<()> {
         let Some(node) = status.node.as_ref().filter(|it| is_sequencer(it)) else { return Ok(()) };
-        self.check_witnesses(stub, &node.name, &status.mark).await
+        self.check_witnesses(stub, &node.name, status).await
     }
 
     /// Asks one of the endpoints where the nodes are, unless a sequencer has served lately.
@@ -268,6 +278,11 @@ impl Nodes {
 
     fn shape_version(&self) -> u32 {
         self.latest.read().unwrap().0.shape_version
+    }
+
+    /// How many sequencers keep the epoch log.
+    pub fn epoch_members(&self) -> usize {
+        self.latest.read().unwrap().1.topology().epoch_members().len()
     }
 
     pub fn placement(&self) -> Placement {

@@ -36,7 +36,11 @@ impl Client {
     async fn send_alone(&self, request: Request) -> Option<Answer> {
         let stubs = self.nodes.stubs().into_iter();
         let sequencers = stubs.filter(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
-        let ask = async |(_, mut stub)| match self.nodes.status(&mut stub, STATUS_TIMEOUT).await? {
+        let ask = async |(_, mut stub)| match self
+            .nodes
+            .status_if_trusted(&mut stub, STATUS_TIMEOUT)
+            .await?
+        {
             status if status.serving => Ok((stub, first_attempt(&status))),
             _ => Err(Status::unavailable("it does not serve")),
         };

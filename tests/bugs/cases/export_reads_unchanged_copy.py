@@ -1,11 +1,12 @@
 """A drill runs a copy of the cluster's folders, with the same file, on a machine of its own.
 
 An original replica is down, and its API address leads to the copy's. Its siblings serve.
-An export, or a sequencer's feed, then gives the drill's rows.
+An export, `explain` or a sequencer's feed then gives the drill's rows.
 CONTROL=1 leaves the address unused. It needs root, for the namespaces that are the other machine.
 """
 
 import atexit
+import json
 import os
 import socket
 import subprocess
@@ -37,8 +38,8 @@ def run_copy(descriptor, *names):
     lockstep("status", "--wait", "60", "--endpoint", endpoint)
     lockstep("put", "{ann}/coins", "drill", "--endpoint", endpoint)
     lockstep("config", "--recording", "on", "--endpoint", endpoint)
-    lockstep("put", "{ann}/sword", "drill", "--endpoint", endpoint)
-    channel.send(b"ready")
+    put = lockstep("put", "{ann}/sword", "drill", "--json", "--endpoint", endpoint)
+    channel.send("{epoch}.{index}".format(**json.loads(put.stdout)["position"]).encode())
     while passed := socket.recv_fds(channel, 1, 1)[1]:
         server = socket.socket(fileno=passed[0])
         threading.Thread(target=forward, args=[server], daemon=True).start()
@@ -66,7 +67,8 @@ copy = subprocess.Popen(
 theirs.close()
 atexit.register(lambda: (channel.close(), copy.wait()))
 channel.send(f"127.0.0.1:{cluster.ports['seq-0-0']}".encode())
-assert channel.recv(5), "the copy did not start"
+position = channel.recv(100).decode()
+assert position, "the copy did not start"
 # So the copy's epochs are a little ahead.
 time.sleep(3)
 cluster.start(*cluster.names)
@@ -79,7 +81,7 @@ if not CONTROL:
     socket.send_fds(channel, [b"."], [server.fileno()])
 time.sleep(3)
 wrong = []
-for words in ["export"], ["export", "--prefix", "{ann}/"]:
+for words in ["export"], ["export", "--prefix", "{ann}/"], ["explain", position]:
     done = cluster.command(*words, text=True, timeout=90)
     say(*words, done.returncode, done.stdout, done.stderr[-200:])
     if not done.returncode and "drill" in done.stdout:

@@ -2,7 +2,8 @@
 
 An original sequencer is down, and its address leads to the copy's. The other originals serve, and
 lack those writes. CONTROL=1 leaves the address unused. It needs root, for the copy's namespaces.
-With CASE=client the caller is the program, and the other originals are paused for that time.
+With CASE=client the callers are the program and the four clients, and the other originals are
+paused for that time.
 """
 
 import atexit
@@ -12,6 +13,7 @@ import socket
 import subprocess
 import sys
 
+from client_drivers import COMMANDS, Driver, brief
 from common import BINARY, CONTROL, HERE, Cluster, conclude, scratch, until, word
 
 cluster, folder = Cluster(), scratch()
@@ -42,6 +44,10 @@ if os.environ.get("CASE") == "client":
     cluster.signal(signal.SIGSTOP, live, third)
     put = [BINARY, "put", "{ann}/coins", "1", "--endpoint", f"127.0.0.1:{cluster.ports[dead]}"]
     confirmed = int(not subprocess.run(put, capture_output=True).returncode)
+    clients = [Driver(language, cluster.ports[dead]) for language in COMMANDS]
+    for client in clients:
+        client.post({"op": "update", "mutations": [["add", "{ann}/coins", 1]]})
+    confirmed += [brief(client.answers()[0]) for client in clients].count("committed")
     cluster.signal(signal.SIGCONT, live, third)
     assert until(lambda: cluster.pay("bob", live) == "committed", 20), "it does not serve again"
 else:

@@ -168,7 +168,6 @@ class Routes:
             if is_new or status.replacements > self._replacements:
                 self._follow(await route.node.describe(STATUS_TIMEOUT_S))
         except grpc.aio.AioRpcError as error:
-            self._witnesses.note(route.info.name, "", self._all)
             route.leader, route.behind = False, True
             # A node that refuses the token is to tell the requests so.
             route.is_known |= error.code() == grpc.StatusCode.UNAUTHENTICATED
@@ -189,8 +188,7 @@ class Routes:
         raise unavailable("a node of another cluster answers at its address")
 
     async def check_witnesses(self, route: Route, status: pb.NodeStatus) -> None:
-        self._witnesses.note(route.info.name, status.mark, self._all)
-        await self._witnesses.check(route.node, route.info.name, status.mark)
+        await self._witnesses.check(route.node, route.info.name, status, self._all)
 
     def _meet(self, route: Route, met: Met) -> None:
         route.met = met

@@ -16,16 +16,14 @@ use lockstep_model::{Epoch, HashKey, NodeId, PartitionId, Slot, StateHash, Zone}
 use lockstep_portable::{Shape, SnapshotHead, blocks, entry::Kind, hash_from, unpack};
 use tokio::time::{Instant, sleep};
 
-use super::{
-    Opened, RENEWAL_PERIOD,
-    branches::{KnownBranches, STATUS_TIMEOUT},
-};
+use super::{Opened, RENEWAL_PERIOD};
 use lockstep_backup::merge::{Changes, RowsHashes, Sorter};
 
 const CHANGES_IN_MEMORY_BYTES: usize = 64 << 20;
 const LOGS_AT_ONCE: usize = 16;
 /// For how long a partition may be unable to give a snapshot, changes or a hash.
 const PATIENCE: Duration = Duration::from_secs(60);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(100);
 /// After these, the export goes on without a spare.
 const SPARE_ATTEMPTS: usize = 3;
@@ -106,10 +104,7 @@ async fn take_since(
     opened: &Opened,
 ) -> Result<Cut> {
     let (mut sources, mut hashes) = (Vec::new(), RowsHashes::default());
-    let reports = client.statuses(STATUS_TIMEOUT).await;
-    let mut branches = KnownBranches::default();
-    branches.note(&reports);
-    let reports = reports.into_iter();
+    let reports = client.statuses(STATUS_TIMEOUT).await.into_iter();
     let silent =
         BTreeSet::from_iter(reports.filter(|it| it.status.is_err()).map(|it| it.node.name));
     let all = (0..Slot::COUNT).map(Slot);
@@ -119,8 +114,7 @@ async fn take_since(
     // One after another, since each pause delays the loans of a zone. A slot may meanwhile move to a partition that
     // has had its turn, which then gives a second source.
     while let Some(partition) = unopened.next().or_else(|| shape.owner(*lacking.first()?)) {
-        let bases =
-            open_bases(client, replicas(partition, &silent), since, &mut branches, opened).await;
+        let bases = open_bases(client, replicas(partition, &silent), since, opened).await;
         let bases =
             bases.with_context(|| format!("partition {} gives no snapshot", partition.0))?;
         for base in &bases {
@@ -181,12 +175,11 @@ async fn open_bases(
     client: &Client,
     mut replicas: Vec<NodeId>,
     since: Epoch,
-    branches: &mut KnownBranches,
     opened: &Opened,
 ) -> Result<Vec<Base>> {
     let deadline = Instant::now() + PATIENCE;
     let base = loop {
-        match open_base(client, &replicas, since, branches, opened).await {
+        match open_base(client, &replicas, since, opened).await {
             Err(error) if is_transient(&error) && Instant::now() < deadline => sleep(PAUSE).await,
             base => break base?,
         }
@@ -194,7 +187,7 @@ async fn open_bases(
     };
     replicas.retain(|&replica| replica != base.snapshot.replica());
     for _ in 0..SPARE_ATTEMPTS {
-        if let Ok(spare) = open_base(client, &replicas, since, branches, opened).await {
+        if let Ok(spare) = open_base(client, &replicas, since, opened).await {
             return Ok(vec![base, spare]);
         }
         replicas.rotate_left(1);
@@ -206,7 +199,6 @@ async fn open_base(
     client: &Client,
     replicas: &[NodeId],
     since: Epoch,
-    branches: &mut KnownBranches,
     opened: &Opened,
 ) -> Result<Base> {
     let snapshot = Arc::new(client.snapshot_of_any(replicas).await?);
@@ -214,7 +206,7 @@ async fn open_base(
         snapshot.close().await;
         return Err(BackupError::Unavailable(format!("{} is behind", snapshot.replica())).into());
     }
-    if !branches.include(&snapshot, client).await {
+    if !client.is_own_branch(snapshot.cursor().origin.unwrap_or_default().branch_lot).await {
         snapshot.close().await;
         let why =
             format!("{} is not on the sequencers' history, and may be a copy", snapshot.replica());

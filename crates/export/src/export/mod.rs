@@ -6,7 +6,6 @@
 //! What has been printed cannot be taken back, and a snapshot that is opened later would be past the epoch. That
 //! is why each partition has a spare from the start: if a replica fails, its sibling goes on with the same slot.
 
-mod branches;
 mod cut;
 mod spool;
 mod stream;

@@ -72,11 +72,17 @@ async fn call(
             grpc::page(client, request, read).await
         }
         "GetRecord" => {
-            let get = |encoded| async move {
-                partition::record(backup::Call::new(frontend, client)?, wire::message(encoded)?)
-                    .await
+            let mut branch = None;
+            let get = async |encoded| {
+                let call = backup::Call::new(frontend, client)?;
+                partition::record(call, wire::message(encoded)?, &mut branch).await
             };
-            grpc::page(client, request, get).await
+            let mut response = grpc::page(client, request, get).await;
+            if let Some(mark) = branch {
+                let mark = mark.to_string().try_into().expect("a mark is plain text");
+                response.headers_mut().insert(lockstep_api::HISTORY_HEADER, mark);
+            }
+            response
         }
         _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
     }

@@ -33,19 +33,24 @@ pub async fn read(
     let start = from_api(request.start);
     let max_bytes = PAGE_BYTES.min(request.max_bytes as usize);
     let found = find(&call, start..from_api(request.end), max_bytes).await?;
-    let Standing { admitted, branch, hosts, .. } = found.standing;
-    let founding = call.frontend.standing.borrow().as_ref().and_then(|standing| standing.pin);
-    let founding = founding.ok_or_else(|| Status::unavailable("the replica knows no founding"))?;
+    let Standing { admitted, hosts, .. } = found.standing;
     let (items, end) = select(&found, request, max_bytes);
     let page = PartitionFeedPage {
         items,
         end: to_api(end),
         begins_later: found.begins_later,
-        history: Mark::new(branch.epoch, branch.lot, founding.into()).to_string(),
+        history: branch_mark(&call, &found.standing)?.to_string(),
         hosts: hosts.since(start).into(),
         known_epoch: admitted.0,
     };
     Ok((page, found.room))
+}
+
+/// Tells this replica from that of a copy of the cluster.
+fn branch_mark(call: &Call, Standing { branch, .. }: &Standing) -> Result<Mark, Status> {
+    let founding = call.frontend.standing.borrow().as_ref().and_then(|standing| standing.pin);
+    let founding = founding.ok_or_else(|| Status::unavailable("the replica knows no founding"))?;
+    Ok(Mark::new(branch.epoch, branch.lot, founding.into()))
 }
 
 fn select(found: &Found, request: PartitionFeedRequest, max_bytes: usize) -> (Vec<Item>, Position) {
@@ -72,6 +77,7 @@ fn select(found: &Found, request: PartitionFeedRequest, max_bytes: usize) -> (Ve
 pub async fn record(
     call: Call<'_>,
     at: api::Position,
+    branch: &mut Option<Mark>,
 ) -> Result<(api::TransactionRecord, PageRoom), Status> {
     let start = from_api(Some(at));
     let found =
@@ -79,6 +85,7 @@ pub async fn record(
     if found.range.is_empty() {
         return Err(Status::unavailable("its change log has not reached that position"));
     }
+    *branch = Some(branch_mark(&call, &found.standing)?);
     // No sequencer checks this answer, and a replica that is cut off may be on a history that has been given up.
     if !found.standing.is_in_touch {
         return Err(Status::unavailable(Unanswered::NotServing.to_string()));
