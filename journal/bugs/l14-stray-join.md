@@ -56,3 +56,5 @@ Once no node runs 0.2.0, no stray is believed. `lockstep replace` on the real fo
 
 An invitation is judged by the sender, so a node of 0.2.0 that is paused with an invited hello unread still believes it late.
 And an untold acceptance wins if the machine that serves had run `join` before that acceptance, and was heard only after it. These two have no test.
+
+**Closed as 0.2.0's own.** A later study, by a model, ran the story with all nine nodes upgraded before the strays came. It was clear with old strays, with upgraded ones, and after `upgrade finalise`. So what is left needs a serving node of 0.2.0, and the changelog warns of it.

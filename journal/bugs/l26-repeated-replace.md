@@ -36,11 +36,21 @@ Release 0.2.0 ignores the record, and drops it when it writes the file. So a cla
 **A regression.** That try first dropped the question to the API. An independent test of the fix, by a model, showed that peers then took the claim by *searching*: they dial the cluster file's address when a replaced node is down for a few seconds,
 and believe whoever answers (`search_takes_unheard_claim.py`). So the question is back.
 
-**What is left.** A peer that dials the machine still takes its claim, where that question is not asked or not answered: with a folder that was brought along (`CASE=moved_folder` of that script), or without a token.
+**What the fourth try left.** A peer that dials the machine still takes its claim, where that question is not asked or not answered: with a folder that was brought along (`CASE=moved_folder` of that script), or without a token.
 The machine cannot keep silent, since a peer that knows a sound claim must dial back before it shows that it does, and a peer of 0.2.0 does not say why it dials.
 
 A machine that itself still runs 0.2.0 offers its claim as before, until the upgrade is finalised (`old_unheard_replace.py` with `CASE=old_machine`). It sends the very bytes of a sound `replace` of 0.2.0, which must keep working, and a peer of 0.2.0 takes them by its own code.
 An upgraded peer could refuse while it hears the node that serves. That was not built: it fails at that node's next restart, and would refuse the sound replacement of a node that only the operator cannot reach.
 And a claim is in force once a running node has stored it. If those nodes and the new machine all stop before they have told anyone, the others learn of it late, as they would of any news.
 
-An independent test, by a model, showed one more way, which the earlier code had too: the stray machine starts while the cluster is down, and the real one comes 10 s later. `boot_takes_unheard_claim` is its expected failure.
+An independent test, by a model, showed one more way, which the earlier code had too: the stray machine starts while the cluster is down, and the real one comes 10 s later. `boot_takes_unheard_claim` shows it, even with all nodes upgraded and finalised (`CASE=finalised`).
+
+**Fifth try: the receiver refuses.** All those ways had one cause: a node took the claim of whoever answered its dial. The machine need not keep silent, if it can say that its claim is *unconfirmed*. So the hello ends with that flag, which older releases ignore and do not send.
+A node learns nothing from such a claim, dialled or not, and hears its holder only if it knows the claim already. The question that `node` put to the API is deleted.
+
+**The escape for no witnesses stays.** It was to go too: `replace` goes on if no node gives a lease. But by reading `frontend/recovery.rs`, no node of a secure cluster gives one while its tokens are in doubt, or while it is out of touch with the epoch log.
+So a claim that no node has stored needs no 0.2.0, and deleting the escape would bar `replace` from a secure cluster that is down for want of sequencers. Giving leases there would let a revoked token shut out nodes.
+With the flag, such a claim counts only for the 20 s of the command's own lease, and only from a machine with the node's certificate.
+
+**What is left** is done by 0.2.0's own code, and the changelog warns of it. A stray that runs 0.2.0 offers its claim (`CASE=old_machine`), and a peer that runs 0.2.0 takes the claim of whoever answers its search. The deleted question had kept some upgraded strays from such peers.
+As with any news, a peer that is paused with a hello unread takes its claim late.
