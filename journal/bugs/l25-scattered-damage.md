@@ -75,3 +75,7 @@ That costs one more sync for each commit and each step of a merge. `every_row_su
 The first try named it `MANIFEST.copy`, and an independent test of the fix, by a model, broke that. A replica that went back to 0.2.0 kept the file while its store moved on. With the manifest then lost, a salvage believed the copy and removed every newer table.
 Distrusting a copy beside newer tables was dropped on paper, since every crash during a commit or a merge leaves such tables. The copy is named `MANIFEST.new`: 0.2.0 drafts each manifest under that name, so its first save ends the copy. That costs nothing.
 `stale_manifest_copy.py` and `a_release_that_keeps_no_copy_of_the_manifest_leaves_no_outdated_one_to_salvage` show it.
+
+**No code can close the rest.** Let a row's newest value be destroyed on all three disks, beyond their parity, and let the log that wrote it be trimmed. Two clusters that differed only in that value then have the same bytes everywhere, so no program can answer rightly in both.
+More parity moves the limit, and a log that is never trimmed needs a disk without end. All three members have then failed, where the promises assume a majority. The partition refuses, and gives no wrong answer. [The guarantees](../../docs/guarantees.md#what-is-assumed-throughout) state the assumption.
+Serving the partition's other rows was not pursued: the lost keys' names are gone too, so a read could not tell a lost row from one that never was.

@@ -34,7 +34,7 @@ A tie refuses both. The client goes on with the rest, and follows no description
 
 Taking those marks for the client's own was argued and dropped. It would end idle clients at every restore, and the copy would win whenever it answered first.
 
-Some cases stay out of reach. A client that hears no original in its first second cannot tell the copy from the restart above. Sequencers of 0.2.0 give no mark, and nor does one that does not know the time, so a copy that has just begun to serve is judged only at the next poll.
+Some cases stay out of reach. Sequencers of 0.2.0 give no mark, and nor does one that does not know the time, so a client that already serves judges a copy that has just started only at the next poll. Its history mark protects it meanwhile, if it has one.
 A client whose first `Describe` came from the copy has the copy's mark, so the original refuses it as `history_changed`.
 
 ## No node can protect a plain HTTP caller
@@ -55,16 +55,32 @@ The copies have the same disks and get the same bytes in both. So they commit th
 | No third party must answer before a cluster serves | there is none but the backup's target, which is optional, and whose outage may delay no transaction | it could admit one of the two |
 | The request has no history mark from after the copy was made | the header is optional, and a program's first request has no mark. The caller runs none of Lockstep's code | the copy refuses it as `history_changed` |
 
-**The proof does not cover the clients.** One that reaches no original, but a majority of the copy's sequencers, is in the same position. But one that reaches a single sequencer could refuse to send it anything, and instead goes on after a second (`CASE=client`).
-That is a choice: the refusal would stop every client that a firewall or a fault lets reach only one sequencer, which 0.2.0 serves. So that part stays open, as does a cluster whose sequencers run 0.2.0, and give no mark.
+A later study, by a model, checked this proof, and so did the author of the next fix. It holds, and [the guarantees](../../docs/guarantees.md#what-is-assumed-throughout) now state the assumption. Requiring the identity on each write would do nothing, since the copy has the same one.
+
+## Clients wait for a majority
+
+The proof does not cover the clients. One that reaches no original, but most of the copy's sequencers, is in the same position. But one that reached a single sequencer went on after a second, or once all had been tried (`CASE=client`), so as to serve behind a firewall as 0.2.0 does.
+
+Both escapes are deleted. A client sends nothing until most members of the epoch log have given marks of one branch, and then never waits again.
+
+| Choice | Why |
+|---|---|
+| Members, and not all sequencers | A cluster serves only while most members do, so the rule refuses no client that reaches all that runs. Two thirds of all sequencers would refuse beside a dead lane and one more |
+| A member is whoever says `epoch_voter` | The table of seats stays out of three clients |
+| Once, and not at each poll | While a new branch spreads, the last marks can have no majority. The witnesses' vote covers the time afterwards |
+| A sequencer without a mark waits too | A copy that is starting has none, and would hold the request until it serves. So a new client of a cluster without a majority says `unreachable`, and no longer gives the sequencer's reason |
+| A member of 0.2.0 counts for any branch | It names none, and a rolling upgrade must serve |
+| Statuses are reported without a majority | `status`, `recover` and `replace` need them just then |
+
+Exports had their own list of the sequencers' branches ([R45](r45-export-believes-a-copy.md)), and believed any replica if that was empty. They now use the branches that have had a majority, and so does `explain`: a replica names its branch in a header of `GetRecord`.
 
 ## Tests
 
-`client_writes_to_other_cluster.py` in both cases, `client_takes_stranger_for_successor.py`, `client_loses_restored_cluster.py` in both cases, `replica_at_sequencers_address.py`, `client_writes_to_unchanged_copy.py` and the test of `identity.rs`. `client_meets_successor.py` checks the rule for a cluster that is founded anew.
+`client_writes_to_other_cluster.py` in both cases, `client_takes_stranger_for_successor.py`, `client_loses_restored_cluster.py` in both cases, `replica_at_sequencers_address.py`, `client_writes_to_unchanged_copy.py`, `http_writes_to_unchanged_copy.py` with `CASE=client`, and the test of `identity.rs`. `client_meets_successor.py` checks the rule for a cluster that is founded anew.
 
 ## Cost
 
 A new connection waits one round trip for its status, or up to a second at a sequencer whose core is stalled.
 The header is about 60 bytes longer. A cluster that is rebuilt, or restored at partly other addresses, ends even the clients that have written nothing, and does not count them in `history_changed_total`.
-A new client waits for two thirds of the sequencers, or a second if more are silent. While their last marks differ in their branch, each poll takes a second call.
+A new client waits for the quickest majority of the epoch log, and one that reaches only a minority is refused. While their last marks differ in their branch, each poll takes a second call.
 A client that first reached a node of 0.2.0 knows only the id.

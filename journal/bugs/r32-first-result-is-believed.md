@@ -1,6 +1,6 @@
 # R32. The first replica's result is believed
 
-**Open.** Found by a check of the guides' [contradictions and unsafe defaults](../contradictions.md), by a model.
+**An assumption of the guarantees.** Found by a check of the guides' [contradictions and unsafe defaults](../contradictions.md), by a model.
 
 **How it showed.** One bit of a procedure's constant was flipped in a replica's memory, and a call committed with the wrong result before the replica repaired itself.
 
@@ -34,5 +34,9 @@ The vote's loss of capacity is within the noise, but it nearly doubles the wait.
 **What no vote can close.** A partition must serve with one replica, and the network may delay anything. A gateway that has one result sees the same whether the siblings are dead or late.
 It must answer if they are dead, so it answers if they are late, with a result that no sibling has checked.
 
-**Left to try.** A vote on loans must name the sender of every row set, fragment, renewal and preview, and send each to two pipelines.
+A bit can also flip in a request before it is logged, or in an answer after any vote. All replicas then agree, and the answer is wrong. Some last step is always unchecked, so no code can close this.
+
+A later study, by a model, timed each replica's result for 300 reads at 20,000 trades a second. The first came after 7.0 ms (p99 13.3) and the second after 25.1 ms (p99 54.7), mostly because followers take strides. So a vote would cost four times the p99, and close only a part.
+
+**Not pursued.** A vote on loans must name the sender of every row set, fragment, renewal and preview, and send each to two pipelines.
 Or a replica could checksum its machine code once in each turn, before the results leave, and run only interpreted calls twice. That should cost checkout little, but covers only the modules.
