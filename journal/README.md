@@ -253,7 +253,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [R23. `delete --prefix` said that it had no effect](bugs/r23-partly-deleted-prefix.md)
 - [R24. The AssemblyScript kit built procedures that answered wrongly](bugs/r24-kit-mistakes-handles.md)
 - [R25. Until an upgrade is finalised, a change of lanes could cost a feed reader its cursor](bugs/r25-upgrade-refuses-sound-cursor.md)
-- [R26. A restore to a time left out earlier writes, after all clocks had been ahead](bugs/r26-restore-after-clocks-ran-ahead.md)
+- [H90, formerly R26. A restore to a time left out earlier writes, after all clocks had been ahead](bugs/r26-restore-after-clocks-ran-ahead.md)
 - [R27. A retention of receipts biased rolls](bugs/r27-retention-biased-rolls.md)
 - [R28. Rows under the imports' prefix vanished from exports and the feed](bugs/r28-rows-hidden-as-import-progress.md)
 - [R29. A late call, a fork or a change of tokens passed a roll-back](bugs/r29-calls-pass-a-roll-back.md)
@@ -263,7 +263,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [V19. A revoked admin token moved the backup, and so all rows, to a target of its own](bugs/v19-revoked-token-moves-backup.md)
 - [V20. A restore took its settings from a base up to a day old](bugs/v20-stale-settings.md)
 - [V21. A line break in an S3 variable, or an odd answer from the target, killed every replica](bugs/v21-backup-kills-replicas.md)
-- [V22. Requests filled a full partition's disks, and its replicas could not start](bugs/v22-deletions-fill-full-disks.md)
+- [H91, formerly V22. Requests filled a full partition's disks, and its replicas could not start](bugs/v22-deletions-fill-full-disks.md)
 - [V23. A burst of `GetRecord` took replicas past their memory](bugs/v23-explain-passes-the-memory.md)
 - [V24. A `feed` or `explain` token stopped the backup, exports and others' feeds](bugs/v24-readers-starve-the-backup.md)
 - [V25. Every user of the machine could read a secure cluster's rows and secret](bugs/v25-readable-folders.md)

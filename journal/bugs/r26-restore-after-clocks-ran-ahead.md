@@ -1,5 +1,7 @@
 # R26. A restore to a time left out earlier writes, after all clocks had been ahead
 
+What is left only refuses, and is listed as H90.
+
 Suspected from reading the code, and confirmed by a model. A step of all clocks under a running cluster does no harm, since sequencers ignore it. But all machines booted with clocks an hour ahead, and
 `restore --at` a later time exited 0 with 1 of the 51 rows that were confirmed by then.
 

@@ -1,5 +1,7 @@
 # V22. Requests filled a full partition's disks, and its replicas could not start
 
+What is left only refuses, and is listed as H91.
+
 **Found by** an independent test of durability and recovery, by a model.
 
 **How it showed.** A partition refused writes as `disk_full`. A client went on with deletions under chosen ids, which all aborted. A minute later all three replicas had stopped for lack of space, and they did so again at each start.
