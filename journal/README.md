@@ -399,8 +399,8 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [R41. The AssemblyScript kit made a credit of an unsigned debit](bugs/r41-unsigned-debit.md)
 - [R42. Python's feed skipped a page after an interrupted wait](bugs/r42-interrupted-feed-skips-page.md)
 - [R45. An export took its rows from a copy of the cluster](bugs/r45-export-believes-a-copy.md)
-- [R90. Commands believed a sequencer whose configuration was out of date](bugs/r90-stale-configuration.md)
-- [R91. A history mark could trail its answer](bugs/r91-mark-trails-answer.md)
+- [R47. Commands believed a sequencer whose configuration was out of date](bugs/r47-stale-configuration.md)
+- [R48. A history mark could trail its answer](bugs/r48-mark-trails-answer.md)
 - [H86. Python's blocking client hung if a signal's handler closed it](bugs/h86-close-in-signal-handler.md)
 - [P45. An upgrade never settled in a cluster that had shrunk](bugs/p45-retired-registrar-never-settles.md)
 - [H87. A reader without a cursor kept a resize from moving](bugs/h87-cursorless-reader-starves-resize.md)

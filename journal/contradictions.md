@@ -16,7 +16,7 @@ A row that names no test or bug rests on reading alone.
 | 7 | T as "a fault in the tests" | A failing seed may be the product's fault | The known issues already called it a test that fails. See [T1](bugs/t1-failing-seeds.md) |
 | 8 | Other keys beside a hot key or a busy host | A contended set has its own line at the gate, as a hot key has. Other keys keep their share. `a_drop_gets_no_request_for_another_busy_key_refused` covers a key; a full host was not measured | The runbook has the stronger statement |
 | 9 | Checkpoints and pauses | A checkpoint does not pause execution. A disk that is slower than the writes does: see [H19](bugs/h19-starved-compaction.md). A snapshot pauses one replica, and only while a sibling serves | sizing.md says when execution waits |
-| 10 | "Every further request is refused" after a roll-back | Forks, changes of tokens and late calls were not. A mark is too old only after 4,096 branches ([R17](bugs/r17-lost-history-passes.md)). It can still trail its answer by milliseconds | Fixed: [R29](bugs/r29-calls-pass-a-roll-back.md). So is the trailing mark: [R91](bugs/r91-mark-trails-answer.md) |
+| 10 | "Every further request is refused" after a roll-back | Forks, changes of tokens and late calls were not. A mark is too old only after 4,096 branches ([R17](bugs/r17-lost-history-passes.md)). It can still trail its answer by milliseconds | Fixed: [R29](bugs/r29-calls-pass-a-roll-back.md). So is the trailing mark: [R48](bugs/r48-mark-trails-answer.md) |
 | 11 | What the role `backup` may configure | Only `Get` and `LeaseRecording`, as config.proto says | `a_backup_token_may_only_read_the_configuration_and_lease_recording` holds it |
 | 12 | What `explain` sees of other tokens | Not their numbers. A record's seed is of that transaction alone | Fixed earlier: [V29](bugs/v29-record-names-the-token.md) |
 | 13 | A restore's default lanes | The old number, or with `--partitions` that of a new cluster | backup.md and `--help` both say so |

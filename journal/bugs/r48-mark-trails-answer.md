@@ -1,4 +1,4 @@
-# R91. A history mark could trail its answer
+# R48. A history mark could trail its answer
 
 **Found by** a review of the documents' caveats, by a model. It measured 25 of 400 writes through one sequencer, and none through the other two.
 

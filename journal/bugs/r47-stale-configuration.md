@@ -1,4 +1,4 @@
-# R90. Commands believed a sequencer whose configuration was out of date
+# R47. Commands believed a sequencer whose configuration was out of date
 
 **Found by** an independent test under stress, by a model.
 
