@@ -42,8 +42,9 @@ pub struct Hello {
     pub greeting: Option<Greeting>,
     /// Whether the dialler only wants to know who is at this address.
     pub is_probe: bool,
-    /// See [`Meeting`](lockstep_membership::dial_back::Meeting).
-    #[serde(deserialize_with = "false_if_absent")]
+    /// See [`Meeting`](lockstep_membership::dial_back::Meeting). Earlier releases ignore it. It is sent only if it is true,
+    /// which must end if another field is added behind it.
+    #[serde(deserialize_with = "false_if_absent", skip_serializing_if = "std::ops::Not::not")]
     pub is_claim_unconfirmed: bool,
     /// A node no longer speaks the formats before the one that its folder has promised.
     #[serde(skip)]
@@ -52,7 +53,6 @@ pub struct Hello {
     pub invitation: Invitation,
 }
 
-/// For a field at the end, which earlier releases do not send.
 fn false_if_absent<'de, From: Deserializer<'de>>(from: From) -> Result<bool, From::Error> {
     Ok(bool::deserialize(from).unwrap_or(false))
 }

@@ -500,3 +500,15 @@ fn a_change_to_what_surrounds_the_messages_comes_with_a_new_version() {
         Item::Replacements(news)
     );
 }
+
+#[test]
+fn an_unconfirmed_claim_only_adds_a_byte_to_the_hello() {
+    let cluster = cluster::<0>().0;
+    let usual = Hello::new(&cluster, "seq-0-0".parse().unwrap());
+    let mut flagged = usual.clone();
+    flagged.is_claim_unconfirmed = true;
+    let [usual, flagged] = [usual, flagged].map(|it| lockstep_model::codec::encode(&it));
+    assert_eq!(flagged, [&usual[..], &[1]].concat());
+    let is_flagged = |it| lockstep_model::codec::decode::<Hello>(it).unwrap().is_claim_unconfirmed;
+    assert!(is_flagged(&flagged) && !is_flagged(&usual));
+}
