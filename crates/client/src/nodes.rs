@@ -5,7 +5,7 @@ use std::{
     pin::pin,
     sync::{
         Arc, Mutex, RwLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -54,6 +54,8 @@ pub(crate) struct Nodes {
     trusted: Mutex<Option<String>>,
     pub succession: Mutex<Succession>,
     pub mark: Mark,
+    /// The newest version of the configuration that this client has read or made.
+    pub config_version: AtomicU32,
     pub witnesses: Witnesses,
 }
 
@@ -97,6 +99,7 @@ impl Nodes {
         Ok(Nodes {
             latest: RwLock::new((cluster.clone().into(), placement)),
             mark: Mark(cluster.history.clone().into()),
+            config_version: 0.into(),
             cluster,
             identity: identity.into(),
             topology,
@@ -198,12 +201,22 @@ impl Nodes {
             status
         })?;
         self.check_sender(stub, &status).await?;
-        Ok(status)
+        self.witnesses.require_majority(&status).map(|()| status)
+    }
+
+    /// The status of a sequencer that may be sent requests.
+    pub async fn status_if_trusted(
+        &self,
+        stub: &mut Stub,
+        timeout: Duration,
+    ) -> tonic::Result<api::NodeStatus> {
+        let status = self.status(stub, timeout).await?;
+        self.witnesses.require_majority(&status).map(|()| status)
     }
 
     async fn check_sender(&self, stub: &mut Stub, status: &api::NodeStatus) -> tonic::Result<()> {
         let Some(node) = status.node.as_ref().filter(|it| is_sequencer(it)) else { return Ok(()) };
-        self.check_witnesses(stub, &node.name, &status.mark).await
+        self.check_witnesses(stub, &node.name, status).await
     }
 
     /// Asks one of the endpoints where the nodes are, unless a sequencer has served lately.
@@ -238,6 +251,7 @@ impl Nodes {
         let is_restored = self.is_restored(&cluster.founding) && placement_of(cluster).is_some();
         if is_restored {
             *self.identity.lock().unwrap() = cluster.addressed_as();
+            self.config_version.store(0, Relaxed);
             places.clear();
         }
         if let Some(placement) = placement_of(cluster)
@@ -264,6 +278,11 @@ impl Nodes {
 
     fn shape_version(&self) -> u32 {
         self.latest.read().unwrap().0.shape_version
+    }
+
+    /// How many sequencers keep the epoch log.
+    pub fn epoch_members(&self) -> usize {
+        self.latest.read().unwrap().1.topology().epoch_members().len()
     }
 
     pub fn placement(&self) -> Placement {

@@ -2,6 +2,9 @@
 //!
 //! The core takes only whole values, by compare-and-set. So a change reads the value, edits it and
 //! proposes it, and begins again if another change came first.
+//!
+//! A sequencer may hear epochs steadily, and yet late. So it gives a caller its configuration only once a round trip has
+//! proved it [`current`]. That takes no transaction, so it works beside a dead partition, a full log or a pause.
 
 use std::{
     sync::Arc,
@@ -18,17 +21,25 @@ use axum::{
 use lockstep_api::{self as api, configuration_server::SERVICE_NAME};
 use lockstep_model::{
     BackupPlan, BadChange, Config, Epoch, LogTime, Tenant,
-    codec::{self, FORMATS},
+    codec::{self, FORMAT_VERSION, FORMATS},
+    era::LaneStage,
     revoked::Revoked,
 };
+use lockstep_platform::successor::Successor;
 use lockstep_sequencer::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer};
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 use tonic::{Code, Status};
 
-use crate::{Client, Command, Frontend, grpc, tokens, wire};
+use crate::{Client, Command, Frontend, KnownConfig, grpc, tokens, wire};
 
 const RECORDING_LEASE: Duration = Duration::from_secs(30);
 const LEASE_SLACK: Duration = Duration::from_secs(1);
+/// Less than clients wait for a configuration.
+const PROOF_TIMEOUT: Duration = Duration::from_millis(2500);
+const PROOF_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub fn routes(frontend: Arc<Frontend>) -> Router {
     Router::new().route(&format!("/{SERVICE_NAME}/{{method}}"), post(call)).with_state(frontend)
@@ -54,11 +65,18 @@ async fn call(
             let change = |encoded| async move {
                 let api::ConfigChange { if_version, recording, backup, format } =
                     wire::message(encoded)?;
-                let promised = frontend.stamp.as_ref().map(|it| it.get().newest);
+                let promised = frontend.stamp.as_ref().map(|it| it.promised());
                 if format > promised {
                     return Err(Status::failed_precondition(
                         "not every node has promised that format: run `lockstep upgrade finalise`",
                     ));
+                }
+                if format == Some(Successor::FORMAT) {
+                    if (if_version, recording, &backup) != (None, None, &None) {
+                        return Err(Status::invalid_argument("change the format by itself"));
+                    }
+                    tokens::check_in_catalog(frontend, client).await?;
+                    return begin_upgrade(frontend, client.grant.tenant).await;
                 }
                 if let Some(plan) = backup.as_ref().filter(|plan| !plan.target.is_empty()) {
                     BackupPlan::check_target(&plan.target).map_err(Status::invalid_argument)?;
@@ -93,6 +111,7 @@ async fn call(
                 let api::EncodedConfig { format, config, .. } = wire::message(encoded)?;
                 let wanted =
                     codec::decode::<Config>(&config).ok().filter(|_| FORMATS.contains(&format));
+                let wanted = wanted.filter(|it| !it.is_upgrading());
                 let wanted = wanted.ok_or_else(|| {
                     Status::invalid_argument("use the program that the cluster runs")
                 })?;
@@ -138,7 +157,10 @@ pub async fn lease_recording(
     period: Duration,
 ) -> Result<api::ChangedConfig, Status> {
     let end = || LogTime { millis: frontend.log_clock.millis() } + period;
-    let lasting = async || current(frontend).await.ok().filter(|it| it.records_until(end()));
+    let lasting = async || {
+        let known = last_known(frontend).await.ok();
+        known.map(|it| it.config).filter(|it| it.records_until(end()))
+    };
     if lasting().await.is_some()
         && let Some(Epoch(epoch)) = frontend.epoch_ordered_after(Instant::now()).await
         && let Some(config) = lasting().await
@@ -156,7 +178,8 @@ pub async fn lease_recording(
 /// Returns once the epoch log has these revocations.
 pub async fn list_revoked(frontend: &Frontend, revoked: Revoked) -> Result<(), Status> {
     while !revoked.is_empty() {
-        let current = current(frontend).await?;
+        // A revocation is never undone, so an old version that has it will do.
+        let current = last_known(frontend).await?.config;
         if current.revoked.includes(&revoked) {
             break;
         }
@@ -169,16 +192,48 @@ pub async fn list_revoked(frontend: &Frontend, revoked: Revoked) -> Result<(), S
     Ok(())
 }
 
+/// Gives the paused configuration. The epoch leader then closes the era, or drops the pause.
+async fn begin_upgrade(frontend: &Frontend, by: Tenant) -> Result<api::ChangedConfig, Status> {
+    loop {
+        let current = current(frontend).await?;
+        let next = if current.is_upgrading() {
+            let (config, Epoch(epoch)) = (Some(describe(&current)), frontend.history.head());
+            return Ok(api::ChangedConfig { config, epoch, ..Default::default() });
+        } else if current.lane_change.is_some() {
+            return Err(Status::invalid_argument("finish or cancel the change of lanes first"));
+        } else if current.format < FORMAT_VERSION {
+            Config { format: FORMAT_VERSION, ..current.next() }
+        } else {
+            current.upgrading()
+        };
+        match change(frontend, by, Some(current.version), |_| next.clone()).await {
+            Ok(changed) if next.is_upgrading() => return Ok(changed),
+            Err(status) if status.code() != Code::Aborted => return Err(status),
+            _ => {}
+        }
+    }
+}
+
 async fn promise(
     frontend: &Frontend,
     promise: api::FormatPromise,
 ) -> Result<api::FormatPromise, Status> {
     let format = promise.format;
-    let stamp = frontend.stamp.clone().filter(|_| FORMATS.contains(&format));
+    let successor = Successor::get().filter(|_| format == Successor::FORMAT);
+    let stamp = frontend.stamp.clone().filter(|_| FORMATS.contains(&format) || successor.is_some());
     let stamp = stamp.ok_or_else(|| {
         Status::invalid_argument(format!("this build does not speak format {format}"))
     })?;
-    let note = move || if promise.settles { stamp.settle(format) } else { stamp.promise(format) };
+    if let Some(successor) = successor
+        && !tokio::task::spawn_blocking(|| successor.is_installed()).await.unwrap_or(false)
+    {
+        let (name, program) = (frontend.me, successor.program.display());
+        return Err(Status::invalid_argument(format!(
+            "{program} has been replaced since it started {name}: restart that node"
+        )));
+    }
+    let settles = promise.settles && successor.is_none();
+    let note = move || if settles { stamp.settle(format) } else { stamp.promise(format) };
     let stored = tokio::task::spawn_blocking(note).await;
     let stored = stored.map_err(std::io::Error::from).flatten();
     stored
@@ -197,11 +252,32 @@ fn backup_plan(
     Some(if wanted.inherited { plan.into_inherited() } else { plan })
 }
 
-async fn current(frontend: &Frontend) -> Result<Arc<Config>, Status> {
+/// A configuration that has every change which was answered before this call. Format 17 has no proofs, so there it is
+/// only the last known.
+pub async fn current(frontend: &Frontend) -> Result<Arc<Config>, Status> {
+    let called = Instant::now();
+    loop {
+        let KnownConfig { config, current_at } = last_known(frontend).await?;
+        if current_at >= Some(called) {
+            return Ok(config);
+        }
+        if called.elapsed() >= PROOF_TIMEOUT {
+            return Err(Status::unavailable(
+                "epochs are arriving late here: try another sequencer",
+            ));
+        }
+        sleep(PROOF_POLL_INTERVAL).await;
+    }
+}
+
+/// Only for a use that a later version cannot make wrong, such as a compare-and-set.
+async fn last_known(frontend: &Frontend) -> Result<KnownConfig, Status> {
     if !frontend.is_sequencer() {
         return Err(Status::failed_precondition("this node is a replica: ask a sequencer"));
     }
     let config = frontend.query(Command::Config).await.flatten();
+    // It is not in force for a single transaction, and would pass for a pause that was dropped.
+    let config = config.filter(|it| it.config.lane_stage() != Some(LaneStage::Closed));
     config.ok_or_else(|| Status::unavailable("no epochs are arriving here: try another sequencer"))
 }
 
@@ -222,7 +298,10 @@ async fn propose(
     edit: impl Fn(&Config) -> Config,
 ) -> Result<api::ChangedConfig, Status> {
     loop {
-        let current = current(frontend).await?;
+        let current = match last_known(frontend).await?.config {
+            known if if_version > Some(known.version) => current(frontend).await?,
+            known => known,
+        };
         // The change follows only this very version, so none is made after its caller's revocation.
         if current.revoked.contains(by) {
             return Err(Status::unauthenticated(api::BAD_TOKEN));

@@ -18,6 +18,7 @@ mod forgotten_claim;
 mod format_watch;
 mod founders_note;
 mod founding;
+mod handover;
 mod invitation;
 mod jobs;
 mod listen;
@@ -34,6 +35,7 @@ mod wall_clock;
 
 pub use backup::{Patient, open_target};
 pub use founding::{has_never_joined, has_never_run};
+pub use handover::Handover;
 pub use invitation::Invitation;
 pub use listen::Listen;
 pub use node::{

@@ -10,7 +10,7 @@ use std::{
 };
 
 use lockstep_membership::{
-    dial_back::Verdict,
+    dial_back::{Meeting, Verdict},
     founding::{Charter, Founding},
 };
 use lockstep_model::{NodeId, Time, codec, era::Era, message::Message};
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 
 use super::{
+    farewell::{self, Farewell},
     frame::{self, BadFrame, Partial},
     hello::{self, Hello},
     link::Link,
@@ -134,6 +135,8 @@ pub struct Connection {
     pub offered_claim: Option<Replacement>,
     /// The other side's era, if that is not this node's.
     pub era: Option<Era>,
+    /// What the other side has said in place of a hello, if this side has dialled.
+    pub farewell: Option<Farewell>,
     /// See [`Hello::awaits_lane`].
     pub awaits_lane: bool,
     /// Whether the other side has a join's claim that no sequencer is known to have accepted.
@@ -193,6 +196,7 @@ impl Connection {
             offered: None,
             offered_claim: None,
             era: None,
+            farewell: None,
             awaits_lane: false,
             is_applicant: false,
             dialled: false,
@@ -207,6 +211,7 @@ impl Connection {
     fn say_hello(&mut self, to: NodeId, me: &Hello, membership: &Membership) {
         let outbox = &mut self.link.lock().outbox;
         let mut hello = me.addressed_to(to, membership.greeting(to), self.is_probe);
+        hello.is_claim_unconfirmed = membership.has_unconfirmed_claim();
         if membership.is_applying(me.has_charter) && !me.invitation.holds() {
             hello.exclude_credulous_builds();
         }
@@ -314,11 +319,22 @@ impl Connection {
         if self.stage != Stage::Greeted {
             let stranger =
                 |_| Ended::Refused("it is not a Lockstep node, or only it has certs".into());
-            let Some(payload) = frame::take(bytes, hello::MAX_BYTES).map_err(stranger)? else {
+            let max_bytes = if self.dialled { farewell::MAX_BYTES } else { hello::MAX_BYTES };
+            let Some(payload) = frame::take(bytes, max_bytes).map_err(stranger)? else {
                 return Ok(());
             };
-            let Hello { from, founding, has_charter, era, awaits_lane, greeting, is_probe, .. } =
-                me.check(payload).map_err(Ended::Refused)?;
+            self.farewell = Farewell::of_successor(payload).filter(|_| self.dialled);
+            let Hello {
+                from,
+                founding,
+                has_charter,
+                era,
+                awaits_lane,
+                greeting,
+                is_probe,
+                is_claim_unconfirmed,
+                ..
+            } = me.check(payload).map_err(Ended::Refused)?;
             if self.link.lock().tls.as_ref().is_some_and(|tls| !tls.is_of(from)) {
                 return Err(Ended::Refused(format!("it is not {from}, by its certificate")));
             }
@@ -339,7 +355,7 @@ impl Connection {
                 _ => Kinship::Unknown,
             };
             (self.stage, self.greeting, self.awaits_lane) = (Stage::Greeted, greeting, awaits_lane);
-            self.weigh_greeting(now, membership);
+            self.weigh_greeting(now, is_claim_unconfirmed, membership);
         }
         if !self.is_pending() {
             self.heard_at = Some(now);
@@ -355,7 +371,13 @@ impl Connection {
         Ok(())
     }
 
-    fn weigh_greeting(&mut self, now: Time, membership: &mut Membership) {
+    fn weigh_greeting(
+        &mut self,
+        now: Time,
+        is_claim_unconfirmed: bool,
+        membership: &mut Membership,
+    ) {
+        let meeting = |was_dialled| Meeting { was_dialled, is_claim_unconfirmed };
         if self.is_probe && (!self.dialled || self.peer == Some(membership.fence.name())) {
             // The prober learns who is here, and nothing else happens.
             self.kinship = Kinship::Unknown;
@@ -364,15 +386,16 @@ impl Connection {
             (Kinship::SameFounding | Kinship::OtherEra | Kinship::PeerIsEmpty, Some(greeting))
                 if self.is_search =>
             {
-                membership.greeted(&Greeting { is_listed: true, ..greeting.clone() }, false);
+                membership
+                    .greeted(&Greeting { is_listed: true, ..greeting.clone() }, meeting(false));
                 self.kinship = Kinship::Unknown;
             }
             (Kinship::SameFounding | Kinship::OtherEra, Some(greeting)) => {
-                self.is_applicant = membership.greeted(greeting, self.dialled)
+                self.is_applicant = membership.greeted(greeting, meeting(self.dialled))
             }
             // An empty folder greets only if it has claimed its name, by `lockstep replace` or `join`.
             (Kinship::PeerIsEmpty, Some(greeting)) => {
-                self.is_applicant = membership.greeted(greeting, false);
+                self.is_applicant = membership.greeted(greeting, meeting(false));
                 // It hears nobody yet, but has found this process at the name's address.
                 let is_known =
                     greeting.incarnation() <= membership.fence.incarnation_of(greeting.name);
