@@ -6,11 +6,16 @@ SELECT := --release --workspace --locked
 READER := crates/migrate/read-rocksdb/Cargo.toml
 PYTHON := target/python/bin/python -m
 
-.PHONY: build rocksdb-reader fast dist quick checker test all-targets drivers lint test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention speed overload hostile hostile-wide fuzz demo compare sim model-check planted
+.PHONY: build previous-program rocksdb-reader fast dist quick checker test all-targets drivers lint test-rust test-clients test-bugs test-checker test-console known-issues migrations bugs promises chaos mixes contention speed overload hostile hostile-wide fuzz demo compare sim model-check planted
 
 build:
 	@tools/setup.sh
 	cargo build $(SELECT)
+
+# `lockstep` runs this program in its place on a cluster of the last release, until `upgrade finalise`.
+previous-program:
+	@tools/setup.sh
+	tools/previous-program
 
 # `lockstep migrate` needs this program for formats 5 to 14. RocksDB takes half an hour of CPU time to compile.
 rocksdb-reader:
@@ -25,7 +30,7 @@ fast:
 
 # The archive, the Debian package, the clients' packages and the container image, in target/dist.
 dist: export LOCKSTEP := target/fast/release/lockstep
-dist: fast rocksdb-reader
+dist: fast previous-program rocksdb-reader
 	@tools/setup.sh dpkg
 	tools/dist target/dist archive deb go python typescript
 	@tools/setup.sh buildah
@@ -47,7 +52,7 @@ checker:
 TEST_PARTS := test-clients test-checker test-console lint
 test:
 	@tools/setup.sh rustfmt clippy chromium curl dpkg go go1.24 node openssl postgres prometheus python typescript wasm
-	@$(MAKE) --no-print-directory all-targets rocksdb-reader
+	@$(MAKE) --no-print-directory all-targets previous-program rocksdb-reader
 	sync --file-system target # or the nodes' first syncs wait for the compiler's gigabytes
 	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $$(( ($$(nproc) + 4) / 5 )) $(TEST_PARTS)
 	sync --file-system target
@@ -71,13 +76,13 @@ lint: all-targets rocksdb-reader
 	cd clients/typescript && npm run --silent lint
 	sdk/lint.sh
 
-test-rust: all-targets rocksdb-reader
+test-rust: all-targets previous-program rocksdb-reader
 	@tools/setup.sh prometheus python
 	tools/rust-tests $(SELECT)
 	cargo test $(SELECT) --doc --quiet
 
 # The clients, the API's descriptions and the documents' examples, against real clusters. They mostly wait, so two to eight run at once.
-test-clients: all-targets rocksdb-reader
+test-clients: all-targets previous-program rocksdb-reader
 	@tools/setup.sh curl dpkg go node postgres prometheus python typescript wasm
 	examples/marketplace/check-build.sh
 	clients/generate.sh --check
@@ -111,14 +116,13 @@ known-issues: build
 	target/python/bin/python tests/bugs/run target/release/lockstep --expected-failures --seconds 200
 
 # Every reproduction of a known bug, open or fixed, compared with tests/bugs/bugs.toml. BUGS names some.
-bugs: drivers rocksdb-reader
+bugs: drivers previous-program rocksdb-reader
 	@tools/setup.sh python openssl postgres strace
 	tools/old-programs a27f4ec4 40f6e8df
-	tools/next-program
 	target/python/bin/python tests/bugs/run target/release/lockstep $(BUGS) $(FLAGS)
 
 # Migrations from each earlier release, which is built from the repository's history once, its clients against this server, and a rolling upgrade.
-migrations: all-targets rocksdb-reader
+migrations: all-targets previous-program rocksdb-reader
 	@tools/setup.sh curl go node python
 	tools/old-programs
 	PYTHONPATH=tests/end-to-end $(PYTHON) pytest tests/migration $(FLAGS)

@@ -54,6 +54,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [the model check](model-check.md) | consensus as a crate, and an exhaustive search of the old-disk rule |
 | [replacing machines](replacing-machines.md) | one name, one live process |
 | [migration](migration.md) | the old program finishes its logs on copies, and a new history begins on converted stores |
+| [one protocol](one-protocol.md) | an upgrade is a change of era, and the previous program runs until then |
 | [rolling upgrades](rolling-upgrades.md) | every node promises a format before the log raises it |
 | [copied folders](copied-folders.md) | a copy of a folder is not the node |
 | [pinned founding](pinned-founding.md) | one cluster file founds one cluster |

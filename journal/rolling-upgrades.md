@@ -1,5 +1,7 @@
 # Rolling upgrades
 
+Since format 19, [an upgrade is a change of era](one-protocol.md). The promise described here remains.
+
 **Problem.** Every change of format needed a stop. Worse, an old build that meets data of a newer format takes it for damage, and sets it aside.
 
 **Choice.** One format number in the configuration, raised in two steps. Each node first stamps its identity file and refuses older peers. Then the configuration changes.

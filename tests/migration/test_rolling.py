@@ -1,4 +1,4 @@
-"""The last release and this build, which differ in behaviour, replace each other under load."""
+"""An earlier release and this build replace each other under load."""
 
 import json
 import re
@@ -9,10 +9,10 @@ from http.client import HTTPException
 from pathlib import Path
 from threading import Event
 
+import pytest
+
 from cluster import LOCKSTEP, ROOT, TIMEOUT_S, Cluster, Json, eventually, running
 from shop import Load, decided
-
-RELEASE = ROOT / "target/old/40f6e8df/lockstep"
 
 
 def roll(cluster: Cluster, names: list[str], program: Path) -> None:
@@ -66,8 +66,12 @@ def stage(cluster: Cluster) -> str:
     return str(json.loads(cluster.run("status", "--json"))["overview"]["builds"]["upgrade"])
 
 
-def test_upgrade_half_go_back_upgrade_all_and_finalise_with_nothing_failed() -> None:
-    with running("--partitions", "2", "--lanes", "2", "--secure", program=RELEASE) as cluster:
+@pytest.mark.parametrize(("commit", "was_new"), [("40f6e8df", False), ("fcd08019", True)])
+def test_upgrade_half_go_back_upgrade_all_and_finalise_with_nothing_failed(
+    commit: str, was_new: bool
+) -> None:
+    release = ROOT / "target/old" / commit / "lockstep"
+    with running("--partitions", "2", "--lanes", "2", "--secure", program=release) as cluster:
         names = sorted(cluster.nodes)
         cluster.run("deploy", str(ROOT / "tests/bugs/cases/pages.wasm"))
         game = ["game", "--role", "application", "--allow", "pages.count"]
@@ -85,26 +89,28 @@ def test_upgrade_half_go_back_upgrade_all_and_finalise_with_nothing_failed() -> 
         ]
         pipe = subprocess.PIPE
         bench = subprocess.Popen(
-            [RELEASE, "bench", *flags], env=cluster.env, stdout=pipe, stderr=pipe, text=True
+            [release, "bench", *flags], env=cluster.env, stdout=pipe, stderr=pipe, text=True
         )
         load, end = Load(cluster, 17), Event()
         changing = ThreadPoolExecutor().submit(outcomes_until, cluster, end)
         try:
             assert bench.stderr and any(line.startswith("measuring") for line in bench.stderr)
             roll(cluster, names[::2], LOCKSTEP)
-            assert stage(cluster) == "rolling" and not is_new_behaviour(cluster, "half")
+            assert stage(cluster) == "rolling" and is_new_behaviour(cluster, "half") == was_new
             assert "upgrade it first" in refusal(cluster, LOCKSTEP, "upgrade", "finalise")
-            roll(cluster, names[::2], RELEASE)
+            roll(cluster, names[::2], release)
             assert stage(cluster) == "none"
             roll(cluster, names, LOCKSTEP)
-            assert stage(cluster) == "unfinalised" and not is_new_behaviour(cluster, "all")
+            assert stage(cluster) == "unfinalised" and is_new_behaviour(cluster, "all") == was_new
             since = re.search(r"in force since epoch (\d+)", cluster.run("upgrade", "finalise"))
             assert since
-            assert is_new_behaviour(cluster, "after") and not is_new_behaviour(cluster, "all")
+            assert (
+                is_new_behaviour(cluster, "after") and is_new_behaviour(cluster, "all") == was_new
+            )
 
             cluster.stop(names[0])
             node = ["node", "--dir", str(cluster.folder), "--name", names[0]]
-            assert "another version" in refusal(cluster, RELEASE, *node)
+            assert "another version" in refusal(cluster, release, *node)
             cluster.heal()
             assert bench.poll() is None, "the trades must outlast the upgrade"
             report = json.loads(bench.communicate(timeout=2 * TIMEOUT_S)[0])
@@ -114,7 +120,9 @@ def test_upgrade_half_go_back_upgrade_all_and_finalise_with_nothing_failed() -> 
             end.set()
         for answers in zip(*changing.result(), strict=True):
             ran = [(it["position"]["epoch"] - int(since[1]), it["status"]) for it in answers]
-            assert {status for age, status in ran if age < 0} == {"aborted"}
+            # Format 17 gives way to 18 a few epochs before the pause.
+            statuses = [status for _, status in sorted(ran)]
+            assert statuses == sorted(statuses) and (statuses[0] == "committed") == was_new
             assert {status for age, status in ran if age >= 0} == {"committed"}
         assert report["checked"]
         assert all(

@@ -85,6 +85,7 @@ pub async fn run(Args { which, id, module, connection }: Args) -> Result<Exit> {
         anyhow::Ok(Bytes::from(code))
     });
     let (other_code, client) = (other_code.transpose()?, connection.open().await?);
+    crate::previous::defer_for(&client).await?;
     let position =
         which.to_str().filter(|it| !id && it.contains('.')).and_then(|it| it.parse().ok());
     let position = match position {

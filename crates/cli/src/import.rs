@@ -10,9 +10,8 @@ use std::{
     },
 };
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use indicatif::HumanCount;
-use lockstep_client::Client;
 use lockstep_export::import::{self, Checked, Run};
 use serde_json::json;
 use tokio::task::spawn_blocking;
@@ -56,7 +55,7 @@ enum Format {
 
 pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyhow::Result<Exit> {
     let client = connection.open().await?;
-    refuse_unfinalised(&client).await?;
+    crate::previous::defer_for(&client).await?;
     let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
     let by_name =
         if extension == "csv" || extension == "tsv" { Format::Csv } else { Format::Jsonl };
@@ -113,16 +112,6 @@ pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyh
         say(format_args!("imported {} rows", HumanCount(rows)));
     }
     Ok(Exit::Done)
-}
-
-/// While a replica can run 0.2.0, the feed would show the rows in which an import keeps its progress.
-async fn refuse_unfinalised(client: &Client) -> anyhow::Result<()> {
-    ensure!(
-        !client.is_before_format(18).await,
-        "the cluster still has the format of 0.2.0. Import with that release's program, or after \
-         `lockstep upgrade finalise`"
-    );
-    Ok(())
 }
 
 /// The file is read twice, so what comes from a pipe is copied first.

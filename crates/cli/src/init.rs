@@ -79,6 +79,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             result => break result?,
         }
     };
+    crate::previous::defer_for(&client).await?;
     let files = cluster_files(args.cluster.clone(), &client.cluster().id)?;
     let pin = files.iter().find_map(|(_, pin)| *pin);
     let mut was_unfinished = false;

@@ -4,31 +4,20 @@
 //! node learns its address, and no other machine's cluster file changes.
 //! Its own lists it and the first lane, so that it knows those addresses even on an empty folder.
 
-use std::{
-    thread,
-    time::{Duration, Instant},
-};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use lockstep_client::{Client, api::Node};
 use lockstep_membership::{founding::Founding, joining::floor_of_numbers, layout::Site};
 use lockstep_model::{Config, LaneId, NodeId, codec};
 use lockstep_node::{NodeOptions, await_lane, claim_name, claimed_address};
-use lockstep_platform::{
-    ClusterFile, NodeEntry,
-    membership::{Claim, Replacement, is_join},
-};
+use lockstep_platform::{ClusterFile, NodeEntry, membership::Claim};
 
 use crate::{
-    edit_lock::EditLock,
-    exit::Exit,
-    node::Home,
-    resize::{read_any_config, read_config},
-    shape::DEFAULT_PORT,
+    edit_lock::EditLock, exit::Exit, node::Home, resize::read_config, shape::DEFAULT_PORT,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(3);
-const INVITATION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Start a replica or a sequencer that `lockstep resize` is adding
 #[derive(clap::Args)]
@@ -66,10 +55,11 @@ pub struct Claims {
 }
 
 pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Exit> {
-    home.refuse_unready(name)?;
+    home.prepare_folder(name)?;
     let node = NodeEntry::at(name, &host, port.into()).map_err(anyhow::Error::msg)?;
     let (file, config, claims, nodes) = crate::block_on(async {
         let client = Client::connect(&endpoint).await?;
+        crate::previous::defer_for(&client).await?;
         let text = client.encoded_config().await?.cluster_file;
         let mut file = ClusterFile::of_text(&text).map_err(anyhow::Error::msg)?;
         file.founding = Some(founding_of(&client).await?);
@@ -105,44 +95,6 @@ pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Ex
     ClusterFile::list(&path, &Vec::from_iter(moved.chain([node])), config.topology().partitions)?;
     drop(lock);
     home.serve(&home.cluster_file()?, &options)
-}
-
-/// Renews the node's [invitation](lockstep_node::Invitation) in the background, for as long as it needs one.
-pub fn keep_invited(file: &ClusterFile, options: &NodeOptions) -> anyhow::Result<()> {
-    // The node itself reports a folder that cannot be read.
-    let claim = claimed_address(file, options).ok().flatten();
-    let Some(claim) = claim.filter(is_join) else { return Ok(()) };
-    let (file, invitation) = (file.clone(), options.invitation.clone());
-    thread::Builder::new().name("invitation".into()).spawn(move || {
-        loop {
-            thread::sleep(INVITATION_INTERVAL);
-            if invitation.is_needless() {
-                return;
-            }
-            if let Ok(Some(asked_at)) = crate::block_on(ask_for_invitation(&file, &claim)) {
-                invitation.renew(asked_at);
-            }
-        }
-    })?;
-    Ok(())
-}
-
-/// Gives the time of its question, if a resize is adding the node or the cluster has the claim already.
-async fn ask_for_invitation(
-    file: &ClusterFile,
-    claim: &Replacement,
-) -> anyhow::Result<Option<Instant>> {
-    let mut others = file.clone();
-    others
-        .nodes
-        .retain(|it| it.name != claim.node.name && file.founding_topology().contains(it.name));
-    let client = crate::replace::connect(&others).await?;
-    let is_claim =
-        |it: &Node| it.address == claim.node.api && it.replacements == claim.incarnation.number;
-    let asked_at = Instant::now();
-    let is_invited = client.cluster().nodes.iter().any(is_claim)
-        || read_any_config(&client).await?.0.is_adding(claim.node.name);
-    Ok(is_invited.then_some(asked_at))
 }
 
 /// Where a listed sequencer of the first lane is, if it has been replaced. The node must have that address in its file: nobody tells

@@ -21,6 +21,7 @@ mod node;
 mod output;
 mod pasting;
 mod plan;
+mod previous;
 mod recover;
 mod replace;
 mod resize;

@@ -83,6 +83,13 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let dir = job.dir.display();
     say(match outcome {
         Outcome::NothingToDo => format!("Nothing was changed: {dir} has this version's format."),
+        Outcome::NeedsFinalise => {
+            crate::previous::program()?;
+            format!(
+                "Nothing was changed: {dir} needs no migration. Start its nodes with this version, and \
+                 then run `lockstep upgrade finalise`."
+            )
+        }
         Outcome::Migrated { nodes, founding, kept_in } => format!(
             "Migrated {nodes} nodes, as founding {founding}. Start them with this version. The old \
              data is in {dir}/*/{kept_in}: delete it once you no longer want to go back."

@@ -116,15 +116,21 @@ impl Home {
         NodeOptions { listen: self.listen, ..NodeOptions::new(name, folder, protection) }
     }
 
-    /// Fails with the command to run, if the node's folder is an earlier version's, or a restore has not finished.
-    pub fn refuse_unready(&self, name: NodeId) -> anyhow::Result<()> {
+    /// Converts a folder that has been handed over, and runs the previous program on one that has not. Fails with the
+    /// command to run if the folder needs a migration, or a restore has not finished.
+    pub fn prepare_folder(&self, name: NodeId) -> anyhow::Result<()> {
         let flag = |name, path: &Option<PathBuf>| {
             path.as_ref().map_or(String::new(), |path| format!(" --{name} {}", path.display()))
         };
         let insecure = if self.insecure { " --insecure" } else { "" };
         let flags = flag("cluster", &self.cluster) + &flag("certs", &self.certs) + insecure;
         crate::migrate::refuse_old(&self.dir, name, &flags)?;
-        crate::restore::refuse_unfinished(&self.dir)
+        crate::restore::refuse_unfinished(&self.dir)?;
+        let options = self.options(name);
+        if lockstep_migrate::needs_previous_program(&options.folder)? {
+            crate::previous::run_instead()?;
+        }
+        lockstep_migrate::take_over(|| self.cluster_file(), &options)
     }
 
     pub fn serve(&self, file: &ClusterFile, options: &NodeOptions) -> anyhow::Result<Exit> {
@@ -146,7 +152,6 @@ impl Home {
             NodeId::Sequencer(..) => lockstep_platform::threads::prefer_short_slices(),
             NodeId::Replica(..) => memory::use_huge_pages(),
         }
-        crate::join::keep_invited(file, options)?;
         match run_node(file, &self.cluster_path(), options)? {
             Some(again) => Err(self.restart(&again)).context("cannot restart"),
             None => Ok(Exit::Done),
@@ -190,7 +195,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         "--trust-disk skips every check of this disk, and can lose acknowledged writes. Try \
          `lockstep recover` first. If a majority has lost its disks, add --accept-data-loss"
     );
-    home.refuse_unready(name)?;
+    home.prepare_folder(name)?;
     let file = home.cluster_file()?;
     let options = NodeOptions { trust_disk, adopt_log, is_joining, ..home.options(name) };
     home.serve(&file, &options)

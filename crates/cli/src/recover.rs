@@ -14,7 +14,7 @@ use lockstep_console::Registrars;
 use lockstep_membership::founding::Holding;
 use lockstep_model::{
     Epoch, NodeId, PartitionId,
-    codec::{self, FORMATS},
+    codec::{self, FORMAT_VERSION},
     store::RecoveryBound,
 };
 use lockstep_sequencer::recovery::{
@@ -67,6 +67,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let client = args.connection.open().await?;
+    crate::previous::defer_for(&client).await?;
     let conclude = |recovered: bool, words: &str| {
         say(if args.connection.json {
             json!({"recovered": recovered}).to_string()
@@ -199,7 +200,7 @@ async fn gather(client: &Client) -> anyhow::Result<Evidence> {
     let replies = client.gather_evidence(NODE_TIMEOUT).await?;
     let comparable = nodes_of_one_founding(client).await?;
     for api::NodeEvidence { node, format_version, role } in replies {
-        ensure!(FORMATS.contains(&format_version), "{node} runs another version: use its program");
+        ensure!(format_version == FORMAT_VERSION, "{node} runs another version: use its program");
         let node: NodeId = node.parse().map_err(anyhow::Error::msg)?;
         if !comparable.contains(&node) {
             continue;

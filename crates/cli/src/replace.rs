@@ -84,7 +84,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     let Args { name, host, port, accept_data_loss, adopt_log, home } = args;
-    home.refuse_unready(name)?;
+    home.prepare_folder(name)?;
     let file = home.cluster_file()?;
     let mut options = NodeOptions { adopt_log, ..home.options(name) };
     let listed = file.node(name).map(NodeEntry::api_port);
@@ -220,6 +220,7 @@ async fn await_replaceable(
     accept_data_loss: bool,
 ) -> anyhow::Result<Permit> {
     let client = connect(file).await?;
+    crate::previous::defer_for(&client).await?;
     await_peer_ports(file, name).await;
     let (mut explained, mut alone_since, mut refused_since) = (None, None, None);
     loop {

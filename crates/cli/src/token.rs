@@ -79,6 +79,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     match args.action {
         Action::Create { name, role, allow, read, weight, connection } => {
             let client = connection.open().await?;
+            crate::previous::defer_for(&client).await?;
             let token = api::Token {
                 name: name.clone(),
                 role,

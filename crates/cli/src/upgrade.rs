@@ -48,7 +48,7 @@ pub async fn run(Args { step: Step::Finalise(connection) }: Args) -> anyhow::Res
     let others = client.other_nodes(&reports, NODE_TIMEOUT).await;
     reports.extend_from_slice(&others.retired_registrars);
     let format = common_format(&reports).context("nothing was changed")?;
-    let (mut since, mut has_restarted) = (None, false);
+    let mut since = None;
     if format > before {
         // A machine of any build may yet join under such a name.
         if let Some(NodeReport { node, .. }) = others.joining.first() {
@@ -73,23 +73,12 @@ pub async fn run(Args { step: Step::Finalise(connection) }: Args) -> anyhow::Res
             note("transactions wait until the nodes have restarted");
             await_era(&client, paused.version, format).await.context(unfinished)?;
             await_nodes(&client, format).await;
-            has_restarted = true;
         }
         since = Some(epoch);
     }
-    let is_unsettled = |it: &NodeReport| {
-        !has_restarted && it.status.as_ref().is_ok_and(|it| it.oldest_stored_format < format)
-    };
-    let unsettled = Vec::from_iter(others.retired_registrars.into_iter().filter(is_unsettled));
-    let unfinished =
-        PartlyDone("a retired registrar has not settled on the format: run this again");
-    client.settle_format(format, &unsettled).await.context(unfinished)?;
     match since {
         _ if connection.json => say(json!({"format": format, "since_epoch": since})),
         Some(epoch) => say(format_args!("format {format} is in force since epoch {epoch}")),
-        None if !unsettled.is_empty() => {
-            say(format_args!("the retired registrars have settled on format {format}"))
-        }
         None => say(format_args!(
             "nothing to do: format {before} is in force, and is the nodes' newest"
         )),

@@ -88,29 +88,15 @@ impl Client {
 
     /// Has every node promise a format, and these others too. Use `lockstep upgrade finalise` instead.
     pub async fn promise_format(&self, format: u32, others: &[NodeReport]) -> Result<(), Error> {
-        let promise = api::FormatPromise { format, settles: false };
-        self.ask_others_for(promise, others).await?;
+        let promise = api::FormatPromise { format };
+        for NodeReport { node, .. } in others {
+            ask_for(promise, node.clone(), self.channel_to_other(node)?).await?;
+        }
         self.nodes
             .ask_all(|(node, channel)| ask_for(promise, node, channel))
             .await
             .into_iter()
             .collect()
-    }
-
-    /// Tells retired registrars that this format is in force. Use `lockstep upgrade finalise` instead.
-    pub async fn settle_format(&self, format: u32, retired: &[NodeReport]) -> Result<(), Error> {
-        self.ask_others_for(api::FormatPromise { format, settles: true }, retired).await
-    }
-
-    async fn ask_others_for(
-        &self,
-        promise: api::FormatPromise,
-        others: &[NodeReport],
-    ) -> Result<(), Error> {
-        for NodeReport { node, .. } in others {
-            ask_for(promise, node.clone(), self.channel_to_other(node)?).await?;
-        }
-        Ok(())
     }
 
     /// The whole configuration, in the cluster's own encoding. It needs an admin's token.

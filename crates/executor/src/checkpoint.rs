@@ -46,7 +46,6 @@ use crate::{
 
 /// All of a checkpoint but its rows, records and builds. The default is the empty database.
 #[derive(Debug, Default, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub struct Summary {
     pub admitted: Stamp,
     pub time: LogTime,
@@ -65,7 +64,6 @@ pub struct Summary {
     pub recording: Recording,
     pub moving: Moving,
 }
-first_variant!(Summary);
 
 /// What is stored in the summary's place, and offered to a sibling.
 #[derive(Serialize, Deserialize)]
@@ -120,7 +118,7 @@ impl Label {
         codec::decode(bytes).map_err(corrupt)
     }
 
-    fn read_summary(self, store: &dyn View) -> Result<Vec<u8>, Fault> {
+    pub(crate) fn read_summary(self, store: &dyn View) -> Result<Vec<u8>, Fault> {
         let mut encoded = Vec::from(self.first_fragment);
         store.scan(layout::FRAGMENTS, layout::ARGUMENTS, &mut |_, fragment| {
             encoded.extend_from_slice(fragment);
@@ -165,6 +163,18 @@ fn corrupt(error: impl std::fmt::Display) -> Fault {
 }
 
 impl Summary {
+    /// The format comes first. Before format 19, a 0 did.
+    pub(crate) fn encode(&self) -> Bytes {
+        codec::encode_sized(&(codec::FORMAT_VERSION, self)).into()
+    }
+
+    fn decode(mut encoded: &[u8]) -> Result<Summary, Fault> {
+        match codec::take(&mut encoded).map_err(corrupt)? {
+            codec::FORMAT_VERSION => codec::decode(encoded).map_err(corrupt),
+            _ => Err(corrupt("it is from before an upgrade")),
+        }
+    }
+
     pub fn watermark(&self) -> Watermark {
         Watermark {
             through: self.admitted.epoch,
@@ -268,7 +278,7 @@ impl Checkpoint {
         }
         let builds: Vec<_> =
             builds.into_iter().map(|(it, code)| (layout::build_key(it), code)).collect();
-        let encoded = Bytes::from(codec::encode_sized(&summary));
+        let encoded = summary.encode();
         let mut label = Label {
             watermark: summary.watermark(),
             stored_hash: summary.stored_hash(),
@@ -342,9 +352,7 @@ pub fn stored_watermark(store: &dyn View) -> Result<Option<Watermark>, Fault> {
 pub fn stored_summary(store: &dyn View) -> Result<Option<Summary>, Fault> {
     let summary = match store.get(layout::SUMMARY)? {
         Some(bytes) if *bytes == *TRANSFER_IN_PROGRESS => return Ok(None),
-        Some(bytes) => {
-            codec::decode(&Label::decode(&bytes)?.read_summary(store)?).map_err(corrupt)?
-        }
+        Some(bytes) => Summary::decode(&Label::decode(&bytes)?.read_summary(store)?)?,
         None => {
             // Rows are only ever stored with a summary, so a store without one must be new.
             let mut empty = true;

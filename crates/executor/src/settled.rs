@@ -8,8 +8,15 @@ use lockstep_model::{
     store::{Fault, StateStore},
 };
 
+pub use crate::{
+    changes::Recording,
+    checkpoint::{Label, Summary},
+    moves::{Cursor, Moving},
+    schedule::Sums,
+    state::{RecordShares, RecordTotals},
+};
 use crate::{
-    checkpoint::{self, Summary, TRANSFER_IN_PROGRESS},
+    checkpoint::{self, TRANSFER_IN_PROGRESS},
     state::layout,
 };
 
@@ -22,7 +29,22 @@ pub fn settle(store: &dyn StateStore, genesis: &Genesis) -> Result<bool, Fault> 
     }
     // Nobody will ask for a loan again: a replica either has run every task, or fetches its state.
     let settled = Summary { holdings: Vec::new(), sent_log: Default::default(), ..summary };
-    checkpoint::replace_summary(store, codec::encode(&settled)).map(|()| true)
+    checkpoint::replace_summary(store, settled.encode()).map(|()| true)
+}
+
+/// The encoded summary of the stored checkpoint, if there is one and an earlier format's program has written it.
+pub fn previous_summary(store: &dyn StateStore) -> Result<Option<Vec<u8>>, Fault> {
+    let label = store.get(layout::SUMMARY)?.filter(|it| **it != *TRANSFER_IN_PROGRESS);
+    let summary = label.map(|it| Label::decode(&it)?.read_summary(store)).transpose()?;
+    Ok(summary.filter(|it| codec::decode::<u32>(it).ok() != Some(codec::FORMAT_VERSION)))
+}
+
+/// Stores that summary as it has been converted. Without one, the replica fetches its state.
+pub fn accept(store: &dyn StateStore, summary: Option<Summary>) -> Result<(), Fault> {
+    match summary {
+        Some(summary) => checkpoint::replace_summary(store, summary.encode()),
+        None => mark_as_mixture(store),
+    }
 }
 
 fn mark_as_mixture(store: &dyn StateStore) -> Result<(), Fault> {

@@ -21,7 +21,7 @@ use axum::{
 use lockstep_api::{self as api, configuration_server::SERVICE_NAME};
 use lockstep_model::{
     BackupPlan, BadChange, Config, Epoch, LogTime, Tenant,
-    codec::{self, FORMAT_VERSION, FORMATS},
+    codec::{self, FORMAT_VERSION},
     era::LaneStage,
     revoked::Revoked,
 };
@@ -65,7 +65,7 @@ async fn call(
             let change = |encoded| async move {
                 let api::ConfigChange { if_version, recording, backup, format } =
                     wire::message(encoded)?;
-                let promised = frontend.stamp.as_ref().map(|it| it.promised());
+                let promised = frontend.stamp.as_ref().map(|it| it.get().newest);
                 if format > promised {
                     return Err(Status::failed_precondition(
                         "not every node has promised that format: run `lockstep upgrade finalise`",
@@ -110,7 +110,7 @@ async fn call(
             let resize = |encoded| async move {
                 let api::EncodedConfig { format, config, .. } = wire::message(encoded)?;
                 let wanted =
-                    codec::decode::<Config>(&config).ok().filter(|_| FORMATS.contains(&format));
+                    codec::decode::<Config>(&config).ok().filter(|_| format == FORMAT_VERSION);
                 let wanted = wanted.filter(|it| !it.is_upgrading());
                 let wanted = wanted.ok_or_else(|| {
                     Status::invalid_argument("use the program that the cluster runs")
@@ -196,20 +196,15 @@ pub async fn list_revoked(frontend: &Frontend, revoked: Revoked) -> Result<(), S
 async fn begin_upgrade(frontend: &Frontend, by: Tenant) -> Result<api::ChangedConfig, Status> {
     loop {
         let current = current(frontend).await?;
-        let next = if current.is_upgrading() {
+        if current.is_upgrading() {
             let (config, Epoch(epoch)) = (Some(describe(&current)), frontend.history.head());
             return Ok(api::ChangedConfig { config, epoch, ..Default::default() });
         } else if current.lane_change.is_some() {
             return Err(Status::invalid_argument("finish or cancel the change of lanes first"));
-        } else if current.format < FORMAT_VERSION {
-            Config { format: FORMAT_VERSION, ..current.next() }
-        } else {
-            current.upgrading()
-        };
-        match change(frontend, by, Some(current.version), |_| next.clone()).await {
-            Ok(changed) if next.is_upgrading() => return Ok(changed),
-            Err(status) if status.code() != Code::Aborted => return Err(status),
-            _ => {}
+        }
+        match change(frontend, by, Some(current.version), Config::upgrading).await {
+            Err(status) if status.code() == Code::Aborted => {}
+            changed => return changed,
         }
     }
 }
@@ -220,7 +215,7 @@ async fn promise(
 ) -> Result<api::FormatPromise, Status> {
     let format = promise.format;
     let successor = Successor::get().filter(|_| format == Successor::FORMAT);
-    let stamp = frontend.stamp.clone().filter(|_| FORMATS.contains(&format) || successor.is_some());
+    let stamp = frontend.stamp.clone().filter(|_| format == FORMAT_VERSION || successor.is_some());
     let stamp = stamp.ok_or_else(|| {
         Status::invalid_argument(format!("this build does not speak format {format}"))
     })?;
@@ -232,9 +227,7 @@ async fn promise(
             "{program} has been replaced since it started {name}: restart that node"
         )));
     }
-    let settles = promise.settles && successor.is_none();
-    let note = move || if settles { stamp.settle(format) } else { stamp.promise(format) };
-    let stored = tokio::task::spawn_blocking(note).await;
+    let stored = tokio::task::spawn_blocking(move || stamp.promise(format)).await;
     let stored = stored.map_err(std::io::Error::from).flatten();
     stored
         .map(|()| promise)

@@ -17,7 +17,7 @@ use lockstep_api::{self as api, recovery_server::SERVICE_NAME};
 use lockstep_membership::founding::{Charter, Holding, Standing};
 use lockstep_model::{
     Genesis,
-    codec::{self, FORMATS},
+    codec::{self, FORMAT_VERSION},
     store::RecoveryBound,
 };
 use lockstep_platform::membership::{Lease, Replacement};
@@ -68,11 +68,7 @@ async fn evidence(frontend: &Frontend) -> Result<api::NodeEvidence, Status> {
     let role = frontend.query(Command::Evidence).await.flatten();
     let role = role.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))?;
     let node = frontend.me.to_string();
-    Ok(api::NodeEvidence {
-        node,
-        format_version: frontend.stamp.as_ref().map_or(*FORMATS.start(), |it| it.get().newest),
-        role: Some(role),
-    })
+    Ok(api::NodeEvidence { node, format_version: FORMAT_VERSION, role: Some(role) })
 }
 
 async fn vouch(frontend: &Frontend, voucher: api::Voucher) -> Result<api::Vouched, Status> {

@@ -63,6 +63,12 @@ impl Founding {
     }
 }
 
+impl From<u64> for Founding {
+    fn from(number: u64) -> Founding {
+        Founding(number)
+    }
+}
+
 impl From<Founding> for u64 {
     fn from(founding: Founding) -> u64 {
         founding.0
@@ -87,7 +93,9 @@ pub struct Charter {
 
 impl Charter {
     pub fn founding(&self) -> Founding {
-        Founding(Digest::of(&[&codec::encode(self)]).short())
+        Founding(
+            self.genesis.founding.unwrap_or_else(|| Digest::of(&[&codec::encode(self)]).short()),
+        )
     }
 
     pub fn has_founder(&self, ticket: Ticket) -> bool {

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use lockstep_model::{
     NodeId,
-    codec::{FORMAT_VERSION, FORMATS},
+    codec::{FORMAT_VERSION, PREVIOUS_FORMATS},
 };
 use lockstep_platform::{ClusterFile, NodeEntry};
 use lockstep_storage::{Formats, files, sealed};
@@ -103,9 +103,17 @@ pub fn is_old(folder: &Path) -> bool {
     identity == switch::FENCE || format_number(&identity).and_then(Format::of_number).is_some()
 }
 
+/// Those in a node's identity file, if it has a sound one.
+pub fn formats_of(folder: &Path) -> Option<Formats> {
+    formats_in(&sealed::read(&folder.join(IDENTITY)).ok()??)
+}
+
+fn formats_in(identity: &str) -> Option<Formats> {
+    identity.lines().next()?.strip_prefix("format version: ")?.parse().ok()
+}
+
 fn format_number(identity: &str) -> Option<u32> {
-    let formats = identity.lines().next()?.strip_prefix("format version: ")?.parse().ok();
-    formats.map(|it: Formats| it.newest)
+    formats_in(identity).map(|it| it.oldest)
 }
 
 pub fn identity(cluster: &ClusterFile, name: NodeId, format: Format) -> Identity {
@@ -235,7 +243,7 @@ fn examine(folder: &Path, cluster: &ClusterFile, name: NodeId) -> anyhow::Result
         return Ok(State::Switching);
     }
     let number = format_number(&text).context(damaged)?;
-    if FORMATS.contains(&number) {
+    if (PREVIOUS_FORMATS.start..=FORMAT_VERSION).contains(&number) {
         let has_only_waited = lockstep_node::has_never_joined(folder, &data);
         return Ok(if has_only_waited { State::Empty } else { State::Migrated });
     }

@@ -18,7 +18,7 @@
 //! 4. Once all have been, each folder gets its new files and keeps the old ones (`switch`). The logs
 //!    begin empty, in a new founding whose [`Genesis`] is after every old epoch.
 //!
-//! Only `old` knows a format. To migrate from one more, add it there.
+//! Only `old` knows those formats. A cluster of the last release needs none of this: `previous` converts its folders.
 //!
 //! # Invariants
 //!
@@ -33,6 +33,7 @@ mod folders;
 mod meeting;
 mod moving;
 mod old;
+mod previous;
 mod rocksdb;
 mod switch;
 
@@ -54,7 +55,11 @@ use crate::{
     meeting::{Meeting, Trouble},
     old::{Drained, Format, Replacement},
 };
-pub use crate::{folders::is_old, rocksdb::RocksDbReader};
+pub use crate::{
+    folders::is_old,
+    previous::{needs_previous_program, take_over},
+    rocksdb::RocksDbReader,
+};
 
 const IN_DOUBT: &str = "this host was ready to switch when it lost the others. If the migration has \
     finished on any other host, run this command again with --finish. If not, run it again on every host";
@@ -87,6 +92,8 @@ pub enum Outcome {
         kept_in: String,
     },
     NothingToDo,
+    /// The folders have a format that the previous program runs, and hands over.
+    NeedsFinalise,
 }
 
 /// What each node's host says at the start.
@@ -116,7 +123,11 @@ struct Old {
 pub async fn migrate(job: &Job) -> anyhow::Result<Outcome> {
     let cluster = ClusterFile::load(&job.cluster_path)?;
     let mut host = match folders::survey(job, &cluster).context("nothing was changed")? {
-        Survey::Migrated => return Ok(Outcome::NothingToDo),
+        Survey::Migrated => {
+            let mut folders = cluster.nodes.iter().map(|it| job.dir.join(it.name.to_string()));
+            let is_due = folders.any(|it| needs_previous_program(&it).unwrap_or(false));
+            return Ok(if is_due { Outcome::NeedsFinalise } else { Outcome::NothingToDo });
+        }
         Survey::Decided(host) => return switch::switch_all(job, &cluster, host),
         Survey::Old(host) => host,
     };

@@ -48,14 +48,14 @@ pub enum LaneStage {
 /// Any era but the first, by the epoch that closed the one before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Era {
-    after: Epoch,
-    time: LogTime,
-    wall_ms: u64,
+    pub after: Epoch,
+    pub time: LogTime,
+    pub wall_ms: u64,
     pub receipts_since: LogTime,
     /// That of the closing epoch.
     pub branch: Branch,
-    closed: Arc<Config>,
-    lanes: u16,
+    pub closed: Arc<Config>,
+    pub lanes: u16,
 }
 
 impl Era {

@@ -33,6 +33,8 @@ pub struct Genesis {
     /// The history that this one continues, so that its running clients may go on.
     pub parent: Option<Parent>,
     pub secret: Secret,
+    /// The number of a founding from before an upgrade, whose charter is no longer encoded as it was then.
+    pub founding: Option<u64>,
     /// Set by [`Genesis::in_era`]. A charter holds the genesis of the first era.
     #[serde(skip)]
     pub era: Option<Era>,
@@ -67,6 +69,7 @@ impl Genesis {
             config: None,
             parent: None,
             secret,
+            founding: None,
             era: None,
         }
     }

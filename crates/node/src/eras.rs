@@ -61,7 +61,7 @@ impl Record {
         Ok(record.filter(|it| pin.is_none() || it.founding == pin).unwrap_or_default())
     }
 
-    fn store(&self, folder: &Path) -> Result<(), NodeError> {
+    pub fn store(&self, folder: &Path) -> Result<(), NodeError> {
         let (path, text) = (folder.join(FILE), BASE64.encode(codec::encode(self)) + "\n");
         Ok(sealed::write_doubled(&path, &text).map_err(disk_fault(&path))?)
     }

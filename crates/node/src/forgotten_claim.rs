@@ -22,14 +22,14 @@ use lockstep_platform::{
 };
 
 use crate::{
-    NodeError, NodeOptions, Protection, founding::has_never_joined, listen::local_addresses,
-    node::open_folder, transport::Transport,
+    NodeError, NodeOptions, Protection, founding::has_never_joined, handover::hand_back,
+    listen::local_addresses, node::open_folder, transport::Transport,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Says whether the folder has taken up a claim, with which its node must start again.
+/// Says whether the node must start again: its folder has taken up a claim, or needs the previous program.
 pub fn recall(cluster: &ClusterFile, options: &NodeOptions) -> Result<bool, NodeError> {
     let NodeOptions { name, folder, .. } = options;
     let is_empty = |folder: &Path, data: &Path| {
@@ -39,7 +39,17 @@ pub fn recall(cluster: &ClusterFile, options: &NodeOptions) -> Result<bool, Node
     let Some(pin) = cluster.founding.filter(|_| is_empty(folder, &folder.join("data"))) else {
         return Ok(false);
     };
-    let Ok(Some((claim, site))) = ask_peers(cluster, options, pin) else { return Ok(false) };
+    let (claim, site) = match ask_peers(cluster, options, pin) {
+        Ok(Some(found)) => found,
+        Err(NodeError::NotUpgraded) => {
+            let locked = open_folder(cluster, options)?;
+            if is_empty(locked.path(), &locked.data_dir()) {
+                hand_back(&locked)?;
+            }
+            return Ok(true);
+        }
+        _ => return Ok(false),
+    };
     if cluster.node(*name) == Some(&claim.node)
         || !leads_here(&claim.node, options).unwrap_or(false)
     {

@@ -44,6 +44,24 @@ impl Handover {
         let found = sealed::inspect_doubled(&path).and_then(|it| it.map(parse).transpose());
         found.map_err(|cause| NodeError::Founding { path, cause })
     }
+
+    /// The successor's last step, once it has converted the rest. The file stays, for farewells.
+    pub fn accept(&self, folder: &Folder, era: Option<Era>) -> Result<(), NodeError> {
+        let &Handover { format, founding, may_found, joins_in, .. } = self;
+        Record { founding: founding.map(Into::into), era, may_found, joins_in }
+            .store(folder.path())?;
+        Ok(folder.stamp().set(format).map_err(disk_fault(folder.path()))?)
+    }
+}
+
+/// Gives an empty folder to the program of the format before, which its peers run.
+pub fn hand_back(folder: &Folder) -> Result<(), NodeError> {
+    tracing::info!("the node restarts, since the upgrade of its cluster has not been finalised");
+    // One that has been here before would send the folder on at once.
+    let path = folder.path().join(FILE);
+    let remove = || if path.exists() { std::fs::remove_file(&path) } else { Ok(()) };
+    let stamp = |()| folder.stamp().set(codec::PREVIOUS_FORMATS.start);
+    Ok(remove().and_then(stamp).map_err(disk_fault(folder.path()))?)
 }
 
 /// `record` is what the file `era` would hold, were the format the same. The node's core must have stopped.

@@ -15,11 +15,9 @@ mod drain;
 mod eras;
 mod folder_watch;
 mod forgotten_claim;
-mod format_watch;
 mod founders_note;
 mod founding;
 mod handover;
-mod invitation;
 mod jobs;
 mod listen;
 mod log_writer;
@@ -36,11 +34,10 @@ mod wall_clock;
 pub use backup::{Patient, open_target};
 pub use founding::{has_never_joined, has_never_run};
 pub use handover::Handover;
-pub use invitation::Invitation;
 pub use listen::Listen;
 pub use node::{
     NodeError, NodeOptions, Protection, await_lane, check_node, claim_name, claimed_address,
-    make_founder, run_node,
+    make_founder, open_in_any_format, run_node,
 };
 #[cfg(fuzzing)]
 pub use transport::fuzz;

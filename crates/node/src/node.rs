@@ -12,17 +12,16 @@ use std::{
 };
 
 use lockstep_membership::founding::{Charter, Founding, Standing, Ticket};
-use lockstep_model::{NodeId, era::Era, store::Fault};
+use lockstep_model::{NodeId, codec::FORMAT_VERSION, era::Era, store::Fault};
 use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
 
 use crate::{
-    Invitation,
     backup::Uploader,
     eras, folder_watch, forgotten_claim,
     founders_note::Seniority,
     founding,
-    handover::{Handover, hand_over},
+    handover::{Handover, hand_back, hand_over},
     listen::{Listen, await_names, listen, local_addresses},
     registrar::RegistrarDriver,
     replica, sequencer,
@@ -54,7 +53,6 @@ pub struct NodeOptions {
     pub is_joining: bool,
     /// Granted when the folder's claim was found safe. Peers learn of the claim from this node only while it holds.
     pub claim_lease: Option<Lease>,
-    pub invitation: Invitation,
     pub protection: Protection,
     /// `None` listens on the addresses that others dial.
     pub listen: Option<Listen>,
@@ -70,7 +68,6 @@ impl NodeOptions {
             adopt_log: false,
             is_joining: false,
             claim_lease: None,
-            invitation: Invitation::default(),
             protection,
             listen: None,
         }
@@ -129,7 +126,7 @@ pub enum NodeError {
     /// Ends the node's core, with any era that it has heard of. [`run_node`] never returns this.
     #[error("the node must restart")]
     Restart(Option<Box<Era>>),
-    /// The folder has no charter, or has been told of an era that this program cannot run. Nor does it return this.
+    /// The folder has no charter, and a peer runs the program of the next format. Nor does it return this.
     #[error("the cluster has the next format")]
     Upgraded,
     #[error(
@@ -137,6 +134,13 @@ pub enum NodeError {
         next = Successor::FORMAT
     )]
     Promised(PathBuf),
+    /// The folder is empty, and a peer runs the program of the format before. Nor does it return this.
+    #[error("the cluster has the format before")]
+    NotUpgraded,
+    #[error(
+        "{0} has the format before this version's: start its node with `lockstep node`, or use an empty folder"
+    )]
+    Previous(PathBuf),
     #[error("the operating system refused")]
     System(#[from] io::Error),
 }
@@ -223,9 +227,7 @@ fn run_at_known_address(
     frontend.retired_logs = Some(lockstep_storage::RetiredLogs::new(&folder.data_dir()).into());
     frontend.announced = Some(transport.announced.clone());
     frontend.stamp = Some(folder.stamp());
-    transport.keep_promises_of(folder.stamp());
-    transport.set_invitation(options.invitation.clone());
-    crate::format_watch::start(folder.stamp(), commands.clone());
+    transport.bid_farewell_with(Handover::read(folder.path()).ok().flatten());
     if let (Some(tls), Protection::Secure(certs)) = (tls, &options.protection) {
         if let Some(warning) = tls.expiry.warning(SystemTime::now()) {
             tracing::warn!("{name}: {warning}");
@@ -277,6 +279,7 @@ fn run_at_known_address(
             let Provenance { trust_disk, adopt_log, .. } = node.provenance;
             Some(NodeOptions { trust_disk, adopt_log, is_joining, ..options.clone() })
         }
+        Err(NodeError::NotUpgraded) => hand_back(&node.folder).map(|()| Some(options.clone()))?,
         Err(NodeError::Upgraded) => {
             hand_over(&node, eras::Record::read(node.folder.path(), node.cluster.founding)?)?;
             Some(options.clone())
@@ -298,10 +301,6 @@ fn serve(
     publish: impl Fn(Standing),
 ) -> Result<(), NodeError> {
     let name = node.name;
-    // A build that knows no successors takes an upgrade for a change of lanes.
-    if node.cluster.era.as_ref().is_some_and(|era| era.format() >= Successor::FORMAT) {
-        return Err(NodeError::Upgraded);
-    }
     let Some(founding) = founding::join(node, record, cluster_path, options.is_joining, publish)?
     else {
         return Ok(());
@@ -342,7 +341,8 @@ pub fn make_founder(
     if !founding::has_never_joined(opened.path(), &opened.data_dir()) {
         return Err(FolderError::Io(folder.into(), io::ErrorKind::DirectoryNotEmpty.into()).into());
     }
-    opened.stamp().settle(charter.genesis.format)?;
+    // A node of the format before may have waited here.
+    opened.stamp().set(FORMAT_VERSION)?;
     founding::Record::of_founder(opened.path(), charter.clone(), ticket)?;
     Ok(opened)
 }
@@ -462,15 +462,26 @@ pub(crate) fn open_folder(
     cluster: &ClusterFile,
     options: &NodeOptions,
 ) -> Result<Folder, NodeError> {
-    let folder = Folder::open(&options.folder, &identity(cluster, options.name))?;
+    let folder = open_in_any_format(cluster, options)?;
+    if folder.stamp().get().oldest < FORMAT_VERSION {
+        return Err(NodeError::Previous(options.folder.clone()));
+    }
     let is_handed_over = |it: Handover| it.format >= Successor::FORMAT;
-    if folder.stamp().promised() >= Successor::FORMAT
+    if folder.stamp().get().newest >= Successor::FORMAT
         && (Successor::get().is_none()
             || Handover::read(folder.path())?.is_some_and(is_handed_over))
     {
         return Err(NodeError::Promised(options.folder.clone()));
     }
     Ok(folder)
+}
+
+/// Locks the node's folder, which may have the format before.
+pub fn open_in_any_format(
+    cluster: &ClusterFile,
+    options: &NodeOptions,
+) -> Result<Folder, FolderError> {
+    Folder::open(&options.folder, &identity(cluster, options.name))
 }
 
 fn identity(cluster: &ClusterFile, name: NodeId) -> Identity {

@@ -253,8 +253,6 @@ pub struct Membership {
     stored_layout: Option<Layout>,
     /// Where this process runs, once it has taken in its cluster file.
     here: Option<NodeEntry>,
-    /// See [`Stored::is_applying_again`].
-    is_applying_again: bool,
     /// See [`Stored::has_been_heard`].
     has_been_heard: bool,
     /// Granted when `lockstep replace` found the claim safe. While it holds, the node may offer the claim as news.
@@ -271,9 +269,6 @@ pub struct Membership {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Stored {
-    /// Whether a folder that was not new has made a join's claim, which no peer is known to have.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_applying_again: bool,
     /// Whether a peer has taken this folder for the holder of its claim. Release 0.2.0 ignores and drops this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_been_heard: bool,
@@ -299,10 +294,9 @@ impl Membership {
             Ok((toml::from_str(&text).map_err(io::Error::other)?, is_whole))
         };
         // The folder may not be locked yet, so it is `settle` that mends the file.
-        let (Stored { is_applying_again, has_been_heard, record, layout }, is_whole) =
-            sealed::inspect_doubled(&path)
-                .and_then(|found| found.map_or(Ok((Stored::default(), true)), parse))
-                .map_err(|cause| MembershipError::Unreadable { path: shown(&path), cause })?;
+        let (Stored { has_been_heard, record, layout }, is_whole) = sealed::inspect_doubled(&path)
+            .and_then(|found| found.map_or(Ok((Stored::default(), true)), parse))
+            .map_err(|cause| MembershipError::Unreadable { path: shown(&path), cause })?;
         let mut membership = Membership {
             fence: Fence::restore(me, record),
             known: Replacements::default(),
@@ -310,7 +304,6 @@ impl Membership {
             place: None,
             stored_layout: layout.clone().filter(|_| is_whole),
             here: None,
-            is_applying_again,
             has_been_heard,
             claim_lease: None,
             needs_storing: false,
@@ -383,18 +376,13 @@ impl Membership {
     pub fn hear(&mut self, news: Vec<Replacement>) {
         let own = news.iter().find(|it| it.node.name == self.fence.name()).map(|it| it.incarnation);
         if !self.has_been_heard && own == Some(self.fence.mine()) {
-            (self.has_been_heard, self.is_applying_again, self.needs_storing) = (true, false, true);
+            (self.has_been_heard, self.needs_storing) = (true, true);
         }
         // A node of 0.2.0 gives a charter without the claim.
         if std::mem::take(&mut self.is_blank) {
             self.forgotten = own;
         }
         self.fence.learn(news);
-    }
-
-    /// Whether this node's claim is a join's that no sequencer may have accepted.
-    pub fn is_applying(&self, has_charter: bool) -> bool {
-        (!has_charter || self.is_applying_again) && self.fence.own_claim().is_some_and(is_join)
     }
 
     /// This node's claim, unless a peer is known to have taken this folder for its holder.
@@ -422,7 +410,7 @@ impl Membership {
         }
         let lot = if is_join { lot_of_join(&node) } else { crate::entropy() as u32 };
         self.fence.claim(node.clone(), earlier, lot);
-        (self.is_applying_again, self.has_been_heard) = (is_join && self.place.is_some(), false);
+        self.has_been_heard = false;
         let layout = self.layout().cloned();
         let mut layout = layout.unwrap_or_else(|| Layout::new(site, &self.fence, file));
         layout.stay(&self.fence, file);
@@ -481,7 +469,6 @@ impl Membership {
 
     fn store(&mut self) -> Result<(), MembershipError> {
         let stored = Stored {
-            is_applying_again: self.is_applying_again,
             has_been_heard: self.has_been_heard,
             record: self.fence.record(),
             layout: self.layout().cloned(),

@@ -39,6 +39,13 @@ impl Successor {
     }
 }
 
+/// The value of [`VARIABLE`] with which this program runs the one before.
+pub fn describe_self() -> std::io::Result<OsString> {
+    let mut value = OsString::from(format!("{FORMAT_VERSION} {} ", crate::build_name()));
+    value.push(env::current_exe()?);
+    Ok(value)
+}
+
 /// The build that the operator has started, and the newest format that it speaks.
 pub fn started_build() -> (&'static str, u32) {
     let own = (crate::build_name(), FORMAT_VERSION);

@@ -85,7 +85,17 @@ impl World {
         if let Some(leader) = self.epoch_leader().filter(|_| self.dice.percent(50)) {
             self.crash(leader, MS);
         }
-        self.end_pause();
+        if self.end_pause() && self.scenario.seed.is_multiple_of(2) {
+            self.hand_stores_over();
+        }
         self.settle();
+    }
+
+    /// Leaves each store as an upgrade does: without loans, or marked as a mixture if it has missed the pause.
+    fn hand_stores_over(&mut self) {
+        let genesis = self.scenario.settings.genesis.clone().in_era(self.era.as_ref());
+        for node in self.scenario.topology.replicas() {
+            _ = lockstep_executor::settled::settle(&*self.machine(node).state_disk, &genesis);
+        }
     }
 }

@@ -1,9 +1,9 @@
 //! The formats that a node's folder may hold, as its identity file states them.
 //!
-//! A build opens a folder only if it speaks all of them. An upgrade from 16 to 17 takes the stamp through `16`,
-//! `16-17` and `17`. The last step of an upgrade that takes another program is that program's.
+//! An upgrade from 18 to 19 takes the stamp through `18`, `18-19` and `19`. The second is a promise, which keeps out
+//! the builds that cannot hand the folder over. The last is written by the program of format 19, once that has it.
 //!
-//! Invariant: a format is in the durable stamp before the node promises to speak it.
+//! Invariant: a format is in the durable stamp before the node promises it.
 
 use std::{
     fmt, io,
@@ -12,7 +12,7 @@ use std::{
     sync::{Mutex, RwLock},
 };
 
-use lockstep_model::codec::FORMATS;
+use lockstep_model::codec::{FORMAT_VERSION, PREVIOUS_FORMATS};
 
 use crate::Identity;
 
@@ -32,13 +32,12 @@ pub struct FormatStamp {
 }
 
 impl Formats {
-    /// An empty folder's, so that it can still go back to the build before.
-    pub const OLDEST: Formats = Formats { oldest: *FORMATS.start(), newest: *FORMATS.start() };
+    pub const PRESENT: Formats = Formats { oldest: FORMAT_VERSION, newest: FORMAT_VERSION };
 
-    /// All with which this build opens a folder, which may have promised the next format.
+    /// All with which this build opens a folder, if only to check or convert it.
     pub fn spoken() -> impl Iterator<Item = Formats> {
-        FORMATS.flat_map(|oldest| {
-            (oldest..=FORMATS.end() + 1).map(move |newest| Formats { oldest, newest })
+        (PREVIOUS_FORMATS.start..=FORMAT_VERSION).flat_map(|oldest| {
+            (oldest..=FORMAT_VERSION + 1).map(move |newest| Formats { oldest, newest })
         })
     }
 
@@ -68,14 +67,8 @@ impl FormatStamp {
         FormatStamp { folder, identity: identity.into(), durable: stored.into() }
     }
 
-    /// Leaves out a promise of the next program's format.
     pub fn get(&self) -> Formats {
-        let Formats { oldest, newest } = *self.durable.read().unwrap();
-        Formats { oldest, newest: newest.min(*FORMATS.end()) }
-    }
-
-    pub fn promised(&self) -> u32 {
-        self.durable.read().unwrap().newest
+        *self.durable.read().unwrap()
     }
 
     /// From now on, no build that lacks `format` opens the folder.
@@ -83,14 +76,14 @@ impl FormatStamp {
         self.update(|it| Formats { newest: it.newest.max(format), ..it })
     }
 
-    /// Notes that nothing from before `format` will be replayed any more.
-    pub fn settle(&self, format: u32) -> io::Result<()> {
-        self.update(|it| Formats { oldest: it.oldest.max(format), newest: it.newest.max(format) })
+    /// Gives the folder to the program of this format.
+    pub fn set(&self, format: u32) -> io::Result<()> {
+        self.update(|_| Formats { oldest: format, newest: format })
     }
 
     fn update(&self, change: impl FnOnce(Formats) -> Formats) -> io::Result<()> {
         let identity = self.identity.lock().unwrap();
-        let stored = *self.durable.read().unwrap();
+        let stored = self.get();
         let next = change(stored);
         assert!(next.are_spoken(), "this build cannot open a folder of format {next}");
         if next != stored {

@@ -11,20 +11,20 @@ import json
 import signal
 import time
 
-from common import CONTROL, conclude, say, until
-from hosts import NEXT, Hosts
+from common import BINARY, CONTROL, conclude, say, until
+from hosts import PREVIOUS, Hosts
 
-c = Hosts(3, 1)
+c = Hosts(3, 1, program=PREVIOUS)
 if not CONTROL:
     say(c.resize("--partitions", 1).splitlines()[-1])
 listed = [n["name"] for n in json.loads(c.run("status", "--json").stdout)["nodes"]]
 say("status lists", listed)
 for name in listed:
     c.kill(name, how=signal.SIGTERM)
-    c.programs[name] = NEXT
+    c.programs[name] = BINARY
     c.start(name)
     assert c.run("status", "--wait", 60).returncode == 0
-c.program = NEXT
+c.program = BINARY
 old = [name for name in c.processes if name not in c.programs]
 done = c.run("upgrade", "finalise")
 say("finalise ->", done.returncode, done.stdout.strip(), "; on the old build:", old)

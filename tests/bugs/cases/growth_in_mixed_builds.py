@@ -7,12 +7,12 @@ CONTROL=1 leaves every node on the old build.
 import signal
 
 from common import BINARY, CONTROL, conclude, until
-from hosts import NEXT, Hosts, group
+from hosts import PREVIOUS, Hosts, group
 from ledger import Ledger
 
-c = Hosts(1, 1)
+c = Hosts(1, 1, program=PREVIOUS)
 ledger, added = Ledger(c), [group("rep", 1), group("seq", 1)]
-c.program = BINARY if CONTROL else NEXT
+c.program = PREVIOUS if CONTROL else BINARY
 c.programs = {name: c.program for name in ["seq-0-0", "rep-0-0", "rep-1-1", "seq-1-1"]}
 for name in ["seq-0-0", "rep-0-0"]:
     c.kill(name, how=signal.SIGTERM)

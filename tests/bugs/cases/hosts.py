@@ -15,7 +15,7 @@ import tempfile
 
 from common import BINARY, PORT, SRC, until, word
 
-NEXT = SRC + "/target/next/lockstep"
+PREVIOUS = SRC + "/target/release/lockstep-format-18"
 
 
 def group(role, *numbers):
@@ -42,14 +42,12 @@ def ask(port, path, body=None, patience=5, headers=None):
 
 
 class Hosts:
-    def __init__(self, partitions, lanes, settings="", span=100):
+    def __init__(self, partitions, lanes, settings="", span=100, program=BINARY):
         self.dir, self.id = tempfile.mkdtemp(prefix="hosts-"), secrets.token_hex(8)
         self.free = list(range(PORT, PORT + span, 2))
         self.ports, self.homes, self.processes, self.others, self.count = {}, {}, {}, [], 0
-        self.program, self.programs = (
-            BINARY,
-            {},
-        )  # the operator's, and those of the nodes that have another than BINARY
+        # The operator's, the nodes' usual one, and those of the nodes that have another.
+        self.program, self.usual, self.programs = program, program, {}
         atexit.register(self.close)
         names = group("seq", *range(lanes)) + group("rep", *range(partitions))
         self.file = (
@@ -129,7 +127,7 @@ class Hosts:
         log = open(f"{self.dir}/{name}.log", "a")
         print("-----", *words, file=log, flush=True)
         self.processes[name] = subprocess.Popen(
-            [self.programs.get(name, BINARY), *map(str, words), "--dir", self.homes[name]],
+            [self.programs.get(name, self.usual), *map(str, words), "--dir", self.homes[name]],
             stdout=log,
             stderr=log,
         )

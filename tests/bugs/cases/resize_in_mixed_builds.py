@@ -8,18 +8,18 @@ two programs. CONTROL=1 restarts the host with the old program.
 import signal
 
 from common import BINARY, CONTROL, conclude, say
-from hosts import NEXT, Hosts
+from hosts import PREVIOUS, Hosts
 
-c = Hosts(3, 3)
+c = Hosts(3, 3, program=PREVIOUS)
 for name in [name for name in c.processes if name.endswith("-0")]:
     c.kill(name, how=signal.SIGTERM)
-    c.programs[name] = BINARY if CONTROL else NEXT
+    c.programs[name] = PREVIOUS if CONTROL else BINARY
     c.start(name)
     assert c.run("status", "--wait", 60).returncode == 0
-for c.program in [BINARY, NEXT]:
+for c.program in [PREVIOUS, BINARY]:
     done = c.run("resize", "--partitions", 2, seconds=60)
     say(
-        "old" if c.program == BINARY else "new",
+        "old" if c.program == PREVIOUS else "new",
         "program ->",
         done.returncode,
         done.stdout.splitlines()[-1:],

@@ -21,7 +21,7 @@ use anyhow::{Context, bail, ensure};
 use lockstep_client::{Client, Error, NodeReport, api::node::Group};
 use lockstep_model::{
     Config, Epoch, PartitionId, Topology,
-    codec::{self, FORMATS},
+    codec::{self, FORMAT_VERSION},
     era::MAX_LANES,
     resize::{Mover, Pace, Step},
     standby::{MAX_PARTITIONS, Stage},
@@ -106,6 +106,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         Some(local) => local.connect(&args.connection).await?,
         None => args.connection.open().await?,
     };
+    crate::previous::defer_for(&client).await?;
     let operator = Operator { client, name: lockstep_platform::entropy(), local };
     if args.cancel {
         let config = operator.cancel(|_| true).await?;
@@ -185,7 +186,7 @@ pub async fn read_any_config(client: &Client) -> anyhow::Result<(Config, Epoch)>
             result => break result?,
         }
     };
-    ensure!(FORMATS.contains(&encoded.format), "the cluster runs another release: use its program");
+    ensure!(encoded.format == FORMAT_VERSION, "the cluster runs another release: use its program");
     Ok((
         codec::decode(&encoded.config).context("the configuration cannot be read")?,
         Epoch(encoded.epoch),

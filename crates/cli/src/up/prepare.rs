@@ -41,6 +41,9 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
     let existing = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
     for node in existing.iter().flat_map(|file| &file.nodes) {
         crate::migrate::refuse_old(dir, node.name, "")?;
+        if lockstep_migrate::needs_previous_program(&options(dir, node.name).folder)? {
+            crate::previous::program()?;
+        }
     }
     let (mut file, front_door) = match args.port {
         Some(0) => claim_any_ports(args, existing.as_ref())?,

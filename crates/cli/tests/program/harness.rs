@@ -26,6 +26,7 @@ pub struct Site {
     root: TempDir,
     pub port: u16,
     _claim: UdpSocket,
+    pub program: PathBuf,
     /// Given to every command.
     pub env: Vec<(&'static str, String)>,
 }
@@ -43,7 +44,8 @@ pub struct Running(pub Child);
 impl Site {
     pub fn new() -> Site {
         let (port, _claim) = ports::claim();
-        Site { root: tempfile::tempdir().unwrap(), port, _claim, env: Vec::new() }
+        let program = env!("CARGO_BIN_EXE_lockstep").into();
+        Site { root: tempfile::tempdir().unwrap(), port, _claim, program, env: Vec::new() }
     }
 
     pub fn path(&self, relative: &str) -> PathBuf {
@@ -52,7 +54,7 @@ impl Site {
 
     /// `line` is split at spaces, and `PORT` in it stands for this site's port.
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_lockstep"));
+        let mut command = Command::new(&self.program);
         command.args(line.replace("PORT", &self.port.to_string()).split(' '));
         // No test may reach a real bucket.
         let inherited = std::env::vars_os().map(|(name, _)| name);

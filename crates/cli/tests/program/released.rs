@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, fs, path::PathBuf, process::Command};
 
+use lockstep_model::codec::FORMAT_VERSION;
 use lockstep_platform::ClusterFile;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -83,9 +84,9 @@ fn assert_is_whole(site: &Site, known: &Value) {
     site.expect(0, "verify --timeout 120");
 }
 
-#[test]
-fn the_folders_of_0_2_0_open_whole() {
-    let (site, known) = unpack("0.2.0");
+/// The previous program finishes the logs, and hands the folders over.
+fn assert_folders_upgrade_whole(release: &str) {
+    let (site, known) = unpack(release);
     // Beside the notes of an earlier run, sequencers would rightly take these folders for old copies.
     let prefix =
         format!("lockstep-{}", ClusterFile::load(&site.path("shop/cluster.toml")).unwrap().id);
@@ -93,12 +94,22 @@ fn the_folders_of_0_2_0_open_whole() {
     for note in notes.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix)) {
         _ = fs::remove_file(note.path());
     }
+    let migrate = "migrate --dir shop --old /bin/false";
+    assert!(site.expect(0, migrate).out.contains("then run `lockstep upgrade finalise`"));
+    let up = site.up("up --dir shop --port PORT");
+    assert_includes(&state(&site), &known["folders"]["state"], "before the upgrade");
+    if release == "0.2.0" {
+        fs::write(site.path("rows.csv"), "key,value\nk,v\n").unwrap();
+        site.expect_error("import rows.csv", "after `lockstep upgrade finalise`");
+    }
+    assert_eq!(site.json(0, "upgrade finalise")["format"], FORMAT_VERSION);
+    assert!(up.stop(Signal::TERM));
+    assert!(site.expect(0, migrate).out.contains("has this version's format"));
+
     let _up = site.up("up --dir shop --port PORT");
     assert_is_whole(&site, &known["folders"]);
-    fs::write(site.path("rows.csv"), "key,value\nk,v\n").unwrap();
-    site.expect_error("import rows.csv", "after `lockstep upgrade finalise`");
     let feed = changes(&site, known["feed"]["flags"].as_str().unwrap());
-    // The release had forgotten these epochs' branch with a change of lanes, and wrote zeros for it.
+    // 0.2.0 had forgotten these epochs' branch with a change of lanes, and wrote zeros for it.
     let cursor = feed[0]["cursor"].as_str().unwrap();
     let branch = cursor.split(['@', '-']).nth(1).unwrap();
     let recorded =
@@ -110,12 +121,24 @@ fn the_folders_of_0_2_0_open_whole() {
 }
 
 #[test]
-fn a_backup_of_0_2_0_restores_whole() {
-    let (site, known) = unpack("0.2.0");
-    fs::remove_dir_all(site.path("shop")).unwrap();
-    site.expect(0, "restore --from vault --dir shop --partitions 1 --lanes 1");
-    let _up = site.up("up --dir shop --port PORT");
-    assert_is_whole(&site, &known["backup"]);
+fn the_folders_of_0_2_0_upgrade_whole() {
+    assert_folders_upgrade_whole("0.2.0");
+}
+
+#[test]
+fn the_folders_of_0_2_1_upgrade_whole() {
+    assert_folders_upgrade_whole("0.2.1");
+}
+
+#[test]
+fn a_backup_of_each_release_restores_whole() {
+    for release in ["0.2.0", "0.2.1"] {
+        let (site, known) = unpack(release);
+        fs::remove_dir_all(site.path("shop")).unwrap();
+        site.expect(0, "restore --from vault --dir shop --partitions 1 --lanes 1");
+        let _up = site.up("up --dir shop --port PORT");
+        assert_is_whole(&site, &known["backup"]);
+    }
 }
 
 /// `tests/migration/golden_backups.py` records these.

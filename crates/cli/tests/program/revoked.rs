@@ -114,7 +114,7 @@ async fn restart_without_copies_after_revoking(revoked: &str) {
     let mut charter = standings.unwrap().remove(0).charter.unwrap();
     shop.token("boss", "--role admin");
     let format = lockstep_model::codec::FORMAT_VERSION;
-    let promise = api::FormatPromise { format, settles: false }.encode_to_vec();
+    let promise = api::FormatPromise { format }.encode_to_vec();
     begin(
         &shop,
         ("rep-0-0", &shop.root),

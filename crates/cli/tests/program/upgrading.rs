@@ -1,14 +1,113 @@
-//! This program's part in an upgrade to the next format. A script stands in for that release.
+//! Upgrades: from the previous program, which `make previous-program` builds, and to a script that stands in for the next.
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use lockstep_model::{Topology, codec, era::Era};
+use lockstep_client::{Client, api};
+use lockstep_model::{
+    Topology,
+    codec::{self, FORMAT_VERSION},
+    era::Era,
+};
 use lockstep_node::Handover;
 use lockstep_platform::successor::{Successor, VARIABLE};
 
-use crate::harness::{Site, eventually};
+use rustix::process::Signal;
+
+use crate::{
+    harness::{Running, Site, eventually},
+    load::under_load,
+    restores::{lose, rows},
+};
 
 const TOPOLOGY: Topology = Topology { partitions: 2, lanes: 2 };
+
+/// The previous program founds a cluster, and this one starts it again.
+fn unfinalised() -> (Site, Running) {
+    let mut site = Site::new();
+    let previous = site.program.with_file_name(format!("lockstep-format-{}", FORMAT_VERSION - 1));
+    let present = std::mem::replace(&mut site.program, previous);
+    let up = site.up("up --dir shop --partitions 2 --lanes 2 --port PORT");
+    site.expect(0, "put coins 5");
+    assert!(up.stop(Signal::TERM));
+    site.program = present;
+    let up = site.up("up --dir shop");
+    (site, up)
+}
+
+fn kill(site: &Site, name: &str) {
+    site.signal(name, Signal::KILL);
+    eventually(|| site.has_ended(name));
+}
+
+fn assert_all_have_format(site: &Site, format: u32) {
+    let status = site.json(0, "status --wait 120");
+    let builds = &status["overview"]["builds"];
+    let stage = if format == FORMAT_VERSION { "none" } else { "unfinalised" };
+    assert_eq!((&builds["format"], &builds["upgrade"]), (&format.into(), &stage.into()));
+    site.expect(0, "verify --timeout 120");
+}
+
+#[test]
+fn clients_and_the_backup_go_on_through_an_upgrade() {
+    let (site, up) = unfinalised();
+    site.expect(0, "backup --to vault");
+    under_load(&site, || site.expect(0, "upgrade finalise"));
+    assert_all_have_format(&site, FORMAT_VERSION);
+
+    let stored = rows(&site);
+    site.expect(0, "backup --to vault");
+    lose(&site, up, "shop");
+    assert_eq!(site.json(0, "backup --check vault")["gaps"], serde_json::json!([]));
+    site.expect(0, "restore --from vault --dir shop");
+    let _up = site.up("up --dir shop --port PORT");
+    assert!(rows(&site) == stored);
+}
+
+#[test]
+fn nodes_that_were_away_at_the_close_learn_of_it_from_upgraded_peers() {
+    let (site, _up) = unfinalised();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(Client::connect(&format!("127.0.0.1:{}", site.port))).unwrap();
+    runtime.block_on(client.promise_format(FORMAT_VERSION, &[])).unwrap();
+    let away = ["seq-0-1", "rep-0-1", "rep-1-2"];
+    away.iter().for_each(|name| kill(&site, name));
+    site.expect(0, "put coins 6 --timeout 120");
+    let change = api::ConfigChange { format: Some(FORMAT_VERSION), ..Default::default() };
+    runtime.block_on(client.change_config(change)).unwrap();
+    eventually(|| runtime.block_on(client.config()).is_ok_and(|it| it.format == FORMAT_VERSION));
+    site.expect(0, "put swords 1 --timeout 120");
+
+    let _back = away.map(|name| site.spawn(&format!("node --dir shop --name {name}")));
+    assert_all_have_format(&site, FORMAT_VERSION);
+    assert_eq!(site.expect(0, "get coins").out, "6\n");
+}
+
+#[test]
+fn an_empty_folder_takes_the_format_that_its_cluster_has() {
+    let (site, _up) = unfinalised();
+    let lose_disk = |name: &str| {
+        kill(&site, name);
+        fs::remove_dir_all(site.path(&format!("shop/{name}"))).unwrap();
+        site.spawn(&format!("node --dir shop --name {name}"))
+    };
+    let _before = ["seq-0-1", "rep-1-1"].map(lose_disk);
+    assert_all_have_format(&site, FORMAT_VERSION - 1);
+    site.expect(0, "upgrade finalise");
+    let _after = ["seq-1-2", "rep-1-2"].map(lose_disk);
+    assert_all_have_format(&site, FORMAT_VERSION);
+}
+
+#[test]
+fn without_the_previous_program_a_node_says_how_to_build_it() {
+    let (mut site, up) = unfinalised();
+    assert!(up.stop(Signal::TERM));
+    let alone = tempfile::tempdir_in(site.program.parent().unwrap()).unwrap();
+    fs::hard_link(&site.program, alone.path().join("lockstep")).unwrap();
+    site.program = alone.path().join("lockstep");
+    for line in ["up --dir shop", "node --dir shop --name rep-0-0"] {
+        site.expect_error(line, "run `make previous-program`");
+    }
+}
 
 /// It notes each node that it is started as.
 fn install_successor(site: &Site, build: &str) {

@@ -71,9 +71,8 @@ impl Running {
         let standby = self.scheduler.config().standby_of(context.partition);
         let (config, admitted) = (self.scheduler.config(), self.admitted());
         self.pause.take_if(|(version, _)| *version != config.version);
-        // The next format's program takes no checkpoint that has a task, even one of a later epoch.
-        let is_idle = !config.is_upgrading() || self.scheduler.hash_history.complete() == admitted;
-        let is_paused = config.is_paused() && is_idle;
+        // Only a checkpoint without tasks can be [settled](crate::settled), whatever their epoch.
+        let is_paused = config.is_paused() && self.scheduler.hash_history.complete() == admitted;
         self.pause = self.pause.or(is_paused.then_some((config.version, admitted)));
         let is_arriving = |of: &Move| (of.phase, of.target) == (Phase::Copying, context.partition);
         if !config.moves.active.iter().any(is_arriving) {

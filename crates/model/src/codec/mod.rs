@@ -6,19 +6,18 @@ mod loans;
 pub mod shared;
 mod variant;
 
-use std::ops::{Deref, RangeInclusive};
+use std::ops::{Deref, Range};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Blob;
 
-/// The newest version of every format and of the engine's behaviour, which new clusters use.
+/// The version of all that this program stores, sends and computes. It speaks no other.
 pub const FORMAT_VERSION: u32 = 19;
 
-/// The formats that this build speaks. A cluster uses the one in its [`Config`](crate::Config). Nodes
-/// and folders that share none of them are refused.
-pub const FORMATS: RangeInclusive<u32> = FORMAT_VERSION..=FORMAT_VERSION;
+/// The formats of the program that this one runs in its place until `lockstep upgrade finalise`.
+pub const PREVIOUS_FORMATS: Range<u32> = 17..FORMAT_VERSION;
 
 /// For each crate's test of what it stores or sends. Two builds that differ in a format but not in
 /// its version would accept each other, and then fail to understand each other, or misunderstand.

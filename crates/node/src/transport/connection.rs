@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 
 use super::{
-    farewell::{self, Farewell},
+    farewell::{self, Farewell, Head},
     frame::{self, BadFrame, Partial},
     hello::{self, Hello},
     link::Link,
@@ -108,6 +108,8 @@ enum Stage {
     Dialling,
     AwaitingHello,
     Greeted,
+    /// It has been sent a farewell, and is not read any more.
+    Dismissed,
 }
 
 pub struct Connection {
@@ -137,6 +139,8 @@ pub struct Connection {
     pub era: Option<Era>,
     /// What the other side has said in place of a hello, if this side has dialled.
     pub farewell: Option<Farewell>,
+    /// Whether this node's folder is empty, and it has found that the cluster runs the program of the format before.
+    pub is_predecessor: bool,
     /// See [`Hello::awaits_lane`].
     pub awaits_lane: bool,
     /// Whether the other side has a join's claim that no sequencer is known to have accepted.
@@ -197,6 +201,7 @@ impl Connection {
             offered_claim: None,
             era: None,
             farewell: None,
+            is_predecessor: false,
             awaits_lane: false,
             is_applicant: false,
             dialled: false,
@@ -212,9 +217,6 @@ impl Connection {
         let outbox = &mut self.link.lock().outbox;
         let mut hello = me.addressed_to(to, membership.greeting(to), self.is_probe);
         hello.is_claim_unconfirmed = membership.has_unconfirmed_claim();
-        if membership.is_applying(me.has_charter) && !me.invitation.holds() {
-            hello.exclude_credulous_builds();
-        }
         outbox.push(&hello);
         outbox.close_frame();
     }
@@ -316,6 +318,9 @@ impl Connection {
         bytes: &mut &[u8],
         deliver: &mut impl FnMut(NodeId, Message),
     ) -> Result<(), Ended> {
+        if self.stage == Stage::Dismissed {
+            *bytes = &[];
+        }
         if self.stage != Stage::Greeted {
             let stranger =
                 |_| Ended::Refused("it is not a Lockstep node, or only it has certs".into());
@@ -324,6 +329,10 @@ impl Connection {
                 return Ok(());
             };
             self.farewell = Farewell::of_successor(payload).filter(|_| self.dialled);
+            if self.meet_predecessor(payload, me, membership) {
+                *bytes = &[];
+                return Ok(());
+            }
             let Hello {
                 from,
                 founding,
@@ -369,6 +378,20 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// Acts on a hello of an earlier format, and says whether it has dismissed the sender.
+    fn meet_predecessor(&mut self, hello: &[u8], me: &Hello, membership: &Membership) -> bool {
+        let Some(head) = Head::of_predecessor(hello, me) else { return false };
+        let site = membership.known.site();
+        self.is_predecessor = self.dialled && head.has_charter && site.is_none();
+        if let Some(farewell) = Farewell::new(me, site).filter(|_| !self.dialled) {
+            let outbox = &mut self.link.lock().outbox;
+            outbox.push(&farewell);
+            outbox.close_frame();
+            self.stage = Stage::Dismissed;
+        }
+        self.stage == Stage::Dismissed
     }
 
     fn weigh_greeting(

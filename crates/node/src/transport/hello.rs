@@ -1,32 +1,26 @@
 //! The first frame in each direction of a connection. It keeps out whoever would compute a
 //! different state from the same messages, or was meant for someone else.
 
-use std::sync::Arc;
-
+use bytes::Bytes;
 use lockstep_membership::founding::Founding;
 use lockstep_model::{
     NodeId, Topology,
-    codec::{self, FORMATS},
+    codec::{self, FORMAT_VERSION, PREVIOUS_FORMATS},
     era::MAX_LANES,
     standby::MAX_PARTITIONS,
 };
-use lockstep_storage::FormatStamp;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use lockstep_platform::{ClusterFile, membership::Greeting};
 
-use crate::Invitation;
-
 pub const MAX_BYTES: usize = 1024;
-/// Builds that speak this format take a join's claim only for an [application](lockstep_membership::joining).
-const APPLICATIONS_FORMAT: u32 = 18;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
-    /// The newest and the oldest format that the sender speaks. They come first, so that any version can
-    /// read them. A later one may add fields only at the end, which this one ignores.
+    /// The sender's format, and the oldest whose nodes should reply. The fields up to `is_probe` are
+    /// [frozen](super::farewell), for as long as there is no greeting.
     formats: (u32, u32),
-    cluster: String,
+    pub cluster: String,
     topology: Topology,
     request_ttl_s: u64,
     pub from: NodeId,
@@ -42,26 +36,18 @@ pub struct Hello {
     pub greeting: Option<Greeting>,
     /// Whether the dialler only wants to know who is at this address.
     pub is_probe: bool,
-    /// See [`Meeting`](lockstep_membership::dial_back::Meeting). Earlier releases ignore it. It is sent only if it is true,
-    /// which must end if another field is added behind it.
-    #[serde(deserialize_with = "false_if_absent", skip_serializing_if = "std::ops::Not::not")]
+    /// See [`Meeting`](lockstep_membership::dial_back::Meeting).
     pub is_claim_unconfirmed: bool,
-    /// A node no longer speaks the formats before the one that its folder has promised.
+    /// For [farewells](super::farewell::Farewell::era).
     #[serde(skip)]
-    pub stamp: Option<Arc<FormatStamp>>,
-    #[serde(skip)]
-    pub invitation: Invitation,
-}
-
-fn false_if_absent<'de, From: Deserializer<'de>>(from: From) -> Result<bool, From::Error> {
-    Ok(bool::deserialize(from).unwrap_or(false))
+    pub farewell_era: Bytes,
 }
 
 impl Hello {
     /// What `me` would say to itself.
     pub fn new(cluster: &ClusterFile, me: NodeId) -> Hello {
         Hello {
-            formats: (*FORMATS.end(), *FORMATS.start()),
+            formats: (FORMAT_VERSION, FORMAT_VERSION),
             cluster: cluster.id.clone(),
             topology: cluster.founding_topology(),
             request_ttl_s: cluster.settings().request_ttl.as_secs(),
@@ -74,31 +60,22 @@ impl Hello {
             greeting: None,
             is_probe: false,
             is_claim_unconfirmed: false,
-            stamp: None,
-            invitation: Invitation::default(),
+            farewell_era: Bytes::new(),
         }
     }
 
-    /// Makes a node of 0.2.0 refuse this hello before it has read the claim.
-    pub fn exclude_credulous_builds(&mut self) {
-        self.formats.1 = self.formats.1.max(APPLICATIONS_FORMAT);
-    }
-
     pub fn addressed_to(&self, to: NodeId, greeting: Option<Greeting>, is_probe: bool) -> Hello {
-        Hello { formats: self.spoken(), to, greeting, is_probe, ..self.clone() }
-    }
-
-    fn spoken(&self) -> (u32, u32) {
-        (self.formats.0, self.stamp.as_ref().map_or(self.formats.1, |it| it.get().newest))
+        let is_empty = !self.has_charter && greeting.is_none();
+        let oldest = if is_empty { PREVIOUS_FORMATS.start } else { FORMAT_VERSION };
+        Hello { formats: (FORMAT_VERSION, oldest), to, greeting, is_probe, ..self.clone() }
     }
 
     /// The hello in `payload`, or why this node will not talk to its sender.
     pub fn check(&self, payload: &[u8]) -> Result<Hello, String> {
         let stranger = |_| "it is not a Lockstep node".to_string();
         let (newest, oldest): (u32, u32) = codec::decode(payload).map_err(stranger)?;
-        let (own_newest, own_oldest) = self.spoken();
-        if newest < own_oldest || oldest > own_newest {
-            return Err(format!("it has format version {newest}, and this node {own_newest}"));
+        if !(oldest..=newest).contains(&FORMAT_VERSION) {
+            return Err(format!("it has format version {newest}, and this node {FORMAT_VERSION}"));
         }
         let hello: Hello = codec::decode(payload).map_err(stranger)?;
         let Hello { ref cluster, topology, request_ttl_s, from, to, .. } = hello;
@@ -121,32 +98,16 @@ impl Hello {
 }
 
 #[test]
-fn a_later_build_is_accepted_as_long_as_it_speaks_one_of_this_builds_formats() {
-    let topology = Topology { partitions: 1, lanes: 1 };
-    let [me, peer] = [0, 1].map(|index| topology.nodes().nth(index).unwrap());
-    let hello = |from, to, formats| Hello {
-        formats,
-        cluster: "c".into(),
-        topology,
-        request_ttl_s: 1,
-        from,
-        greeting: None,
-        is_probe: false,
-        is_claim_unconfirmed: false,
-        stamp: None,
-        invitation: Invitation::default(),
-        to,
-        founding: None,
-        has_charter: false,
-        era: 0,
-        awaits_lane: false,
-    };
-    let accepts = |formats| {
-        let with_new_field = codec::encode(&(hello(peer, me, formats), "new"));
-        hello(me, me, (21, 20)).check(&with_new_field).is_ok()
+fn a_later_build_is_answered_only_if_it_asks_for_this_format() {
+    let cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
+    let [me, peer] = [0, 1].map(|index| cluster.nodes[index].name);
+    let accepts = |(newest, oldest): (i32, i32)| {
+        let [newest, oldest] = [newest, oldest].map(|it| FORMAT_VERSION.saturating_add_signed(it));
+        let hello = Hello { formats: (newest, oldest), to: me, ..Hello::new(&cluster, peer) };
+        Hello::new(&cluster, me).check(&codec::encode(&(hello, "a new field"))).is_ok()
     };
     assert_eq!(
-        [(19, 18), (20, 19), (21, 20), (22, 21), (23, 22)].map(accepts),
+        [(-1, -1), (0, -1), (0, 0), (1, 0), (1, 1)].map(accepts),
         [false, true, true, true, false]
     );
 }

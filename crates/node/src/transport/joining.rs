@@ -8,19 +8,9 @@ use lockstep_platform::membership::is_join;
 use lockstep_sequencer::{ConfigAnswer, Sequencer};
 
 use super::Transport;
-use crate::{Invitation, NodeError};
+use crate::NodeError;
 
 impl Transport {
-    pub fn set_invitation(&mut self, invitation: Invitation) {
-        self.hello.invitation = invitation;
-    }
-
-    pub(super) fn end_invitation_if_accepted(&self) {
-        if !self.membership.is_applying(self.hello.has_charter) {
-            self.hello.invitation.set_needless();
-        }
-    }
-
     /// Has the core confirm its configuration, if machines have applied under names that it is adding.
     pub fn review_applications(&mut self, now: Time, core: &mut Sequencer) {
         let applications = &mut self.membership.applications;

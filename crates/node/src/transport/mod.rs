@@ -18,8 +18,6 @@ mod founding;
 mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
-#[cfg(test)]
-mod golden_tests;
 mod hello;
 mod joining;
 mod link;
@@ -99,11 +97,6 @@ pub struct Transport {
 }
 
 impl Transport {
-    /// Refuses new connections with builds that lack a format which this folder has promised.
-    pub fn keep_promises_of(&mut self, stamp: Arc<lockstep_storage::FormatStamp>) {
-        self.hello.stamp = Some(stamp);
-    }
-
     pub fn new(
         cluster: Arc<ClusterFile>,
         me: NodeId,
@@ -232,9 +225,7 @@ impl Transport {
     pub fn send(&mut self, now: Time, messages: impl Iterator<Item = (NodeId, Message)>) {
         let gossip = self.gossip.as_mut().filter(|_| self.charter.is_some());
         let gossip = gossip.map(|gossip| {
-            if self.hello.stamp.as_ref().is_some_and(|it| it.get().newest >= 18) {
-                gossip.ask_for_leases();
-            }
+            gossip.ask_for_leases();
             gossip.speak(now)
         });
         // Adding up the backlogs visits every peer, so it is done only in a turn that finds a long one.
@@ -318,7 +309,9 @@ impl Transport {
                 }
             },
         );
-        if let Some(farewell) = connection.farewell.take() {
+        if connection.is_predecessor {
+            return Err(NodeError::NotUpgraded);
+        } else if let Some(farewell) = connection.farewell.take() {
             self.heed(&farewell)?;
         }
         match result {
@@ -485,7 +478,6 @@ impl Transport {
     /// Dials the peers that messages are waiting for, and gives up on silent connections.
     fn do_chores(&mut self, now: Time) {
         self.chores_at = NEVER;
-        self.end_invitation_if_accepted();
         self.accept(now);
         let overdue = |connection: &Connection| connection.deadline().is_some_and(|at| at <= now);
         let keys = self.connections.iter().filter(|(_, connection)| overdue(connection));
