@@ -23,7 +23,7 @@ use axum::http::{HeaderMap, StatusCode};
 use lockstep_api::HISTORY_HEADER;
 use lockstep_model::{
     Config, Epoch, Genesis,
-    history::{Lineage, Mark, NoMark, Verdict},
+    history::{Branches, Lineage, Mark, NoMark, Verdict},
     log::{Branch, EpochRecord},
     txn::{Draft, Op},
 };
@@ -46,6 +46,8 @@ pub struct History {
     is_partial: AtomicBool,
     /// The newest epoch. It passes a branch only while `lineage` is locked for writing.
     head: AtomicU64,
+    /// The epoch of the present era's genesis.
+    era_began: AtomicU64,
     /// How often the newest branch has changed. It grows only while `lineage` is locked for writing.
     branchings: AtomicU64,
     /// When the last such read was sent, and its epoch. Callers that wait together share one.
@@ -66,17 +68,21 @@ pub struct HistoryPublisher<'a> {
     head: Epoch,
     /// The newest branch and the version of the configuration that the lineage was made from.
     source: (Option<Branch>, Option<u32>),
+    /// The branches that an earlier release stored apart from the configuration.
+    pub remembered: Branches,
 }
 
 impl History {
     /// Begins at the genesis, whatever an earlier core had reached.
     pub fn publisher(&self, founding: u64, genesis: Genesis) -> HistoryPublisher<'_> {
+        self.era_began.store(genesis.era.as_ref().map_or(0, |_| genesis.epoch.0), Relaxed);
         let publisher = HistoryPublisher {
             history: self,
             founding,
             genesis,
             head: Epoch(0),
             source: (None, None),
+            remembered: Branches::default(),
         };
         publisher.replace(&[], None);
         publisher
@@ -125,6 +131,12 @@ impl History {
         self.read(end).unwrap_or_default()
     }
 
+    /// See [`Lineage::is_dropped_by_format_17`].
+    pub(crate) fn is_dropped_by_format_17(&self, mark: Mark) -> bool {
+        let era_began = Epoch(self.era_began.load(Relaxed));
+        self.read(|lineage, _| lineage.is_dropped_by_format_17(mark, era_began)) == Some(true)
+    }
+
     pub(crate) fn judge(&self, mark: Mark) -> Verdict {
         let judge = |lineage: &Lineage, head| match lineage.judge(mark, head) {
             Verdict::Forgotten if self.is_partial.load(Relaxed) => Verdict::Ahead,
@@ -150,7 +162,7 @@ impl HistoryPublisher<'_> {
 
     fn replace(&self, recent: &[Branch], config: Option<&Config>) {
         let branches = match config {
-            Some(config) => config.branches_with(recent, &self.genesis),
+            Some(config) => config.branches_with(recent, &self.genesis).after(&self.remembered),
             None => recent.iter().copied().collect(),
         };
         let mut shared = self.history.lineage.write().unwrap();

@@ -15,7 +15,11 @@ use std::{collections::VecDeque, fmt, ops::Deref, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, Epoch, Genesis, genesis::Parent, log::Branch};
+use crate::{
+    Config, Epoch, Genesis,
+    genesis::Parent,
+    log::{Branch, RECENT_BRANCHES},
+};
 
 /// It takes a power cut, a sequencer's reboot or a change of lanes to add one.
 const MAX_BRANCHES: usize = 4096;
@@ -83,6 +87,12 @@ impl Branches {
     /// The branch that an epoch is on, unless that is forgotten.
     pub fn at(&self, epoch: Epoch) -> Option<Branch> {
         self.iter().copied().rfind(|branch| branch.epoch <= epoch)
+    }
+
+    /// With those that `earlier` lists before the first of these.
+    pub fn after(&self, earlier: &Branches) -> Branches {
+        let shared = earlier.iter().position(|it| Some(it) == self.first()).unwrap_or(0);
+        earlier[..shared].iter().chain(self.iter()).copied().collect()
     }
 
     /// Whether this history, which is known up to `head`, has `epoch` on the branch with that lot.
@@ -166,6 +176,15 @@ impl Lineage {
         Some(Mark { epoch, lot: branch.lot, founding: self.founding })
     }
 
+    /// For a mark that is [too old to tell](Verdict::Forgotten): whether that is so only because format 17 drops
+    /// branches. It keeps none up to `era_began`, and only the last few since.
+    pub fn is_dropped_by_format_17(&self, mark: Mark, era_began: Epoch) -> bool {
+        let later = self.branches.iter().filter(|it| it.epoch > mark.epoch).count();
+        mark.founding == self.founding
+            && later < MAX_BRANCHES
+            && (mark.epoch <= era_began || later >= RECENT_BRANCHES)
+    }
+
     pub fn judge(&self, mark: Mark, head: Epoch) -> Verdict {
         if mark.founding == self.founding {
             return self.branches.judge(mark.epoch, mark.lot, head);
@@ -231,8 +250,15 @@ mod tests {
         let mark = lineage(1, &[(60, 8)]).mark(Epoch(50)).unwrap();
         let judge = |branches: &[_]| lineage(1, branches).judge(mark, Epoch(99));
         assert_eq!([judge(&[(60, 8), (70, 9)]), judge(&[(60, 9)])], [Fits, Forgotten]);
-        assert_eq!(lineage(1, &[(1, 7), (60, 8)]).judge(mark, Epoch(99)), Fits);
         assert_eq!(lineage(1, &[(1, 7)]).judge(Mark::new(Epoch(50), 0, 1), Epoch(99)), Forgotten);
+    }
+
+    #[test]
+    fn remembered_branches_count_only_up_to_one_that_the_history_has() {
+        let (all, last) = (lineage(1, &[(1, 7), (60, 8)]), lineage(1, &[(60, 8)]));
+        assert_eq!(last.branches.after(&all.branches), all.branches);
+        assert_eq!(last.branches.after(&lineage(1, &[(1, 7), (60, 9)]).branches), last.branches);
+        assert_eq!(all.judge(last.mark(Epoch(50)).unwrap(), Epoch(99)), Fits);
     }
 
     #[test]

@@ -10,6 +10,7 @@
 //! [`Replica`]: lockstep_executor::Replica
 
 mod backup;
+mod branches;
 mod doubted;
 mod drain;
 mod eras;
