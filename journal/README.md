@@ -8,7 +8,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [the configuration](configuration.md) | one numbered value in the epoch log; restating it; formats that can gain variants |
 | [eras](eras.md) | changing the number of lanes, by closing the logs and restarting on the same stores |
 | [moves](moves.md) | slots that move as row sets; equal pages without a lock; partitions that join and retire |
-| [time and rolls](time-and-rolls.md) | a majority of wall clocks, and seeds from request ids |
+| [time and rolls](time-and-rolls.md) | one rule for a majority of wall clocks, and seeds from request ids |
 | [ranges](ranges.md) | pages of a prefix; what a shared loan must hold; deleted rows at the front |
 | [timers](timers.md) | rows in 16 queues, keys that do not depend on the time, and reads without locks |
 | [the kits, and what operators see](kits-and-operators.md) | a compiler transform; a Rust kit without `std`; metrics by procedure; the console's history |

@@ -4,6 +4,8 @@
 
 ## Time
 
+This section is the first design. [One rule for time](#one-rule-for-time) replaced its votes for silent members.
+
 The other options were argued, and not built.
 
 | Option | Why not |
@@ -39,6 +41,41 @@ keeps the readings. A leader whose monotonic clock jumps by over a second waits 
 | a year behind | paused | −73 to −46 ms | 27 to 60 ms |
 
 In the last case the log lost about 100 ms as the member went silent, and the one right clock could not make that up alone.
+
+## One rule for time
+
+**Problem.** Each fix of [R16](bugs/r16-clock-step.md) and [R31](bugs/r31-fast-clock-drops-receipts.md) added a guess: a silent member voted for the log's pace, a clock that was far behind abstained, and time went at nine tenths of its pace beside
+clocks that were behind. Every guess has a mirror image with the same readings, in which it is wrong. On `fcd08019`, `now()` was 86,399 s ahead with all clocks right, and 8 s and 20 s late beside a dead member.
+
+**The rule,** from format 19. An epoch bears the latest time that most steady clocks have reached, and says whether most clocks are within 5 s of that. If not, `now()` halts the run, which leaves no record, and the gateway
+refuses the call. The bit is tested only in `now()`, after a run that has failed, and before an answer *saved*. The three guesses and `wall_rate.rs` are deleted.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| What if too few clocks are heard? | No epoch is cut, as before | To call the epoch unsure. Every restart and pause would then refuse calls |
+| Which readings count? | Those whose echo of the leader's own clock is under 3 s old | Those that have just arrived. After a pause, the sockets hold readings of any age, which look like clocks that are behind |
+| Which calls are refused? | Those that reach `now()` | All calls of a module that imports it. One auction would stop checkout |
+| *Saved* | No call is answered so in such an epoch. It gets its outcome | To let saved calls read the time. The replica does not know what was answered |
+| An abort or a refusal? | A refusal | An abort is recorded, so a payment's id would be spent |
+| The steady clock | It stays, but only as a limit on the epoch's time. Agreement is judged by the raw clocks | To delete it. All clocks share a source, so three seconds of a wrong source would fire a year's timers, which no command undoes |
+| `clock_rate.rs` | It stays. It bounds log time, which must go on while wall clocks disagree | To pace log time by the agreed time. Deadlines would stop, as they once did (R31) |
+| Setting the time | An admin's change of the configuration, which takes the clocks' time only if most agree with each other | Going back by itself. Clocks that are wrongly set back would then reopen auctions. Or a time in the command, which can be mistyped |
+
+**Wrong guess.** The first version held the time still in every epoch whose clocks disagreed. By reading, a restore then could no longer name an epoch for a time after slow clocks had been set right
+(`restore_after_clocks_set_right.py`), and the feed's times were stale beside one dead member and one clock ahead, where the majority's time is right. So the time goes on, and only procedures are denied it.
+
+**What it broke.** The story of clocks that are set back across a restart failed: after they were set right, calls were refused for minutes. The steady clocks trusted the wrong boot time, and the nine-tenths pace had
+hidden that, by keeping the log within 5 s of the true time. A boot time that lies far behind the log is now forgotten.
+
+**Backups.** A restore to a time searches names whose times never go back. Two things now break that.
+
+- *Time stands still* beside clocks that are behind, so a later transaction bears an earlier time, and the replicas' leads ([R26](bugs/r26-restore-after-clocks-ran-ahead.md)) see an outage. Each entry of the change log therefore has the bit, and a restore
+  to a time is refused if the last transaction that it keeps has it. The replay reads that entry anyway. A search of the segments for it could take one request for each idle second.
+- *Time is set back.* The configuration keeps that epoch and the time that was given up. An upload that passes the epoch notes that time in its progress, and a restore refuses all earlier ones. To stop the backup instead would have left data
+  unprotected in the middle of an incident. To search each stretch of times apart would spare the new target, but every name and progress would need its stretch.
+
+**Cost.** With three members, one that is down and one wrong clock stop timed calls and timers, where the silent member's vote was right in most such cases. A step forward of all clocks refuses them while it lasts, for up to ten minutes,
+where they used to get the steady time. Within the 5 s, a slow clock beside a dead member still makes time late.
 
 ## Random numbers
 

@@ -135,6 +135,19 @@ tests:
           - exp_labels: {node: rep-0-0, severity: ticket, runbook: full-disk}
             exp_annotations: {summary: 'rep-0-0 has room for rows on only 0% of its disk.'}
 
+  - name: the clocks disagree for a moment, and later for good
+    interval: 15s
+    input_series:
+      - {series: 'lockstep_clocks_disagree{node="seq-0-0"}', values: 0 1 0x6 1x12}
+      - {series: 'lockstep_clocks_disagree{node="seq-0-1"}', values: 0 1 0x6 1x12}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: LockstepClocksDisagree, exp_alerts: []}
+      - eval_time: 4m
+        alertname: LockstepClocksDisagree
+        exp_alerts:
+          - exp_labels: {severity: page, runbook: clocks-disagree}
+            exp_annotations: {summary: 'The clocks disagree, so calls that read the time are refused and timers wait. Set them right, and if this lasts run `lockstep set-time`.'}
+
   - name: one replica's disk stalls, and another found damage before its first scrape
     interval: 1m
     input_series:

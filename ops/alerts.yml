@@ -114,6 +114,13 @@ groups:
         annotations:
           summary: '{{ $labels.node }} has no room for more rows.'
 
+      - alert: LockstepClocksDisagree
+        expr: max by (cluster) (lockstep_clocks_disagree) > 0
+        for: 30s
+        labels: {severity: page, runbook: clocks-disagree}
+        annotations:
+          summary: 'The clocks disagree, so calls that read the time are refused and timers wait. Set them right, and if this lasts run `lockstep set-time`.'
+
       - alert: LockstepDiskStalled
         expr: lockstep_disk_stalled > 0
         for: 30s

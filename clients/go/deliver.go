@@ -39,7 +39,7 @@ const (
 
 // With these a retry would only add to the load: the cluster is protecting itself, or an admin must act first.
 var unretriedCodes = map[string]bool{"overloaded": true, "over_quota": true, "disk_full": true, "hot_key": true, "partition_unavailable": true,
-	"unknown_procedure": true, "procedure_disabled": true, "invalid_module": true}
+	"unknown_procedure": true, "procedure_disabled": true, "invalid_module": true, "clocks_disagree": true}
 
 type reply struct {
 	from   *route

@@ -23,6 +23,7 @@ var (
 	commit   = &pb.Answer{Status: pb.Status_STATUS_COMMITTED}
 	saved    = &pb.Answer{Status: pb.Status_STATUS_SAVED}
 	noLeader = verdict(pb.Status_STATUS_REFUSED, "no_leader", "", true)
+	noTime   = verdict(pb.Status_STATUS_REFUSED, "clocks_disagree", "", true)
 	hotKey   = verdict(pb.Status_STATUS_REFUSED, "hot_key", "", true)
 	// These two stand for no answer at all.
 	silence, crash = &pb.Answer{}, &pb.Answer{}
@@ -102,6 +103,7 @@ func TestTheAnswerIsTheMostThatAllCopiesAllow(t *testing.T) {
 		"a hedge rescues a silent copy":               {[]*pb.Answer{silence, commit}, nil},
 		"a passing refusal is retried":                {[]*pb.Answer{noLeader, crash, commit}, nil},
 		"overload is not retried":                     {[]*pb.Answer{hotKey, hotKey, hotKey}, ErrRefused},
+		"nor is a call that got no time":              {[]*pb.Answer{noTime, noTime, noTime}, ErrRefused},
 		"a refused hedge leaves a silent copy unsure": {[]*pb.Answer{silence, hotKey, hotKey}, ErrUnknown},
 		"a refusal does not undo a lost connection":   {[]*pb.Answer{crash, hotKey, hotKey, hotKey}, ErrUnknown},
 		"a refusal does not undo a save":              {[]*pb.Answer{saved, hotKey, hotKey, hotKey}, ErrSaved},

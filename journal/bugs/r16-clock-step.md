@@ -36,3 +36,13 @@ Beside a dead member, a second machine that boots ahead still makes a majority. 
 that are an hour behind, which is half of this bug. They now assert its pace.
 
 **Cost.** A true step forward, as when a virtual machine with all the members is resumed, is followed 5 to 10 minutes late. Timers are late by then, and never early.
+
+## Closed by one rule
+
+From format 19, a time that has run ahead is given to no call once the clocks are right, and `lockstep set-time` takes it back ([the design](../time-and-rolls.md#one-rule-for-time)). The nine-tenths pace is gone.
+`time_stays_ahead.py` shows `now()` 86,399 s ahead on `fcd08019`. The expected failure became `a_time_that_ran_ahead_is_given_to_no_call…`.
+
+**The proof of the first leap holds,** with two premises that it left unsaid: the cluster must recover from an outage with no operator, and has no time source but its members' clocks. To ask an operator after every long
+outage would close the leap, and stop timers after each real power cut. Clients' clocks come from the same source, and are not trusted. The guarantees state it as an assumption.
+
+The story of a step forward asserted the true time during the step. It now asserts that the clocks disagree, and the true time a second after. The story of clocks that are set back asserts that time stands still, and is refused.

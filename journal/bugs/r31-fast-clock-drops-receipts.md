@@ -35,3 +35,11 @@ And beside a dead member, a follower's slow clock now makes timers late, where t
 **Open.** That script, and `stopped_clock_after_outage.py`, whose clock has missed just the outage, are the expected failures for what no design can tell.
 
 A first try was undone, because the new message shifted the simulator's draws, which uncovered [H82](h82-hung-measurement.md) and [H83](h83-records-in-one-stream.md). The second try uncovered [H88](h88-first-base-waits.md).
+
+## Closed by one rule
+
+What no design can tell, format 19 does not guess: beside a dead member, two clocks that are over 5 s apart give no time ([the design](../time-and-rolls.md#one-rule-for-time)). The abstentions, `wall_rate.rs` and
+`fast_clock_before_finalise.py`, which served format 17, are deleted.
+
+Four scripts demanded the right time, or a punctual timer, from one right clock and one wrong one. Two of them were mirror images, so no program could pass all. They now demand that no call gets a time that is over 5 s wrong, that no timer is
+early, and that the timer runs once the dead member is back: `slow_clock_after_outage.py`, `stopped_clock_after_outage.py`, `slow_clock_delays_timers.py` and `fast_clock_beside_dead_sequencer.py`.

@@ -19,6 +19,9 @@ from lockstep.v1 import lockstep_pb2 as pb
 COMMIT = pb.Answer(status=pb.STATUS_COMMITTED)
 SAVED = pb.Answer(status=pb.STATUS_SAVED)
 NO_LEADER = pb.Answer(status=pb.STATUS_REFUSED, reason=pb.Reason(code="no_leader", retryable=True))
+NO_TIME = pb.Answer(
+    status=pb.STATUS_REFUSED, reason=pb.Reason(code="clocks_disagree", retryable=True)
+)
 HOT_KEY = pb.Answer(status=pb.STATUS_REFUSED, reason=pb.Reason(code="hot_key", retryable=True))
 SILENCE, CRASH = "silence", "crash"
 LOST_MARK = "lost"
@@ -28,6 +31,7 @@ STORIES = {
     "a hedge rescues a silent copy": ([SILENCE, COMMIT], lockstep.Committed),
     "a passing refusal is retried": ([NO_LEADER, CRASH, COMMIT], lockstep.Committed),
     "overload is not retried": ([HOT_KEY] * 3, lockstep.Refused),
+    "nor is a call that got no time": ([NO_TIME] * 3, lockstep.Refused),
     "a refused hedge leaves a silent copy unsure": ([SILENCE] + [HOT_KEY] * 2, lockstep.Unknown),
     "a refusal does not undo a lost connection": ([CRASH] + [HOT_KEY] * 3, lockstep.Unknown),
     "a refusal does not undo a save": ([SAVED] + [HOT_KEY] * 3, lockstep.Saved),

@@ -34,6 +34,7 @@ const UNRETRIED_CODES = [
   "unknown_procedure",
   "procedure_disabled",
   "invalid_module",
+  "clocks_disagree",
 ];
 
 interface Delivery {

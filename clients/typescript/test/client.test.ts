@@ -26,6 +26,7 @@ const refusal = (code: string, retryable = true): Fields => ({
 });
 const COMMIT: Fields = { status: pb.Status.COMMITTED };
 const SAVED: Fields = { status: pb.Status.SAVED };
+const NO_TIME = refusal("clocks_disagree");
 const HOT_KEY = refusal("hot_key");
 const SLOW_DOWN = { ...refusal("overloaded"), slowDown: true };
 const CRASH = grpc.status.UNAVAILABLE;
@@ -107,6 +108,7 @@ const STORIES: [string, Reply[], string][] = [
   ["a hedge rescues a silent copy", ["silence", COMMIT], "Committed"],
   ["a passing refusal is retried", [refusal("no_leader"), CRASH, COMMIT], "Committed"],
   ["overload is not retried", [HOT_KEY, HOT_KEY, HOT_KEY], "Refused"],
+  ["nor is a call that got no time", [NO_TIME, NO_TIME, NO_TIME], "Refused"],
   ["a refused hedge leaves a silent copy unsure", ["silence", HOT_KEY, HOT_KEY], "Unknown"],
   ["a refusal does not undo a lost connection", [CRASH, HOT_KEY, HOT_KEY, HOT_KEY], "Unknown"],
   ["a refusal does not undo a save", [SAVED, HOT_KEY, HOT_KEY, HOT_KEY], "Saved"],

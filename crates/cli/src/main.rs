@@ -25,6 +25,7 @@ mod recover;
 mod replace;
 mod resize;
 mod restore;
+mod set_time;
 mod shape;
 mod status;
 mod targets;
@@ -66,6 +67,7 @@ enum Command {
     Certs(certs::Args),
     Token(token::Args),
     Config(config::Args),
+    SetTime(set_time::Args),
     Node(node::Args),
     Init(init::Args),
     Replace(replace::Args),
@@ -120,6 +122,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Certs(args) => certs::run(args),
         Command::Token(args) => block_on(token::run(args)),
         Command::Config(args) => block_on(config::run(args)),
+        Command::SetTime(args) => block_on(set_time::run(args)),
         Command::Node(args) => node::run(args),
         Command::Init(args) => block_on(init::run(args)),
         Command::Replace(args) => replace::run(args),

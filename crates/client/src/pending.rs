@@ -14,7 +14,7 @@ use crate::{Answer, Request, answer::reason, ids::Moment};
 
 pub(crate) const MAX_COPIES: usize = 3;
 /// With these a retry would only add to the load: the cluster is protecting itself, or an admin must act first.
-const UNRETRIED_CODES: [&str; 8] = [
+const UNRETRIED_CODES: [&str; 9] = [
     "overloaded",
     "over_quota",
     "disk_full",
@@ -23,6 +23,7 @@ const UNRETRIED_CODES: [&str; 8] = [
     "unknown_procedure",
     "procedure_disabled",
     "invalid_module",
+    "clocks_disagree",
 ];
 
 pub(crate) struct Submission {

@@ -106,10 +106,12 @@ async fn a_request_outlives_its_sequencer() {
 async fn overload_goes_back_to_the_caller_and_other_refusals_are_retried() {
     let cluster = Cluster::start(1).await;
     let client = cluster.client(Options::default()).await;
-    cluster.set_all(Manner::Refuse("hot_key"));
-    let answer = client.execute(write()).await;
-    assert!(matches!(answer, Answer::Refused(_)) && code(&answer) == "hot_key", "{answer}");
-    assert_eq!(client.execute(write()).await, answer);
+    for refusal in ["hot_key", "clocks_disagree"] {
+        cluster.set_all(Manner::Refuse(refusal));
+        let answer = client.execute(write()).await;
+        assert!(matches!(answer, Answer::Refused(_)) && code(&answer) == refusal, "{answer}");
+        assert_eq!(client.execute(write()).await, answer);
+    }
 
     cluster.set_all(Manner::Refuse("no_leader"));
     cluster.set("seq-0-1", Manner::Commit);

@@ -18,7 +18,7 @@ mod watch;
 
 pub use backup::Backup;
 pub use contention::ContendedSet;
-pub use groups::{Group, Member, State};
+pub use groups::{Group, Member, State, counter};
 pub use history::HISTORY;
 pub use moves::Move;
 pub use overview::{Health, Overview};

@@ -210,6 +210,7 @@ impl Overview {
         [
             (list(self.hashes.differing.iter()), "state hashes differ in partition"),
             (stopped(&self.lanes), "there is no majority in lane"),
+            (flagged("clocks_disagree"), "the clocks disagree, and timers wait, according to"),
             (self.unreachable(), "no answer from"),
             (named(State::NotServing), "not serving:"),
             (flagged("disk_full"), "there is no room for more rows at"),

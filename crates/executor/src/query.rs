@@ -112,8 +112,9 @@ impl Reply {
 pub struct Standing {
     pub admitted: Epoch,
     pub time: LogTime,
-    /// The latest that it knows an admitted epoch to have.
+    /// The latest that it knows an admitted epoch to have, since the time was last set back.
     pub wall_ms: u64,
+    pub time_set: lockstep_model::TimeSet,
     pub branch: Branch,
     /// Where recording was last switched on.
     pub recorded_since: Position,

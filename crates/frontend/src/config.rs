@@ -52,7 +52,7 @@ async fn call(
         }
         "Change" => {
             let change = |encoded| async move {
-                let api::ConfigChange { if_version, recording, backup, format } =
+                let api::ConfigChange { if_version, recording, backup, set_time, format } =
                     wire::message(encoded)?;
                 let promised = frontend.stamp.as_ref().map(|it| it.get().newest);
                 if format > promised {
@@ -66,6 +66,7 @@ async fn call(
                 let edit = |current: &Config| {
                     let next = recording.map_or(current.next(), |it| current.with_recording(it));
                     let next = Config { format: format.unwrap_or(next.format), ..next };
+                    let next = if set_time { next.with_time_set() } else { next };
                     let Some(wanted) = &backup else { return next };
                     Config { backup: backup_plan(frontend, current, wanted), ..next }
                 };
@@ -264,6 +265,7 @@ fn describe(config: &Config) -> api::Config {
         branches: _,
         revoked: _,
         receipt_retention_s: _,
+        time_set: _,
     } = config;
     let lanes = placement.topology().all_partitions().map(|it| placement.dispatcher_of(it));
     api::Config {

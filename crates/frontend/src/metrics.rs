@@ -37,6 +37,7 @@ const SIZES: &[(&str, &str)] = &[
     ("log_bytes", "The lane's log that is not trimmed yet"),
     ("pending_requests", "Requests that await their answer"),
     ("after_lane_change", "1 while clients may still be sending the backlog of a change of lanes"),
+    ("clocks_disagree", "1 while calls that read the time are refused, and timers wait"),
     ("throttled_requests", "Requests held back by admission, which are refused if that lasts"),
     ("cache_bytes", "Rows held in memory"),
     ("record_bytes", "Request ids remembered"),
@@ -122,7 +123,7 @@ const REPLICA_COUNTS: [Count; 7] = [
     ("hash_mismatches", "hashes_differed", "Times that a sibling's state hash began to differ"),
 ];
 const STATUSES: [&str; 5] = ["committed", "aborted", "saved", "refused", "unknown"];
-const REFUSALS: [&str; 11] = [
+const REFUSALS: [&str; 12] = [
     "overloaded",
     "hot_key",
     "over_quota",
@@ -134,6 +135,7 @@ const REFUSALS: [&str; 11] = [
     "stale",
     "id_reused",
     "too_old",
+    "clocks_disagree",
 ];
 
 pub fn render(report: Report, is_sequencer: bool, partitions: u16, started: SystemTime) -> String {

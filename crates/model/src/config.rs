@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    BackupPlan, LogTime, NodeId, PartitionId, Placement, Settings, Topology, Zone,
+    BackupPlan, Epoch, LogTime, NodeId, PartitionId, Placement, Settings, Topology, Zone,
     codec::FORMAT_VERSION, era::LaneChange, history::Branches, moves::Moves, revoked::Revoked,
     standby::Standby,
 };
@@ -49,6 +49,19 @@ pub struct Config {
     /// The epoch leader's setting, while the configuration [lists it](Config::lists_receipt_retention).
     #[serde(skip)]
     pub receipt_retention_s: Option<u64>,
+    #[serde(skip)]
+    pub time_set: TimeSet,
+}
+
+/// What operators have done to the time that procedures see. See [`Config::with_time_set`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeSet {
+    /// The last version that asked for it.
+    version: u32,
+    /// The last epoch that has an earlier time than the one before, or 0. The epoch leader fills this in.
+    pub back_in: Epoch,
+    /// The latest time that has ever been taken back. An earlier one may belong to two epochs.
+    pub back_from_ms: u64,
 }
 
 /// How a [`Config`] is encoded.
@@ -59,6 +72,7 @@ enum AnyConfig {
     WithBranches(#[serde(with = "Config")] Config, Branches),
     WithRevoked(#[serde(with = "Config")] Config, Branches, Revoked),
     WithReceiptRetention(#[serde(with = "Config")] Config, Branches, Revoked, u64),
+    WithTimeSet(#[serde(with = "Config")] Config, Branches, Revoked, Option<u64>, TimeSet),
 }
 
 impl Serialize for Config {
@@ -66,6 +80,9 @@ impl Serialize for Config {
         let (config, branches, revoked) =
             (self.clone(), self.branches.clone(), self.revoked.clone());
         match (branches.is_empty(), revoked.is_empty(), self.receipt_retention_s) {
+            (.., seconds) if self.time_set != TimeSet::default() => {
+                AnyConfig::WithTimeSet(config, branches, revoked, seconds, self.time_set)
+            }
             (true, true, None) => AnyConfig::First(config),
             (false, true, None) => AnyConfig::WithBranches(config, branches),
             (_, false, None) => AnyConfig::WithRevoked(config, branches, revoked),
@@ -85,6 +102,9 @@ impl<'a> Deserialize<'a> for Config {
             }
             AnyConfig::WithReceiptRetention(config, branches, revoked, seconds) => {
                 Config { branches, revoked, receipt_retention_s: Some(seconds), ..config }
+            }
+            AnyConfig::WithTimeSet(config, branches, revoked, receipt_retention_s, time_set) => {
+                Config { branches, revoked, receipt_retention_s, time_set, ..config }
             }
         })
     }
@@ -138,6 +158,7 @@ impl Config {
             branches: Branches::default(),
             revoked: Revoked::default(),
             receipt_retention_s: None,
+            time_set: TimeSet::default(),
         }
     }
 
@@ -178,6 +199,16 @@ impl Config {
         Config { recording, recording_until: None, ..self.next() }
     }
 
+    /// Makes the epoch that begins this version take its time from the clocks, be that earlier or much later. It does
+    /// nothing unless most of them agree with each other, and disagree with the log.
+    pub fn with_time_set(self) -> Config {
+        Config { time_set: TimeSet { version: self.version, ..self.time_set }, ..self }
+    }
+
+    pub fn sets_time(&self) -> bool {
+        self.time_set.version == self.version
+    }
+
     pub fn check_change(&self, next: &Config) -> Result<(), BadChange> {
         // Without `..`, so that a new field cannot go unchecked.
         let Config {
@@ -195,6 +226,7 @@ impl Config {
             branches,
             revoked,
             receipt_retention_s: _,
+            time_set: _,
         } = next;
         if version.checked_sub(1) != Some(self.version) {
             Err(BadChange::Conflict(self.version))

@@ -1,6 +1,7 @@
 //! What a transaction may learn besides its rows: the time, and random numbers.
 //!
-//! Both are functions of the log, so every replica gives the same. The time is its epoch's. The random
+//! Both are functions of the log, so every replica gives the same. The time is its epoch's, and a transaction that asks for
+//! it while the [clocks disagree](crate::log::EpochRecord::clocks_disagree) has no effect. The random
 //! numbers are a stream that is drawn from a *seed*: a hash, keyed by the cluster's secret, of the
 //! request's id and fingerprint. So a caller cannot compute them, and a request that passes through the
 //! log several times, to find its keys or to get a larger allowance, rolls the same each time. A request
@@ -16,13 +17,14 @@
 //! has been dropped, and its caller would know the roll. So the horizon of receipts is hashed too: that of the
 //! first run that rolled, which the later copies carry.
 
-use crate::{Digest, HashKey, LogTime, Position, Tenant, txn::Request};
+use crate::{AbortCode, Digest, Halt, HashKey, LogTime, Position, Tenant, txn::Request};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Env {
     pub position: Position,
     /// Milliseconds since 1970 in UTC: see [`EpochRecord::wall_ms`](crate::log::EpochRecord::wall_ms).
     pub wall_ms: u64,
+    pub clocks_disagree: bool,
     pub seed: Seed,
 }
 
@@ -48,6 +50,7 @@ pub struct Surroundings {
     /// From the first roll on.
     seed: Option<Digest>,
     rolls: u64,
+    was_refused_time: bool,
 }
 
 impl Default for Env {
@@ -65,7 +68,7 @@ impl Default for Seed {
 impl Env {
     /// For a run whose time and rolls do not matter.
     pub fn at(position: Position) -> Env {
-        Env { position, wall_ms: 0, seed: Seed::default() }
+        Env { position, wall_ms: 0, clocks_disagree: false, seed: Seed::default() }
     }
 
     /// The horizon of receipts, if the rolls of this request depend on it. With `carried`, it becomes that.
@@ -101,7 +104,14 @@ impl Env {
 impl Surroundings {
     #[inline]
     pub fn new(env: Env, request: Option<Request>) -> Surroundings {
-        Surroundings { env, request, tenant: Tenant::ANYONE, seed: None, rolls: 0 }
+        Surroundings {
+            env,
+            request,
+            tenant: Tenant::ANYONE,
+            seed: None,
+            rolls: 0,
+            was_refused_time: false,
+        }
     }
 
     #[inline]
@@ -118,8 +128,23 @@ impl Surroundings {
         }
     }
 
-    pub fn wall_ms(&self) -> u64 {
-        self.env.wall_ms
+    pub fn env(&self) -> &Env {
+        &self.env
+    }
+
+    /// The time, for the transaction itself. The halt is never an outcome: see [`Surroundings::was_refused_time`].
+    pub fn now_ms(&mut self) -> Result<u64, Halt> {
+        self.was_refused_time = self.env.clocks_disagree;
+        match self.was_refused_time {
+            true => Err(Halt::abort(AbortCode::Trap, "the clocks disagree")),
+            false => Ok(self.env.wall_ms),
+        }
+    }
+
+    /// If so, the run ends as [`ClocksDisagree`](crate::ExecResult::ClocksDisagree).
+    #[inline]
+    pub(crate) fn was_refused_time(&self) -> bool {
+        self.was_refused_time
     }
 
     #[inline]

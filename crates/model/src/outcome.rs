@@ -51,6 +51,8 @@ pub enum ExecResult {
     },
     /// The procedure of a call under a chosen id could not begin. Nothing was written or recorded.
     NotCallable(NotCallable),
+    /// The call asked for the time in an epoch whose clocks disagree. Nothing was written or recorded.
+    ClocksDisagree,
 }
 
 /// Why a procedure cannot begin. Each reason lies in the catalog, and passes with a later change to that.

@@ -40,6 +40,7 @@ pub struct Slice {
     /// The epoch's [horizon](crate::log::EpochRecord::receipts_since). A slice may have no other news.
     pub receipts_since: LogTime,
     pub wall_ms: u64,
+    pub clocks_disagree: bool,
     /// The configuration that begins with this epoch, if one does. Every partition then has a slice.
     pub config: Option<Arc<Config>>,
     /// The [moves](crate::moves) in whose step this partition has work. That comes before all else.

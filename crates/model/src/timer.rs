@@ -293,7 +293,7 @@ pub(crate) fn handle(
 ) -> Result<Blob, Halt> {
     const MADE_HERE: &str = "only `Entry::handler` makes such calls";
     let timer = Timer::new(module, procedure, &args[0]).expect(MADE_HERE);
-    let now_ms = workspace.surroundings.wall_ms();
+    let now_ms = workspace.surroundings.now_ms()?;
     let tenant = workspace.surroundings.tenant_for_timers();
     let entry = timer.entry_key(tenant, parse_ms(&args[1]).expect(MADE_HERE));
     workspace.set_reserved(&entry, None)?;

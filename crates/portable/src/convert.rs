@@ -54,6 +54,15 @@ impl Entry {
             Kind::Config(_) | Kind::EpochEnd(_) => None,
         }
     }
+
+    /// If so, its time may be wrong by any amount.
+    pub fn clocks_disagree(&self) -> bool {
+        match &self.kind {
+            Some(Kind::Transaction(transaction)) => transaction.clocks_disagree,
+            Some(Kind::ModuleChange(change)) => change.clocks_disagree,
+            _ => false,
+        }
+    }
 }
 
 impl Place {

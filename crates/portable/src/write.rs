@@ -30,6 +30,7 @@ pub struct Ran<'a> {
     pub record: &'a IdempotencyRecord,
     pub is_aborted: bool,
     pub wall_ms: u64,
+    pub clocks_disagree: bool,
     pub time: LogTime,
     /// The version that a call has run.
     pub module: Option<&'a ModuleInfo>,
@@ -88,6 +89,7 @@ pub fn transaction(out: &mut Vec<u8>, ran: &Ran) {
         }
         out.flag(17, ran.is_aborted);
         out.bytes(18, &record.outcome);
+        out.flag(19, ran.clocks_disagree);
     });
 }
 
@@ -171,7 +173,12 @@ fn rows(out: &mut Fields, rows: &[Row], changes: &[Change]) {
 }
 
 /// A deploy or a revision that has created a version.
-pub fn module_change(out: &mut Vec<u8>, position: Position, wall_ms: u64, op: &Op) {
+pub fn module_change(
+    out: &mut Vec<u8>,
+    position: Position,
+    (wall_ms, clocks_disagree): (u64, bool),
+    op: &Op,
+) {
     let (Op::Deploy { name, version, .. } | Op::Revise { name, version, .. }) = op else {
         panic!("only deploys and revisions change the catalog")
     };
@@ -188,6 +195,7 @@ pub fn module_change(out: &mut Vec<u8>, position: Position, wall_ms: u64, op: &O
             Op::Deploy { code, .. } => out.bytes(4, code),
             _ => unreachable!("it changes the catalog"),
         }
+        out.flag(8, clocks_disagree);
     });
 }
 

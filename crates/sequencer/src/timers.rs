@@ -4,7 +4,7 @@
 //! the leader *sweeps* the queue: it asks that replica for the due entries, a page at a time, and submits a transaction
 //! for each through its own gateway. If one aborts, it submits another that postpones the timer.
 //!
-//! Each tenant's entries in a queue are swept apart, and have places of their own.
+//! Each tenant's entries in a queue are swept apart, and have places of their own. Nothing is swept while the clocks disagree.
 //!
 //! A transaction has a few seconds, so that timers which wait for a dead partition soon make way for others. Finding many keys
 //! can take longer, so a few of those that run out of time get a *patient* attempt. The rest are postponed.
@@ -177,7 +177,7 @@ impl Timers {
         while let Some((_, key)) = self.resting.pop_front_if(|(until, _)| *until <= context.now) {
             self.busy.remove(&key);
         }
-        let until_ms = chain.head().wall_ms;
+        let (until_ms, has_time) = (chain.head().wall_ms, !chain.head().clocks_disagree);
         self.queues.retain(|_, it| {
             it.first_ms.is_some()
                 || it.after.is_some()
@@ -185,7 +185,8 @@ impl Timers {
                 || context.now < it.ask_from
         });
         for (&(number, tenant), queue) in &mut self.queues {
-            if queue.first_ms.is_some_and(|first_ms| first_ms <= until_ms)
+            if has_time
+                && queue.first_ms.is_some_and(|first_ms| first_ms <= until_ms)
                 && queue.unanswered < MAX_UNANSWERED
                 && context.is_due(queue.ask_from)
             {

@@ -259,6 +259,7 @@ fn count(run: &Run, tally: &mut Tally) {
         ExecResult::IdReused { .. } => tally.saw(Seen::IdReused),
         ExecResult::NotCallable(_) => tally.saw(Seen::CallDisabled),
         ExecResult::DateAhead => tally.saw(Seen::DateAhead),
+        ExecResult::ClocksDisagree => tally.saw(Seen::ClocksDisagreed),
         ExecResult::WindowEnded => tally.saw(Seen::WindowEnded),
         ExecResult::NeverRan => tally.saw(Seen::NeverRan),
         ExecResult::Evicted => unreachable!("the oracle forgets nothing"),

@@ -248,7 +248,8 @@ impl Oracle {
                         key: self.settings.hash_key,
                         receipts_since: record.receipts_since,
                     };
-                    let env = Env { position, wall_ms: record.wall_ms, seed };
+                    let EpochRecord { wall_ms, clocks_disagree, .. } = *record;
+                    let env = Env { position, wall_ms, clocks_disagree, seed };
                     self.run(&txn, env, record, time > *deadline || is_misplaced || is_revoked)
                 }
             };

@@ -214,7 +214,7 @@ fn fill(rows: &mut Workspace, prefix: &[u8], count: u64, bytes: u64) -> Result<u
 /// Stores the time, and writes a key that a roll chooses, on any partition. Reconnaissance rolls
 /// otherwise, so the call gets there only if all its runs in the order roll the same.
 fn gamble(rows: &mut Workspace, clock: &[u8], prizes: &[u8], tags: u64) -> Result<u64, Halt> {
-    let now = rows.surroundings.wall_ms() as i64;
+    let now = rows.surroundings.now_ms()? as i64;
     let before = rows.get_number(clock)?.unwrap_or(0);
     rows.set(clock, Some(now.max(before).to_string().into()))?;
     let [tag, prize] = [tags, 1 << 20].map(|bound| rows.surroundings.roll() % bound);
@@ -240,7 +240,7 @@ fn take(rows: &mut Workspace, range: KeyRange) -> Result<u64, Halt> {
 /// Sets a timer, or without a delay cancels it. The key `alarm` says when it is due.
 fn arm(rows: &mut Workspace, alarm: &[u8], delay_ms: Option<u64>) -> Result<u64, Halt> {
     let timer = Timer::new(MODULE.as_bytes(), b"ring", alarm).expect("these are names");
-    let due_ms = delay_ms.map(|delay_ms| rows.surroundings.wall_ms() + delay_ms);
+    let due_ms = delay_ms.map(|delay_ms| Ok(rows.surroundings.now_ms()? + delay_ms)).transpose()?;
     rows.set(alarm, due_ms.map(|it| it.to_string().into()))?;
     match due_ms {
         Some(due_ms) => timer.set(due_ms, rows).map(|()| due_ms),
@@ -250,7 +250,7 @@ fn arm(rows: &mut Workspace, alarm: &[u8], delay_ms: Option<u64>) -> Result<u64,
 
 /// What a timer calls. Depending on its time, it aborts at first, or sets itself again.
 fn ring(rows: &mut Workspace, alarm: &[u8]) -> Result<u64, Halt> {
-    let now_ms = rows.surroundings.wall_ms() as i64;
+    let now_ms = rows.surroundings.now_ms()? as i64;
     let Some(due_ms) = rows.get_number(alarm)?.filter(|&due_ms| due_ms <= now_ms) else {
         return Err(Halt::abort(AbortCode::Rejected, MISFIRED));
     };

@@ -44,6 +44,7 @@ pub enum Seen {
     TokensAdopted,
     RequestLayUnread,
     WallClockStepped,
+    ClocksDisagreed,
 
     AnswerChecked,
     ExecResultChecked,

@@ -40,8 +40,7 @@ pub struct World {
     agenda: BinaryHeap<Scheduled>,
     scheduled: u64,
     pub(crate) healed: bool,
-    /// By zone: how far its machines' wall clocks are ahead.
-    pub(crate) wall_errors_ms: [i64; Zone::ALL.len()],
+    pub(crate) wall_clocks: crate::wall_clock::WallClocks,
     /// Whether a replica may have lent a rotten row, so that its loan differs from its siblings'.
     pub(crate) has_lent_rot: bool,
     /// The fingerprint of every other loan, and with `false` of every return: without a page's ended
@@ -165,7 +164,7 @@ impl World {
             agenda: BinaryHeap::new(),
             scheduled: 0,
             healed: false,
-            wall_errors_ms: Default::default(),
+            wall_clocks: Default::default(),
             has_lent_rot: false,
             row_sets: Default::default(),
             watermarks: vec![Watermark::default(); topology.partitions.into()],

@@ -1,7 +1,7 @@
 """While one sequencer is down, the epoch leader's fast clock makes a timer run early.
 
-The machine's wall clock and its monotonic clock both gain, as they do with a faulty oscillator. One
-wrong clock should be ignored, even while another machine is down.
+The machine's wall clock and its monotonic clock both gain, as they do with a faulty oscillator. The
+timer should wait, and run once the dead sequencer is back.
 CONTROL=1 leaves the third sequencer running.
 """
 
@@ -38,14 +38,16 @@ cluster = Clocked()
 assert word(cluster.send("PUT", "/v1/modules/m", STEPS_MODULE)) == "committed"
 time.sleep(3)
 leader = re.search(r"led by (seq-0-\d)", cluster.command("status", text=True).stdout)[1]
-if not CONTROL:
-    cluster.kill(next(name for name in cluster.sequencers if name != leader))
+dead = [] if CONTROL else [next(name for name in cluster.sequencers if name != leader)]
+cluster.kill(*dead)
 began = time.time()
 steps = arguments([("timer", "mark", "{a}/rang", str(int((began + DELAY_S) * 1000)))])
 answer = cluster.send("POST", "/v1/call", {"procedure": "m.run", "args": steps}, leader)
 assert word(answer) == "committed"
 while not cluster.send("POST", "/v1/read", {"keys": ["{a}/rang"]}, leader).get("rows"):
     assert time.time() < began + 2 * DELAY_S
+    if dead and time.time() > began + DELAY_S:
+        cluster.start(dead.pop())
     gained = GAIN * (time.time() - began)
     files[leader, "CLOCK_AHEAD"][:] = struct.pack("q", int(gained * 1e9))
     files[leader, "CLOCK_SHIFT"][:] = struct.pack("q", int(gained))

@@ -1,6 +1,6 @@
 """After clocks were behind for a minute, `restore --at TIME` has a deletion from after that time.
 
-While they are behind, the cluster's time goes at nine tenths of its pace. So that time was wrong,
+While they are behind, the cluster's time does not keep its pace. So that time was wrong,
 though the clocks take their step back. It needs `cc`.
 CONTROL=1 leaves the clocks alone. CASE=stay never sets them right, and the time is refused.
 """

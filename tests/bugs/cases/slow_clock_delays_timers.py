@@ -1,8 +1,8 @@
-"""While one sequencer is down, a follower's slow clock makes `now()` and timers late.
+"""While one sequencer is down, a follower's slow clock makes `now()` late.
 
 The machine's wall clock and its monotonic clock both lose, as they do with a faulty oscillator. The
-epoch leader's clocks are right. One wrong clock should be ignored, even while another machine
-is down. CONTROL=1 leaves the third sequencer running.
+epoch leader's clocks are right. A call should be refused a time that is over 5 s late, and a timer
+should run once the dead sequencer is back. CONTROL=1 leaves the third sequencer running.
 """
 
 import mmap
@@ -12,10 +12,10 @@ import struct
 import subprocess
 import time
 
-from common import CONTROL, HERE, SRC, Cluster, conclude, scratch, word
+from common import CONTROL, HERE, SRC, Cluster, conclude, scratch, until, word
 from steps_module import STEPS_MODULE, arguments
 
-LOSS, DELAY_S = 0.4, 15
+LOSS, DELAY_S = 0.4, 25
 folder, files = scratch(), {}
 for source in (f"{HERE}/fast_clock.c", f"{SRC}/tests/promises/clock/shift.c"):
     library = f"{folder}/{os.path.basename(source)}.so"
@@ -45,12 +45,24 @@ began = time.time()
 steps = arguments([("timer", "mark", "{a}/rang", str(int((began + DELAY_S) * 1000)))])
 answer = cluster.send("POST", "/v1/call", {"procedure": "m.run", "args": steps}, leader)
 assert word(answer) == "committed"
-while not cluster.send("POST", "/v1/read", {"keys": ["{a}/rang"]}, leader).get("rows"):
-    assert time.time() < began + 3 * DELAY_S
-    lost = LOSS * (time.time() - began)
+
+
+def rows(key):
+    return cluster.send("POST", "/v1/read", {"keys": [key]}, leader).get("rows")
+
+
+lag_s = 0.0
+while (sent := time.time()) < began + DELAY_S:
+    lost = LOSS * (sent - began)
     files[slow, "CLOCK_AHEAD"][:] = struct.pack("q", -int(lost * 1e9))
     files[slow, "CLOCK_SHIFT"][:] = struct.pack("q", -int(lost))
+    answer = cluster.send("POST", "/v1/call", {"procedure": "m.mark", "args": ["{a}/now"]}, leader)
+    if word(answer) == "committed":
+        lag_s = max(lag_s, sent - int(rows("{a}/now")[0]["value"]) / 1000)
     time.sleep(0.02)
-took = time.time() - began
 assert cluster.send("GET", "/v1/status", node=leader)["epoch_leader"]
-conclude(took > DELAY_S + 3, f"a timer of {DELAY_S} s ran after {took:.1f} s")
+if not CONTROL:
+    cluster.start(third)
+assert until(lambda: rows("{a}/rang"), 30), "the timer does not run beside two right clocks"
+# The leader's own reading is up to two broadcasts old.
+conclude(lag_s > 5.5, f"now() was up to {lag_s:.1f} s late")

@@ -1,8 +1,8 @@
 """With one sequencer down, a clock that missed an outage keeps `now()` late by that outage.
 
 seq-0-2 is dead. seq-0-1 is down for 20 s, and comes back with its clock where it stood, as a
-machine does that has no battery and saves its time, or one that was suspended. One wrong clock
-should be ignored, even while another machine is down. CONTROL=1 leaves the clock right.
+machine does that has no battery and saves its time, or one that was suspended. `now()` should
+be refused until seq-0-2 is back, and then be right. CONTROL=1 leaves the clock right.
 """
 
 import os
@@ -32,8 +32,11 @@ def rows(key):
 
 
 def lag_s():
-    assert until(lambda: call("m.mark", ["{a}/now"]) == "committed", 30)
-    return time.time() - int(rows("{a}/now")[0]["value"]) / 1000
+    """0 if the call is refused the time."""
+    answers = {"committed", "refused:clocks_disagree"}
+    answer = until(lambda: answers & {call("m.mark", ["{a}/now"])}, 30)
+    assert answer
+    return time.time() - int(rows("{a}/now")[0]["value"]) / 1000 if "committed" in answer else 0
 
 
 cluster.kill("seq-0-2")
@@ -52,8 +55,10 @@ first = lag_s()
 time.sleep(12)
 last = lag_s()
 say(cluster.command("status", text=True).stdout)
+cluster.start("seq-0-2")
+assert until(lambda: rows("{a}/rang"), 30), "the timer does not run beside two right clocks"
+assert call("m.mark", ["{a}/now"]) == "committed" and abs(lag_s()) < 2
 conclude(
-    abs(last) > 5,
-    f"now() is {first:.1f} s behind after the outage, and {last:.1f} s behind 12 s later. A timer "
-    f"that was due {time.time() - due:.0f} s ago has {'run' if rows('{a}/rang') else 'not run'}",
+    max(abs(first), abs(last)) > 5,
+    f"now() is {first:.1f} s behind after the outage, and {last:.1f} s behind 12 s later",
 )

@@ -33,6 +33,7 @@ UNRETRIED_CODES = {
     "unknown_procedure",
     "procedure_disabled",
     "invalid_module",
+    "clocks_disagree",
 }
 
 

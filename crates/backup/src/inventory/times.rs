@@ -1,7 +1,7 @@
 //! Translates between epochs and the times that transactions saw.
 //!
 //! Only some epochs tell their time: through a transaction, or through the name or the progress of what ends there.
-//! Time never goes back, so each of those bounds all the others.
+//! Unless time [was set back](Inventory::was_set_back_past), each of those bounds all the others.
 
 use std::ops::RangeInclusive;
 
@@ -169,6 +169,11 @@ impl Inventory {
             }
         }
         Ok(wall_ms)
+    }
+
+    /// Whether an operator has taken this time back, or a later one, so that times no longer follow the order.
+    pub fn was_set_back_past(&self, wall_ms: u64) -> bool {
+        self.progress.values().any(|it| wall_ms < it.set_back_from_ms)
     }
 
     /// One that covers this time, if two replicas of a partition have recorded such. One wrong clock proves nothing.

@@ -26,6 +26,8 @@ pub struct Logs {
     /// All in slot 0.
     pub module_changes: Sorter,
     pub wall_ms: u64,
+    /// The last epoch that changed the database, and whether the clocks disagreed in it.
+    pub last_change: (Epoch, bool),
     pub receipts_since_ms: u64,
     ends: BTreeMap<PartitionId, Ends>,
 }
@@ -84,7 +86,16 @@ impl Logs {
             |eighths| Sorter::new(means.memory_bytes / means.threads / 8 * eighths, &means.folder);
         let [changes, receipts, records, module_changes] = [5, 1, 1, 1].map(sorter);
         let (changes, ends) = (Changes::new(changes), BTreeMap::new());
-        Logs { changes, receipts, records, module_changes, wall_ms: 0, receipts_since_ms: 0, ends }
+        Logs {
+            changes,
+            receipts,
+            records,
+            module_changes,
+            wall_ms: 0,
+            last_change: Default::default(),
+            receipts_since_ms: 0,
+            ends,
+        }
     }
 
     fn absorb(&mut self, other: Logs) {
@@ -93,6 +104,7 @@ impl Logs {
         self.records.absorb(other.records);
         self.module_changes.absorb(other.module_changes);
         self.wall_ms = self.wall_ms.max(other.wall_ms);
+        self.last_change = self.last_change.max(other.last_change);
         self.receipts_since_ms = self.receipts_since_ms.max(other.receipts_since_ms);
         other.ends.into_iter().for_each(|(partition, ends)| self.note(partition, ends));
     }
@@ -116,7 +128,10 @@ impl Logs {
 
     fn add(&mut self, partition: PartitionId, entry: &Entry, scope: Scope) -> Result<()> {
         let (position, epoch) = (entry.position(), Epoch(entry.epoch));
-        self.wall_ms = self.wall_ms.max(entry.wall_ms().unwrap_or_default());
+        if let Some(wall_ms) = entry.wall_ms() {
+            self.wall_ms = self.wall_ms.max(wall_ms);
+            self.last_change = self.last_change.max((epoch, entry.clocks_disagree()));
+        }
         match &entry.kind {
             Some(Kind::Transaction(transaction)) => {
                 self.changes.add(entry, |slot| scope.needs(slot, epoch))?;

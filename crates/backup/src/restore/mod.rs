@@ -106,6 +106,11 @@ impl<'a> Replay<'a> {
         self.plan.bases.iter().map(|base| base.name.wall_ms).fold(self.logs.wall_ms, u64::max)
     }
 
+    /// Whether the last transaction ran while the clocks disagreed, and so perhaps long after the time that it bears.
+    pub fn ends_at_unagreed_time(&self) -> bool {
+        self.logs.last_change.1
+    }
+
     /// Receipts that were made before this had expired by the epoch.
     pub fn receipts_since(&self) -> LogTime {
         let of_bases = self.plan.bases.iter().map(|base| base.head.receipts_since_ms);

@@ -72,6 +72,9 @@ impl Upload {
         }
         let (standing, mut before) = (self.standing.get(), self.progress.borrow().clone());
         let (from, present) = (Place::to_model(before.through), standing.admitted.next().start());
+        if from.epoch <= standing.time_set.back_in {
+            before.set_back_from_ms = standing.time_set.back_from_ms;
+        }
         let goal = present.min(self.follow_settings(&mut before).await?);
         // A first base need not wait for a long backlog, since no restore can begin before it.
         if standing.time >= (LogTime { millis: before.log_time_ms }) + tuning.gap_timeout

@@ -1,7 +1,7 @@
 //! Records the stretches in which the cluster's time and this machine's clock disagreed, as *leads* of either.
 //!
-//! That time never goes back, so it stays ahead for hours after most clocks have been. And it stays behind for minutes
-//! after they have been stepped forward. Transactions then bear other times than they ran at. Every replica records what
+//! That time stays ahead after most sequencers' clocks have been, until an operator sets it back. And it is behind while
+//! they are. Transactions then bear other times than they ran at. Every replica records what
 //! it sees, and a restore believes two of one partition.
 //!
 //! The cluster's lead shows only once the clocks have been set right. It is taken to have begun with the last *leap* that is large

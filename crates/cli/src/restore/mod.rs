@@ -99,6 +99,8 @@ struct Job {
     cluster_path: PathBuf,
     /// Otherwise there are no other hosts, and the cluster file is yet to be written.
     is_one_of_many: bool,
+    /// Whether a time has chosen the epoch.
+    is_by_time: bool,
     folders: Folders,
     means: Means,
 }
@@ -205,7 +207,9 @@ async fn prepare(args: &Args) -> Result<Job> {
         ensure!(is_chosen, "{dispute}. `--at {}` restores that one", plan.epoch);
         note(dispute);
     }
+    let mut is_by_time = false;
     if let (Some(When::WallMs(wall_ms)), None) = (args.at, &deed) {
+        is_by_time = true;
         check_time(&mut inventory, wall_ms, plan.epoch).await?;
     }
     let settings = plan.settings().await?;
@@ -232,6 +236,7 @@ async fn prepare(args: &Args) -> Result<Job> {
         cluster,
         cluster_path,
         is_one_of_many: args.host.is_some(),
+        is_by_time,
         folders,
         means,
     })
@@ -239,6 +244,12 @@ async fn prepare(args: &Args) -> Result<Job> {
 
 /// It fails if a clock showed this time in another epoch than the cluster did.
 async fn check_time(inventory: &mut Inventory, wall_ms: u64, epoch: Epoch) -> Result<()> {
+    ensure!(
+        !inventory.was_set_back_past(wall_ms),
+        "the cluster's time was set back during this backup. {}. `lockstep changes` and `lockstep explain` give \
+         a transaction's epoch",
+        asked_for(epoch)
+    );
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let (lead, last_ms) = (inventory.lead_at(wall_ms).await?, inventory.last_wall_ms());
     let by_clocks = match lead {
@@ -251,9 +262,16 @@ async fn check_time(inventory: &mut Inventory, wall_ms: u64, epoch: Epoch) -> Re
     };
     bail!(
         "the cluster's time, which had reached {}, differed from its replicas' clocks then, or is ahead of this \
-         machine's clock. So transactions may bear other times than they ran at. By the cluster's time, you \
-         have asked for `--at {epoch}`{by_clocks}",
-        rfc3339(last_ms)
+         machine's clock. {}{by_clocks}",
+        rfc3339(last_ms),
+        asked_for(epoch)
+    )
+}
+
+fn asked_for(epoch: Epoch) -> String {
+    format!(
+        "So transactions may bear other times than they ran at. By the cluster's time, you have asked for \
+         `--at {epoch}`"
     )
 }
 
@@ -299,6 +317,7 @@ impl Job {
             ref cluster,
             ref cluster_path,
             is_one_of_many,
+            is_by_time,
             mut folders,
             ref means,
         } = self;
@@ -307,6 +326,11 @@ impl Job {
         let is_wanted = |slot| partitions.contains(&placement.partition_of_slot(slot));
         let mut replay =
             Replay::begin(plan, deed.charter.genesis.time, is_wanted, &cluster.settings(), means)?;
+        ensure!(
+            !(is_by_time && replay.ends_at_unagreed_time()),
+            "the cluster's time differed from its replicas' clocks or its sequencers' then. {}",
+            asked_for(plan.epoch)
+        );
         if cluster.founding.is_none() {
             deed.complete(replay.wall_ms(), cluster.topology());
             deed.omissions.receipts_before = replay.receipts_since();

@@ -7,7 +7,8 @@ use std::{
 
 use bytes::Bytes;
 use lockstep_model::{
-    Amount, Blob, Change, Config, Epoch, ExecResult, LogTime, Position, Row, StateHash, Workspace,
+    Amount, Blob, Change, Config, Env, Epoch, ExecResult, LogTime, Position, Row, StateHash,
+    Workspace,
     catalog::Catalog,
     prefetch::prefetch,
     slice::Slice,
@@ -167,14 +168,15 @@ impl Recorder {
             _ => None,
         };
         let is_aborted = matches!(exec_result, ExecResult::Decided(_, Err(_)));
-        let (wall_ms, seed) =
-            (workspace.surroundings.wall_ms(), workspace.surroundings.used_seed());
+        let Env { wall_ms, clocks_disagree, .. } = *workspace.surroundings.env();
+        let seed = workspace.surroundings.used_seed();
         self.add(record.position.epoch, |out, Scratch { rows, changes, deposits }| {
             let ran = Ran {
                 txn,
                 record,
                 is_aborted,
                 wall_ms,
+                clocks_disagree,
                 time,
                 module,
                 seed,
@@ -190,9 +192,9 @@ impl Recorder {
     }
 
     /// Records a deploy or a revision that has created a version.
-    pub fn changed_catalog(&mut self, position: Position, wall_ms: u64, op: &Op) {
+    pub fn changed_catalog(&mut self, position: Position, time: (u64, bool), op: &Op) {
         if self.records_catalog {
-            self.add(position.epoch, |out, _| write::module_change(out, position, wall_ms, op));
+            self.add(position.epoch, |out, _| write::module_change(out, position, time, op));
         }
     }
 

@@ -76,7 +76,10 @@ impl Running {
         Standing {
             admitted: self.admitted(),
             time: self.scheduler.time(),
-            wall_ms: recording.wall_ms.max(self.wall_time.by(self.admitted())),
+            wall_ms: recording
+                .wall_ms
+                .max(self.wall_time.within(config.time_set.back_in..=self.admitted())),
+            time_set: config.time_set,
             branch: self.branch_for_readers(),
             recorded_since: recording.start,
             unconfigured_from: self.scheduler.recorder().unconfigured_from,

@@ -1,11 +1,13 @@
 //! The wall time of epochs in which the partition has no work. A backup needs it to say which times it can restore.
 
+use std::ops::RangeInclusive;
+
 use lockstep_model::Epoch;
 
 #[derive(Default)]
 pub struct WallTime {
     /// Of an epoch that has been admitted.
-    reached_ms: u64,
+    reached: (Epoch, u64),
     /// It is kept until its epoch has been admitted, so a replica that lags still gets on.
     next: (Epoch, u64),
 }
@@ -13,11 +15,13 @@ pub struct WallTime {
 impl WallTime {
     pub fn hear(&mut self, epoch: Epoch, wall_ms: u64, admitted: Epoch) {
         if self.next.0 <= admitted {
-            *self = WallTime { reached_ms: self.by(admitted), next: (epoch, wall_ms) };
+            *self = WallTime { reached: self.reached.max(self.next), next: (epoch, wall_ms) };
         }
     }
 
-    pub fn by(&self, admitted: Epoch) -> u64 {
-        self.reached_ms.max(if self.next.0 <= admitted { self.next.1 } else { 0 })
+    /// The latest that is known of these epochs, or 0.
+    pub fn within(&self, epochs: RangeInclusive<Epoch>) -> u64 {
+        let known = [self.reached, self.next].into_iter().filter(|it| epochs.contains(&it.0));
+        known.max().map_or(0, |(_, wall_ms)| wall_ms)
     }
 }

@@ -41,6 +41,7 @@ pub struct Moment {
     time: LogTime,
     receipts_since: LogTime,
     wall_ms: u64,
+    clocks_disagree: bool,
 }
 
 /// The local transactions of a slice that have yet to be decoded.
@@ -53,8 +54,8 @@ pub struct Locals {
 
 impl Moment {
     pub fn of(slice: &Slice) -> Moment {
-        let Slice { epoch, time, receipts_since, wall_ms, .. } = *slice;
-        Moment { epoch, time, receipts_since, wall_ms }
+        let Slice { epoch, time, receipts_since, wall_ms, clocks_disagree, .. } = *slice;
+        Moment { epoch, time, receipts_since, wall_ms, clocks_disagree }
     }
 
     /// The last of these spares as a task of this slice, or else a new one.
@@ -68,16 +69,21 @@ impl Moment {
             burst.fetch();
         }
         let Some(mut task) = spares.pop() else { return Box::new(self.task(new())) };
-        let Task { epoch, time, receipts_since, wall_ms, duty: _ } = &mut *task;
-        Moment { epoch: *epoch, time: *time, receipts_since: *receipts_since, wall_ms: *wall_ms } =
-            self;
+        let Task { epoch, time, receipts_since, wall_ms, clocks_disagree, duty: _ } = &mut *task;
+        Moment {
+            epoch: *epoch,
+            time: *time,
+            receipts_since: *receipts_since,
+            wall_ms: *wall_ms,
+            clocks_disagree: *clocks_disagree,
+        } = self;
         task
     }
 
     #[cold]
     fn task(self, duty: Duty) -> Task {
-        let Moment { epoch, time, receipts_since, wall_ms } = self;
-        Task { epoch, time, receipts_since, wall_ms, duty }
+        let Moment { epoch, time, receipts_since, wall_ms, clocks_disagree } = self;
+        Task { epoch, time, receipts_since, wall_ms, clocks_disagree, duty }
     }
 }
 

@@ -228,6 +228,7 @@ impl Scheduler {
             epoch,
             time,
             wall_ms: 0,
+            clocks_disagree: false,
             receipts_since: Default::default(),
             duty: Duty::Deposit(sum),
         };

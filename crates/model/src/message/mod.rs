@@ -240,11 +240,11 @@ pub enum Order {
     /// From a lane's leader to the origin of a [paced](Handling::Paced) batch: the batch will never be
     /// appended, so its requests can be admitted again, or refused.
     HandedBack(BatchId),
-    /// Goes with each regular status broadcast. From format 18.
+    /// Goes with each regular status broadcast.
     Clock(Clock),
 }
 
-/// A sequencer's monotonic clock, which bounds the pace of log time and shows how old news can be.
+/// A sequencer's clocks. The monotonic one bounds the pace of log time, and shows how old news can be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Clock {
     /// The sender's boot, and its time.
@@ -254,10 +254,16 @@ pub struct Clock {
     pub head: Epoch,
     /// How long ago no epoch after `head` had been announced.
     pub current_ago: Option<Duration>,
+    /// Read after the echoed reading had arrived.
+    pub wall: WallReading,
 }
 
-impl Clock {
-    pub const FORMAT: u32 = 18;
+/// A machine's wall clock, in milliseconds since 1970 in UTC. It may be wrong by any amount.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WallReading {
+    pub ms: u64,
+    /// The same, without any recent step forward.
+    pub steady_ms: u64,
 }
 
 /// Names the contended sets whose keys take turns to travel, by the host of the busiest of them.
@@ -298,8 +304,6 @@ pub struct WantParts {
 pub struct StatusBroadcast {
     pub standing: Standing,
     pub head: Epoch,
-    /// The sender's wall clock, for [`EpochRecord::wall_ms`](crate::log::EpochRecord::wall_ms).
-    pub wall_ms: u64,
     /// The sequencers whose status broadcasts do not reach the sender.
     pub cut_off: Vec<NodeId>,
     /// By lane: the partitions that it feeds do not need the log up to here. The sender passes on

@@ -30,6 +30,7 @@ fn env(secret: &[u8], epoch: u64) -> Env {
     Env {
         position,
         wall_ms: 1_800_000_000_000 + epoch,
+        clocks_disagree: false,
         seed: Seed::Secret { key: HashKey::derive(secret), receipts_since: LogTime::default() },
     }
 }

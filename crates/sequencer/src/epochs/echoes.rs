@@ -63,6 +63,7 @@ impl Echoes {
             echo: self.peers.get(&to).map(|it| it.reading).unwrap_or_default(),
             head,
             current_ago: self.current_at.map(|at| context.now - at),
+            wall: context.wall,
         }
     }
 }
@@ -87,7 +88,13 @@ mod tests {
 
     fn echo(boot: u64, sent: Time, head: u64, ago_s: Option<u64>) -> Clock {
         let current_ago = ago_s.map(Duration::from_secs);
-        Clock { reading: (1, at(7)), echo: (boot, sent), head: Epoch(head), current_ago }
+        Clock {
+            reading: (1, at(7)),
+            echo: (boot, sent),
+            head: Epoch(head),
+            current_ago,
+            wall: Default::default(),
+        }
     }
 
     #[test]

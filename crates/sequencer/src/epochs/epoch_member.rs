@@ -25,15 +25,12 @@ use lockstep_model::{
     ConfigChange, Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Time, Zone,
     era::LaneStage,
     log::{Cut, EpochRecord, SealedRecord},
-    message::{Clock, Order},
+    message::Order,
     moves::Wishes,
     store::{EntryId, LogId, StoredLog},
 };
 
-use super::{
-    Chain, clock_rate::ClockRate, conductor::Conductor, wall_clocks::WallClocks,
-    wall_rate::WallRate,
-};
+use super::{Chain, clock_rate::ClockRate, conductor::Conductor, wall_clocks::WallClocks};
 use crate::{
     context::Context,
     path::{Announcement, Pacer, Urgency},
@@ -57,7 +54,6 @@ pub struct EpochMember {
     config_change: Option<ConfigChange>,
     pub wall_clocks: WallClocks,
     pub clock_rate: ClockRate,
-    pub wall_rate: WallRate,
     leader_state: Option<LeaderState>,
     /// The truncation point that the log has been trimmed to.
     trimmed: Epoch,
@@ -90,8 +86,7 @@ impl EpochMember {
         members.contains(&context.me).then(|| EpochMember {
             config_change: None,
             clock_rate: ClockRate::new(&members, &context.settings),
-            wall_rate: WallRate::new(&members),
-            wall_clocks: WallClocks::new(&members, context.now),
+            wall_clocks: WallClocks::new(&members),
             group: Group::new(LogId::Epochs, members, 0, stored, context),
             committed: vec![Cut::default(); lanes],
             held: vec![EntryId::default(); lanes],
@@ -343,12 +338,14 @@ impl EpochMember {
         // Log time advances by what has elapsed here, so leaders' clocks need not agree. It counts
         // whole milliseconds, and the remainder stays in `clock` for the next epoch.
         let elapsed = Duration::from_millis((now - leader_state.clock).as_millis() as u64);
-        let step = match context.format >= Clock::FORMAT {
-            true => elapsed.min(self.clock_rate.max_step()),
-            false => self.wall_rate.correct(leader_state.clock, elapsed),
-        };
-        let step = step.min(tuning.max_time_step);
-        let Some(wall_ms) = self.wall_clocks.agreed_ms(last, step, context) else { return };
+        let step = elapsed.min(self.clock_rate.max_step()).min(tuning.max_time_step);
+        let Some(clocks) = self.wall_clocks.recent(context) else { return };
+        let mut wall_ms = clocks.time_after(last.wall_ms);
+        if self.config_change.as_ref().is_some_and(|it| it.config.sets_time())
+            && !clocks.agree_with(wall_ms)
+        {
+            wall_ms = clocks.own_time().unwrap_or(wall_ms);
+        }
         self.clock_rate.note_step(step);
         let time = last.time + step;
         // Gateways take receipts for permanent until there is a horizon. So the first horizon passes no
@@ -367,6 +364,7 @@ impl EpochMember {
             time,
             receipts_since: horizon.max(last.receipts_since),
             wall_ms,
+            clocks_disagree: !clocks.agree_with(wall_ms),
             config_version: last.config_version + u32::from(self.config_change.is_some()),
             config_change: self.config_change.take(),
             restated_config: trimmed_to
@@ -397,6 +395,10 @@ impl EpochMember {
             let config = Arc::make_mut(&mut change.config);
             config.list_branches(&record.branches, &context.settings.genesis);
             config.receipt_retention_s = config.receipt_retention_s_under(&context.settings);
+            if record.wall_ms < last.wall_ms {
+                config.time_set.back_in = record.epoch;
+                config.time_set.back_from_ms = config.time_set.back_from_ms.max(last.wall_ms);
+            }
         }
         record.forget_branches(self.oldest_watermark);
         for ((lane, zone), nonce) in self.fences.drain(..) {

@@ -16,10 +16,10 @@ mod echoes;
 mod epoch_member;
 mod steady_clock;
 mod wall_clocks;
-mod wall_rate;
 
 pub use chain::Chain;
 pub use config_changes::{CONFIG_CHANGE_TIMEOUT, ConfigAnswer, ConfigChanges};
 pub use echoes::Echoes;
 pub use epoch_member::EpochMember;
-pub use steady_clock::{MAX_STEP_MS, SteadyClock};
+pub use steady_clock::SteadyClock;
+pub use wall_clocks::TOLERANCE_MS;

@@ -1,18 +1,21 @@
 //! One machine's wall clock, without its sudden steps forward.
 //!
 //! Machines share a time source, so a majority does not outvote its mistakes. And the time that procedures
-//! see never goes back, so a step forward would fire timers early and could not be undone. A machine's
+//! see fires timers, so a step forward could not be undone. A machine's
 //! uptime does not step, though. The wall clock minus the uptime is the machine's *boot time*, which moves
 //! only when the clock is set. A much later boot time is trusted only once it has lasted for minutes, and
-//! until then the time goes on from the earlier one.
+//! until then the steady clock goes on from the earlier one. An epoch's time never passes most steady clocks.
 //!
 //! A machine that has just booted trusts no time yet. If most members' clocks are far behind its own, it treats
 //! the difference as such a step. So machines that reboot one by one with wrong clocks do not move the time.
+//! A boot time that puts the present far behind the log is plainly wrong, and is forgotten as by a reboot.
 //!
 //! Invariant: the result is never later than the wall clock, so a wrong uptime can only hold it back.
 
+use lockstep_model::message::WallReading;
+
 /// A smaller step is followed at once.
-pub const MAX_STEP_MS: u64 = 5_000;
+const MAX_STEP_MS: u64 = super::TOLERANCE_MS;
 /// A larger one is followed once it has lasted for a whole window.
 const WINDOW_MS: i64 = 300_000;
 
@@ -20,8 +23,7 @@ const WINDOW_MS: i64 = 300_000;
 pub struct SteadyClock {
     /// The trusted boot time. A driver keeps it across restarts, until the machine reboots.
     pub boot_ms: Option<i64>,
-    /// The last reading, as the machine gave it.
-    pub wall_ms: u64,
+    logged_ms: i64,
     uptime_ms: i64,
     window: Option<Window>,
     /// Whether `boot_ms` rests only on the first readings after a boot, and the log has yet to bear it out.
@@ -37,8 +39,7 @@ struct Window {
 
 impl SteadyClock {
     /// `logged_ms` is the newest epoch's time. A step up to there can do no more harm.
-    pub(crate) fn read(&mut self, wall_ms: u64, uptime_ms: u64, logged_ms: u64) -> u64 {
-        self.wall_ms = wall_ms;
+    pub(crate) fn read(&mut self, wall_ms: u64, uptime_ms: u64, logged_ms: u64) -> WallReading {
         let [wall_ms, uptime_ms, logged_ms] =
             [wall_ms, uptime_ms, logged_ms].map(|ms| ms.min(1 << 60) as i64);
         let read_ms = wall_ms - uptime_ms;
@@ -46,8 +47,13 @@ impl SteadyClock {
         // The two clocks may have drifted apart while the process was paused.
         let drift_ms = self.window.as_ref().map_or(0, |_| (uptime_ms - self.uptime_ms) / 4);
 
+        self.boot_ms.take_if(|it| *it + uptime_ms + (MAX_STEP_MS as i64) < logged_ms);
         self.is_new |= self.boot_ms.is_none();
         let mut boot_ms = self.boot_ms.unwrap_or(read_ms);
+        // An operator has set the time back, so to return to the old one is a step.
+        if logged_ms < std::mem::replace(&mut self.logged_ms, logged_ms) {
+            (boot_ms, self.window) = (boot_ms.min(read_ms), None);
+        }
         let window = self.window.get_or_insert_with(fresh);
         window.earliest_ms = window.earliest_ms.min(read_ms);
         window.latest_ms = window.latest_ms.max(read_ms);
@@ -60,7 +66,10 @@ impl SteadyClock {
         }
         (self.boot_ms, self.uptime_ms) = (Some(boot_ms), uptime_ms);
         self.is_new &= boot_ms + uptime_ms > logged_ms + MAX_STEP_MS as i64;
-        (boot_ms + uptime_ms).clamp(0, wall_ms) as u64
+        WallReading {
+            ms: wall_ms as u64,
+            steady_ms: (boot_ms + uptime_ms).clamp(0, wall_ms) as u64,
+        }
     }
 
     pub(crate) fn is_new(&self) -> bool {
@@ -89,7 +98,7 @@ mod tests {
         Vec::from_iter((0..seconds).map(|second| {
             let truth = NOON + 1000 * second;
             let wall_ms = truth.saturating_add_signed(error_ms(second));
-            clock.read(wall_ms, 1000 * second, 0) as i64 - truth as i64
+            clock.read(wall_ms, 1000 * second, 0).steady_ms as i64 - truth as i64
         }))
     }
 
@@ -126,7 +135,7 @@ mod tests {
             let mut clock = SteadyClock::default();
             clock.read(later, 0, logged_ms);
             clock.hear_bound(NOON);
-            assert_eq!(clock.read(later + 1, 1, NOON), expected_ms);
+            assert_eq!(clock.read(later + 1, 1, NOON).steady_ms, expected_ms);
         }
     }
 
@@ -134,6 +143,15 @@ mod tests {
     fn a_resumed_machine_follows_its_clock_to_the_logs_time() {
         let (mut clock, later) = (SteadyClock::default(), NOON + HOUR as u64);
         clock.read(NOON, 0, NOON);
-        assert_eq!([clock.read(later, 1, NOON), clock.read(later, 2, later)], [NOON + 1, later]);
+        let readings = [clock.read(later, 1, NOON), clock.read(later, 2, later)];
+        assert_eq!(readings.map(|it| it.steady_ms), [NOON + 1, later]);
+    }
+
+    #[test]
+    fn a_time_that_was_set_back_is_not_trusted_again() {
+        let (mut clock, later) = (SteadyClock::default(), NOON + HOUR as u64);
+        clock.read(later, 0, later);
+        clock.read(NOON, 0, NOON);
+        assert_eq!(clock.read(later, 1, NOON).steady_ms, NOON + 1);
     }
 }

@@ -80,7 +80,10 @@ impl Gateway {
         request.submission.may_be_repeat
             && request.submission_id.is_some()
             && refusal.retryable()
-            && !matches!(refusal, Refusal::DateAhead | Refusal::NotCallable(_))
+            && !matches!(
+                refusal,
+                Refusal::DateAhead | Refusal::NotCallable(_) | Refusal::ClocksDisagree
+            )
             && self.has_room_to_recall(slot, refusal)
     }
 

@@ -135,7 +135,7 @@ impl Recon {
                     module,
                     procedure,
                     args,
-                    wall_ms: context.wall_ms,
+                    wall_ms: context.wall.steady_ms,
                     known,
                     touched,
                     ran_out,

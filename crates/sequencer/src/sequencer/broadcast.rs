@@ -8,8 +8,7 @@
 use lockstep_model::{
     NodeId, codec,
     message::{
-        Clock, DepositRoom, HealthIssue, Order, Reclaims, RoomForDeposits, Standing,
-        StatusBroadcast,
+        DepositRoom, HealthIssue, Order, Reclaims, RoomForDeposits, Standing, StatusBroadcast,
     },
 };
 
@@ -71,7 +70,6 @@ impl Sequencer {
         let broadcast = StatusBroadcast {
             standing: self.standing,
             head: self.chain.head().epoch,
-            wall_ms: self.context.wall_ms,
             cut_off: self.context.detours.cut_off(&self.context),
             releasable: self.releasable.clone(),
             health_issues: self.health_issues.clone(),
@@ -92,7 +90,7 @@ impl Sequencer {
         }
         for node in self.context.topology.sequencers() {
             self.context.send(node, Order::StatusBroadcast(broadcast.clone()));
-            if regular && self.context.format >= Clock::FORMAT {
+            if regular {
                 let clock = self.echoes.clock_for(node, broadcast.head, &self.context);
                 self.context.send(node, Order::Clock(clock));
             }

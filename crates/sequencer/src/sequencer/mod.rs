@@ -18,7 +18,7 @@ use lockstep_model::{
     Config, Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Placement, Settings, Time,
     Topology,
     log::{Batch, EpochRecord},
-    message::{Clock, HealthIssue, Order, Standing},
+    message::{HealthIssue, Order, Standing},
     store::{Fault, LogId, Promises},
 };
 
@@ -155,8 +155,7 @@ impl Sequencer {
 
     /// The driver calls this before each poll, with the milliseconds since 1970 in UTC, and since the machine booted.
     pub fn set_wall_clock(&mut self, wall_ms: u64, uptime_ms: u64) {
-        self.context.wall_ms =
-            self.steady_clock.read(wall_ms, uptime_ms, self.chain.head().wall_ms);
+        self.context.wall = self.steady_clock.read(wall_ms, uptime_ms, self.chain.head().wall_ms);
     }
 
     /// The configuration in force, if epochs are arriving.
@@ -306,12 +305,9 @@ impl Sequencer {
         self.chain.is_in_touch(now)
     }
 
-    /// How long ago this sequencer is known to have had every epoch. Before format 18 nothing proves that, and it is zero.
+    /// How long ago this sequencer is known to have had every epoch.
     pub fn current_ago(&self, now: Time) -> Option<Duration> {
-        match self.context.format < Clock::FORMAT {
-            true => Some(Duration::ZERO),
-            false => self.echoes.current_at().map(|at| now - at),
-        }
+        self.echoes.current_at().map(|at| now - at)
     }
 
     /// What this sequencer knows, for [`recovery::judge`](crate::recovery::judge).
@@ -352,7 +348,6 @@ impl Sequencer {
         self.follow_strides();
         let Sequencer { context, chain, assembler, dispatcher, lane, .. } = self;
         if let Some(config) = chain.config_of(chain.head()) {
-            context.format = config.format;
             if config.placement.version() != context.placement.version() {
                 context.placement = config.placement.clone();
                 self.gateway.follow_placement(context);
@@ -398,12 +393,14 @@ impl Sequencer {
         }
 
         dispatcher.assemble(assembler, chain, context, |assembled, context| {
-            let Assembled { epoch, time, loan_counts, batches, own_batches, .. } = assembled;
+            let Assembled {
+                epoch, time, clocks_disagree, loan_counts, batches, own_batches, ..
+            } = assembled;
             let txns = batches.iter().flat_map(Batch::counts).map(u64::from).sum();
             context.strides.note_assembled(txns, context.placement.topology(), context.now);
             self.router.plan(epoch, &loan_counts, context);
             self.gateway.revoked = assembled.revoked;
-            self.gateway.hear_epoch((epoch, time), own_batches, context);
+            self.gateway.hear_epoch((epoch, time), clocks_disagree, own_batches, context);
             if assembled.changes_catalog {
                 self.gateway.unread_change = Some(epoch);
             }

@@ -229,25 +229,17 @@ impl Sequencer {
             (Order::Clock(clock), epoch_member) => {
                 if let Some(epoch_member) = epoch_member {
                     epoch_member.clock_rate.hear(from, clock.reading.1);
+                    epoch_member.wall_clocks.hear(from, &clock, context);
+                    if self.steady_clock.is_new()
+                        && let Some(clocks) = epoch_member.wall_clocks.recent(context)
+                    {
+                        self.steady_clock.hear_bound(clocks.bound_ms());
+                    }
                 }
                 self.echoes.hear(from, clock, self.chain.head().epoch, context);
             }
             (Order::StatusBroadcast(broadcast), _) => {
                 self.chain.hear_of(from, broadcast.head, context);
-                if let Some(epoch_member) = &mut self.epoch_member {
-                    let seen = self.chain.get(broadcast.head.min(self.chain.head().epoch));
-                    let seen_ms = seen.map_or(0, |it| it.wall_ms);
-                    epoch_member.wall_clocks.hear(from, broadcast.wall_ms, seen_ms, context.now);
-                    // Changes of health are broadcast out of turn.
-                    let interval = context.tuning.sequencer.status.heartbeat_interval
-                        * u32::from(broadcast.health_issues.is_empty());
-                    epoch_member.wall_rate.hear(from, broadcast.wall_ms, interval, context.now);
-                    if self.steady_clock.is_new()
-                        && let Some(bound_ms) = epoch_member.wall_clocks.bound_ms(context)
-                    {
-                        self.steady_clock.hear_bound(bound_ms);
-                    }
-                }
                 context.routes.hear_standing(
                     from_lane,
                     from.zone(),

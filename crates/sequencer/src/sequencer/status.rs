@@ -7,12 +7,15 @@ use lockstep_model::{Time, store::LogId};
 use super::Sequencer;
 use crate::{Status, deputy::Deputy, slowness, stand_in::StandIn};
 
-const MIN_NOTED_CLOCK_ERROR_S: u64 = crate::epochs::MAX_STEP_MS / 1000;
+const MIN_NOTED_CLOCK_ERROR_S: u64 = crate::epochs::TOLERANCE_MS / 1000;
+const CLOCKS_DISAGREE: &str = "the clocks disagree, so calls that read now() are refused and timers wait. Set the \
+     sequencers' clocks right, and start those that are down. If this lasts, run `lockstep set-time`";
 
 impl Sequencer {
     pub fn status(&self, now: Time) -> Status {
         let epoch_group = self.epoch_member.as_ref().map(|epoch_member| &epoch_member.group);
         let stall = self.disk_stall(now);
+        let clocks_disagree = self.chain.head().clocks_disagree && self.chain.is_in_touch(now);
         let impediments = [
             stall.map(|wait| {
                 format!("its disk has stalled: a write has waited {} s", wait.as_secs())
@@ -47,6 +50,7 @@ impl Sequencer {
             pending: self.gateway.pending() as u64,
             throttled: self.gateway.throttled() as u64,
             is_after_stop: self.context.aftermath.lasts(),
+            clocks_disagree,
             busiest_keys: self.gateway.busiest.keys(now),
             contended_sets: self.gateway.contention.sets().to_vec(),
             slow: self.speed.is_slow(now),
@@ -59,6 +63,7 @@ impl Sequencer {
                 .chain(self.missing_entry_note())
                 .chain(self.stand_ins.iter().map(StandIn::note))
                 .chain(self.gateway.throttle_queue.notes())
+                .chain(clocks_disagree.then(|| CLOCKS_DISAGREE.into()))
                 .chain(self.clock_note(now))
                 .chain(self.timers.note(now))
                 .chain(slowness::note(&self.speed, &self.context, now))
@@ -83,7 +88,7 @@ impl Sequencer {
 
     /// One wrong clock does no harm, but an operator should set it right before another goes wrong.
     fn clock_note(&self, now: Time) -> Option<String> {
-        let (own_ms, logged_ms) = (self.steady_clock.wall_ms, self.chain.head().wall_ms);
+        let (own_ms, logged_ms) = (self.context.wall.ms, self.chain.head().wall_ms);
         let seconds = own_ms.abs_diff(logged_ms) / 1000;
         let side = if own_ms > logged_ms { "ahead of" } else { "behind" };
         let is_current = self.chain.is_in_touch(now) && !self.context.must_spare_epochs();
