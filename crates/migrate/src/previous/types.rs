@@ -67,6 +67,7 @@ impl Config {
             branches,
             revoked,
             receipt_retention_s,
+            time_set: Default::default(),
         })
     }
 }
