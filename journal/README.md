@@ -17,6 +17,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [where the time goes](where-the-time-goes.md) | each stage and machine at Kestrel's peak, beside its limit |
 | [thirty machines](thirty-machines.md) | what the fleet showed, and which switches helped |
 | [request ids](request-ids.md) | dated ids and receipts, in place of records that age |
+| [lines of an export](export-lines.md) | carrying receipts and timers without breaking readers |
 | [records on disk](records-on-disk.md) | keeping only an index of dated ids in memory |
 | [eight cores](eight-cores.md) | a profile of even trades at full speed: memory, time slices and many small costs |
 | [what a slow trade waits for](bursts.md) | a trace of the tail on one machine, and spreading checkpoints, merges and discards over time |

@@ -27,3 +27,8 @@ Backups and exports apply the raw change logs, which have the timers' rows.
 Whoever makes such a copy must leave out one prefix.
 
 `feed_copy_keeps_fired_timers.py` is the expected failure.
+
+## Closed in format 19
+
+Timers are now lines of their own kind, and no longer rows: see [what an export holds](../export-lines.md). The script is clear once it skips the lines with an empty key.
+The proof above still holds for a reader that takes every line for a row. Such a copy has one stray entry, under the empty key, which no cluster can have.

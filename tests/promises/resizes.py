@@ -194,7 +194,7 @@ class Cluster:
         done = self.command("export", self.endpoint(), check=False)
         if done.returncode:
             return None
-        rows = [json.loads(line) for line in done.stdout.splitlines()]
+        rows = [row for line in done.stdout.splitlines() if (row := row_of(json.loads(line)))]
         epoch = json.loads(done.stderr.splitlines()[-1])["epoch"]
         return {"epoch": epoch, "rows": rows, "ended_ms": time.time() * 1000}
 
@@ -523,6 +523,16 @@ def outcome_of(attempt):
     answer = attempt["answer"].get("found") if attempt["look_up"] else attempt["answer"]
     if answer and answer["status"] in OUTCOMES:
         return position_of(answer), code_of(answer), answer.get("result", "")
+    return None
+
+
+def row_of(line):
+    """A timer's line gives its row, and a receipt's none."""
+    if line["key"]:
+        return line
+    if line["value"].startswith("timer "):
+        _, length, rest = line["value"].split(" ", 2)
+        return {"key": rest[: int(length)], "value": rest[int(length) + 1 :]}
     return None
 
 

@@ -155,6 +155,9 @@ impl Recorded {
         let abort = self.effect.outcome.as_ref().err().map(|it| it.code);
         Some(match self.call() {
             _ if self.entry.operation.is_none() => "it only listed the modules",
+            _ if matches!(self.entry.operation, Some(Operation::ImportReceipt(_))) => {
+                "it only imported the receipt of a request that ran in another cluster"
+            }
             _ if self.entry.omits_reads => {
                 "it read over 64 KiB, of which only the start is recorded"
             }

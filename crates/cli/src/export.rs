@@ -22,7 +22,8 @@ use crate::{
 /// Print every row at one epoch, while transactions go on
 #[derive(clap::Args)]
 #[command(after_help = "\
-Each line is {\"key\": ..., \"value\": ...}, with {\"base64\": ...} for bytes that are not text. The lines
+Each line is {\"key\": ..., \"value\": ...}, with {\"base64\": ...} for bytes that are not text. A line with
+an empty key is no row: it holds a timer, or the receipt of a chosen id, for `lockstep import`. The lines
 are not sorted. Progress and the summary go to standard error, with --json too. Unless it exits 0, the
 output is incomplete. In a secure cluster, the token needs the role backup or admin.
 
@@ -30,17 +31,21 @@ Examples:
   lockstep export > rows.jsonl
   lockstep export --prefix '{alice}/'")]
 pub struct Args {
-    /// Only the keys that begin with this. It is quickest with a whole {tag}
+    /// Only the keys that begin with this, and no receipts. It is quickest with a whole {tag}
     #[arg(long)]
     prefix: Option<OsString>,
+    /// Leave out timers and receipts. Where such an export is imported, a chosen id runs again
+    #[arg(long)]
+    rows_only: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
-pub async fn run(Args { prefix, connection }: Args) -> anyhow::Result<Exit> {
+pub async fn run(Args { prefix, rows_only, connection }: Args) -> anyhow::Result<Exit> {
     let client = connection.open().await?;
     let export = Arc::new(Export {
         prefix: prefix.unwrap_or_default().into_encoded_bytes(),
+        is_rows_only: rows_only,
         encode: |out, key, value| {
             lockstep_frontend::write_row_json(out, key, value);
             out.push(b'\n');
@@ -50,9 +55,10 @@ pub async fn run(Args { prefix, connection }: Args) -> anyhow::Result<Exit> {
         progress: Progress::default(),
     });
     let progress = &export.progress;
+    let receipts = || progress.receipts.load(Relaxed);
     let amount = || {
         let (rows, bytes) = (progress.rows.load(Relaxed), progress.bytes.load(Relaxed));
-        format!("{} rows, {}", HumanCount(rows), DecimalBytes(bytes))
+        format!("{} rows{}, {}", HumanCount(rows), and_receipts(receipts()), DecimalBytes(bytes))
     };
     let status = || match progress.slots.load(Relaxed) {
         0 => "taking snapshots".into(),
@@ -66,10 +72,16 @@ pub async fn run(Args { prefix, connection }: Args) -> anyhow::Result<Exit> {
         .context("the export is incomplete")?;
     let rows_hash = rows_hash.map(|hash| hash.to_string());
     if connection.json {
-        note(json!({"epoch": epoch, "rows": progress.rows.load(Relaxed), "rows_hash": rows_hash}));
+        let rows = progress.rows.load(Relaxed);
+        note(json!({"epoch": epoch, "rows": rows, "receipts": receipts(), "rows_hash": rows_hash}));
     } else {
         let proof = rows_hash.map(|hash| format!(", checked against the rows hash {hash}"));
         note(format_args!("exported {}, at epoch {epoch}{}", amount(), proof.unwrap_or_default()));
     }
     Ok(Exit::Done)
+}
+
+/// What follows the count of rows in a summary.
+pub fn and_receipts(count: u64) -> String {
+    if count == 0 { String::new() } else { format!(" and {} receipts", HumanCount(count)) }
 }

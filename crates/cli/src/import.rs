@@ -19,6 +19,7 @@ use tokio::task::spawn_blocking;
 use crate::{
     connect::Connection,
     exit::{Exit, PartlyDone},
+    export::and_receipts,
     output::{note, say, with_progress},
 };
 
@@ -26,9 +27,10 @@ use crate::{
 #[derive(clap::Args)]
 #[command(after_help = "\
 Every line is checked before anything is loaded. Each row replaces any with its key, and other rows
-stay. It is not one transaction. If it is interrupted, run it again without --restart: it goes on where
-it stopped, and leaves alone the rows that it has loaded. Once it has finished, running it again
-changes nothing. In a secure cluster, it needs an admin's token.
+stay. An export's receipts come first, and replace none. It is not one transaction. If it is
+interrupted, run it again without --restart: it goes on where it stopped, and leaves alone the rows that
+it has loaded. Once it has finished, running it again changes nothing.
+In a secure cluster, it needs an admin's token.
 
 Examples:
   lockstep import rows.jsonl
@@ -78,7 +80,7 @@ pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyh
         note("there is no header `key,value`, so the first line counts as a row");
     }
 
-    let rows = file.rows;
+    let (rows, receipts) = (file.rows, file.receipts);
     let run = Run::open(client, file, restart).await.context(failed)?;
     if run.was_finished() {
         note(
@@ -88,7 +90,11 @@ pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyh
         note("going on with an unfinished import of these rows");
     }
     let status = || {
-        format!("loading: {} of {} rows", HumanCount(run.rows_done.load(Relaxed)), HumanCount(rows))
+        let (done, all, kind) = match run.receipts_done.load(Relaxed) {
+            done if done < receipts => (done, receipts, "receipts"),
+            _ => (run.rows_done.load(Relaxed), rows, "rows"),
+        };
+        format!("loading: {} of {} {kind}", HumanCount(done), HumanCount(all))
     };
     let loaded = with_progress(status, run.load()).await;
     loaded.context(PartlyDone(if restart {
@@ -97,18 +103,28 @@ pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyh
         "the import is incomplete, and running it again will finish it"
     }))?;
     let skipped = run.rows_skipped.load(Relaxed);
+    let (taken, and_receipts) = (run.receipts_taken.load(Relaxed), and_receipts(receipts));
+    if taken > 0 {
+        note(format_args!(
+            "other requests have used {taken} of the receipts' ids here, so repeats of those get `id_reused`"
+        ));
+    }
     if connection.json {
-        say(json!({"rows": rows, "loaded_earlier": skipped}));
+        let mut summary = json!({"rows": rows, "loaded_earlier": skipped});
+        if receipts > 0 {
+            (summary["receipts"], summary["ids_taken"]) = (receipts.into(), taken.into());
+        }
+        say(summary);
     } else if run.was_finished() {
         say(format_args!("loaded nothing: all {} rows were imported earlier", HumanCount(rows)));
     } else if run.is_resumed {
         say(format_args!(
-            "imported {} rows, {} of them earlier",
+            "imported {} rows, {} of them earlier{and_receipts}",
             HumanCount(rows),
             HumanCount(skipped)
         ));
     } else {
-        say(format_args!("imported {} rows", HumanCount(rows)));
+        say(format_args!("imported {} rows{and_receipts}", HumanCount(rows)));
     }
     Ok(Exit::Done)
 }

@@ -312,8 +312,22 @@ impl Snapshot {
         slots: Range<Slot>,
         cursor: Bytes,
     ) -> Result<api::SnapshotPage, BackupError> {
+        self.read_slots(slots, cursor, false).await
+    }
+
+    /// The first `SlotPage` after the rows. Go on with [`Snapshot::slots`].
+    pub async fn receipts(&self, slots: Range<Slot>) -> Result<api::SnapshotPage, BackupError> {
+        self.read_slots(slots, Bytes::new(), true).await
+    }
+
+    async fn read_slots(
+        &self,
+        slots: Range<Slot>,
+        cursor: Bytes,
+        skips_rows: bool,
+    ) -> Result<api::SnapshotPage, BackupError> {
         let (from, to) = (slots.start.0.into(), slots.end.0.into());
-        self.read(Some(Part::Slots(api::SlotRange { from, to, cursor }))).await
+        self.read(Some(Part::Slots(api::SlotRange { from, to, cursor, skips_rows }))).await
     }
 
     /// The code of one of the head's builds.

@@ -29,6 +29,7 @@ const LOOK_UP: u32 = 10;
 const ROLL_BACK: u32 = 11;
 const DISABLE: u32 = 12;
 const ENABLE: u32 = 13;
+const IMPORT_RECEIPT: u32 = 17;
 
 /// Every partition may be down, and those that are up may own no slots.
 const MAX_AVOIDED: usize = 8;
@@ -91,6 +92,11 @@ impl Request {
 
     pub fn look_up(id: impl AsRef<[u8]>) -> Request {
         Request::new(LOOK_UP, Vec::new()).id(id)
+    }
+
+    /// Leaves a receipt from an export, unless its id has one. It is answered as a repeat of that receipt's request would be.
+    pub fn import_receipt(receipt: Bytes) -> Request {
+        Request::new(IMPORT_RECEIPT, api::ImportReceipt { receipt }.encode_to_vec())
     }
 
     /// Creates exactly this version. [`Client::deploy`](crate::Client::deploy) finds the next one.
@@ -250,6 +256,7 @@ impl Request {
             + if self.id.is_empty() { 0 } else { delimited(self.id.len()) }
             + self.sent_after_ms.map_or(0, |date| encoding::uint64::encoded_len(15, &date))
             + attempt.map_or(0, |it| 1 + delimited(size_of_val(&it)))
+            + usize::from(self.field > 15)
             + delimited(self.body.len());
         open(frame, 1, length);
         if let Some(attempt) = attempt {

@@ -132,12 +132,16 @@ impl<'a> Call<'a> {
     ) -> Result<(api::SnapshotPage, PageRoom), Status> {
         let part = match request.part {
             None => SnapshotPart::Head,
-            Some(Part::Slots(api::SlotRange { from, to, cursor })) => {
+            Some(Part::Slots(api::SlotRange { from, to, cursor, skips_rows })) => {
                 if from > to || to > Slot::COUNT.into() {
                     let message = format!("give slots with 0 <= from <= to <= {}", Slot::COUNT);
                     return Err(Status::invalid_argument(message));
                 }
-                SnapshotPart::Slots(Slot(from as u16)..Slot(to as u16), cursor)
+                let slots = Slot(from as u16)..Slot(to as u16);
+                match skips_rows && cursor.is_empty() {
+                    true => SnapshotPart::receipts(slots),
+                    false => SnapshotPart::Slots(slots, cursor),
+                }
             }
             Some(Part::Build(digest)) => {
                 let wrong_size = |_| Status::invalid_argument("a build's digest has 16 bytes");

@@ -111,7 +111,11 @@ impl Transaction {
                 let kind = DatedId::parse(id).map_or(IdKind::CHOSEN, |it| IdKind::Dated(it.date));
                 (Slot::of_key(id), Digest::of(&[id]), kind)
             }
-            (_, Some(id)) => (slot(id.slot)?, Digest(array(&id.digest)?), IdKind::Anonymous),
+            (_, Some(id)) => {
+                let is_imported = matches!(self.operation, Some(Operation::ImportReceipt(_)));
+                let kind = if is_imported { IdKind::CHOSEN } else { IdKind::Anonymous };
+                (slot(id.slot)?, Digest(array(&id.digest)?), kind)
+            }
             _ => return Err(unknown("an id")),
         };
         let (tenant, outcome) = (Tenant(self.tenant), blob(&self.outcome));
@@ -132,6 +136,7 @@ impl Transaction {
                 mutations: update.mutations.iter().map(Mutation::to_model).collect(),
             },
             Some(Operation::Read(_)) => Op::Read,
+            Some(Operation::ImportReceipt(_)) => Op::ImportReceipt { outcome: blob(&self.outcome) },
             None => Op::ListModules,
         })
     }

@@ -47,12 +47,12 @@ pub fn transaction(out: &mut Vec<u8>, ran: &Ran) {
         out.number(1, ran.wall_ms);
         out.number(2, ran.time.millis);
         match txn.read_write_set.request.map(|request| request.kind) {
-            Some(IdKind::Anonymous) => out.message(4, |out| {
+            Some(IdKind::Dated(_)) => out.message(3, |out| txn.append_id_text(out.0)),
+            _ if let Some(id) = txn.id_text() => out.optional(3, Some(&id)),
+            _ => out.message(4, |out| {
                 out.number(1, record.slot.0.into());
                 out.bytes(2, &record.id.0);
             }),
-            Some(IdKind::Dated(_)) => out.message(3, |out| txn.append_id_text(out.0)),
-            _ => out.optional(3, txn.id_text().as_deref()),
         }
         out.bytes(5, &record.fingerprint);
         out.number(6, record.tenant.0.into());
@@ -90,6 +90,9 @@ pub fn transaction(out: &mut Vec<u8>, ran: &Ran) {
         out.flag(17, ran.is_aborted);
         out.bytes(18, &record.outcome);
         out.flag(19, ran.clocks_disagree);
+        if let Op::ImportReceipt { .. } = txn.op {
+            out.message(20, |_| {});
+        }
     });
 }
 
@@ -110,7 +113,7 @@ fn operation(out: &mut Fields, op: &Op, info: Option<&ModuleInfo>) {
             mutations.iter().for_each(|it| out.message(2, |out| mutation(out, it)));
         }),
         Op::Read => out.message(9, |_| {}),
-        Op::ListModules | Op::ReadModule { .. } => {}
+        Op::ImportReceipt { .. } | Op::ListModules | Op::ReadModule { .. } => {}
         Op::Deploy { .. } | Op::Revise { .. } | Op::LookUp | Op::Recall => {
             unreachable!("these make no record")
         }

@@ -1,6 +1,6 @@
 """A copy made from an export and then the feed keeps the rows of a timer that has fired.
 
-The export has timers' rows, and the feed leaves out their deletion. Imported, such a copy would
+The export had timers as rows, and the feed leaves out their deletion. Imported, such a copy would
 run the timer again. CONTROL=1 exports only after the timer has fired.
 """
 
@@ -18,7 +18,7 @@ deploy_game(cluster)
 def export():
     done = command("export", "--json")
     assert not done.returncode, done.stderr
-    keys = {json.loads(line)["key"] for line in done.stdout.splitlines()}
+    keys = {json.loads(line)["key"] for line in done.stdout.splitlines()} - {""}
     return json.loads(done.stderr.splitlines()[-1])["epoch"], keys
 
 

@@ -49,6 +49,7 @@ def rows(*flags):
     return {
         row["key"]: row["value"]
         for row in map(json.loads, run("export", *flags).stdout.split("\n")[:-1])
+        if row["key"]
     }
 
 

@@ -20,7 +20,8 @@ fn read(saved: &[u8], format: Format) -> anyhow::Result<Rows> {
         rows.push([key.into(), value.into()]);
         Ok(())
     });
-    assert!(again.is_ok() && rows.len() as u64 == checked.rows, "the second pass differs");
+    let lines = checked.rows + checked.receipts;
+    assert!(again.is_ok() && rows.len() as u64 == lines, "the second pass differs");
     Ok(rows)
 }
 

@@ -224,6 +224,7 @@ type Request struct {
 	//	*Request_RollBack
 	//	*Request_Disable
 	//	*Request_Enable
+	//	*Request_ImportReceipt
 	Operation isRequest_Operation `protobuf_oneof:"operation"`
 }
 
@@ -378,6 +379,13 @@ func (x *Request) GetEnable() *ProcedureSwitch {
 	return nil
 }
 
+func (x *Request) GetImportReceipt() *ImportReceipt {
+	if x, ok := x.GetOperation().(*Request_ImportReceipt); ok {
+		return x.ImportReceipt
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -418,6 +426,10 @@ type Request_Enable struct {
 	Enable *ProcedureSwitch `protobuf:"bytes,13,opt,name=enable,proto3,oneof"`
 }
 
+type Request_ImportReceipt struct {
+	ImportReceipt *ImportReceipt `protobuf:"bytes,17,opt,name=import_receipt,json=importReceipt,proto3,oneof"`
+}
+
 func (*Request_Read) isRequest_Operation() {}
 
 func (*Request_Update) isRequest_Operation() {}
@@ -435,6 +447,8 @@ func (*Request_RollBack) isRequest_Operation() {}
 func (*Request_Disable) isRequest_Operation() {}
 
 func (*Request_Enable) isRequest_Operation() {}
+
+func (*Request_ImportReceipt) isRequest_Operation() {}
 
 // Reads keys, prefixes and ranges at one point in the order. A prefix must contain a whole {tag}.
 type Read struct {
@@ -1149,7 +1163,7 @@ func (x *RollBack) GetVersion() uint32 {
 }
 
 // Disables or enables a procedure, by creating a version of its module with the same code. A call of
-// a disabled procedure aborts with `procedure_disabled`.
+// a disabled procedure fails with `procedure_disabled`.
 type ProcedureSwitch struct {
 	state         protoimpl.MessageState
 	sizeCache     protoimpl.SizeCache
@@ -1285,6 +1299,56 @@ func (*LookUp) Descriptor() ([]byte, []int) {
 	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{13}
 }
 
+// Leaves the receipt of an id that ran in another cluster, unless that id has one here. It takes no id, needs an
+// admin's token, and is answered as a repeat of the receipt's request would be. `lockstep import` sends these.
+type ImportReceipt struct {
+	state         protoimpl.MessageState
+	sizeCache     protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+
+	// The bytes that an export's line has in base64.
+	Receipt []byte `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+}
+
+func (x *ImportReceipt) Reset() {
+	*x = ImportReceipt{}
+	if protoimpl.UnsafeEnabled {
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[14]
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		ms.StoreMessageInfo(mi)
+	}
+}
+
+func (x *ImportReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportReceipt) ProtoMessage() {}
+
+func (x *ImportReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[14]
+	if protoimpl.UnsafeEnabled && x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportReceipt.ProtoReflect.Descriptor instead.
+func (*ImportReceipt) Descriptor() ([]byte, []int) {
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ImportReceipt) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 // A place in the one total order: by epoch, then by index.
 type Position struct {
 	state         protoimpl.MessageState
@@ -1298,7 +1362,7 @@ type Position struct {
 func (x *Position) Reset() {
 	*x = Position{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[14]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[15]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -1311,7 +1375,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[14]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[15]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1388,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{14}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Position) GetEpoch() uint64 {
@@ -1377,7 +1441,7 @@ type Answer struct {
 func (x *Answer) Reset() {
 	*x = Answer{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[15]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[16]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -1390,7 +1454,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[15]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[16]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1467,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{15}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Answer) GetSequence() uint64 {
@@ -1510,7 +1574,7 @@ type Reason struct {
 func (x *Reason) Reset() {
 	*x = Reason{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[16]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[17]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -1523,7 +1587,7 @@ func (x *Reason) String() string {
 func (*Reason) ProtoMessage() {}
 
 func (x *Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[16]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[17]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1600,7 @@ func (x *Reason) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reason.ProtoReflect.Descriptor instead.
 func (*Reason) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{16}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reason) GetCode() string {
@@ -1586,7 +1650,7 @@ type Row struct {
 func (x *Row) Reset() {
 	*x = Row{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[17]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[18]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -1599,7 +1663,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[17]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[18]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1676,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{17}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1652,7 +1716,7 @@ type Module struct {
 func (x *Module) Reset() {
 	*x = Module{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[18]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[19]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -1665,7 +1729,7 @@ func (x *Module) String() string {
 func (*Module) ProtoMessage() {}
 
 func (x *Module) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[18]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[19]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1742,7 @@ func (x *Module) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Module.ProtoReflect.Descriptor instead.
 func (*Module) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{18}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Module) GetName() string {
@@ -1751,7 +1815,7 @@ type EarlierCode struct {
 func (x *EarlierCode) Reset() {
 	*x = EarlierCode{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[19]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[20]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -1764,7 +1828,7 @@ func (x *EarlierCode) String() string {
 func (*EarlierCode) ProtoMessage() {}
 
 func (x *EarlierCode) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[19]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[20]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1841,7 @@ func (x *EarlierCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierCode.ProtoReflect.Descriptor instead.
 func (*EarlierCode) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{19}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EarlierCode) GetVersion() uint32 {
@@ -1810,7 +1874,7 @@ type DescribeRequest struct {
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[20]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[21]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -1823,7 +1887,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[20]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[21]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1900,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{20}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{21}
 }
 
 type Cluster struct {
@@ -1867,7 +1931,7 @@ type Cluster struct {
 func (x *Cluster) Reset() {
 	*x = Cluster{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[21]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[22]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -1880,7 +1944,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[21]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[22]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1957,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{21}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Cluster) GetId() string {
@@ -1995,7 +2059,7 @@ type Node struct {
 func (x *Node) Reset() {
 	*x = Node{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[22]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[23]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -2008,7 +2072,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[22]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[23]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2085,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{22}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Node) GetName() string {
@@ -2104,7 +2168,7 @@ type StatusRequest struct {
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[23]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[24]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -2117,7 +2181,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[23]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[24]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2194,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{23}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StatusRequest) GetTimeOnly() bool {
@@ -2214,7 +2278,7 @@ type NodeStatus struct {
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[24]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[25]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -2227,7 +2291,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[24]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[25]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2304,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{24}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2482,7 +2546,7 @@ type StageTimes struct {
 func (x *StageTimes) Reset() {
 	*x = StageTimes{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[25]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[26]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -2495,7 +2559,7 @@ func (x *StageTimes) String() string {
 func (*StageTimes) ProtoMessage() {}
 
 func (x *StageTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[25]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[26]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2572,7 @@ func (x *StageTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTimes.ProtoReflect.Descriptor instead.
 func (*StageTimes) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{25}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StageTimes) GetStages() []string {
@@ -2540,7 +2604,7 @@ type StageGroup struct {
 func (x *StageGroup) Reset() {
 	*x = StageGroup{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[26]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[27]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -2553,7 +2617,7 @@ func (x *StageGroup) String() string {
 func (*StageGroup) ProtoMessage() {}
 
 func (x *StageGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[26]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[27]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2630,7 @@ func (x *StageGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageGroup.ProtoReflect.Descriptor instead.
 func (*StageGroup) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{26}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StageGroup) GetUpToUs() uint64 {
@@ -2611,7 +2675,7 @@ type Load struct {
 func (x *Load) Reset() {
 	*x = Load{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[27]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[28]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -2624,7 +2688,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[27]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[28]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2701,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{27}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Load) GetBusyShare() float64 {
@@ -2689,7 +2753,7 @@ type PastLoad struct {
 func (x *PastLoad) Reset() {
 	*x = PastLoad{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[28]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[29]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -2702,7 +2766,7 @@ func (x *PastLoad) String() string {
 func (*PastLoad) ProtoMessage() {}
 
 func (x *PastLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[28]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[29]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2779,7 @@ func (x *PastLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLoad.ProtoReflect.Descriptor instead.
 func (*PastLoad) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{28}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PastLoad) GetAgeMs() uint64 {
@@ -2747,7 +2811,7 @@ type SlotMove struct {
 func (x *SlotMove) Reset() {
 	*x = SlotMove{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[29]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[30]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -2760,7 +2824,7 @@ func (x *SlotMove) String() string {
 func (*SlotMove) ProtoMessage() {}
 
 func (x *SlotMove) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[29]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[30]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2837,7 @@ func (x *SlotMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotMove.ProtoReflect.Descriptor instead.
 func (*SlotMove) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{29}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SlotMove) GetSource() uint32 {
@@ -2817,7 +2881,7 @@ type WaitRange struct {
 func (x *WaitRange) Reset() {
 	*x = WaitRange{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[30]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[31]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -2830,7 +2894,7 @@ func (x *WaitRange) String() string {
 func (*WaitRange) ProtoMessage() {}
 
 func (x *WaitRange) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[30]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[31]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2907,7 @@ func (x *WaitRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRange.ProtoReflect.Descriptor instead.
 func (*WaitRange) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{30}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WaitRange) GetAboveMs() uint32 {
@@ -2879,7 +2943,7 @@ type BusyKey struct {
 func (x *BusyKey) Reset() {
 	*x = BusyKey{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[31]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[32]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -2892,7 +2956,7 @@ func (x *BusyKey) String() string {
 func (*BusyKey) ProtoMessage() {}
 
 func (x *BusyKey) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[31]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[32]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +2969,7 @@ func (x *BusyKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BusyKey.ProtoReflect.Descriptor instead.
 func (*BusyKey) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{31}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BusyKey) GetKey() []byte {
@@ -2940,7 +3004,7 @@ type ContendedSet struct {
 func (x *ContendedSet) Reset() {
 	*x = ContendedSet{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[32]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[33]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -2953,7 +3017,7 @@ func (x *ContendedSet) String() string {
 func (*ContendedSet) ProtoMessage() {}
 
 func (x *ContendedSet) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[32]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[33]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3030,7 @@ func (x *ContendedSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContendedSet.ProtoReflect.Descriptor instead.
 func (*ContendedSet) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{32}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ContendedSet) GetBusiestTag() []byte {
@@ -3020,7 +3084,7 @@ type HashRequest struct {
 func (x *HashRequest) Reset() {
 	*x = HashRequest{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[33]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[34]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -3033,7 +3097,7 @@ func (x *HashRequest) String() string {
 func (*HashRequest) ProtoMessage() {}
 
 func (x *HashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[33]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[34]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3110,7 @@ func (x *HashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRequest.ProtoReflect.Descriptor instead.
 func (*HashRequest) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{33}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HashRequest) GetEpoch() uint64 {
@@ -3080,7 +3144,7 @@ type Hash struct {
 func (x *Hash) Reset() {
 	*x = Hash{}
 	if protoimpl.UnsafeEnabled {
-		mi := &file_lockstep_v1_lockstep_proto_msgTypes[34]
+		mi := &file_lockstep_v1_lockstep_proto_msgTypes[35]
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		ms.StoreMessageInfo(mi)
 	}
@@ -3093,7 +3157,7 @@ func (x *Hash) String() string {
 func (*Hash) ProtoMessage() {}
 
 func (x *Hash) ProtoReflect() protoreflect.Message {
-	mi := &file_lockstep_v1_lockstep_proto_msgTypes[34]
+	mi := &file_lockstep_v1_lockstep_proto_msgTypes[35]
 	if protoimpl.UnsafeEnabled && x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3170,7 @@ func (x *Hash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hash.ProtoReflect.Descriptor instead.
 func (*Hash) Descriptor() ([]byte, []int) {
-	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{34}
+	return file_lockstep_v1_lockstep_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Hash) GetPartition() uint32 {
@@ -3151,7 +3215,7 @@ var file_lockstep_v1_lockstep_proto_rawDesc = []byte{
 	0x03, 0x28, 0x0b, 0x32, 0x13, 0x2e, 0x6c, 0x6f, 0x63, 0x6b, 0x73, 0x74, 0x65, 0x70, 0x2e, 0x76,
 	0x31, 0x2e, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x52, 0x07, 0x61, 0x6e, 0x73, 0x77, 0x65, 0x72,
 	0x73, 0x12, 0x18, 0x0a, 0x07, 0x68, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79, 0x18, 0x02, 0x20, 0x01,
-	0x28, 0x09, 0x52, 0x07, 0x68, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79, 0x22, 0xbe, 0x05, 0x0a, 0x07,
+	0x28, 0x09, 0x52, 0x07, 0x68, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79, 0x22, 0x83, 0x06, 0x0a, 0x07,
 	0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x12, 0x1a, 0x0a, 0x08, 0x73, 0x65, 0x71, 0x75, 0x65,
 	0x6e, 0x63, 0x65, 0x18, 0x01, 0x20, 0x01, 0x28, 0x04, 0x52, 0x08, 0x73, 0x65, 0x71, 0x75, 0x65,
 	0x6e, 0x63, 0x65, 0x12, 0x0e, 0x0a, 0x02, 0x69, 0x64, 0x18, 0x02, 0x20, 0x01, 0x28, 0x0c, 0x52,
@@ -3193,83 +3257,90 @@ var file_lockstep_v1_lockstep_proto_rawDesc = []byte{
 	0x73, 0x61, 0x62, 0x6c, 0x65, 0x12, 0x36, 0x0a, 0x06, 0x65, 0x6e, 0x61, 0x62, 0x6c, 0x65, 0x18,
 	0x0d, 0x20, 0x01, 0x28, 0x0b, 0x32, 0x1c, 0x2e, 0x6c, 0x6f, 0x63, 0x6b, 0x73, 0x74, 0x65, 0x70,
 	0x2e, 0x76, 0x31, 0x2e, 0x50, 0x72, 0x6f, 0x63, 0x65, 0x64, 0x75, 0x72, 0x65, 0x53, 0x77, 0x69,
-	0x74, 0x63, 0x68, 0x48, 0x00, 0x52, 0x06, 0x65, 0x6e, 0x61, 0x62, 0x6c, 0x65, 0x42, 0x0b, 0x0a,
-	0x09, 0x6f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x42, 0x10, 0x0a, 0x0e, 0x5f, 0x73,
-	0x65, 0x6e, 0x74, 0x5f, 0x61, 0x66, 0x74, 0x65, 0x72, 0x5f, 0x6d, 0x73, 0x22, 0x62, 0x0a, 0x04,
-	0x52, 0x65, 0x61, 0x64, 0x12, 0x12, 0x0a, 0x04, 0x6b, 0x65, 0x79, 0x73, 0x18, 0x01, 0x20, 0x03,
-	0x28, 0x0c, 0x52, 0x04, 0x6b, 0x65, 0x79, 0x73, 0x12, 0x1a, 0x0a, 0x08, 0x70, 0x72, 0x65, 0x66,
-	0x69, 0x78, 0x65, 0x73, 0x18, 0x02, 0x20, 0x03, 0x28, 0x0c, 0x52, 0x08, 0x70, 0x72, 0x65, 0x66,
-	0x69, 0x78, 0x65, 0x73, 0x12, 0x2a, 0x0a, 0x06, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x73, 0x18, 0x03,
-	0x20, 0x03, 0x28, 0x0b, 0x32, 0x12, 0x2e, 0x6c, 0x6f, 0x63, 0x6b, 0x73, 0x74, 0x65, 0x70, 0x2e,
-	0x76, 0x31, 0x2e, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x52, 0x06, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x73,
-	0x22, 0x7b, 0x0a, 0x05, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x12, 0x16, 0x0a, 0x06, 0x70, 0x72, 0x65,
-	0x66, 0x69, 0x78, 0x18, 0x01, 0x20, 0x01, 0x28, 0x0c, 0x52, 0x06, 0x70, 0x72, 0x65, 0x66, 0x69,
-	0x78, 0x12, 0x14, 0x0a, 0x05, 0x6c, 0x69, 0x6d, 0x69, 0x74, 0x18, 0x02, 0x20, 0x01, 0x28, 0x0d,
-	0x52, 0x05, 0x6c, 0x69, 0x6d, 0x69, 0x74, 0x12, 0x14, 0x0a, 0x05, 0x61, 0x66, 0x74, 0x65, 0x72,
-	0x18, 0x03, 0x20, 0x01, 0x28, 0x0c, 0x52, 0x05, 0x61, 0x66, 0x74, 0x65, 0x72, 0x12, 0x18, 0x0a,
-	0x07, 0x72, 0x65, 0x76, 0x65, 0x72, 0x73, 0x65, 0x18, 0x04, 0x20, 0x01, 0x28, 0x08, 0x52, 0x07,
-	0x72, 0x65, 0x76, 0x65, 0x72, 0x73, 0x65, 0x12, 0x14, 0x0a, 0x05, 0x77, 0x72, 0x69, 0x74, 0x65,
-	0x18, 0x05, 0x20, 0x01, 0x28, 0x08, 0x52, 0x05, 0x77, 0x72, 0x69, 0x74, 0x65, 0x22, 0x69, 0x0a,
-	0x06, 0x55, 0x70, 0x64, 0x61, 0x74, 0x65, 0x12, 0x2a, 0x0a, 0x06, 0x63, 0x68, 0x65, 0x63, 0x6b,
-	0x73, 0x18, 0x01, 0x20, 0x03, 0x28, 0x0b, 0x32, 0x12, 0x2e, 0x6c, 0x6f, 0x63, 0x6b, 0x73, 0x74,
-	0x65, 0x70, 0x2e, 0x76, 0x31, 0x2e, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x52, 0x06, 0x63, 0x68, 0x65,
-	0x63, 0x6b, 0x73, 0x12, 0x33, 0x0a, 0x09, 0x6d, 0x75, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73,
-	0x18, 0x02, 0x20, 0x03, 0x28, 0x0b, 0x32, 0x15, 0x2e, 0x6c, 0x6f, 0x63, 0x6b, 0x73, 0x74, 0x65,
-	0x70, 0x2e, 0x76, 0x31, 0x2e, 0x4d, 0x75, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x52, 0x09, 0x6d,
-	0x75, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73, 0x22, 0x92, 0x01, 0x0a, 0x05, 0x43, 0x68, 0x65,
-	0x63, 0x6b, 0x12, 0x10, 0x0a, 0x03, 0x6b, 0x65, 0x79, 0x18, 0x01, 0x20, 0x01, 0x28, 0x0c, 0x52,
-	0x03, 0x6b, 0x65, 0x79, 0x12, 0x18, 0x0a, 0x06, 0x65, 0x78, 0x69, 0x73, 0x74, 0x73, 0x18, 0x02,
-	0x20, 0x01, 0x28, 0x08, 0x48, 0x00, 0x52, 0x06, 0x65, 0x78, 0x69, 0x73, 0x74, 0x73, 0x12, 0x18,
-	0x0a, 0x06, 0x65, 0x71, 0x75, 0x61, 0x6c, 0x73, 0x18, 0x03, 0x20, 0x01, 0x28, 0x0c, 0x48, 0x00,
-	0x52, 0x06, 0x65, 0x71, 0x75, 0x61, 0x6c, 0x73, 0x12, 0x1b, 0x0a, 0x08, 0x61, 0x74, 0x5f, 0x6c,
-	0x65, 0x61, 0x73, 0x74, 0x18, 0x04, 0x20, 0x01, 0x28, 0x12, 0x48, 0x00, 0x52, 0x07, 0x61, 0x74,
-	0x4c, 0x65, 0x61, 0x73, 0x74, 0x12, 0x19, 0x0a, 0x07, 0x61, 0x74, 0x5f, 0x6d, 0x6f, 0x73, 0x74,
-	0x18, 0x05, 0x20, 0x01, 0x28, 0x12, 0x48, 0x00, 0x52, 0x06, 0x61, 0x74, 0x4d, 0x6f, 0x73, 0x74,
-	0x42, 0x0b, 0x0a, 0x09, 0x63, 0x6f, 0x6e, 0x64, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x22, 0xa9, 0x01,
-	0x0a, 0x08, 0x4d, 0x75, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x12, 0x10, 0x0a, 0x03, 0x6b, 0x65,
-	0x79, 0x18, 0x01, 0x20, 0x01, 0x28, 0x0c, 0x52, 0x03, 0x6b, 0x65, 0x79, 0x12, 0x12, 0x0a, 0x03,
-	0x70, 0x75, 0x74, 0x18, 0x02, 0x20, 0x01, 0x28, 0x0c, 0x48, 0x00, 0x52, 0x03, 0x70, 0x75, 0x74,
-	0x12, 0x18, 0x0a, 0x06, 0x64, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x18, 0x03, 0x20, 0x01, 0x28, 0x08,
-	0x48, 0x00, 0x52, 0x06, 0x64, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x12, 0x12, 0x0a, 0x03, 0x61, 0x64,
-	0x64, 0x18, 0x04, 0x20, 0x01, 0x28, 0x12, 0x48, 0x00, 0x52, 0x03, 0x61, 0x64, 0x64, 0x12, 0x1a,
-	0x0a, 0x07, 0x64, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x18, 0x05, 0x20, 0x01, 0x28, 0x12, 0x48,
-	0x00, 0x52, 0x07, 0x64, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x12, 0x23, 0x0a, 0x0c, 0x64, 0x65,
-	0x6c, 0x65, 0x74, 0x65, 0x5f, 0x66, 0x69, 0x72, 0x73, 0x74, 0x18, 0x06, 0x20, 0x01, 0x28, 0x0d,
-	0x48, 0x00, 0x52, 0x0b, 0x64, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x46, 0x69, 0x72, 0x73, 0x74, 0x42,
-	0x08, 0x0a, 0x06, 0x63, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x22, 0x96, 0x02, 0x0a, 0x04, 0x43, 0x61,
-	0x6c, 0x6c, 0x12, 0x1c, 0x0a, 0x09, 0x70, 0x72, 0x6f, 0x63, 0x65, 0x64, 0x75, 0x72, 0x65, 0x18,
-	0x01, 0x20, 0x01, 0x28, 0x09, 0x52, 0x09, 0x70, 0x72, 0x6f, 0x63, 0x65, 0x64, 0x75, 0x72, 0x65,
-	0x12, 0x12, 0x0a, 0x04, 0x61, 0x72, 0x67, 0x73, 0x18, 0x02, 0x20, 0x03, 0x28, 0x0c, 0x52, 0x04,
-	0x61, 0x72, 0x67, 0x73, 0x12, 0x14, 0x0a, 0x05, 0x72, 0x65, 0x61, 0x64, 0x73, 0x18, 0x03, 0x20,
-	0x03, 0x28, 0x0c, 0x52, 0x05, 0x72, 0x65, 0x61, 0x64, 0x73, 0x12, 0x16, 0x0a, 0x06, 0x77, 0x72,
-	0x69, 0x74, 0x65, 0x73, 0x18, 0x04, 0x20, 0x03, 0x28, 0x0c, 0x52, 0x06, 0x77, 0x72, 0x69, 0x74,
-	0x65, 0x73, 0x12, 0x23, 0x0a, 0x0d, 0x72, 0x65, 0x61, 0x64, 0x5f, 0x70, 0x72, 0x65, 0x66, 0x69,
-	0x78, 0x65, 0x73, 0x18, 0x05, 0x20, 0x03, 0x28, 0x0c, 0x52, 0x0c, 0x72, 0x65, 0x61, 0x64, 0x50,
-	0x72, 0x65, 0x66, 0x69, 0x78, 0x65, 0x73, 0x12, 0x25, 0x0a, 0x0e, 0x77, 0x72, 0x69, 0x74, 0x65,
-	0x5f, 0x70, 0x72, 0x65, 0x66, 0x69, 0x78, 0x65, 0x73, 0x18, 0x06, 0x20, 0x03, 0x28, 0x0c, 0x52,
-	0x0d, 0x77, 0x72, 0x69, 0x74, 0x65, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78, 0x65, 0x73, 0x12, 0x1a,
-	0x0a, 0x08, 0x64, 0x69, 0x73, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x18, 0x07, 0x20, 0x01, 0x28, 0x08,
-	0x52, 0x08, 0x64, 0x69, 0x73, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x12, 0x1a, 0x0a, 0x08, 0x64, 0x65,
-	0x70, 0x6f, 0x73, 0x69, 0x74, 0x73, 0x18, 0x08, 0x20, 0x03, 0x28, 0x0c, 0x52, 0x08, 0x64, 0x65,
-	0x70, 0x6f, 0x73, 0x69, 0x74, 0x73, 0x12, 0x2a, 0x0a, 0x06, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x73,
-	0x18, 0x09, 0x20, 0x03, 0x28, 0x0b, 0x32, 0x12, 0x2e, 0x6c, 0x6f, 0x63, 0x6b, 0x73, 0x74, 0x65,
-	0x70, 0x2e, 0x76, 0x31, 0x2e, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x52, 0x06, 0x72, 0x61, 0x6e, 0x67,
-	0x65, 0x73, 0x22, 0x4a, 0x0a, 0x06, 0x44, 0x65, 0x70, 0x6c, 0x6f, 0x79, 0x12, 0x12, 0x0a, 0x04,
-	0x6e, 0x61, 0x6d, 0x65, 0x18, 0x01, 0x20, 0x01, 0x28, 0x09, 0x52, 0x04, 0x6e, 0x61, 0x6d, 0x65,
-	0x12, 0x12, 0x0a, 0x04, 0x63, 0x6f, 0x64, 0x65, 0x18, 0x02, 0x20, 0x01, 0x28, 0x0c, 0x52, 0x04,
-	0x63, 0x6f, 0x64, 0x65, 0x12, 0x18, 0x0a, 0x07, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x18,
-	0x03, 0x20, 0x01, 0x28, 0x0d, 0x52, 0x07, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x22, 0x48,
-	0x0a, 0x08, 0x52, 0x6f, 0x6c, 0x6c, 0x42, 0x61, 0x63, 0x6b, 0x12, 0x12, 0x0a, 0x04, 0x6e, 0x61,
-	0x6d, 0x65, 0x18, 0x01, 0x20, 0x01, 0x28, 0x09, 0x52, 0x04, 0x6e, 0x61, 0x6d, 0x65, 0x12, 0x0e,
-	0x0a, 0x02, 0x74, 0x6f, 0x18, 0x02, 0x20, 0x01, 0x28, 0x0d, 0x52, 0x02, 0x74, 0x6f, 0x12, 0x18,
-	0x0a, 0x07, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x18, 0x03, 0x20, 0x01, 0x28, 0x0d, 0x52,
-	0x07, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x22, 0x49, 0x0a, 0x0f, 0x50, 0x72, 0x6f, 0x63,
-	0x65, 0x64, 0x75, 0x72, 0x65, 0x53, 0x77, 0x69, 0x74, 0x63, 0x68, 0x12, 0x1c, 0x0a, 0x09, 0x70,
-	0x72, 0x6f, 0x63, 0x65, 0x64, 0x75, 0x72, 0x65, 0x18, 0x01, 0x20, 0x01, 0x28, 0x09, 0x52, 0x09,
-	0x70, 0x72, 0x6f, 0x63, 0x65, 0x64, 0x75, 0x72, 0x65, 0x12, 0x18, 0x0a, 0x07, 0x76, 0x65, 0x72,
-	0x73, 0x69, 0x6f, 0x6e, 0x18, 0x02, 0x20, 0x01, 0x28, 0x0d, 0x52, 0x07, 0x76, 0x65, 0x72, 0x73,
-	0x69, 0x6f, 0x6e, 0x22, 0x0d, 0x0a, 0x0b, 0x4c, 0x69, 0x73, 0x74, 0x4d, 0x6f, 0x64, 0x75, 0x6c,
-	0x65, 0x73, 0x22, 0x08, 0x0a, 0x06, 0x4c, 0x6f, 0x6f, 0x6b, 0x55, 0x70, 0x22, 0x36, 0x0a, 0x08,
+	0x74, 0x63, 0x68, 0x48, 0x00, 0x52, 0x06, 0x65, 0x6e, 0x61, 0x62, 0x6c, 0x65, 0x12, 0x43, 0x0a,
+	0x0e, 0x69, 0x6d, 0x70, 0x6f, 0x72, 0x74, 0x5f, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74, 0x18,
+	0x11, 0x20, 0x01, 0x28, 0x0b, 0x32, 0x1a, 0x2e, 0x6c, 0x6f, 0x63, 0x6b, 0x73, 0x74, 0x65, 0x70,
+	0x2e, 0x76, 0x31, 0x2e, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70,
+	0x74, 0x48, 0x00, 0x52, 0x0d, 0x69, 0x6d, 0x70, 0x6f, 0x72, 0x74, 0x52, 0x65, 0x63, 0x65, 0x69,
+	0x70, 0x74, 0x42, 0x0b, 0x0a, 0x09, 0x6f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x42,
+	0x10, 0x0a, 0x0e, 0x5f, 0x73, 0x65, 0x6e, 0x74, 0x5f, 0x61, 0x66, 0x74, 0x65, 0x72, 0x5f, 0x6d,
+	0x73, 0x22, 0x62, 0x0a, 0x04, 0x52, 0x65, 0x61, 0x64, 0x12, 0x12, 0x0a, 0x04, 0x6b, 0x65, 0x79,
+	0x73, 0x18, 0x01, 0x20, 0x03, 0x28, 0x0c, 0x52, 0x04, 0x6b, 0x65, 0x79, 0x73, 0x12, 0x1a, 0x0a,
+	0x08, 0x70, 0x72, 0x65, 0x66, 0x69, 0x78, 0x65, 0x73, 0x18, 0x02, 0x20, 0x03, 0x28, 0x0c, 0x52,
+	0x08, 0x70, 0x72, 0x65, 0x66, 0x69, 0x78, 0x65, 0x73, 0x12, 0x2a, 0x0a, 0x06, 0x72, 0x61, 0x6e,
+	0x67, 0x65, 0x73, 0x18, 0x03, 0x20, 0x03, 0x28, 0x0b, 0x32, 0x12, 0x2e, 0x6c, 0x6f, 0x63, 0x6b,
+	0x73, 0x74, 0x65, 0x70, 0x2e, 0x76, 0x31, 0x2e, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x52, 0x06, 0x72,
+	0x61, 0x6e, 0x67, 0x65, 0x73, 0x22, 0x7b, 0x0a, 0x05, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x12, 0x16,
+	0x0a, 0x06, 0x70, 0x72, 0x65, 0x66, 0x69, 0x78, 0x18, 0x01, 0x20, 0x01, 0x28, 0x0c, 0x52, 0x06,
+	0x70, 0x72, 0x65, 0x66, 0x69, 0x78, 0x12, 0x14, 0x0a, 0x05, 0x6c, 0x69, 0x6d, 0x69, 0x74, 0x18,
+	0x02, 0x20, 0x01, 0x28, 0x0d, 0x52, 0x05, 0x6c, 0x69, 0x6d, 0x69, 0x74, 0x12, 0x14, 0x0a, 0x05,
+	0x61, 0x66, 0x74, 0x65, 0x72, 0x18, 0x03, 0x20, 0x01, 0x28, 0x0c, 0x52, 0x05, 0x61, 0x66, 0x74,
+	0x65, 0x72, 0x12, 0x18, 0x0a, 0x07, 0x72, 0x65, 0x76, 0x65, 0x72, 0x73, 0x65, 0x18, 0x04, 0x20,
+	0x01, 0x28, 0x08, 0x52, 0x07, 0x72, 0x65, 0x76, 0x65, 0x72, 0x73, 0x65, 0x12, 0x14, 0x0a, 0x05,
+	0x77, 0x72, 0x69, 0x74, 0x65, 0x18, 0x05, 0x20, 0x01, 0x28, 0x08, 0x52, 0x05, 0x77, 0x72, 0x69,
+	0x74, 0x65, 0x22, 0x69, 0x0a, 0x06, 0x55, 0x70, 0x64, 0x61, 0x74, 0x65, 0x12, 0x2a, 0x0a, 0x06,
+	0x63, 0x68, 0x65, 0x63, 0x6b, 0x73, 0x18, 0x01, 0x20, 0x03, 0x28, 0x0b, 0x32, 0x12, 0x2e, 0x6c,
+	0x6f, 0x63, 0x6b, 0x73, 0x74, 0x65, 0x70, 0x2e, 0x76, 0x31, 0x2e, 0x43, 0x68, 0x65, 0x63, 0x6b,
+	0x52, 0x06, 0x63, 0x68, 0x65, 0x63, 0x6b, 0x73, 0x12, 0x33, 0x0a, 0x09, 0x6d, 0x75, 0x74, 0x61,
+	0x74, 0x69, 0x6f, 0x6e, 0x73, 0x18, 0x02, 0x20, 0x03, 0x28, 0x0b, 0x32, 0x15, 0x2e, 0x6c, 0x6f,
+	0x63, 0x6b, 0x73, 0x74, 0x65, 0x70, 0x2e, 0x76, 0x31, 0x2e, 0x4d, 0x75, 0x74, 0x61, 0x74, 0x69,
+	0x6f, 0x6e, 0x52, 0x09, 0x6d, 0x75, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73, 0x22, 0x92, 0x01,
+	0x0a, 0x05, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x12, 0x10, 0x0a, 0x03, 0x6b, 0x65, 0x79, 0x18, 0x01,
+	0x20, 0x01, 0x28, 0x0c, 0x52, 0x03, 0x6b, 0x65, 0x79, 0x12, 0x18, 0x0a, 0x06, 0x65, 0x78, 0x69,
+	0x73, 0x74, 0x73, 0x18, 0x02, 0x20, 0x01, 0x28, 0x08, 0x48, 0x00, 0x52, 0x06, 0x65, 0x78, 0x69,
+	0x73, 0x74, 0x73, 0x12, 0x18, 0x0a, 0x06, 0x65, 0x71, 0x75, 0x61, 0x6c, 0x73, 0x18, 0x03, 0x20,
+	0x01, 0x28, 0x0c, 0x48, 0x00, 0x52, 0x06, 0x65, 0x71, 0x75, 0x61, 0x6c, 0x73, 0x12, 0x1b, 0x0a,
+	0x08, 0x61, 0x74, 0x5f, 0x6c, 0x65, 0x61, 0x73, 0x74, 0x18, 0x04, 0x20, 0x01, 0x28, 0x12, 0x48,
+	0x00, 0x52, 0x07, 0x61, 0x74, 0x4c, 0x65, 0x61, 0x73, 0x74, 0x12, 0x19, 0x0a, 0x07, 0x61, 0x74,
+	0x5f, 0x6d, 0x6f, 0x73, 0x74, 0x18, 0x05, 0x20, 0x01, 0x28, 0x12, 0x48, 0x00, 0x52, 0x06, 0x61,
+	0x74, 0x4d, 0x6f, 0x73, 0x74, 0x42, 0x0b, 0x0a, 0x09, 0x63, 0x6f, 0x6e, 0x64, 0x69, 0x74, 0x69,
+	0x6f, 0x6e, 0x22, 0xa9, 0x01, 0x0a, 0x08, 0x4d, 0x75, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x12,
+	0x10, 0x0a, 0x03, 0x6b, 0x65, 0x79, 0x18, 0x01, 0x20, 0x01, 0x28, 0x0c, 0x52, 0x03, 0x6b, 0x65,
+	0x79, 0x12, 0x12, 0x0a, 0x03, 0x70, 0x75, 0x74, 0x18, 0x02, 0x20, 0x01, 0x28, 0x0c, 0x48, 0x00,
+	0x52, 0x03, 0x70, 0x75, 0x74, 0x12, 0x18, 0x0a, 0x06, 0x64, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x18,
+	0x03, 0x20, 0x01, 0x28, 0x08, 0x48, 0x00, 0x52, 0x06, 0x64, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x12,
+	0x12, 0x0a, 0x03, 0x61, 0x64, 0x64, 0x18, 0x04, 0x20, 0x01, 0x28, 0x12, 0x48, 0x00, 0x52, 0x03,
+	0x61, 0x64, 0x64, 0x12, 0x1a, 0x0a, 0x07, 0x64, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x18, 0x05,
+	0x20, 0x01, 0x28, 0x12, 0x48, 0x00, 0x52, 0x07, 0x64, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x12,
+	0x23, 0x0a, 0x0c, 0x64, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x5f, 0x66, 0x69, 0x72, 0x73, 0x74, 0x18,
+	0x06, 0x20, 0x01, 0x28, 0x0d, 0x48, 0x00, 0x52, 0x0b, 0x64, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x46,
+	0x69, 0x72, 0x73, 0x74, 0x42, 0x08, 0x0a, 0x06, 0x63, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x22, 0x96,
+	0x02, 0x0a, 0x04, 0x43, 0x61, 0x6c, 0x6c, 0x12, 0x1c, 0x0a, 0x09, 0x70, 0x72, 0x6f, 0x63, 0x65,
+	0x64, 0x75, 0x72, 0x65, 0x18, 0x01, 0x20, 0x01, 0x28, 0x09, 0x52, 0x09, 0x70, 0x72, 0x6f, 0x63,
+	0x65, 0x64, 0x75, 0x72, 0x65, 0x12, 0x12, 0x0a, 0x04, 0x61, 0x72, 0x67, 0x73, 0x18, 0x02, 0x20,
+	0x03, 0x28, 0x0c, 0x52, 0x04, 0x61, 0x72, 0x67, 0x73, 0x12, 0x14, 0x0a, 0x05, 0x72, 0x65, 0x61,
+	0x64, 0x73, 0x18, 0x03, 0x20, 0x03, 0x28, 0x0c, 0x52, 0x05, 0x72, 0x65, 0x61, 0x64, 0x73, 0x12,
+	0x16, 0x0a, 0x06, 0x77, 0x72, 0x69, 0x74, 0x65, 0x73, 0x18, 0x04, 0x20, 0x03, 0x28, 0x0c, 0x52,
+	0x06, 0x77, 0x72, 0x69, 0x74, 0x65, 0x73, 0x12, 0x23, 0x0a, 0x0d, 0x72, 0x65, 0x61, 0x64, 0x5f,
+	0x70, 0x72, 0x65, 0x66, 0x69, 0x78, 0x65, 0x73, 0x18, 0x05, 0x20, 0x03, 0x28, 0x0c, 0x52, 0x0c,
+	0x72, 0x65, 0x61, 0x64, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78, 0x65, 0x73, 0x12, 0x25, 0x0a, 0x0e,
+	0x77, 0x72, 0x69, 0x74, 0x65, 0x5f, 0x70, 0x72, 0x65, 0x66, 0x69, 0x78, 0x65, 0x73, 0x18, 0x06,
+	0x20, 0x03, 0x28, 0x0c, 0x52, 0x0d, 0x77, 0x72, 0x69, 0x74, 0x65, 0x50, 0x72, 0x65, 0x66, 0x69,
+	0x78, 0x65, 0x73, 0x12, 0x1a, 0x0a, 0x08, 0x64, 0x69, 0x73, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x18,
+	0x07, 0x20, 0x01, 0x28, 0x08, 0x52, 0x08, 0x64, 0x69, 0x73, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x12,
+	0x1a, 0x0a, 0x08, 0x64, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x73, 0x18, 0x08, 0x20, 0x03, 0x28,
+	0x0c, 0x52, 0x08, 0x64, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x73, 0x12, 0x2a, 0x0a, 0x06, 0x72,
+	0x61, 0x6e, 0x67, 0x65, 0x73, 0x18, 0x09, 0x20, 0x03, 0x28, 0x0b, 0x32, 0x12, 0x2e, 0x6c, 0x6f,
+	0x63, 0x6b, 0x73, 0x74, 0x65, 0x70, 0x2e, 0x76, 0x31, 0x2e, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x52,
+	0x06, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x73, 0x22, 0x4a, 0x0a, 0x06, 0x44, 0x65, 0x70, 0x6c, 0x6f,
+	0x79, 0x12, 0x12, 0x0a, 0x04, 0x6e, 0x61, 0x6d, 0x65, 0x18, 0x01, 0x20, 0x01, 0x28, 0x09, 0x52,
+	0x04, 0x6e, 0x61, 0x6d, 0x65, 0x12, 0x12, 0x0a, 0x04, 0x63, 0x6f, 0x64, 0x65, 0x18, 0x02, 0x20,
+	0x01, 0x28, 0x0c, 0x52, 0x04, 0x63, 0x6f, 0x64, 0x65, 0x12, 0x18, 0x0a, 0x07, 0x76, 0x65, 0x72,
+	0x73, 0x69, 0x6f, 0x6e, 0x18, 0x03, 0x20, 0x01, 0x28, 0x0d, 0x52, 0x07, 0x76, 0x65, 0x72, 0x73,
+	0x69, 0x6f, 0x6e, 0x22, 0x48, 0x0a, 0x08, 0x52, 0x6f, 0x6c, 0x6c, 0x42, 0x61, 0x63, 0x6b, 0x12,
+	0x12, 0x0a, 0x04, 0x6e, 0x61, 0x6d, 0x65, 0x18, 0x01, 0x20, 0x01, 0x28, 0x09, 0x52, 0x04, 0x6e,
+	0x61, 0x6d, 0x65, 0x12, 0x0e, 0x0a, 0x02, 0x74, 0x6f, 0x18, 0x02, 0x20, 0x01, 0x28, 0x0d, 0x52,
+	0x02, 0x74, 0x6f, 0x12, 0x18, 0x0a, 0x07, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x18, 0x03,
+	0x20, 0x01, 0x28, 0x0d, 0x52, 0x07, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x22, 0x49, 0x0a,
+	0x0f, 0x50, 0x72, 0x6f, 0x63, 0x65, 0x64, 0x75, 0x72, 0x65, 0x53, 0x77, 0x69, 0x74, 0x63, 0x68,
+	0x12, 0x1c, 0x0a, 0x09, 0x70, 0x72, 0x6f, 0x63, 0x65, 0x64, 0x75, 0x72, 0x65, 0x18, 0x01, 0x20,
+	0x01, 0x28, 0x09, 0x52, 0x09, 0x70, 0x72, 0x6f, 0x63, 0x65, 0x64, 0x75, 0x72, 0x65, 0x12, 0x18,
+	0x0a, 0x07, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x18, 0x02, 0x20, 0x01, 0x28, 0x0d, 0x52,
+	0x07, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x22, 0x0d, 0x0a, 0x0b, 0x4c, 0x69, 0x73, 0x74,
+	0x4d, 0x6f, 0x64, 0x75, 0x6c, 0x65, 0x73, 0x22, 0x08, 0x0a, 0x06, 0x4c, 0x6f, 0x6f, 0x6b, 0x55,
+	0x70, 0x22, 0x29, 0x0a, 0x0d, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74, 0x52, 0x65, 0x63, 0x65, 0x69,
+	0x70, 0x74, 0x12, 0x18, 0x0a, 0x07, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74, 0x18, 0x01, 0x20,
+	0x01, 0x28, 0x0c, 0x52, 0x07, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74, 0x22, 0x36, 0x0a, 0x08,
 	0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x12, 0x14, 0x0a, 0x05, 0x65, 0x70, 0x6f, 0x63,
 	0x68, 0x18, 0x01, 0x20, 0x01, 0x28, 0x04, 0x52, 0x05, 0x65, 0x70, 0x6f, 0x63, 0x68, 0x12, 0x14,
 	0x0a, 0x05, 0x69, 0x6e, 0x64, 0x65, 0x78, 0x18, 0x02, 0x20, 0x01, 0x28, 0x0d, 0x52, 0x05, 0x69,
@@ -3575,7 +3646,7 @@ func file_lockstep_v1_lockstep_proto_rawDescGZIP() []byte {
 }
 
 var file_lockstep_v1_lockstep_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_lockstep_v1_lockstep_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_lockstep_v1_lockstep_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_lockstep_v1_lockstep_proto_goTypes = []interface{}{
 	(Status)(0),             // 0: lockstep.v1.Status
 	(*Requests)(nil),        // 1: lockstep.v1.Requests
@@ -3592,33 +3663,34 @@ var file_lockstep_v1_lockstep_proto_goTypes = []interface{}{
 	(*ProcedureSwitch)(nil), // 12: lockstep.v1.ProcedureSwitch
 	(*ListModules)(nil),     // 13: lockstep.v1.ListModules
 	(*LookUp)(nil),          // 14: lockstep.v1.LookUp
-	(*Position)(nil),        // 15: lockstep.v1.Position
-	(*Answer)(nil),          // 16: lockstep.v1.Answer
-	(*Reason)(nil),          // 17: lockstep.v1.Reason
-	(*Row)(nil),             // 18: lockstep.v1.Row
-	(*Module)(nil),          // 19: lockstep.v1.Module
-	(*EarlierCode)(nil),     // 20: lockstep.v1.EarlierCode
-	(*DescribeRequest)(nil), // 21: lockstep.v1.DescribeRequest
-	(*Cluster)(nil),         // 22: lockstep.v1.Cluster
-	(*Node)(nil),            // 23: lockstep.v1.Node
-	(*StatusRequest)(nil),   // 24: lockstep.v1.StatusRequest
-	(*NodeStatus)(nil),      // 25: lockstep.v1.NodeStatus
-	(*StageTimes)(nil),      // 26: lockstep.v1.StageTimes
-	(*StageGroup)(nil),      // 27: lockstep.v1.StageGroup
-	(*Load)(nil),            // 28: lockstep.v1.Load
-	(*PastLoad)(nil),        // 29: lockstep.v1.PastLoad
-	(*SlotMove)(nil),        // 30: lockstep.v1.SlotMove
-	(*WaitRange)(nil),       // 31: lockstep.v1.WaitRange
-	(*BusyKey)(nil),         // 32: lockstep.v1.BusyKey
-	(*ContendedSet)(nil),    // 33: lockstep.v1.ContendedSet
-	(*HashRequest)(nil),     // 34: lockstep.v1.HashRequest
-	(*Hash)(nil),            // 35: lockstep.v1.Hash
-	nil,                     // 36: lockstep.v1.NodeStatus.CountersEntry
-	nil,                     // 37: lockstep.v1.Load.PerSecondEntry
+	(*ImportReceipt)(nil),   // 15: lockstep.v1.ImportReceipt
+	(*Position)(nil),        // 16: lockstep.v1.Position
+	(*Answer)(nil),          // 17: lockstep.v1.Answer
+	(*Reason)(nil),          // 18: lockstep.v1.Reason
+	(*Row)(nil),             // 19: lockstep.v1.Row
+	(*Module)(nil),          // 20: lockstep.v1.Module
+	(*EarlierCode)(nil),     // 21: lockstep.v1.EarlierCode
+	(*DescribeRequest)(nil), // 22: lockstep.v1.DescribeRequest
+	(*Cluster)(nil),         // 23: lockstep.v1.Cluster
+	(*Node)(nil),            // 24: lockstep.v1.Node
+	(*StatusRequest)(nil),   // 25: lockstep.v1.StatusRequest
+	(*NodeStatus)(nil),      // 26: lockstep.v1.NodeStatus
+	(*StageTimes)(nil),      // 27: lockstep.v1.StageTimes
+	(*StageGroup)(nil),      // 28: lockstep.v1.StageGroup
+	(*Load)(nil),            // 29: lockstep.v1.Load
+	(*PastLoad)(nil),        // 30: lockstep.v1.PastLoad
+	(*SlotMove)(nil),        // 31: lockstep.v1.SlotMove
+	(*WaitRange)(nil),       // 32: lockstep.v1.WaitRange
+	(*BusyKey)(nil),         // 33: lockstep.v1.BusyKey
+	(*ContendedSet)(nil),    // 34: lockstep.v1.ContendedSet
+	(*HashRequest)(nil),     // 35: lockstep.v1.HashRequest
+	(*Hash)(nil),            // 36: lockstep.v1.Hash
+	nil,                     // 37: lockstep.v1.NodeStatus.CountersEntry
+	nil,                     // 38: lockstep.v1.Load.PerSecondEntry
 }
 var file_lockstep_v1_lockstep_proto_depIdxs = []int32{
 	3,  // 0: lockstep.v1.Requests.requests:type_name -> lockstep.v1.Request
-	16, // 1: lockstep.v1.Answers.answers:type_name -> lockstep.v1.Answer
+	17, // 1: lockstep.v1.Answers.answers:type_name -> lockstep.v1.Answer
 	4,  // 2: lockstep.v1.Request.read:type_name -> lockstep.v1.Read
 	6,  // 3: lockstep.v1.Request.update:type_name -> lockstep.v1.Update
 	9,  // 4: lockstep.v1.Request.call:type_name -> lockstep.v1.Call
@@ -3628,48 +3700,49 @@ var file_lockstep_v1_lockstep_proto_depIdxs = []int32{
 	11, // 8: lockstep.v1.Request.roll_back:type_name -> lockstep.v1.RollBack
 	12, // 9: lockstep.v1.Request.disable:type_name -> lockstep.v1.ProcedureSwitch
 	12, // 10: lockstep.v1.Request.enable:type_name -> lockstep.v1.ProcedureSwitch
-	5,  // 11: lockstep.v1.Read.ranges:type_name -> lockstep.v1.Range
-	7,  // 12: lockstep.v1.Update.checks:type_name -> lockstep.v1.Check
-	8,  // 13: lockstep.v1.Update.mutations:type_name -> lockstep.v1.Mutation
-	5,  // 14: lockstep.v1.Call.ranges:type_name -> lockstep.v1.Range
-	0,  // 15: lockstep.v1.Answer.status:type_name -> lockstep.v1.Status
-	15, // 16: lockstep.v1.Answer.position:type_name -> lockstep.v1.Position
-	17, // 17: lockstep.v1.Answer.reason:type_name -> lockstep.v1.Reason
-	18, // 18: lockstep.v1.Answer.rows:type_name -> lockstep.v1.Row
-	19, // 19: lockstep.v1.Answer.modules:type_name -> lockstep.v1.Module
-	16, // 20: lockstep.v1.Answer.found:type_name -> lockstep.v1.Answer
-	15, // 21: lockstep.v1.Module.deployed:type_name -> lockstep.v1.Position
-	20, // 22: lockstep.v1.Module.restorable:type_name -> lockstep.v1.EarlierCode
-	23, // 23: lockstep.v1.Cluster.nodes:type_name -> lockstep.v1.Node
-	23, // 24: lockstep.v1.NodeStatus.node:type_name -> lockstep.v1.Node
-	36, // 25: lockstep.v1.NodeStatus.counters:type_name -> lockstep.v1.NodeStatus.CountersEntry
-	28, // 26: lockstep.v1.NodeStatus.load:type_name -> lockstep.v1.Load
-	32, // 27: lockstep.v1.NodeStatus.busiest_keys:type_name -> lockstep.v1.BusyKey
-	26, // 28: lockstep.v1.NodeStatus.stage_times:type_name -> lockstep.v1.StageTimes
-	33, // 29: lockstep.v1.NodeStatus.contended_sets:type_name -> lockstep.v1.ContendedSet
-	29, // 30: lockstep.v1.NodeStatus.history:type_name -> lockstep.v1.PastLoad
-	30, // 31: lockstep.v1.NodeStatus.moves:type_name -> lockstep.v1.SlotMove
-	23, // 32: lockstep.v1.NodeStatus.retired_registrars:type_name -> lockstep.v1.Node
-	23, // 33: lockstep.v1.NodeStatus.joining_nodes:type_name -> lockstep.v1.Node
-	27, // 34: lockstep.v1.StageTimes.groups:type_name -> lockstep.v1.StageGroup
-	37, // 35: lockstep.v1.Load.per_second:type_name -> lockstep.v1.Load.PerSecondEntry
-	31, // 36: lockstep.v1.Load.waits:type_name -> lockstep.v1.WaitRange
-	28, // 37: lockstep.v1.PastLoad.load:type_name -> lockstep.v1.Load
-	3,  // 38: lockstep.v1.Lockstep.Execute:input_type -> lockstep.v1.Request
-	1,  // 39: lockstep.v1.Lockstep.Pipeline:input_type -> lockstep.v1.Requests
-	21, // 40: lockstep.v1.Lockstep.Describe:input_type -> lockstep.v1.DescribeRequest
-	24, // 41: lockstep.v1.Lockstep.GetStatus:input_type -> lockstep.v1.StatusRequest
-	34, // 42: lockstep.v1.Lockstep.GetHash:input_type -> lockstep.v1.HashRequest
-	16, // 43: lockstep.v1.Lockstep.Execute:output_type -> lockstep.v1.Answer
-	2,  // 44: lockstep.v1.Lockstep.Pipeline:output_type -> lockstep.v1.Answers
-	22, // 45: lockstep.v1.Lockstep.Describe:output_type -> lockstep.v1.Cluster
-	25, // 46: lockstep.v1.Lockstep.GetStatus:output_type -> lockstep.v1.NodeStatus
-	35, // 47: lockstep.v1.Lockstep.GetHash:output_type -> lockstep.v1.Hash
-	43, // [43:48] is the sub-list for method output_type
-	38, // [38:43] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	15, // 11: lockstep.v1.Request.import_receipt:type_name -> lockstep.v1.ImportReceipt
+	5,  // 12: lockstep.v1.Read.ranges:type_name -> lockstep.v1.Range
+	7,  // 13: lockstep.v1.Update.checks:type_name -> lockstep.v1.Check
+	8,  // 14: lockstep.v1.Update.mutations:type_name -> lockstep.v1.Mutation
+	5,  // 15: lockstep.v1.Call.ranges:type_name -> lockstep.v1.Range
+	0,  // 16: lockstep.v1.Answer.status:type_name -> lockstep.v1.Status
+	16, // 17: lockstep.v1.Answer.position:type_name -> lockstep.v1.Position
+	18, // 18: lockstep.v1.Answer.reason:type_name -> lockstep.v1.Reason
+	19, // 19: lockstep.v1.Answer.rows:type_name -> lockstep.v1.Row
+	20, // 20: lockstep.v1.Answer.modules:type_name -> lockstep.v1.Module
+	17, // 21: lockstep.v1.Answer.found:type_name -> lockstep.v1.Answer
+	16, // 22: lockstep.v1.Module.deployed:type_name -> lockstep.v1.Position
+	21, // 23: lockstep.v1.Module.restorable:type_name -> lockstep.v1.EarlierCode
+	24, // 24: lockstep.v1.Cluster.nodes:type_name -> lockstep.v1.Node
+	24, // 25: lockstep.v1.NodeStatus.node:type_name -> lockstep.v1.Node
+	37, // 26: lockstep.v1.NodeStatus.counters:type_name -> lockstep.v1.NodeStatus.CountersEntry
+	29, // 27: lockstep.v1.NodeStatus.load:type_name -> lockstep.v1.Load
+	33, // 28: lockstep.v1.NodeStatus.busiest_keys:type_name -> lockstep.v1.BusyKey
+	27, // 29: lockstep.v1.NodeStatus.stage_times:type_name -> lockstep.v1.StageTimes
+	34, // 30: lockstep.v1.NodeStatus.contended_sets:type_name -> lockstep.v1.ContendedSet
+	30, // 31: lockstep.v1.NodeStatus.history:type_name -> lockstep.v1.PastLoad
+	31, // 32: lockstep.v1.NodeStatus.moves:type_name -> lockstep.v1.SlotMove
+	24, // 33: lockstep.v1.NodeStatus.retired_registrars:type_name -> lockstep.v1.Node
+	24, // 34: lockstep.v1.NodeStatus.joining_nodes:type_name -> lockstep.v1.Node
+	28, // 35: lockstep.v1.StageTimes.groups:type_name -> lockstep.v1.StageGroup
+	38, // 36: lockstep.v1.Load.per_second:type_name -> lockstep.v1.Load.PerSecondEntry
+	32, // 37: lockstep.v1.Load.waits:type_name -> lockstep.v1.WaitRange
+	29, // 38: lockstep.v1.PastLoad.load:type_name -> lockstep.v1.Load
+	3,  // 39: lockstep.v1.Lockstep.Execute:input_type -> lockstep.v1.Request
+	1,  // 40: lockstep.v1.Lockstep.Pipeline:input_type -> lockstep.v1.Requests
+	22, // 41: lockstep.v1.Lockstep.Describe:input_type -> lockstep.v1.DescribeRequest
+	25, // 42: lockstep.v1.Lockstep.GetStatus:input_type -> lockstep.v1.StatusRequest
+	35, // 43: lockstep.v1.Lockstep.GetHash:input_type -> lockstep.v1.HashRequest
+	17, // 44: lockstep.v1.Lockstep.Execute:output_type -> lockstep.v1.Answer
+	2,  // 45: lockstep.v1.Lockstep.Pipeline:output_type -> lockstep.v1.Answers
+	23, // 46: lockstep.v1.Lockstep.Describe:output_type -> lockstep.v1.Cluster
+	26, // 47: lockstep.v1.Lockstep.GetStatus:output_type -> lockstep.v1.NodeStatus
+	36, // 48: lockstep.v1.Lockstep.GetHash:output_type -> lockstep.v1.Hash
+	44, // [44:49] is the sub-list for method output_type
+	39, // [39:44] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_lockstep_v1_lockstep_proto_init() }
@@ -3847,7 +3920,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[14].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*Position); i {
+			switch v := v.(*ImportReceipt); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -3859,7 +3932,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[15].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*Answer); i {
+			switch v := v.(*Position); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -3871,7 +3944,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[16].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*Reason); i {
+			switch v := v.(*Answer); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -3883,7 +3956,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[17].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*Row); i {
+			switch v := v.(*Reason); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -3895,7 +3968,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[18].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*Module); i {
+			switch v := v.(*Row); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -3907,7 +3980,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[19].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*EarlierCode); i {
+			switch v := v.(*Module); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -3919,7 +3992,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[20].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*DescribeRequest); i {
+			switch v := v.(*EarlierCode); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -3931,7 +4004,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[21].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*Cluster); i {
+			switch v := v.(*DescribeRequest); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -3943,7 +4016,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[22].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*Node); i {
+			switch v := v.(*Cluster); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -3955,7 +4028,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[23].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*StatusRequest); i {
+			switch v := v.(*Node); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -3967,7 +4040,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[24].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*NodeStatus); i {
+			switch v := v.(*StatusRequest); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -3979,7 +4052,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[25].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*StageTimes); i {
+			switch v := v.(*NodeStatus); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -3991,7 +4064,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[26].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*StageGroup); i {
+			switch v := v.(*StageTimes); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -4003,7 +4076,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[27].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*Load); i {
+			switch v := v.(*StageGroup); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -4015,7 +4088,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[28].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*PastLoad); i {
+			switch v := v.(*Load); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -4027,7 +4100,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[29].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*SlotMove); i {
+			switch v := v.(*PastLoad); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -4039,7 +4112,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[30].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*WaitRange); i {
+			switch v := v.(*SlotMove); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -4051,7 +4124,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[31].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*BusyKey); i {
+			switch v := v.(*WaitRange); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -4063,7 +4136,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[32].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*ContendedSet); i {
+			switch v := v.(*BusyKey); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -4075,7 +4148,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[33].Exporter = func(v interface{}, i int) interface{} {
-			switch v := v.(*HashRequest); i {
+			switch v := v.(*ContendedSet); i {
 			case 0:
 				return &v.state
 			case 1:
@@ -4087,6 +4160,18 @@ func file_lockstep_v1_lockstep_proto_init() {
 			}
 		}
 		file_lockstep_v1_lockstep_proto_msgTypes[34].Exporter = func(v interface{}, i int) interface{} {
+			switch v := v.(*HashRequest); i {
+			case 0:
+				return &v.state
+			case 1:
+				return &v.sizeCache
+			case 2:
+				return &v.unknownFields
+			default:
+				return nil
+			}
+		}
+		file_lockstep_v1_lockstep_proto_msgTypes[35].Exporter = func(v interface{}, i int) interface{} {
 			switch v := v.(*Hash); i {
 			case 0:
 				return &v.state
@@ -4109,6 +4194,7 @@ func file_lockstep_v1_lockstep_proto_init() {
 		(*Request_RollBack)(nil),
 		(*Request_Disable)(nil),
 		(*Request_Enable)(nil),
+		(*Request_ImportReceipt)(nil),
 	}
 	file_lockstep_v1_lockstep_proto_msgTypes[6].OneofWrappers = []interface{}{
 		(*Check_Exists)(nil),
@@ -4123,20 +4209,20 @@ func file_lockstep_v1_lockstep_proto_init() {
 		(*Mutation_Deposit)(nil),
 		(*Mutation_DeleteFirst)(nil),
 	}
-	file_lockstep_v1_lockstep_proto_msgTypes[15].OneofWrappers = []interface{}{}
 	file_lockstep_v1_lockstep_proto_msgTypes[16].OneofWrappers = []interface{}{}
-	file_lockstep_v1_lockstep_proto_msgTypes[22].OneofWrappers = []interface{}{
+	file_lockstep_v1_lockstep_proto_msgTypes[17].OneofWrappers = []interface{}{}
+	file_lockstep_v1_lockstep_proto_msgTypes[23].OneofWrappers = []interface{}{
 		(*Node_Lane)(nil),
 		(*Node_Partition)(nil),
 	}
-	file_lockstep_v1_lockstep_proto_msgTypes[34].OneofWrappers = []interface{}{}
+	file_lockstep_v1_lockstep_proto_msgTypes[35].OneofWrappers = []interface{}{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: file_lockstep_v1_lockstep_proto_rawDesc,
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

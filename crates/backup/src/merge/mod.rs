@@ -18,7 +18,7 @@ pub use changes::Changes;
 use changes::{Change, Effect, SlotChanges};
 use lockstep_model::{Blob, Digest, Epoch, HashKey, Slot, StateHash, deposit, tag_of};
 pub use rows_hashes::RowsHashes;
-pub use sorter::Sorter;
+pub use sorter::{Sorted, Sorter};
 
 /// Takes a key and its value.
 pub type Emit<'a> = &'a mut dyn FnMut(&[u8], &[u8]);

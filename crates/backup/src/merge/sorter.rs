@@ -66,7 +66,7 @@ impl Sorter {
     }
 
     /// The key is its parts end to end.
-    pub(crate) fn push(
+    pub fn push(
         &mut self,
         slot: Slot,
         key: &[&[u8]],
@@ -121,7 +121,7 @@ impl Sorter {
         self.slots.keys().copied()
     }
 
-    pub(crate) fn of(&self, slot: Slot) -> Result<Sorted> {
+    pub fn of(&self, slot: Slot) -> Result<Sorted> {
         let mut sorted = Sorted { runs: Vec::new(), heads: BinaryHeap::new() };
         if let Some(Records { runs, unsorted }) = self.slots.get(&slot) {
             sorted.runs = [&runs[..], &[Run { start: sort(unsorted), rest: None }]].concat();

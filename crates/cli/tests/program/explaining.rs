@@ -126,9 +126,9 @@ fn a_copy_that_follows_the_guide_equals_the_rows_after_a_timer_has_fired() {
     // The timer fails until the row is a number.
     site.expect(0, "put score none");
     let start = position(&site.json(0, "call dice.later roll score"));
-    let mut copy = rows(&site);
-    assert!(copy.len() > 1, "the export has the timer");
-    copy.retain(|key, _| !key.starts_with(b"{lockstep/timers/"));
+    let exported = site.expect(0, "export").out;
+    assert!(exported.contains("/call/dice.roll/score"), "the export has the timer");
+    let mut copy = crate::exports::parse(&exported);
 
     site.expect(0, "put score 1");
     let mut all = Vec::new();

@@ -17,10 +17,12 @@ use crate::{
 
 pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
+/// Without the timers and the receipts.
 pub fn parse(lines: &str) -> Rows {
     let rows = lines.lines().map(|it| lockstep_frontend::parse_row_json(it.as_bytes()).unwrap());
-    let rows = Rows::from_iter(rows.map(|row| (row.key.to_vec(), row.value.to_vec())));
-    assert_eq!(rows.len(), lines.lines().count(), "a key came twice");
+    let all = Vec::from_iter(rows.filter(|row| !row.key.is_empty()));
+    let rows = Rows::from_iter(all.iter().map(|row| (row.key.to_vec(), row.value.to_vec())));
+    assert_eq!(rows.len(), all.len(), "a key came twice");
     rows
 }
 
@@ -83,7 +85,7 @@ async fn an_export_needs_its_right_gives_only_rows_and_fails_unless_it_is_whole(
     assert!(refused.out.is_empty() && refused.err.contains("may not"), "{refused:?}");
     site.expect(4, "config --recording on --token-file nightly");
 
-    let all = site.expect(0, "export --token-file nightly --json");
+    let all = site.expect(0, "export --rows-only --token-file nightly --json");
     let mut lines = Vec::from_iter(all.out.lines());
     lines.sort();
     let ann = r#"{"key":"{ann}/coins","value":"1000000"}"#;

@@ -2,13 +2,15 @@
 
 use std::{fmt::Write, fs, fs::File};
 
-use lockstep_client::Update;
+use futures::future::join_all;
+use lockstep_client::{Answer, Client, Request, Update};
 use lockstep_model::{PartitionId, Topology, limits, message::fingerprint};
 use rustix::process::Signal;
 
 use crate::{
     exports::{connect, parse},
     harness::{Site, eventually},
+    secure_shop::Shop,
 };
 
 #[tokio::test]
@@ -137,4 +139,64 @@ fn small_rows_replace_more_than_one_transaction_may_read() {
     }
     let rows = parse(&site.expect(0, "export").out);
     assert!(rows.len() == 80 && rows.values().all(|value| value == b"[]"));
+}
+
+/// Adds a coin to one of ten wallets.
+async fn pay(client: &Client, number: usize) {
+    let payment = Update::new().add(format!("{{p{}}}/coins", number % 10), 1);
+    client.execute(Request::from(payment).id(format!("order-{number}"))).await.committed().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chosen_id_pays_once_across_an_export_that_is_taken_while_payments_go_on() {
+    let (site, other) = (Site::new(), Site::new());
+    let _up = site.up("up --dir old --partitions 2 --lanes 1 --port PORT");
+    let _other_up = other.up("up --dir new --partitions 3 --lanes 1 --port PORT");
+    let client = connect(&site).await;
+    let declined = || Request::from(Update::new().exists("card")).id("declined");
+    let Answer::Aborted(_, why) = client.execute(declined()).await else { panic!("it passed") };
+    site.expect(0, "put name ann --id taken");
+    let (mut command, mut sent) = (site.command("export"), 0);
+    let export = std::thread::spawn(move || command.output().unwrap());
+    while sent == 0 || !export.is_finished() {
+        join_all((sent..sent + 20).map(|number| pay(&client, number))).await;
+        sent += 20;
+    }
+    let exported = export.join().unwrap();
+    assert!(exported.status.success());
+    fs::write(other.path("rows.jsonl"), exported.stdout).unwrap();
+
+    other.expect(0, "put card valid --id taken");
+    assert_eq!(other.json(0, "import rows.jsonl")["ids_taken"], 1);
+    let client = connect(&other).await;
+    for first in (0..sent).step_by(20) {
+        join_all((first..first + 20).map(|number| pay(&client, number))).await;
+    }
+    let repeat = client.execute(declined()).await;
+    assert!(matches!(&repeat, Answer::Aborted(_, again) if *again == why), "{repeat:?}");
+    assert_eq!(other.json(4, "put name bob --id order-0")["reason"]["code"], "id_reused");
+    other.expect(0, "put card valid --id taken");
+
+    let exported = other.expect(0, "export").out;
+    assert_eq!(exported.matches(r#"{"key":"","value":"receipt "#).count(), sent + 2);
+    let wallets = parse(&exported).into_iter().filter(|(key, _)| key.ends_with(b"/coins"));
+    let coins = wallets.map(|(_, it)| String::from_utf8(it).unwrap().parse::<usize>().unwrap());
+    assert_eq!(coins.sum::<usize>(), sent);
+}
+
+#[tokio::test]
+async fn only_an_admin_imports_a_receipt_and_only_a_sound_one() {
+    let shop = Shop::open(1);
+    let receipt = [&[0; 26][..], b"\0\0\x02ok"].concat();
+    let import = |bytes: &[u8]| Request::import_receipt(bytes.to_vec().into());
+    let code = |answer| if let Answer::Refused(why) = answer { why.code } else { String::new() };
+    let token = shop.token("game", "--role application --allow marketplace.* --read");
+    assert_eq!(code(shop.client(&token).await.execute(import(&receipt)).await), "forbidden");
+    let root = shop.client(&shop.root).await;
+    assert_eq!(code(root.execute(import(&receipt[..30])).await), "invalid");
+    assert_eq!(code(root.execute(import(&receipt).id("mine")).await), "invalid");
+    assert_eq!(root.execute(import(&receipt)).await.committed().unwrap().result, "ok");
+
+    fs::write(shop.site.path("bad"), r#"{"key":"","value":"receipt AAAA"}"#).unwrap();
+    assert!(shop.site.expect(1, "import bad").err.contains("line 1: it is not a receipt"));
 }

@@ -32,7 +32,8 @@ fn send(site: &Site, line: &str) -> Value {
 
 /// All that a cluster holds, but for the records of ids.
 fn state(site: &Site) -> Value {
-    let exported = site.expect(0, "export").out;
+    let parts = ["export --rows-only", "export --prefix {lockstep/timers/"];
+    let exported = parts.map(|line| site.expect(0, line).out).concat();
     let mut rows = Vec::from_iter(exported.lines());
     rows.sort_unstable();
     json!({

@@ -44,6 +44,13 @@ enum Cursor {
     Records(Blob),
 }
 
+impl SnapshotPart {
+    /// The first page after the rows of these slots.
+    pub fn receipts(slots: Range<Slot>) -> SnapshotPart {
+        SnapshotPart::Slots(slots, codec::encode(&Cursor::Receipts(Blob::default())))
+    }
+}
+
 /// A page of about `max_bytes` before compression, or `None` if there is no such part.
 pub fn read_page(
     Snapshot { view, config, partition }: &Snapshot,

@@ -23,6 +23,7 @@ use super::{
 use lockstep_backup::merge::{Changes, RowsHashes, Sorter};
 
 const CHANGES_IN_MEMORY_BYTES: usize = 64 << 20;
+const RECEIPTS_IN_MEMORY_BYTES: usize = 8 << 20;
 const LOGS_AT_ONCE: usize = 16;
 /// For how long a partition may be unable to give a snapshot, changes or a hash.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -34,6 +35,8 @@ pub struct Cut {
     pub epoch: Epoch,
     pub rows_hash: Option<StateHash>,
     pub changes: Changes,
+    /// Those that the logs have, by slot and digest. Some may be of later epochs.
+    pub receipts: Sorter,
     pub sources: Vec<Source>,
 }
 
@@ -41,7 +44,8 @@ pub struct Source {
     pub partition: PartitionId,
     /// Each is of another replica.
     pub bases: Vec<Base>,
-    /// Those that are wanted and may have rows, ascending.
+    /// The slots that are wanted, and those of them that may have rows. Both ascend.
+    pub owned: Vec<Slot>,
     pub slots: Vec<Slot>,
 }
 
@@ -49,6 +53,8 @@ pub struct Base {
     pub snapshot: Arc<Snapshot>,
     pub hash_key: HashKey,
     pub slot_hashes: BTreeMap<Slot, StateHash>,
+    /// Older receipts no longer count.
+    pub receipts_since_ms: u64,
     shape: Shape,
 }
 
@@ -131,8 +137,8 @@ async fn take_since(
         }
         let is_owned =
             |slot: &mut Slot| bases.iter().all(|it| it.shape.owner(*slot) == Some(partition));
-        let slots = lacking.extract_if(.., is_owned).collect();
-        sources.push(Source { partition, bases, slots });
+        let owned = Vec::from_iter(lacking.extract_if(.., is_owned));
+        sources.push(Source { partition, bases, slots: owned.clone(), owned });
     }
 
     let snapshots = || sources.iter().flat_map(|it| &it.bases).map(|base| &base.snapshot);
@@ -141,8 +147,9 @@ async fn take_since(
     let partitions = shape.hosts();
     let mut logs = Vec::from_iter(partitions.map(|it| (it, client.changes(it, oldest.clone()))));
     logs.iter_mut().for_each(|(partition, log)| log.zone = replicas(*partition, &silent)[0].zone());
-    let sorter = Sorter::new(CHANGES_IN_MEMORY_BYTES, &std::env::temp_dir());
-    let found = Mutex::new((Changes::new(sorter), hashes));
+    let sorter = |bytes| Sorter::new(bytes, &std::env::temp_dir());
+    let [changes, receipts] = [CHANGES_IN_MEMORY_BYTES, RECEIPTS_IN_MEMORY_BYTES].map(sorter);
+    let found = Mutex::new((Changes::new(changes), hashes, receipts));
     let mut deadline = None;
     let rows_hash = loop {
         let reads =
@@ -158,13 +165,13 @@ async fn take_since(
         epoch = epoch.next();
     };
 
-    let (changes, _) = found.into_inner().unwrap();
+    let (changes, _, receipts) = found.into_inner().unwrap();
     for source in &mut sources {
         let stored = source.bases.iter().flat_map(|base| base.slot_hashes.keys().copied());
         let filled = BTreeSet::from_iter(stored.chain(changes.slots()));
         source.slots.retain(|slot| filled.contains(slot));
     }
-    Ok(Cut { epoch, rows_hash, changes, sources })
+    Ok(Cut { epoch, rows_hash, changes, receipts, sources })
 }
 
 /// In the order in which to ask them. One that hangs is left out, since each call would wait for its timeout.
@@ -227,7 +234,8 @@ async fn open_base(
     let slot_hashes = slot_hashes.map(|it| Ok((Slot(it.slot.try_into()?), hash_from(&it.hash)?)));
     let slot_hashes = slot_hashes.collect::<Result<_>>()?;
     let shape = head.config.and_then(|it| it.shape).context("the snapshot has no slot map")?;
-    Ok(Base { snapshot, hash_key: HashKey::of_reader(key), slot_hashes, shape })
+    let (hash_key, receipts_since_ms) = (HashKey::of_reader(key), head.receipts_since_ms);
+    Ok(Base { snapshot, hash_key, slot_hashes, receipts_since_ms, shape })
 }
 
 /// Whether another replica, or the same one later, may do better.
@@ -241,7 +249,7 @@ async fn follow(
     log: &mut ChangeReader,
     last: Epoch,
     shape: &Shape,
-    found: &Mutex<(Changes, RowsHashes)>,
+    found: &Mutex<(Changes, RowsHashes, Sorter)>,
 ) -> Result<()> {
     let failed = || format!("cannot read the change log of partition {}", partition.0);
     let mut deadline = Instant::now() + PATIENCE;
@@ -257,10 +265,11 @@ async fn follow(
             deadline = Instant::now() + PATIENCE;
         }
         ensure!(Instant::now() < deadline, "{}: it stands still. Is a partition down?", failed());
-        let (changes, hashes) = &mut *found.lock().unwrap();
+        let (changes, hashes, receipts) = &mut *found.lock().unwrap();
         for block in page {
             for entry in blocks::entries(&block.data)? {
                 changes.add(&entry, |_| true)?;
+                super::receipts::note(receipts, &entry)?;
                 if let Some(Kind::Config(config)) = &entry.kind {
                     ensure!(
                         config.shape.iter().all(|it| it.partitions == shape.partitions),

@@ -1,13 +1,14 @@
 //! Reads the rows of a running cluster at one epoch.
 //!
 //! First comes the [`cut`]: two snapshots of each partition, and the changes that lead from them all to one epoch. Only
-//! that needs recording, and it takes seconds. Then each partition's rows are streamed through the merge.
+//! that needs recording, and it takes seconds. Then each partition's rows are streamed through the merge, and after them its [`receipts`].
 //!
 //! What has been printed cannot be taken back, and a snapshot that is opened later would be past the epoch. That
 //! is why each partition has a spare from the start: if a replica fails, its sibling goes on with the same slot.
 
 mod branches;
 mod cut;
+mod receipts;
 mod spool;
 mod stream;
 
@@ -23,9 +24,11 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all};
 use lockstep_client::{Client, Snapshot};
-use lockstep_model::{Epoch, Slot, StateHash, explicit_tag};
+use lockstep_model::{Epoch, Slot, StateHash, explicit_tag, import_keys, timer};
 use spool::Spool;
 use tokio::{task::spawn_blocking, time::sleep};
+
+use crate::line;
 
 /// Each has two pages in memory, and keeps one thread busy at most.
 const PARTITIONS_AT_ONCE: usize = 8;
@@ -33,8 +36,10 @@ const PARTITIONS_AT_ONCE: usize = 8;
 const RENEWAL_PERIOD: Duration = Duration::from_secs(10);
 
 pub struct Export {
-    /// Only rows that begin with this are written.
+    /// Only rows that begin with this are written. A receipt does not hold its id, so no prefix can select it.
     pub prefix: Vec<u8>,
+    /// Whether to leave out the timers and the receipts.
+    pub is_rows_only: bool,
     /// Appends a key and its value.
     pub encode: fn(&mut Vec<u8>, &[u8], &[u8]),
     /// It gets whole rows. It may block for any time.
@@ -44,7 +49,9 @@ pub struct Export {
 
 #[derive(Default)]
 pub struct Progress {
+    /// With those of the timers.
     pub rows: AtomicU64,
+    pub receipts: AtomicU64,
     pub bytes: AtomicU64,
     pub slots_done: AtomicU64,
     /// 0 until the epoch has been chosen.
@@ -97,7 +104,13 @@ impl Export {
         let cut = Arc::new(cut::take(client, only, opened).await?);
         let slots = cut.sources.iter().map(|source| source.slots.len() as u64).sum::<u64>();
         self.progress.slots.store(slots.max(1), Relaxed);
-        let streams = (0..cut.sources.len()).map(|source| stream::run(self, spool, &cut, source));
+        let streams = (0..cut.sources.len()).map(async |source| {
+            let hash = stream::run(self, spool, &cut, source).await?;
+            if self.has_receipts() {
+                receipts::run(self, spool, &cut, source).await?;
+            }
+            anyhow::Ok(hash)
+        });
         let streams = futures::stream::iter(streams).buffer_unordered(PARTITIONS_AT_ONCE);
         let hash = streams.try_collect::<Vec<_>>().await?.into_iter().sum();
         ensure!(
@@ -106,6 +119,24 @@ impl Export {
             cut.epoch
         );
         Ok(Exported { epoch: cut.epoch, rows_hash: cut.rows_hash })
+    }
+
+    pub fn has_receipts(&self) -> bool {
+        self.prefix.is_empty() && !self.is_rows_only
+    }
+
+    /// Says whether the row is wanted. The feed never updates the timers' rows, so those pass for rows only if the prefix names them.
+    fn encode_row(&self, out: &mut Vec<u8>, key: &[u8], value: &[u8]) -> bool {
+        let is_timer = timer::is_reserved(key) && !timer::is_reserved(&self.prefix);
+        let is_unwanted = import_keys::is_progress(key) || is_timer && self.is_rows_only;
+        if is_unwanted || !key.starts_with(&self.prefix) {
+            return false;
+        } else if is_timer {
+            (self.encode)(out, b"", &line::of_timer(key, value));
+        } else {
+            (self.encode)(out, key, value);
+        }
+        true
     }
 
     fn write(&self, spool: &Spool, encoded: &[u8], rows: u64) -> io::Result<()> {

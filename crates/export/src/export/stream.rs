@@ -16,7 +16,7 @@ use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
     Export, Spool,
-    cut::{Base, Cut, is_transient},
+    cut::{Base, Cut, Source, is_transient},
 };
 use lockstep_backup::merge::SlotMerge;
 
@@ -24,6 +24,37 @@ use lockstep_backup::merge::SlotMerge;
 /// waits would gain nothing.
 const MAX_FAILURES: usize = 20;
 const PAUSE: Duration = Duration::from_millis(250);
+
+/// Slots with changes alone could otherwise add up to any size.
+pub const FLUSH_BYTES: usize = 4 << 20;
+
+/// Which of a source's snapshots to read.
+pub struct Failover<'a> {
+    source: &'a Source,
+    pub base: usize,
+    failures: usize,
+}
+
+impl Failover<'_> {
+    pub fn new(source: &Source) -> Failover<'_> {
+        Failover { source, base: 0, failures: 0 }
+    }
+
+    pub fn note_progress(&mut self) {
+        self.failures = 0;
+    }
+
+    /// Turns to the other snapshot, or gives up.
+    pub async fn turn(&mut self, error: anyhow::Error) -> Result<()> {
+        self.failures += 1;
+        if self.failures == MAX_FAILURES || !is_transient(&error) {
+            return Err(error.context(format!("cannot read partition {}", self.source.partition.0)));
+        }
+        self.base = (self.base + 1) % self.source.bases.len();
+        sleep(PAUSE).await;
+        Ok(())
+    }
+}
 
 struct Stream {
     export: Arc<Export>,
@@ -67,7 +98,7 @@ pub async fn run(
         merge: None,
         output: Output::default(),
     };
-    let mut failures = 0;
+    let mut failover = Failover::new(source);
     while let [first, ..] = source.slots[stream.finished..] {
         let slots = first..Slot(source.slots[source.slots.len() - 1].0 + 1);
         let snapshot = &source.bases[stream.base].snapshot;
@@ -83,19 +114,14 @@ pub async fn run(
             next = snapshot.slots(slots.clone(), page.cursor).await;
             stream = merging.await??;
             if stream.progress() > before {
-                failures = 0;
+                failover.note_progress();
             }
             if stream.finished == source.slots.len() {
                 return Ok(stream.hash);
             }
         };
-        failures += 1;
-        if failures == MAX_FAILURES || !is_transient(&error) {
-            return Err(error.context(format!("cannot read partition {}", source.partition.0)));
-        }
-        (stream.merge, stream.output.merged) = (None, 0);
-        stream.base = (stream.base + 1) % source.bases.len();
-        sleep(PAUSE).await;
+        failover.turn(error).await?;
+        (stream.merge, stream.output.merged, stream.base) = (None, 0, failover.base);
     }
     Ok(stream.hash)
 }
@@ -150,8 +176,7 @@ impl Stream {
         self.finished += 1;
         self.export.progress.slots_done.fetch_add(1, Relaxed);
         (self.output.merged, self.output.written) = (0, 0);
-        // Slots with changes alone could otherwise add up to any size.
-        if self.output.encoded.len() > 4 << 20 { self.flush() } else { Ok(()) }
+        if self.output.encoded.len() > FLUSH_BYTES { self.flush() } else { Ok(()) }
     }
 
     fn flush(&mut self) -> Result<()> {
@@ -169,10 +194,7 @@ impl Output {
         self.merged += 1;
         if self.merged > self.written {
             self.written = self.merged;
-            if key.starts_with(&export.prefix) && !lockstep_model::import_keys::is_progress(key) {
-                (export.encode)(&mut self.encoded, key, value);
-                self.encoded_rows += 1;
-            }
+            self.encoded_rows += u64::from(export.encode_row(&mut self.encoded, key, value));
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A *step* is what one phase does for one row. A stream's steps depend on nothing but the rows and the plan, so
 //! their count means the same to every process, however it groups them into updates.
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use lockstep_client::Update;
 use lockstep_model::{
     Blob, Tenant, deposit, limits, split_deposits,
@@ -50,10 +50,10 @@ pub fn cut(file: &Checked, plan: Plan, phase: Phase, streams: &[Sender<Batch>]) 
         streams[stream].blocking_send(batch).map_err(|_| anyhow!("the import has stopped"))
     };
     let mut open = Vec::from_iter(streams.iter().map(|_| Batch::default()));
-    let read = file.read(&mut |key, value| {
+    file.reread(&mut |key, value| {
         let stream = plan.stream_of(key);
         let batch = &mut open[stream];
-        if let Some(step) = Step::new(key, value, phase) {
+        if let Some(step) = Step::new(key, value, phase).filter(|_| !key.is_empty()) {
             batch.bytes += step.bytes();
             batch.steps.push(step);
         }
@@ -61,9 +61,7 @@ pub fn cut(file: &Checked, plan: Plan, phase: Phase, streams: &[Sender<Batch>]) 
             send(stream, std::mem::take(batch))?;
         }
         Ok(())
-    });
-    const CHANGED: &str = "the file has changed since it was checked: import it with --restart";
-    ensure!(read.context(CHANGED)?.0 == file.digest, CHANGED);
+    })?;
     let mut rest = open.into_iter().enumerate().filter(|(_, batch)| !batch.steps.is_empty());
     rest.try_for_each(|(stream, batch)| send(stream, batch))
 }

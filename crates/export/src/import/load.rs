@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream::FuturesUnordered};
 use lockstep_client::{Answer, Client, Options, Range, Read, Request, Update};
 use lockstep_model::{
     AbortCode, Blob, Tenant,
@@ -40,6 +40,8 @@ const MIN_BYTES_PER_S: usize = 16 << 10;
 const ENTRIES_PER_PAGE: u32 = 200;
 /// About what it takes to read a page of entries, and to delete them.
 const PAGE_BYTES: usize = 64 << 10;
+/// Each is a transaction.
+const RECEIPTS_IN_FLIGHT: usize = 4096;
 const PAUSE: Duration = Duration::from_millis(50);
 
 /// One loading of a file, by as many processes as it takes.
@@ -53,6 +55,9 @@ pub struct Run {
     /// The rows that are in the cluster, and those of them that another process loaded.
     pub rows_done: AtomicU64,
     pub rows_skipped: AtomicU64,
+    /// The receipts that have been sent, and those of them whose ids other requests have taken here.
+    pub receipts_done: AtomicU64,
+    pub receipts_taken: AtomicU64,
 }
 
 struct Stream {
@@ -100,7 +105,18 @@ impl Run {
         };
         let [rows_done, rows_skipped] =
             [if plan.is_finished { file.rows } else { 0 }; 2].map(AtomicU64::new);
-        Ok(Run { client, file, plan, window: Window::new(), is_resumed, rows_done, rows_skipped })
+        let (window, (receipts_done, receipts_taken)) = (Window::new(), Default::default());
+        Ok(Run {
+            client,
+            file,
+            plan,
+            window,
+            is_resumed,
+            rows_done,
+            rows_skipped,
+            receipts_done,
+            receipts_taken,
+        })
     }
 
     /// Whether an earlier process has loaded everything.
@@ -112,6 +128,9 @@ impl Run {
     pub async fn load(&self) -> Result<()> {
         if self.plan.is_finished {
             return Ok(());
+        }
+        if self.file.receipts > 0 {
+            self.load_receipts().await?;
         }
         let stream = |counter_key| Stream { counter_key, passed: 0, loaded: 0 };
         let mut streams = Vec::from_iter(self.plan.counter_keys().into_iter().map(stream));
@@ -133,6 +152,32 @@ impl Run {
             self.loaded(&streams[0]).await?;
         }
         Ok(())
+    }
+
+    /// A receipt never replaces another, so these need no counter: an import that is resumed sends them all again.
+    async fn load_receipts(&self) -> Result<()> {
+        let ((sender, mut receiver), file) = (mpsc::channel(RECEIPTS_IN_FLIGHT), self.file.clone());
+        let reader = spawn_blocking(move || {
+            file.reread(&mut |key, value| match key {
+                [] => Ok(sender.blocking_send(Bytes::copy_from_slice(value))?),
+                _ => Ok(()),
+            })
+        });
+        let receipts = futures::stream::poll_fn(|context| receiver.poll_recv(context)).map(Ok);
+        let send = async |receipt: Bytes| {
+            let bytes = receipt.len();
+            match self.send_paced(Request::import_receipt(receipt), bytes).await {
+                Answer::Refused(why) if why.code == "id_reused" => {
+                    self.receipts_taken.fetch_add(1, Relaxed);
+                }
+                Answer::Aborted(..) => {}
+                answer => _ = answer.committed()?,
+            }
+            self.receipts_done.fetch_add(1, Relaxed);
+            anyhow::Ok(())
+        };
+        receipts.try_for_each_concurrent(RECEIPTS_IN_FLIGHT, &send).await?;
+        reader.await?
     }
 
     /// An older entry that came up while its timer was held has moved to that far date.

@@ -2,6 +2,7 @@
 //!
 //! The file is read twice. The first pass checks every line and takes a digest of the rows. The second cuts them into
 //! [`batches`], and [`load`]s them. If it has timers, one more pass before that cancels those, and one after it sets them going.
+//! If it has receipts, those come before all else, so that no repeat pays into rows that already have its payment.
 
 mod batches;
 mod lines;
@@ -26,6 +27,8 @@ use lockstep_client::api;
 use lockstep_model::{Digest, is_storable, limits, timer, txn::Access};
 pub use table::Remarks;
 
+use crate::line::Line;
+
 #[derive(Clone, Copy)]
 pub enum Format {
     /// With the parser of one line.
@@ -39,35 +42,57 @@ pub struct Checked {
     format: Format,
     digest: Digest,
     pub rows: u64,
+    pub receipts: u64,
     has_timers: bool,
     pub remarks: Remarks,
 }
 
-/// Takes a key and its value.
+/// Takes a key and its value, or an empty key and a receipt.
 type Take<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> Result<()>;
 
 impl Checked {
     /// Reads the whole file, and blocks. `progress` counts the rows. An error names the first bad line.
     pub fn new(file: File, format: Format, progress: &AtomicU64) -> Result<Arc<Checked>> {
-        let (digest, rows, mut has_timers, remarks) = Default::default();
-        let mut checked = Checked { file, format, digest, rows, has_timers, remarks };
+        let (digest, rows, mut receipts, mut has_timers, remarks) = Default::default();
+        let mut checked = Checked { file, format, digest, rows, receipts, has_timers, remarks };
         (checked.digest, checked.remarks) = checked.read(&mut |key, _| {
             has_timers |= timer::is_reserved(key);
-            progress.fetch_add(1, Relaxed);
+            match key {
+                [] => receipts += 1,
+                _ => _ = progress.fetch_add(1, Relaxed),
+            }
             Ok(())
         })?;
-        (checked.rows, checked.has_timers) = (progress.load(Relaxed), has_timers);
+        (checked.rows, checked.receipts) = (progress.load(Relaxed), receipts);
+        checked.has_timers = has_timers;
         Ok(Arc::new(checked))
     }
 
-    /// Passes each row to `take`. Gives the digest of the rows.
+    /// Reads it again, and fails if it has changed.
+    fn reread(&self, take: Take) -> Result<()> {
+        const CHANGED: &str = "the file has changed since it was checked: import it with --restart";
+        ensure!(self.read(take).context(CHANGED)?.0 == self.digest, CHANGED);
+        Ok(())
+    }
+
+    /// Passes each row and receipt to `take`, and gives their digest.
     pub fn read(&self, take: Take) -> Result<(Digest, Remarks)> {
         (&self.file).rewind()?;
         let mut digest = xxhash_rust::xxh3::Xxh3Default::new();
         let take: Take = &mut |key, value| {
-            Access::write(key).validate()?;
-            let (length, limit) = (value.len(), limits::VALUE_BYTES);
-            ensure!(is_storable(value), "the value has {length} bytes, and the limit is {limit}");
+            let line = Line::parse(key, value)?;
+            let (key, value) = match line {
+                Line::Receipt(ref bytes) => (&[][..], &bytes[..]),
+                Line::Row(key, value) => {
+                    Access::write(key).validate()?;
+                    let (length, limit) = (value.len(), limits::VALUE_BYTES);
+                    ensure!(
+                        is_storable(value),
+                        "the value has {length} bytes, and the limit is {limit}"
+                    );
+                    (key, value)
+                }
+            };
             let lengths = [key, value].map(|it| (it.len() as u32).to_le_bytes());
             [lengths.as_flattened(), key, value].into_iter().for_each(|it| digest.update(it));
             take(key, value)

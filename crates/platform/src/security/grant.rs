@@ -99,6 +99,7 @@ impl Rights {
             Operation::Call(call) => self.objection_to_call(&call.procedure),
             Operation::Update(_) => Some("update keys directly"),
             Operation::Deploy(_) => Some("deploy"),
+            Operation::ImportReceipt(_) => Some("import receipts"),
             Operation::RollBack(_) => Some("roll back"),
             Operation::Disable(_) | Operation::Enable(_) => Some("disable or enable procedures"),
             // A look-up gives away any caller's result, so it is as much a read as the others.

@@ -35,7 +35,7 @@ class Answers(_message.Message):
     def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., history: _Optional[str] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("sequence", "id", "saved_only", "timeout_ms", "id_is_random", "sent_after_ms", "attempt", "read", "update", "call", "deploy", "list_modules", "look_up", "roll_back", "disable", "enable")
+    __slots__ = ("sequence", "id", "saved_only", "timeout_ms", "id_is_random", "sent_after_ms", "attempt", "read", "update", "call", "deploy", "list_modules", "look_up", "roll_back", "disable", "enable", "import_receipt")
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     SAVED_ONLY_FIELD_NUMBER: _ClassVar[int]
@@ -52,6 +52,7 @@ class Request(_message.Message):
     ROLL_BACK_FIELD_NUMBER: _ClassVar[int]
     DISABLE_FIELD_NUMBER: _ClassVar[int]
     ENABLE_FIELD_NUMBER: _ClassVar[int]
+    IMPORT_RECEIPT_FIELD_NUMBER: _ClassVar[int]
     sequence: int
     id: bytes
     saved_only: bool
@@ -68,7 +69,8 @@ class Request(_message.Message):
     roll_back: RollBack
     disable: ProcedureSwitch
     enable: ProcedureSwitch
-    def __init__(self, sequence: _Optional[int] = ..., id: _Optional[bytes] = ..., saved_only: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., id_is_random: _Optional[bool] = ..., sent_after_ms: _Optional[int] = ..., attempt: _Optional[bytes] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., update: _Optional[_Union[Update, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., deploy: _Optional[_Union[Deploy, _Mapping]] = ..., list_modules: _Optional[_Union[ListModules, _Mapping]] = ..., look_up: _Optional[_Union[LookUp, _Mapping]] = ..., roll_back: _Optional[_Union[RollBack, _Mapping]] = ..., disable: _Optional[_Union[ProcedureSwitch, _Mapping]] = ..., enable: _Optional[_Union[ProcedureSwitch, _Mapping]] = ...) -> None: ...
+    import_receipt: ImportReceipt
+    def __init__(self, sequence: _Optional[int] = ..., id: _Optional[bytes] = ..., saved_only: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., id_is_random: _Optional[bool] = ..., sent_after_ms: _Optional[int] = ..., attempt: _Optional[bytes] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., update: _Optional[_Union[Update, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., deploy: _Optional[_Union[Deploy, _Mapping]] = ..., list_modules: _Optional[_Union[ListModules, _Mapping]] = ..., look_up: _Optional[_Union[LookUp, _Mapping]] = ..., roll_back: _Optional[_Union[RollBack, _Mapping]] = ..., disable: _Optional[_Union[ProcedureSwitch, _Mapping]] = ..., enable: _Optional[_Union[ProcedureSwitch, _Mapping]] = ..., import_receipt: _Optional[_Union[ImportReceipt, _Mapping]] = ...) -> None: ...
 
 class Read(_message.Message):
     __slots__ = ("keys", "prefixes", "ranges")
@@ -189,6 +191,12 @@ class ListModules(_message.Message):
 class LookUp(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
+
+class ImportReceipt(_message.Message):
+    __slots__ = ("receipt",)
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    receipt: bytes
+    def __init__(self, receipt: _Optional[bytes] = ...) -> None: ...
 
 class Position(_message.Message):
     __slots__ = ("epoch", "index")

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file lockstep/v1/lockstep.proto.
  */
 export const file_lockstep_v1_lockstep: GenFile = /*@__PURE__*/
-  fileDesc("Chpsb2Nrc3RlcC92MS9sb2Nrc3RlcC5wcm90bxILbG9ja3N0ZXAudjEiMgoIUmVxdWVzdHMSJgoIcmVxdWVzdHMYASADKAsyFC5sb2Nrc3RlcC52MS5SZXF1ZXN0IkAKB0Fuc3dlcnMSJAoHYW5zd2VycxgBIAMoCzITLmxvY2tzdGVwLnYxLkFuc3dlchIPCgdoaXN0b3J5GAIgASgJIqwECgdSZXF1ZXN0EhAKCHNlcXVlbmNlGAEgASgEEgoKAmlkGAIgASgMEhIKCnNhdmVkX29ubHkYAyABKAgSEgoKdGltZW91dF9tcxgEIAEoDRIUCgxpZF9pc19yYW5kb20YDiABKAgSGgoNc2VudF9hZnRlcl9tcxgPIAEoBEgBiAEBEg8KB2F0dGVtcHQYECABKAwSIQoEcmVhZBgFIAEoCzIRLmxvY2tzdGVwLnYxLlJlYWRIABIlCgZ1cGRhdGUYBiABKAsyEy5sb2Nrc3RlcC52MS5VcGRhdGVIABIhCgRjYWxsGAcgASgLMhEubG9ja3N0ZXAudjEuQ2FsbEgAEiUKBmRlcGxveRgIIAEoCzITLmxvY2tzdGVwLnYxLkRlcGxveUgAEjAKDGxpc3RfbW9kdWxlcxgJIAEoCzIYLmxvY2tzdGVwLnYxLkxpc3RNb2R1bGVzSAASJgoHbG9va191cBgKIAEoCzITLmxvY2tzdGVwLnYxLkxvb2tVcEgAEioKCXJvbGxfYmFjaxgLIAEoCzIVLmxvY2tzdGVwLnYxLlJvbGxCYWNrSAASLwoHZGlzYWJsZRgMIAEoCzIcLmxvY2tzdGVwLnYxLlByb2NlZHVyZVN3aXRjaEgAEi4KBmVuYWJsZRgNIAEoCzIcLmxvY2tzdGVwLnYxLlByb2NlZHVyZVN3aXRjaEgAQgsKCW9wZXJhdGlvbkIQCg5fc2VudF9hZnRlcl9tcyJKCgRSZWFkEgwKBGtleXMYASADKAwSEAoIcHJlZml4ZXMYAiADKAwSIgoGcmFuZ2VzGAMgAygLMhIubG9ja3N0ZXAudjEuUmFuZ2UiVQoFUmFuZ2USDgoGcHJlZml4GAEgASgMEg0KBWxpbWl0GAIgASgNEg0KBWFmdGVyGAMgASgMEg8KB3JldmVyc2UYBCABKAgSDQoFd3JpdGUYBSABKAgiVgoGVXBkYXRlEiIKBmNoZWNrcxgBIAMoCzISLmxvY2tzdGVwLnYxLkNoZWNrEigKCW11dGF0aW9ucxgCIAMoCzIVLmxvY2tzdGVwLnYxLk11dGF0aW9uImwKBUNoZWNrEgsKA2tleRgBIAEoDBIQCgZleGlzdHMYAiABKAhIABIQCgZlcXVhbHMYAyABKAxIABISCghhdF9sZWFzdBgEIAEoEkgAEhEKB2F0X21vc3QYBSABKBJIAEILCgljb25kaXRpb24ifAoITXV0YXRpb24SCwoDa2V5GAEgASgMEg0KA3B1dBgCIAEoDEgAEhAKBmRlbGV0ZRgDIAEoCEgAEg0KA2FkZBgEIAEoEkgAEhEKB2RlcG9zaXQYBSABKBJIABIWCgxkZWxldGVfZmlyc3QYBiABKA1IAEIICgZjaGFuZ2UivQEKBENhbGwSEQoJcHJvY2VkdXJlGAEgASgJEgwKBGFyZ3MYAiADKAwSDQoFcmVhZHMYAyADKAwSDgoGd3JpdGVzGAQgAygMEhUKDXJlYWRfcHJlZml4ZXMYBSADKAwSFgoOd3JpdGVfcHJlZml4ZXMYBiADKAwSEAoIZGlzY292ZXIYByABKAgSEAoIZGVwb3NpdHMYCCADKAwSIgoGcmFuZ2VzGAkgAygLMhIubG9ja3N0ZXAudjEuUmFuZ2UiNQoGRGVwbG95EgwKBG5hbWUYASABKAkSDAoEY29kZRgCIAEoDBIPCgd2ZXJzaW9uGAMgASgNIjUKCFJvbGxCYWNrEgwKBG5hbWUYASABKAkSCgoCdG8YAiABKA0SDwoHdmVyc2lvbhgDIAEoDSI1Cg9Qcm9jZWR1cmVTd2l0Y2gSEQoJcHJvY2VkdXJlGAEgASgJEg8KB3ZlcnNpb24YAiABKA0iDQoLTGlzdE1vZHVsZXMiCAoGTG9va1VwIigKCFBvc2l0aW9uEg0KBWVwb2NoGAEgASgEEg0KBWluZGV4GAIgASgNIuoCCgZBbnN3ZXISEAoIc2VxdWVuY2UYASABKAQSIwoGc3RhdHVzGAIgASgOMhMubG9ja3N0ZXAudjEuU3RhdHVzEicKCHBvc2l0aW9uGAMgASgLMhUubG9ja3N0ZXAudjEuUG9zaXRpb24SIwoGcmVhc29uGAQgASgLMhMubG9ja3N0ZXAudjEuUmVhc29uEg4KBnJlc3VsdBgFIAEoDBIeCgRyb3dzGAYgAygLMhAubG9ja3N0ZXAudjEuUm93EiQKB21vZHVsZXMYByADKAsyEy5sb2Nrc3RlcC52MS5Nb2R1bGUSIgoFZm91bmQYCCABKAsyEy5sb2Nrc3RlcC52MS5BbnN3ZXISGAoLbGVhZGVyX3pvbmUYCSABKA1IAIgBARITCgtsb2dfdGltZV9tcxgKIAEoBBIPCgdoaXN0b3J5GAsgASgJEhEKCXNsb3dfZG93bhgPIAEoCEIOCgxfbGVhZGVyX3pvbmUieAoGUmVhc29uEgwKBGNvZGUYASABKAkSDwoHbWVzc2FnZRgCIAEoCRIRCglyZXRyeWFibGUYAyABKAgSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0SFgoJcGFydGl0aW9uGAUgASgNSACIAQFCDAoKX3BhcnRpdGlvbiIhCgNSb3cSCwoDa2V5GAEgASgMEg0KBXZhbHVlGAIgASgMIsQBCgZNb2R1bGUSDAoEbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgNEg4KBmRpZ2VzdBgDIAEoCRInCghkZXBsb3llZBgEIAEoCzIVLmxvY2tzdGVwLnYxLlBvc2l0aW9uEhIKCnNpemVfYnl0ZXMYBSABKA0SDgoGb3JpZ2luGAYgASgNEhAKCGRpc2FibGVkGAcgAygJEiwKCnJlc3RvcmFibGUYCCADKAsyGC5sb2Nrc3RlcC52MS5FYXJsaWVyQ29kZSJCCgtFYXJsaWVyQ29kZRIPCgd2ZXJzaW9uGAEgASgNEg4KBmRpZ2VzdBgCIAEoCRISCgpzaXplX2J5dGVzGAMgASgNIhEKD0Rlc2NyaWJlUmVxdWVzdCLnAQoHQ2x1c3RlchIKCgJpZBgBIAEoCRISCgpwYXJ0aXRpb25zGAIgASgNEg0KBWxhbmVzGAMgASgNEiAKBW5vZGVzGAQgAygLMhEubG9ja3N0ZXAudjEuTm9kZRIVCg1yZXF1ZXN0X3R0bF9zGAUgASgNEhMKC2xvZ190aW1lX21zGAYgASgEEhMKC3Nsb3Rfb3duZXJzGAcgAygNEhUKDXNoYXBlX3ZlcnNpb24YCCABKA0SEAoIaWRlbnRpdHkYCSABKAkSDwoHaGlzdG9yeRgKIAEoCRIQCghmb3VuZGluZxgLIAEoCSJ3CgROb2RlEgwKBG5hbWUYASABKAkSDwoHYWRkcmVzcxgCIAEoCRIOCgRsYW5lGAMgASgNSAASEwoJcGFydGl0aW9uGAQgASgNSAASDAoEem9uZRgFIAEoDRIUCgxyZXBsYWNlbWVudHMYBiABKA1CBwoFZ3JvdXAiOAoNU3RhdHVzUmVxdWVzdBIRCgl0aW1lX29ubHkYASABKAgSFAoMd2l0aF9oaXN0b3J5GAIgASgIIpoHCgpOb2RlU3RhdHVzEh8KBG5vZGUYASABKAsyES5sb2Nrc3RlcC52MS5Ob2RlEgsKA3BpZBgCIAEoDRIPCgdzZXJ2aW5nGAMgASgIEhMKC2xhbmVfbGVhZGVyGAQgASgIEhQKDGVwb2NoX2xlYWRlchgFIAEoCBINCgVlcG9jaBgGIAEoBBIVCg1kdXJhYmxlX2Vwb2NoGAcgASgEEhMKC2NwdV9zZWNvbmRzGAggASgBEhYKDnJlc2lkZW50X2J5dGVzGAkgASgEEg0KBW5vdGVzGAogAygJEjcKCGNvdW50ZXJzGAsgAygLMiUubG9ja3N0ZXAudjEuTm9kZVN0YXR1cy5Db3VudGVyc0VudHJ5EhIKCmxhbmVfdm90ZXIYDCABKAgSEwoLZXBvY2hfdm90ZXIYDSABKAgSEgoKbGFnX2Vwb2NocxgOIAEoBBIfCgRsb2FkGA8gASgLMhEubG9ja3N0ZXAudjEuTG9hZBIqCgxidXNpZXN0X2tleXMYECADKAsyFC5sb2Nrc3RlcC52MS5CdXN5S2V5EhQKDHJlcGxhY2VtZW50cxgRIAEoBBIsCgtzdGFnZV90aW1lcxgSIAEoCzIXLmxvY2tzdGVwLnYxLlN0YWdlVGltZXMSMQoOY29udGVuZGVkX3NldHMYEyADKAsyGS5sb2Nrc3RlcC52MS5Db250ZW5kZWRTZXQSEwoLbG9nX3RpbWVfbXMYFCABKAQSDgoGdGlja2V0GBkgASgGEg0KBWJ1aWxkGB4gASgJEg4KBmZvcm1hdBgfIAEoDRIVCg1uZXdlc3RfZm9ybWF0GCAgASgNEhwKFG9sZGVzdF9zdG9yZWRfZm9ybWF0GCEgASgNEhUKDXNoYXBlX3ZlcnNpb24YIiABKA0SJgoHaGlzdG9yeRgoIAMoCzIVLmxvY2tzdGVwLnYxLlBhc3RMb2FkEiQKBW1vdmVzGCkgAygLMhUubG9ja3N0ZXAudjEuU2xvdE1vdmUSLQoScmV0aXJlZF9yZWdpc3RyYXJzGDIgAygLMhEubG9ja3N0ZXAudjEuTm9kZRIoCg1qb2luaW5nX25vZGVzGDMgAygLMhEubG9ja3N0ZXAudjEuTm9kZRIQCghmb3VuZGluZxg0IAEoCRIMCgRtYXJrGDUgASgJGi8KDUNvdW50ZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASJFCgpTdGFnZVRpbWVzEg4KBnN0YWdlcxgBIAMoCRInCgZncm91cHMYAiADKAsyFy5sb2Nrc3RlcC52MS5TdGFnZUdyb3VwIj8KClN0YWdlR3JvdXASEAoIdXBfdG9fdXMYASABKAQSDQoFY291bnQYAiABKAQSEAoIc3RhZ2VfdXMYAyADKAQi0QEKBExvYWQSEgoKYnVzeV9zaGFyZRgBIAEoARIRCgljcHVfY29yZXMYAiABKAESEwoLbG9nX3N5bmNfbXMYAyABKAESNAoKcGVyX3NlY29uZBgEIAMoCzIgLmxvY2tzdGVwLnYxLkxvYWQuUGVyU2Vjb25kRW50cnkSJQoFd2FpdHMYBSADKAsyFi5sb2Nrc3RlcC52MS5XYWl0UmFuZ2UaMAoOUGVyU2Vjb25kRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgBOgI4ASI7CghQYXN0TG9hZBIOCgZhZ2VfbXMYASABKAQSHwoEbG9hZBgCIAEoCzIRLmxvY2tzdGVwLnYxLkxvYWQiSAoIU2xvdE1vdmUSDgoGc291cmNlGAEgASgNEg4KBnRhcmdldBgCIAEoDRINCgVzbG90cxgDIAEoDRINCgVwaGFzZRgEIAEoCSI+CglXYWl0UmFuZ2USEAoIYWJvdmVfbXMYASABKA0SEAoIdXBfdG9fbXMYAiABKA0SDQoFY291bnQYAyABKAQiMQoHQnVzeUtleRILCgNrZXkYASABKAwSGQoRd3JpdGVzX3Blcl9zZWNvbmQYAiABKA0idgoMQ29udGVuZGVkU2V0EhMKC2J1c2llc3RfdGFnGAEgASgMEgwKBHRhZ3MYAiABKA0SDAoEaG9zdBgDIAEoDRIZChF3cml0ZXNfcGVyX3NlY29uZBgEIAEoDRIaChJicmlkZ2VzX3Blcl9zZWNvbmQYBSABKA0iNAoLSGFzaFJlcXVlc3QSDQoFZXBvY2gYASABKAQSFgoOc2NydWJiZWRfc2luY2UYAiABKAQiXAoESGFzaBIRCglwYXJ0aXRpb24YASABKA0SDQoFZXBvY2gYAiABKAQSDAoEaGFzaBgDIAEoCRIWCglyb3dzX2hhc2gYBCABKAlIAIgBAUIMCgpfcm93c19oYXNoKmwKBlN0YXR1cxISCg5TVEFUVVNfVU5LTk9XThAAEhAKDFNUQVRVU19TQVZFRBABEhQKEFNUQVRVU19DT01NSVRURUQQAhISCg5TVEFUVVNfQUJPUlRFRBADEhIKDlNUQVRVU19SRUZVU0VEEAQytwIKCExvY2tzdGVwEjQKB0V4ZWN1dGUSFC5sb2Nrc3RlcC52MS5SZXF1ZXN0GhMubG9ja3N0ZXAudjEuQW5zd2VyEjsKCFBpcGVsaW5lEhUubG9ja3N0ZXAudjEuUmVxdWVzdHMaFC5sb2Nrc3RlcC52MS5BbnN3ZXJzKAEwARI+CghEZXNjcmliZRIcLmxvY2tzdGVwLnYxLkRlc2NyaWJlUmVxdWVzdBoULmxvY2tzdGVwLnYxLkNsdXN0ZXISQAoJR2V0U3RhdHVzEhoubG9ja3N0ZXAudjEuU3RhdHVzUmVxdWVzdBoXLmxvY2tzdGVwLnYxLk5vZGVTdGF0dXMSNgoHR2V0SGFzaBIYLmxvY2tzdGVwLnYxLkhhc2hSZXF1ZXN0GhEubG9ja3N0ZXAudjEuSGFzaGIGcHJvdG8z");
+  fileDesc("Chpsb2Nrc3RlcC92MS9sb2Nrc3RlcC5wcm90bxILbG9ja3N0ZXAudjEiMgoIUmVxdWVzdHMSJgoIcmVxdWVzdHMYASADKAsyFC5sb2Nrc3RlcC52MS5SZXF1ZXN0IkAKB0Fuc3dlcnMSJAoHYW5zd2VycxgBIAMoCzITLmxvY2tzdGVwLnYxLkFuc3dlchIPCgdoaXN0b3J5GAIgASgJIuIECgdSZXF1ZXN0EhAKCHNlcXVlbmNlGAEgASgEEgoKAmlkGAIgASgMEhIKCnNhdmVkX29ubHkYAyABKAgSEgoKdGltZW91dF9tcxgEIAEoDRIUCgxpZF9pc19yYW5kb20YDiABKAgSGgoNc2VudF9hZnRlcl9tcxgPIAEoBEgBiAEBEg8KB2F0dGVtcHQYECABKAwSIQoEcmVhZBgFIAEoCzIRLmxvY2tzdGVwLnYxLlJlYWRIABIlCgZ1cGRhdGUYBiABKAsyEy5sb2Nrc3RlcC52MS5VcGRhdGVIABIhCgRjYWxsGAcgASgLMhEubG9ja3N0ZXAudjEuQ2FsbEgAEiUKBmRlcGxveRgIIAEoCzITLmxvY2tzdGVwLnYxLkRlcGxveUgAEjAKDGxpc3RfbW9kdWxlcxgJIAEoCzIYLmxvY2tzdGVwLnYxLkxpc3RNb2R1bGVzSAASJgoHbG9va191cBgKIAEoCzITLmxvY2tzdGVwLnYxLkxvb2tVcEgAEioKCXJvbGxfYmFjaxgLIAEoCzIVLmxvY2tzdGVwLnYxLlJvbGxCYWNrSAASLwoHZGlzYWJsZRgMIAEoCzIcLmxvY2tzdGVwLnYxLlByb2NlZHVyZVN3aXRjaEgAEi4KBmVuYWJsZRgNIAEoCzIcLmxvY2tzdGVwLnYxLlByb2NlZHVyZVN3aXRjaEgAEjQKDmltcG9ydF9yZWNlaXB0GBEgASgLMhoubG9ja3N0ZXAudjEuSW1wb3J0UmVjZWlwdEgAQgsKCW9wZXJhdGlvbkIQCg5fc2VudF9hZnRlcl9tcyJKCgRSZWFkEgwKBGtleXMYASADKAwSEAoIcHJlZml4ZXMYAiADKAwSIgoGcmFuZ2VzGAMgAygLMhIubG9ja3N0ZXAudjEuUmFuZ2UiVQoFUmFuZ2USDgoGcHJlZml4GAEgASgMEg0KBWxpbWl0GAIgASgNEg0KBWFmdGVyGAMgASgMEg8KB3JldmVyc2UYBCABKAgSDQoFd3JpdGUYBSABKAgiVgoGVXBkYXRlEiIKBmNoZWNrcxgBIAMoCzISLmxvY2tzdGVwLnYxLkNoZWNrEigKCW11dGF0aW9ucxgCIAMoCzIVLmxvY2tzdGVwLnYxLk11dGF0aW9uImwKBUNoZWNrEgsKA2tleRgBIAEoDBIQCgZleGlzdHMYAiABKAhIABIQCgZlcXVhbHMYAyABKAxIABISCghhdF9sZWFzdBgEIAEoEkgAEhEKB2F0X21vc3QYBSABKBJIAEILCgljb25kaXRpb24ifAoITXV0YXRpb24SCwoDa2V5GAEgASgMEg0KA3B1dBgCIAEoDEgAEhAKBmRlbGV0ZRgDIAEoCEgAEg0KA2FkZBgEIAEoEkgAEhEKB2RlcG9zaXQYBSABKBJIABIWCgxkZWxldGVfZmlyc3QYBiABKA1IAEIICgZjaGFuZ2UivQEKBENhbGwSEQoJcHJvY2VkdXJlGAEgASgJEgwKBGFyZ3MYAiADKAwSDQoFcmVhZHMYAyADKAwSDgoGd3JpdGVzGAQgAygMEhUKDXJlYWRfcHJlZml4ZXMYBSADKAwSFgoOd3JpdGVfcHJlZml4ZXMYBiADKAwSEAoIZGlzY292ZXIYByABKAgSEAoIZGVwb3NpdHMYCCADKAwSIgoGcmFuZ2VzGAkgAygLMhIubG9ja3N0ZXAudjEuUmFuZ2UiNQoGRGVwbG95EgwKBG5hbWUYASABKAkSDAoEY29kZRgCIAEoDBIPCgd2ZXJzaW9uGAMgASgNIjUKCFJvbGxCYWNrEgwKBG5hbWUYASABKAkSCgoCdG8YAiABKA0SDwoHdmVyc2lvbhgDIAEoDSI1Cg9Qcm9jZWR1cmVTd2l0Y2gSEQoJcHJvY2VkdXJlGAEgASgJEg8KB3ZlcnNpb24YAiABKA0iDQoLTGlzdE1vZHVsZXMiCAoGTG9va1VwIiAKDUltcG9ydFJlY2VpcHQSDwoHcmVjZWlwdBgBIAEoDCIoCghQb3NpdGlvbhINCgVlcG9jaBgBIAEoBBINCgVpbmRleBgCIAEoDSLqAgoGQW5zd2VyEhAKCHNlcXVlbmNlGAEgASgEEiMKBnN0YXR1cxgCIAEoDjITLmxvY2tzdGVwLnYxLlN0YXR1cxInCghwb3NpdGlvbhgDIAEoCzIVLmxvY2tzdGVwLnYxLlBvc2l0aW9uEiMKBnJlYXNvbhgEIAEoCzITLmxvY2tzdGVwLnYxLlJlYXNvbhIOCgZyZXN1bHQYBSABKAwSHgoEcm93cxgGIAMoCzIQLmxvY2tzdGVwLnYxLlJvdxIkCgdtb2R1bGVzGAcgAygLMhMubG9ja3N0ZXAudjEuTW9kdWxlEiIKBWZvdW5kGAggASgLMhMubG9ja3N0ZXAudjEuQW5zd2VyEhgKC2xlYWRlcl96b25lGAkgASgNSACIAQESEwoLbG9nX3RpbWVfbXMYCiABKAQSDwoHaGlzdG9yeRgLIAEoCRIRCglzbG93X2Rvd24YDyABKAhCDgoMX2xlYWRlcl96b25lIngKBlJlYXNvbhIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSEQoJcmV0cnlhYmxlGAMgASgIEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNEhYKCXBhcnRpdGlvbhgFIAEoDUgAiAEBQgwKCl9wYXJ0aXRpb24iIQoDUm93EgsKA2tleRgBIAEoDBINCgV2YWx1ZRgCIAEoDCLEAQoGTW9kdWxlEgwKBG5hbWUYASABKAkSDwoHdmVyc2lvbhgCIAEoDRIOCgZkaWdlc3QYAyABKAkSJwoIZGVwbG95ZWQYBCABKAsyFS5sb2Nrc3RlcC52MS5Qb3NpdGlvbhISCgpzaXplX2J5dGVzGAUgASgNEg4KBm9yaWdpbhgGIAEoDRIQCghkaXNhYmxlZBgHIAMoCRIsCgpyZXN0b3JhYmxlGAggAygLMhgubG9ja3N0ZXAudjEuRWFybGllckNvZGUiQgoLRWFybGllckNvZGUSDwoHdmVyc2lvbhgBIAEoDRIOCgZkaWdlc3QYAiABKAkSEgoKc2l6ZV9ieXRlcxgDIAEoDSIRCg9EZXNjcmliZVJlcXVlc3Qi5wEKB0NsdXN0ZXISCgoCaWQYASABKAkSEgoKcGFydGl0aW9ucxgCIAEoDRINCgVsYW5lcxgDIAEoDRIgCgVub2RlcxgEIAMoCzIRLmxvY2tzdGVwLnYxLk5vZGUSFQoNcmVxdWVzdF90dGxfcxgFIAEoDRITCgtsb2dfdGltZV9tcxgGIAEoBBITCgtzbG90X293bmVycxgHIAMoDRIVCg1zaGFwZV92ZXJzaW9uGAggASgNEhAKCGlkZW50aXR5GAkgASgJEg8KB2hpc3RvcnkYCiABKAkSEAoIZm91bmRpbmcYCyABKAkidwoETm9kZRIMCgRuYW1lGAEgASgJEg8KB2FkZHJlc3MYAiABKAkSDgoEbGFuZRgDIAEoDUgAEhMKCXBhcnRpdGlvbhgEIAEoDUgAEgwKBHpvbmUYBSABKA0SFAoMcmVwbGFjZW1lbnRzGAYgASgNQgcKBWdyb3VwIjgKDVN0YXR1c1JlcXVlc3QSEQoJdGltZV9vbmx5GAEgASgIEhQKDHdpdGhfaGlzdG9yeRgCIAEoCCKaBwoKTm9kZVN0YXR1cxIfCgRub2RlGAEgASgLMhEubG9ja3N0ZXAudjEuTm9kZRILCgNwaWQYAiABKA0SDwoHc2VydmluZxgDIAEoCBITCgtsYW5lX2xlYWRlchgEIAEoCBIUCgxlcG9jaF9sZWFkZXIYBSABKAgSDQoFZXBvY2gYBiABKAQSFQoNZHVyYWJsZV9lcG9jaBgHIAEoBBITCgtjcHVfc2Vjb25kcxgIIAEoARIWCg5yZXNpZGVudF9ieXRlcxgJIAEoBBINCgVub3RlcxgKIAMoCRI3Cghjb3VudGVycxgLIAMoCzIlLmxvY2tzdGVwLnYxLk5vZGVTdGF0dXMuQ291bnRlcnNFbnRyeRISCgpsYW5lX3ZvdGVyGAwgASgIEhMKC2Vwb2NoX3ZvdGVyGA0gASgIEhIKCmxhZ19lcG9jaHMYDiABKAQSHwoEbG9hZBgPIAEoCzIRLmxvY2tzdGVwLnYxLkxvYWQSKgoMYnVzaWVzdF9rZXlzGBAgAygLMhQubG9ja3N0ZXAudjEuQnVzeUtleRIUCgxyZXBsYWNlbWVudHMYESABKAQSLAoLc3RhZ2VfdGltZXMYEiABKAsyFy5sb2Nrc3RlcC52MS5TdGFnZVRpbWVzEjEKDmNvbnRlbmRlZF9zZXRzGBMgAygLMhkubG9ja3N0ZXAudjEuQ29udGVuZGVkU2V0EhMKC2xvZ190aW1lX21zGBQgASgEEg4KBnRpY2tldBgZIAEoBhINCgVidWlsZBgeIAEoCRIOCgZmb3JtYXQYHyABKA0SFQoNbmV3ZXN0X2Zvcm1hdBggIAEoDRIcChRvbGRlc3Rfc3RvcmVkX2Zvcm1hdBghIAEoDRIVCg1zaGFwZV92ZXJzaW9uGCIgASgNEiYKB2hpc3RvcnkYKCADKAsyFS5sb2Nrc3RlcC52MS5QYXN0TG9hZBIkCgVtb3ZlcxgpIAMoCzIVLmxvY2tzdGVwLnYxLlNsb3RNb3ZlEi0KEnJldGlyZWRfcmVnaXN0cmFycxgyIAMoCzIRLmxvY2tzdGVwLnYxLk5vZGUSKAoNam9pbmluZ19ub2RlcxgzIAMoCzIRLmxvY2tzdGVwLnYxLk5vZGUSEAoIZm91bmRpbmcYNCABKAkSDAoEbWFyaxg1IAEoCRovCg1Db3VudGVyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEiRQoKU3RhZ2VUaW1lcxIOCgZzdGFnZXMYASADKAkSJwoGZ3JvdXBzGAIgAygLMhcubG9ja3N0ZXAudjEuU3RhZ2VHcm91cCI/CgpTdGFnZUdyb3VwEhAKCHVwX3RvX3VzGAEgASgEEg0KBWNvdW50GAIgASgEEhAKCHN0YWdlX3VzGAMgAygEItEBCgRMb2FkEhIKCmJ1c3lfc2hhcmUYASABKAESEQoJY3B1X2NvcmVzGAIgASgBEhMKC2xvZ19zeW5jX21zGAMgASgBEjQKCnBlcl9zZWNvbmQYBCADKAsyIC5sb2Nrc3RlcC52MS5Mb2FkLlBlclNlY29uZEVudHJ5EiUKBXdhaXRzGAUgAygLMhYubG9ja3N0ZXAudjEuV2FpdFJhbmdlGjAKDlBlclNlY29uZEVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAToCOAEiOwoIUGFzdExvYWQSDgoGYWdlX21zGAEgASgEEh8KBGxvYWQYAiABKAsyES5sb2Nrc3RlcC52MS5Mb2FkIkgKCFNsb3RNb3ZlEg4KBnNvdXJjZRgBIAEoDRIOCgZ0YXJnZXQYAiABKA0SDQoFc2xvdHMYAyABKA0SDQoFcGhhc2UYBCABKAkiPgoJV2FpdFJhbmdlEhAKCGFib3ZlX21zGAEgASgNEhAKCHVwX3RvX21zGAIgASgNEg0KBWNvdW50GAMgASgEIjEKB0J1c3lLZXkSCwoDa2V5GAEgASgMEhkKEXdyaXRlc19wZXJfc2Vjb25kGAIgASgNInYKDENvbnRlbmRlZFNldBITCgtidXNpZXN0X3RhZxgBIAEoDBIMCgR0YWdzGAIgASgNEgwKBGhvc3QYAyABKA0SGQoRd3JpdGVzX3Blcl9zZWNvbmQYBCABKA0SGgoSYnJpZGdlc19wZXJfc2Vjb25kGAUgASgNIjQKC0hhc2hSZXF1ZXN0Eg0KBWVwb2NoGAEgASgEEhYKDnNjcnViYmVkX3NpbmNlGAIgASgEIlwKBEhhc2gSEQoJcGFydGl0aW9uGAEgASgNEg0KBWVwb2NoGAIgASgEEgwKBGhhc2gYAyABKAkSFgoJcm93c19oYXNoGAQgASgJSACIAQFCDAoKX3Jvd3NfaGFzaCpsCgZTdGF0dXMSEgoOU1RBVFVTX1VOS05PV04QABIQCgxTVEFUVVNfU0FWRUQQARIUChBTVEFUVVNfQ09NTUlUVEVEEAISEgoOU1RBVFVTX0FCT1JURUQQAxISCg5TVEFUVVNfUkVGVVNFRBAEMrcCCghMb2Nrc3RlcBI0CgdFeGVjdXRlEhQubG9ja3N0ZXAudjEuUmVxdWVzdBoTLmxvY2tzdGVwLnYxLkFuc3dlchI7CghQaXBlbGluZRIVLmxvY2tzdGVwLnYxLlJlcXVlc3RzGhQubG9ja3N0ZXAudjEuQW5zd2VycygBMAESPgoIRGVzY3JpYmUSHC5sb2Nrc3RlcC52MS5EZXNjcmliZVJlcXVlc3QaFC5sb2Nrc3RlcC52MS5DbHVzdGVyEkAKCUdldFN0YXR1cxIaLmxvY2tzdGVwLnYxLlN0YXR1c1JlcXVlc3QaFy5sb2Nrc3RlcC52MS5Ob2RlU3RhdHVzEjYKB0dldEhhc2gSGC5sb2Nrc3RlcC52MS5IYXNoUmVxdWVzdBoRLmxvY2tzdGVwLnYxLkhhc2hiBnByb3RvMw");
 
 /**
  * @generated from message lockstep.v1.Requests
@@ -175,6 +175,12 @@ export type Request = Message<"lockstep.v1.Request"> & {
      */
     value: ProcedureSwitch;
     case: "enable";
+  } | {
+    /**
+     * @generated from field: lockstep.v1.ImportReceipt import_receipt = 17;
+     */
+    value: ImportReceipt;
+    case: "importReceipt";
   } | { case: undefined; value?: undefined };
 };
 
@@ -536,7 +542,7 @@ export const RollBackSchema: GenMessage<RollBack> = /*@__PURE__*/
 
 /**
  * Disables or enables a procedure, by creating a version of its module with the same code. A call of
- * a disabled procedure aborts with `procedure_disabled`.
+ * a disabled procedure fails with `procedure_disabled`.
  *
  * @generated from message lockstep.v1.ProcedureSwitch
  */
@@ -593,6 +599,28 @@ export const LookUpSchema: GenMessage<LookUp> = /*@__PURE__*/
   messageDesc(file_lockstep_v1_lockstep, 13);
 
 /**
+ * Leaves the receipt of an id that ran in another cluster, unless that id has one here. It takes no id, needs an
+ * admin's token, and is answered as a repeat of the receipt's request would be. `lockstep import` sends these.
+ *
+ * @generated from message lockstep.v1.ImportReceipt
+ */
+export type ImportReceipt = Message<"lockstep.v1.ImportReceipt"> & {
+  /**
+   * The bytes that an export's line has in base64.
+   *
+   * @generated from field: bytes receipt = 1;
+   */
+  receipt: Uint8Array;
+};
+
+/**
+ * Describes the message lockstep.v1.ImportReceipt.
+ * Use `create(ImportReceiptSchema)` to create a new message.
+ */
+export const ImportReceiptSchema: GenMessage<ImportReceipt> = /*@__PURE__*/
+  messageDesc(file_lockstep_v1_lockstep, 14);
+
+/**
  * A place in the one total order: by epoch, then by index.
  *
  * @generated from message lockstep.v1.Position
@@ -614,7 +642,7 @@ export type Position = Message<"lockstep.v1.Position"> & {
  * Use `create(PositionSchema)` to create a new message.
  */
 export const PositionSchema: GenMessage<Position> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 14);
+  messageDesc(file_lockstep_v1_lockstep, 15);
 
 /**
  * @generated from message lockstep.v1.Answer
@@ -710,7 +738,7 @@ export type Answer = Message<"lockstep.v1.Answer"> & {
  * Use `create(AnswerSchema)` to create a new message.
  */
 export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 15);
+  messageDesc(file_lockstep_v1_lockstep, 16);
 
 /**
  * @generated from message lockstep.v1.Reason
@@ -757,7 +785,7 @@ export type Reason = Message<"lockstep.v1.Reason"> & {
  * Use `create(ReasonSchema)` to create a new message.
  */
 export const ReasonSchema: GenMessage<Reason> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 16);
+  messageDesc(file_lockstep_v1_lockstep, 17);
 
 /**
  * @generated from message lockstep.v1.Row
@@ -779,7 +807,7 @@ export type Row = Message<"lockstep.v1.Row"> & {
  * Use `create(RowSchema)` to create a new message.
  */
 export const RowSchema: GenMessage<Row> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 17);
+  messageDesc(file_lockstep_v1_lockstep, 18);
 
 /**
  * @generated from message lockstep.v1.Module
@@ -840,7 +868,7 @@ export type Module = Message<"lockstep.v1.Module"> & {
  * Use `create(ModuleSchema)` to create a new message.
  */
 export const ModuleSchema: GenMessage<Module> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 18);
+  messageDesc(file_lockstep_v1_lockstep, 19);
 
 /**
  * @generated from message lockstep.v1.EarlierCode
@@ -869,7 +897,7 @@ export type EarlierCode = Message<"lockstep.v1.EarlierCode"> & {
  * Use `create(EarlierCodeSchema)` to create a new message.
  */
 export const EarlierCodeSchema: GenMessage<EarlierCode> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 19);
+  messageDesc(file_lockstep_v1_lockstep, 20);
 
 /**
  * @generated from message lockstep.v1.DescribeRequest
@@ -882,7 +910,7 @@ export type DescribeRequest = Message<"lockstep.v1.DescribeRequest"> & {
  * Use `create(DescribeRequestSchema)` to create a new message.
  */
 export const DescribeRequestSchema: GenMessage<DescribeRequest> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 20);
+  messageDesc(file_lockstep_v1_lockstep, 21);
 
 /**
  * @generated from message lockstep.v1.Cluster
@@ -963,7 +991,7 @@ export type Cluster = Message<"lockstep.v1.Cluster"> & {
  * Use `create(ClusterSchema)` to create a new message.
  */
 export const ClusterSchema: GenMessage<Cluster> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 21);
+  messageDesc(file_lockstep_v1_lockstep, 22);
 
 /**
  * @generated from message lockstep.v1.Node
@@ -1018,7 +1046,7 @@ export type Node = Message<"lockstep.v1.Node"> & {
  * Use `create(NodeSchema)` to create a new message.
  */
 export const NodeSchema: GenMessage<Node> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 22);
+  messageDesc(file_lockstep_v1_lockstep, 23);
 
 /**
  * @generated from message lockstep.v1.StatusRequest
@@ -1045,7 +1073,7 @@ export type StatusRequest = Message<"lockstep.v1.StatusRequest"> & {
  * Use `create(StatusRequestSchema)` to create a new message.
  */
 export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 23);
+  messageDesc(file_lockstep_v1_lockstep, 24);
 
 /**
  * @generated from message lockstep.v1.NodeStatus
@@ -1265,7 +1293,7 @@ export type NodeStatus = Message<"lockstep.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 24);
+  messageDesc(file_lockstep_v1_lockstep, 25);
 
 /**
  * Where a sequencer's sampled requests have waited since it started.
@@ -1293,7 +1321,7 @@ export type StageTimes = Message<"lockstep.v1.StageTimes"> & {
  * Use `create(StageTimesSchema)` to create a new message.
  */
 export const StageTimesSchema: GenMessage<StageTimes> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 25);
+  messageDesc(file_lockstep_v1_lockstep, 26);
 
 /**
  * @generated from message lockstep.v1.StageGroup
@@ -1324,7 +1352,7 @@ export type StageGroup = Message<"lockstep.v1.StageGroup"> & {
  * Use `create(StageGroupSchema)` to create a new message.
  */
 export const StageGroupSchema: GenMessage<StageGroup> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 26);
+  messageDesc(file_lockstep_v1_lockstep, 27);
 
 /**
  * What a node did in its last full second.
@@ -1373,7 +1401,7 @@ export type Load = Message<"lockstep.v1.Load"> & {
  * Use `create(LoadSchema)` to create a new message.
  */
 export const LoadSchema: GenMessage<Load> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 27);
+  messageDesc(file_lockstep_v1_lockstep, 28);
 
 /**
  * @generated from message lockstep.v1.PastLoad
@@ -1399,7 +1427,7 @@ export type PastLoad = Message<"lockstep.v1.PastLoad"> & {
  * Use `create(PastLoadSchema)` to create a new message.
  */
 export const PastLoadSchema: GenMessage<PastLoad> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 28);
+  messageDesc(file_lockstep_v1_lockstep, 29);
 
 /**
  * @generated from message lockstep.v1.SlotMove
@@ -1433,7 +1461,7 @@ export type SlotMove = Message<"lockstep.v1.SlotMove"> & {
  * Use `create(SlotMoveSchema)` to create a new message.
  */
 export const SlotMoveSchema: GenMessage<SlotMove> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 29);
+  messageDesc(file_lockstep_v1_lockstep, 30);
 
 /**
  * @generated from message lockstep.v1.WaitRange
@@ -1460,7 +1488,7 @@ export type WaitRange = Message<"lockstep.v1.WaitRange"> & {
  * Use `create(WaitRangeSchema)` to create a new message.
  */
 export const WaitRangeSchema: GenMessage<WaitRange> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 30);
+  messageDesc(file_lockstep_v1_lockstep, 31);
 
 /**
  * @generated from message lockstep.v1.BusyKey
@@ -1482,7 +1510,7 @@ export type BusyKey = Message<"lockstep.v1.BusyKey"> & {
  * Use `create(BusyKeySchema)` to create a new message.
  */
 export const BusyKeySchema: GenMessage<BusyKey> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 31);
+  messageDesc(file_lockstep_v1_lockstep, 32);
 
 /**
  * Hot tags that are mostly written together. Their transactions all run on one partition, the host.
@@ -1525,7 +1553,7 @@ export type ContendedSet = Message<"lockstep.v1.ContendedSet"> & {
  * Use `create(ContendedSetSchema)` to create a new message.
  */
 export const ContendedSetSchema: GenMessage<ContendedSet> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 32);
+  messageDesc(file_lockstep_v1_lockstep, 33);
 
 /**
  * @generated from message lockstep.v1.HashRequest
@@ -1553,7 +1581,7 @@ export type HashRequest = Message<"lockstep.v1.HashRequest"> & {
  * Use `create(HashRequestSchema)` to create a new message.
  */
 export const HashRequestSchema: GenMessage<HashRequest> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 33);
+  messageDesc(file_lockstep_v1_lockstep, 34);
 
 /**
  * @generated from message lockstep.v1.Hash
@@ -1590,7 +1618,7 @@ export type Hash = Message<"lockstep.v1.Hash"> & {
  * Use `create(HashSchema)` to create a new message.
  */
 export const HashSchema: GenMessage<Hash> = /*@__PURE__*/
-  messageDesc(file_lockstep_v1_lockstep, 34);
+  messageDesc(file_lockstep_v1_lockstep, 35);
 
 /**
  * @generated from enum lockstep.v1.Status
