@@ -42,6 +42,9 @@ pub struct Args {
     /// [default: csv if the name ends in .csv or .tsv, and otherwise jsonl]
     #[arg(long)]
     format: Option<Format>,
+    /// The first line of this CSV is a row, even if it looks like a header
+    #[arg(long)]
+    no_header: bool,
     /// Load every row, even those that an import of this file has loaded before. That overwrites later writes
     #[arg(long)]
     restart: bool,
@@ -55,13 +58,16 @@ enum Format {
     Csv,
 }
 
-pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyhow::Result<Exit> {
+pub async fn run(
+    Args { file: path, format, no_header, restart, connection }: Args,
+) -> anyhow::Result<Exit> {
     let client = connection.open().await?;
     let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
     let by_name =
         if extension == "csv" || extension == "tsv" { Format::Csv } else { Format::Jsonl };
     let format = match format.unwrap_or(by_name) {
         Format::Jsonl => import::Format::JsonLines(lockstep_frontend::parse_row_json),
+        Format::Csv if no_header => import::Format::CsvWithoutHeader,
         Format::Csv => import::Format::Csv,
     };
     let failed = format!("nothing was loaded from {}", path.display());
@@ -76,7 +82,7 @@ pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyh
             file.remarks.repeated_headers
         ));
     }
-    if file.remarks.lacks_header {
+    if file.remarks.lacks_header && !no_header {
         note("there is no header `key,value`, so the first line counts as a row");
     }
 

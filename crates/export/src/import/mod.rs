@@ -34,6 +34,8 @@ pub enum Format {
     /// With the parser of one line.
     JsonLines(fn(&[u8]) -> serde_json::Result<api::Row>),
     Csv,
+    /// Its first line is a row, whatever it says.
+    CsvWithoutHeader,
 }
 
 /// A file in which every line is good.
@@ -99,7 +101,8 @@ impl Checked {
         };
         let mut lines = Lines::new(&self.file);
         let remarks = match self.format {
-            Format::Csv => table::read(lines, take)?,
+            Format::Csv => table::read(lines, false, take)?,
+            Format::CsvWithoutHeader => table::read(lines, true, take)?,
             Format::JsonLines(parse) => {
                 let read = read_json(&mut lines, parse, take);
                 read.with_context(|| format!("line {}", lines.number))
@@ -137,9 +140,13 @@ mod tests {
     use super::*;
 
     fn csv(saved: &[u8]) -> Result<Vec<String>, String> {
+        rows(saved, Format::Csv)
+    }
+
+    fn rows(saved: &[u8], format: Format) -> Result<Vec<String>, String> {
         let (mut file, mut rows) = (tempfile::tempfile().unwrap(), Vec::new());
         file.write_all(saved).unwrap();
-        let checked = Checked::new(file, Format::Csv, &AtomicU64::new(0));
+        let checked = Checked::new(file, format, &AtomicU64::new(0));
         let take: Take = &mut |key, value| {
             rows.push(format!("{}={}", str::from_utf8(key)?, str::from_utf8(value)?));
             Ok(())
@@ -172,7 +179,7 @@ mod tests {
         for saved in [text.as_bytes(), &utf16] {
             let rows =
                 ["a\u{feff}=1\n\u{feff}2", "b=5\" ਬਹੁਤਬਹੁਤ ऊपरऊपर 上下本上 上本町 上海本地 ഊഞ്ഞാൽ"];
-            assert_eq!(csv(saved).unwrap(), rows);
+            assert_eq!(self::rows(saved, Format::CsvWithoutHeader).unwrap(), rows);
         }
     }
 
@@ -184,9 +191,33 @@ mod tests {
             for to_bytes in [u16::to_le_bytes, u16::to_be_bytes] {
                 let text = format!("\u{feff}home,{value}{ending}");
                 let saved = Vec::from_iter(text.encode_utf16().flat_map(to_bytes));
-                assert_eq!(csv(&saved).unwrap(), [format!("home={value}")]);
+                assert_eq!(
+                    rows(&saved, Format::CsvWithoutHeader).unwrap(),
+                    [format!("home={value}")]
+                );
             }
         }
+    }
+
+    #[test]
+    fn a_first_line_that_could_be_a_header_is_a_row_only_on_the_users_word() {
+        for (first, rest) in [
+            ("player,coins", "ann,5"),
+            ("Schlüssel;Wert", "{ann}/coins;5"),
+            ("key,val", "{ann}/motto,buy"),
+            ("Wallets,", "ann,5"),
+            ("player,2027", "{ann}/coins,5"),
+            ("0,1", "ann,5"),
+        ] {
+            let saved = format!("\n{first}\n{rest}\n");
+            let error = csv(saved.as_bytes()).unwrap_err();
+            assert!(error.starts_with("line 2: ") && error.ends_with("--no-header"), "{error}");
+            assert_eq!(rows(saved.as_bytes(), Format::CsvWithoutHeader).unwrap().len(), 2);
+        }
+        for saved in ["{ann}/motto,buy\nbob,sell", "ann,-5\nbob,none"] {
+            assert_eq!(csv(saved.as_bytes()).unwrap().len(), 2);
+        }
+        assert!(rows(b"key,value\na,1", Format::CsvWithoutHeader).is_err());
     }
 
     #[test]

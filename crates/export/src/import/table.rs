@@ -4,6 +4,7 @@ use std::io::{self, Cursor, Read};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
+use lockstep_model::explicit_tag;
 
 use super::{
     Take,
@@ -98,19 +99,22 @@ pub struct Remarks {
     pub repeated_headers: u64,
 }
 
-pub fn read(lines: Lines, take: Take) -> Result<Remarks> {
+/// With `has_no_header`, the user has said that the first line is a row.
+pub fn read(lines: Lines, has_no_header: bool, take: Take) -> Result<Remarks> {
     let (line, first_line, text, has_mark, has_ended) = Default::default();
     let mut feed = Feed { lines, line, first_line, text, has_mark, has_ended };
     let separator = feed.find_separator().with_context(|| feed.place())?;
     let mut builder = csv::ReaderBuilder::new();
     let mut reader =
         builder.delimiter(separator).has_headers(false).flexible(true).from_reader(feed);
-    let (mut record, mut columns) = (StringRecord::new(), Columns::default());
+    let (mut record, mut columns) =
+        (StringRecord::new(), Columns { has_no_header, ..Columns::default() });
+    let mut first = None;
     loop {
         let read = reader.read_record(&mut record);
         let feed = reader.get_mut();
         let done = match read {
-            Ok(false) => return Ok(columns.remarks),
+            Ok(false) => break,
             // Every line has an ending, so only an open quote reads on to the end.
             Ok(true) if feed.has_ended => Err(anyhow!(UNCLOSED)),
             Ok(true) if !is_spelt(&record, &feed.text) => Err(anyhow!(
@@ -121,8 +125,29 @@ pub fn read(lines: Lines, take: Take) -> Result<Remarks> {
             Err(error) => Err(error.into()),
         };
         done.with_context(|| feed.place())?;
+        if first.is_none() && columns.remarks.lacks_header {
+            first = Some((feed.place(), record.clone()));
+        }
         feed.first_line = None;
     }
+    if let Some((place, first)) = first.filter(|_| !has_no_header) {
+        let (key, value) = (&first[0], &first[1]);
+        ensure!(
+            is_surely_row(key, value, columns.has_tags),
+            "{place}: `{key:.40}` and `{value:.40}` could be a header or a row: if they are a header, rename \
+             the columns to `key` and `value`, and otherwise add --no-header"
+        );
+    }
+    Ok(columns.remarks)
+}
+
+/// Of the first line of a file that lacks the header `key,value`. No column's name has a `{tag}`, and hardly any is a
+/// number. Where other keys have tags, a number is not enough, and pandas calls its columns 0 and 1.
+fn is_surely_row(key: &str, value: &str, has_tags: bool) -> bool {
+    let is_number = value.trim().parse::<i128>().is_ok();
+    explicit_tag(key.as_bytes()).is_some()
+        || key.is_empty()
+        || is_number && !has_tags && (key, value) != ("0", "1")
 }
 
 /// Whether each cell stands in the text either bare, or wholly in quotes. The parser takes anything.
@@ -139,7 +164,10 @@ fn is_spelt(record: &StringRecord, text: &str) -> bool {
 
 #[derive(Default)]
 struct Columns {
+    has_no_header: bool,
     header: Option<Header>,
+    /// Whether any key so far has a `{tag}`.
+    has_tags: bool,
     remarks: Remarks,
 }
 
@@ -163,6 +191,10 @@ impl Columns {
             (0..record.len()).filter(move |&at| record[at].trim().eq_ignore_ascii_case(name))
         };
         if let (Some(key), Some(value)) = (find("key").next(), find("value").next()) {
+            ensure!(
+                !self.has_no_header,
+                "it is a header: leave out --no-header, or if it is a row, use --format jsonl"
+            );
             ensure!(
                 !self.remarks.lacks_header,
                 "the header must come first: remove the lines above it"
@@ -205,6 +237,7 @@ impl Columns {
             "like the header, it has spaces around a cell: remove them, since they would be loaded"
         );
         self.remarks.lacks_header = header.is_none();
+        self.has_tags |= explicit_tag(record[columns[0]].as_bytes()).is_some();
         take(record[columns[0]].as_bytes(), record[columns[1]].as_bytes())
     }
 }
