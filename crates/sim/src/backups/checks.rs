@@ -191,7 +191,9 @@ fn check_transaction(entry: &Transaction, position: Position, effect: &Effect) {
     let Effect { txn, record, .. } = effect;
     let (record, request) = record.clone().zip(txn.read_write_set.request).expect("it has an id");
     let outcome: Outcome = codec::decode(&record.outcome).expect("an outcome");
-    assert_eq!(entry.record(position), Ok((record, request.kind)));
+    // The rest of a chosen id's kind decides only how a copy runs, and no record keeps it.
+    let kind = if request.kind.is_chosen() { IdKind::CHOSEN } else { request.kind };
+    assert_eq!(entry.record(position), Ok((record, kind)));
     assert_eq!(entry.id.as_deref(), txn.id_text().as_deref());
     assert_eq!((entry.wall_ms, entry.log_time_ms), (effect.wall_ms, effect.time.millis));
     assert_eq!(entry.aborted, outcome.is_err());

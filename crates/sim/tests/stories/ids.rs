@@ -426,6 +426,19 @@ fn a_payment_under_a_taken_id_is_refused_and_not_saved() {
 }
 
 #[test]
+fn a_repeat_through_another_token_gets_the_first_answer() {
+    let (mut world, wallets) = running();
+    let payment = world.seal(Draft { id: Some("order-17".into()), ..payment(&wallets) });
+    let answers = [Tenant(7), Tenant(8), Tenant::ROOT].map(|token| {
+        let sent = world.submit_as(token, VIA, &payment, Wait::Outcome, SECOND);
+        world.run_for(2 * SECOND);
+        world.answer(sent).unwrap().clone()
+    });
+    assert!(matches!(answers[0], Answer::Decided(_, Ok(_))), "{answers:?}");
+    assert!(answers.iter().all(|it| *it == answers[0]), "{answers:?}");
+}
+
+#[test]
 fn a_payment_under_a_taken_id_is_not_saved_at_its_timeout() {
     for wait in [Wait::Saved, Wait::Outcome] {
         assert_eq!(pay_under_a_taken_id(Tenant(8), wait, true), Answer::Unknown);
