@@ -19,6 +19,7 @@ use tokio::task::spawn_blocking;
 use crate::{
     connect::Connection,
     exit::{Exit, PartlyDone},
+    export::and_receipts,
     output::{note, say, with_progress},
 };
 
@@ -26,9 +27,10 @@ use crate::{
 #[derive(clap::Args)]
 #[command(after_help = "\
 Every line is checked before anything is loaded. Each row replaces any with its key, and other rows
-stay. It is not one transaction. If it is interrupted, run it again without --restart: it goes on where
-it stopped, and leaves alone the rows that it has loaded. Once it has finished, running it again
-changes nothing. In a secure cluster, it needs an admin's token.
+stay. An export's receipts come first, and replace none. It is not one transaction. If it is
+interrupted, run it again without --restart: it goes on where it stopped, and leaves alone the rows that
+it has loaded. Once it has finished, running it again changes nothing.
+In a secure cluster, it needs an admin's token.
 
 Examples:
   lockstep import rows.jsonl
@@ -40,6 +42,9 @@ pub struct Args {
     /// [default: csv if the name ends in .csv or .tsv, and otherwise jsonl]
     #[arg(long)]
     format: Option<Format>,
+    /// The first line of this CSV is a row, even if it looks like a header
+    #[arg(long)]
+    no_header: bool,
     /// Load every row, even those that an import of this file has loaded before. That overwrites later writes
     #[arg(long)]
     restart: bool,
@@ -53,7 +58,9 @@ enum Format {
     Csv,
 }
 
-pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyhow::Result<Exit> {
+pub async fn run(
+    Args { file: path, format, no_header, restart, connection }: Args,
+) -> anyhow::Result<Exit> {
     let client = connection.open().await?;
     crate::previous::defer_for(&client).await?;
     let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
@@ -61,6 +68,7 @@ pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyh
         if extension == "csv" || extension == "tsv" { Format::Csv } else { Format::Jsonl };
     let format = match format.unwrap_or(by_name) {
         Format::Jsonl => import::Format::JsonLines(lockstep_frontend::parse_row_json),
+        Format::Csv if no_header => import::Format::CsvWithoutHeader,
         Format::Csv => import::Format::Csv,
     };
     let failed = format!("nothing was loaded from {}", path.display());
@@ -75,11 +83,11 @@ pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyh
             file.remarks.repeated_headers
         ));
     }
-    if file.remarks.lacks_header {
+    if file.remarks.lacks_header && !no_header {
         note("there is no header `key,value`, so the first line counts as a row");
     }
 
-    let rows = file.rows;
+    let (rows, receipts) = (file.rows, file.receipts);
     let run = Run::open(client, file, restart).await.context(failed)?;
     if run.was_finished() {
         note(
@@ -89,7 +97,11 @@ pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyh
         note("going on with an unfinished import of these rows");
     }
     let status = || {
-        format!("loading: {} of {} rows", HumanCount(run.rows_done.load(Relaxed)), HumanCount(rows))
+        let (done, all, kind) = match run.receipts_done.load(Relaxed) {
+            done if done < receipts => (done, receipts, "receipts"),
+            _ => (run.rows_done.load(Relaxed), rows, "rows"),
+        };
+        format!("loading: {} of {} {kind}", HumanCount(done), HumanCount(all))
     };
     let loaded = with_progress(status, run.load()).await;
     loaded.context(PartlyDone(if restart {
@@ -98,18 +110,28 @@ pub async fn run(Args { file: path, format, restart, connection }: Args) -> anyh
         "the import is incomplete, and running it again will finish it"
     }))?;
     let skipped = run.rows_skipped.load(Relaxed);
+    let (taken, and_receipts) = (run.receipts_taken.load(Relaxed), and_receipts(receipts));
+    if taken > 0 {
+        note(format_args!(
+            "other requests have used {taken} of the receipts' ids here, so repeats of those get `id_reused`"
+        ));
+    }
     if connection.json {
-        say(json!({"rows": rows, "loaded_earlier": skipped}));
+        let mut summary = json!({"rows": rows, "loaded_earlier": skipped});
+        if receipts > 0 {
+            (summary["receipts"], summary["ids_taken"]) = (receipts.into(), taken.into());
+        }
+        say(summary);
     } else if run.was_finished() {
         say(format_args!("loaded nothing: all {} rows were imported earlier", HumanCount(rows)));
     } else if run.is_resumed {
         say(format_args!(
-            "imported {} rows, {} of them earlier",
+            "imported {} rows, {} of them earlier{and_receipts}",
             HumanCount(rows),
             HumanCount(skipped)
         ));
     } else {
-        say(format_args!("imported {} rows", HumanCount(rows)));
+        say(format_args!("imported {} rows{and_receipts}", HumanCount(rows)));
     }
     Ok(Exit::Done)
 }

@@ -2,6 +2,7 @@
 //!
 //! The file is read twice. The first pass checks every line and takes a digest of the rows. The second cuts them into
 //! [`batches`], and [`load`]s them. If it has timers, one more pass before that cancels those, and one after it sets them going.
+//! If it has receipts, those come before all else, so that no repeat pays into rows that already have its payment.
 
 mod batches;
 mod lines;
@@ -26,11 +27,15 @@ use lockstep_client::api;
 use lockstep_model::{Digest, is_storable, limits, timer, txn::Access};
 pub use table::Remarks;
 
+use crate::line::Line;
+
 #[derive(Clone, Copy)]
 pub enum Format {
     /// With the parser of one line.
     JsonLines(fn(&[u8]) -> serde_json::Result<api::Row>),
     Csv,
+    /// Its first line is a row, whatever it says.
+    CsvWithoutHeader,
 }
 
 /// A file in which every line is good.
@@ -39,42 +44,65 @@ pub struct Checked {
     format: Format,
     digest: Digest,
     pub rows: u64,
+    pub receipts: u64,
     has_timers: bool,
     pub remarks: Remarks,
 }
 
-/// Takes a key and its value.
+/// Takes a key and its value, or an empty key and a receipt.
 type Take<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> Result<()>;
 
 impl Checked {
     /// Reads the whole file, and blocks. `progress` counts the rows. An error names the first bad line.
     pub fn new(file: File, format: Format, progress: &AtomicU64) -> Result<Arc<Checked>> {
-        let (digest, rows, mut has_timers, remarks) = Default::default();
-        let mut checked = Checked { file, format, digest, rows, has_timers, remarks };
+        let (digest, rows, mut receipts, mut has_timers, remarks) = Default::default();
+        let mut checked = Checked { file, format, digest, rows, receipts, has_timers, remarks };
         (checked.digest, checked.remarks) = checked.read(&mut |key, _| {
             has_timers |= timer::is_reserved(key);
-            progress.fetch_add(1, Relaxed);
+            match key {
+                [] => receipts += 1,
+                _ => _ = progress.fetch_add(1, Relaxed),
+            }
             Ok(())
         })?;
-        (checked.rows, checked.has_timers) = (progress.load(Relaxed), has_timers);
+        (checked.rows, checked.receipts) = (progress.load(Relaxed), receipts);
+        checked.has_timers = has_timers;
         Ok(Arc::new(checked))
     }
 
-    /// Passes each row to `take`. Gives the digest of the rows.
+    /// Reads it again, and fails if it has changed.
+    fn reread(&self, take: Take) -> Result<()> {
+        const CHANGED: &str = "the file has changed since it was checked: import it with --restart";
+        ensure!(self.read(take).context(CHANGED)?.0 == self.digest, CHANGED);
+        Ok(())
+    }
+
+    /// Passes each row and receipt to `take`, and gives their digest.
     pub fn read(&self, take: Take) -> Result<(Digest, Remarks)> {
         (&self.file).rewind()?;
         let mut digest = xxhash_rust::xxh3::Xxh3Default::new();
         let take: Take = &mut |key, value| {
-            Access::write(key).validate()?;
-            let (length, limit) = (value.len(), limits::VALUE_BYTES);
-            ensure!(is_storable(value), "the value has {length} bytes, and the limit is {limit}");
+            let line = Line::parse(key, value)?;
+            let (key, value) = match line {
+                Line::Receipt(ref bytes) => (&[][..], &bytes[..]),
+                Line::Row(key, value) => {
+                    Access::write(key).validate()?;
+                    let (length, limit) = (value.len(), limits::VALUE_BYTES);
+                    ensure!(
+                        is_storable(value),
+                        "the value has {length} bytes, and the limit is {limit}"
+                    );
+                    (key, value)
+                }
+            };
             let lengths = [key, value].map(|it| (it.len() as u32).to_le_bytes());
             [lengths.as_flattened(), key, value].into_iter().for_each(|it| digest.update(it));
             take(key, value)
         };
         let mut lines = Lines::new(&self.file);
         let remarks = match self.format {
-            Format::Csv => table::read(lines, take)?,
+            Format::Csv => table::read(lines, false, take)?,
+            Format::CsvWithoutHeader => table::read(lines, true, take)?,
             Format::JsonLines(parse) => {
                 let read = read_json(&mut lines, parse, take);
                 read.with_context(|| format!("line {}", lines.number))
@@ -112,9 +140,13 @@ mod tests {
     use super::*;
 
     fn csv(saved: &[u8]) -> Result<Vec<String>, String> {
+        rows(saved, Format::Csv)
+    }
+
+    fn rows(saved: &[u8], format: Format) -> Result<Vec<String>, String> {
         let (mut file, mut rows) = (tempfile::tempfile().unwrap(), Vec::new());
         file.write_all(saved).unwrap();
-        let checked = Checked::new(file, Format::Csv, &AtomicU64::new(0));
+        let checked = Checked::new(file, format, &AtomicU64::new(0));
         let take: Take = &mut |key, value| {
             rows.push(format!("{}={}", str::from_utf8(key)?, str::from_utf8(value)?));
             Ok(())
@@ -147,7 +179,7 @@ mod tests {
         for saved in [text.as_bytes(), &utf16] {
             let rows =
                 ["a\u{feff}=1\n\u{feff}2", "b=5\" ਬਹੁਤਬਹੁਤ ऊपरऊपर 上下本上 上本町 上海本地 ഊഞ്ഞാൽ"];
-            assert_eq!(csv(saved).unwrap(), rows);
+            assert_eq!(self::rows(saved, Format::CsvWithoutHeader).unwrap(), rows);
         }
     }
 
@@ -159,9 +191,33 @@ mod tests {
             for to_bytes in [u16::to_le_bytes, u16::to_be_bytes] {
                 let text = format!("\u{feff}home,{value}{ending}");
                 let saved = Vec::from_iter(text.encode_utf16().flat_map(to_bytes));
-                assert_eq!(csv(&saved).unwrap(), [format!("home={value}")]);
+                assert_eq!(
+                    rows(&saved, Format::CsvWithoutHeader).unwrap(),
+                    [format!("home={value}")]
+                );
             }
         }
+    }
+
+    #[test]
+    fn a_first_line_that_could_be_a_header_is_a_row_only_on_the_users_word() {
+        for (first, rest) in [
+            ("player,coins", "ann,5"),
+            ("Schlüssel;Wert", "{ann}/coins;5"),
+            ("key,val", "{ann}/motto,buy"),
+            ("Wallets,", "ann,5"),
+            ("player,2027", "{ann}/coins,5"),
+            ("0,1", "ann,5"),
+        ] {
+            let saved = format!("\n{first}\n{rest}\n");
+            let error = csv(saved.as_bytes()).unwrap_err();
+            assert!(error.starts_with("line 2: ") && error.ends_with("--no-header"), "{error}");
+            assert_eq!(rows(saved.as_bytes(), Format::CsvWithoutHeader).unwrap().len(), 2);
+        }
+        for saved in ["{ann}/motto,buy\nbob,sell", "ann,-5\nbob,none"] {
+            assert_eq!(csv(saved.as_bytes()).unwrap().len(), 2);
+        }
+        assert!(rows(b"key,value\na,1", Format::CsvWithoutHeader).is_err());
     }
 
     #[test]
