@@ -75,7 +75,7 @@ impl Slot {
 
 /// Which partition owns each slot, and which lane feeds each partition. It is part of the
 /// [`Config`](crate::Config), and cheap to clone.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Eq, Serialize, Deserialize)]
 #[serde(from = "EncodedPlacement", into = "EncodedPlacement")]
 pub struct Placement {
     /// 0 when a history begins, and one more with each change.
@@ -86,6 +86,8 @@ pub struct Placement {
     owners: Arc<[PartitionId]>,
     /// The length that the slot map had when the history began.
     period: u16,
+    /// The same map as it is [encoded](EncodedPlacement::runs). Each checkpoint encodes it.
+    runs: Arc<[(PartitionId, u16)]>,
 }
 
 /// Every change to the configuration goes to every node, so it should not take a byte for each slot.
@@ -104,21 +106,36 @@ fn dealt(period: u16, length: usize) -> impl Iterator<Item = usize> {
 }
 
 impl From<Placement> for EncodedPlacement {
-    fn from(Placement { version, topology, owners, period }: Placement) -> EncodedPlacement {
-        let owners = Vec::from_iter(dealt(period, owners.len()).map(|at| owners[at]));
-        let runs = owners.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u16)).collect();
-        EncodedPlacement { version, topology, period, runs }
+    fn from(Placement { version, topology, period, runs, .. }: Placement) -> EncodedPlacement {
+        EncodedPlacement { version, topology, period, runs: runs.to_vec() }
     }
 }
 
 impl From<EncodedPlacement> for Placement {
     fn from(EncodedPlacement { version, topology, period, runs }: EncodedPlacement) -> Placement {
-        let entries = runs.iter().flat_map(|&(owner, count)| (0..count).map(move |_| owner));
-        let entries = Vec::from_iter(entries.take(Slot::COUNT.into()));
+        let (mut entries, mut merged) = (Vec::new(), Vec::<(PartitionId, u16)>::new());
+        for (owner, count) in runs {
+            let count = count.min(Slot::COUNT - entries.len() as u16);
+            entries.resize(entries.len() + usize::from(count), owner);
+            match merged.last_mut() {
+                Some(last) if last.0 == owner => last.1 += count,
+                _ => merged.extend((count > 0).then_some((owner, count))),
+            }
+        }
         // No node writes a period of 0, which would encode as an empty map.
-        let (mut owners, period) = (entries.clone(), period.max(1));
-        dealt(period, entries.len()).zip(entries).for_each(|(at, owner)| owners[at] = owner);
-        Placement { version, topology, owners: owners.into(), period }
+        let (mut owners, period, mut next) = (entries.clone(), period.max(1), 0);
+        dealt(period, entries.len()).for_each(|at| {
+            owners[at] = entries[next];
+            next += 1;
+        });
+        Placement { version, topology, owners: owners.into(), period, runs: merged.into() }
+    }
+}
+
+impl PartialEq for Placement {
+    fn eq(&self, other: &Placement) -> bool {
+        let head = |it: &Placement| (it.version, it.topology, it.period);
+        head(self) == head(other) && self.runs == other.runs
     }
 }
 
@@ -132,7 +149,13 @@ impl Placement {
     pub fn with_owners(topology: Topology, owners: Arc<[PartitionId]>) -> Placement {
         assert!((1..=Slot::COUNT.into()).contains(&owners.len()), "each slot has one owner");
         assert!(owners.iter().all(|owner| owner.0 < topology.partitions), "each owner exists");
-        Placement { version: 0, topology, period: owners.len() as u16, owners }
+        Placement::new(0, topology, owners.len() as u16, owners)
+    }
+
+    fn new(version: u32, topology: Topology, period: u16, owners: Arc<[PartitionId]>) -> Placement {
+        let entries = Vec::from_iter(dealt(period, owners.len()).map(|at| owners[at]));
+        let runs = entries.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u16)).collect();
+        Placement { version, topology, owners, period, runs }
     }
 
     /// The next version, with so many active partitions.
@@ -148,7 +171,7 @@ impl Placement {
     pub fn with_owner(&self, slots: &SlotSet, owner: PartitionId) -> Placement {
         let mut owners = Vec::from_iter(Slot::all().map(|slot| self.partition_of_slot(slot)));
         slots.iter().for_each(|slot| owners[usize::from(slot.0)] = owner);
-        Placement { version: self.version + 1, owners: owners.into(), ..*self }
+        Placement::new(self.version + 1, self.topology, self.period, owners.into())
     }
 
     #[inline]
