@@ -38,10 +38,13 @@ impl Gateway {
             lane_issue.or(self.admission.throttle_reason(submission, queue.payer, context));
         let tuning = &context.tuning.sequencer.admission;
         // A long wait must not pass for a failover that has lasted too long, or the token's other
-        // requests would be turned away from its start.
+        // requests would be turned away from its start. And a sequencer that has been cut off may hear
+        // of a leader before it hears of the partitions.
+        let was_cut_off = queue.throttle_reason == ThrottleReason::NoLeader
+            && matches!(reason, Some(ThrottleReason::Unavailable(_)));
         if reason != Some(queue.throttle_reason)
             && context.now - since > tuning.max_throttle_wait
-            && self.may_wait_until_timeout(queue.throttle_reason, queue)
+            && (was_cut_off || self.may_wait_until_timeout(queue.throttle_reason, queue))
         {
             since = context.now;
             self.requests[slot].stage = Stage::Throttled(queue.throttle_reason, since);
