@@ -27,8 +27,8 @@ use crate::{
 const MAX_CATCH_UPS: u32 = 8;
 /// A move's notes may take this much, or else a quarter of the memory for a checkpoint.
 const MIN_NOTED_BYTES: usize = 64 << 10;
-/// One transaction can write more than that. So an epoch with this much of notes is a *burst*, and bursts have room of their own:
-/// for four of the largest transactions, with the rows that they replace.
+/// One transaction can write more than that. So an epoch with this much of notes, or an eighth of a smaller share, is a *burst*.
+/// Bursts have room of their own: for four of the largest transactions, with the rows that they replace.
 const MIN_BURST_BYTES: usize = limits::VALUE_BYTES;
 const MAX_BURST_BYTES: usize = 8 * limits::TXN_BYTES;
 const MAX_BURST_WAIT: Duration = Duration::from_secs(3);
@@ -41,8 +41,12 @@ fn max_noted_bytes(context: &Context) -> usize {
 
 /// Of a move whose notes have passed their share.
 fn burst_bytes(part: &Part, context: &Context) -> usize {
-    let is_over = part.noted_bytes() > max_noted_bytes(context);
-    if is_over { part.burst_bytes(MIN_BURST_BYTES).min(MAX_BURST_BYTES) } else { 0 }
+    let share = max_noted_bytes(context);
+    if part.noted_bytes() > share {
+        part.burst_bytes(MIN_BURST_BYTES.min(share / 8)).min(MAX_BURST_BYTES)
+    } else {
+        0
+    }
 }
 
 impl Running {
