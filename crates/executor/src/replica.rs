@@ -338,6 +338,12 @@ impl Replica {
         }
     }
 
+    /// The receiver, the epoch and the size of each row set that it keeps for replay.
+    pub fn kept_row_sets(&self) -> Vec<(lockstep_model::PartitionId, Epoch, usize)> {
+        let Phase::Running(running) = &self.phase else { return Vec::new() };
+        running.scheduler.exchange().sent_log.row_sets().collect()
+    }
+
     /// The last epoch admitted, and its configuration.
     pub fn config(&self) -> Option<(Epoch, &std::sync::Arc<Config>)> {
         let Phase::Running(running) = &self.phase else { return None };

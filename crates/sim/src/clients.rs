@@ -21,6 +21,7 @@ use crate::{
     dice::Dice,
     id_rules,
     machine::Machine,
+    streams::Stream,
     workload::{self, Kind, MODULE, Workload},
     world::{Event, World},
 };
@@ -43,6 +44,7 @@ pub struct Clients {
     dated_ids: Option<BTreeMap<Blob, Blob>>,
     /// The mean gap between requests, and until when it holds.
     pace: (Micros, Micros),
+    pub is_resting: bool,
 }
 
 #[derive(Clone)]
@@ -64,6 +66,7 @@ impl Clients {
             dates,
             dated_ids: None,
             pace: (0, 0),
+            is_resting: false,
         }
     }
 }
@@ -192,7 +195,7 @@ impl World {
     }
 
     pub(crate) fn new_request(&mut self) {
-        if self.backups.pauses_load {
+        if self.backups.pauses_load || self.clients.is_resting {
             return self.after(100 * MS, Event::NewRequest);
         }
         let Clients { workload, kinds, pace, .. } = &mut self.clients;
@@ -201,26 +204,27 @@ impl World {
             *pace = match dice.between(0, 9) {
                 _ if self.healed => (4 * usual_us, self.now + SECOND),
                 0 => (usual_us / 40, self.now + 2 * usual_us),
-                1 => (SECOND / 2, self.now + 1),
+                1 => (usual_us.max(SECOND / 2), self.now + 1),
                 _ => (usual_us, self.now + 300 * MS),
             };
         }
         let gap_us = dice.between(0, 2 * pace.0);
         let kind = dice.weighted(kinds).expect("some kind has a weight");
         workload.clock = (self.log_history.head().time, self.scenario.settings.request_ttl);
-        let draft = match self.oracle.version_of(MODULE) {
-            0 if dice.percent(30) => workload::deploy(1, 0),
-            version => workload.draft(kind, version),
-        };
+        let version = self.oracle.version_of(MODULE);
+        let draft = workload.draft(kind, version);
         let has_fellows =
             self.scenario.batch_percent > 0 && workload.dice.percent(self.scenario.batch_percent);
         let count = if has_fellows { workload.dice.between(2, MAX_BATCH) } else { 0 };
-        let version = self.oracle.version_of(MODULE);
         let mut fellows = Vec::from_iter((0..count).map(|_| workload.draft(kind, version)));
         if self.scenario.rush_percent > 0 && workload.dice.percent(self.scenario.rush_percent) {
             fellows.extend((0..MAX_BATCH).map(|_| workload.rush()));
         }
         self.after(gap_us * (1 + count), Event::NewRequest);
+        for Draft { accesses, .. } in fellows.iter().chain([&draft]) {
+            self.add_to_script(kind as usize);
+            accesses.iter().for_each(|access| self.add_to_script(&access.key));
+        }
 
         let has_deadline =
             draft.id.as_ref().is_some_and(|id| id.ends_with(workload::RANDOM.as_bytes()));
@@ -237,6 +241,11 @@ impl World {
             let seal = |draft| Attempt { txn: self.seal(draft), number: 1 };
             let attempts = Vec::from_iter(fellows.into_iter().map(seal));
             self.send_together(attempts);
+        }
+        // A story whose load is idle has only the first request, and deploys the module itself.
+        if version == 0 && self.now > 0 && self.dice.percent(30) {
+            let txn = self.seal(workload::deploy(1, 0));
+            self.attempt(Attempt { txn, number: 1 });
         }
     }
 
@@ -298,14 +307,15 @@ impl World {
         let Some(mut attempt) = self.clients.waiting.remove(&submission_id) else { return };
         attempt.number += 1;
         let remembered_us = self.scenario.settings.record_life().as_micros() as Micros;
+        let dice = self.streams.numbered(Stream::Retries, 0);
         let (chance, delay_us) = match answer {
-            Answer::Decided(..) => (10, self.dice.between(0, remembered_us * 2)),
-            Answer::Saved(_) => (50, self.dice.spread(10, SECOND)),
+            Answer::Decided(..) => (10, dice.between(0, remembered_us * 2)),
+            Answer::Saved(_) => (50, dice.spread(10, SECOND)),
             Answer::Refused(_) | Answer::Unknown | Answer::Forgotten => {
-                (60, self.dice.spread(MS, 2 * SECOND))
+                (60, dice.spread(MS, 2 * SECOND))
             }
         };
-        if attempt.number <= MAX_ATTEMPTS && self.dice.percent(chance) {
+        if attempt.number <= MAX_ATTEMPTS && dice.percent(chance) {
             self.after(delay_us, Event::Attempt(attempt.into()));
         }
     }

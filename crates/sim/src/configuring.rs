@@ -73,7 +73,7 @@ impl World {
             Core::Replica(replica) => replica.config(),
             Core::Sequencer(sequencer) => {
                 let config = sequencer.config(process.clock.read(self.now));
-                config.map(|config| (sequencer.evidence().committed.epoch, config))
+                config.map(|config| (sequencer.committed().epoch, config))
             }
         };
         // A turn that has not ended has released nothing.

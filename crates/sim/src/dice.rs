@@ -6,7 +6,13 @@ pub struct Dice(fastrand::Rng);
 
 impl Dice {
     pub fn new(seed: u64) -> Dice {
-        Dice(fastrand::Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes())))
+        Dice::named(&[seed])
+    }
+
+    /// Dice with different names are independent.
+    pub fn named(name: &[u64]) -> Dice {
+        let bytes = Vec::from_iter(name.iter().flat_map(|part| part.to_le_bytes()));
+        Dice(fastrand::Rng::with_seed(xxhash_rust::xxh3::xxh3_64(&bytes)))
     }
 
     pub fn any(&mut self) -> u64 {

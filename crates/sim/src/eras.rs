@@ -49,7 +49,7 @@ impl World {
                 self.machine_mut(node).promised = Promises::of_founder();
             }
         }
-        self.network = Network::new(self.machines.len(), &self.scenario, &mut self.dice);
+        self.network = Network::new(self.machines.len(), &self.scenario, &mut self.streams);
         (self.epoch_members, self.era) = (topology.epoch_members(), Some(era));
         self.replaced.clear();
         self.watermarks.fill(Watermark { through: genesis.epoch, open: Vec::new() });

@@ -16,6 +16,7 @@ use crate::{
     machine::{Backup, Damage, Input},
     operator::Flag,
     state_disk::{Defect, StateDisk},
+    streams::Stream,
     world::{Event, Local, World, group_of},
 };
 
@@ -46,10 +47,11 @@ impl World {
         let process = self.machine(node).process.as_ref();
         self.tally.seen[Seen::TurnLost] += u64::from(process.is_some_and(|it| it.turn.is_some()));
 
-        let (disk, dice) = (self.machine(node).state_disk.clone(), &mut self.backups.dice);
-        disk.change_log.lose(|is_synced| !is_synced && dice.percent(50));
+        let disk = self.machine(node).state_disk.clone();
         let unsynced = self.machine(node).log_disk.unsynced();
-        let kept = self.dice.between(0, unsynced as u64) as usize;
+        let dice = self.dice_of(Stream::Disk, node);
+        disk.change_log.lose(|is_synced| !is_synced && dice.percent(50));
+        let kept = dice.between(0, unsynced as u64) as usize;
         self.tally.seen[Seen::TornTail] += u64::from(kept < unsynced);
         let machine = self.machine_mut(node);
         machine.log_disk.sync(kept);

@@ -10,7 +10,6 @@ use std::{
 
 use clap::Parser;
 use lockstep_sim::{SECOND, Sweep, sweep};
-use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -46,9 +45,7 @@ fn main() -> ExitCode {
     let mut threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     match trace {
         Some(filter) => {
-            let lines =
-                tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
-            lines.with_env_filter(EnvFilter::new(filter)).init();
+            lockstep_sim::trace(&filter);
             threads = 1;
         }
         // The report below says it all, in order.

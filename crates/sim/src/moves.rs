@@ -9,7 +9,7 @@ use lockstep_model::{
     Blob, Config, Epoch, NodeId, PartitionId, Slot, SlotSet, Zone,
     log::EpochRecord,
     message::Watermark,
-    moves::{Cause, MAX_PAGE_BYTES, Move, Phase},
+    moves::{Cause, MAX_PAGE_BYTES, Move, MoveId, Phase},
     resize::{Goal, Mover, Pace, Step},
     slice::LoanId,
 };
@@ -34,6 +34,10 @@ pub struct Movers {
     has_resized: bool,
     /// The steps since the healing that the bulk rows account for, and the time that they took.
     bulk_steps: (usize, Micros),
+    /// How often those rows may be copied and purged.
+    bulk_copies: usize,
+    /// By move: the bulk rows' size when it began, if the world had healed by then.
+    bulk_bytes_at_start: BTreeMap<MoveId, usize>,
     last_step_at: Micros,
     removed: BTreeSet<PartitionId>,
     /// By target and epoch: the size of the largest page that has been sent or offered.
@@ -42,10 +46,18 @@ pub struct Movers {
 
 impl Movers {
     pub fn new(seed: u64) -> Movers {
-        let (mover, ended, has_resized, bulk_steps, last_step_at, removed, page_bytes) =
-            Default::default();
-        let dice = Dice::new(seed.rotate_left(20));
-        Movers { dice, mover, ended, has_resized, bulk_steps, last_step_at, removed, page_bytes }
+        Movers {
+            dice: Dice::new(seed.rotate_left(20)),
+            mover: None,
+            ended: None,
+            has_resized: false,
+            bulk_steps: (0, 0),
+            bulk_copies: 1,
+            bulk_bytes_at_start: BTreeMap::new(),
+            last_step_at: 0,
+            removed: BTreeSet::new(),
+            page_bytes: BTreeMap::new(),
+        }
     }
 
     pub fn largest_page_after(&self, epoch: Epoch, target: PartitionId) -> usize {
@@ -107,7 +119,7 @@ impl World {
     /// An operator who keeps changing their mind.
     pub(crate) fn resize_at_random(&mut self) {
         if !self.healed {
-            let dice = &mut self.movers.dice;
+            let dice = &mut self.dice;
             let partitions = dice.between(1, self.scenario.topology.partitions.into()) as u16;
             let slots_per_move = dice.spread(2000, Slot::COUNT.into()) as usize;
             let (moves_per_partition, gap_us) =
@@ -194,7 +206,7 @@ impl World {
             return;
         }
         let Config { placement, moves, .. } = self.config().clone();
-        let dice = &mut self.movers.dice;
+        let dice = &mut self.dice;
         let via = dice.pick(&Vec::from_iter(self.scenario.topology.sequencers()));
         let gap_us = dice.spread(20 * MS, 800 * MS);
         if !moves.active.is_empty() && dice.percent(20) {
@@ -243,6 +255,7 @@ impl World {
         {
             if is_new_phase {
                 tracing::info!("epoch {} has {acting:?}", record.epoch);
+                self.notice_phase(&acting);
                 self.tally.seen[Seen::MoveSwitched] += u64::from(acting.phase == Phase::Switched);
                 self.tally.seen[Seen::MoveCancelled] += u64::from(acting.phase == Phase::Cancelled);
             }
@@ -283,14 +296,36 @@ impl World {
     /// Bulk rows do not shrink with a seed's pages, and take thousands of the smallest: to copy, and again to purge.
     fn notice_step(&mut self) {
         let gap_us = self.now - std::mem::replace(&mut self.movers.last_step_at, self.now);
-        let page_bytes = self.max_page_bytes();
-        let rows = self.oracle.rows().range(Blob::from(BULK_PREFIX)..);
-        let bulk = rows.take_while(|(key, _)| key.starts_with(BULK_PREFIX.as_bytes()));
-        let sizes = bulk.map(|(key, value)| page_bytes.min(key.len() + value.len() + ITEM_BYTES));
-        if self.healed && self.movers.bulk_steps.0 < 2 * sizes.sum::<usize>() / page_bytes {
+        let steps = || 2 * self.movers.bulk_copies * self.bulk_bytes() / self.max_page_bytes();
+        if self.healed && self.movers.bulk_steps.0 < steps() {
             let (steps, took_us) = &mut self.movers.bulk_steps;
             (*steps, *took_us) = (*steps + 1, *took_us + gap_us.min(MAX_STEP_US));
         }
+    }
+
+    /// A page holds all that was written since the last, and bulk rows can take the target longer than a seed's
+    /// shrunken timeout. So they are copied once more if a move was cancelled that they were added to, or that met faults.
+    fn notice_phase(&mut self, acting: &Move) {
+        if !self.healed {
+            return;
+        }
+        let bytes = self.bulk_bytes();
+        let Movers { bulk_copies, bulk_bytes_at_start, .. } = &mut self.movers;
+        match acting.phase {
+            Phase::Copying => _ = bulk_bytes_at_start.insert(acting.id, bytes),
+            Phase::Cancelled if bulk_bytes_at_start.get(&acting.id) != Some(&bytes) => {
+                *bulk_copies += 1
+            }
+            _ => {}
+        }
+    }
+
+    /// As pages count them.
+    fn bulk_bytes(&self) -> usize {
+        let page_bytes = self.max_page_bytes();
+        let rows = self.oracle.rows().range(Blob::from(BULK_PREFIX)..);
+        let bulk = rows.take_while(|(key, _)| key.starts_with(BULK_PREFIX.as_bytes()));
+        bulk.map(|(key, value)| page_bytes.min(key.len() + value.len() + ITEM_BYTES)).sum()
     }
 
     /// It stands still while the pages of bulk rows are moving.

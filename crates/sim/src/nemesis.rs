@@ -144,6 +144,11 @@ impl World {
             Incident::SlowMachine if self.dice.percent(75) => self.any_sequencer(),
             _ => self.any_victim(),
         };
+        // Who leads is the protocol's choice.
+        self.add_to_script((
+            incident as usize,
+            matches!(node, NodeId::Replica(..)).then_some(node),
+        ));
         self.strike_if_allowed(incident, node);
     }
 

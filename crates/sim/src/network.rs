@@ -4,7 +4,12 @@
 
 use lockstep_model::{PartitionId, Topology, log::Batch, message::StatusBroadcast};
 
-use crate::{MS, Micros, SECOND, Scenario, Seen, Tally, dice::Dice, scenario::Weather};
+use crate::{
+    MS, Micros, SECOND, Scenario, Seen, Tally,
+    dice::Dice,
+    scenario::Weather,
+    streams::{Stream, Streams},
+};
 
 pub struct Network {
     nodes: usize,
@@ -29,9 +34,12 @@ pub struct Link {
 }
 
 impl Network {
-    pub fn new(nodes: usize, scenario: &Scenario, dice: &mut Dice) -> Network {
+    pub fn new(nodes: usize, scenario: &Scenario, streams: &mut Streams) -> Network {
         let Scenario { link_us, distance_us, weather, costs, .. } = *scenario;
-        let link = |_| Link { delay_us: dice.between(link_us / 8, link_us / 2), ..Link::default() };
+        let link = |number| {
+            let delay_us = streams.numbered(Stream::Link, number).between(link_us / 8, link_us / 2);
+            Link { delay_us, ..Link::default() }
+        };
         let links = (0..nodes * nodes).map(link).collect();
         let bytes_per_us = costs.link_bytes_per_us;
         Network {

@@ -4,7 +4,9 @@
 //! While faults go on, the operator also meddles at random. An operator who came afterwards whenever
 //! the cluster was stuck would hide bugs of liveness. So the decision to come then is made here, from the simulator's own knowledge and by the rule in `docs/guarantees.md`:
 //! a member of the epoch log has lost its data, and fewer than a majority of the members vote.
+//! If half of the registrars have lost their files as well, the runbook's last resort for them comes first.
 
+use lockstep_consensus::registrar::GroupId;
 use lockstep_model::{NodeId, store::LogId};
 use lockstep_sequencer::{
     Provenance,
@@ -115,6 +117,7 @@ impl World {
             all_vote(world) || world.now >= until
         });
         if self.needs_operator() {
+            self.trust_enough_registrars();
             // The operator knows whose disks were restored or emptied, and leaves those nodes out.
             let sequencers = self.scenario.topology.sequencers();
             let damaged: Vec<_> = sequencers.filter(|&node| !self.is_whole(node)).collect();
@@ -124,6 +127,17 @@ impl World {
                 "`recover` does not end the wait: {judgement:?}\n{}",
                 self.describe()
             );
+        }
+    }
+
+    /// Restarts just enough of the registrars that have lost their files with `--trust-disk`.
+    fn trust_enough_registrars(&mut self) {
+        let counts = |node: &NodeId| self.machine(*node).records.of(GroupId::Epochs).is_complete;
+        let (counting, empty): (Vec<_>, Vec<_>) = self.registrars().into_iter().partition(counts);
+        let majority = (counting.len() + empty.len()) / 2 + 1;
+        for &node in empty.iter().take(majority.saturating_sub(counting.len())) {
+            self.kill(node, MS);
+            self.trust_disk(node);
         }
     }
 

@@ -41,6 +41,8 @@ pub struct Scenario {
     pub turn_us: Micros,
     /// The share of turns in which a node reads its inbox sender by sender.
     pub by_sender_percent: u64,
+    /// The most that a process's clock runs fast or slow.
+    pub max_drift_per_mille: u64,
     pub weather: Weather,
 
     /// How long faults go on.
@@ -195,6 +197,7 @@ impl Scenario {
             stalled_jobs_percent: dice.pick(&[0, 0, 2, 10]),
             turn_us: dice.spread(10, MS),
             by_sender_percent: 50,
+            max_drift_per_mille: 200,
             weather: Weather {
                 lost_per_mille: dice.pick(&[0, 0, 0, 2, 10, 30, 100]),
                 repeated_per_mille: dice.pick(&[0, 0, 5, 50]),
@@ -285,6 +288,7 @@ impl Scenario {
             stale_loads: false,
             turn_us: 100,
             by_sender_percent: 50,
+            max_drift_per_mille: 200,
             weather: Weather::default(),
             storm_us: 0,
             incidents: EnumMap::default(),

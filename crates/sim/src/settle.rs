@@ -12,12 +12,14 @@ use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use crate::{
     MS, Micros, SECOND, Seen,
     machine::{Core, Machine, Rot},
-    workload::{blind_key, update, whole_tag},
+    workload::{MODULE, blind_key, deploy, update, whole_tag},
     world::World,
 };
 
 /// For each demand, in simulated time.
 const TIMEOUT_US: Micros = 30 * SECOND;
+/// A smaller chunk of a state transfer holds one record, and the load can make more than that in a round trip.
+const MIN_OUTRUNNING_CHUNK_BYTES: usize = 256;
 
 impl World {
     /// # Panics
@@ -27,7 +29,7 @@ impl World {
         // The wait for an operator counts against the time that the cluster has to come back.
         let healed_at = self.now;
         self.recover_if_prescribed();
-        self.demand_serving();
+        self.demand_return();
         assert!(self.now - healed_at <= TIMEOUT_US, "the cluster took too long to serve again");
         self.demand_full_size();
 
@@ -73,7 +75,7 @@ impl World {
                         || homes.any(|home| home.index <= base(LogId::Epochs)))
             })
         });
-        self.demand_serving();
+        self.demand_return();
         self.demand_backups();
         self.demand("every sequencer has made good what it lost", |world| {
             topology.sequencers().all(|node| world.is_whole(node))
@@ -104,15 +106,36 @@ impl World {
     }
 
     pub fn demand_serving(&mut self) {
-        self.demand("every node serves", |world| {
-            world.config().topology().nodes().all(|node| world.machine(node).serving(world.now))
-        });
+        self.demand("every node serves", |world| world.all_serve());
     }
 
-    /// The background load deploys its module by chance, and so at no fixed time.
+    /// No replica can catch up with a load that outruns its transfer. Where a seed's chunks allow that,
+    /// the load rests once a third of the time has passed.
+    fn demand_return(&mut self) {
+        let can_be_outrun = self.scenario.settings.fetch_chunk_bytes < MIN_OUTRUNNING_CHUNK_BYTES;
+        let rest_at = self.now + TIMEOUT_US / 3;
+        self.demand("every node serves", |world| {
+            world.clients.is_resting = can_be_outrun && world.now >= rest_at;
+            world.all_serve()
+        });
+        self.clients.is_resting = false;
+    }
+
+    fn all_serve(&self) -> bool {
+        self.config().topology().nodes().all(|node| self.machine(node).serving(self.now))
+    }
+
+    /// Deploys the module, unless the background load has done so by chance.
     pub fn demand_module(&mut self) {
+        let mut sent = None;
         self.demand("the module is deployed", |world| {
-            world.oracle.version_of(crate::workload::MODULE) > 0
+            let is_deployed = world.oracle.version_of(MODULE) > 0;
+            if !is_deployed && sent.is_none_or(|it| world.answer(it).is_some()) {
+                let via = world.scenario.topology.sequencers().next().expect("there is one");
+                let txn = world.seal(deploy(1, 0));
+                sent = Some(world.submit(via, &txn, Wait::Outcome, SECOND));
+            }
+            is_deployed
         });
     }
 

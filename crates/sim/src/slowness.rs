@@ -5,7 +5,7 @@
 
 use lockstep_model::NodeId;
 
-use crate::{MS, Micros, World};
+use crate::{MS, Micros, World, streams::Stream};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Slowness {
@@ -42,7 +42,7 @@ impl World {
 
     pub(crate) fn extra_disk_us(&mut self, node: NodeId) -> Micros {
         let Some(Slowness::Disk(extra_us)) = self.slowness(node) else { return 0 };
-        self.dice.between(extra_us / 2, extra_us)
+        self.dice_of(Stream::Disk, node).between(extra_us / 2, extra_us)
     }
 
     pub(crate) fn extra_link_us(&self, node: NodeId) -> Micros {
@@ -54,7 +54,8 @@ impl World {
         if let Some(Slowness::Stutter(stop_us)) = self.slowness(node)
             && self.now >= self.machine(node).stutters_at
         {
-            let (until, runs_us) = (self.now + stop_us, self.dice.between(stop_us / 4, stop_us));
+            let runs_us = self.dice_of(Stream::Turns, node).between(stop_us / 4, stop_us);
+            let until = self.now + stop_us;
             let machine = self.machine_mut(node);
             (machine.paused_until, machine.stutters_at) =
                 (machine.paused_until.max(until), until + runs_us);

@@ -44,6 +44,7 @@ impl World {
             return;
         }
         let error_ms = self.dice.spread(1, 2 * START_MS) as i64 * self.dice.pick(&[-1, 0, 1]);
+        self.add_to_script((zone, error_ms));
         self.set_wall_clocks(zone, error_ms);
         self.tally.saw(Seen::WallClockStepped);
         let gap_us: Micros = self.dice.spread(50 * MS, 3 * SECOND);

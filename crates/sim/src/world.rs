@@ -3,7 +3,7 @@
 //! Nothing here depends on anything but the scenario, so a seed replays exactly. The digest of all
 //! that was sent and answered is there to prove it.
 
-use std::{cmp::Ordering, collections::BinaryHeap};
+use std::{cmp::Ordering, collections::BinaryHeap, hash::Hash};
 
 use lockstep_consensus::registrar::{Records, groups_of};
 use lockstep_executor::{Done, Job};
@@ -26,6 +26,7 @@ use crate::{
     network::Network,
     oracle::Oracle,
     replaced::{Envelope, Replaced},
+    streams::{Stream, Streams},
 };
 
 /// A run that takes more events than this is going round in circles.
@@ -35,6 +36,8 @@ pub struct World {
     pub(crate) scenario: Scenario,
     /// By which clients route. It may be out of date.
     pub(crate) placement: Placement,
+    pub(crate) streams: Streams,
+    /// Those of the fault or the request that is happening, or between events the story's.
     pub(crate) dice: Dice,
     pub(crate) now: Micros,
     agenda: BinaryHeap<Scheduled>,
@@ -50,6 +53,9 @@ pub struct World {
 
     /// By partition: all that any sequencer has said may be dropped.
     pub(crate) watermarks: Vec<Watermark>,
+
+    /// When each epoch with requests was released, and their size.
+    pub(crate) released_bytes: std::collections::BTreeMap<Epoch, (Micros, usize)>,
 
     pub(crate) machines: Vec<Machine>,
     pub(crate) replaced: Vec<Replaced>,
@@ -70,6 +76,7 @@ pub struct World {
     pub(crate) stage_log: crate::stages::StageLog,
     pub(crate) tally: Tally,
     pub(crate) digest: Xxh3Default,
+    script: Xxh3Default,
 }
 
 pub(crate) enum Event {
@@ -126,6 +133,21 @@ pub(crate) enum Event {
     Attempt(Box<Attempt>),
 }
 
+impl Event {
+    /// The stream that deals its dice. The nodes' own events have none, and draw from their nodes' streams.
+    fn stream(&self) -> Option<Stream> {
+        match self {
+            Event::Incident => Some(Stream::Incidents),
+            Event::StepWallClocks(_) => Some(Stream::WallClocks),
+            Event::Reconfigure => Some(Stream::Reconfigurations),
+            Event::Reshape | Event::Resize => Some(Stream::Moves),
+            Event::NewRequest => Some(Stream::Requests),
+            Event::Inspect => Some(Stream::Inspections),
+            _ => None,
+        }
+    }
+}
+
 pub(crate) enum Local {
     Wake,
     Synced {
@@ -151,6 +173,7 @@ struct Scheduled {
 impl World {
     /// Starts every node, and the scenario's load and faults.
     pub fn new(mut scenario: Scenario) -> World {
+        crate::environment::trace_if_asked();
         let founded = scenario.founding_topology();
         if scenario.records_from_start {
             let backup = scenario.backup_plan(scenario.settings.genesis.time);
@@ -158,7 +181,7 @@ impl World {
             let first = Config::clone(&genesis.first_config(founded));
             genesis.config = Some(Config { recording: true, backup, ..first }.into());
         }
-        let mut dice = Dice::new(!scenario.seed);
+        let mut streams = Streams::new(scenario.seed);
         let topology = scenario.topology;
         let machines: Vec<_> = topology.nodes().map(Machine::new).collect();
         let mut world = World {
@@ -170,12 +193,13 @@ impl World {
             wall_errors_ms: Default::default(),
             has_lent_rot: false,
             row_sets: Default::default(),
+            released_bytes: Default::default(),
             watermarks: vec![Watermark::default(); topology.partitions.into()],
             epoch_members: topology.epoch_members(),
-            network: Network::new(machines.len(), &scenario, &mut dice),
+            network: Network::new(machines.len(), &scenario, &mut streams),
             machines,
             replaced: Vec::new(),
-            clients: Clients::new(&scenario, Dice::new(dice.any())),
+            clients: Clients::new(&scenario, streams.deal(Stream::Workload)),
             connections: Connections::new(&scenario),
             weights: Default::default(),
             era: None,
@@ -188,8 +212,10 @@ impl World {
             stage_log: Default::default(),
             tally: Tally::default(),
             digest: Xxh3Default::new(),
+            script: Xxh3Default::new(),
             scenario,
-            dice,
+            dice: streams.deal(Stream::Story),
+            streams,
         };
         for node in world.registrars() {
             world.machine_mut(node).records =
@@ -282,12 +308,31 @@ impl World {
 
     pub fn run_for(&mut self, span_us: Micros) {
         let end = self.now + span_us;
+        let storys = std::mem::replace(&mut self.dice, self.streams.deal(Stream::Reactions));
         while self.agenda.peek().is_some_and(|next| next.key.0 <= end) {
             let Scheduled { key: (time, _), event } = self.agenda.pop().expect("just seen");
             self.now = time;
+            if let Some(stream) = event.stream() {
+                self.dice = self.streams.deal(stream);
+            }
             self.happen(event);
         }
-        self.now = end;
+        (self.now, self.dice) = (end, storys);
+    }
+
+    /// A digest of the faults and requests that the seed has drawn so far, with their times. It does not
+    /// depend on what the nodes send.
+    pub fn script(&self) -> u64 {
+        self.script.digest()
+    }
+
+    pub(crate) fn add_to_script(&mut self, drawn: impl Hash) {
+        (self.now, drawn).hash(&mut self.script);
+    }
+
+    pub(crate) fn dice_of(&mut self, stream: Stream, node: NodeId) -> &mut Dice {
+        let number = self.index(node);
+        self.streams.numbered(stream, number)
     }
 
     pub(crate) fn happen(&mut self, event: Event) {

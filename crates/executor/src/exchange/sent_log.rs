@@ -261,6 +261,17 @@ impl SentLog {
         self.bytes
     }
 
+    /// The receiver, the epoch and the size of each row set. It reads the whole log.
+    pub fn row_sets(&self) -> impl Iterator<Item = (PartitionId, Epoch, usize)> {
+        self.piles.iter().flat_map(|(&to, pile)| {
+            let sealed = pile.sealed.iter().map(|chunk| &chunk.row_sets[..]);
+            let chunks = sealed.chain(pile.open.iter().map(|chunk| &chunk.row_sets[..]));
+            let large = pile.large.iter().map(|(&id, (_, row_set))| (id, &row_set[..]));
+            let all = chunks.flat_map(LoanId::each).chain(large);
+            all.map(move |(id, row_set)| (to, id.epoch, row_set.len()))
+        })
+    }
+
     /// For each receiver, the last epoch of which a row set is kept.
     pub fn last_epochs(&self) -> impl Iterator<Item = (PartitionId, Epoch)> {
         self.piles.iter().filter_map(|(&to, pile)| Some((to, pile.pieces().max()?.0)))

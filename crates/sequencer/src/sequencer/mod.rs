@@ -314,6 +314,11 @@ impl Sequencer {
         }
     }
 
+    /// The newest epoch that it knows to be committed.
+    pub fn committed(&self) -> lockstep_model::log::Stamp {
+        self.chain.head().stamp()
+    }
+
     /// What this sequencer knows, for [`recovery::judge`](crate::recovery::judge).
     pub fn evidence(&self) -> SequencerEvidence {
         let epoch_log = self.epoch_member.as_ref().map(|epoch_member| EpochLogEvidence {

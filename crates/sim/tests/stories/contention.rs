@@ -330,19 +330,20 @@ fn repeats_of_requests_build_no_queue_in_a_crowd() {
     assert!(market.world.tally().seen[Seen::RepeatAnswered] > 6000);
 }
 
-/// The host still has the record that the earlier loan left, and must not answer from it.
+/// The host still has the record that the earlier loan left, and must not answer from it. Receipts are purged forty times
+/// in a retention, and each purge costs the crowd a trip. So a retention of under forty trips would overload it.
 #[test]
 fn a_record_that_expires_between_two_loans_to_one_host_is_not_inherited() {
     let mut scenario = scenario();
     scenario.settings.request_ttl = Duration::from_millis(500);
-    scenario.settings.receipt_retention = Some(Duration::from_millis(500));
+    scenario.settings.receipt_retention = Some(Duration::from_millis(1500));
     scenario.settings.copy_lifetime = Duration::from_millis(300);
     let mut market = Market::open(scenario);
     let [drop, bot] = [0, 1].map(|home| market.world.tag_on(PartitionId(home), "tag"));
     let repeated = Draft { id: Some(bot.clone().into()), ..trade([&drop, &bot]) };
     let forgotten = |market: &Market| market.world.tally().seen[Seen::IdForgotten];
     let before = forgotten(&market);
-    market.run(3 * SECOND, |market| {
+    market.run(7 * SECOND, |market| {
         let buyer = market.stranger();
         market.send(Class::Other, trade([&drop, &buyer]));
         market.send(Class::Contended, repeated.clone());

@@ -51,7 +51,8 @@ impl Market {
         let mut scenario = Scenario::calm(seed, TOPOLOGY);
         scenario.kinds = EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
         (scenario.link_us, scenario.request_gap_us) = (400, 200 * MS);
-        scenario.settings = Settings::default();
+        // The limit is in true time, and a slow clock lengthens a node's timeouts by a quarter.
+        (scenario.settings, scenario.max_drift_per_mille) = (Settings::default(), 1);
         let mut world = World::new(scenario);
         world.demand_serving();
         // The first elections must be forgotten.

@@ -400,7 +400,9 @@ fn kill_lanes_and_strand_work(
         while world.answer(submission_id).is_none() {
             world.run_for(MS);
         }
-        assert!(matches!(world.answer(submission_id), Some(Answer::Saved(_))));
+        // An outcome can overtake the news of its epoch.
+        let answer = world.answer(submission_id);
+        assert!(matches!(answer, Some(Answer::Saved(_) | Answer::Decided(_, Ok(_)))), "{answer:?}");
     };
     let (partition, began) = (topology.partition_of(key.as_bytes()), world.now());
     Zone::ALL.into_iter().for_each(|it| world.isolate(NodeId::Replica(partition, it), 100 * MS));

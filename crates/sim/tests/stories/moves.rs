@@ -380,8 +380,7 @@ fn the_move_of_a_log_that_grows_faster_than_it_is_copied_is_cancelled() {
 }
 
 #[test]
-#[should_panic = "it has not moved"]
-fn known_issue_t1_a_slot_moves_though_one_write_to_it_takes_all_of_a_small_share_for_notes() {
+fn a_slot_moves_though_one_write_to_it_takes_all_of_a_small_share_for_notes() {
     let mut scenario = scenario(2);
     scenario.settings.memory.checkpoint_bytes = 256 << 10;
     let mut shop = Shop::open(scenario);

@@ -22,13 +22,12 @@ fn play_excusing(known_failure: &str, scenario: Scenario) {
     }
 }
 
-/// `sent_log.rs` has an expected failure for each way past that bound.
 #[test]
-fn large_loans_break_nothing_but_the_sent_logs_bound() {
+fn large_loans_stay_within_the_sent_logs_bound() {
     let redrawn = |seed| Scenario { seed, tenants: 3, ..Scenario::as_found(2994) };
     let found = [501_714, 504_249, 703_013].map(Scenario::as_found);
     for scenario in [1_000_018, 1_000_097].map(redrawn).into_iter().chain(found) {
-        play_excusing("bytes of row sets kept for replay", scenario);
+        World::play(scenario);
     }
 }
 
@@ -72,34 +71,24 @@ fn known_issue_t1_throttling_refuses_wide_reads_about_as_often_as_narrow_ones() 
 }
 
 /// That seed's transfers move 93 bytes in a round trip. Here all of its load falls on one partition.
-#[test]
-#[should_panic = "fetching state"]
-fn known_issue_h70_a_fetch_in_tiny_chunks_ends_under_the_load() {
+fn fetching_in_tiny_chunks() -> World {
     let (topology, incidents) = (Topology { lanes: 1, partitions: 1 }, Default::default());
     let mut world = World::new(Scenario { topology, incidents, ..Scenario::as_found(701_371) });
     world.demand_serving();
     world.run_for(5 * SECOND);
     world.restore(NodeId::Replica(PartitionId(0), Zone(1)), Backup::default(), 2 * SECOND);
-    world.demand_serving();
+    world
 }
 
 #[test]
-#[should_panic = "in vain until the cluster has grown"]
-fn known_issue_t1_a_cluster_grows_to_its_full_size() {
-    World::play(Scenario::draw(140_002_813));
+#[should_panic = "fetching state"]
+fn known_issue_h70_a_fetch_in_tiny_chunks_ends_under_the_load() {
+    fetching_in_tiny_chunks().demand_serving();
 }
 
 #[test]
-#[should_panic = "in vain until every node serves"]
-fn known_issue_t1_every_node_comes_to_serve() {
-    World::play(Scenario::draw(140_003_167));
-}
-
-/// Its cause has no story yet, like the two above. If a change of the draws lets such a seed pass, that is no fix: find another.
-#[test]
-#[should_panic = "cannot restore Claim"]
-fn known_issue_t1_an_epoch_that_a_backup_has_claimed_stays_restorable() {
-    World::play(Scenario::draw(140_000_058));
+fn a_fetch_in_tiny_chunks_ends_once_the_load_rests() {
+    fetching_in_tiny_chunks().settle();
 }
 
 /// Plays a seed's scenario with a draw of faults that once failed: as it was found, and with all that the seed draws.

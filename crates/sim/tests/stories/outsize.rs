@@ -1,8 +1,8 @@
-//! Moves whose pages or configurations are out of all proportion to the shares of memory, or to the rows.
+//! Pages, configurations, loans and bursts that are out of all proportion to the shares of memory, or to the rows.
 
 use lockstep_model::{
     LaneId, NodeId, PartitionId, Slot, Topology, Zone,
-    txn::{Draft, Mutation, Op},
+    txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Wait};
 use lockstep_sim::{MS, SECOND, Scenario, World};
@@ -85,4 +85,72 @@ fn the_smallest_pages_move_bulk_rows_however_long_that_takes() {
     world.settle();
     assert!(world.now() - began > 30 * SECOND, "it took {} us", world.now() - began);
     assert_eq!(world.config().placement.partition_of_slot(slot), target);
+}
+
+/// The pause stands for a page that takes its target longer than the move's timeout.
+#[test]
+fn bulk_rows_are_moved_again_if_a_write_of_more_has_made_their_move_lapse() {
+    let mut world = running(|it| {
+        it.settings.limit_divisor = 4096;
+        (it.topology.partitions, it.distance_us) = (2, 4 * MS);
+        it.settings.epoch_interval = std::time::Duration::from_millis(20);
+    });
+    let write = |world: &mut World, batch, rows| {
+        let put = |row| Mutation::Put(format!("{{t1}}!bulk/{batch}/{row}").into(), "x".into());
+        commit(world, (0..rows).map(put).collect());
+    };
+    (0..20).for_each(|batch| write(&mut world, batch, 800));
+    let slot = Slot::of_key(b"{t1}");
+    let target = PartitionId(1 - world.config().placement.partition_of_slot(slot).0);
+    let begin = |world: &mut World| world.move_slots(VIA, [slot].into_iter().collect(), target);
+    world.heal();
+    begin(&mut world);
+    world.run_for(25 * SECOND);
+    write(&mut world, 20, 800);
+    Zone::ALL.into_iter().for_each(|zone| world.pause(NodeId::Replica(target, zone), 2 * SECOND));
+    world.demand_end_of_moves();
+    assert_ne!(world.config().placement.partition_of_slot(slot), target, "it has not lapsed");
+    begin(&mut world);
+    world.run_for(SECOND);
+    world.demand_end_of_moves();
+    assert_eq!(world.config().placement.partition_of_slot(slot), target);
+}
+
+/// Each lane's log stays within its share, and one lane feeds the partition that they all write to.
+#[test]
+fn a_burst_through_every_lane_may_be_larger_than_the_share_for_slices() {
+    let topology = Topology { lanes: 8, partitions: 1 };
+    let mut world =
+        running(|it| (it.topology, it.settings.memory.log_bytes) = (topology, 32 << 10));
+    for via in topology.sequencers() {
+        let mutations = vec![Mutation::Put(via.to_string().into(), vec![7; 7000].into())];
+        let op = Op::Update { checks: Vec::new(), mutations };
+        let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
+        world.submit(via, &txn, Wait::Outcome, 5 * SECOND);
+    }
+    Zone::ALL.into_iter().for_each(|zone| world.pause(NodeId::Replica(SOURCE, zone), 100 * MS));
+    world.run_for(80 * MS);
+    let held = world.sequencer_status(VIA).unwrap().slice_bytes;
+    assert!(held > 150_000, "{held}");
+    world.settle();
+}
+
+/// The host can free none of them until it has finished the epoch, so none may wait for room.
+#[test]
+fn the_loans_of_one_epoch_may_be_larger_than_the_sent_logs_share() {
+    let mut world = running(|it| it.settings.memory.sent_log_bytes = 8 << 10);
+    let large = [0, 1, 2, 3].map(|it| world.tag_on(SOURCE, &format!("large{it}-")));
+    for key in &large {
+        commit(&mut world, vec![Mutation::Put(key.clone().into(), vec![7; 40_000].into())]);
+    }
+    let hosts = (0..8).map(|it| world.tag_on(TARGET, &format!("host{it}-")));
+    let accesses = large.into_iter().chain(hosts).map(Access::read).collect();
+    let txn = world.seal(Draft { id: None, accesses, op: Op::Read });
+    let id = world.submit(VIA, &txn, Wait::Outcome, 5 * SECOND);
+    world.demand("the rows have been lent", |world| {
+        world.replica_status(NodeId::Replica(SOURCE, Zone(0))).unwrap().sent_log_bytes > 160_000
+    });
+    Zone::ALL.into_iter().for_each(|zone| world.pause(NodeId::Replica(TARGET, zone), 100 * MS));
+    world.demand("it commits", |world| matches!(world.answer(id), Some(Answer::Decided(_, Ok(_)))));
+    world.settle();
 }

@@ -425,8 +425,9 @@ fn a_lane_that_is_late_now_and_then_does_not_wait_for_the_next_tick() {
 /// Heartbeats and returns take no frames of their own, and a follower's copies no sync.
 #[test]
 fn a_steady_tick_takes_few_frames_and_syncs() {
-    let mut market =
-        Market { trades_per_ms: 4, ..Market::open(Scenario { link_us: 100, ..scenario() }) };
+    // Ticks are counted in true time, and a fast clock has a fifth more.
+    let scenario = Scenario { link_us: 100, max_drift_per_mille: 1, ..scenario() };
+    let mut market = Market { trades_per_ms: 4, ..Market::open(scenario) };
     TOPOLOGY.sequencers().for_each(|node| market.world.reserve(node, 3 * SECOND));
     let [frames, syncs] = market.trade(2 * SECOND).totals_per_tick;
     println!("{frames} frames and {syncs} syncs a tick");
@@ -486,7 +487,7 @@ fn followers_take_strides_only_while_no_node_is_failing() {
     ];
     for victim in victims {
         let [plain, striding] = [false, true].map(|takes_strides| {
-            let mut market = Market::open(scenario());
+            let mut market = Market::open(Scenario { max_drift_per_mille: 1, ..scenario() });
             // The background load also enters at followers, and so prevents strides.
             for node in TOPOLOGY.sequencers().filter(|_| takes_strides) {
                 market.world.reserve(node, FOR_GOOD);

@@ -147,3 +147,22 @@ fn a_replica_that_loses_its_disk_after_a_change_of_lanes_fetches_the_state() {
     assert!(!world.replica_status(REPLICA).unwrap().serving);
     world.settle();
 }
+
+/// Each group has kept a majority of its disks, but two of the three registrars have lost their files.
+#[test]
+fn the_runbook_ends_a_wait_for_a_replaced_sequencer_and_for_registrars() {
+    let topology = ONE;
+    let mut world = World::new(Scenario::calm(1, topology));
+    world.demand_serving();
+    let [first, second, lost] = Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(0), zone));
+    let [early, late, _] = Zone::ALL.map(|zone| NodeId::Replica(PartitionId(0), zone));
+    // It catches up from one sequencer, and a registrar must hear from two.
+    [second, lost].into_iter().for_each(|node| world.cut(node, early, 20 * SECOND));
+    world.restore(early, Backup::default(), MS);
+    world.demand("it has caught up", |world| world.is_whole(early));
+
+    [first, second].into_iter().for_each(|node| world.kill(node, SECOND));
+    [lost, late].into_iter().for_each(|node| world.restore(node, Backup::default(), SECOND));
+    topology.sequencers().for_each(|node| world.reboot(node));
+    world.settle();
+}

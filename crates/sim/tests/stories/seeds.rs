@@ -1,8 +1,8 @@
 //! Some hundreds of seeds. They must all pass, and between them reach every rare path.
 
-use std::{num::NonZero, thread};
+use std::{num::NonZero, thread, time::Duration};
 
-use lockstep_sim::{Incident, Kind, Scenario, Tally, World, sweep};
+use lockstep_sim::{Incident, Kind, Scenario, Seen, Tally, World, sweep};
 
 /// This may happen only after a rotten row has been lent, which each seed checks for itself. The
 /// seeds need not reach it.
@@ -59,4 +59,26 @@ fn hundreds_of_seeds_pass_and_reach_every_rare_path() {
     let owed = counts.filter(|(name, _)| ![ONLY_BY_ROT, BY_A_STORY].contains(name));
     let missed: Vec<_> = owed.filter(|&(_, count)| count == 0).collect();
     assert_eq!(missed, [], "\n{}", sweep.tally);
+}
+
+/// Other timers stand for another protocol: every node sends other messages, at other times.
+#[test]
+fn a_seed_has_the_same_faults_and_requests_whatever_the_nodes_send() {
+    let storm = |scenario: Scenario| {
+        let storm_us = scenario.storm_us;
+        let mut world = World::new(scenario);
+        world.run_for(storm_us);
+        (world.script(), world.tally().seen[Seen::MessageSent])
+    };
+    let mut scripts = Vec::new();
+    for seed in 0..8 {
+        let mut changed = Scenario::draw(seed);
+        changed.settings.epoch_interval += Duration::from_millis(3);
+        changed.settings.checkpoint_interval *= 2;
+        let ((script, messages), other) = (storm(Scenario::draw(seed)), storm(changed));
+        assert_ne!(messages, other.1, "the nodes of seed {seed} have sent as much as before");
+        assert_eq!(script, other.0, "seed {seed} has been drawn again");
+        assert!(!scripts.contains(&script), "seed {seed} repeats an earlier one");
+        scripts.push(script);
+    }
 }

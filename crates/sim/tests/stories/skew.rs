@@ -112,9 +112,13 @@ struct Pause {
 }
 
 fn pause_a_partition(seed: u64, format: u32) -> Pause {
-    let paused = PartitionId(seed as u16 % TOPOLOGY.partitions);
     let mut market = Market::open(seed, format);
     market.run(2 * SECOND + seed % 40 * MS);
+    // A crowd's host runs trades that do not name it. Its outage is a story in `contention.rs`.
+    let sets = |node| market.world.sequencer_status(node).unwrap().contended_sets;
+    let hosts = BTreeSet::from_iter(TOPOLOGY.sequencers().flat_map(sets).map(|set| set.host));
+    let in_turn = (seed as u16..).map(|it| PartitionId(it % TOPOLOGY.partitions));
+    let paused = in_turn.take(TOPOLOGY.partitions.into()).find(|it| !hosts.contains(it)).unwrap();
     let began = market.world.now();
     for zone in Zone::ALL {
         market.world.pause(NodeId::Replica(paused, zone), PAUSE_US);
@@ -158,7 +162,7 @@ fn pause_a_partition(seed: u64, format: u32) -> Pause {
     }
     let all: usize = counts.values().sum();
     let fates = counts.map(|_, count| 100.0 * count as f64 / all as f64);
-    println!("seed {seed}, format {format}: {fates:.1?}");
+    println!("seed {seed}, format {format}, {paused:?} beside the hosts {hosts:?}: {fates:.1?}");
     Pause { fates, ordered_knowingly }
 }
 

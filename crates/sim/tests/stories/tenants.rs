@@ -17,7 +17,7 @@ const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
 const GAME: Tenant = Tenant(2);
 const HOSTILE: Tenant = Tenant(3);
 
-/// The background load comes with the root token, and has deployed the module.
+/// The background load comes with the root token.
 fn running(topology: Topology, change: impl FnOnce(&mut Scenario)) -> World {
     let mut scenario = Scenario { tenants: 1, ..Scenario::calm(1, topology) };
     scenario.kinds[Kind::Deploy] = 0;
@@ -26,6 +26,7 @@ fn running(topology: Topology, change: impl FnOnce(&mut Scenario)) -> World {
     world.use_dated_ids();
     world.demand_serving();
     world.run_for(SECOND);
+    world.demand_module();
     world
 }
 

@@ -85,9 +85,10 @@ fn time_ignores_a_step_forward_of_all_clocks_even_if_the_leader_restarts_meanwhi
     world.settle();
 }
 
+/// In the end every machine goes by its uptime, so the time is only as true as that.
 #[test]
 fn time_ignores_clocks_that_are_ahead_when_their_machines_reboot_one_by_one() {
-    let mut world = serving(Scenario::calm(9, TOPOLOGY));
+    let mut world = serving(Scenario { max_drift_per_mille: 1, ..Scenario::calm(9, TOPOLOGY) });
     for zone in Zone::ALL {
         world.set_wall_clocks(zone, 9000 * HOUR_MS);
         TOPOLOGY.nodes().filter(|it| it.zone() == zone).for_each(|it| world.crash(it, SECOND));

@@ -47,10 +47,7 @@ fn pass_a_backlog(discover: bool) {
     scenario.costs.transaction_ns = 150_000;
     let mut world = World::new(scenario);
     world.demand_serving();
-    let deploy = Op::Deploy { name: "shop".into(), version: 1, code: "code".into() };
-    // The workload's first request may have deployed it already.
-    let deploy = world.seal(Draft { id: None, accesses: Vec::new(), op: deploy });
-    world.submit(TOPOLOGY.sequencers().next().unwrap(), &deploy, Wait::Outcome, SECOND);
+    world.demand_module();
     world.run_for(SECOND);
     let due_ms = world.true_wall_ms() + 25_000;
     let arm_as = |world: &mut World, tenant, alarm: &Blob, due_ms: u64| {
@@ -108,11 +105,7 @@ fn timers_that_wait_for_a_dead_partition_hold_up_no_others_in_their_queues() {
     let mut world =
         World::new(Scenario { request_gap_us: 1000 * SECOND, ..Scenario::calm(1, TOPOLOGY) });
     world.demand_serving();
-    commit(
-        &mut world,
-        Vec::new(),
-        Op::Deploy { name: "shop".into(), version: 1, code: "code".into() },
-    );
+    world.demand_module();
     world.set_wall_clocks(Zone(0), 3_600_000);
     let due_ms = world.true_wall_ms() + 5000;
     stuck.iter().for_each(|alarm| arm(&mut world, alarm, due_ms));
@@ -133,7 +126,7 @@ fn timers_run_while_their_lanes_leader_cannot_reach_any_replica() {
     let mut world =
         World::new(Scenario { request_gap_us: 1000 * SECOND, ..Scenario::calm(2, TOPOLOGY) });
     world.demand_serving();
-    // The background load's first request deploys the module.
+    world.demand_module();
     world.run_for(SECOND);
     let leads = |node: &NodeId| world.sequencer_status(*node).is_some_and(|it| it.lane_leader);
     let leader = TOPOLOGY.sequencers().find(leads).unwrap();

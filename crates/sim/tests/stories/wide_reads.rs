@@ -22,7 +22,8 @@ fn commit(world: &mut World, draft: Draft) {
 }
 
 /// Gives the replies that carried a loan or a fragment of one, for each replica of a lender.
-/// Without `rehearsals`, the read runs several times as its allowance grows, each with its own loans.
+/// Without `rehearsals`, the read runs several times as its allowance grows, each with its own loans, and all count together.
+/// With them it may still run twice, so the replies are counted for each run.
 fn replies_for_a_wide_read(mut scenario: Scenario, rehearsals: usize) -> f64 {
     (scenario.costs.link_bytes_per_us, scenario.request_gap_us) = (10, 3600 * SECOND);
     let mut world = World::new(scenario);
@@ -38,11 +39,13 @@ fn replies_for_a_wide_read(mut scenario: Scenario, rehearsals: usize) -> f64 {
     let mut read = || {
         commit(&mut world, Draft { id: None, accesses: accesses.clone(), op: Op::Read });
         world.run_for(2 * SECOND);
-        world.tally().counters.get(Event::RowSetsResent)
+        [Event::RowSetsResent, Event::Lent].map(|it| world.tally().counters.get(it))
     };
-    let before = (0..rehearsals).fold(0, |_, _| read());
-    let replies = read() - before;
-    replies as f64 / (TOPOLOGY.replicas().count() - 3) as f64
+    let (before, after) = ((0..rehearsals).fold([0; 2], |_, _| read()), read());
+    let [replies, loans] = [0, 1].map(|it| after[it] - before[it]);
+    let lenders = TOPOLOGY.replicas().count() as u64 - 3;
+    let runs = if rehearsals > 0 { loans / lenders } else { 1 };
+    replies as f64 / (lenders * runs) as f64
 }
 
 fn scenario() -> Scenario {
