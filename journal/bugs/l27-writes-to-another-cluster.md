@@ -61,7 +61,7 @@ A later study, by a model, checked this proof, and so did the author of the next
 
 The proof does not cover the clients. One that reaches no original, but most of the copy's sequencers, is in the same position. But one that reached a single sequencer went on after a second, or once all had been tried (`CASE=client`), so as to serve behind a firewall as 0.2.0 does.
 
-Both escapes are deleted. A client sends nothing until most members of the epoch log have given marks of one branch, and then never waits again.
+With the program and the Go, Python and TypeScript clients of `fcd08019`, each confirmed a write that the original lacked. Both escapes are deleted. A client sends nothing until most members of the epoch log have given marks of one branch, and then never waits again.
 
 | Choice | Why |
 |---|---|

@@ -27,5 +27,7 @@ Older sequencers prove nothing, and nor does any in format 17. So the Rust clien
 **Test.** `late_sequencer.py` delays what one sequencer hears by 1.5 s, and the others' answers to commands by 0.2 s, so that the late one always answers first. On `fcd08019` all three of its checks fail.
 
 **Cost.** A read takes one to three status intervals of 100 ms. A change no longer begins with a read, so it costs nothing more. `backup --stop` raises the version even if no backup runs.
+`resize` reads before each step. On three shared, overloaded cores, an empty cluster grew from two partitions to three in 13 and 30 s, against 8 and 28 s before, and shrank back in 8 and 32 s, against 7 and 19 s.
+Its steps are compare-and-sets, so it could ask for an unproved read if that ever matters.
 
 **What is left.** Until `upgrade finalise`, the first read of `lockstep config` can be old.
