@@ -124,7 +124,8 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [R1. A payment ran twice after a long outage](bugs/r1-outage-outlasts-id.md), superseded by [request ids](request-ids.md)
 - [R1. A repeat that was shed for an id's whole life ran again](bugs/r1-shed-repeat.md), superseded by [request ids](request-ids.md)
 - [L12. Copies that saw no move sent clients and claims to production](bugs/l12-unmoved-copies.md)
-- [A payment that met a disabled procedure was lost for ever](bugs/payment-lost-to-disabled-procedure.md)
+- [R51. A CSV's unknown header was loaded as a row](bugs/r51-unknown-header.md)
+- [L40. A payment that met a disabled procedure was lost for ever](bugs/l40-payment-lost-to-disabled-procedure.md)
 - [An independent check of ids, copies, founding and migration](bugs/check-of-ids-and-copies.md)
 - [R2. A replica with a changed row answered wrongly for ever, and `verify` passed](bugs/r2-changed-row.md)
 - [R3. A call with `discover` aborted for rows that it never touched](bugs/r3-phantom-keys.md)

@@ -1,6 +1,6 @@
 # Receipts and timers in an export
 
-An export had no receipts, so a chosen id paid again after an import. And it had the timers as rows, which the feed never deletes ([P23](bugs/p23-copy-keeps-fired-timers.md)).
+An export had no receipts, so a chosen id paid again after an import (R50). And it had the timers as rows, which the feed never deletes ([P23](bugs/p23-copy-keeps-fired-timers.md)).
 Both must travel in the default export, since a safe move must not need a flag. Neither may pass for a row.
 
 ## The form of a line

@@ -1,4 +1,4 @@
-# A payment that met a disabled procedure was lost for ever
+# L40. A payment that met a disabled procedure was lost for ever
 
 Found by a study in which a model built a market on Lockstep. A card payment's notice came while its procedure was disabled. The abort left a receipt, so every later delivery got that abort.
 
