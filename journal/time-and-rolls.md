@@ -74,6 +74,9 @@ hidden that, by keeping the log within 5 s of the true time. A boot time that li
 - *Time is set back.* The configuration keeps that epoch and the time that was given up. An upload that passes the epoch notes that time in its progress, and a restore refuses all earlier ones. To stop the backup instead would have left data
   unprotected in the middle of an incident. To search each stretch of times apart would spare the new target, but every name and progress would need its stretch.
 
+**Checks.** Each guard was taken out once. Without the echo's age, right clocks disagreed after a pause of all sequencers. Without the check before *saved*, a saved call never ran. Without the bit in the change log,
+a restore had a row from two seconds after its time. A hundred seeds passed, in which 36 runs were refused the time. The command line of `fcd08019` retries a refused call until its timeout, and then reports the refusal.
+
 **Cost.** With three members, one that is down and one wrong clock stop timed calls and timers, where the silent member's vote was right in most such cases. A step forward of all clocks refuses them while it lasts, for up to ten minutes,
 where they used to get the steady time. Within the 5 s, a slow clock beside a dead member still makes time late.
 
