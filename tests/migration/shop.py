@@ -71,7 +71,7 @@ def fill(cluster: Cluster, format: int) -> Json:
     mutations = [{"key": key, "put": value} for key, value in ROWS.items()]
     assert decided(cluster, "/v1/update", {"id": "rows", "mutations": mutations})["http"] == 200
     # A custom section makes another build of the same module.
-    first = old_program(format).with_name("source") / "examples/marketplace/marketplace.wasm"
+    first = cluster.program.with_name("source") / "examples/marketplace/marketplace.wasm"
     second = cluster.folder.with_name("marketplace.wasm")
     second.write_bytes(first.read_bytes() + b"\x00\x02\x01x")
     for code in (second, first):

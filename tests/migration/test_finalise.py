@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import LOCKSTEP, ROOT, TIMEOUT_S, Cluster, eventually, has_ended, running
+from cluster import LOCKSTEP, ROOT, TIMEOUT_S, Cluster, eventually, running
 from shop import Load, check, fill, stop
 
 RELEASES = ["40f6e8df", "fcd08019"]
@@ -23,7 +23,7 @@ FORMAT = 19
 def unfinalised(release: str, *flags: str) -> Iterator[Cluster]:
     """A cluster that the release has founded, and that this build's `up` has started again."""
     with running(*flags, program=ROOT / "target/old" / release / "lockstep") as cluster:
-        known = fill(cluster, 14)
+        known = fill(cluster, 17)
         stop(cluster, kill=True)
         cluster.program = LOCKSTEP
         up = cluster.spawn("up")
@@ -76,7 +76,8 @@ def strike(cluster: Cluster, victims: str) -> None:
     names = {"command": [], "leader": leader, "zone": zone, "all": list(cluster.nodes)}[victims]
     for name in names:
         os.kill(cluster.nodes[name]["pid"], signal.SIGKILL)
-    eventually(lambda: all(has_ended(cluster.nodes[name]["pid"]) for name in names))
+    # A zombie's other threads may still hold its folder.
+    eventually(lambda: not any(Path(f"/proc/{cluster.nodes[it]['pid']}").exists() for it in names))
     cluster.killed += names
 
 

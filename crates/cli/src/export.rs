@@ -43,6 +43,9 @@ pub struct Args {
 
 pub async fn run(Args { prefix, rows_only, connection }: Args) -> anyhow::Result<Exit> {
     let client = connection.open().await?;
+    if prefix.is_none() && !rows_only {
+        crate::previous::defer_for(&client).await?;
+    }
     let export = Arc::new(Export {
         prefix: prefix.unwrap_or_default().into_encoded_bytes(),
         is_rows_only: rows_only,

@@ -59,7 +59,6 @@ pub fn run(Args { name, endpoint, host, port, home }: Args) -> anyhow::Result<Ex
     let node = NodeEntry::at(name, &host, port.into()).map_err(anyhow::Error::msg)?;
     let (file, config, claims, nodes) = crate::block_on(async {
         let client = Client::connect(&endpoint).await?;
-        crate::previous::defer_for(&client).await?;
         let text = client.encoded_config().await?.cluster_file;
         let mut file = ClusterFile::of_text(&text).map_err(anyhow::Error::msg)?;
         file.founding = Some(founding_of(&client).await?);

@@ -13,7 +13,7 @@ pub use crate::{
     checkpoint::{Label, Summary},
     moves::{Cursor, Moving},
     schedule::Sums,
-    state::{RecordShares, RecordTotals},
+    state::{Kept, RecordShares, RecordTotals},
 };
 use crate::{
     checkpoint::{self, TRANSFER_IN_PROGRESS},

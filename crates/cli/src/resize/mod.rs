@@ -106,7 +106,6 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         Some(local) => local.connect(&args.connection).await?,
         None => args.connection.open().await?,
     };
-    crate::previous::defer_for(&client).await?;
     let operator = Operator { client, name: lockstep_platform::entropy(), local };
     if args.cancel {
         let config = operator.cancel(|_| true).await?;
@@ -186,6 +185,10 @@ pub async fn read_any_config(client: &Client) -> anyhow::Result<(Config, Epoch)>
             result => break result?,
         }
     };
+    if encoded.format < FORMAT_VERSION {
+        // Each command reads the configuration before it does anything.
+        crate::previous::run_instead()?;
+    }
     ensure!(encoded.format == FORMAT_VERSION, "the cluster runs another release: use its program");
     Ok((
         codec::decode(&encoded.config).context("the configuration cannot be read")?,

@@ -99,6 +99,7 @@ fn assert_folders_upgrade_whole(release: &str) {
     assert!(site.expect(0, migrate).out.contains("then run `lockstep upgrade finalise`"));
     let up = site.up("up --dir shop --port PORT");
     assert_includes(&state(&site), &known["folders"]["state"], "before the upgrade");
+    assert!(site.expect(0, "export").out.contains("{bob}/coins"));
     if release == "0.2.0" {
         fs::write(site.path("rows.csv"), "key,value\nk,v\n").unwrap();
         site.expect_error("import rows.csv", "after `lockstep upgrade finalise`");

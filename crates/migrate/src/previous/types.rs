@@ -173,7 +173,7 @@ pub fn summary(mut encoded: &[u8]) -> Result<Option<Summary>, Malformed> {
 /// If this fails, keep the digest: copy the type as it was to this file, and convert it.
 #[test]
 fn the_types_that_are_shared_with_the_present_format_are_as_in_format_18() {
-    use lockstep_executor::settled::{Cursor, Label};
+    use lockstep_executor::settled::{Cursor, Kept, Label};
     use present::{
         catalog::Step,
         era::LaneStage,
@@ -184,8 +184,8 @@ fn the_types_that_are_shared_with_the_present_format_are_as_in_format_18() {
     present::assert_formats!(
         (FORMAT_VERSION, "0000000000000000"),
         [
-            NodeId, Phase, Cause, Stage, LaneStage, Step, Cursor, Config, Era, Genesis, Head, Tail,
-            Label
+            NodeId, Phase, Cause, Stage, LaneStage, Step, Cursor, Kept, Config, Era, Genesis, Head,
+            Tail, Label
         ]
     );
 }
