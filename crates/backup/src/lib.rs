@@ -16,8 +16,8 @@
 //! # Invariants
 //!
 //! - An object is true by itself, whichever replica wrote it and however late. So segments may overlap, and
-//!   replicas need no election. Only a partition's progress is overwritten, and each is first stored under a name
-//!   of its own.
+//!   replicas need no election. Only a partition's progress is overwritten, and each is first told by two objects
+//!   under names of their own. So a late write and a lost object together take nothing back.
 //! - A base counts only once its manifest is there, which is written last and deleted first.
 //! - Whatever the cluster has vouched for is named in a stored *promise*, and only pruning withdraws that. So an object
 //!   that is lost never looks like one that was pruned, or never written.

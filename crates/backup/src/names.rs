@@ -6,6 +6,7 @@
 //! progress/P                                 how far partition P's upload has got
 //! progress/P.basing                          a notice that one of its replicas is taking a base
 //! reached/P-FROM-FROM-TO-TO-WALL             a copy of that, which a late write cannot set back
+//! reached/P-FROM-FROM-TO-TO-WALL.first       the same, stored before that copy by a round that has no segment
 //! changes/P/GROUP/FROM-FROM-TO-TO-WALL       a segment, between two positions
 //! bases/P/EPOCH-TIME-WALL-LOT                a base's manifest
 //! pages/P/EPOCH-TIME-WALL-LOT/NUMBER         its pages
@@ -39,6 +40,7 @@ pub const PROMISES: &str = "promises";
 /// All that tells of the data is in these.
 pub const FOLDERS: [&str; 9] =
     [PROGRESS, REACHED, "changes", BASES, PAGES, SHAPES, GAPS, LEADS, PROMISES];
+const FIRST_WITNESS: &str = ".first";
 /// About an hour and a half under load.
 const EPOCHS_PER_GROUP: u64 = 1_000_000;
 
@@ -63,7 +65,15 @@ pub struct BaseName {
 
 /// A copy of a progress. Its range is the stretch without entries at the progress's end.
 #[derive(Clone, Debug)]
-pub struct Reached(pub SegmentName);
+pub struct Reached(pub SegmentName, pub Witness);
+
+/// Two objects that are never overwritten tell how far each round of an upload has got, so either may be lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Witness {
+    /// It stands in for the round's segment, if there is none.
+    First,
+    Second,
+}
 
 /// The changes go on with the epoch `to`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -177,7 +187,14 @@ impl SegmentName {
 impl Reached {
     pub fn of(partition: PartitionId, progress: &Progress) -> Reached {
         let range = Place::to_model(progress.sealed)..Place::to_model(progress.through);
-        Reached(SegmentName { partition, range, wall_ms: progress.wall_ms })
+        Reached(SegmentName { partition, range, wall_ms: progress.wall_ms }, Witness::Second)
+    }
+
+    /// The copies that a round stores of its progress, in that order.
+    pub fn all_of(partition: PartitionId, progress: &Progress) -> Vec<Reached> {
+        let second = Reached::of(partition, progress);
+        let first = (!second.0.range.is_empty()).then(|| Reached(second.0.clone(), Witness::First));
+        first.into_iter().chain([second]).collect()
     }
 
     /// It is greater for a progress that has got further.
@@ -186,12 +203,17 @@ impl Reached {
     }
 
     pub fn path(&self) -> String {
-        format!("{REACHED}/{}-{}", self.0.partition, self.0.file())
+        let suffix = if self.1 == Witness::First { FIRST_WITNESS } else { "" };
+        format!("{REACHED}/{}-{}{suffix}", self.0.partition, self.0.file())
     }
 
     pub fn parse(name: &str) -> Option<Reached> {
+        let (name, witness) = match name.strip_suffix(FIRST_WITNESS) {
+            Some(name) => (name, Witness::First),
+            None => (name, Witness::Second),
+        };
         let (first, rest) = name.split_once('-')?;
-        SegmentName::parse(partition(first)?, rest).map(Reached)
+        Some(Reached(SegmentName::parse(partition(first)?, rest)?, witness))
     }
 }
 

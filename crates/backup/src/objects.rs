@@ -84,21 +84,25 @@ impl Objects {
         Ok(Some((number, or_flaw(self.get(&names::promise(number)).await)?)))
     }
 
-    /// The furthest of the partition's `copies`, if that is further than `known`.
+    /// The furthest of the partition's `copies` that is sound, if that is further than `known`.
     pub(crate) async fn progress_beyond(
         &self,
         (partition, known): (PartitionId, &Progress),
         copies: &[Reached],
     ) -> Result<Option<Progress>> {
-        let own = copies.iter().filter(|it| it.0.partition == partition);
         let extent = Reached::of(partition, known).extent();
-        let Some(name) = own.max_by_key(|it| it.extent()).filter(|it| it.extent() > extent) else {
-            return Ok(None);
-        };
-        let copy: Option<Progress> = or_flaw(self.get(&name.path()).await)?.ok();
-        // Only the progress itself shows whether a replica of 0.2.0 has uploaded since.
-        let Progress { first_promise, last_promise, .. } = *known;
-        Ok(copy.map(|copy| Progress { first_promise, last_promise, ..copy }))
+        let further =
+            copies.iter().filter(|it| it.0.partition == partition && it.extent() > extent);
+        let mut further = Vec::from_iter(further);
+        further.sort_by_key(|it| it.extent());
+        for name in further.into_iter().rev() {
+            if let Ok(copy) = or_flaw(self.get::<Progress>(&name.path()).await)? {
+                // Only the progress itself shows whether a replica of 0.2.0 has uploaded since.
+                let Progress { first_promise, last_promise, .. } = *known;
+                return Ok(Some(Progress { first_promise, last_promise, ..copy }));
+            }
+        }
+        Ok(None)
     }
 
     pub(crate) async fn get<M: Message + Default>(&self, name: &str) -> Result<M> {

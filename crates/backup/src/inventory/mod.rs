@@ -39,7 +39,7 @@ pub use times::Span;
 pub use tokens::LastTokens;
 
 use crate::{
-    names::{self, BaseName, Gap, Reached},
+    names::{self, BaseName, Gap, Reached, Witness},
     objects::{CALLS_AT_ONCE, Flaw, Objects, or_flaw},
 };
 
@@ -57,6 +57,8 @@ pub struct Inventory {
     pub(crate) last_promise: u64,
     pub(crate) progress: BTreeMap<PartitionId, Progress>,
     pub(crate) reached: Vec<Reached>,
+    /// By partition: how far its log would still be known to go, if any one object were lost.
+    told_twice: BTreeMap<PartitionId, Position>,
     pub(crate) shapes: Shapes,
     /// The epochs of the stored shapes that differ from the one before, or are lost.
     pub(crate) reshapings: BTreeSet<Epoch>,
@@ -106,6 +108,7 @@ impl Inventory {
             last_promise: 0,
             progress: BTreeMap::new(),
             reached: Vec::new(),
+            told_twice: BTreeMap::new(),
             shapes: Shapes::default(),
             reshapings: BTreeSet::new(),
             unshaped_from: Epoch(0),
@@ -131,6 +134,13 @@ impl Inventory {
         self.progress.extend(found);
         self.reached = self.objects.list(names::REACHED, Reached::parse).await?;
         for (&partition, progress) in &mut self.progress {
+            let seconds = self
+                .reached
+                .iter()
+                .filter(|it| (it.0.partition, it.1) == (partition, Witness::Second));
+            let ends = seconds.map(|it| it.0.range.end);
+            self.told_twice
+                .insert(partition, ends.fold(Place::to_model(progress.through), Ord::max));
             if progress.through.is_some()
                 && let Some(further) =
                     self.objects.progress_beyond((partition, progress), &self.reached).await?
@@ -161,7 +171,10 @@ impl Inventory {
             }
         }
         for (partition, promised) in (0..=u16::MAX).map(PartitionId).zip(&promise.progress) {
-            if Place::to_model(promised.through) > self.through(partition) {
+            let (through, told) =
+                (Place::to_model(promised.through), self.told_twice.entry(partition).or_default());
+            *told = through.max(*told);
+            if through > self.through(partition) {
                 self.progress.insert(partition, promised.clone());
             }
         }

@@ -68,6 +68,23 @@ impl Inventory {
         let recent = self.survey(self.promised_epoch().unwrap_or(NEVER)).await?;
         if recent.spans.is_empty() { self.survey(Epoch(0)).await } else { Ok(recent) }
     }
+
+    /// The last epoch before which a restore would not end in silence, if any one object were lost.
+    ///
+    /// A later epoch rests on an object that no other tells of: the first of a round of the upload that has not ended,
+    /// or the last base after a gap, before a promise has named it.
+    pub(crate) async fn last_told_twice(&mut self) -> Result<Option<Epoch>> {
+        let promised = self.promised_epoch().filter(|it| it.0 > 0).unwrap_or(NEVER);
+        let spans = self.survey_end().await?.spans;
+        Ok(spans.iter().rfind(|span| *span.start() <= promised).map(|span| {
+            let logs = self.shapes.hosting(span.start().next()..span.end().next()).into_iter();
+            let ends = logs.filter_map(|(partition, epochs)| {
+                let told = self.told_twice.get(&partition).copied().unwrap_or_default().epoch;
+                (told < epochs.end).then(|| told.max(epochs.start).back(1))
+            });
+            ends.fold(*span.end(), Ord::min)
+        }))
+    }
 }
 
 /// Whether a backup has reached an epoch that changed the configuration. Such an epoch has an entry in every

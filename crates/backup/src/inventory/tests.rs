@@ -102,7 +102,7 @@ impl Backup {
     }
 
     fn copy(&self, progress: &Progress) {
-        self.put(&Reached::of(FIRST, progress).path(), progress);
+        Reached::all_of(FIRST, progress).iter().for_each(|it| self.put(&it.path(), progress));
     }
 
     fn store(&self, progress: &Progress) {
@@ -127,6 +127,13 @@ impl Backup {
         let mut inventory = self.inventory();
         let span = block_on(inventory.survey(Epoch(0))).unwrap().spans.pop().unwrap();
         *block_on(inventory.with_times(span)).unwrap().wall_ms.end()
+    }
+
+    /// Where a check ends, and where a restore does.
+    fn ends(&self) -> [u64; 2] {
+        let mut inventory = self.inventory();
+        let checked = block_on(inventory.last_told_twice()).unwrap().unwrap();
+        [checked.0, block_on(inventory.newest()).unwrap().epoch.0]
     }
 
     fn epoch_at(&self, wall_ms: u64) -> Option<u64> {
@@ -176,7 +183,7 @@ fn a_twins_time_says_nothing_of_the_backups_end() {
 #[test]
 fn a_copy_that_the_promise_has_passed_in_epochs_and_in_time_is_pruned() {
     let backup = Backup::new();
-    backup.promise(progress(10, 20, 200));
+    backup.promise(progress(20, 20, 200));
     assert_eq!(backup.inventory().reached.len(), 1);
 }
 
@@ -193,4 +200,30 @@ fn epochs_that_were_left_out_before_an_older_base_arrived_are_no_loss() {
     backup.store(&skipped(Some(20)));
     backup.put(&names::promise(1), &Promise { first_epoch: 1, ..Promise::default() });
     assert!(is_lost(), "a promised span had begun before them");
+}
+
+#[test]
+fn a_late_write_and_a_lost_or_damaged_copy_together_take_no_epoch_back() {
+    let idle = progress(10, 20, 200);
+    for (copy, is_damaged) in [(0, false), (0, true), (1, false), (1, true)] {
+        let backup = Backup::new();
+        backup.store(&idle);
+        backup.put(&names::progress(FIRST), &progress(10, 10, 100));
+        assert_eq!(backup.ends(), [19, 19]);
+        let (target, name) = (&backup.0.target, Reached::all_of(FIRST, &idle)[copy].path());
+        block_on(if is_damaged { target.put(&name, "?".into()) } else { target.delete(&name) })
+            .unwrap();
+        assert_eq!(backup.ends()[1], 19);
+    }
+}
+
+#[test]
+fn a_check_does_not_vouch_for_a_round_that_has_stored_only_one_object() {
+    let (idle, busy) = (Backup::new(), Backup::new());
+    let silence = progress(10, 20, 200);
+    idle.put(&Reached::all_of(FIRST, &silence)[0].path(), &silence);
+    busy.seal(10, 20, 200);
+    assert_eq!([idle.ends(), busy.ends()], [[9, 19]; 2]);
+    busy.copy(&progress(20, 20, 200));
+    assert_eq!(busy.ends(), [19, 19]);
 }

@@ -64,7 +64,7 @@ impl Check {
     fn go_on(&mut self, inventory: &mut Inventory, means: &Means) -> Result<Checked> {
         let (plan, ..) = match &mut self.end {
             Some(end) => end,
-            end => end.insert(prove(block_on(inventory.newest())?, means)?),
+            end => end.insert(prove(block_on(safe_end(inventory, means))?, means)?),
         };
         self.bases.extend(plan.bases.iter().map(|base| base.name));
         let (floor, last) = (plan.floor(), plan.epoch);
@@ -100,6 +100,17 @@ impl Check {
         }
         Ok(())
     }
+}
+
+/// The plan for the last epoch that a check vouches for. It reads the segments with which a restore would go further.
+async fn safe_end(inventory: &mut Inventory, means: &Means) -> Result<Plan> {
+    let newest = inventory.newest().await?;
+    let Some(epoch) = inventory.last_told_twice().await?.filter(|&it| it < newest.epoch) else {
+        return Ok(newest);
+    };
+    let later = newest.pieces.iter().filter(|it| it.range.end > epoch.next().start());
+    read(&inventory.objects, later.map(|it| it.segment.path()), means).await?;
+    inventory.plan(epoch).await
 }
 
 fn prove(plan: Plan, means: &Means) -> Result<(Plan, u64, Proof)> {

@@ -151,7 +151,6 @@ impl Upload {
     /// show the loss.
     async fn await_changes(&self, name: BaseName, branch: log::Branch) -> Result<()> {
         let end = name.epoch.next().start();
-        self.awaited.set(Some(end));
         while Place::to_model(self.progress.borrow().through) < end {
             self.host.sleep(self.setup.tuning.interval / 20).await;
         }

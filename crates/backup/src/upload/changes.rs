@@ -35,8 +35,8 @@ struct Memory {
     overtaken_at: Option<Time>,
     /// The last that was stored, and up to where the log is known to have no other.
     shape: Option<(Arc<Shape>, Position)>,
-    /// The last copy of a progress that this replica has stored, with its `resumed_epoch` and `wall_ms`.
-    copy: Option<(String, u64, u64)>,
+    /// The copies of the last progress that this replica has stored, with its `resumed_epoch` and `wall_ms`.
+    copies: (Vec<String>, u64, u64),
 }
 
 /// What has been read in this round.
@@ -73,15 +73,6 @@ impl Upload {
         let (standing, mut before) = (self.standing.get(), self.progress.borrow().clone());
         let (from, present) = (Place::to_model(before.through), standing.admitted.next().start());
         let goal = present.min(self.follow_settings(&mut before).await?);
-        // A first base need not wait for a long backlog, since no restore can begin before it.
-        if standing.time >= (LogTime { millis: before.log_time_ms }) + tuning.gap_timeout
-            && self.awaited.get() <= Some(goal)
-            && let Some(end) = self.awaited.take().filter(|&end| from < end)
-            && self.is_needed(from.epoch..end.epoch).await? == Some(false)
-        {
-            let progress = self.skip(before, end, false).await?;
-            return self.store(progress, memory).await.map(|()| Duration::ZERO);
-        }
         let (mut progress, mut draft) = (before.clone(), Draft::default());
         let read = self.read(goal, &mut progress, &mut draft).await;
         if progress.through == before.through {
@@ -290,16 +281,20 @@ impl Upload {
                 [Job::Bases, Job::Audit, Job::Scrub].map(|job| &report.failures[job as usize]);
             progress.failure = failures.into_iter().flatten().next().cloned().unwrap_or_default();
         });
-        let copy = Reached::of(self.setup.partition, &progress).path();
-        self.objects.put(&copy, &progress).await?;
-        // One from before a gap may be all that tells of a stretch without entries, and any may be all that tells its time.
+        let copies = Reached::all_of(self.setup.partition, &progress);
+        let copies = Vec::from_iter(copies.iter().map(Reached::path));
+        for copy in &copies {
+            self.objects.put(copy, &progress).await?;
+        }
         let Progress { resumed_epoch, wall_ms, .. } = progress;
-        let outdated = memory.copy.replace((copy.clone(), resumed_epoch, wall_ms));
-        let outdated =
-            outdated.filter(|it| it.0 != copy && it.1 == resumed_epoch && it.2 <= wall_ms);
+        let (mut outdated, their_epoch, their_ms) =
+            std::mem::replace(&mut memory.copies, (copies, resumed_epoch, wall_ms));
+        // One from before a gap may be all that tells of a stretch without entries, and any may be all that tells its time.
+        let are_spare = their_epoch == resumed_epoch && their_ms <= wall_ms;
+        outdated.retain(|it| are_spare && !memory.copies.0.contains(it));
         let stored = self.objects.put(&names::progress(self.setup.partition), &progress);
         // The pruning deletes those that are left.
-        join(stored, self.objects.delete(outdated.map(|it| it.0))).await.0?;
+        join(stored, self.objects.delete(outdated)).await.0?;
         self.publish(progress);
         Ok(())
     }

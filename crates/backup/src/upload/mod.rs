@@ -37,9 +37,7 @@ use std::{
 use anyhow::Result;
 use futures::future::{BoxFuture, join, join5};
 use lockstep_executor::query::{Answer, Query, Reply, Standing, Unanswered};
-use lockstep_model::{
-    BackupPlan, Epoch, LogTime, PartitionId, Position, Time, Zone, tuning::BackupTuning,
-};
+use lockstep_model::{BackupPlan, Epoch, LogTime, PartitionId, Time, Zone, tuning::BackupTuning};
 pub use lockstep_portable::{Inheritance, Site};
 use lockstep_portable::{Place, Progress, Promise};
 
@@ -107,8 +105,6 @@ struct Upload {
     /// The furthest that was read or written.
     progress: RefCell<Progress>,
     has_turn: Cell<bool>,
-    /// Where the changes must get to, while a base waits for them.
-    awaited: Cell<Option<Position>>,
     /// Of the last few rounds of changes that have ended well.
     slowest_round: Cell<Duration>,
     /// The longest that a page has taken to arrive after its base had given way.
@@ -133,7 +129,6 @@ pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc
         history,
         progress,
         has_turn,
-        awaited: Cell::default(),
         slowest_page: Cell::default(),
         slowest_round: Cell::default(),
         audits,

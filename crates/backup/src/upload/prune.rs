@@ -122,7 +122,7 @@ impl Upload {
 impl Inventory {
     /// The copies of progresses that tell nothing beyond the promise. One before a gap may tell where a span ends.
     pub(crate) fn spare_copies(&self) -> impl Iterator<Item = &Reached> {
-        self.reached.iter().filter(|Reached(SegmentName { partition, range, wall_ms })| {
+        self.reached.iter().filter(|Reached(SegmentName { partition, range, wall_ms }, _)| {
             let promised = self.promise.as_ref().and_then(|it| it.progress.get(partition.index()));
             let mut gaps = self.gaps.iter().filter(|gap| gap.partition == *partition);
             promised

@@ -185,11 +185,13 @@ impl World {
     }
 
     pub(super) fn demand_claims(&mut self, head: Epoch) {
-        self.demand_of_backup("the backup has caught up", head, |world| {
-            // The operator repeats the command, if the target has lost both its label and its bases.
-            world.backups.uploads.label(world.backup_target(), &world.scenario);
-            world.backup_end() >= Some(head)
-        });
+        for stage in self.stages().into_iter().map(Some).chain([None]) {
+            self.demand_of_backup("the backup has caught up", head, |world| {
+                // The operator repeats the command, if the target has lost both its label and its bases.
+                world.backups.uploads.label(world.backup_target(), &world.scenario);
+                stage.is_some_and(|it| world.has_uploaded(it)) || world.backup_end() >= Some(head)
+            });
+        }
         self.demand_of_backup("status says so", head, |world| {
             world.claim_of_status() >= Some(head)
         });
@@ -198,6 +200,13 @@ impl World {
             !matches!(arrival.expect("it is whole"), Arrival::Awaited(_))
         });
         self.backups.pauses_load = false;
+    }
+
+    fn has_uploaded(&self, epoch: Epoch) -> bool {
+        self.config().topology().all_partitions().all(|partition| {
+            let reports = Zone::ALL.map(|it| self.backup_report(NodeId::Replica(partition, it)));
+            reports.iter().flatten().any(|(_, report)| report.epoch >= epoch)
+        })
     }
 
     /// Under load, unless that overflows a tiny change log even without faults, after `head`.

@@ -35,6 +35,10 @@ use crate::{
 };
 
 const TIMEOUT_US: Micros = 2 * SECOND;
+/// From this divisor of the limits on, a page of changes holds about one epoch, so a reader may be slower than the load.
+const TINY_PAGES_DIVISOR: u32 = 2048;
+/// How much of a backlog such a reader must get through within a demand's limit.
+const STAGE_EPOCHS: usize = 1000;
 
 pub struct Backups {
     pub dice: Dice,
@@ -275,14 +279,17 @@ impl World {
             return;
         }
         let head = self.head();
+        let what = "every partition has given its changes and a snapshot";
         self.backups.hurry_at = self.now + 15 * SECOND;
-        self.demand("every partition has given its changes and a snapshot", |world| {
-            world.backups.readers.iter().all(|reader| match reader.task {
-                Task::Follow { cursor, strays } => {
-                    strays || !world.config().records() || cursor.is_some_and(|it| it.epoch > head)
-                }
-                Task::Copy(_, checked) => checked >= Some(head),
-            })
+        for stage in self.stages() {
+            // The snapshot that is under way comes to its end first.
+            self.demand(what, |world| {
+                world.has_followed(stage)
+                    && world.copies().all(|it| it.0.is_none_or(|it| it >= head))
+            });
+        }
+        self.demand(what, |world| {
+            world.has_followed(head) && world.copies().all(|(_, checked)| checked >= Some(head))
         });
         self.backups.hurry_at = Micros::MAX;
         self.demand("no replica lacks changes that a sibling has", |world| {
@@ -293,6 +300,30 @@ impl World {
             self.demand_claims(head);
             self.check_restores();
         }
+    }
+
+    /// A backlog in tiny pages takes as long as it is long, whatever the replicas do. So it is demanded in stages, which
+    /// end at these epochs.
+    fn stages(&self) -> Vec<Epoch> {
+        let is_staged = self.scenario.settings.limit_divisor >= TINY_PAGES_DIVISOR;
+        let ends = (self.genesis().0..self.head().0).step_by(STAGE_EPOCHS).skip(1);
+        ends.filter(|_| is_staged).map(Epoch).collect()
+    }
+
+    fn has_followed(&self, epoch: Epoch) -> bool {
+        !self.config().records()
+            || self.backups.readers.iter().all(|reader| match reader.task {
+                Task::Follow { cursor, strays: false } => cursor.is_some_and(|it| it.epoch > epoch),
+                _ => true,
+            })
+    }
+
+    /// For each partition: the epochs of the snapshot that is being copied, and of the last that was checked.
+    fn copies(&self) -> impl Iterator<Item = (Option<Epoch>, Option<Epoch>)> {
+        self.backups.readers.iter().filter_map(|reader| match &reader.task {
+            Task::Copy(copying, checked) => Some((copying.as_ref().map(|it| it.epoch), *checked)),
+            Task::Follow { .. } => None,
+        })
     }
 
     fn could_fill_gap(&self, node: NodeId) -> bool {

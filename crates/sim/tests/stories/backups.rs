@@ -331,15 +331,12 @@ fn a_check_reports_a_lost_segment_that_only_a_span_before_the_first_promise_need
     assert!(world.tally().seen[Seen::LossReported] > reported);
 }
 
+/// That seed's pages hold about one epoch, so its readers and its upload are half as fast as the load.
 #[test]
-fn a_first_base_does_not_wait_for_a_backlog_of_older_changes() {
-    let mut world = unpromised(&["pages", "changes"], |it| it.topology.partitions = 1);
-    world.run_for(3 * SECOND);
-    let head = world.head();
-    world.refuse_backup_objects("pages", 0);
-    world.demand("it has a base", |world| world.backup_end() >= Some(head));
-    world.check_restores();
-    ["changes", "promises"].into_iter().for_each(|it| world.refuse_backup_objects(it, 0));
+fn a_long_backlog_in_tiny_pages_is_read_and_uploaded() {
+    let mut world = World::new(Scenario { incidents: Default::default(), ..Scenario::draw(493) });
+    world.demand_serving();
+    world.run_for(35 * SECOND);
     world.settle();
 }
 
