@@ -34,10 +34,13 @@ pub mod upload;
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::{future::BoxFuture, stream::BoxStream};
 
 /// The work may begin before this is polled, and go on after it is dropped.
 pub type Pending<T> = BoxFuture<'static, Result<T>>;
+
+/// Names, some at a time. A target whose deletions have failed may hold more than any memory does.
+pub type Listing = BoxStream<'static, Result<Vec<String>>>;
 
 /// A folder or a bucket. Names are paths within it. Each call must end in bounded time, unless a disk hangs.
 pub trait Target: Send + Sync {
@@ -50,7 +53,7 @@ pub trait Target: Send + Sync {
     fn get(&self, name: &str) -> Pending<Option<Bytes>>;
 
     /// The objects and folders that are directly in a folder, without its name, in any order.
-    fn list(&self, folder: &str) -> Pending<Vec<String>>;
+    fn list(&self, folder: &str) -> Listing;
 
     /// It succeeds if there is no such object.
     fn delete(&self, name: &str) -> Pending<()>;
@@ -60,3 +63,8 @@ pub trait Target: Send + Sync {
 #[derive(Debug, thiserror::Error)]
 #[error("the target is full")]
 pub struct Full;
+
+/// The context of a deletion's error. A target grows for as long as those last.
+#[derive(Debug, thiserror::Error)]
+#[error("it cannot delete in the target")]
+pub struct Undeletable;

@@ -68,7 +68,7 @@ pub struct BaseName {
 pub struct Reached(pub SegmentName, pub Witness);
 
 /// Two objects that are never overwritten tell how far each round of an upload has got, so either may be lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Witness {
     /// It stands in for the round's segment, if there is none.
     First,

@@ -1,9 +1,9 @@
 //! Reads and writes the objects of one founding. Each holds its founding, its own name and a checksum, so one
 //! that is damaged, renamed or another cluster's is never believed.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lockstep_model::{PartitionId, Position};
@@ -12,11 +12,15 @@ use lockstep_portable::{Object, Progress, Promise};
 use prost::Message;
 
 use crate::{
-    Pending, Target,
-    names::{self, BaseName, Reached, SegmentName},
+    Pending, Target, Undeletable,
+    names::{self, BaseName, Gap, Reached, SegmentName},
 };
 
 pub(crate) const CALLS_AT_ONCE: usize = 8;
+/// Each change of the uploader can leave two copies of a progress that tell more than the next.
+const KEPT_COPIES: usize = 64;
+/// Far more than a backup needs of one folder. It bounds what a server can make this process hold.
+const MAX_LISTED: usize = 2_000_000;
 
 #[derive(Clone)]
 pub struct Objects {
@@ -73,15 +77,36 @@ impl Objects {
         stored.into()
     }
 
-    /// The numbers of the promises that are stored.
-    pub(crate) async fn promises(&self) -> Result<Vec<u64>> {
-        self.list(names::PROMISES, |name| name.parse().ok()).await
+    /// The number of the last promise that is stored.
+    pub(crate) async fn last_promise_number(&self) -> Result<Option<u64>> {
+        let mut last = None;
+        self.each_name(names::PROMISES, |name| last = last.max(name.parse().ok())).await?;
+        Ok(last)
     }
 
     /// With its number.
     pub(crate) async fn last_promise(&self) -> Result<Option<(u64, Result<Promise, Flaw>)>> {
-        let Some(number) = self.promises().await?.into_iter().max() else { return Ok(None) };
+        let Some(number) = self.last_promise_number().await? else { return Ok(None) };
         Ok(Some((number, or_flaw(self.get(&names::promise(number)).await)?)))
+    }
+
+    /// Of each partition's copies of progresses: the furthest of all, and the furthest before each of its `gaps`.
+    /// Segments and later copies tell all that the others do, and failed deletions may have left any number of those.
+    pub(crate) async fn copies(&self, gaps: &[Gap]) -> Result<Vec<Reached>> {
+        let mut stretches = BTreeMap::<_, BTreeMap<_, _>>::new();
+        let mut keep = |copy: Reached| {
+            let SegmentName { partition, range, .. } = &copy.0;
+            let later =
+                gaps.iter().filter(|it| it.partition == *partition && range.start.epoch < it.to);
+            let kept = stretches.entry((*partition, later.count())).or_default();
+            kept.insert((copy.extent(), range.start, copy.1), copy);
+            if kept.len() > KEPT_COPIES {
+                kept.pop_first();
+            }
+        };
+        self.each_name(names::REACHED, |name| Reached::parse(name).into_iter().for_each(&mut keep))
+            .await?;
+        Ok(stretches.into_values().flat_map(BTreeMap::into_values).collect())
     }
 
     /// The furthest of the partition's `copies` that is sound, if that is further than `known`.
@@ -138,7 +163,27 @@ impl Objects {
         folder: &str,
         parse: impl Fn(&str) -> Option<T>,
     ) -> Result<Vec<T>> {
-        Ok(self.target.list(folder).await?.iter().filter_map(|name| parse(name)).collect())
+        let (mut listing, mut found) = (self.target.list(folder), Vec::new());
+        while let Some(names) = listing.try_next().await? {
+            found.extend(names.iter().filter_map(|name| parse(name)));
+            ensure!(found.len() <= MAX_LISTED, "`{folder}` lists over {MAX_LISTED} objects");
+        }
+        Ok(found)
+    }
+
+    async fn each_name(&self, folder: &str, mut take: impl FnMut(&str)) -> Result<()> {
+        let page = |names: Vec<String>| names.iter().for_each(|name| take(name));
+        self.target.list(folder).map_ok(page).try_collect().await
+    }
+
+    /// Deletes the objects in a folder whose names `is_spare` chooses.
+    pub(crate) async fn sweep(&self, folder: &str, is_spare: impl Fn(&str) -> bool) -> Result<()> {
+        let mut listing = self.target.list(folder);
+        while let Some(names) = listing.try_next().await? {
+            let spare = names.into_iter().filter(|name| is_spare(name));
+            self.delete(spare.map(|name| format!("{folder}/{name}"))).await?;
+        }
+        Ok(())
     }
 
     /// The partition's bases that have a manifest, or that have pages: it depends on `folder`.
@@ -174,12 +219,11 @@ impl Objects {
 
     pub(crate) async fn delete(&self, names: impl IntoIterator<Item = String>) -> Result<()> {
         let deletions = stream::iter(names).map(|name| self.target.delete(&name));
-        deletions.buffered(CALLS_AT_ONCE).try_collect().await
+        deletions.buffered(CALLS_AT_ONCE).try_collect::<()>().await.context(Undeletable)
     }
 
     pub(crate) async fn delete_pages(&self, base: BaseName) -> Result<()> {
-        self.delete(self.list(&base.pages(), |name| Some(base.page(name.parse().ok()?))).await?)
-            .await
+        self.sweep(&base.pages(), |name| name.parse::<u32>().is_ok()).await
     }
 }
 

@@ -9,9 +9,10 @@
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+use futures::TryStreamExt;
 
 use crate::{
-    Full, Target,
+    Full, Target, Undeletable,
     inventory::{Dispute, FIRST},
     names,
     objects::{Flaw, Label, Objects, open, or_flaw},
@@ -34,9 +35,12 @@ impl Objects {
             return Ok(uploader.map(of));
         }
         for folder in [names::PROMISES, names::PROGRESS] {
-            for name in target.list(folder).await?.iter().filter(|it| it.parse::<u64>().is_ok()) {
-                if let Some(founding) = founding_of(&format!("{folder}/{name}")).await? {
-                    return Ok(Some(of(founding)));
+            let mut listing = target.list(folder);
+            while let Some(names) = listing.try_next().await? {
+                for name in names.iter().filter(|it| it.parse::<u64>().is_ok()) {
+                    if let Some(founding) = founding_of(&format!("{folder}/{name}")).await? {
+                        return Ok(Some(of(founding)));
+                    }
                 }
             }
         }
@@ -61,7 +65,13 @@ impl Objects {
 
     /// Labels a target that is unused. If it holds this founding's backup, its label is brought up to date. `lot` is random.
     pub async fn claim(&self, label: Label, lot: u64) -> Result<()> {
-        if !self.is_owned().await? {
+        let is_owned = self.is_owned().await?;
+        match self.probe(&label, lot).await {
+            // The caller may be about to make room, with a shorter retention.
+            Err(error) if error.is::<Full>() && is_owned => {}
+            probed => probed?,
+        }
+        if !is_owned {
             self.propose(&label, lot).await?;
             // A command of 0.2.0 proposes nothing.
             self.create(names::LABEL, &label).await?;
@@ -70,12 +80,37 @@ impl Objects {
         self.renew_label(label).await
     }
 
+    /// Tries each kind of call that an upload makes, and whether it has taken effect.
+    async fn probe(&self, label: &Label, lot: u64) -> Result<()> {
+        // Under a proposal's name, since the target may yet turn out to be another cluster's.
+        let name = names::proposed_label(self.founding, !lot);
+        let delete = || self.delete([name.clone()]);
+        let is_listed = async || {
+            anyhow::Ok(!self.list(names::TOP, |it| (it == name).then_some(())).await?.is_empty())
+        };
+        // First, so that nothing stays behind if the right to delete is missing.
+        delete().await?;
+        let written = async {
+            self.create(&name, &Label::default()).await?;
+            self.put(&name, label).await?;
+            let is_shown =
+                self.get_if_any(&name).await?.as_ref() == Some(label) && is_listed().await?;
+            ensure!(is_shown, "its reads and listings do not show a write that it has finished");
+            Ok(())
+        };
+        written.await.and(delete().await)?;
+        ensure!(self.target.get(&name).await?.is_none(), Undeletable);
+        Ok(())
+    }
+
     /// It succeeds for one founding at most, whose proposal stays for good.
     async fn propose(&self, label: &Label, lot: u64) -> Result<()> {
         let name = names::proposed_label(self.founding, lot);
         self.put(&name, label).await?;
-        let is_rival = |name: &String| names::proposer(name).is_some_and(|it| it != self.founding);
-        if let Some(rival) = self.target.list(names::TOP).await?.into_iter().find(is_rival) {
+        let rival = |name: &str| {
+            names::proposer(name).filter(|&it| it != self.founding).map(|_| name.to_owned())
+        };
+        if let Some(rival) = self.list(names::TOP, rival).await?.first() {
             _ = self.target.delete(&name).await;
             bail!(
                 "another cluster is starting a backup there. Choose another folder or prefix, or \

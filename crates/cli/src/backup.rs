@@ -14,7 +14,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use chrono::{DateTime, SecondsFormat};
 use indicatif::{DecimalBytes, HumanCount};
 use lockstep_backup::{
-    Full,
+    Full, Target, Undeletable,
     inventory::{Arrival, Inventory, Sound, Span},
     objects::{Label, Objects},
     restore::{Checked, check},
@@ -26,7 +26,7 @@ use lockstep_client::{
 };
 use lockstep_membership::layout;
 use lockstep_model::{BackupPlan, Epoch, PartitionId, codec};
-use lockstep_node::{Patient, open_target};
+use lockstep_node::{Passing, Patience, open_target};
 use serde_json::json;
 use tokio::{
     task::spawn_blocking,
@@ -152,9 +152,14 @@ pub fn target_of(text: &str) -> Result<String> {
     Ok(target)
 }
 
-pub async fn inventory_of(target: &str) -> Result<Inventory> {
+/// For calls whose failure would end the command.
+fn open_patiently(target: &str) -> Result<Arc<dyn Target>> {
     let on_wait = |error: &_| note(format_args!("waiting for the target: {error:#}"));
-    let found = Objects::find(Arc::new(Patient::new(open_target(target)?, on_wait))).await?;
+    open_target(target, Patience::long(on_wait))
+}
+
+pub async fn inventory_of(target: &str) -> Result<Inventory> {
+    let found = Objects::find(open_patiently(target)?).await?;
     Inventory::load(found.with_context(|| format!("there is no backup in {target}"))?).await
 }
 
@@ -174,7 +179,7 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
     let api::ChangedConfig { config, epoch: since_epoch, .. } =
         client.change_config(Default::default()).await?;
     let earlier = config.and_then(|config| config.backup).unwrap_or_default();
-    let objects = Objects { target: open_target(target)?, founding: client.founding().await? };
+    let objects = Objects { target: open_patiently(target)?, founding: client.founding().await? };
     let claim = async {
         let is_new_folder = target.starts_with('/') && !Path::new(target).is_dir();
         if let Some(parent) = Path::new(target).parent().filter(|_| is_new_folder) {
@@ -208,9 +213,18 @@ async fn start(target: &str, retention_s: Option<u32>, connection: &Connection) 
     let (run, wait) =
         (run.context("the cluster has not taken the plan")?, RefCell::<Wait>::default());
     let uploaded = Cell::new(0);
+    let working = async {
+        let epoch = flush(&client, (&run, epoch), &wait).await?;
+        wait.take();
+        // The replicas' rights may not be this command's.
+        while !can_all_delete(&client.statuses(STATUS_TIMEOUT).await) {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(epoch)
+    };
     let flushed = async {
         tokio::select! {
-            flushed = flush(&client, &objects, (&run, epoch), &wait) => flushed,
+            flushed = working => flushed,
             trouble = watch(&client, epoch, &uploaded, &wait) => Err(trouble),
         }
     };
@@ -281,10 +295,7 @@ async fn stop(connection: &Connection) -> Result<()> {
         return Ok(());
     };
     let (target, wait) = (&run.target, RefCell::<Wait>::default());
-    let last_flush = async {
-        let objects = Objects { target: open_target(target)?, founding: client.founding().await? };
-        flush(&client, &objects, (&run, epoch), &wait).await
-    };
+    let last_flush = flush(&client, (&run, epoch), &wait);
     let patience = async {
         sleep(STOP_TIMEOUT).await;
         let more = STOP_SURVEYS * wait.borrow().took;
@@ -348,11 +359,12 @@ async fn replace_plan(client: &Client, run: &Run, plan: api::BackupPlan) -> Resu
 /// Waits until the epoch of a change can be restored, or that of a later change. It outlasts the target's errors.
 async fn flush(
     client: &Client,
-    objects: &Objects,
     (run, mut epoch): (&Run, Epoch),
     wait: &RefCell<Wait>,
 ) -> Result<Epoch> {
-    let mut sound = Sound::new();
+    let target = open_target(&run.target, Patience::brief())?;
+    let (objects, mut sound) =
+        (Objects { target, founding: client.founding().await? }, Sound::new());
     loop {
         let (mut news, began) = (Wait::default(), Instant::now());
         let survey = async {
@@ -389,6 +401,11 @@ async fn flush(
 async fn is_own_history(client: &Client, epoch: Epoch) -> bool {
     let reports = client.statuses(STATUS_TIMEOUT).await;
     counters(&reports, "backup_epoch").any(|(partition, it)| partition.0 == 0 && it >= epoch.0)
+}
+
+fn can_all_delete(reports: &[NodeReport]) -> bool {
+    let mut notes = reports.iter().flat_map(|it| &it.status).flat_map(|status| &status.notes);
+    !notes.any(|note| note.starts_with(&format!("{FAILURE_NOTE}{Undeletable}")))
 }
 
 fn counters(reports: &[NodeReport], name: &str) -> impl Iterator<Item = (PartitionId, u64)> {
@@ -436,7 +453,8 @@ async fn watch(
         failures.retain(|&partition, failure| {
             let mut epochs = counters(&reports, "backup_epoch");
             let has_stored = epochs.any(|it| u32::from(it.0.0) == partition && it.1 >= epoch.0);
-            is_stalled || !has_stored || failure.contains(&Full.to_string())
+            let says = |words: &dyn ToString| failure.contains(&words.to_string());
+            is_stalled || !says(&Passing) && (!has_stored || says(&Full) || says(&Undeletable))
         });
         match failures.into_values().next() {
             Some(failure) if is_stalled || worked_at.elapsed() > FAILURE_TIMEOUT => {

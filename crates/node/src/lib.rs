@@ -34,7 +34,7 @@ mod stop_signals;
 mod transport;
 mod wall_clock;
 
-pub use backup::{Patient, open_target};
+pub use backup::{Passing, Patience, open_target};
 pub use founding::{has_never_joined, has_never_run};
 pub use handover::Handover;
 pub use invitation::Invitation;

@@ -27,7 +27,7 @@ use std::{
 use anyhow::Result;
 pub use bases::Base;
 pub use damage::Sound;
-use futures::{StreamExt, TryStreamExt, future::try_join, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join3, stream};
 pub(crate) use holes::{Cause, Piece, Shapes};
 use lockstep_model::{BackupPlan, Epoch, PartitionId, Position};
 use lockstep_portable::{Place, Progress, Promise, StoredShape};
@@ -97,8 +97,11 @@ pub enum Unrestorable {
 impl Inventory {
     /// It reads in the opposite order to that in which uploaders write, so it can run beside them.
     pub async fn load(objects: Objects) -> Result<Inventory> {
-        let (promise, top) =
-            try_join(objects.last_promise(), objects.target.list(names::TOP)).await?;
+        let is_ours =
+            |name: &str| names::disputed(name).is_some() || names::suspect(name).is_some();
+        let top = objects.list(names::TOP, |name| is_ours(name).then(|| name.to_owned()));
+        let gaps = objects.list(names::GAPS, Gap::parse);
+        let (promise, top, earlier_gaps) = try_join3(objects.last_promise(), top, gaps).await?;
         let mut inventory = Inventory {
             bases: BTreeSet::from_iter(objects.bases(names::BASES).await?),
             objects,
@@ -117,7 +120,7 @@ impl Inventory {
             opened: BTreeMap::new(),
             judged: Mutex::default(),
         };
-        inventory.read_progress().await?;
+        inventory.read_progress(&earlier_gaps).await?;
         if let Some((number, promise)) = promise {
             inventory.adopt(number, promise);
         }
@@ -126,13 +129,13 @@ impl Inventory {
         Ok(inventory)
     }
 
-    async fn read_progress(&mut self) -> Result<()> {
+    async fn read_progress(&mut self, gaps: &[Gap]) -> Result<()> {
         let mut partitions = BTreeSet::from_iter(self.bases.iter().map(|base| base.partition));
         partitions.extend(self.objects.list(names::PROGRESS, names::partition).await?);
         self.progress = partitions.iter().map(|&it| (it, Progress::default())).collect();
         let found = self.read_all(partitions, names::progress).await?;
         self.progress.extend(found);
-        self.reached = self.objects.list(names::REACHED, Reached::parse).await?;
+        self.reached = self.objects.copies(gaps).await?;
         for (&partition, progress) in &mut self.progress {
             let seconds = self
                 .reached

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, executor::block_on, future::ready};
+use futures::{FutureExt, StreamExt, executor::block_on, future::ready};
 use lockstep_model::{Epoch, LogTime, log};
 use lockstep_portable::{
     Branch, Encoded, Inheritance, Manifest, Place, Progress, Promise, Segment, Shape, SnapshotHead,
@@ -16,7 +16,7 @@ use prost::Message;
 
 use super::{FIRST, Inventory};
 use crate::{
-    Pending, Target,
+    Listing, Pending, Target,
     names::{self, BaseName, Gap, Reached, SegmentName},
     objects::Objects,
 };
@@ -46,7 +46,7 @@ impl Target for Memory {
         self.call(|all| all.get(name).cloned())
     }
 
-    fn list(&self, folder: &str) -> Pending<Vec<String>> {
+    fn list(&self, folder: &str) -> Listing {
         let folder = format!("{folder}/");
         self.call(|all| {
             let within =
@@ -54,6 +54,8 @@ impl Target for Memory {
             let names = BTreeSet::from_iter(within.filter_map(|it| it.split('/').next()));
             names.into_iter().map(String::from).collect()
         })
+        .into_stream()
+        .boxed()
     }
 
     fn delete(&self, name: &str) -> Pending<()> {
@@ -119,7 +121,7 @@ impl Backup {
         let progress = Progress { first_promise: 1, ..progress };
         self.store(&progress);
         self.put(&names::promise(1), &Promise { progress: vec![progress], ..Promise::default() });
-        block_on(self.0.delete(self.inventory().spare_copies().map(Reached::path))).unwrap();
+        block_on(self.inventory().delete_spare_copies()).unwrap();
     }
 
     /// The last that a check would list.
@@ -133,7 +135,7 @@ impl Backup {
     fn ends(&self) -> [u64; 2] {
         let mut inventory = self.inventory();
         let checked = block_on(inventory.last_told_twice()).unwrap().unwrap();
-        [checked.0, block_on(inventory.newest()).unwrap().epoch.0]
+        [checked.0, block_on(inventory.survey_end()).unwrap().last_epoch().unwrap().0]
     }
 
     fn epoch_at(&self, wall_ms: u64) -> Option<u64> {
@@ -226,4 +228,15 @@ fn a_check_does_not_vouch_for_a_round_that_has_stored_only_one_object() {
     assert_eq!([idle.ends(), busy.ends()], [[9, 19]; 2]);
     busy.copy(&progress(20, 20, 200));
     assert_eq!(busy.ends(), [19, 19]);
+}
+
+#[test]
+fn an_inventory_holds_few_of_the_copies_that_were_never_deleted_and_misses_none() {
+    let backup = Backup::new();
+    (11..1000).for_each(|through| backup.store(&progress(10, through, 10 * through)));
+    let gap = Gap { partition: FIRST, from: Epoch(10), to: Epoch(2000), time: LogTime::default() };
+    backup.put(&gap.path(), &());
+    (2001..3000).for_each(|through| backup.store(&progress(2000, through, 10 * through)));
+    assert!(backup.inventory().reached.len() < 200);
+    assert_eq!(backup.ends(), [998, 998]);
 }

@@ -154,14 +154,15 @@ impl Upload {
         let first = &inventory.progress[&FIRST];
         let number = (inventory.last_promise.max(first.last_promise) + 1).max(first.first_promise);
         let is_new = self.objects.create(&names::promise(number), &promise).await?;
-        let stored = self.objects.promises().await?;
-        if is_new && stored.iter().all(|&other| other <= number) {
+        if is_new && self.objects.last_promise_number().await? <= Some(number) {
             self.withdrawal.borrow_mut().take_if(|(horizon, _)| horizon.0 <= promise.horizon);
             self.promise.replace((number, Some(promise)));
         }
-        let old = stored.into_iter().filter(|other| other + KEPT_PROMISES <= number);
-        // The pruning reports a target that refuses deletions.
-        _ = self.objects.delete(old.map(names::promise)).await;
+        let is_old = |name: &str| {
+            name.parse().is_ok_and(|it: u64| it < (number + 1).saturating_sub(KEPT_PROMISES))
+        };
+        // Each round of changes reports a target that refuses deletions.
+        _ = self.objects.sweep(names::PROMISES, is_old).await;
         Ok(())
     }
 }

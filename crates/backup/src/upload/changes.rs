@@ -7,14 +7,14 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures::future::join;
+use futures::{StreamExt, channel::mpsc::Receiver};
 use lockstep_executor::query::{Query, Reply, Unanswered};
 use lockstep_model::{Epoch, LogTime, Position, Time};
 use lockstep_portable::{
     Branch, Place, Progress, Segment, SegmentBlock, Shape, StoredShape, blocks,
 };
 
-use super::{Inheritance, Job, Upload, leads::note_leap, stock::Stock};
+use super::{Inheritance, Job, MAX_OUTDATED, Upload, leads::note_leap, stock::Stock};
 use crate::{
     history::History,
     inventory::FIRST,
@@ -62,12 +62,21 @@ impl Upload {
         }
     }
 
+    /// Beside the rounds, which a target that is slow to refuse would hold up. The pruning deletes those that are left.
+    pub(super) async fn delete_outdated(&self, names: Receiver<String>) {
+        let mut batches = names.ready_chunks(MAX_OUTDATED);
+        while let Some(batch) = batches.next().await {
+            self.note(Job::Deletion, self.objects.delete(batch).await);
+        }
+    }
+
     /// Gives the time from its start to that of the next.
     async fn round(&self, memory: &mut Memory) -> Result<Duration> {
         let tuning = &self.setup.tuning;
         let turn = self.take_stock(&mut memory.stock).await;
         self.has_turn.set(matches!(turn, Ok(true)));
         if !turn? {
+            self.note(Job::Deletion, Ok(()));
             return Ok(tuning.interval / 2);
         }
         let (standing, mut before) = (self.standing.get(), self.progress.borrow().clone());
@@ -277,8 +286,8 @@ impl Upload {
             progress.last_promise = if self.setup.partition == FIRST { *number } else { 0 };
         }
         self.report(|report| {
-            let failures =
-                [Job::Bases, Job::Audit, Job::Scrub].map(|job| &report.failures[job as usize]);
+            let jobs = [Job::Bases, Job::Audit, Job::Scrub, Job::Deletion];
+            let failures = jobs.map(|job| &report.failures[job as usize]);
             progress.failure = failures.into_iter().flatten().next().cloned().unwrap_or_default();
         });
         let copies = Reached::all_of(self.setup.partition, &progress);
@@ -292,9 +301,8 @@ impl Upload {
         // One from before a gap may be all that tells of a stretch without entries, and any may be all that tells its time.
         let are_spare = their_epoch == resumed_epoch && their_ms <= wall_ms;
         outdated.retain(|it| are_spare && !memory.copies.0.contains(it));
-        let stored = self.objects.put(&names::progress(self.setup.partition), &progress);
-        // The pruning deletes those that are left.
-        join(stored, self.objects.delete(outdated)).await.0?;
+        outdated.into_iter().for_each(|name| _ = self.outdated.borrow_mut().try_send(name));
+        self.objects.put(&names::progress(self.setup.partition), &progress).await?;
         self.publish(progress);
         Ok(())
     }

@@ -35,7 +35,10 @@ use std::{
 };
 
 use anyhow::Result;
-use futures::future::{BoxFuture, join, join5};
+use futures::{
+    channel::mpsc,
+    future::{BoxFuture, join3, join5},
+};
 use lockstep_executor::query::{Answer, Query, Reply, Standing, Unanswered};
 use lockstep_model::{BackupPlan, Epoch, LogTime, PartitionId, Time, Zone, tuning::BackupTuning};
 pub use lockstep_portable::{Inheritance, Site};
@@ -47,6 +50,8 @@ use crate::{history::History, names::BaseName, objects::Objects};
 pub const FAILURE_NOTE: &str = "its backup fails: ";
 /// How the failure ends that tells of a lost object, while the upload makes up for that.
 pub const MENDING_NOTE: &str = ". New bases are being taken";
+/// How many copies of progresses may wait for their deletion.
+const MAX_OUTDATED: usize = 64;
 
 /// The replica, and its machine.
 pub trait Host {
@@ -80,7 +85,7 @@ pub struct Report {
     /// By this replica.
     pub uploaded_bytes: u64,
     /// By [`Job`].
-    failures: [Option<String>; 6],
+    failures: [Option<String>; 7],
 }
 
 #[derive(Clone, Copy)]
@@ -90,6 +95,8 @@ enum Job {
     Audit,
     Scrub,
     Prune,
+    /// That of the copies of the progress before.
+    Deletion,
     /// Those of the sibling that has the turn.
     Sibling,
 }
@@ -105,6 +112,8 @@ struct Upload {
     /// The furthest that was read or written.
     progress: RefCell<Progress>,
     has_turn: Cell<bool>,
+    /// Takes the names of the copies of progresses that are to be deleted.
+    outdated: RefCell<mpsc::Sender<String>>,
     /// Of the last few rounds of changes that have ended well.
     slowest_round: Cell<Duration>,
     /// The longest that a page has taken to arrive after its base had given way.
@@ -120,7 +129,9 @@ struct Upload {
 /// It never ends.
 pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc<Mutex<Report>>) {
     let (standing, history, progress, has_turn, audits, promise, withdrawal) = Default::default();
+    let (outdated, to_delete) = mpsc::channel(MAX_OUTDATED);
     let upload = Upload {
+        outdated: outdated.into(),
         host,
         objects,
         setup,
@@ -140,7 +151,7 @@ pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc
         upload.upload_bases(),
         upload.audit(),
         upload.scrub(),
-        join(upload.prune(), upload.record_leads()),
+        join3(upload.prune(), upload.record_leads(), upload.delete_outdated(to_delete)),
     )
     .await;
 }

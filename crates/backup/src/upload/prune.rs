@@ -44,7 +44,7 @@ impl Upload {
         if self.move_horizon(&mut inventory, sound).await? {
             inventory = Inventory::load(self.objects.clone()).await?;
         }
-        self.delete_withdrawn(&inventory).await
+        self.delete_withdrawn(&inventory).await.context("the pruning has stopped")
     }
 
     /// Says whether it may have moved.
@@ -73,7 +73,7 @@ impl Upload {
 
     pub(super) async fn delete_withdrawn(&self, inventory: &Inventory) -> Result<()> {
         let Inventory { objects, bases, promise, .. } = inventory;
-        objects.delete(inventory.spare_copies().map(Reached::path)).await?;
+        inventory.delete_spare_copies().await?;
         let horizon = Epoch(promise.as_ref().map_or(0, |promise| promise.horizon));
         let Some(floor) = bases.first().map(|base| base.epoch).filter(|&it| it <= horizon) else {
             return Ok(());
@@ -104,7 +104,7 @@ impl Upload {
         }
         for suspect in &inventory.suspects {
             let (folder, file) = suspect.rsplit_once('/').unwrap_or_default();
-            if !objects.target.list(folder).await?.iter().any(|it| it == file) {
+            if objects.list(folder, |it| (it == file).then_some(())).await?.is_empty() {
                 objects.delete([names::suspicion(suspect)]).await?;
             }
         }
@@ -120,14 +120,15 @@ impl Upload {
 }
 
 impl Inventory {
-    /// The copies of progresses that tell nothing beyond the promise. One before a gap may tell where a span ends.
-    pub(crate) fn spare_copies(&self) -> impl Iterator<Item = &Reached> {
-        self.reached.iter().filter(|Reached(SegmentName { partition, range, wall_ms }, _)| {
+    /// Those of the progresses that tell nothing beyond the promise. One before a gap may tell where a span ends.
+    pub(crate) async fn delete_spare_copies(&self) -> Result<()> {
+        let is_spare = |Reached(SegmentName { partition, range, wall_ms }, _)| {
             let promised = self.promise.as_ref().and_then(|it| it.progress.get(partition.index()));
-            let mut gaps = self.gaps.iter().filter(|gap| gap.partition == *partition);
+            let mut gaps = self.gaps.iter().filter(|gap| gap.partition == partition);
             promised
-                .is_some_and(|it| Place::to_model(it.through) > range.end && it.wall_ms >= *wall_ms)
+                .is_some_and(|it| Place::to_model(it.through) > range.end && it.wall_ms >= wall_ms)
                 && !gaps.any(|gap| range.start < gap.to.start())
-        })
+        };
+        self.objects.sweep(names::REACHED, |name| Reached::parse(name).is_some_and(is_spare)).await
     }
 }

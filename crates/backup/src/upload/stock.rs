@@ -23,7 +23,7 @@ use super::{
 use crate::{
     history::History,
     inventory::{FIRST, entries},
-    names::{self, Reached},
+    names,
     objects::{Flaw, or_flaw},
 };
 
@@ -94,8 +94,7 @@ impl Upload {
 
         *progress = self.furthest(progress.clone());
         if is_mine && !self.has_turn.get() {
-            let copies = self.objects.list(names::REACHED, Reached::parse);
-            let (copies, _) = try_join(copies, self.objects.is_owned()).await?;
+            let (copies, _) = try_join(self.objects.copies(&[]), self.objects.is_owned()).await?;
             let known = (self.setup.partition, &*progress);
             let further = self.objects.progress_beyond(known, &copies).await?;
             // A base that came before the first progress would make that look lost.
@@ -176,8 +175,7 @@ impl Upload {
                 ensure!(label.invited_epoch >= Place::to_model(own.through).epoch.0, MOVED);
             }
             if own.first_promise == 0 {
-                own.first_promise =
-                    self.objects.promises().await?.into_iter().fold(0, u64::max) + 1;
+                own.first_promise = self.objects.last_promise_number().await?.unwrap_or(0) + 1;
             }
             own.first_promise..=own.last_promise
         } else {

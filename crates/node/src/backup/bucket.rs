@@ -1,51 +1,89 @@
 //! A backup in S3, or in a server that speaks its protocol. The `AWS_` variables of the environment say how to get there.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Bytes, BytesMut};
-use futures::{FutureExt, TryStreamExt};
-use lockstep_backup::{Full, Pending, Target};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use lockstep_backup::{Listing, Pending, Target};
 use object_store::{
-    ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    ClientConfigKey, Error, ListResult, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key},
+    list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
-    prefix::PrefixStore,
 };
 use tokio::runtime::Handle;
 
-use super::{link, patient::Transient};
+use super::{
+    link,
+    patience::{Patience, status_of},
+};
 
-/// Callers have retries of their own, and an operator should hear of a failure soon.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_RETRIES: usize = 5;
+/// A versioned bucket gives empty pages where many objects have been deleted, one for each thousand or more.
+const MAX_FRUITLESS_PAGES: u32 = 10_000;
 
-type Store = Arc<PrefixStore<AmazonS3>>;
-
+#[derive(Clone)]
 pub struct Bucket {
-    store: Store,
+    store: AmazonS3,
+    prefix: Path,
+    patience: Arc<Patience>,
     runtime: Handle,
+}
+
+/// Where a listing goes on.
+#[derive(Default)]
+struct Cursor {
+    token: Option<String>,
+    /// The last name so far, and how many pages in a row have ended with that one or had none.
+    last: Option<String>,
+    fruitless_pages: u32,
 }
 
 impl Bucket {
     /// `place` is `BUCKET/PREFIX`.
-    pub fn open(place: &str, runtime: Handle) -> Result<Bucket> {
+    pub fn open(place: &str, patience: Patience, runtime: Handle) -> Result<Bucket> {
         let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
         let store = connect(AmazonS3Builder::from_env().with_bucket_name(bucket))?;
-        Ok(Bucket { store: PrefixStore::new(store, Path::parse(prefix)?).into(), runtime })
+        Ok(Bucket { store, prefix: Path::parse(prefix)?, patience: patience.into(), runtime })
     }
 
     fn call<T: Send + 'static, Call>(
         &self,
         name: &str,
-        call: impl FnOnce(Store, Path) -> Call,
+        call: impl Fn(AmazonS3, Path) -> Call + Send + Sync + 'static,
     ) -> Pending<T>
     where
         Call: Future<Output = Result<T, Error>> + Send + 'static,
     {
-        let call = self.runtime.spawn(link::bounded(call(self.store.clone(), name.into())));
+        let Bucket { store, prefix, patience, runtime } = self.clone();
+        let path = Path::from_iter(prefix.parts().chain(Path::from(name).parts()));
+        let attempt = move || link::bounded(call(store.clone(), path.clone()));
+        let call = runtime.spawn(async move { patience.repeat(attempt).await });
         let panicked = "the S3 library cannot cope with the server's answer, or an AWS_ variable";
-        call.map(move |ended| ended.context(panicked)?.map_err(describe)).boxed()
+        call.map(move |ended| ended.context(panicked)?).boxed()
+    }
+
+    /// Gives no cursor with the last page.
+    async fn list_page(&self, folder: &str, at: Cursor) -> Result<(Vec<String>, Option<Cursor>)> {
+        let (page_token, delimiter) = (at.token.clone(), Some("/".into()));
+        let options = PaginatedListOptions { page_token, delimiter, ..Default::default() };
+        let page =
+            self.call(folder, move |store, path| {
+                let (prefix, options) = (format!("{path}/"), options.clone());
+                async move {
+                    store.list_paginated(Some(&*prefix).filter(|&it| it != "/"), options).await
+                }
+            });
+        let page = page.await?;
+        let ListResult { objects, common_prefixes, .. } = &page.result;
+        let paths = objects.iter().map(|it| &it.location).chain(common_prefixes);
+        let names = Vec::from_iter(paths.filter_map(|path| Some(path.filename()?.to_owned())));
+        let token = page.page_token.filter(|it| !it.is_empty());
+        let last = names.last().cloned().or(at.last.clone());
+        let fruitless_pages = if last == at.last { at.fruitless_pages + 1 } else { 0 };
+        let goes_on = token != at.token && fruitless_pages < MAX_FRUITLESS_PAGES;
+        ensure!(token.is_none() || goes_on, "the server's listing of `{folder}` never ends");
+        Ok((names, token.is_some().then_some(Cursor { token, last, fruitless_pages })))
     }
 }
 
@@ -89,79 +127,77 @@ fn connect(mut builder: AmazonS3Builder) -> Result<AmazonS3> {
     let provider = rustls::crypto::ring::default_provider();
     // It fails only if that has been done before.
     _ = provider.install_default();
-    let retry = RetryConfig {
-        max_retries: MAX_RETRIES,
-        retry_timeout: RETRY_TIMEOUT,
-        ..Default::default()
-    };
-    Ok(builder.with_retry(retry).with_http_connector(link::Connector).build()?)
+    // `Patience` repeats calls. And not every server can delete many objects at once.
+    let builder = builder.with_retry(RetryConfig { max_retries: 0, ..Default::default() });
+    Ok(builder.with_disable_bulk_delete(true).with_http_connector(link::Connector).build()?)
 }
 
-/// After its message, an error from S3 may quote the request, with its key id and session token.
-fn describe(error: Error) -> anyhow::Error {
-    let text = error.to_string();
-    let text = text.split("</Message>").next().unwrap_or_default();
-    let text = Vec::from_iter(text.split_whitespace()).join(" ");
-    // The library gives most statuses only as text.
-    let status = text.split_once("status code: ").and_then(|(_, rest)| rest.get(..3)?.parse().ok());
-    // S3 itself is never full, so each server has its own words for that.
-    let is_full =
-        ["quotaexceeded", "storage cap exceeded"].iter().any(|it| text.to_lowercase().contains(it));
-    match (error, status) {
-        _ if is_full || status == Some(507) => anyhow::Error::msg(text).context(Full),
-        (Error::Generic { .. }, None | Some(408u16 | 429 | 500 | 502..)) => Transient(text).into(),
-        _ => anyhow::Error::msg(text),
+async fn get(store: AmazonS3, path: Path) -> Result<Option<Bytes>, Error> {
+    match store.get(&path).await {
+        Err(Error::NotFound { .. }) => Ok(None),
+        // Its `bytes` would allocate whatever length the server has announced.
+        found => Ok(Some(found?.into_stream().try_collect::<BytesMut>().await?.freeze())),
     }
 }
 
-fn is_not_implemented(error: &Error) -> bool {
-    ["501 Not Implemented", "<Code>NotImplemented<"].iter().any(|it| error.to_string().contains(it))
+async fn put(store: AmazonS3, path: Path, contents: Bytes) -> Result<(), Error> {
+    store.put(&path, contents.into()).await.map(drop)
+}
+
+async fn create(store: AmazonS3, path: Path, contents: Bytes) -> Result<bool, Error> {
+    let Err(error) = store.put_opts(&path, contents.clone().into(), PutMode::Create.into()).await
+    else {
+        return Ok(true);
+    };
+    // Not every server that speaks S3 has conditional writes.
+    let (status, text) = (status_of(&error), error.to_string());
+    let is_unconditional = status == Some(501) || text.contains("<Code>NotImplemented<");
+    match status {
+        Some(304 | 412) => Ok(false),
+        // A conflict with another write does not say that either has succeeded.
+        _ if is_unconditional || status == Some(409) => {
+            match get(store.clone(), path.clone()).await? {
+                Some(_) => Ok(false),
+                None if is_unconditional => put(store, path, contents).await.map(|()| true),
+                None => Err(error),
+            }
+        }
+        _ => Err(error),
+    }
 }
 
 impl Target for Bucket {
     fn put(&self, name: &str, contents: Bytes) -> Pending<()> {
-        self.call(
-            name,
-            |store, path| async move { store.put(&path, contents.into()).await.map(drop) },
-        )
+        self.call(name, move |store, path| put(store, path, contents.clone()))
     }
 
     fn create(&self, name: &str, contents: Bytes) -> Pending<bool> {
-        self.call(name, |store, path| async move {
-            match store.put_opts(&path, contents.clone().into(), PutMode::Create.into()).await {
-                Err(Error::AlreadyExists { .. }) => Ok(false),
-                // Not every server that speaks S3 has conditional writes.
-                Err(error) if is_not_implemented(&error) => match store.head(&path).await {
-                    Err(Error::NotFound { .. }) => {
-                        store.put(&path, contents.into()).await.map(|_| true)
-                    }
-                    found => found.map(|_| false),
-                },
-                created => created.map(|_| true),
-            }
-        })
+        self.call(name, move |store, path| create(store, path, contents.clone()))
     }
 
     fn get(&self, name: &str) -> Pending<Option<Bytes>> {
-        self.call(name, |store, path| async move {
-            match store.get(&path).await {
-                Err(Error::NotFound { .. }) => Ok(None),
-                // Its `bytes` would allocate whatever length the server has announced.
-                found => Ok(Some(found?.into_stream().try_collect::<BytesMut>().await?.freeze())),
-            }
-        })
+        self.call(name, get)
     }
 
-    fn list(&self, folder: &str) -> Pending<Vec<String>> {
-        self.call(folder, |store, path| async move {
-            let found = store.list_with_delimiter(Some(&path)).await?;
-            let paths = found.objects.iter().map(|it| &it.location).chain(&found.common_prefixes);
-            Ok(paths.filter_map(|path| Some(path.filename()?.into())).collect())
-        })
+    fn list(&self, folder: &str) -> Listing {
+        let (bucket, folder) = (self.clone(), folder.to_owned());
+        let pages = stream::try_unfold(Some(Cursor::default()), move |cursor| {
+            let (bucket, folder) = (bucket.clone(), folder.clone());
+            async move {
+                let Some(cursor) = cursor else { return Ok(None) };
+                bucket.list_page(&folder, cursor).await.map(Some)
+            }
+        });
+        pages.boxed()
     }
 
     fn delete(&self, name: &str) -> Pending<()> {
-        self.call(name, |store, path| async move { store.delete(&path).await })
+        self.call(name, |store, path| async move {
+            match store.delete(&path).await {
+                Err(Error::NotFound { .. }) => Ok(()),
+                deleted => deleted,
+            }
+        })
     }
 }
 

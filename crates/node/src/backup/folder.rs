@@ -9,14 +9,17 @@ use std::{
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures::FutureExt;
-use lockstep_backup::{Full, Pending, Target, names};
+use futures::{FutureExt, StreamExt, stream};
+use lockstep_backup::{Full, Listing, Pending, Target, names};
 use lockstep_storage::files;
 use rustix::fs::{AtFlags, Gid, Mode, OFlags, Uid, chownat, openat};
 use tokio::runtime::Handle;
 
 use super::MAX_ANSWER_BYTES;
 
+const NAMES_AT_A_TIME: usize = 10_000;
+
+#[derive(Clone)]
 pub struct Folder {
     /// It is never created here, so a volume that is not mounted stays an error.
     pub root: PathBuf,
@@ -168,11 +171,21 @@ impl Target for Folder {
         })
     }
 
-    fn list(&self, folder: &str) -> Pending<Vec<String>> {
-        self.call("list", folder, |path| {
-            let paths = if_found(files::list(path))?.unwrap_or_default();
-            Ok(paths.iter().filter_map(|it| Some(it.file_name()?.to_str()?.into())).collect())
-        })
+    fn list(&self, folder: &str) -> Listing {
+        let (target, folder) = (self.clone(), folder.to_owned());
+        // The state is `None` before the folder has been opened.
+        let pages = stream::try_unfold(None::<fs::ReadDir>, move |entries| {
+            target.call("list", &folder, |path| {
+                let entries =
+                    entries.map_or_else(|| if_found(fs::read_dir(path)), |it| Ok(Some(it)));
+                let Some(mut entries) = entries? else { return Ok(None) };
+                let page =
+                    entries.by_ref().take(NAMES_AT_A_TIME).collect::<io::Result<Vec<_>>>()?;
+                let names = page.iter().filter_map(|it| it.file_name().into_string().ok());
+                Ok((!page.is_empty()).then(|| (names.collect(), Some(entries))))
+            })
+        });
+        pages.boxed()
     }
 
     fn delete(&self, name: &str) -> Pending<()> {

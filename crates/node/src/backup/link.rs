@@ -30,10 +30,14 @@ const MAX_BYTES_PER_S: u64 = 128 << 10;
 
 tokio::task_local!(static RECEIVED_BYTES: Cell<usize>);
 
-/// Every use of the client must be inside this. The call's answers count together, since a listing may never end.
+/// Every use of the client must be inside this. The call's answers count together.
 pub async fn bounded<T>(call: impl Future<Output = T>) -> T {
     RECEIVED_BYTES.scope(0.into(), call).await
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("the answer has over {MAX_ANSWER_BYTES} bytes")]
+pub struct TooLarge;
 
 #[derive(Debug)]
 pub struct Connector;
@@ -97,8 +101,7 @@ impl Body for Answer {
             frame.iter().flatten().filter_map(Frame::data_ref).map(Bytes::len).sum::<usize>();
         RECEIVED_BYTES.with(|received| received.update(|before| before + bytes));
         if RECEIVED_BYTES.with(Cell::get) > MAX_ANSWER_BYTES {
-            let error = io::Error::other(format!("the answer has over {MAX_ANSWER_BYTES} bytes"));
-            return Poll::Ready(Some(Err(HttpError::new(HttpErrorKind::Decode, error))));
+            return Poll::Ready(Some(Err(HttpError::new(HttpErrorKind::Decode, TooLarge))));
         }
         Poll::Ready(frame)
     }

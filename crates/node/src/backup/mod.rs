@@ -6,7 +6,7 @@
 mod bucket;
 mod folder;
 mod link;
-mod patient;
+mod patience;
 
 use std::{
     panic::AssertUnwindSafe,
@@ -31,20 +31,20 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-pub use self::patient::Patient;
+pub use self::patience::{Passing, Patience};
 
 /// Longer than the core makes any query wait. A snapshot also waits for its checkpoint.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Long enough for `lockstep backup --to` to see that the failure lasts.
 const RESTART_DELAY: Duration = Duration::from_secs(15);
-/// Well above the largest object, and the longest listing.
+/// Well above the largest object.
 const MAX_ANSWER_BYTES: usize = 256 << 20;
 
 /// Its calls run on the present runtime.
-pub fn open_target(target: &str) -> anyhow::Result<Arc<dyn Target>> {
+pub fn open_target(target: &str, patience: Patience) -> anyhow::Result<Arc<dyn Target>> {
     BackupPlan::check_target(target).map_err(anyhow::Error::msg)?;
     Ok(match target.strip_prefix("s3://") {
-        Some(place) => Arc::new(bucket::Bucket::open(place, Handle::current())?),
+        Some(place) => Arc::new(bucket::Bucket::open(place, patience, Handle::current())?),
         None => Arc::new(folder::Folder { root: target.into(), runtime: Handle::current() }),
     })
 }
@@ -161,7 +161,8 @@ async fn keep_uploading(
     let machine = Rc::new(Machine { commands, started: Instant::now() });
     loop {
         let upload = AssertUnwindSafe(async {
-            let objects = Objects { target: open_target(&setup.plan.target)?, founding };
+            let target = open_target(&setup.plan.target, Patience::brief())?;
+            let objects = Objects { target, founding };
             upload::run(machine.clone(), objects, setup.clone(), report.clone()).await;
             Ok(())
         });

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::anyhow;
 use bytes::Bytes;
-use futures::{FutureExt, channel::oneshot, future::ready};
-use lockstep_backup::{Pending, Target, names};
+use futures::{FutureExt, StreamExt, channel::oneshot, future::ready};
+use lockstep_backup::{Listing, Pending, Target, names};
 
 use super::uploads::{Handle, Step};
 
@@ -76,13 +76,15 @@ impl Target for SimulatedTarget {
         self.call(name, 0, |stored, path| stored.get(&path).cloned())
     }
 
-    fn list(&self, folder: &str) -> Pending<Vec<String>> {
+    fn list(&self, folder: &str) -> Listing {
         self.call(format!("{folder}/").trim_start_matches('/'), 0, |stored, folder| {
             let within = stored.range(folder.clone()..).map_while(|it| it.0.strip_prefix(&folder));
             let mut names = Vec::from_iter(within.filter_map(|it| it.split('/').next()));
             names.dedup();
             names.into_iter().map(String::from).collect()
         })
+        .into_stream()
+        .boxed()
     }
 
     fn delete(&self, name: &str) -> Pending<()> {
