@@ -337,6 +337,25 @@ tests:
           - exp_labels: {node: seq-0-0, severity: page, runbook: history-changed}
             exp_annotations: {summary: 'A client of seq-0-0 saw a history that the cluster no longer has.'}
 
+  - name: the backup falls behind while a partition is down, whatever the others report
+    interval: 15s
+    input_series:
+      - {series: 'up{job="lockstep", role="replica", partition="0", node="rep-0-0"}', values: 1x3 0x36}
+      - {series: 'lockstep_serving{job="lockstep", role="replica", partition="0", node="rep-0-0"}', values: 1x3 stale}
+      - {series: 'lockstep_backup_on{job="lockstep", role="replica", partition="0", node="rep-0-0"}', values: 1x3 stale}
+      - {series: 'lockstep_serving{job="lockstep", role="replica", partition="1", node="rep-1-0"}', values: 1x40}
+      - {series: 'lockstep_backup_on{job="lockstep", role="replica", partition="1", node="rep-1-0"}', values: 1x23 0x16}
+      - {series: 'lockstep_backup_lag_seconds{job="lockstep", role="replica", partition="1", node="rep-1-0"}', values: 1x40}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: LockstepBackupBehind
+        exp_alerts:
+          - exp_labels: {severity: page, runbook: backup-behind}
+            exp_annotations: {summary: 'The backup is 4m 15s behind. `lockstep status` says why.'}
+      - eval_time: 7m
+        alertname: LockstepBackupBehind
+        exp_alerts: []
+
   - name: the backup is behind only if it is on all of a partition's serving replicas
     interval: 30s
     input_series:

@@ -70,8 +70,17 @@ groups:
           summary: 'A client of {{ $labels.node }} saw a history that the cluster no longer has.'
 
       # A replica that cannot reach the target overstates the lag, and one that is replaying understates it.
+      # A partition that is down is behind by the time since it last served.
       - alert: LockstepBackupBehind
-        expr: max by (cluster) (min by (cluster, partition) (lockstep_backup_lag_seconds and lockstep_serving == 1)) > 30
+        expr: |
+          max by (cluster) (
+            min by (cluster, partition) (lockstep_backup_lag_seconds and lockstep_serving == 1)
+            or (
+              time() - max by (cluster, partition) (max_over_time(timestamp(lockstep_backup_on == 1 and lockstep_serving == 1)[30m:15s]))
+              and on (cluster, partition) lockstep:partition:survives < 0
+              unless on (cluster) (lockstep_backup_on == 0 and lockstep_serving == 1)
+            )
+          ) > 30
         for: 2m
         labels: {severity: page, runbook: backup-behind}
         annotations:

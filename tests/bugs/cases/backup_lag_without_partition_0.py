@@ -26,6 +26,8 @@ shown = json.loads(site.must("status", "--json"))["overview"]["backup"]
 last = json.loads(site.must("backup", "--check", backup, "--json"))["last_time"]
 lag_s = time.time() - datetime.fromisoformat(last).timestamp()
 conclude(
-    shown["lag_ms"] / 1000 < lag_s / 2 or shown["slowest_partition"] != 0,
+    shown["lag_ms"] / 1000 < lag_s / 2
+    or shown["slowest_partition"] != CONTROL
+    or not shown["failing"],
     f"status gives {shown}, and a restore would lose {lag_s:.0f} s, with {committed} commits",
 )

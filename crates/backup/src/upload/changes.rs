@@ -275,6 +275,7 @@ impl Upload {
 
     async fn store(&self, mut progress: Progress, memory: &mut Memory) -> Result<()> {
         (progress.zone, progress.site) = (self.setup.zone.0.into(), Some(self.setup.site.clone()));
+        progress.first_restorable_ms = self.first_restorable_ms.get();
         if let (number, Some(promise)) = &*self.promise.borrow() {
             let stuck_since_ms = promise.stuck_since_ms.filter(|_| self.audits.get());
             let is_unbased =

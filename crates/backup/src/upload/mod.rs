@@ -114,6 +114,8 @@ struct Upload {
     has_turn: Cell<bool>,
     /// Takes the names of the copies of progresses that are to be deleted.
     outdated: RefCell<mpsc::Sender<String>>,
+    /// Partition 0 reports the lag of the whole backup, unless it is down. So the others repeat that while its upload is behind.
+    first_restorable_ms: Cell<Option<u64>>,
     /// Of the last few rounds of changes that have ended well.
     slowest_round: Cell<Duration>,
     /// The longest that a page has taken to arrive after its base had given way.
@@ -140,6 +142,7 @@ pub async fn run(host: Rc<dyn Host>, objects: Objects, setup: Setup, report: Arc
         history,
         progress,
         has_turn,
+        first_restorable_ms: Cell::default(),
         slowest_page: Cell::default(),
         slowest_round: Cell::default(),
         audits,
@@ -184,7 +187,8 @@ impl Upload {
             // Later epochs may be of a history that this replica will not have.
             let uploaded = Place::to_model(progress.through).epoch.back(1);
             report.epoch = uploaded.min(self.standing.get().admitted);
-            let millis = progress.unbased_since_ms.unwrap_or(progress.reached().millis);
+            let millis =
+                restorable_ms(&progress).min(progress.first_restorable_ms.unwrap_or(u64::MAX));
             report.restorable = Some(LogTime { millis });
         });
         self.progress.replace(progress);
@@ -204,6 +208,11 @@ impl Upload {
         });
         result.ok()
     }
+}
+
+/// Where a restore would end, as far as that partition's upload knows.
+fn restorable_ms(progress: &Progress) -> u64 {
+    progress.unbased_since_ms.unwrap_or(progress.reached().millis)
 }
 
 impl Report {

@@ -16,7 +16,7 @@ use lockstep_model::{Epoch, Position, Zone, log};
 use lockstep_portable::{Entry, Label, Place, Progress, Segment, blocks, entry::Kind};
 
 use super::{
-    Job, Upload,
+    Job, Upload, restorable_ms,
     turn::{Seen, Turn},
     twins::Forked,
 };
@@ -185,6 +185,9 @@ impl Upload {
             {
                 return Ok(false);
             }
+            let is_behind =
+                first.reached() + 2 * self.setup.tuning.takeover_timeout < self.standing.get().time;
+            self.first_restorable_ms.set(is_behind.then(|| restorable_ms(&first)));
             first.first_promise..=first.last_promise
         };
         let has_promises = *valid.start() > 0;
