@@ -115,6 +115,8 @@ pub struct Status {
     pub change_gap: Option<std::ops::Range<lockstep_model::Position>>,
     /// Whether neither sibling has any of what the change log lacks.
     pub is_change_gap_lasting: bool,
+    /// The part of its change log in which partitions that have since been removed may have run transactions.
+    pub retired_changes: std::ops::Range<lockstep_model::Position>,
     /// Unfinished tasks.
     pub task_bytes: u64,
     /// Whether it holds rows of slots that its partition does not own, as it does during a move.

@@ -439,6 +439,7 @@ impl Replica {
                 status.change_log_bytes = change_log.holdings.bytes;
                 status.pending_entry_bytes = recorder.pending_bytes();
                 status.change_gap = change_log.first_gap(recorder);
+                status.retired_changes = recorder.recording.retired();
                 status.is_change_gap_lasting = change_log.has_only_lasting_gaps(recorder);
                 status.notes.extend(running.scheduler.move_tasks.unproven.keys().map(|id| {
                     format!(

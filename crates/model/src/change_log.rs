@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{LogTime, Position, store::Fault};
+use crate::{Epoch, LogTime, Position, store::Fault};
 
 /// All the entries from one position up to another, which may be none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,14 @@ pub struct Block {
     pub data: Bytes,
 }
 crate::first_variant!(Block);
+
+/// Partitions that were removed together. Partition 0 keeps copies of their logs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retirement {
+    /// From the end of the retirement before, up to where these ran nothing any more. Their logs may begin earlier.
+    pub epochs: Range<Epoch>,
+    pub partitions: Range<u16>,
+}
 
 /// What a change log may keep.
 #[derive(Clone, Copy, Debug)]

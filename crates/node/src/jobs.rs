@@ -31,6 +31,7 @@ pub const BACKGROUND: Kind =
     Kind { name: "background", max_threads: Urgency::Background.max_jobs(), niceness: 10 };
 pub const PLANNER: Kind = Kind { name: "planner", max_threads: 1, niceness: 0 };
 pub const REGISTRAR: Kind = Kind { name: "registrar", max_threads: 1, niceness: 0 };
+pub const REFILL: Kind = Kind { name: "refill", max_threads: 1, niceness: 10 };
 pub const CHANGES: Kind =
     Kind { name: "changes", max_threads: Urgency::Changes.max_jobs(), niceness: 10 };
 

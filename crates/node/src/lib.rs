@@ -28,6 +28,7 @@ mod memo_file;
 mod node;
 mod registrar;
 mod replica;
+mod retired_logs;
 mod rollback_guard;
 mod sequencer;
 mod stop_signals;

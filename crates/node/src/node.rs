@@ -158,6 +158,7 @@ pub struct Node {
     pub leader_hint: Arc<LeaderHint>,
     pub log_clock: Arc<LogClock>,
     pub history: Arc<History>,
+    pub retired_logs: Arc<lockstep_storage::RetiredLogs>,
     pub shape: Arc<Shape>,
 }
 
@@ -220,7 +221,8 @@ fn run_at_known_address(
     };
     let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
     let mut transport = Transport::new(cluster.clone(), name, membership, peers, &reactor)?;
-    frontend.retired_logs = Some(lockstep_storage::RetiredLogs::new(&folder.data_dir()).into());
+    let retired_logs = Arc::new(lockstep_storage::RetiredLogs::new(&folder.data_dir()));
+    frontend.retired_logs = Some(retired_logs.clone());
     frontend.announced = Some(transport.announced.clone());
     frontend.stamp = Some(folder.stamp());
     transport.keep_promises_of(folder.stamp());
@@ -253,6 +255,7 @@ fn run_at_known_address(
     }
 
     let mut node = Node {
+        retired_logs,
         name,
         cluster,
         known,

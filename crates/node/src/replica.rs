@@ -25,8 +25,9 @@ use crate::{
     memo_file::MemoFile,
     node::Node,
     registrar::RegistrarDriver,
+    retired_logs::RefillDriver,
 };
-use lockstep_frontend::{Command, HashQuery, Report, Vitals};
+use lockstep_frontend::{Command, HashQuery, Refill, Report, Vitals};
 
 /// Twice the usual time between checkpoints. A replica whose disk has stalled serves on from memory, so nothing else shows it.
 const DISK_STALLED_AFTER: Duration = Duration::from_secs(20);
@@ -86,7 +87,8 @@ fn run_core(
     damage: &mut Damage,
     last_fault: Option<Fault>,
 ) -> Result<(), NodeError> {
-    let Node { name, cluster, folder, reactor, transport, commands, shape, .. } = node;
+    let Node { name, cluster, folder, reactor, transport, commands, shape, retired_logs, .. } =
+        node;
     let genesis = transport
         .charter()
         .expect("the node has joined")
@@ -110,6 +112,8 @@ fn run_core(
     let measured = reactor.inbox();
     let mut measures = Pool::new(jobs::SCANS, measure_slots, measured.clone());
     let mut background = Pool::new(jobs::BACKGROUND, run, finished.clone());
+    let refill = Refill::new(retired_logs.clone(), settings.change_log_bytes);
+    let mut refill = RefillDriver::new(*name, refill, reactor);
     // It ends before the pools do, which wait for their jobs.
     let _patience = tables.patience();
 
@@ -132,6 +136,9 @@ fn run_core(
                 (Message::Consensus(log, Consensus::Registry(message)), Some(registrar)) => {
                     registrar.receive(from, log, message)
                 }
+                (Message::Sibling(message), _) if RefillDriver::is_for_it(&message) => {
+                    refill.receive(from, message)
+                }
                 (message, _) => core.receive(now, from, message),
             }
         })?;
@@ -150,6 +157,7 @@ fn run_core(
                     let mut status @ Status { time, .. } = core.status(now);
                     // Whoever hears this may stop the replica.
                     status.is_change_gap_lasting &= memo_file.is_done_with(core.memo());
+                    refill.add_to(&mut status, now);
                     let mut report = uploader
                         .add_to(report(status, &tables, damage), time)
                         .with_traffic(transport.traffic());
@@ -216,6 +224,7 @@ fn run_core(
             registrar.poll(now, &mut effects.messages, &mut deadline);
         }
         core.config().into_iter().for_each(|(_, config)| shape.publish(config));
+        refill.poll(now, || core.status(now), &mut effects.messages);
         transport.send(now, effects.messages.drain(..));
         for (id, answer) in effects.answers.drain(..) {
             if let Some(reply) = askers.remove(&id) {

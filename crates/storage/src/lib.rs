@@ -22,5 +22,5 @@ pub use folder::{Folder, FolderError, Identity};
 pub use format_stamp::{FormatStamp, Formats};
 pub use locked_dir::LockedDir;
 pub use log::LogStore;
-pub use retired_logs::{RetiredLogs, Retirement};
+pub use retired_logs::RetiredLogs;
 pub use state::TableStore;

@@ -3,11 +3,12 @@
 use std::{fs, path::Path};
 
 use fastrand::Rng;
+use lockstep_model::change_log::Retirement;
 use lockstep_model::{
     Epoch, LogTime, Position,
     change_log::{Block, ChangeLog, Keep, MemoryChangeLog},
 };
-use lockstep_storage::{ChangeFiles, RetiredLogs, Retirement, files};
+use lockstep_storage::{ChangeFiles, RetiredLogs, files};
 
 const ALL: Keep = Keep { from: at(0), since: LogTime { millis: 0 }, max_bytes: 8000 };
 

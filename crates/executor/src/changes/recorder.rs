@@ -86,6 +86,11 @@ impl Recording {
         self.end == Position::MAX
     }
 
+    /// The part of the log in which partitions that have since been removed may have run transactions.
+    pub fn retired(&self) -> Range<Position> {
+        self.first..if self.first < self.end { self.hosts.complete_from } else { self.first }
+    }
+
     pub fn has_stored_entries(&self) -> bool {
         self.stored_through >= self.logged.epoch
     }

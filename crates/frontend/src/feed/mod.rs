@@ -14,6 +14,7 @@ mod filter;
 pub mod json;
 mod merge;
 mod partition;
+mod refill;
 mod replicas;
 pub mod retired;
 
@@ -34,6 +35,7 @@ pub use filter::feed_writes;
 use futures::stream;
 use lockstep_api::feed_server::SERVICE_NAME;
 pub use merge::Merger;
+pub use refill::Refill;
 pub use replicas::Replicas;
 use tonic::{Code, Status};
 

@@ -2,7 +2,7 @@
 //!
 //! Partition 0 never retires. Before a removal, `lockstep resize` has its replicas [`copy`] those logs, newest part
 //! first, so that a replica short of room keeps what readers are likeliest to need. From then on they [`read`] the
-//! copies along with their own log.
+//! copies along with their own log, and one that lacks any fetches it from a sibling (`refill`).
 //!
 //! Invariant: a replica that lacks any part of a copy says so, and never gives a page without it.
 
@@ -17,11 +17,11 @@ use axum::http::HeaderMap;
 use lockstep_api::{self as api, backup_client::BackupClient};
 use lockstep_executor::query::Standing;
 use lockstep_model::{
-    Epoch, LogTime, NodeId, PartitionId, Position,
-    change_log::{Block, ChangeLog, Holdings, Keep},
+    Epoch, NodeId, PartitionId, Position,
+    change_log::{Block, ChangeLog, Holdings, Retirement},
     store::Fault,
 };
-use lockstep_storage::{ChangeFiles, RetiredLogs, Retirement};
+use lockstep_storage::{ChangeFiles, RetiredLogs};
 use tokio::time::timeout;
 use tonic::{Code, Status};
 
@@ -32,8 +32,6 @@ use crate::{Frontend, backup::Call, page_room::PageRoom, workers::on_helper};
 const TURN: Duration = Duration::from_millis(500);
 /// Leaves the disks and links to checkout.
 const BYTES_PER_SECOND: f64 = 50e6;
-/// A retirement's copies take at most this part of the free disk.
-const ROOM_DIVISOR: u64 = 8;
 const MIN_STRETCH_EPOCHS: u64 = 4096;
 
 /// How far this process has got with the latest retirement. All else follows from what the copies hold.
@@ -129,16 +127,13 @@ impl Copier {
         let prepared = on_helper(move || {
             let retirement = logs.ending_at(end)?.unwrap_or(new);
             logs.add(&retirement)?;
-            Ok((retirement, logs.free_bytes()?))
+            Ok(retirement)
         });
-        let (retirement, free_bytes) = prepared.await.map_err(failed)?;
-        let limit = self.replicas.frontend.cluster.settings().change_log_bytes;
-        let max_bytes = limit.min(free_bytes / ROOM_DIVISOR) / retirement.partitions.len() as u64;
+        let retirement = prepared.await.map_err(failed)?;
         for partition in retirement.partitions.clone() {
             let log = self.logs.log(&retirement, partition).map_err(failed)?;
             let (floor, mut has_time) = (floors.entry(partition).or_default(), true);
-            while has_time && self.copy_page(PartitionId(partition), &log, floor, max_bytes).await?
-            {
+            while has_time && self.copy_page((&retirement, partition), &log, floor).await? {
                 has_time = began.elapsed() < TURN;
             }
             on_helper(move || log.sync()).await.map_err(failed)?;
@@ -152,18 +147,18 @@ impl Copier {
     /// Copies a page, or raises the floor. Says whether anything was missing.
     async fn copy_page(
         &self,
-        partition: PartitionId,
-        log: &Arc<ChangeFiles>,
+        (retirement, partition): (&Retirement, u16),
+        log: &ChangeFiles,
         floor: &mut Position,
-        max_bytes: u64,
     ) -> Result<bool, Status> {
         let (_, end) = self.standing.hosts.retired();
         let wanted = newest_missing(&log.holdings(), *floor, end);
         if wanted.is_empty() || wanted.end <= self.standing.recorded_since {
             return Ok(false);
         }
-        let blocks =
-            self.replicas.ask_any(partition, |replica| self.fetch(replica, wanted.clone(), end));
+        let blocks = self
+            .replicas
+            .ask_any(PartitionId(partition), |replica| self.fetch(replica, wanted.clone(), end));
         let blocks = match blocks.await {
             Ok(blocks) => blocks,
             Err(failures) => {
@@ -180,17 +175,12 @@ impl Copier {
                 return Ok(true);
             }
         };
-        let (log, bytes) = (log.clone(), blocks.iter().map(|it| it.data.len()).sum::<usize>());
-        let keep = Keep { from: Position::default(), since: LogTime::default(), max_bytes };
-        let trimmed = on_helper(move || {
-            // Trimming also sets the size of the segments, so it follows each block.
-            blocks.iter().try_fold(None, |trimmed, block| {
-                log.insert(block)?;
-                Ok(log.trim(keep)?.max(trimmed))
-            })
-        });
+        let (logs, retirement, rest) = (self.logs.clone(), retirement.clone(), rest_after(&blocks));
+        let limit_bytes = self.replicas.frontend.cluster.settings().change_log_bytes;
+        let trimmed =
+            on_helper(move || logs.insert((&retirement, partition), &blocks, limit_bytes));
         *floor = trimmed.await.map_err(failed)?.unwrap_or_default().max(*floor);
-        tokio::time::sleep(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)).await;
+        tokio::time::sleep(rest).await;
         Ok(true)
     }
 
@@ -248,9 +238,14 @@ impl Copier {
     }
 }
 
+pub(super) fn rest_after(blocks: &[Block]) -> Duration {
+    let bytes: usize = blocks.iter().map(|it| it.data.len()).sum();
+    Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)
+}
+
 /// Each stretch is copied forwards, and the next lies before it. Stretches go only halfway to a floor, and so find the
 /// end of a gap in few tries.
-fn newest_missing(holdings: &Holdings, floor: Position, end: Epoch) -> Range<Position> {
+pub(super) fn newest_missing(holdings: &Holdings, floor: Position, end: Epoch) -> Range<Position> {
     let mut ranges = holdings.ranges.iter().rev().peekable();
     let to = ranges.next_if(|it| it.end >= end.start()).map_or(end.start(), |it| it.start);
     let epochs = MIN_STRETCH_EPOCHS.max((end.0 - to.epoch.0) / 8);

@@ -16,7 +16,7 @@ pub use gates::{Ask, Class, Flow, GateId, Grant, Hot, Pace};
 pub use health::{Claim, DiskState, HealthIssue, Payer, ReceiptUse, StuckLocks};
 pub use recon::{ReconQuery, Trip};
 use serde::{Deserialize, Serialize};
-pub use sibling::{Rows, Sibling};
+pub use sibling::{Retired, RetiredLog, Rows, Sibling};
 pub use watermark::Watermark;
 
 use crate::{

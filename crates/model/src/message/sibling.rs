@@ -1,10 +1,15 @@
 //! Messages between the replicas of one partition: hashes, state transfer, and what one keeps for another.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Slices, Watermark};
-use crate::{Blob, Change, Digest, Epoch, StateHash};
+use crate::{
+    Blob, Change, Digest, Epoch, Position, StateHash,
+    change_log::{Block, Retirement},
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sibling {
@@ -69,12 +74,12 @@ pub enum Sibling {
     /// The sender's share of memory for idempotency records, in bytes.
     RecordShare(usize),
     /// Asks for a gap in the sender's change log.
-    WantChanges(std::ops::Range<crate::Position>),
+    WantChanges(Range<Position>),
     /// The first blocks that the sender has within that range, which may be none. It has trimmed all before `first`.
     Changes {
-        asked: std::ops::Range<crate::Position>,
-        blocks: Vec<crate::change_log::Block>,
-        first: crate::Position,
+        asked: Range<Position>,
+        blocks: Vec<Block>,
+        first: Position,
     },
     /// The sender wants to do without its stored checkpoint until the next is stored. Since format 18.
     WantLeave {
@@ -86,6 +91,31 @@ pub enum Sibling {
     },
     /// Like [`Sibling::Rows`], but some may be of later checkpoints than the ticket's. Since format 18.
     LaterRows(Rows),
+    /// Between the drivers of partition 0. No core sees it.
+    Retired(Retired),
+}
+
+/// About the copies of removed partitions' change logs. Not every build of format 18 can decode these, so a
+/// replica sends them only to a sibling that has sent one, or [`Sibling::WANT_RETIRED`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Retired {
+    /// Each copy that the sender has, and from where on it is whole.
+    Have(Vec<(RetiredLog, Position)>),
+    Want(RetiredLog, Range<Position>),
+    /// The first blocks that the sender has within that range.
+    Blocks(RetiredLog, Vec<Block>),
+}
+
+/// The log of one of the partitions that were removed together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetiredLog {
+    pub retirement: Retirement,
+    pub partition: u16,
+}
+
+impl Sibling {
+    /// Asks for [`Retired::Have`]. A build that lacks that ignores the empty range.
+    pub const WANT_RETIRED: Sibling = Sibling::WantChanges(Position::MAX..Position::MAX);
 }
 
 /// The reply to [`Sibling::WantRows`], for its range up to `until`.
