@@ -408,7 +408,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [P46. Status did not warn of a retired registrar's certificate](bugs/p46-retired-certificate.md)
 - [T2. A test of tokens raced a read of the catalog](bugs/t2-token-shown-twice.md)
 - [T2. Two tests failed by chance](bugs/t2-kill-within-an-upload.md)
-- [R46. A restore can end early in silence, if the newest copy of a progress is lost](bugs/r46-lost-copy-shortens-restore.md)
+- [R46. A restore could end early in silence, if the newest copy of a progress was lost](bugs/r46-lost-copy-shortens-restore.md)
 - [T1. The last runs of fresh seeds](bugs/t1-fresh-seeds.md)
 - [R36. A restore refused a time that a check had listed](bugs/r36-listed-time-is-refused.md)
 - [R37. A check passed after the loss of a segment that came before the first promise](bugs/r37-check-misses-early-loss.md)
@@ -417,3 +417,5 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H89. While all sequencers' syncs take half a second, no election succeeds](bugs/h89-slow-syncs-elect-nobody.md)
 - [R43. The restore of 0.2.0 took changes of format 18, and their timers never ran](bugs/r43-old-restore-takes-newer-changes.md)
 - [R44. While partition 0 was down, status understated the backup's lag](bugs/r44-lag-without-partition-0.md)
+- [L38. A bucket that took no deletions gave a backup that could not be restored](bugs/l38-undeletable-bucket.md)
+- [H93. S3's passing errors ended a restore, or a backup's start](bugs/h93-s3-passing-errors.md)

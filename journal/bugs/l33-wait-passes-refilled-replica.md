@@ -21,8 +21,19 @@ A replica of 0.2.0 reports no such thing, and is judged as before. `gaps_on_all_
 **Fourth try.** `replace` waits again, until some serving sibling has no gap, or only gaps that last. Each replica keeps its lasting gaps in the file `data/memo`, and reports them only once that is written.
 The file is no part of the state, and 0.2.0 ignores it. The wait has its own message, which comes only once the checks of rows have passed. A flag of its own was dropped, since `--accept-data-loss` already means "lose what only the old machine has".
 
-**What remains.** An independent test of that fix, by a model, replaced partition 0's three replicas in turn after a shrink. The feed then had none of 20 earlier writes, and said so (`replace_drops_retired_logs.py`).
-The logs that a shrink copies there (`storage/src/retired_logs.rs`) count as no gap, and no sibling refills them. No fix was tried, for lack of time. Waiting alone would not do, since nothing would end the wait: a replica must fetch those copies as it fills a gap.
+**Fifth try.** An independent test of that fix, by a model, replaced partition 0's three replicas in turn after a shrink. The feed then had none of 20 earlier writes, and said so (`replace_drops_retired_logs.py`).
+The logs that a shrink copies there (`storage/src/retired_logs.rs`) counted as no gap, and no sibling refilled them.
+Now each replica of partition 0 asks its siblings once a second which copies they have, for as long as its own log reaches back before a shrink, and fetches what it lacks (`frontend/src/feed/refill.rs`).
+It reports a gap until it has those, and for up to 10 s after it begins to serve if a sibling has not answered. The waits already heed that.
+
+| Option | Verdict |
+|---|---|
+| No copies, and retired partitions run until their logs expire | 390 lines fewer, but a shrink would take up to a day, and the guides promise the machines back at once |
+| The copier of the shrink, run against siblings | it calls the API with the token of `lockstep resize`. A replica has no token of its own, so a secure cluster would never refill |
+| `replace` and `status --wait` start that copier | an erased replica would wait for an admin |
+| **Messages between the siblings' drivers** | chosen |
+
+A node ends a connection over a message that it cannot decode, and earlier builds have the same format. So the question is a `WantChanges` for an empty range, which they ignore, and only the answers are new.
 
 **Tests.** `wait_passes_refilled_replica.py`, and three in `cli/src/status/tests.rs`. For `replace`: `replace_ignores_change_logs.py`, whose feed gave 0 of 50 writes before and 50 after, `replace_beside_lasting_gap.py`, and one in `cli/src/replace.rs`.
 

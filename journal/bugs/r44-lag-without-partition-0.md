@@ -6,20 +6,19 @@ Found by an independent test of the operator's tools, by a model. All of partiti
 
 Only partition 0's lag stood for the whole backup. Status and `LockstepBackupBehind` take the greatest lag of the partitions that serve, so they left that one out.
 
-## Open: a fix that works, and was held back
+## The fix
 
-It is not in the product. It shifts the simulator's draws, and seed 493 of `seeds` then fails, since the simulator's own readers do not catch up in time ([T1](t1-fresh-seeds.md)). There was no time to trace that.
-All other tests of the simulator passed with it. The rest of this page describes that try.
+Every uploader already reads partition 0's progress in each round. Once that is over 4 s behind, the uploader reports partition 0's lag as its own, and stores it in its progress so that its siblings do too. So the metric is right.
 
-Every uploader already reads partition 0's progress in each round. Once that is over 4 s behind its own, it reports partition 0's lag as its own. So the metric is right, and the alert needs no change.
-Status names partition 0 as the slowest if the lag is that partition's, or if it is down.
+Partition 0 learns that another partition is down from its audit, which may be minutes away in a large backup. So status calls the backup *failing* as soon as any partition has no serving replica, and names that partition.
+The alert counts such a partition as behind since it last served. Either of these alone would have left the number wrong.
 
-Calling the backup *failing* while a partition is down was not chosen: the number would still be wrong, and the alert blind.
+An earlier try had only the first part. It was held back because it shifted the simulator's draws, and seed 493 then failed for [another reason](h88-first-base-waits.md#the-skip-was-deleted).
 
 ## Tests
 
-`backup_lag_without_partition_0.py` gave 500 ms for 36 s without the try, and 35,314 ms with it.
+`backup_lag_without_partition_0.py` gave 500 ms for 36 s before. It now also demands `failing`, and the name of the partition that is down. `ops/alerts.test.yml` has the alert.
 
 ## Cost
 
-No further call to the target. In its first 4 s, such an outage does not show in the lag.
+No further call to the target. The number does not show an outage of partition 0 in its first 4 s, nor that of another until the next audit.

@@ -15,7 +15,7 @@ from bucket import Bucket, Handler
 from common import CONTROL, PORT
 from local import DIR, ENV, main, run, up
 
-refused = []
+refused, started = [], []
 
 
 class Refusing(Handler):
@@ -30,6 +30,8 @@ class Refusing(Handler):
         )
 
     def do_DELETE(self):
+        if not started:
+            return self.answer()
         self.refuse(403, "<Error><Code>AccessDenied</Code></Error>")
 
     def refuse(self, status, text):
@@ -47,6 +49,7 @@ def story():
     up("shop", "--partitions", 1, "--lanes", 1)
     run("put", "coins", 100)
     run("backup", "--to", "s3://b/shop", "--retention", "4s")
+    started.append(True)
     time.sleep(30)
     assert refused, "nothing was pruned"
     panics = {

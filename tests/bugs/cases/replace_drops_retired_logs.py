@@ -2,7 +2,10 @@
 
 A reader is away for a shrink from 2 partitions to 1. The three replicas of partition 0 then move
 to new machines, one at a time, with `status --wait` after each. With CONTROL=1 the last stays.
+CASE=erase erases their folders in turn instead.
 """
+
+import os
 
 from common import CONTROL, conclude, say, until
 from hosts import Hosts, group
@@ -17,7 +20,11 @@ c.resize("--partitions", 1)
 for name in group("rep", 0)[: 2 if CONTROL else 3]:
     assert [place(it) for it in follow(port, cursor, told[-1])[0]] == told
     c.kill(name)
-    c.replace(name)
+    if os.environ.get("CASE") == "erase":
+        c.erase(name)
+        c.start(name)
+    else:
+        c.replace(name)
     assert c.ready(name, seconds=30), c.log(name)
     assert until(lambda: not c.run("status", "--wait", 20).returncode, 40)
     say(name, "has been replaced")
