@@ -36,6 +36,7 @@ It reports a gap until it has those, and for up to 10 s after it begins to serve
 A node ends a connection over a message that it cannot decode, and earlier builds have the same format. So the question is a `WantChanges` for an empty range, which they ignore, and only the answers are new.
 
 **Tests.** `wait_passes_refilled_replica.py`, and three in `cli/src/status/tests.rs`. For `replace`: `replace_ignores_change_logs.py`, whose feed gave 0 of 50 writes before and 50 after, `replace_beside_lasting_gap.py`, and one in `cli/src/replace.rs`.
+For the copies: `replace_drops_retired_logs.py`, which gave 0 of 20 writes before, and one in `refill.rs`. The story of a reader that is away through two shrinks now deletes all three replicas' copies at its end, since the first two have been refilled by then.
 
 **Cost.** The wait can take one more checkpoint, and as long as the copying of a change log.
 If a disk is gone while both siblings have a gap about which it was never asked, `replace` needs the flag, even if that disk lacked the changes too. Nothing can tell. So it does beside siblings of 0.2.0 that both have a gap.

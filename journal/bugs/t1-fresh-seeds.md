@@ -37,7 +37,7 @@ Of 4,000 seeds from 140000000, five failed. None was traced, and they are sorted
 
 | Kind | Failing seeds |
 |---|---|
-| A backup lacks a segment that a claimed epoch, or its end, needs. It may come from the skip of [H88](h88-first-base-waits.md) | 140000058, 140002781 |
+| A backup lacks a segment that a claimed epoch, or its end, needs. It came from the skip of [H88](h88-first-base-waits.md#the-skip-was-deleted), which is gone | 140000058, 140002781 |
 | The sent log's bound | 140002068 |
 | The cluster does not finish growing | 140002813 |
 | A node does not come to serve | 140003167 |

@@ -255,10 +255,9 @@ async fn a_reader_that_is_away_through_two_shrinks_misses_nothing_or_is_told() {
     let lose_copies = |zone| {
         let all = files_in(&site.path(&format!("shop/rep-0-{zone}/data/changes")));
         let copies = all.iter().filter(|it| it.to_str().unwrap().contains(".retired/2/"));
-        assert!(copies.map(|it| std::fs::remove_file(it).unwrap()).count() > 0);
+        copies.filter(|it| std::fs::remove_file(it).is_ok()).count()
     };
-    lose_copies(0);
-    lose_copies(1);
+    assert!(lose_copies(0) > 0 && lose_copies(1) > 0);
     site.signal("rep-0-2", Signal::KILL);
     eventually(|| site.has_ended("rep-0-2"));
     let _node = site.spawn("node --dir shop --name rep-0-2");
@@ -270,7 +269,9 @@ async fn a_reader_that_is_away_through_two_shrinks_misses_nothing_or_is_told() {
     for position in &told[..10] {
         site.expect(0, &format!("explain {position}"));
     }
-    lose_copies(2);
+    // The other two fetch from the third whatever a reader has found them to lack.
+    assert!(lose_copies(2) > 0);
+    eventually(|| lose_copies(0) + lose_copies(1) == 0);
     site.expect_error(&format!("changes --from {start}"), "a resize has removed a partition");
 }
 
