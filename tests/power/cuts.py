@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """Cuts the power of a whole cluster again and again under `checker load`, and checks the history.
 
-Each cut kills every node, and drops all bytes that were not synced. Each folder keeps either its
-synced names or its latest. One sequencer of each lane also loses its last record if that has no
-note. The cluster must return unaided, and no node may find damage.
+Each cut kills every node, and drops what was not synced, as disks.py says. The cluster must return
+unaided, and no node may find damage.
 With `--change-lanes`, each cut falls in a change of lanes, or just after it.
 It needs `cc`, `pgrep` and `make checker`.
 """
@@ -15,28 +14,19 @@ import random
 import re
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 import tempfile
 import time
 import tomllib
-import zlib
-from collections import Counter
 from pathlib import Path
+
+from disks import Disks
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 CHECKER = ROOT / "bin/checker"
-BLOCK_BYTES, HEADER_BYTES = 4096, 28
 START_TIMEOUT_S = 90
-
-# A folder's names, each with its inode and whether it is a folder.
-Names = dict[str, tuple[int, bool]]
-
-
-def names_in(folder: Path) -> Names:
-    return {it.name: (it.inode(), it.is_dir()) for it in os.scandir(folder)}
 
 
 class Cluster:
@@ -45,7 +35,8 @@ class Cluster:
         # A tmpfs never uses an inode's number twice.
         self.root = Path(tempfile.mkdtemp(prefix="lockstep-power-", dir="/dev/shm"))
         self.dir, self.synced = self.root / "cluster", self.root / "synced"
-        self.losses: Counter[str] = Counter()
+        self.disks = Disks(self.dir, self.synced, self.rng, args.change_lanes)
+        self.losses = self.disks.losses
         self.synced.mkdir()
         self.shim = self.root / "synced.so"
         self.env = {"LD_PRELOAD": str(self.shim), "SYNCED": str(self.synced)}
@@ -100,61 +91,7 @@ class Cluster:
     def cut_power(self) -> None:
         self.check_logs()
         self.kill()
-        for folder in self.dir.glob("???-*-?"):
-            old = folder.rename(self.root / "old")
-            self.rebuild(old.stat().st_ino, old, folder)
-            shutil.rmtree(old)
-        for lane in range(len(list(self.dir.glob("seq-*-0")))):
-            for end in self.dir.glob(f"seq-{lane}-{self.rng.randrange(3)}/data/**/end"):
-                self.lose_tail(end.parent)
-        shutil.rmtree(self.synced)
-        self.synced.mkdir()
-        for path in self.dir.rglob("*"):
-            kept = self.synced / str(path.stat().st_ino)
-            if path.is_dir():
-                names = names_in(path).items()
-                kept.write_text("".join(f"{it[0]} {it[1]:d} {name}\n" for name, it in names))
-            else:
-                shutil.copy(path, kept)
-
-    def synced_bytes(self, inode: int) -> bytes:
-        kept = self.synced / str(inode)
-        return kept.read_bytes() if kept.exists() else b""
-
-    def rebuild(self, inode: int, old: Path, new: Path) -> None:
-        lines = (line.split(" ", 2) for line in self.synced_bytes(inode).decode().splitlines())
-        synced = {name: (int(number), kind == "1") for number, kind, name in lines}
-        latest = names_in(old) if old.exists() else synced
-        names = self.rng.choice([synced, latest])
-        self.losses["folders"] += names != latest
-        new.mkdir(mode=0o700)
-        for name, (number, is_folder) in names.items():
-            if is_folder:
-                self.rebuild(number, old / name, new / name)
-            else:
-                kept = self.synced_bytes(number)
-                self.losses["files"] += (old / name).exists() and (old / name).read_bytes() != kept
-                (new / name).write_bytes(kept)
-
-    def lose_tail(self, data: Path) -> None:
-        notes = (data / "end").read_bytes()
-        number, start = max(struct.unpack_from("<QQ", notes, at + 4) for at in (0, 2 * BLOCK_BYTES))
-        path = next((it for it in data.glob("[0-9]*") if int(it.stem) == number), None)
-        if not path:
-            assert self.args.change_lanes, "only a log that is being founded or deleted has no end"
-            return
-        log, last = bytearray(path.read_bytes()), range(0)
-        while start + HEADER_BYTES <= len(log):
-            length, checksum = struct.unpack_from("<QI", log, start + 16)
-            end = start + HEADER_BYTES + length
-            if not length or zlib.crc32(log[start + HEADER_BYTES : end]) != checksum:
-                break
-            last, start = range(start, end), end
-        # Damage before a torn record is reported, and so is not a lost tail.
-        if last and start % BLOCK_BYTES == 0 and not any(log[start : start + HEADER_BYTES]):
-            log[last.start : last.stop] = bytes(len(last))
-            path.write_bytes(log)
-            self.losses["synced tails"] += 1
+        self.disks.lose_power()
 
     def check_logs(self) -> None:
         for log in [self.root / "up.log", *self.dir.glob("logs/*.log")]:
