@@ -29,6 +29,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [export and import](export.md) | a lease on recording, a spare snapshot, and the first record of progress, which [L15](bugs/l15-import-after-resize.md) replaced |
 | [the change feed](feed.md) | replicas filter, a sequencer merges, and the cursor is the only state |
 | [backup and restore](backup.md), [what can be restored](backup-promises.md) | replicas upload without an election, every hole must be explained, and hosts restore from one deed |
+| [the replay of power cuts](power-cut-replay.md) | 55 cuts with every request settled; why unsettled requests make a replay differ |
 | [absent keys](absent-keys.md) | why a scan pays only for the rows that exist |
 | [reconnaissance](reconnaissance.md) | reconnaissance queries, and validating keys and not values |
 | [driver](driver.md) | sockets, timers and the API's cost |

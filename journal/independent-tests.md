@@ -59,7 +59,7 @@ Unless marked, those regressions were mended. Of the mends, only that of L26 and
 These were each seen once or twice, and not traced either:
 - After a power cut with damaged last entries, one lane of six had no leader for 45 s, in one of 57 rounds.
 - After changes of lanes, with links of 400 ms, `up` was not ready within 45 s in half of eight starts.
-- A replay of power cuts differed in 3,835 answers, while 820 requests were unsettled. A second reading cut that to 72 by adopting the observed counters, and all were consistent with extra writes by those requests. They were not saved, so this is no proof.
+- A replay of power cuts differed in 3,835 answers, while 820 requests were unsettled. A second reading cut that to 72 by adopting the observed counters, and all were consistent with extra writes by those requests. They were not saved, so this is no proof. [A repeat](power-cut-replay.md) that settled every request had no difference.
 - With mixed builds, `recover` called running retired registrars absent.
 - At loads of over 100 on 32 cores, nine tests of real processes and one of the benchmark failed once each, mostly with timeouts or refusals.
 
