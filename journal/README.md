@@ -60,6 +60,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [pinned founding](pinned-founding.md) | one cluster file founds one cluster |
 | [protocol in the driver](protocol-in-the-driver.md) | making fencing, gossip, request ageing and shedding pure, and simulating them |
 | [bugs](bugs.md), [fuzzing](fuzzing.md), [seeds and planted bugs](seeds-and-planted-bugs.md), [the latest check](final-check.md) | what was wrong, and what found it |
+| [random streams](random-streams.md) | a seed keeps its faults and load when the protocol changes; stories that passed by their draw; what a seed costs |
 | [simulated costs](simulated-costs.md) | work takes time in the simulator; bounds on memory; service during a fault; the crowd's collapse |
 | [hot keys](hot-keys.md) | bundles, renewals, direct loans, floods |
 | [contention](contention.md) | gateways name a contended set's host; two rounds; a cadence for bridges; what took a backlog for a failure |
@@ -411,6 +412,7 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [T2. Two tests failed by chance](bugs/t2-kill-within-an-upload.md)
 - [R46. A restore could end early in silence, if the newest copy of a progress was lost](bugs/r46-lost-copy-shortens-restore.md)
 - [T1. The last runs of fresh seeds](bugs/t1-fresh-seeds.md)
+- [T1. The last kinds of failing seed](bugs/t1-last-kinds.md)
 - [R36. A restore refused a time that a check had listed](bugs/r36-listed-time-is-refused.md)
 - [R37. A check passed after the loss of a segment that came before the first promise](bugs/r37-check-misses-early-loss.md)
 - [R38. A restore to the end was refused after a gap, until the first promise](bugs/r38-end-refused-before-first-promise.md)

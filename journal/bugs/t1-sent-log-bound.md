@@ -41,9 +41,9 @@ before the watermarks that made room for them. The first guess, that batches put
 
 **Cost.** A handover that finds the log full waits for a round of checkpoints, and its slots stay locked at the target meanwhile.
 
-## Still open
+## What cannot wait
 
-Three ways past the bound remain, each with an expected failure in `sent_log.rs`. A seed shows any of them as "holds … bytes of row sets kept for replay".
+Three ways past the share remain, and [the cache gives way](t1-last-kinds.md) to them.
 
 - **One epoch's row sets.** The receiver can free none of them until it has them all, so a task that waited would wait for ever. Of 1,500 seeds on `825f7a10`, one failed so: 71101, with three loans of 37 KB.
 - **Epochs that run out of order.** A task cannot wait for a later epoch either. Seed 504249 kept 73 KB for one receiver, and 37 KB of a later epoch for another.

@@ -106,6 +106,8 @@ pub struct Status {
     pub sent_log_bytes: u64,
     /// Loans and returns that have arrived and not been used, or that have room reserved.
     pub inbox_bytes: u64,
+    /// The part of that which finished tasks have written into loans that have further users.
+    pub remnant_bytes: u64,
     /// Slices, loans and returns kept for a sibling that is behind, in memory and on disk.
     pub archive_bytes: u64,
     pub change_log_bytes: u64,

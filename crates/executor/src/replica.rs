@@ -432,6 +432,7 @@ impl Replica {
                 );
                 status.sent_log_bytes = running.scheduler.exchange().sent_log.bytes() as u64;
                 status.inbox_bytes = running.scheduler.exchange().inbox.bytes() as u64;
+                status.remnant_bytes = running.scheduler.exchange().inbox.remnant_bytes() as u64;
                 status.archive_bytes = running.archive.bytes() as u64;
                 status.has_foreign_rows = running.scheduler.moving().foreign != Default::default();
                 status.task_bytes = running.scheduler.task_bytes() as u64;

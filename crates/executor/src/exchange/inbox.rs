@@ -131,8 +131,11 @@ impl Inbox {
 
     /// The memory that row sets take or have reserved.
     pub fn bytes(&self) -> usize {
-        let remnants = self.remnants.values().map(|remnant| bytes_of(&remnant.row_set));
-        self.bytes.into_iter().chain(remnants).sum()
+        self.bytes.into_iter().sum::<usize>() + self.remnant_bytes()
+    }
+
+    pub fn remnant_bytes(&self) -> usize {
+        self.remnants.values().map(|remnant| bytes_of(&remnant.row_set)).sum()
     }
 
     /// When to ask for the row sets of a task that is admitted now. In a replay nobody will send them unasked.

@@ -61,6 +61,11 @@ impl Exchange {
         self.sent_log.has_room(addition, task.epoch, self.sent_log_bytes, &self.tuning)
     }
 
+    /// How far row sets that could not wait for room have taken the inbox and the sent log past their shares.
+    pub fn overdraft_bytes(&self) -> usize {
+        self.inbox.overdraft_bytes() + self.sent_log.bytes().saturating_sub(self.sent_log_bytes)
+    }
+
     /// At the home: reads and encodes the rows of a loan whose locks are held. Returns how many
     /// portions it has left out.
     pub fn make_loan(

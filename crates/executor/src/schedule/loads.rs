@@ -284,15 +284,15 @@ impl Scheduler {
         self.ready.extend(self.loads.awaiting_code.drain(..));
     }
 
-    /// Makes room in the cache, keeping what queued tasks need. The cache also gives way to a task
-    /// whose loans are larger than the inbox.
+    /// Makes room in the cache, keeping what queued tasks need. The cache also gives way to row sets
+    /// that are beyond their shares.
     pub fn evict(&mut self, counters: &mut Counters) {
         let is_locked = |key: &[u8]| match self.locks.usage((Kind::Tag, tag_of(key))) {
             Usage::Implicit(id) => self.tasks[id.0].task.own_accesses().any(|it| it.covers(key)),
             _ => self.locks.is_used((Kind::Key, key)),
         };
         let cache = &mut self.performer.state.cache;
-        cache.ceded_bytes = self.performer.exchange.inbox.overdraft_bytes();
+        cache.ceded_bytes = self.performer.exchange.overdraft_bytes();
         let is_overfull = cache.excess_bytes() > 2 * self.memory.load_bytes;
         let pin_of = |tag: &[u8]| match is_overfull && !self.gathering.needs(tag) {
             true => Pin::Nothing,

@@ -316,7 +316,7 @@ impl Sequencer {
 
     /// The newest epoch that it knows to be committed.
     pub fn committed(&self) -> lockstep_model::log::Stamp {
-        self.chain.head().stamp()
+        self.chain.stamp_of(self.chain.head().epoch).expect("the head is kept")
     }
 
     /// What this sequencer knows, for [`recovery::judge`](crate::recovery::judge).

@@ -1,8 +1,7 @@
-//! The scenarios of seeds that once failed, which is known issue T1.
+//! The scenarios of seeds that once failed.
 //!
-//! Most seeds pass today only because their faults are drawn differently, so these tests keep the
-//! cluster, limits and load, and draw the faults again. Any change to the protocol changes the draws, so most causes
-//! that are still open have an expected failure that shows them every time. The others name a seed.
+//! These tests keep the cluster, limits and load, and draw the faults again. Each cause that is still open has an
+//! expected failure that shows it every time.
 
 use std::panic;
 
@@ -64,7 +63,7 @@ fn narrow_and_wide_commits(seed: u64) -> [usize; 2] {
 /// This shows the cause every time: a wide read must find all its partitions unthrottled at once.
 #[test]
 #[should_panic = "wide reads are starved"]
-fn known_issue_t1_throttling_refuses_wide_reads_about_as_often_as_narrow_ones() {
+fn known_issue_h95_throttling_refuses_wide_reads_about_as_often_as_narrow_ones() {
     let commits = [1, 2, 3, 4].map(narrow_and_wide_commits);
     let [narrow, wide] = [0, 1].map(|kind| commits.iter().map(|it| it[kind]).sum::<usize>());
     assert!(20 * wide >= 19 * narrow, "wide reads are starved: {commits:?}");

@@ -137,12 +137,18 @@ fn a_burst_through_every_lane_may_be_larger_than_the_share_for_slices() {
 
 /// The host can free none of them until it has finished the epoch, so none may wait for room.
 #[test]
-fn the_loans_of_one_epoch_may_be_larger_than_the_sent_logs_share() {
-    let mut world = running(|it| it.settings.memory.sent_log_bytes = 8 << 10);
+fn the_cache_gives_way_to_loans_of_one_epoch_that_are_larger_than_the_sent_logs_share() {
+    const SHARES: [usize; 2] = [8 << 10, 400 << 10];
+    let mut world = running(|it| {
+        [it.settings.memory.sent_log_bytes, it.settings.memory.cache_bytes] = SHARES;
+        it.request_gap_us = 3600 * SECOND;
+    });
+    let cached = [0, 1, 2, 3, 4].map(|it| world.tag_on(SOURCE, &format!("cached{it}-")));
     let large = [0, 1, 2, 3].map(|it| world.tag_on(SOURCE, &format!("large{it}-")));
-    for key in &large {
+    for key in cached.iter().chain(&large) {
         commit(&mut world, vec![Mutation::Put(key.clone().into(), vec![7; 40_000].into())]);
     }
+    world.run_for(SECOND);
     let hosts = (0..8).map(|it| world.tag_on(TARGET, &format!("host{it}-")));
     let accesses = large.into_iter().chain(hosts).map(Access::read).collect();
     let txn = world.seal(Draft { id: None, accesses, op: Op::Read });
@@ -151,6 +157,10 @@ fn the_loans_of_one_epoch_may_be_larger_than_the_sent_logs_share() {
         world.replica_status(NodeId::Replica(SOURCE, Zone(0))).unwrap().sent_log_bytes > 160_000
     });
     Zone::ALL.into_iter().for_each(|zone| world.pause(NodeId::Replica(TARGET, zone), 100 * MS));
+    world.run_for(90 * MS);
+    let status = world.replica_status(NodeId::Replica(SOURCE, Zone(0))).unwrap();
+    let held = [status.sent_log_bytes as usize, status.cache_bytes as usize];
+    assert!(held[0] > 160_000 && held.iter().sum::<usize>() <= SHARES.iter().sum(), "{held:?}");
     world.demand("it commits", |world| matches!(world.answer(id), Some(Answer::Decided(_, Ok(_)))));
     world.settle();
 }

@@ -24,7 +24,7 @@
 //! - The pool of bookings holds no more than its size, or else the row sets of a single task.
 //!   The cache then gives up the difference.
 //! - Whatever is in that pool without a booking can be dropped, and is when a booking needs the
-//!   room.
+//!   room. The rows that its users have changed must stay, and the cache gives way to those too.
 
 use lockstep_model::{Allowance, Epoch, Pull, Time, slice::LoanId};
 use smallvec::SmallVec;
@@ -113,9 +113,9 @@ impl Inbox {
         !self.fits(Allowance::MIN.bytes(), self.max_bytes)
     }
 
-    /// How far a single task has taken the pool of bookings past its size.
+    /// How far a single task has taken the pool of bookings past its size, and what is in neither pool.
     pub fn overdraft_bytes(&self) -> usize {
-        self.bytes[Pool::Booked as usize].saturating_sub(self.max_bytes)
+        self.bytes[Pool::Booked as usize].saturating_sub(self.max_bytes) + self.remnant_bytes()
     }
 
     /// Row sets that come before their slice leave room for those that tasks are waiting for.
@@ -360,8 +360,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it holds")]
-    fn known_issue_t1_the_remnants_of_dropped_loans_stay_within_the_share() {
+    fn the_remnants_of_dropped_loans_are_charged_to_the_cache() {
         let mut host = Host::new(&[&[0], &[1], &[2], &[3]]);
         for number in 0..4 {
             host.attempt(number as usize);
@@ -370,7 +369,8 @@ mod tests {
             host.inbox.get(loan(number)).unwrap().write(&"a".into(), Some(&value));
             host.finish(number as usize, 2);
         }
-        assert!(host.inbox.bytes() < 2 * LOAN_BYTES, "it holds {} bytes", host.inbox.bytes());
+        assert!(host.inbox.bytes() > 2 * LOAN_BYTES);
+        assert_eq!(host.inbox.bytes() - host.inbox.overdraft_bytes(), LOAN_BYTES / 2);
     }
 
     #[test]

@@ -1,0 +1,38 @@
+# T1. The last kinds of failing seed
+
+Each was traced on `fcd08019`'s draws. None gave a wrong answer. The backups' seeds have their own file.
+
+| Seeds | Cause | Who was wrong |
+|---|---|---|
+| 91000346 | [one write passed the notes' share](t1-write-beyond-the-notes.md) without being a burst | the system, with a share that no real node has |
+| 120002998, 140002068 | [loans that cannot wait](t1-sent-log-bound.md) | both |
+| 72000097 | [remnants](t1-remnants-beyond-the-inbox.md) | both |
+| 71000214 | a burst of slices | the check |
+| 140002813 | bulk rows, copied twice | the check |
+| 140003167 | two of three registrars had lost their files | the simulator's operator |
+| 200000099, and six earlier | [the load outran a transfer](t1-fetch-chased-records.md) | the check |
+
+Four checks now allow more, each by a measured amount and only in its own case. In all other runs they are as before.
+
+**The notes.** An eighth of a small share counts as a burst. That had been tried, and undone only because the larger pages passed the sent log's bound.
+
+**Loans and remnants.** A receiver frees an epoch's row sets only once it has them all, so no rule at the lender can bound them. The inbox already had an answer for what cannot wait: the cache of rows gives way.
+It now does so for a sent log beyond its share, and for remnants, so the node's total holds until the cache is empty. A sent log on disk, or admission by the bytes that a request may borrow, would bound it outright. Neither was tried.
+
+The check allowed eight requests of 12 KB, while the load lends rows of 40 KB. It now allows, if that is more, the row set that crossed the share and each receiver's largest epoch. Remnants are not counted.
+An exact check would have to know the order in which row sets were added within a turn, since an epoch that runs late may add its own too. The unit tests of `sent_log.rs` check that rule.
+
+**Slices.** A replica restarted, and requests waited at twelve gateways. All were then admitted at once: 264 in two epochs, 3 ms apart. A dispatcher must assemble every committed epoch, and can stop the gateways only by its next report.
+So the check counts the largest burst of one report interval, if that is over 84 KB. Test: `a_burst_through_every_lane…`.
+
+**A cluster that did not grow.** The seed shrinks a move's timeout from 60 s to 0.5 s. A request added 8,193 rows during the copy, and the page that held them took its target longer than that.
+The move lapsed, was purged, and then succeeded, but the check allowed time for one copy of such rows. It now allows another after a cancellation, if bulk rows were added during that move, or it began amid the faults.
+Test: `bulk_rows_are_moved_again…`. The first guess, that the notes had overflowed, was wrong.
+
+**A node that did not return.** This was H24: a sequencer and two registrars had lost their disks, and the other sequencers restarted. The runbook prescribes `--trust-disk` on just enough registrars, and the simulator's operator only ran `recover`.
+It now follows the runbook. Test: `the_runbook_ends_a_wait…`.
+
+**A transfer that never ended.** With chunks of 71 bytes, a round trip carries one record, and the load makes more. That is H70, and no design catches up then. All seven such seeds had chunks of under 256 bytes.
+In such seeds the load now rests if a node has not served after 10 s. The limit is still 30 s. Larger chunks for all would have left the smallest untested. Test: `a_fetch_in_tiny_chunks_ends_once_the_load_rests`.
+
+**Not fixed.** [A read of all partitions can starve](t1-backlog-never-drained.md) beside a load that no seed draws. That is now H95.
