@@ -30,6 +30,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [export and import](export.md) | a lease on recording, a spare snapshot, and the first record of progress, which [L15](bugs/l15-import-after-resize.md) replaced |
 | [the change feed](feed.md) | replicas filter, a sequencer merges, and the cursor is the only state |
 | [backup and restore](backup.md), [what can be restored](backup-promises.md) | replicas upload without an election, every hole must be explained, and hosts restore from one deed |
+| [the replay of power cuts](power-cut-replay.md) | 55 cuts with every request settled; why unsettled requests make a replay differ |
 | [absent keys](absent-keys.md) | why a scan pays only for the rows that exist |
 | [reconnaissance](reconnaissance.md) | reconnaissance queries, and validating keys and not values |
 | [driver](driver.md) | sockets, timers and the API's cost |
@@ -61,6 +62,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [pinned founding](pinned-founding.md) | one cluster file founds one cluster |
 | [protocol in the driver](protocol-in-the-driver.md) | making fencing, gossip, request ageing and shedding pure, and simulating them |
 | [bugs](bugs.md), [fuzzing](fuzzing.md), [seeds and planted bugs](seeds-and-planted-bugs.md), [the latest check](final-check.md) | what was wrong, and what found it |
+| [random streams](random-streams.md) | a seed keeps its faults and load when the protocol changes; stories that passed by their draw; what a seed costs |
 | [simulated costs](simulated-costs.md) | work takes time in the simulator; bounds on memory; service during a fault; the crowd's collapse |
 | [hot keys](hot-keys.md) | bundles, renewals, direct loans, floods |
 | [contention](contention.md) | gateways name a contended set's host; two rounds; a cadence for bridges; what took a backlog for a failure |
@@ -412,8 +414,9 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [P46. Status did not warn of a retired registrar's certificate](bugs/p46-retired-certificate.md)
 - [T2. A test of tokens raced a read of the catalog](bugs/t2-token-shown-twice.md)
 - [T2. Two tests failed by chance](bugs/t2-kill-within-an-upload.md)
-- [R46. A restore can end early in silence, if the newest copy of a progress is lost](bugs/r46-lost-copy-shortens-restore.md)
+- [R46. A restore could end early in silence, if the newest copy of a progress was lost](bugs/r46-lost-copy-shortens-restore.md)
 - [T1. The last runs of fresh seeds](bugs/t1-fresh-seeds.md)
+- [T1. The last kinds of failing seed](bugs/t1-last-kinds.md)
 - [R36. A restore refused a time that a check had listed](bugs/r36-listed-time-is-refused.md)
 - [R37. A check passed after the loss of a segment that came before the first promise](bugs/r37-check-misses-early-loss.md)
 - [R38. A restore to the end was refused after a gap, until the first promise](bugs/r38-end-refused-before-first-promise.md)
@@ -421,3 +424,5 @@ One file for each bug of `7b5c920` that has been fixed, wholly or in part: how i
 - [H89. While all sequencers' syncs take half a second, no election succeeds](bugs/h89-slow-syncs-elect-nobody.md)
 - [R43. The restore of 0.2.0 took changes of format 18, and their timers never ran](bugs/r43-old-restore-takes-newer-changes.md)
 - [R44. While partition 0 was down, status understated the backup's lag](bugs/r44-lag-without-partition-0.md)
+- [L38. A bucket that took no deletions gave a backup that could not be restored](bugs/l38-undeletable-bucket.md)
+- [H93. S3's passing errors ended a restore, or a backup's start](bugs/h93-s3-passing-errors.md)

@@ -106,6 +106,8 @@ pub struct Status {
     pub sent_log_bytes: u64,
     /// Loans and returns that have arrived and not been used, or that have room reserved.
     pub inbox_bytes: u64,
+    /// The part of that which finished tasks have written into loans that have further users.
+    pub remnant_bytes: u64,
     /// Slices, loans and returns kept for a sibling that is behind, in memory and on disk.
     pub archive_bytes: u64,
     pub change_log_bytes: u64,
@@ -115,6 +117,8 @@ pub struct Status {
     pub change_gap: Option<std::ops::Range<lockstep_model::Position>>,
     /// Whether neither sibling has any of what the change log lacks.
     pub is_change_gap_lasting: bool,
+    /// The part of its change log in which partitions that have since been removed may have run transactions.
+    pub retired_changes: std::ops::Range<lockstep_model::Position>,
     /// Unfinished tasks.
     pub task_bytes: u64,
     /// Whether it holds rows of slots that its partition does not own, as it does during a move.

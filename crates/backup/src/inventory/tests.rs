@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, executor::block_on, future::ready};
+use futures::{FutureExt, StreamExt, executor::block_on, future::ready};
 use lockstep_model::{Epoch, LogTime, log};
 use lockstep_portable::{
     Branch, Encoded, Inheritance, Manifest, Place, Progress, Promise, Segment, Shape, SnapshotHead,
@@ -16,7 +16,7 @@ use prost::Message;
 
 use super::{FIRST, Inventory};
 use crate::{
-    Pending, Target,
+    Listing, Pending, Target,
     names::{self, BaseName, Gap, Reached, SegmentName},
     objects::Objects,
 };
@@ -46,7 +46,7 @@ impl Target for Memory {
         self.call(|all| all.get(name).cloned())
     }
 
-    fn list(&self, folder: &str) -> Pending<Vec<String>> {
+    fn list(&self, folder: &str) -> Listing {
         let folder = format!("{folder}/");
         self.call(|all| {
             let within =
@@ -54,6 +54,8 @@ impl Target for Memory {
             let names = BTreeSet::from_iter(within.filter_map(|it| it.split('/').next()));
             names.into_iter().map(String::from).collect()
         })
+        .into_stream()
+        .boxed()
     }
 
     fn delete(&self, name: &str) -> Pending<()> {
@@ -102,7 +104,7 @@ impl Backup {
     }
 
     fn copy(&self, progress: &Progress) {
-        self.put(&Reached::of(FIRST, progress).path(), progress);
+        Reached::all_of(FIRST, progress).iter().for_each(|it| self.put(&it.path(), progress));
     }
 
     fn store(&self, progress: &Progress) {
@@ -119,7 +121,7 @@ impl Backup {
         let progress = Progress { first_promise: 1, ..progress };
         self.store(&progress);
         self.put(&names::promise(1), &Promise { progress: vec![progress], ..Promise::default() });
-        block_on(self.0.delete(self.inventory().spare_copies().map(Reached::path))).unwrap();
+        block_on(self.inventory().delete_spare_copies()).unwrap();
     }
 
     /// The last that a check would list.
@@ -127,6 +129,13 @@ impl Backup {
         let mut inventory = self.inventory();
         let span = block_on(inventory.survey(Epoch(0))).unwrap().spans.pop().unwrap();
         *block_on(inventory.with_times(span)).unwrap().wall_ms.end()
+    }
+
+    /// Where a check ends, and where a restore does.
+    fn ends(&self) -> [u64; 2] {
+        let mut inventory = self.inventory();
+        let checked = block_on(inventory.last_told_twice()).unwrap().unwrap();
+        [checked.0, block_on(inventory.survey_end()).unwrap().last_epoch().unwrap().0]
     }
 
     fn epoch_at(&self, wall_ms: u64) -> Option<u64> {
@@ -176,7 +185,7 @@ fn a_twins_time_says_nothing_of_the_backups_end() {
 #[test]
 fn a_copy_that_the_promise_has_passed_in_epochs_and_in_time_is_pruned() {
     let backup = Backup::new();
-    backup.promise(progress(10, 20, 200));
+    backup.promise(progress(20, 20, 200));
     assert_eq!(backup.inventory().reached.len(), 1);
 }
 
@@ -193,4 +202,41 @@ fn epochs_that_were_left_out_before_an_older_base_arrived_are_no_loss() {
     backup.store(&skipped(Some(20)));
     backup.put(&names::promise(1), &Promise { first_epoch: 1, ..Promise::default() });
     assert!(is_lost(), "a promised span had begun before them");
+}
+
+#[test]
+fn a_late_write_and_a_lost_or_damaged_copy_together_take_no_epoch_back() {
+    let idle = progress(10, 20, 200);
+    for (copy, is_damaged) in [(0, false), (0, true), (1, false), (1, true)] {
+        let backup = Backup::new();
+        backup.store(&idle);
+        backup.put(&names::progress(FIRST), &progress(10, 10, 100));
+        assert_eq!(backup.ends(), [19, 19]);
+        let (target, name) = (&backup.0.target, Reached::all_of(FIRST, &idle)[copy].path());
+        block_on(if is_damaged { target.put(&name, "?".into()) } else { target.delete(&name) })
+            .unwrap();
+        assert_eq!(backup.ends()[1], 19);
+    }
+}
+
+#[test]
+fn a_check_does_not_vouch_for_a_round_that_has_stored_only_one_object() {
+    let (idle, busy) = (Backup::new(), Backup::new());
+    let silence = progress(10, 20, 200);
+    idle.put(&Reached::all_of(FIRST, &silence)[0].path(), &silence);
+    busy.seal(10, 20, 200);
+    assert_eq!([idle.ends(), busy.ends()], [[9, 19]; 2]);
+    busy.copy(&progress(20, 20, 200));
+    assert_eq!(busy.ends(), [19, 19]);
+}
+
+#[test]
+fn an_inventory_holds_few_of_the_copies_that_were_never_deleted_and_misses_none() {
+    let backup = Backup::new();
+    (11..1000).for_each(|through| backup.store(&progress(10, through, 10 * through)));
+    let gap = Gap { partition: FIRST, from: Epoch(10), to: Epoch(2000), time: LogTime::default() };
+    backup.put(&gap.path(), &());
+    (2001..3000).for_each(|through| backup.store(&progress(2000, through, 10 * through)));
+    assert!(backup.inventory().reached.len() < 200);
+    assert_eq!(backup.ends(), [998, 998]);
 }

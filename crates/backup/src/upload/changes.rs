@@ -7,14 +7,14 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures::future::join;
+use futures::{StreamExt, channel::mpsc::Receiver};
 use lockstep_executor::query::{Query, Reply, Unanswered};
 use lockstep_model::{Epoch, LogTime, Position, Time};
 use lockstep_portable::{
     Branch, Place, Progress, Segment, SegmentBlock, Shape, StoredShape, blocks,
 };
 
-use super::{Inheritance, Job, Upload, leads::note_leap, stock::Stock};
+use super::{Inheritance, Job, MAX_OUTDATED, Upload, leads::note_leap, stock::Stock};
 use crate::{
     history::History,
     inventory::FIRST,
@@ -35,8 +35,8 @@ struct Memory {
     overtaken_at: Option<Time>,
     /// The last that was stored, and up to where the log is known to have no other.
     shape: Option<(Arc<Shape>, Position)>,
-    /// The last copy of a progress that this replica has stored, with its `resumed_epoch` and `wall_ms`.
-    copy: Option<(String, u64, u64)>,
+    /// The copies of the last progress that this replica has stored, with its `resumed_epoch` and `wall_ms`.
+    copies: (Vec<String>, u64, u64),
 }
 
 /// What has been read in this round.
@@ -62,12 +62,21 @@ impl Upload {
         }
     }
 
+    /// Beside the rounds, which a target that is slow to refuse would hold up. The pruning deletes those that are left.
+    pub(super) async fn delete_outdated(&self, names: Receiver<String>) {
+        let mut batches = names.ready_chunks(MAX_OUTDATED);
+        while let Some(batch) = batches.next().await {
+            self.note(Job::Deletion, self.objects.delete(batch).await);
+        }
+    }
+
     /// Gives the time from its start to that of the next.
     async fn round(&self, memory: &mut Memory) -> Result<Duration> {
         let tuning = &self.setup.tuning;
         let turn = self.take_stock(&mut memory.stock).await;
         self.has_turn.set(matches!(turn, Ok(true)));
         if !turn? {
+            self.note(Job::Deletion, Ok(()));
             return Ok(tuning.interval / 2);
         }
         let (standing, mut before) = (self.standing.get(), self.progress.borrow().clone());
@@ -76,15 +85,6 @@ impl Upload {
             before.set_back_from_ms = standing.time_set.back_from_ms;
         }
         let goal = present.min(self.follow_settings(&mut before).await?);
-        // A first base need not wait for a long backlog, since no restore can begin before it.
-        if standing.time >= (LogTime { millis: before.log_time_ms }) + tuning.gap_timeout
-            && self.awaited.get() <= Some(goal)
-            && let Some(end) = self.awaited.take().filter(|&end| from < end)
-            && self.is_needed(from.epoch..end.epoch).await? == Some(false)
-        {
-            let progress = self.skip(before, end, false).await?;
-            return self.store(progress, memory).await.map(|()| Duration::ZERO);
-        }
         let (mut progress, mut draft) = (before.clone(), Draft::default());
         let read = self.read(goal, &mut progress, &mut draft).await;
         if progress.through == before.through {
@@ -278,6 +278,7 @@ impl Upload {
 
     async fn store(&self, mut progress: Progress, memory: &mut Memory) -> Result<()> {
         (progress.zone, progress.site) = (self.setup.zone.0.into(), Some(self.setup.site.clone()));
+        progress.first_restorable_ms = self.first_restorable_ms.get();
         if let (number, Some(promise)) = &*self.promise.borrow() {
             let stuck_since_ms = promise.stuck_since_ms.filter(|_| self.audits.get());
             let is_unbased =
@@ -289,20 +290,23 @@ impl Upload {
             progress.last_promise = if self.setup.partition == FIRST { *number } else { 0 };
         }
         self.report(|report| {
-            let failures =
-                [Job::Bases, Job::Audit, Job::Scrub].map(|job| &report.failures[job as usize]);
+            let jobs = [Job::Bases, Job::Audit, Job::Scrub, Job::Deletion];
+            let failures = jobs.map(|job| &report.failures[job as usize]);
             progress.failure = failures.into_iter().flatten().next().cloned().unwrap_or_default();
         });
-        let copy = Reached::of(self.setup.partition, &progress).path();
-        self.objects.put(&copy, &progress).await?;
-        // One from before a gap may be all that tells of a stretch without entries, and any may be all that tells its time.
+        let copies = Reached::all_of(self.setup.partition, &progress);
+        let copies = Vec::from_iter(copies.iter().map(Reached::path));
+        for copy in &copies {
+            self.objects.put(copy, &progress).await?;
+        }
         let Progress { resumed_epoch, wall_ms, .. } = progress;
-        let outdated = memory.copy.replace((copy.clone(), resumed_epoch, wall_ms));
-        let outdated =
-            outdated.filter(|it| it.0 != copy && it.1 == resumed_epoch && it.2 <= wall_ms);
-        let stored = self.objects.put(&names::progress(self.setup.partition), &progress);
-        // The pruning deletes those that are left.
-        join(stored, self.objects.delete(outdated.map(|it| it.0))).await.0?;
+        let (mut outdated, their_epoch, their_ms) =
+            std::mem::replace(&mut memory.copies, (copies, resumed_epoch, wall_ms));
+        // One from before a gap may be all that tells of a stretch without entries, and any may be all that tells its time.
+        let are_spare = their_epoch == resumed_epoch && their_ms <= wall_ms;
+        outdated.retain(|it| are_spare && !memory.copies.0.contains(it));
+        outdated.into_iter().for_each(|name| _ = self.outdated.borrow_mut().try_send(name));
+        self.objects.put(&names::progress(self.setup.partition), &progress).await?;
         self.publish(progress);
         Ok(())
     }
